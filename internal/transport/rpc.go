@@ -1,0 +1,144 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+// maxRPCRequestBytes bounds a request, the largest of which is a journal tail.
+const maxRPCRequestBytes = 256 << 20
+
+// Message is a protobuf message with generated marshaling code.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	// UnmarshalVTUnsafe makes the message's strings and bytes alias its argument.
+	UnmarshalVTUnsafe([]byte) error
+	UnmarshalVT([]byte) error
+}
+
+// generatedCodec replaces reflection by the generated marshaling code.
+type generatedCodec struct{}
+
+func (generatedCodec) Name() string { return "proto" }
+
+func (generatedCodec) Marshal(value any) ([]byte, error) {
+	message, ok := value.(Message)
+	if !ok {
+		return marshalForeign(value)
+	}
+	encoded := make([]byte, message.SizeVT())
+	_, err := message.MarshalToSizedBufferVT(encoded)
+	return encoded, err
+}
+
+func (generatedCodec) Unmarshal(encoded []byte, value any) error {
+	message, ok := value.(Message)
+	if !ok {
+		return unmarshalForeign(encoded, value)
+	}
+	return message.UnmarshalVT(encoded)
+}
+
+// NewClient returns an RPC client for the server at address. construct is a
+// constructor from package pbconnect.
+func NewClient[T any](dialer *Dialer, address string, construct func(connect.HTTPClient, string, ...connect.ClientOption) T) T {
+	return construct(dialer, dialer.URL(address),
+		connect.WithCodec(generatedCodec{}), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+// HandlerOptions returns the options of every RPC handler. A *series.Error that
+// a handler returns reaches the caller through FromRPCError.
+func HandlerOptions() connect.HandlerOption {
+	return connect.WithHandlerOptions(connect.WithCodec(generatedCodec{}),
+		connect.WithReadMaxBytes(maxRPCRequestBytes), connect.WithInterceptors(errorInterceptor{}))
+}
+
+type errorInterceptor struct{}
+
+func (errorInterceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		return response, toRPCError(err)
+	}
+}
+
+func (errorInterceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+func (errorInterceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		return toRPCError(next(ctx, conn))
+	}
+}
+
+var rpcCodes = map[series.Code]connect.Code{
+	series.CodeInvalid:      connect.CodeInvalidArgument,
+	series.CodeTooLarge:     connect.CodeOutOfRange,
+	series.CodeNotFound:     connect.CodeNotFound,
+	series.CodeUnauthorized: connect.CodeUnauthenticated,
+	series.CodeForbidden:    connect.CodePermissionDenied,
+	series.CodeNotOwner:     connect.CodeFailedPrecondition,
+	series.CodeJournalFull:  connect.CodeResourceExhausted,
+	series.CodeOverloaded:   connect.CodeResourceExhausted,
+	series.CodeUnavailable:  connect.CodeUnavailable,
+	series.CodeDataLoss:     connect.CodeDataLoss,
+}
+
+func toRPCError(err error) error {
+	if err == nil {
+		return nil
+	}
+	rpcError := connect.NewError(rpcCodes[series.AsError(err).Code], err)
+	if detail, detailError := connect.NewErrorDetail(pb.NewError(err)); detailError == nil {
+		rpcError.AddDetail(detail)
+	}
+	return rpcError
+}
+
+// FromRPCError converts the error of an RPC to the *series.Error that its
+// handler returned. A transport failure becomes CodeUnavailable.
+func FromRPCError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if rpcError, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range rpcError.Details() {
+			value, _ := detail.Value()
+			if message, ok := value.(*pb.Error); ok {
+				return message.ToSeries()
+			}
+		}
+		for _, code := range []series.Code{series.CodeUnauthorized, series.CodeForbidden} {
+			if rpcError.Code() == rpcCodes[code] {
+				return series.Errorf(code, "%s", rpcError.Message())
+			}
+		}
+	}
+	return series.AsError(err)
+}
+
+// marshalForeign encodes a message of another module, such as the gRPC status.
+func marshalForeign(value any) ([]byte, error) {
+	message, ok := value.(proto.Message)
+	if !ok {
+		return nil, fmt.Errorf("marshal: %T is not a protobuf message", value)
+	}
+	return proto.Marshal(message)
+}
+
+func unmarshalForeign(encoded []byte, value any) error {
+	message, ok := value.(proto.Message)
+	if !ok {
+		return fmt.Errorf("unmarshal: %T is not a protobuf message", value)
+	}
+	return proto.Unmarshal(encoded, message)
+}

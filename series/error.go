@@ -1,0 +1,65 @@
+package series
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code classifies an Error. Its value appears in HTTP replies and in the
+// native protocol.
+type Code string
+
+// The error codes.
+const (
+	CodeInvalid      Code = "invalid"      // The request is malformed.
+	CodeTooLarge     Code = "too_large"    // The request exceeds a documented limit.
+	CodeNotFound     Code = "not_found"    // The stream or the point does not exist.
+	CodeUnauthorized Code = "unauthorized" // The token is missing or unknown.
+	CodeForbidden    Code = "forbidden"    // The token lacks the required scope.
+	CodeNotOwner     Code = "not_owner"    // The node does not serve the range at the expected epoch.
+	CodeJournalFull  Code = "journal_full" // The journal quota is exhausted.
+	CodeOverloaded   Code = "overloaded"   // A memory or concurrency limit is reached.
+	CodeUnavailable  Code = "unavailable"  // A required server did not answer.
+	CodeDataLoss     Code = "data_loss"    // Stored data is missing or fails its checksum.
+)
+
+// Error is the error type of every PhasorDB operation.
+type Error struct {
+	Code    Code
+	Message string
+	// MayBeStored is true if all or part of the failed write may have been
+	// stored. If it is false, the write is known not to be stored.
+	MayBeStored bool
+}
+
+// Errorf returns an *Error for an operation that stored nothing.
+func Errorf(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// AsError returns the *Error in the chain of err. Any other non-nil error
+// becomes CodeUnavailable.
+func AsError(err error) *Error {
+	if typed, ok := errors.AsType[*Error](err); ok || err == nil {
+		return typed
+	}
+	return &Error{Code: CodeUnavailable, Message: err.Error()}
+}
+
+// HasCode reports whether the chain of err contains an *Error with code.
+func HasCode(err error, code Code) bool {
+	typed, ok := errors.AsType[*Error](err)
+	return ok && typed.Code == code
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+// Retryable reports whether the same request can succeed later.
+func (e *Error) Retryable() bool {
+	switch e.Code {
+	case CodeNotOwner, CodeJournalFull, CodeOverloaded, CodeUnavailable:
+		return true
+	default:
+		return false
+	}
+}
