@@ -1,0 +1,195 @@
+// Package directory is an object store in a local directory, which several
+// processes on one host can share. Each object is one file.
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/vfs"
+)
+
+// maxCreateAttempts bounds the retries of a Put whose empty parent directory is
+// removed by a concurrent Delete.
+const maxCreateAttempts = 100
+
+// Store implements objectstore.Store.
+type Store struct {
+	root string
+}
+
+// Open returns the store at the directory root, and creates it if it is missing.
+func Open(root string) (*Store, error) {
+	if err := vfs.CreateDirectory(root); err != nil {
+		return nil, fmt.Errorf("open object store directory %q: %w", root, err)
+	}
+	return &Store{root: root}, nil
+}
+
+func (s *Store) resolvePath(name string) string { return filepath.Join(s.root, name) }
+
+// checkRoot distinguishes an unavailable store, such as an unmounted one, from
+// a missing object.
+func (s *Store) checkRoot() error {
+	_, err := os.Stat(s.root)
+	return err
+}
+
+// Put implements objectstore.Store.
+func (s *Store) Put(ctx context.Context, name string, data []byte) error {
+	if err := errors.Join(objectstore.ValidateName(name), ctx.Err()); err != nil {
+		return err
+	}
+	if err := s.publishFile(name, data); err != nil {
+		return fmt.Errorf("put object %q of %d bytes: %w", name, len(data), err)
+	}
+	return nil
+}
+
+func (s *Store) publishFile(name string, data []byte) error {
+	file, err := s.createTemporaryFile(name)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(data); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(file.Name(), s.resolvePath(name))
+	}
+	if err != nil {
+		_ = os.Remove(file.Name()) // List reports the file if this fails.
+		return err
+	}
+	// Every ancestor is synced, because another writer may have created one and
+	// not yet synced it.
+	for name != "." {
+		name = path.Dir(name)
+		if err := vfs.SyncPath(s.resolvePath(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) createTemporaryFile(name string) (*os.File, error) {
+	parent := s.resolvePath(path.Dir(name))
+	for attempt := 1; ; attempt++ {
+		file, err := os.CreateTemp(parent, path.Base(name)+vfs.TemporarySuffix+"-*")
+		if !errors.Is(err, fs.ErrNotExist) || attempt == maxCreateAttempts {
+			return file, err
+		}
+		if err := s.checkRoot(); err != nil {
+			return nil, err
+		}
+		// A concurrent Delete can make MkdirAll fail with either of these errors.
+		if err := os.MkdirAll(parent, 0o750); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
+			return nil, err
+		}
+	}
+}
+
+// ReadAt implements objectstore.Store.
+func (s *Store) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	if err := errors.Join(objectstore.ValidateName(name), ctx.Err()); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(s.resolvePath(name))
+	if errors.Is(err, fs.ErrNotExist) && s.checkRoot() == nil {
+		err = objectstore.ErrNotFound
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read object %q: %w", name, err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, fmt.Errorf("read object %q: %w", name, err)
+	}
+	if err := objectstore.ValidateRead(name, offset, length, info.Size()); err != nil {
+		return nil, err
+	}
+	data := make([]byte, length)
+	if _, err := file.ReadAt(data, offset); err != nil {
+		return nil, fmt.Errorf("read object %q: offset=%d length=%d: %w", name, offset, length, err)
+	}
+	return data, nil
+}
+
+// List implements objectstore.Store.
+func (s *Store) List(ctx context.Context, prefix string) iter.Seq2[objectstore.ObjectInfo, error] {
+	return func(yield func(objectstore.ObjectInfo, error) bool) {
+		_, err := s.walkDirectory(ctx, "", prefix, func(info objectstore.ObjectInfo) bool { return yield(info, nil) })
+		if err != nil {
+			yield(objectstore.ObjectInfo{}, fmt.Errorf("list objects with prefix %q: %w", prefix, err))
+		}
+	}
+}
+
+// walkDirectory visits the objects with prefix below parent, which is empty or
+// ends with "/". It returns false if visit did.
+func (s *Store) walkDirectory(ctx context.Context, parent, prefix string, visit func(objectstore.ObjectInfo) bool) (bool, error) {
+	entries, err := os.ReadDir(s.resolvePath(parent))
+	if parent != "" && errors.Is(err, fs.ErrNotExist) {
+		return true, nil // Removed by a concurrent Delete.
+	}
+	if err = errors.Join(err, ctx.Err()); err != nil {
+		return false, err
+	}
+	var names []string
+	for _, entry := range entries {
+		name := parent + entry.Name()
+		if entry.IsDir() {
+			name += "/"
+		}
+		if name != "lost+found/" && (strings.HasPrefix(name, prefix) || entry.IsDir() && strings.HasPrefix(prefix, name)) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasSuffix(name, "/") {
+			if proceed, err := s.walkDirectory(ctx, name, prefix, visit); !proceed {
+				return false, err
+			}
+			continue
+		}
+		info, err := os.Stat(s.resolvePath(name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil || !visit(objectstore.ObjectInfo{Name: name, Size: info.Size()}) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// Delete implements objectstore.Store. It also removes directories that become
+// empty. A power loss can undo a deletion.
+func (s *Store) Delete(ctx context.Context, names []string) error {
+	if err := s.checkRoot(); err != nil {
+		return fmt.Errorf("delete %d objects: %w", len(names), err)
+	}
+	for _, name := range names {
+		if err := errors.Join(objectstore.ValidateName(name), ctx.Err()); err != nil {
+			return err
+		}
+		if err := os.Remove(s.resolvePath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("delete object %q: %w", name, err)
+		}
+		for parent := path.Dir(name); parent != "." && os.Remove(s.resolvePath(parent)) == nil; {
+			parent = path.Dir(parent)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrLocked is returned by OpenDirectory for a directory that is already open.
+var ErrLocked = errors.New("directory is in use by another process")
+
+// OpenDirectory durably creates the directory at path if it is missing, and
+// locks it exclusively until Close or the end of the process.
+func OpenDirectory(path string) (FS, error) {
+	if err := CreateDirectory(path); err != nil {
+		return nil, err
+	}
+	handle, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(handle.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		handle.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, fmt.Errorf("lock directory %q: %w", path, err)
+	}
+	return &osDirectory{path: path, handle: handle}, nil
+}
+
+// CreateDirectory creates the directory at path and its missing parents, and
+// makes them durable.
+func CreateDirectory(path string) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o750); err != nil {
+		return err
+	}
+	// An existing ancestor is synced too: the process that created it may have
+	// been killed before its own sync.
+	for parent := filepath.Dir(path); parent != path; path, parent = parent, filepath.Dir(parent) {
+		if unix.Access(parent, unix.R_OK|unix.W_OK) != nil {
+			break // This user cannot have created an entry in parent.
+		}
+		if err := SyncPath(parent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SyncPath calls fsync on the directory or file at path.
+func SyncPath(path string) error {
+	handle, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(handle.Sync(), handle.Close())
+}
+
+// osDirectory implements FS on the operating system's file system.
+type osDirectory struct {
+	path   string
+	handle *os.File // Holds the lock.
+}
+
+func (d *osDirectory) Create(name string) (File, error) {
+	return d.openFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
+
+func (d *osDirectory) Open(name string) (File, error) { return d.openFile(name, os.O_RDWR) }
+
+func (d *osDirectory) openFile(name string, flags int) (File, error) {
+	file, err := os.OpenFile(filepath.Join(d.path, name), flags, 0o640)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+func (d *osDirectory) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
+
+func (d *osDirectory) Rename(from, to string) error {
+	return os.Rename(filepath.Join(d.path, from), filepath.Join(d.path, to))
+}
+
+func (d *osDirectory) List() ([]string, error) {
+	entries, err := os.ReadDir(d.path)
+	if err != nil {
+		return nil, err
+	}
+	names := make([]string, 0, len(entries))
+	for _, entry := range entries {
+		if !entry.IsDir() { // The root of a mounted file system contains lost+found.
+			names = append(names, entry.Name())
+		}
+	}
+	return names, nil
+}
+
+func (d *osDirectory) SyncDirectory() error { return d.handle.Sync() }
+
+func (d *osDirectory) FreeBytes() (int64, error) {
+	var statistics unix.Statfs_t
+	if err := unix.Statfs(d.path, &statistics); err != nil {
+		return 0, &os.PathError{Op: "statfs", Path: d.path, Err: err}
+	}
+	return int64(statistics.Bavail * uint64(statistics.Bsize)), nil
+}
+
+func (d *osDirectory) Close() error { return d.handle.Close() }
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,87 @@
+// Package vfs is the disk interface of a journal replica: one flat directory of
+// files. Subpackage memfs implements it in memory, with simulated crashes.
+//
+// File contents are durable only after File.Sync. Creations, removals and
+// renames are durable only after FS.SyncDirectory.
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+)
+
+// TemporarySuffix ends the name of a file that Publish has not yet renamed. A
+// crash can leave such a file behind.
+const TemporarySuffix = ".tmp"
+
+// FS is one flat directory. It is safe for concurrent use. An operation on a
+// missing file returns an error that matches fs.ErrNotExist.
+type FS interface {
+	// Create opens a file for reading and writing, and truncates it if it exists.
+	Create(name string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(name string) (File, error)
+	// Remove deletes a file. Its open handles remain usable.
+	Remove(name string) error
+	// Rename renames a file, and atomically replaces an existing file called to.
+	Rename(from, to string) error
+	// List returns the file names in ascending order.
+	List() ([]string, error)
+	// SyncDirectory makes all earlier creations, removals and renames durable.
+	SyncDirectory() error
+	// FreeBytes returns the disk space that is available for new data.
+	FreeBytes() (int64, error)
+	// Close releases the directory. It does not close open files.
+	Close() error
+}
+
+// File is an open file. It is safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	// Sync makes the contents and the size durable (fdatasync).
+	Sync() error
+	// Size returns the current length in bytes.
+	Size() (int64, error)
+	Close() error
+}
+
+// Publish atomically replaces the contents of the file called name with data.
+// The replacement is durable after the caller's next SyncDirectory.
+func Publish(directory FS, name string, data []byte) error {
+	temporaryName := name + TemporarySuffix
+	file, err := directory.Create(temporaryName)
+	if err != nil {
+		return fmt.Errorf("publish file %q: %w", name, err)
+	}
+	if _, err = file.WriteAt(data, 0); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = directory.Rename(temporaryName, name)
+	}
+	if err != nil {
+		_ = directory.Remove(temporaryName) // Frees space on a full disk; err is the error to report.
+		return fmt.Errorf("publish file %q of %d bytes: %w", name, len(data), err)
+	}
+	return nil
+}
+
+// ReadFile returns the contents of the file called name.
+func ReadFile(directory FS, name string) ([]byte, error) {
+	file, err := directory.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	if readCount, err := file.ReadAt(data, 0); readCount < len(data) {
+		return nil, fmt.Errorf("read file %q: got %d of %d bytes: %w", name, readCount, size, err)
+	}
+	return data, nil
+}
