@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// Ack is the outcome of one write or delete.
+type Ack struct {
+	done chan struct{}
+
+	// The Writer's mutex guards these fields until done is closed.
+	submittedAt  time.Time
+	completedAt  time.Time
+	pendingCount int
+	mayBeStored  bool
+	failure      *series.Error
+}
+
+// Done returns a channel that is closed when the write is durable or has failed.
+func (a *Ack) Done() <-chan struct{} { return a.done }
+
+// Wait returns nil once the write is durable. If ctx ends first, the write
+// stays queued, and the error says that it may be stored.
+func (a *Ack) Wait(ctx context.Context) error {
+	select {
+	case <-a.done:
+	case <-ctx.Done():
+	}
+	return a.Err()
+}
+
+// Err returns nil if the write is durable, and an error if it has failed or is
+// still pending.
+func (a *Ack) Err() error {
+	select {
+	case <-a.done:
+	default:
+		return &series.Error{Code: series.CodeUnavailable, Message: "the write is not acknowledged yet", MayBeStored: true}
+	}
+	if a.failure == nil {
+		return nil
+	}
+	return &series.Error{Code: a.failure.Code, Message: a.failure.Message, MayBeStored: a.mayBeStored}
+}
+
+// CompletedAt returns the time at which Done was closed. Call it after that.
+func (a *Ack) CompletedAt() time.Time { return a.completedAt }
+
+func (a *Ack) release() {
+	if a.pendingCount--; a.pendingCount == 0 {
+		a.completedAt = time.Now()
+		close(a.done)
+	}
+}

@@ -1,0 +1,88 @@
+// Package client is the Go client of PhasorDB. It routes each write and query
+// to the node that owns the stream, and retries through takeovers.
+//
+// Every error that an operation returns is a *series.Error, which says whether
+// the operation is retryable and whether a write may have been stored.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"slices"
+	"strings"
+
+	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Options configures a Client. The zero value suits a cluster without TLS and tokens.
+type Options struct {
+	// TLS is used for https URLs. If it is nil, the system's root certificates are.
+	TLS *tls.Config
+	// Token is sent as a bearer token.
+	Token string
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	dialer *transport.Dialer
+	routes *routeWatcher
+	ctx    context.Context // Ends at Close.
+	cancel context.CancelFunc
+}
+
+// Owner identifies a storage node.
+type Owner struct {
+	Node    string
+	Address string
+}
+
+// Connect returns a Client once one of the comma-separated URLs has supplied
+// the routing table. It fails if none of them answers. The Client learns the
+// other nodes from the table.
+func Connect(ctx context.Context, urls string, options Options) (*Client, error) {
+	var seeds []string
+	var tlsConfig *tls.Config
+	for url := range strings.SplitSeq(urls, ",") {
+		address, usesTLS, err := transport.ParseURL(strings.TrimSpace(url))
+		if err != nil {
+			return nil, series.Errorf(series.CodeInvalid, "%v", err)
+		}
+		seeds = append(seeds, address)
+		if usesTLS {
+			if tlsConfig = options.TLS; tlsConfig == nil {
+				tlsConfig = &tls.Config{}
+			}
+		}
+	}
+	c := &Client{dialer: transport.NewDialer(tlsConfig, options.Token)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.routes = newRouteWatcher(c.dialer, seeds)
+	if err := c.routes.start(ctx, c.ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close releases the connections, and closes the Client's Writers.
+func (c *Client) Close() {
+	c.cancel()
+	c.dialer.Close()
+}
+
+// RangeCount returns the number of hash ranges of the cluster.
+func (c *Client) RangeCount() int { return len(c.routes.table().routes) }
+
+// OwnerOf returns the last known owner of a stream, or the zero Owner.
+func (c *Client) OwnerOf(id series.StreamID) Owner {
+	table := c.routes.table()
+	return *table.routes[series.RangeOf(id, len(table.routes))].owner
+}
+
+// Owners returns the nodes that own at least one range, ordered by name.
+func (c *Client) Owners() []Owner {
+	owners := c.routes.table().listOwners()
+	slices.SortFunc(owners, func(a, b Owner) int { return strings.Compare(a.Node, b.Node) })
+	return owners
+}

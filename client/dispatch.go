@@ -1,0 +1,180 @@
+package client
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/batch"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	superviseInterval = 50 * time.Millisecond
+	// A range that its owner refused waits this long, unless its route changes.
+	parkDuration = 100 * time.Millisecond
+	// After staleRouteTimeout without progress, the routes are fetched from
+	// another node. After sessionTimeout, the connection is replaced.
+	staleRouteTimeout = 300 * time.Millisecond
+	sessionTimeout    = 5 * time.Second
+	partOverheadBytes = 192
+)
+
+// operation is a mutation before it is split and encoded.
+type operation struct {
+	kind     pb.Mutation_Kind
+	frames   batch.Frames
+	interval *pb.Interval
+}
+
+// part is the mutation of one shard that belongs to one write.
+type part struct {
+	mutation pb.Mutation
+	shard    *shard
+	ack      *Ack
+}
+
+func (p *part) sizeBytes() int64 { return int64(len(p.mutation.Points) + partOverheadBytes) }
+
+// dispatch splits op by destination and queues the parts.
+func (w *Writer) dispatch(target *layout, op operation, ack *Ack) {
+	for _, shard := range w.split(target) {
+		if op.kind != pb.Mutation_KIND_POINTS {
+			w.enqueue(&part{pb.Mutation{Kind: op.kind, Interval: op.interval}, shard, ack})
+			continue
+		}
+		frameCount, step := len(op.frames.Times), batch.MaxPoints/len(shard.indexes)
+		for start := 0; start < frameCount; start += step {
+			block := batch.Encode(op.frames.Slice(start, min(start+step, frameCount)), shard.indexes)
+			w.enqueue(&part{pb.Mutation{Points: block}, shard, ack})
+		}
+	}
+}
+
+func (w *Writer) enqueue(p *part) {
+	p.ack.pendingCount++
+	w.bufferedBytes += p.sizeBytes()
+	destination := w.getLink(p.shard.address)
+	if len(destination.queue) == 0 {
+		destination.progressAt = p.ack.submittedAt
+	}
+	destination.queue = append(destination.queue, p)
+	destination.hasWork.Notify()
+}
+
+// retire removes the accounting of a part that has left its queue.
+func (w *Writer) retire(p *part) {
+	w.bufferedBytes -= p.sizeBytes()
+	w.bufferShrank.Notify()
+	p.ack.release()
+}
+
+func (w *Writer) failQueue(l *link, failure *series.Error) {
+	for _, p := range l.takeQueue() {
+		p.ack.failure = failure
+		w.retire(p)
+	}
+}
+
+// requeue dispatches the parts of l again, in order, except those that have expired.
+func (w *Writer) requeue(l *link) {
+	var block batch.Block
+	for _, p := range l.takeQueue() {
+		switch {
+		case w.hasExpired(p):
+			p.ack.failure = l.describeTimeout(w.options.RetryTimeout)
+		case w.isCurrent(p.shard):
+			w.enqueue(p)
+		default:
+			op := operation{kind: p.mutation.Kind, interval: p.mutation.Interval}
+			if op.kind == pb.Mutation_KIND_POINTS {
+				_ = block.Parse(p.mutation.Points, len(p.shard.columns)) // dispatch encoded it.
+				op.frames = block.Frames()
+			}
+			w.dispatch(&p.shard.layout, op, p.ack)
+		}
+		w.retire(p)
+	}
+}
+
+func (w *Writer) hasExpired(p *part) bool {
+	return w.options.RetryTimeout > 0 && time.Since(p.ack.submittedAt) > w.options.RetryTimeout
+}
+
+// reroute follows a change of table or parkedUntil. A queue with a part whose
+// destination changed is sent again as a whole before any newer write, so that
+// a retry never overtakes a later write to the same stream.
+func (w *Writer) reroute() {
+	w.version++
+	isCurrent := map[*shard]bool{}
+	for _, l := range w.listLinks() {
+		if slices.ContainsFunc(l.queue, func(p *part) bool {
+			if !isCurrent[p.shard] {
+				isCurrent[p.shard] = w.isCurrent(p.shard)
+			}
+			return !isCurrent[p.shard]
+		}) {
+			w.requeue(l)
+		}
+	}
+}
+
+// park holds back the ranges that a node refused, so that its other ranges continue.
+func (w *Writer) park(ranges []uint32) {
+	for _, index := range ranges {
+		w.parkedUntil[index] = time.Now().Add(parkDuration)
+	}
+	w.reroute()
+}
+
+// supervise applies route changes and timeouts until the Writer is closed.
+func (w *Writer) supervise(table *routeTable) {
+	defer w.Close()
+	ticker := time.NewTicker(superviseInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-w.ctx.Done():
+			return
+		case <-table.superseded:
+			table = w.client.routes.table()
+			w.applyTable(table)
+		case now := <-ticker.C:
+			w.applyTimeouts(now)
+		}
+	}
+}
+
+func (w *Writer) applyTable(table *routeTable) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	maps.DeleteFunc(w.parkedUntil, func(index uint32, _ time.Time) bool {
+		return int(index) >= len(table.routes) || table.routes[index].epoch != w.table.routes[index].epoch
+	})
+	w.table = table
+	w.reroute()
+}
+
+func (w *Writer) applyTimeouts(now time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	parkedCount := len(w.parkedUntil)
+	maps.DeleteFunc(w.parkedUntil, func(_ uint32, deadline time.Time) bool { return now.After(deadline) })
+	if len(w.parkedUntil) < parkedCount {
+		w.client.routes.suspect()
+		w.reroute()
+	}
+	for _, l := range w.listLinks() {
+		if len(l.queue) == 0 {
+			continue
+		}
+		if now.Sub(l.progressAt) > staleRouteTimeout {
+			w.client.routes.suspect()
+		}
+		isStuck := l.sentCount > 0 && now.Sub(l.progressAt) > sessionTimeout && now.Sub(l.connectedAt) > sessionTimeout
+		if isStuck || slices.ContainsFunc(l.queue, w.hasExpired) {
+			w.requeue(l)
+		}
+	}
+}

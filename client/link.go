@@ -1,0 +1,226 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	minReconnectDelay = 2 * time.Millisecond
+	maxReconnectDelay = 200 * time.Millisecond
+	// A request is closed once it has this size.
+	targetRequestBytes = 512 << 10
+	// A node keeps at most 2^20 columns and 256 MiB of layouts for a connection.
+	maxDictionaryColumns = 1 << 19
+	maxDictionaryBytes   = 128 << 20
+)
+
+// link is the queue of a Writer for one node, and its connection. The Writer's
+// mutex guards it.
+type link struct {
+	address     string
+	hasWork     clock.Signal
+	queue       []*part
+	sentCount   int // queue[:sentCount] was sent in the current session.
+	endSession  context.CancelFunc
+	connectedAt time.Time
+	progressAt  time.Time
+	lastFailure *series.Error
+}
+
+// dictionary is the set of layouts that a session has defined.
+type dictionary struct {
+	number      uint64
+	layoutCount uint64
+	columnCount int
+	size        int
+}
+
+func (w *Writer) getLink(address string) *link {
+	if address == "" {
+		return w.parked
+	}
+	l := w.links[address]
+	if l == nil {
+		l = &link{address: address, hasWork: clock.NewSignal()}
+		w.links[address] = l
+		go w.runLink(l)
+	}
+	return l
+}
+
+func (w *Writer) listLinks() []*link { return append(slices.Collect(maps.Values(w.links)), w.parked) }
+
+// abort ends the session. The outcome of the parts that it sent is unknown.
+func (l *link) abort() {
+	for _, p := range l.queue[:l.sentCount] {
+		p.ack.mayBeStored = true
+	}
+	l.sentCount = 0
+	if l.endSession != nil {
+		l.endSession()
+	}
+}
+
+func (l *link) takeQueue() []*part {
+	l.abort()
+	queue := l.queue
+	l.queue = nil
+	return queue
+}
+
+func (l *link) describeTimeout(timeout time.Duration) *series.Error {
+	switch {
+	case l.address == "":
+		return series.Errorf(series.CodeUnavailable, "write not acknowledged within %v: no node serves the range", timeout)
+	case l.lastFailure == nil:
+		return series.Errorf(series.CodeUnavailable, "write not acknowledged by %s within %v", l.address, timeout)
+	default:
+		return series.Errorf(l.lastFailure.Code, "write not acknowledged by %s within %v: %s", l.address, timeout, l.lastFailure.Message)
+	}
+}
+
+// runLink runs one session after another while the queue is not empty.
+func (w *Writer) runLink(l *link) {
+	var delay time.Duration
+	for l.hasWork.Wait(w.ctx) {
+		w.mutex.Lock()
+		if len(l.queue) == 0 {
+			w.mutex.Unlock()
+			continue
+		}
+		ctx, cancel := context.WithCancel(w.ctx)
+		l.endSession, l.connectedAt = cancel, time.Now()
+		w.generation++
+		hello := &pb.WriteHello{Producer: w.producer, Generation: w.generation}
+		w.mutex.Unlock()
+
+		failure := series.AsError(w.runSession(ctx, l, hello))
+
+		w.mutex.Lock()
+		if ctx.Err() == nil {
+			w.handleFailure(l, failure)
+		}
+		if l.progressAt.After(l.connectedAt) {
+			delay = 0
+		}
+		l.hasWork.Notify()
+		w.mutex.Unlock()
+		clock.Sleep(w.ctx, delay)
+		delay = min(max(2*delay, minReconnectDelay), maxReconnectDelay)
+	}
+}
+
+func (w *Writer) handleFailure(l *link, failure *series.Error) {
+	l.abort()
+	l.lastFailure = failure
+	if !failure.Retryable() || (failure.Code == series.CodeJournalFull && w.options.FailWhenFull) {
+		w.failQueue(l, failure)
+	}
+}
+
+// runSession connects, and processes responses until the connection fails.
+func (w *Writer) runSession(ctx context.Context, l *link, hello *pb.WriteHello) error {
+	conn, err := w.client.dialer.DialFramed(ctx, l.address, transport.WritePath)
+	if err != nil {
+		return err
+	}
+	conn.Send(hello)
+	greetingTimer := time.AfterFunc(sessionTimeout, conn.Close)
+	defer greetingTimer.Stop()
+	var durableCount uint64
+	for isGreeted := false; ; isGreeted = true {
+		var response pb.WriteResponse
+		if err := conn.Receive(&response); err != nil {
+			return series.Errorf(series.CodeUnavailable, "connection to %s: %v", l.address, err)
+		}
+		if err := w.handleResponse(ctx, l, &response, response.DurableCount-durableCount); err != nil {
+			return err
+		}
+		durableCount = response.DurableCount
+		if !isGreeted {
+			greetingTimer.Stop()
+			go w.sendRequests(ctx, l, conn)
+		}
+	}
+}
+
+func (w *Writer) handleResponse(ctx context.Context, l *link, response *pb.WriteResponse, newlyDurable uint64) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if newlyDurable > uint64(l.sentCount) {
+		return series.Errorf(series.CodeUnavailable, "%s acknowledged %d mutations, of %d outstanding", l.address, newlyDurable, l.sentCount)
+	}
+	if newlyDurable > 0 {
+		for _, p := range l.queue[:newlyDurable] {
+			p.ack.mayBeStored = true
+			w.retire(p)
+		}
+		clear(l.queue[:newlyDurable])
+		l.queue, l.sentCount = l.queue[newlyDurable:], l.sentCount-int(newlyDurable)
+		l.progressAt, l.lastFailure = time.Now(), nil
+	}
+	if response.Refusal == nil {
+		return nil
+	}
+	refusal := response.Refusal.ToSeries()
+	if !refusal.MayBeStored {
+		l.sentCount = 0
+	}
+	w.handleFailure(l, refusal)
+	if len(response.RefusedRanges) > 0 {
+		w.park(response.RefusedRanges)
+	}
+	return refusal
+}
+
+func (w *Writer) sendRequests(ctx context.Context, l *link, conn *transport.Conn) {
+	defer l.hasWork.Notify() // This goroutine may have consumed a notification for the next session.
+	var defined dictionary
+	for {
+		if frame := w.encodeRequest(ctx, l, &defined); frame != nil {
+			conn.SendFrame(frame)
+		} else if ctx.Err() != nil || !l.hasWork.Wait(ctx) {
+			return
+		}
+	}
+}
+
+// encodeRequest returns the frame for the next unsent parts, or nil.
+func (w *Writer) encodeRequest(ctx context.Context, l *link, defined *dictionary) []byte {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if ctx.Err() != nil || l.sentCount == len(l.queue) {
+		return nil
+	}
+	var request pb.WriteRequest
+	if defined.number == 0 || defined.columnCount > maxDictionaryColumns || defined.size > maxDictionaryBytes {
+		w.generation++
+		*defined, request.ResetLayouts = dictionary{number: w.generation}, true
+	}
+	for size := 0; size < targetRequestBytes && l.sentCount < len(l.queue); l.sentCount++ {
+		p := l.queue[l.sentCount]
+		if p.shard.dictionary != defined.number {
+			defined.layoutCount++
+			defined.columnCount += len(p.shard.columns)
+			defined.size += p.shard.size
+			p.shard.dictionary, p.shard.id = defined.number, defined.layoutCount
+			request.Layouts = append(request.Layouts, &pb.Layout{Id: p.shard.id, Columns: p.shard.columns})
+			size += p.shard.size
+		}
+		p.mutation.Layout = p.shard.id
+		request.Mutations = append(request.Mutations, &p.mutation)
+		size += len(p.mutation.Points) + 16
+	}
+	return transport.EncodeFrame(&request)
+}

@@ -1,0 +1,172 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// A node sends a heartbeat every 100 ms. routeSilenceTimeout is shorter than
+	// failure detection, so that a client which watched a paused node has moved
+	// to another one before the takeover.
+	routeSilenceTimeout = 300 * time.Millisecond
+	maxRouteTimeout     = 5 * time.Second
+	minRouteSourceAge   = 500 * time.Millisecond
+	routeRetryDelay     = 5 * time.Millisecond
+)
+
+type route struct {
+	owner *Owner
+	epoch uint64
+}
+
+// routeTable is an immutable map from range to owner.
+type routeTable struct {
+	clusterID uint64
+	routes    []route
+	// superseded is closed when a newer table exists.
+	superseded chan struct{}
+}
+
+// addressOf returns the empty string for a range that has no owner.
+func (t *routeTable) addressOf(rangeIndex uint32) string { return t.routes[rangeIndex].owner.Address }
+
+func (t *routeTable) listOwners() []Owner {
+	var owners []Owner
+	seen := map[Owner]bool{{}: true}
+	for _, route := range t.routes {
+		if !seen[*route.owner] {
+			seen[*route.owner] = true
+			owners = append(owners, *route.owner)
+		}
+	}
+	return owners
+}
+
+// merge returns t if update contains no newer route. t is nil before the first update.
+func (t *routeTable) merge(update *pb.RouteUpdate) (*routeTable, error) {
+	merged := t
+	if t == nil {
+		if update.RangeCount == 0 {
+			return nil, series.Errorf(series.CodeUnavailable, "routing table has no ranges")
+		}
+		merged = &routeTable{update.ClusterId, slices.Repeat([]route{{owner: &Owner{}}}, int(update.RangeCount)), make(chan struct{})}
+	}
+	if update.ClusterId != merged.clusterID {
+		return nil, series.Errorf(series.CodeUnavailable, "server belongs to cluster %016x, expected %016x", update.ClusterId, merged.clusterID)
+	}
+	for _, routes := range update.Owners {
+		owner := &Owner{Node: routes.Node, Address: routes.Address}
+		for position, index := range routes.Ranges {
+			if int(index) >= len(merged.routes) || position >= len(routes.Epochs) {
+				return nil, series.Errorf(series.CodeUnavailable, "route update has an invalid entry for range %d", index)
+			}
+			if epoch := routes.Epochs[position]; epoch > merged.routes[index].epoch {
+				if merged == t {
+					merged = &routeTable{t.clusterID, slices.Clone(t.routes), make(chan struct{})}
+				}
+				merged.routes[index] = route{owner, epoch}
+			}
+		}
+	}
+	return merged, nil
+}
+
+// routeWatcher keeps the routing table current by watching one node at a time.
+type routeWatcher struct {
+	dialer    *transport.Dialer
+	seeds     []string
+	current   atomic.Pointer[routeTable]
+	suspected atomic.Bool
+}
+
+func newRouteWatcher(dialer *transport.Dialer, seeds []string) *routeWatcher {
+	return &routeWatcher{dialer: dialer, seeds: seeds}
+}
+
+func (w *routeWatcher) table() *routeTable { return w.current.Load() }
+
+// suspect reports that the table may be stale. The watcher moves to another
+// node, because its source may have lost the config store.
+func (w *routeWatcher) suspect() { w.suspected.Store(true) }
+
+// start loads the table from a seed, and then follows it until lifetime ends.
+func (w *routeWatcher) start(ctx, lifetime context.Context) (err error) {
+	for _, seed := range w.seeds {
+		if err = w.watch(ctx, seed, maxRouteTimeout, func() bool { return false }); err == nil {
+			go w.follow(lifetime)
+			return nil
+		}
+		failure := series.AsError(err)
+		err = series.Errorf(failure.Code, "connect to %s: %s", w.dialer.URL(seed), failure.Message)
+	}
+	return err
+}
+
+func (w *routeWatcher) follow(ctx context.Context) {
+	var previous string
+	for failureCount := 0; ; failureCount++ {
+		sources := slices.Clone(w.seeds)
+		for _, owner := range w.table().listOwners() {
+			sources = append(sources, owner.Address)
+		}
+		index := rand.IntN(len(sources))
+		if sources[index] == previous {
+			index = (index + 1) % len(sources)
+		}
+		previous = sources[index]
+		startedAt := time.Now()
+		// The first response may need longer on a slow network.
+		timeout := min(routeSilenceTimeout*time.Duration(1+failureCount/2), maxRouteTimeout)
+		_ = w.watch(ctx, previous, timeout, func() bool {
+			failureCount = 0
+			return !w.suspected.Swap(false) || time.Since(startedAt) < minRouteSourceAge
+		})
+		if !clock.Sleep(ctx, routeRetryDelay*time.Duration(min(failureCount, 40))) {
+			return
+		}
+	}
+}
+
+// watch applies the updates of one node for as long as shouldContinue says so.
+func (w *routeWatcher) watch(ctx context.Context, address string, firstTimeout time.Duration, shouldContinue func() bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(firstTimeout, cancel)
+	defer silence.Stop()
+	stream, err := transport.NewClient(w.dialer, address, pbconnect.NewRoutingServiceClient).WatchRoutes(ctx, &pb.WatchRoutesRequest{})
+	if err != nil {
+		return transport.FromRPCError(err)
+	}
+	defer func() {
+		cancel() // Close would otherwise drain the stream.
+		_ = stream.Close()
+	}()
+	for stream.Receive() {
+		silence.Reset(routeSilenceTimeout)
+		table := w.table()
+		merged, err := table.merge(stream.Msg())
+		if err != nil {
+			return err
+		}
+		if w.current.Store(merged); table != nil && merged != table {
+			close(table.superseded)
+		}
+		if !shouldContinue() {
+			return nil
+		}
+	}
+	if stream.Err() == nil {
+		return series.Errorf(series.CodeUnavailable, "route stream ended")
+	}
+	return transport.FromRPCError(stream.Err())
+}

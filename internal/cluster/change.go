@@ -1,0 +1,139 @@
+package cluster
+
+import (
+	"errors"
+	"slices"
+)
+
+// ErrFenced means that a node's own journal is no longer open.
+var ErrFenced = errors.New("the node's journal is sealed")
+
+// Step is an atomic, conditional update. It applies only if every record in it
+// still has its Revision; zero means that the record is absent.
+type Step struct {
+	// Guards are compared and not written.
+	Guards []*Journal
+	// Exactly one of the following is set.
+	Range         *Range
+	Journal       *Journal
+	DeleteJournal *Journal
+	Replica       *Replica
+}
+
+// A Decision computes the steps that remain to reach a goal, and none once it
+// is reached. The config store evaluates it again after every attempt, whether
+// that succeeded, failed or has an unknown outcome. Steps are independent.
+type Decision func(*State) ([]Step, error)
+
+// CreateJournal adds an open journal. The caller must not evaluate it again
+// after it has seen the journal, which could recreate a deleted one.
+func CreateJournal(journal Journal) Decision {
+	return func(state *State) ([]Step, error) {
+		if state.Journals[journal.ID] != nil {
+			return nil, nil
+		}
+		return []Step{{Journal: &journal}}, nil
+	}
+}
+
+// updateJournals applies update to each journal that exists and that it changes.
+func updateJournals(ids []JournalID, update func(*Journal)) Decision {
+	return func(state *State) (steps []Step, _ error) {
+		for _, id := range ids {
+			if current := state.Journals[id]; current != nil {
+				next := *current
+				if update(&next); next != *current {
+					steps = append(steps, Step{Journal: &next})
+				}
+			}
+		}
+		return steps, nil
+	}
+}
+
+// BeginSeal moves open journals to Sealing, after which their nodes commit
+// nothing to the config store.
+func BeginSeal(ids ...JournalID) Decision {
+	return updateJournals(ids, func(journal *Journal) { journal.State = max(journal.State, Sealing) })
+}
+
+// DecideEnd sets the end of a journal, unless another sealer already has.
+func DecideEnd(id JournalID, end uint64) Decision {
+	return updateJournals([]JournalID{id}, func(journal *Journal) {
+		if journal.State == Sealing {
+			journal.State, journal.End = Sealed, end
+		}
+	})
+}
+
+// BeginDrain excludes a node from placement.
+func BeginDrain(id JournalID) Decision {
+	return updateJournals([]JournalID{id}, func(journal *Journal) { journal.Draining = true })
+}
+
+// DeleteReleasedJournals removes the sealed journals that no range refers to.
+// No range can come to refer to them, because a transfer requires an open target.
+func DeleteReleasedJournals(state *State) (steps []Step, _ error) {
+	for _, journal := range state.ListJournals() {
+		if journal.State == Sealed && !slices.ContainsFunc(state.Ranges, func(r *Range) bool {
+			return r.Owner == journal.ID || slices.ContainsFunc(r.Pending, func(s Slice) bool { return s.Journal == journal.ID })
+		}) {
+			steps = append(steps, Step{DeleteJournal: journal})
+		}
+	}
+	return steps, nil
+}
+
+// Flush is a new root, built from the root of Base and the mutations of the
+// epoch Base.Flushed.Epoch up to Sequence.
+type Flush struct {
+	Base     *Range
+	Root     []byte
+	Sequence uint64
+}
+
+// CommitFlushes commits the roots of a flush or a replay step, which releases
+// their journal records. It skips each range that has changed since its Base:
+// either this flush is already committed, or the range was transferred.
+func CommitFlushes(owner JournalID, flushes []Flush) Decision {
+	return func(state *State) (steps []Step, _ error) {
+		if !state.IsOpen(owner) {
+			return nil, ErrFenced
+		}
+		guards := []*Journal{state.Journals[owner]}
+		for _, flush := range flushes {
+			if current := state.Ranges[flush.Base.Index]; current.Owner == owner && current.Revision == flush.Base.Revision {
+				steps = append(steps, Step{Guards: guards, Range: current.Advance(flush.Root, flush.Sequence)})
+			}
+		}
+		return steps, nil
+	}
+}
+
+// Move assigns a range to a node.
+type Move struct {
+	RangeEpoch
+	Target JournalID
+}
+
+// HandOff transfers ranges that their owner has stopped serving, and whose
+// last mutation is at or below end. A range whose target is no longer open goes
+// to the owner itself: an attempt with an unknown outcome can still commit, so
+// the owner must never resume at the same epoch.
+func HandOff(owner JournalID, end uint64, moves []Move) Decision {
+	return func(state *State) (steps []Step, _ error) {
+		if !state.IsOpen(owner) {
+			return nil, ErrFenced
+		}
+		for _, move := range moves {
+			if current := state.Ranges[move.Range]; current.Owner == owner && current.Epoch == move.Epoch {
+				if !state.IsOpen(move.Target) {
+					move.Target = owner
+				}
+				guards := []*Journal{state.Journals[owner], state.Journals[move.Target]}
+				steps = append(steps, Step{Guards: guards, Range: current.Transfer(move.Target, end)})
+			}
+		}
+		return steps, nil
+	}
+}

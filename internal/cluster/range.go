@@ -1,0 +1,85 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Position totally orders the mutations of a range.
+type Position struct {
+	Epoch    uint64
+	Sequence uint64
+}
+
+// Before reports whether p precedes other.
+func (p Position) Before(other Position) bool {
+	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Sequence, other.Sequence)) < 0
+}
+
+// Slice is the mutations of one range and epoch in one journal, up to End.
+type Slice struct {
+	Journal JournalID
+	Epoch   uint64
+	End     uint64
+}
+
+// Range is the record of one hash range.
+//
+// Invariant: Root holds every mutation at or below Flushed. The later ones are
+// in the Pending slices, which have consecutive epochs starting at
+// Flushed.Epoch, and then in the owner's journal.
+type Range struct {
+	Index    uint32
+	Revision int64 // The config store revision of the last change.
+	Epoch    uint64
+	Owner    JournalID
+	Root     []byte
+	Flushed  Position
+	Pending  []Slice
+}
+
+// Transfer returns the range with a new owner, who inherits the previous
+// owner's journal up to end.
+func (r Range) Transfer(owner JournalID, end uint64) *Range {
+	if r.Owner == 0 {
+		r.Flushed = Position{Epoch: r.Epoch + 1}
+	} else {
+		r.Pending = append(slices.Clip(r.Pending), Slice{Journal: r.Owner, Epoch: r.Epoch, End: end})
+	}
+	r.Owner = owner
+	r.Epoch++
+	return &r
+}
+
+// Advance returns the range with a root that holds the mutations of the epoch
+// Flushed.Epoch up to sequence. Reaching the end of an inherited slice
+// completes it, which releases all of its segments.
+func (r Range) Advance(root []byte, sequence uint64) *Range {
+	r.Root = root
+	if len(r.Pending) > 0 && sequence >= r.Pending[0].End {
+		r.Flushed = Position{Epoch: r.Pending[0].Epoch + 1}
+		r.Pending = r.Pending[1:]
+	} else {
+		r.Flushed.Sequence = max(r.Flushed.Sequence, sequence)
+	}
+	return &r
+}
+
+// RangeEpoch names one period of ownership of a range.
+type RangeEpoch struct {
+	Range uint32
+	Epoch uint64
+}
+
+// SkipReleased is the release rule. coverage lists the ranges in a segment
+// whose last sequence number is last. The result is the suffix of coverage that
+// starts at the first range that still needs the segment; the segment can be
+// freed if that is empty. A stale state can only make the result longer.
+func (s *State) SkipReleased(coverage []RangeEpoch, last uint64) []RangeEpoch {
+	for index, covered := range coverage {
+		if int(covered.Range) >= len(s.Ranges) || s.Ranges[covered.Range].Flushed.Before(Position{covered.Epoch, last}) {
+			return coverage[index:]
+		}
+	}
+	return nil
+}

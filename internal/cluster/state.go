@@ -1,0 +1,123 @@
+// Package cluster defines the state that the config store holds, and the
+// decisions about it: range transitions, the release rule, failure detection
+// and placement. It performs no I/O and reads no clock.
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// JournalID identifies the journal of one node incarnation, and thereby that
+// incarnation. IDs are random and never reused. Zero is no journal.
+type JournalID uint64
+
+func (id JournalID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// JournalState is a stage in the life of a journal. It only advances.
+type JournalState int
+
+// The journal states.
+const (
+	Open    JournalState = iota
+	Sealing              // Replicas are being told to refuse appends.
+	Sealed               // The end is decided.
+)
+
+func (s JournalState) String() string { return [...]string{"open", "sealing", "sealed"}[s] }
+
+// Journal describes a journal and the node that writes it.
+type Journal struct {
+	ID             JournalID
+	Revision       int64 // The config store revision of the last change.
+	CreateRevision int64
+	Node           string
+	Address        string
+	Group          string
+	State          JournalState
+	End            uint64
+	Draining       bool
+}
+
+// ReplicaID names a member of a journal group.
+type ReplicaID struct {
+	Group  string
+	Member int
+}
+
+func (id ReplicaID) String() string { return fmt.Sprintf("%s/%d", id.Group, id.Member) }
+
+// Replica describes a member of a journal group.
+type Replica struct {
+	ID         ReplicaID
+	Revision   int64
+	GroupSize  int
+	Address    string
+	DiskID     uint64
+	Rebuilding bool
+	Draining   bool
+}
+
+// State is a consistent, immutable snapshot of the config store. Successive
+// snapshots share the records that did not change.
+type State struct {
+	Revision  int64
+	ClusterID uint64
+	Ranges    []*Range
+	Journals  map[JournalID]*Journal
+	Replicas  map[ReplicaID]*Replica
+}
+
+// NewState returns the state of a new cluster.
+func NewState(clusterID uint64, rangeCount int) *State {
+	state := &State{ClusterID: clusterID, Ranges: make([]*Range, rangeCount),
+		Journals: map[JournalID]*Journal{}, Replicas: map[ReplicaID]*Replica{}}
+	for index := range state.Ranges {
+		state.Ranges[index] = &Range{Index: uint32(index)}
+	}
+	return state
+}
+
+// Clone returns a copy whose records can be replaced.
+func (s *State) Clone() *State {
+	return &State{s.Revision, s.ClusterID, slices.Clone(s.Ranges), maps.Clone(s.Journals), maps.Clone(s.Replicas)}
+}
+
+// IsOpen reports whether the journal is open. An absent journal is sealed.
+func (s *State) IsOpen(id JournalID) bool {
+	journal := s.Journals[id]
+	return journal != nil && journal.State == Open
+}
+
+// ListJournals returns the journals in the order of their creation.
+func (s *State) ListJournals() []*Journal {
+	return slices.SortedFunc(maps.Values(s.Journals), func(a, b *Journal) int {
+		return cmp.Or(cmp.Compare(a.CreateRevision, b.CreateRevision), cmp.Compare(a.ID, b.ID))
+	})
+}
+
+// ListMembers returns the members of a group by index. It returns nil until
+// every member has registered.
+func (s *State) ListMembers(group string) []*Replica {
+	first := s.Replicas[ReplicaID{group, 0}]
+	if first == nil {
+		return nil
+	}
+	members := make([]*Replica, first.GroupSize)
+	for index := range members {
+		if members[index] = s.Replicas[ReplicaID{group, index}]; members[index] == nil {
+			return nil
+		}
+	}
+	return members
+}
+
+// IsReady reports whether every range has an open owner and no pending slice.
+func (s *State) IsReady() bool {
+	return !slices.ContainsFunc(s.Ranges, func(r *Range) bool { return !s.IsOpen(r.Owner) || len(r.Pending) > 0 })
+}
+
+// Majority returns the size of a quorum in a group of groupSize members.
+func Majority(groupSize int) int { return groupSize/2 + 1 }

@@ -1,0 +1,141 @@
+package configstore
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+const (
+	formatVersion = 1
+
+	// statePrefix contains the keys that make up a cluster.State.
+	statePrefix   = "/phasordb/state/"
+	clusterKey    = statePrefix + "cluster"
+	rangePrefix   = statePrefix + "range/"
+	journalPrefix = statePrefix + "journal/"
+	replicaPrefix = statePrefix + "replica/"
+	leaderPrefix  = "/phasordb/leader/"
+)
+
+func rangeKey(index uint32) string           { return fmt.Sprintf("%s%d", rangePrefix, index) }
+func journalKey(id cluster.JournalID) string { return journalPrefix + id.String() }
+func replicaKey(id cluster.ReplicaID) string { return replicaPrefix + id.String() }
+
+func marshal(message interface{ MarshalVT() ([]byte, error) }) string {
+	encoded, _ := message.MarshalVT() // The generated code has no failure path for these messages.
+	return string(encoded)
+}
+
+func encodeRange(r *cluster.Range) string {
+	record := &pb.RangeRecord{Epoch: r.Epoch, Owner: uint64(r.Owner), Root: r.Root,
+		FlushedEpoch: r.Flushed.Epoch, FlushedSequence: r.Flushed.Sequence}
+	for _, slice := range r.Pending {
+		record.Pending = append(record.Pending, &pb.Slice{Journal: uint64(slice.Journal), Epoch: slice.Epoch, End: slice.End})
+	}
+	return marshal(record)
+}
+
+func encodeJournal(j *cluster.Journal) string {
+	return marshal(&pb.JournalRecord{Node: j.Node, Address: j.Address, Group: j.Group,
+		State: pb.JournalState(j.State), End: j.End, Draining: j.Draining})
+}
+
+func encodeReplica(r *cluster.Replica) string {
+	return marshal(&pb.ReplicaRecord{Group: r.ID.Group, Member: uint32(r.ID.Member), GroupSize: uint32(r.GroupSize),
+		Address: r.Address, DiskId: r.DiskID, Rebuilding: r.Rebuilding, Draining: r.Draining})
+}
+
+// decodeState decodes a listing of statePrefix, in which clusterKey sorts first.
+func decodeState(entries []*mvccpb.KeyValue, revision int64) (*cluster.State, error) {
+	if len(entries) == 0 || string(entries[0].Key) != clusterKey {
+		return nil, fmt.Errorf("key %s is absent: no coordinator has created the cluster yet", clusterKey)
+	}
+	var config pb.ClusterConfig
+	if err := config.UnmarshalVT(entries[0].Value); err != nil {
+		return nil, fmt.Errorf("decode key %s: %w", clusterKey, err)
+	}
+	if config.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("config store has format version %d, this program supports %d", config.FormatVersion, formatVersion)
+	}
+	state := cluster.NewState(config.Id, int(config.RangeCount))
+	state.Revision = revision
+	for _, entry := range entries[1:] {
+		if err := applyEntry(state, entry, false); err != nil {
+			return nil, err
+		}
+	}
+	return state, nil
+}
+
+// applyEntry stores one key in state. Only journal keys are ever deleted.
+func applyEntry(state *cluster.State, entry *mvccpb.KeyValue, isDeleted bool) (err error) {
+	key := string(entry.Key)
+	if suffix, ok := strings.CutPrefix(key, journalPrefix); ok {
+		err = applyJournal(state, suffix, entry, isDeleted)
+	} else if isDeleted {
+		err = fmt.Errorf("the key was deleted")
+	} else if suffix, ok := strings.CutPrefix(key, rangePrefix); ok {
+		err = applyRange(state, suffix, entry)
+	} else if strings.HasPrefix(key, replicaPrefix) {
+		err = applyReplica(state, entry)
+	}
+	if err != nil {
+		return fmt.Errorf("apply key %s at revision %d: %w", key, entry.ModRevision, err)
+	}
+	return nil
+}
+
+func applyRange(state *cluster.State, suffix string, entry *mvccpb.KeyValue) error {
+	index, err := strconv.Atoi(suffix)
+	if err != nil || index < 0 || index >= len(state.Ranges) {
+		return fmt.Errorf("range index is not in [0, %d)", len(state.Ranges))
+	}
+	var record pb.RangeRecord
+	if err := record.UnmarshalVT(entry.Value); err != nil {
+		return err
+	}
+	r := &cluster.Range{Index: uint32(index), Revision: entry.ModRevision, Epoch: record.Epoch, Owner: cluster.JournalID(record.Owner),
+		Root: record.Root, Flushed: cluster.Position{Epoch: record.FlushedEpoch, Sequence: record.FlushedSequence}}
+	for _, slice := range record.Pending {
+		r.Pending = append(r.Pending, cluster.Slice{Journal: cluster.JournalID(slice.Journal), Epoch: slice.Epoch, End: slice.End})
+	}
+	state.Ranges[index] = r
+	return nil
+}
+
+func applyJournal(state *cluster.State, suffix string, entry *mvccpb.KeyValue, isDeleted bool) error {
+	number, err := strconv.ParseUint(suffix, 16, 64)
+	if err != nil {
+		return err
+	}
+	id := cluster.JournalID(number)
+	if isDeleted {
+		delete(state.Journals, id)
+		return nil
+	}
+	var record pb.JournalRecord
+	if err := record.UnmarshalVT(entry.Value); err != nil {
+		return err
+	}
+	state.Journals[id] = &cluster.Journal{ID: id, Revision: entry.ModRevision, CreateRevision: entry.CreateRevision,
+		Node: record.Node, Address: record.Address, Group: record.Group,
+		State: cluster.JournalState(record.State), End: record.End, Draining: record.Draining}
+	return nil
+}
+
+func applyReplica(state *cluster.State, entry *mvccpb.KeyValue) error {
+	var record pb.ReplicaRecord
+	if err := record.UnmarshalVT(entry.Value); err != nil {
+		return err
+	}
+	id := cluster.ReplicaID{Group: record.Group, Member: int(record.Member)}
+	state.Replicas[id] = &cluster.Replica{ID: id, Revision: entry.ModRevision, GroupSize: int(record.GroupSize),
+		Address: record.Address, DiskID: record.DiskId, Rebuilding: record.Rebuilding, Draining: record.Draining}
+	return nil
+}

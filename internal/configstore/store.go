@@ -1,0 +1,120 @@
+// Package configstore keeps the cluster state in etcd. Every server mirrors the
+// whole state in memory, decides from the mirror, and commits its decisions by
+// compare-and-swap, so a stale mirror can delay a change but not corrupt it.
+package configstore
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
+
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+const (
+	// etcd holds a proposal that went to a dead leader for 7 s, so requests are
+	// abandoned early, with a timeout that grows for a store that is merely slow.
+	minRequestTimeout = 200 * time.Millisecond
+	maxRequestTimeout = 5 * time.Second
+	retryDelay        = 10 * time.Millisecond
+	maxRetryDelay     = 250 * time.Millisecond
+)
+
+// Store is a connection to the config store, with its mirror.
+type Store struct {
+	// members has one client for each endpoint, so that a paused member can be bypassed.
+	members   []*clientv3.Client
+	preferred atomic.Int32
+	cancel    context.CancelFunc
+
+	mirrorMutex sync.Mutex
+	current     atomic.Pointer[snapshot]
+}
+
+// Dial prepares connections to the etcd endpoints (host:port). It does not wait for them.
+func Dial(endpoints []string, tlsConfig *tls.Config) (*Store, error) {
+	if len(endpoints) == 0 {
+		return nil, fmt.Errorf("no etcd endpoint is configured")
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Store{cancel: cancel}
+	reconnect := grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: 2 * time.Second,
+		Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second}})
+	for _, endpoint := range endpoints {
+		member, err := clientv3.New(clientv3.Config{
+			Endpoints: []string{endpoint}, TLS: tlsConfig, Context: ctx, Logger: zap.NewNop(),
+			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second, DialOptions: []grpc.DialOption{reconnect},
+		})
+		if err != nil {
+			s.Close()
+			return nil, fmt.Errorf("configure etcd endpoint %s: %w", endpoint, err)
+		}
+		s.members = append(s.members, member)
+	}
+	return s, nil
+}
+
+// Close ends the mirror and the connections.
+func (s *Store) Close() {
+	s.cancel()
+	for _, member := range s.members {
+		_ = member.Close()
+	}
+}
+
+// CreateCluster initializes the config store, unless that was done before.
+func (s *Store) CreateCluster(ctx context.Context, rangeCount int) error {
+	config := marshal(&pb.ClusterConfig{FormatVersion: formatVersion, Id: rand.Uint64(), RangeCount: uint32(rangeCount)})
+	return s.retry(ctx, "create the cluster", minRequestTimeout, func(ctx context.Context, member *clientv3.Client) error {
+		_, err := member.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(clusterKey), "=", 0)).
+			Then(clientv3.OpPut(clusterKey, config)).Commit()
+		return err
+	})
+}
+
+// pickMember returns the preferred member, or the next one that is connected.
+func (s *Store) pickMember() int {
+	preferred := int(s.preferred.Load())
+	for offset := range s.members {
+		index := (preferred + offset) % len(s.members)
+		if s.members[index].ActiveConnection().GetState() == connectivity.Ready {
+			return index
+		}
+	}
+	return preferred
+}
+
+// retry runs an idempotent request until it succeeds or ctx ends.
+func (s *Store) retry(ctx context.Context, operation string, timeout time.Duration, request func(context.Context, *clientv3.Client) error) error {
+	for attempt := 1; ; attempt++ {
+		index := s.pickMember()
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		err := request(attemptContext, s.members[index])
+		if attemptContext.Err() != nil {
+			timeout = max(timeout, min(timeout*5/4, maxRequestTimeout))
+		}
+		cancel()
+		if err == nil {
+			return nil
+		}
+		s.preferred.Store(int32((index + 1) % len(s.members)))
+		if attempt%16 == 0 {
+			slog.Warn("config store request keeps failing", "operation", operation, "attempts", attempt, "error", err)
+		}
+		if !clock.Sleep(ctx, min(retryDelay*time.Duration(attempt), maxRetryDelay)) {
+			return fmt.Errorf("%s: %w (last error: %w)", operation, ctx.Err(), err)
+		}
+	}
+}

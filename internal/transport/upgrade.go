@@ -1,0 +1,100 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// The paths of the framed streams.
+const (
+	WritePath  = "/v1/stream/write"
+	AppendPath = "/v1/stream/append"
+)
+
+const (
+	upgradeProtocol = "phasordb.v1"
+	upgradeTimeout  = 2 * time.Second
+)
+
+// DialFramed opens the framed stream at path. The connection closes when ctx ends.
+func (d *Dialer) DialFramed(ctx context.Context, address, path string) (*Conn, error) {
+	socket, err := d.pool.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	conn, err := d.upgrade(socket, address, path)
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("open stream %s%s: %w", address, path, err)
+	}
+	return conn, nil
+}
+
+func (d *Dialer) upgrade(conn net.Conn, address, path string) (*Conn, error) {
+	request, err := http.NewRequest(http.MethodGet, d.URL(address)+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", upgradeProtocol)
+	d.authorize(request)
+	if d.tlsConfig != nil {
+		config := d.tlsConfig.Clone()
+		if config.ServerName == "" {
+			config.ServerName = request.URL.Hostname()
+		}
+		conn = tls.Client(conn, config)
+	}
+	_ = conn.SetDeadline(time.Now().Add(upgradeTimeout))
+	if err := request.Write(conn); err != nil {
+		return nil, err
+	}
+	reader := bufio.NewReader(conn)
+	response, err := http.ReadResponse(reader, request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		code := series.CodeUnavailable
+		switch response.StatusCode {
+		case http.StatusUnauthorized:
+			code = series.CodeUnauthorized
+		case http.StatusForbidden:
+			code = series.CodeForbidden
+		}
+		body, _ := io.ReadAll(io.LimitReader(response.Body, 512))
+		return nil, series.Errorf(code, "%s: %s", response.Status, body)
+	}
+	return newConn(conn, reader), conn.SetDeadline(time.Time{})
+}
+
+// FramedHandler returns the handler of a framed stream. The connection closes
+// when serve returns or the server stops.
+func FramedHandler(serve func(context.Context, *Conn)) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Header.Get("Upgrade") != upgradeProtocol {
+			http.Error(writer, "expected the header Upgrade: "+upgradeProtocol, http.StatusUpgradeRequired)
+			return
+		}
+		socket, buffered, err := http.NewResponseController(writer).Hijack()
+		if err != nil {
+			http.Error(writer, "a framed stream requires HTTP/1.1: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		conn := newConn(socket, buffered.Reader)
+		defer conn.Close()
+		defer context.AfterFunc(request.Context(), conn.Close)()
+		conn.SendFrame([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + upgradeProtocol + "\r\n\r\n"))
+		serve(request.Context(), conn)
+	})
+}
