@@ -1,0 +1,174 @@
+// Package memtable holds the mutations of a stream that are not yet in its tree.
+//
+// Invariant: chunks, deletions and the tail keep the order of the mutations.
+// For one timestamp, the last of them wins.
+package memtable
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"unsafe"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	chunkBytes   = int(unsafe.Sizeof(Chunk{}))
+	minTailBytes = 32
+	// fullTailBytes is an allocation size class that holds ChunkPoints float32 points.
+	fullTailBytes = ChunkPoints*5 + ChunkPoints/4
+)
+
+// Buffer accumulates the ordered mutations of one stream. The zero value is
+// empty. It is not safe for concurrent use. It has the size of one cache line,
+// and AppendPoint touches only that and the end of the tail.
+type Buffer struct {
+	tail           []byte
+	lastTime       int64
+	lastDifference int64
+	tailCount      int32
+	tailLimit      int32 // The tailCount at which the tail is compressed; 0 before the first point.
+	sealedBytes    int
+	sealed         *sealedMutations
+}
+
+// sealedMutations is everything that precedes the tail. Its slices only grow,
+// so a Delta can share them.
+type sealedMutations struct {
+	deletesStream bool
+	stream        *series.Stream
+	chunks        []Chunk
+	deletions     []Deletion
+}
+
+// AppendPoint writes one point, in any time order.
+func (b *Buffer) AppendPoint(time int64, value float64) {
+	if b.tailCount == b.tailLimit || cap(b.tail)-len(b.tail) < maxPointBytes {
+		b.reserveTail()
+	}
+	difference := time - b.lastTime
+	// Assigning only the length avoids a write barrier.
+	b.tail = b.tail[:len(appendTailPoint(b.tail, difference-b.lastDifference, value))]
+	b.lastTime, b.lastDifference = time, difference
+	b.tailCount++
+}
+
+// reserveTail makes room for one point. Streams that receive the same frames
+// get random first limits and capacities, so that they do not all compress or
+// allocate in the same frame.
+func (b *Buffer) reserveTail() {
+	if b.tailLimit == 0 {
+		b.tailLimit = ChunkPoints - rand.Int32N(ChunkPoints/2)
+	} else if b.tailCount == b.tailLimit {
+		b.sealTail()
+		b.tailLimit = ChunkPoints
+	}
+	capacity := cap(b.tail)
+	switch {
+	case capacity-len(b.tail) >= maxPointBytes:
+		return
+	case capacity == 0:
+		capacity = minTailBytes
+	case capacity < fullTailBytes:
+		capacity = min(2*capacity+rand.IntN(4*capacity), fullTailBytes)
+	default:
+		capacity += capacity / 4
+	}
+	b.tail = append(slices.Grow([]byte(nil), capacity), b.tail...)
+}
+
+// Append writes the points (times[i], values[i]) in index order, in any time
+// order. It retains neither slice.
+func (b *Buffer) Append(times []int64, values []float64) {
+	for index := 0; index < len(times); {
+		end := index + ChunkPoints
+		if end <= len(times) && (b.tailCount == 0 || b.tailCount == b.tailLimit) && countAscending(times[index:end]) == ChunkPoints {
+			b.sealTail()
+			b.setChunks(appendChunks(b.getSealed().chunks, series.Points{Times: times[index:end], Values: values[index:end]}))
+			index = end
+			continue
+		}
+		b.AppendPoint(times[index], values[index])
+		index++
+	}
+}
+
+func (b *Buffer) getSealed() *sealedMutations {
+	if b.sealed == nil {
+		b.sealed = new(sealedMutations)
+		b.sealedBytes = int(unsafe.Sizeof(*b.sealed))
+	}
+	return b.sealed
+}
+
+func (b *Buffer) sealTail() {
+	if b.tailCount > 0 {
+		b.setChunks(appendTailChunks(b.getSealed().chunks, b.tail, int(b.tailCount)))
+		b.tail, b.tailCount, b.lastTime, b.lastDifference = b.tail[:0], 0, 0, 0
+	}
+}
+
+// setChunks replaces the chunk list by an extension of it.
+func (b *Buffer) setChunks(chunks []Chunk) {
+	b.sealedBytes += (cap(chunks) - cap(b.sealed.chunks)) * chunkBytes
+	for index := len(b.sealed.chunks); index < len(chunks); index++ {
+		b.sealedBytes += cap(chunks[index].Block)
+	}
+	b.sealed.chunks = chunks
+}
+
+// DeleteInterval deletes the earlier written points in interval, including
+// those in older deltas and in the tree.
+func (b *Buffer) DeleteInterval(interval series.Interval) {
+	if interval.End <= interval.Start {
+		return
+	}
+	b.sealTail()
+	sealed := b.getSealed()
+	sealed.deletions = append(sealed.deletions, Deletion{Interval: interval, ChunkCount: len(sealed.chunks)})
+	b.sealedBytes += int(unsafe.Sizeof(Deletion{}))
+}
+
+// DeleteStream deletes all earlier written points and the metadata.
+func (b *Buffer) DeleteStream() {
+	*b = Buffer{}
+	b.getSealed().deletesStream = true
+}
+
+// Describe sets the metadata if the stream has none, here, in an older delta or
+// in the tree. It retains stream.Tags, which must not change afterwards.
+func (b *Buffer) Describe(stream series.Stream) {
+	if sealed := b.getSealed(); sealed.stream == nil {
+		sealed.stream = new(stream)
+		b.sealedBytes += int(unsafe.Sizeof(stream)) + len(stream.Name)
+		for key, value := range stream.Tags {
+			b.sealedBytes += len(key) + len(value)
+		}
+	}
+}
+
+// IsEmpty reports whether the buffer holds no mutation.
+func (b *Buffer) IsEmpty() bool { return b.tailCount == 0 && b.sealed == nil }
+
+// SizeBytes returns the heap memory that the buffer references, in constant time.
+func (b *Buffer) SizeBytes() int { return b.sealedBytes + cap(b.tail) }
+
+// Snapshot returns the current mutations. It copies only the tail.
+func (b *Buffer) Snapshot() Delta { return b.buildDelta(bytes.Clone(b.tail)) }
+
+// Take returns the current mutations and empties the buffer, in constant time.
+func (b *Buffer) Take() Delta {
+	delta := b.buildDelta(b.tail)
+	*b = Buffer{}
+	return delta
+}
+
+func (b *Buffer) buildDelta(tail []byte) Delta {
+	delta := Delta{tail: tail, tailCount: int(b.tailCount), sizeBytes: b.sealedBytes + cap(tail)}
+	if b.sealed != nil {
+		delta.sealedMutations = *b.sealed
+		delta.chunks, delta.deletions = slices.Clip(delta.chunks), slices.Clip(delta.deletions)
+	}
+	return delta
+}

@@ -1,0 +1,120 @@
+package memtable
+
+import (
+	"encoding/binary"
+
+	"github.com/phasordb/phasordb/internal/storage/summary"
+	"github.com/phasordb/phasordb/internal/storage/wire"
+	"github.com/phasordb/phasordb/series"
+)
+
+// The header of the stored form. See docs/formats/tree.md.
+const (
+	deltaVersion      = 1
+	flagDeletesStream = 1
+	flagDescribed     = 2
+)
+
+// Delta is an immutable sequence of mutations of one stream, safe for
+// concurrent use. They apply in this order: DeletesStream, Stream, Chunks
+// interleaved with Deletions, DecodeTail. The zero value changes nothing.
+type Delta struct {
+	sealedMutations
+	tail      []byte
+	tailCount int
+	sizeBytes int
+}
+
+// Deletion removes the points in Interval from everything older than its Delta
+// and from the first ChunkCount chunks of that Delta.
+type Deletion struct {
+	series.Interval
+	ChunkCount int
+}
+
+// DeletesStream reports whether the delta first discards all older points and metadata.
+func (d Delta) DeletesStream() bool { return d.deletesStream }
+
+// Stream returns the metadata to store if the stream has none, or nil.
+func (d Delta) Stream() *series.Stream { return d.stream }
+
+// Chunks returns the compressed points, oldest write first. Chunks can overlap in time.
+func (d Delta) Chunks() []Chunk { return d.chunks }
+
+// Deletions returns the interval deletions, oldest first.
+func (d Delta) Deletions() []Deletion { return d.deletions }
+
+// HasPoints reports whether the delta writes a point.
+func (d Delta) HasPoints() bool { return d.tailCount > 0 || len(d.chunks) > 0 }
+
+// DecodeTail returns the newest writes in new slices, with strictly increasing times.
+func (d Delta) DecodeTail() series.Points {
+	times, values := make([]int64, d.tailCount), make([]float64, d.tailCount)
+	decodeTail(d.tail, times, values)
+	return sortPoints(times, values)
+}
+
+// SizeBytes returns the memory that the delta references.
+func (d Delta) SizeBytes() int { return d.sizeBytes }
+
+// AppendBinary appends the stored form of the delta, in which the tail is compressed.
+func (d Delta) AppendBinary(buffer []byte) []byte {
+	start, chunks, flags := len(buffer), d.chunks, byte(0)
+	if d.tailCount > 0 {
+		chunks = appendTailChunks(chunks, d.tail, d.tailCount) // Copies the list: its capacity is clipped.
+	}
+	if d.deletesStream {
+		flags |= flagDeletesStream
+	}
+	if d.stream != nil {
+		flags |= flagDescribed
+	}
+	buffer = append(buffer, deltaVersion, flags)
+	if d.stream != nil {
+		buffer = wire.AppendStream(buffer, *d.stream)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(chunks)))
+	previousTime := int64(0)
+	for index := range chunks {
+		buffer = wire.AppendBytes(chunks[index].Append(buffer, previousTime), chunks[index].Block)
+		previousTime = chunks[index].Last
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(d.deletions)))
+	for _, deletion := range d.deletions {
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(deletion.Start))
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(deletion.End))
+		buffer = binary.AppendUvarint(buffer, uint64(deletion.ChunkCount))
+	}
+	return wire.AppendChecksum(buffer, start)
+}
+
+// ParseDelta parses exactly what AppendBinary appended. The result aliases
+// data. Every error has series.CodeDataLoss.
+func ParseDelta(data []byte) (Delta, error) {
+	decoder := wire.NewCheckedDecoder(data, deltaVersion)
+	flags := decoder.ReadBounded(flagDeletesStream | flagDescribed)
+	delta := Delta{sizeBytes: len(data)}
+	delta.deletesStream = flags&flagDeletesStream != 0
+	if flags&flagDescribed != 0 {
+		delta.stream = new(decoder.ReadStream())
+	}
+	delta.chunks = make([]Chunk, decoder.ReadCount(summary.MinEncodedBytes+1))
+	previousTime := int64(0)
+	for index := range delta.chunks {
+		delta.chunks[index] = Chunk{Summary: summary.Read(decoder, previousTime), Block: decoder.ReadBytes()}
+		previousTime = delta.chunks[index].Last
+	}
+	delta.deletions = make([]Deletion, decoder.ReadCount(17))
+	for index := range delta.deletions {
+		interval := series.Interval{Start: int64(decoder.ReadUint64()), End: int64(decoder.ReadUint64())}
+		if interval.End <= interval.Start {
+			decoder.Failf("deletion is empty: start=%d end=%d", interval.Start, interval.End)
+		}
+		delta.deletions[index] = Deletion{Interval: interval, ChunkCount: decoder.ReadBounded(len(delta.chunks))}
+	}
+	if err := decoder.Finish(); err != nil {
+		return Delta{}, series.Errorf(series.CodeDataLoss, "parse delta of %d bytes: %v", len(data), err)
+	}
+	delta.sizeBytes += len(delta.chunks) * chunkBytes
+	return delta, nil
+}
