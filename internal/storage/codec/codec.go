@@ -1,12 +1,17 @@
 // Package codec compresses a block of points losslessly, bit for bit.
+//
+// Times and values are separate columns. Values are mapped to integers, whose
+// deltas are predicted, and the residuals are coded in small adaptive groups.
+// docs/formats/leaf.md specifies the format. A block has no checksum: the
+// structure that contains it has one.
 package codec
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
-	"math/bits"
+	"slices"
+	"sync"
 )
 
 // MaxPoints is the largest number of points in a block.
@@ -15,44 +20,75 @@ const MaxPoints = 8192
 // ErrCorrupt is matched by every error of Decode.
 var ErrCorrupt = errors.New("corrupt block")
 
-// Append appends the encoding of 1 to MaxPoints points to buffer and returns
-// the extended slice. The times must be strictly increasing.
-func Append(buffer []byte, times []int64, values []float64) []byte {
-	if len(times) == 0 || len(times) > MaxPoints || len(times) != len(values) {
-		panic(fmt.Sprintf("codec.Append: len(times)=%d len(values)=%d, expected equal lengths from 1 to %d", len(times), len(values), MaxPoints))
-	}
-	buffer = binary.AppendUvarint(buffer, uint64(len(times)))
-	var previousTime, previousDelta int64
-	var previousBits uint64
-	for index, time := range times {
-		delta, valueBits := time-previousTime, math.Float64bits(values[index])
-		buffer = binary.AppendVarint(buffer, delta-previousDelta)
-		buffer = binary.AppendUvarint(buffer, bits.RotateLeft64(valueBits^previousBits, -29))
-		previousTime, previousDelta, previousBits = time, delta, valueBits
-	}
-	return buffer
+// The fields of the first byte of a block.
+const (
+	headerMappingMask   = 0b11
+	headerFloat32       = 1 << 2
+	headerExceptions    = 1 << 3
+	headerIrregularTime = 1 << 4
+	headerVersionShift  = 5
+	formatVersion       = 1
+)
+
+// workspace is the temporary memory of one call of Append or Decode.
+type workspace struct {
+	deltas      [MaxPoints]int64
+	corrections [MaxPoints]int64
+	// exceptions holds the indexes of the values that the mapping cannot represent.
+	exceptions []uint16
+	// block is the encoder's output or the decoder's padded input.
+	block []byte
 }
 
-// Decode appends the points of block to times and values.
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+// Append appends the encoding of the points to buffer and returns the extended
+// slice. It panics unless times and values have the same length, from 1 to
+// MaxPoints. Any times are stored exactly, but increasing ones compress best.
+// It retains no argument, and allocates only to extend buffer.
+func Append(buffer []byte, times []int64, values []float64) []byte {
+	if len(times) == 0 || len(times) > MaxPoints || len(times) != len(values) {
+		panic(fmt.Sprintf("codec.Append: len(times)=%d len(values)=%d, expected equal lengths from 1 to %d",
+			len(times), len(values), MaxPoints))
+	}
+	work := workspaces.Get().(*workspace)
+	defer workspaces.Put(work)
+	block := binary.AppendUvarint(append(work.block[:0], 0), uint64(len(times)))
+	block, timeFlags := work.appendTimes(block, times)
+	block, valueFlags := work.appendValues(block, values)
+	block[0] = formatVersion<<headerVersionShift | timeFlags | valueFlags
+	work.block = block
+	return append(buffer, block...)
+}
+
+// Decode appends the points of block to times and values, and returns the
+// extended slices. After an error, it returns them with their original lengths.
+// It never panics, and allocates only to extend times and values.
 func Decode(block []byte, times []int64, values []float64) ([]int64, []float64, error) {
-	pointCount, size := binary.Uvarint(block)
-	if size <= 0 || pointCount == 0 || pointCount > MaxPoints {
-		return times, values, fmt.Errorf("decode block: pointCount=%d: %w", pointCount, ErrCorrupt)
+	work := workspaces.Get().(*workspace)
+	defer workspaces.Put(work)
+	work.block = append(append(work.block[:0], block...), make([]byte, windowBytes)...)
+	input := reader{padded: work.block, size: len(block)}
+
+	header, pointCount := input.readByte(), input.readUvarint()
+	if version := header >> headerVersionShift; version != formatVersion {
+		input.fail("version=%d, expected %d", version, formatVersion)
 	}
-	block = block[size:]
-	var time, delta int64
-	var valueBits uint64
-	for range pointCount {
-		deltaChange, timeSize := binary.Varint(block)
-		difference, valueSize := binary.Uvarint(block[max(timeSize, 0):])
-		if timeSize <= 0 || valueSize <= 0 {
-			return times, values, fmt.Errorf("decode block: truncated: %w", ErrCorrupt)
-		}
-		block = block[timeSize+valueSize:]
-		delta += deltaChange
-		time += delta
-		valueBits ^= bits.RotateLeft64(difference, 29)
-		times, values = append(times, time), append(values, math.Float64frombits(valueBits))
+	if pointCount == 0 || pointCount > MaxPoints {
+		input.fail("pointCount=%d, expected 1 to %d", pointCount, MaxPoints)
 	}
-	return times, values, nil
+	if input.err != nil {
+		return times, values, input.err
+	}
+	count := int(pointCount)
+	times, values = slices.Grow(times, count), slices.Grow(values, count)
+	input.readTimes(header, times[len(times):][:count])
+	work.readValues(&input, header, values[len(values):][:count])
+	if input.offset != input.size {
+		input.fail("%d trailing bytes", input.size-input.offset)
+	}
+	if input.err != nil {
+		return times, values, input.err
+	}
+	return times[:len(times)+count], values[:len(values)+count], nil
 }
