@@ -55,53 +55,57 @@ func (b bitWriter) packBits(output *window, group []int64, width uint) bitWriter
 		}
 		return b
 	}
-	width &= 63
+	// Multiplications replace variable shifts, which need a fixed register on amd64.
 	scale := int64(1) << width
 	mask := scale - 1
-	if width <= maxFieldBits/4 {
-		for ; len(group) >= 4; group = group[4:] {
-			low, high := group[0]&mask+group[1]&mask*scale, group[2]&mask+group[3]&mask*scale
-			b = b.writeBits(output, uint64(low+high*scale*scale), 4*width)
+	switch {
+	case len(group) == groupSize && width <= maxFieldBits/4:
+		values := (*[groupSize]int64)(group)
+		for index := 0; index <= groupSize-4; index += 4 {
+			word := ((values[index+3]&mask*scale+values[index+2]&mask)*scale+values[index+1]&mask)*scale + values[index]&mask
+			b = b.writeBits(output, uint64(word), 4*width)
 		}
-	} else if width <= maxFieldBits/2 {
-		for ; len(group) >= 2; group = group[2:] {
-			b = b.writeBits(output, uint64(group[0]&mask+group[1]&mask*scale), 2*width)
+	case len(group) == groupSize && width <= maxFieldBits/2:
+		values := (*[groupSize]int64)(group)
+		for index := 0; index <= groupSize-2; index += 2 {
+			b = b.writeBits(output, uint64(values[index+1]&mask*scale+values[index]&mask), 2*width)
 		}
-	}
-	for _, value := range group {
-		b = b.writeBits(output, uint64(value&mask), width)
+	default:
+		for _, value := range group {
+			b = b.writeBits(output, uint64(value&mask), width)
+		}
 	}
 	return b
 }
 
-// unpackBits reads a field of width bits into each element of group, and
-// returns the position that follows them.
-func (w *window) unpackBits(position uint, group []int64, width uint) uint {
-	if width > maxFieldBits {
-		for index := range group {
-			group[index] = int64(w.loadWideBits(position, width))
-			position += width
-		}
-		return position
-	}
-	width &= 63
-	mask := uint64(1)<<width - 1
-	if width <= maxFieldBits/4 {
-		for ; len(group) >= 4; group = group[4:] {
-			word := w.loadBits(position)
-			group[0] = int64(word & mask)
-			word >>= width
-			group[1] = int64(word & mask)
-			word >>= width
-			group[2] = int64(word & mask)
-			word >>= width
-			group[3] = int64(word & mask)
+// unpackBits reads a two's complement field of width bits into each element of group.
+func (w *window) unpackBits(position uint, group []int64, width uint) {
+	// A multiplication moves a field to the top of a word, and a shift extends its sign.
+	shift := (64 - width) & 63
+	scale0 := int64(1) << shift
+	switch {
+	case width == 0:
+		clear(group)
+	case len(group) == groupSize && width <= maxFieldBits/4:
+		values := (*[groupSize]int64)(group)
+		scale1, scale2, scale3 := int64(1)<<(-2*int(width)&63), int64(1)<<(-3*int(width)&63), int64(1)<<(-4*int(width)&63)
+		for index := 0; index <= groupSize-4; index += 4 {
+			word := int64(w.loadBits(position))
+			values[index] = word * scale0 >> shift
+			values[index+1] = word * scale1 >> shift
+			values[index+2] = word * scale2 >> shift
+			values[index+3] = word * scale3 >> shift
 			position += 4 * width
 		}
+	case width <= maxFieldBits:
+		for index := range group {
+			group[index] = int64(w.loadBits(position)) * scale0 >> shift
+			position += width
+		}
+	default:
+		for index := range group {
+			group[index] = int64(w.loadWideBits(position, width)) * scale0 >> shift
+			position += width
+		}
 	}
-	for index := range group {
-		group[index] = int64(w.loadBits(position) & mask)
-		position += width
-	}
-	return position
 }

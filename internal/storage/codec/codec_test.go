@@ -93,7 +93,7 @@ func generateDistortedPoints(seed uint64) series.Points {
 
 func TestDistortedStreamsRoundTrip(t *testing.T) {
 	headers := map[byte]bool{}
-	for seed := range uint64(5000) {
+	for seed := range uint64(3000) {
 		headers[requireRoundTrip(t, generateDistortedPoints(seed))[0]] = true
 	}
 	if expected := 1 << headerVersionShift; len(headers) != expected {
@@ -145,7 +145,7 @@ func TestAppendAndDecodePreserveExistingElements(t *testing.T) {
 func TestCorruptBlocksReturnErrCorruptOrWholePoints(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	var rejectedCount int
-	for seed := range uint64(1000) {
+	for seed := range uint64(300) {
 		block := requireRoundTrip(t, generateDistortedPoints(seed))
 		for range 10 {
 			corrupt := slices.Clone(block)

@@ -74,9 +74,11 @@ var valueModels = map[string]valueModel{
 	"waveform32": func(random *rand.Rand, frame, _ float64) float64 {
 		return roundToFloat32(170*math.Sin(frame*2*math.Pi/128) + 0.05*random.NormFloat64())
 	},
-	"decimal":   func(random *rand.Rand, frame, _ float64) float64 { return generateCount(random, frame) / 1000 },
-	"decimal32": func(random *rand.Rand, frame, _ float64) float64 { return roundToFloat32(generateCount(random, frame) / 1000) },
-	"scaled":    func(random *rand.Rand, frame, _ float64) float64 { return generateCount(random, frame) * (math.Pi / 7) },
+	"decimal": func(random *rand.Rand, frame, _ float64) float64 { return generateCount(random, frame) / 1000 },
+	"decimal32": func(random *rand.Rand, frame, _ float64) float64 {
+		return roundToFloat32(generateCount(random, frame) / 1000)
+	},
+	"scaled": func(random *rand.Rand, frame, _ float64) float64 { return generateCount(random, frame) * (math.Pi / 7) },
 	"scaled32": func(random *rand.Rand, frame, _ float64) float64 {
 		return roundToFloat32(generateCount(random, frame) * (math.Pi / 7))
 	},

@@ -23,7 +23,7 @@ const (
 )
 
 // mapping converts between values and integers. A value that it cannot
-// represent exactly is an exception, and NaN always is one.
+// represent exactly is an exception. So is NaN, which would disturb the deltas.
 type mapping struct {
 	kind mappingKind
 	// isFloat32 is set if the values are rounded to float32.
@@ -77,16 +77,8 @@ func (r *reader) readMapping(header byte) mapping {
 func (m mapping) mapValues(values []float64, deltas, corrections []int64, exceptions []uint16) []uint16 {
 	var previous int64
 	deltas = deltas[:len(values)]
-	if m.kind == orderedMapping && m.isFloat32 { // The usual case has its own loop.
-		for index, value := range values {
-			if float64(float32(value)) != value {
-				deltas[index], exceptions = 0, append(exceptions, uint16(index))
-				continue
-			}
-			integer := orderFloat32(float32(value))
-			deltas[index], previous = integer-previous, integer
-		}
-		return exceptions
+	if m.kind == orderedMapping && m.isFloat32 {
+		return mapOrderedFloat32(values, deltas, exceptions)
 	}
 	kind, isFloat32, power, inverseStep := m.kind, m.isFloat32, powersOfTen[m.exponent], 1/m.step
 	for index, value := range values {
@@ -121,9 +113,13 @@ func (m mapping) restoreValues(values []float64, deltas, corrections []int64) {
 	values = values[:len(deltas)]
 	switch isFloat32 := m.isFloat32; m.kind {
 	case orderedMapping:
+		if isFloat32 {
+			restoreOrderedFloat32(values, deltas)
+			return
+		}
 		for index, delta := range deltas {
 			integer += delta
-			values[index] = restoreOrdered(integer, isFloat32)
+			values[index] = restoreOrdered(integer, false)
 		}
 	case signLastMapping:
 		for index, delta := range deltas {

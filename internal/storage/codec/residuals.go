@@ -7,10 +7,11 @@ import (
 
 // Residuals are coded in groups. The code of a group is one byte:
 //
-//	2*width      packed fields of 0 to 64 bits
+//	2*width      two's complement fields of 0 to 64 bits
 //	2*width + 5  Rice code with 0 to 55 remainder bits
 //	width + 130  Exp-Golomb code of order 0 to 63, which tolerates outliers
 //
+// The last two code the zigzag form of a residual.
 // The first two forms are interleaved so that codes for similar magnitudes are
 // close, because a group header is shortest when its code changes little.
 const (
@@ -58,15 +59,16 @@ func appendResiduals(block []byte, residuals []int64) []byte {
 	return block
 }
 
-// selectGroupCode replaces each residual with its zigzag form, and returns the
-// code that is estimated to be the shortest for them.
+// selectGroupCode returns the code that is estimated to be the shortest for group.
 func selectGroupCode(group []int64) uint {
 	var union, sum uint64
-	for index, residual := range group {
-		value := encodeZigzag(residual)
-		group[index] = int64(value)
-		union |= value
-		sum += value
+	index := 0
+	for ; index < len(group)-3; index += 4 {
+		a, b, c, d := encodeZigzag(group[index]), encodeZigzag(group[index+1]), encodeZigzag(group[index+2]), encodeZigzag(group[index+3])
+		union, sum = union|a|b|c|d, sum+a+b+c+d
+	}
+	for _, residual := range group[index:] {
+		union, sum = union|encodeZigzag(residual), sum+encodeZigzag(residual)
 	}
 	count, packedWidth := uint(len(group)), uint(bits.Len64(union))
 	code, size := 2*packedWidth, count*packedWidth
@@ -79,9 +81,11 @@ func selectGroupCode(group []int64) uint {
 	if packedWidth > maxRiceWidth {
 		return selectGolombCode(group, code, size) // The sum can have overflowed.
 	}
-	// Truncation reduces a quotient by (1 - 2^-riceWidth)/2 on average.
+	// Truncation reduces a quotient by (1 - 2^-riceWidth)/2 on average. Packing
+	// wins a close decision, because it is faster and avoids a header.
+	const packedPreferenceBits = 4
 	shift := riceWidth & 63
-	if riceSize := count*(riceWidth+1) + uint(sum>>shift) - (count-count>>shift)/2; riceSize < size {
+	if riceSize := count*(riceWidth+1) + uint(sum>>shift) - (count-count>>shift)/2; riceSize+packedPreferenceBits < size {
 		code, size = 2*riceWidth+riceCodeOffset, riceSize
 	}
 	if packedWidth >= riceWidth+4 { // A few large values dominate the sum.
@@ -95,7 +99,7 @@ func selectGroupCode(group []int64) uint {
 func selectGolombCode(group []int64, otherCode, otherSize uint) uint {
 	var lengthCounts [65]uint8
 	for _, value := range group {
-		lengthCounts[bits.Len64(uint64(value))]++
+		lengthCounts[bits.Len64(encodeZigzag(value))]++
 	}
 	// The best order is the median bit length.
 	var width uint
@@ -104,7 +108,7 @@ func selectGolombCode(group []int64, otherCode, otherSize uint) uint {
 	}
 	size := uint(16) // The cost of the long headers of this group and the next.
 	for _, value := range group {
-		size += max(width+1, 2*max(uint(bits.Len64(uint64(value))), width)-width)
+		size += max(width+1, 2*max(uint(bits.Len64(encodeZigzag(value))), width)-width)
 	}
 	if size < otherSize {
 		return golombCodeOffset + width
@@ -127,8 +131,10 @@ func (b bitWriter) writeGroupHeader(output *window, code, previousCode uint) bit
 // writeRiceGroup writes all remainders, then all quotients in unary.
 func (b bitWriter) writeRiceGroup(output *window, group []int64, width uint) bitWriter {
 	var quotients, position uint64
-	for _, value := range group {
-		position += uint64(value) >> (width & 63)
+	for index, residual := range group {
+		value := encodeZigzag(residual)
+		group[index] = int64(value)
+		position += value >> (width & 63)
 		quotients |= 1 << (position & 63)
 		position++
 	}
@@ -138,14 +144,15 @@ func (b bitWriter) writeRiceGroup(output *window, group []int64, width uint) bit
 // writeGolombGroup writes, for each value, the number of its bits above width
 // in unary, then its bits without the leading one that this number implies.
 func (b bitWriter) writeGolombGroup(output *window, group []int64, width uint) bitWriter {
-	for _, value := range group {
-		length := max(uint(bits.Len64(uint64(value))), width)
+	for _, residual := range group {
+		value := encodeZigzag(residual)
+		length := max(uint(bits.Len64(value)), width)
 		zeroCount, fieldWidth := length-width, max(length, width+1)-1
 		if size := zeroCount + 1 + fieldWidth; size <= maxFieldBits {
-			field := uint64(value) & (1<<fieldWidth - 1)
+			field := value & (1<<fieldWidth - 1)
 			b = b.writeBits(output, (field<<1|1)<<zeroCount, size)
 		} else {
-			b = b.writeWideBits(output, 0, zeroCount).writeBits(output, 1, 1).writeWideBits(output, uint64(value), fieldWidth)
+			b = b.writeWideBits(output, 0, zeroCount).writeBits(output, 1, 1).writeWideBits(output, value, fieldWidth)
 		}
 	}
 	return b
@@ -165,10 +172,8 @@ func (r *reader) readResiduals(residuals []int64) {
 		case code-golombCodeOffset <= maxGolombWidth:
 			position, isValid = input.readGolombGroup(position, group, code-golombCodeOffset)
 		case code&1 == 0 && code/2 <= 64:
-			position = input.unpackBits(position, group, code/2)
-			for index, value := range group {
-				group[index] = decodeZigzag(uint64(value))
-			}
+			input.unpackBits(position, group, code/2)
+			position += uint(len(group)) * code / 2
 		case (code-riceCodeOffset)/2 <= maxRiceWidth:
 			position, isValid = input.readRiceGroup(position, group, (code-riceCodeOffset)/2)
 		default:
@@ -194,16 +199,21 @@ func (w *window) readGroupHeader(position, previousCode uint) (uint, uint) {
 }
 
 func (w *window) readRiceGroup(position uint, group []int64, width uint) (next uint, isValid bool) {
-	position = w.unpackBits(position, group, width)
-	quotients := w.loadBits(position)
-	var end int
-	for index, remainder := range group {
-		terminator := bits.TrailingZeros64(quotients)
+	quotients := w.loadBits(position + uint(len(group))*width)
+	scale := uint64(1) << (width & 63)
+	mask := scale - 1
+	var end uint
+	for index := range group {
+		if quotients == 0 {
+			return position, false
+		}
+		terminator := uint(bits.TrailingZeros64(quotients))
 		quotients &= quotients - 1
-		group[index] = decodeZigzag(uint64(terminator-end)<<(width&63) | uint64(remainder))
+		group[index] = decodeZigzag(uint64(terminator-end)*scale | w.loadBits(position)&mask)
 		end = terminator + 1
+		position += width
 	}
-	return position + uint(end), end <= maxFieldBits
+	return position + end, end <= maxFieldBits
 }
 
 func (w *window) readGolombGroup(position uint, group []int64, width uint) (next uint, isValid bool) {

@@ -149,7 +149,7 @@ func (s *sample) findScaledMapping() (mapping, bool) {
 		if step, isFound = findCommonStep(step, measurement{math.Abs(difference), 2 * resolution}); !isFound {
 			return mapping{}, false
 		}
-		if difference != 0 {
+		if math.Abs(difference) > 2*resolution {
 			stepCount++
 		}
 	}

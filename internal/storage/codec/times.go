@@ -68,8 +68,8 @@ func appendTimeTokens(block []byte, times []int64) (_ []byte, isComplete bool) {
 			}
 			searchDistance = shortSearchDistance
 		}
-		if length, distance := findLongestMatch(times, index, searchDistance); length >= minCopyLength {
-			block = binary.AppendUvarint(block, uint64(length)<<tokenKindBits|tokenCopy)
+		if length, distance := findMatch(times, index, searchDistance, nominal+nominal/2); length >= minCopyLength {
+			block = binary.AppendUvarint(block, uint64(length)<<tokenKindBits+tokenCopy)
 			block = binary.AppendUvarint(block, uint64(distance))
 			index += length
 		} else {
@@ -87,29 +87,33 @@ func appendDeltaToken(block []byte, delta, nominal int64) []byte {
 		multiple = uint64((delta+nominal/2)/nominal) % maxArgument
 	}
 	if difference := encodeZigzag(delta - nominal); multiple == 1 && difference < maxArgument {
-		return binary.AppendUvarint(block, difference<<tokenKindBits|tokenNear)
+		return binary.AppendUvarint(block, difference<<tokenKindBits+tokenNear)
 	}
-	block = binary.AppendUvarint(block, multiple<<tokenKindBits|tokenMultiple)
+	block = binary.AppendUvarint(block, multiple<<tokenKindBits+tokenMultiple)
 	return binary.AppendVarint(block, delta-int64(multiple)*nominal)
 }
 
-// findLongestMatch returns the longest sequence of deltas that starts with the
-// delta of times[start] and that also starts distance deltas earlier.
-func findLongestMatch(times []int64, start, maxDistance int) (bestLength, bestDistance int) {
+// findMatch returns a long sequence of deltas that starts with the delta of
+// times[start] and that also starts distance deltas earlier. A delta above
+// gapDelta is a gap, which is not expected to repeat.
+func findMatch(times []int64, start, maxDistance int, gapDelta int64) (bestLength, bestDistance int) {
 	target := times[start:]
 	// A longer match must contain the delta that ended the best one.
 	nextDelta := times[start] - times[start-1]
-	for distance := 1; distance <= min(start-1, maxDistance); distance++ {
+	for distance := min(start-1, maxDistance); distance > 0 && nextDelta <= gapDelta; distance-- {
 		source := times[start-distance-1:]
 		if source[bestLength+1]-source[bestLength] != nextDelta {
 			continue
 		}
-		if length := countShiftedTimes(target, source[1:], times[start-1]-source[0]); length > bestLength {
-			bestLength, bestDistance = length, distance
-			if length == len(target) {
-				break
-			}
-			nextDelta = target[length] - target[length-1]
+		length := countShiftedTimes(target, source[1:], times[start-1]-source[0])
+		if length == len(target) {
+			return length, distance
+		}
+		if length > bestLength {
+			bestLength, bestDistance, nextDelta = length, distance, target[length]-target[length-1]
+		}
+		if source[length+1]-source[length] > gapDelta {
+			distance -= length // The sources in between reach this gap sooner.
 		}
 	}
 	return bestLength, bestDistance
@@ -118,12 +122,17 @@ func findLongestMatch(times []int64, start, maxDistance int) (bestLength, bestDi
 // countShiftedTimes returns the length of the prefix of target that equals source plus shift.
 func countShiftedTimes(target, source []int64, shift int64) int {
 	source = source[:len(target)]
-	for index, time := range target {
-		if time-source[index] != shift {
-			return index
+	index := 0
+	for ; index < len(target)-3; index += 4 {
+		if target[index]-source[index] != shift || target[index+1]-source[index+1] != shift ||
+			target[index+2]-source[index+2] != shift || target[index+3]-source[index+3] != shift {
+			break
 		}
 	}
-	return len(target)
+	for index < len(target) && target[index]-source[index] == shift {
+		index++
+	}
+	return index
 }
 
 // readTimes fills times from the time column.
@@ -176,8 +185,13 @@ func copyDeltas(times []int64, start, distance int) {
 		target := times[start:min(start+distance, len(times))]
 		source := times[start-distance:][:len(target)]
 		shift := times[start-1] - times[start-1-distance]
-		for index, time := range source {
-			target[index] = time + shift
+		index := 0
+		for ; index < len(target)-3; index += 4 {
+			target[index], target[index+1] = source[index]+shift, source[index+1]+shift
+			target[index+2], target[index+3] = source[index+2]+shift, source[index+3]+shift
+		}
+		for ; index < len(target); index++ {
+			target[index] = source[index] + shift
 		}
 	}
 }

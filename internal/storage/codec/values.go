@@ -7,6 +7,9 @@ import (
 
 // appendValues appends the value column and returns its header flags.
 func (w *workspace) appendValues(block []byte, values []float64) ([]byte, byte) {
+	if isConstant(values) {
+		return appendColumn(block, []int64{orderFloat(values[0], false)}), byte(orderedMapping)
+	}
 	start := len(block)
 	current := selectMapping(values)
 	block, flags := w.appendMappedValues(block, values, current)
@@ -27,6 +30,16 @@ func (w *workspace) appendValues(block []byte, values []float64) ([]byte, byte) 
 		}
 	}
 	return block, flags
+}
+
+func isConstant(values []float64) bool {
+	firstBits := math.Float64bits(values[0])
+	for _, value := range values {
+		if math.Float64bits(value) != firstBits {
+			return false
+		}
+	}
+	return len(values) > 1
 }
 
 // appendMappedValues appends values under one mapping, and sets w.exceptions.
