@@ -1,0 +1,164 @@
+package clusterstatus
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+const maxPinCount = 256
+
+func (o *observation) summarize() series.ClusterStatus {
+	status := series.ClusterStatus{
+		Ready: o.state.IsReady(), ClusterID: fmt.Sprintf("%016x", o.state.ClusterID), Revision: o.state.Revision,
+		Ranges: o.countRanges(), Nodes: o.listNodes(), Takeovers: o.listTakeovers(), Replicas: o.listReplicas(), Pins: o.listPins(),
+	}
+	status.Problems = o.diagnose(status)
+	return status
+}
+
+func (o *observation) countRanges() series.RangeCounts {
+	counts := series.RangeCounts{Total: len(o.state.Ranges)}
+	for _, record := range o.state.Ranges {
+		switch {
+		case !o.state.IsOpen(record.Owner):
+			counts.Unowned++
+		case len(record.Pending) > 0:
+			counts.Replaying++
+		default:
+			counts.Serving++
+		}
+	}
+	return counts
+}
+
+func (o *observation) getNodeName(id cluster.JournalID) string {
+	if journal := o.state.Journals[id]; journal != nil {
+		return journal.Node
+	}
+	return ""
+}
+
+func (o *observation) listNodes() (nodes []series.NodeStatus) {
+	owned, replaying := map[cluster.JournalID]int{}, map[cluster.JournalID]int{}
+	for _, record := range o.state.Ranges {
+		owned[record.Owner]++
+		replaying[record.Owner] += min(1, len(record.Pending))
+	}
+	for id, journal := range o.state.Journals {
+		if journal.State != cluster.Open {
+			continue
+		}
+		report := o.nodes[id]
+		node := series.NodeStatus{
+			Name: journal.Node, Address: journal.Address, Journal: id.String(), Group: journal.Group, Draining: journal.Draining,
+			RangeCount: owned[id], ReplayingRangeCount: replaying[id], Reachable: report != nil,
+			AcceptedPointCount: report.GetAcceptedPointCount(), BufferedBytes: report.GetBufferedBytes(),
+			UnflushedJournalBytes: report.GetUnflushedJournalBytes(), ReplayedBytes: report.GetReplayedBytes(), FlushCount: report.GetFlushCount(),
+		}
+		for _, rate := range report.GetPointsPerSecond() {
+			node.PointsPerSecond += float64(rate)
+		}
+		nodes = append(nodes, node)
+	}
+	slices.SortFunc(nodes, func(a, b series.NodeStatus) int { // By length first, so that node-9 precedes node-10.
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Journal, b.Journal))
+	})
+	return nodes
+}
+
+func (o *observation) listTakeovers() (takeovers []series.TakeoverStatus) {
+	unassigned, survivors := map[cluster.JournalID]int{}, map[cluster.JournalID]map[string]int{}
+	for _, record := range o.state.Ranges {
+		if !o.state.IsOpen(record.Owner) {
+			unassigned[record.Owner]++
+		}
+		for _, slice := range record.Pending {
+			if survivors[slice.Journal] == nil {
+				survivors[slice.Journal] = map[string]int{}
+			}
+			survivors[slice.Journal][o.getNodeName(record.Owner)]++
+		}
+	}
+	for _, journal := range o.state.ListJournals() {
+		takeover := series.TakeoverStatus{
+			Node: journal.Node, Journal: journal.ID.String(), State: journal.State.String(),
+			UnassignedRangeCount: unassigned[journal.ID], Survivors: survivors[journal.ID],
+		}
+		if journal.State == cluster.Open {
+			if takeover.State = "handoff"; takeover.Survivors == nil {
+				continue
+			}
+		}
+		for _, rangeCount := range takeover.Survivors {
+			takeover.ReplayingRangeCount += rangeCount
+		}
+		for _, report := range o.replicas {
+			takeover.RetainedBytes = max(takeover.RetainedBytes, findJournal(report, journal.ID).GetBytes())
+		}
+		takeovers = append(takeovers, takeover)
+	}
+	return takeovers
+}
+
+// findJournal returns nil if report is nil or does not list the journal.
+func findJournal(report *pb.ReplicaStatus, id cluster.JournalID) *pb.ReplicaJournalStatus {
+	for _, journal := range report.GetJournals() {
+		if cluster.JournalID(journal.Journal) == id {
+			return journal
+		}
+	}
+	return nil
+}
+
+func (o *observation) listReplicas() (replicas []series.ReplicaStatus) {
+	for id, record := range o.state.Replicas {
+		report := o.replicas[id]
+		replica := series.ReplicaStatus{
+			Group: id.Group, Member: id.Member, Address: record.Address, Rebuilding: record.Rebuilding, Draining: record.Draining,
+			Reachable: report != nil, UsedBytes: report.GetUsage().GetUsedBytes(), QuotaBytes: report.GetUsage().GetQuotaBytes(),
+		}
+		for _, journal := range report.GetJournals() {
+			replica.SegmentCount += int(journal.SegmentCount)
+			replica.MissingRecordCount += int64(journal.MissingRecordCount)
+			if journal.Abstains {
+				replica.AbstainingJournalCount++
+			}
+		}
+		replicas = append(replicas, replica)
+	}
+	slices.SortFunc(replicas, func(a, b series.ReplicaStatus) int {
+		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Member, b.Member))
+	})
+	return replicas
+}
+
+// listPins takes the pins of each journal from the replica that retains most of it.
+func (o *observation) listPins() (pins []series.SegmentPin) {
+	largest := map[cluster.JournalID]*pb.ReplicaJournalStatus{}
+	for _, report := range o.replicas {
+		for _, journal := range report.Journals {
+			if id := cluster.JournalID(journal.Journal); journal.Bytes >= largest[id].GetBytes() {
+				largest[id] = journal
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(largest)) {
+		for _, pin := range largest[id].Pins {
+			if int(pin.Range) >= len(o.state.Ranges) {
+				continue
+			}
+			pins = append(pins, series.SegmentPin{
+				Journal: id.String(), Writer: o.getNodeName(id), FirstSequence: pin.Span.GetFirst(), LastSequence: pin.Span.GetLast(),
+				SegmentCount: int(pin.SegmentCount), Bytes: pin.Bytes, Range: pin.Range, Owner: o.getNodeName(o.state.Ranges[pin.Range].Owner),
+			})
+		}
+	}
+	slices.SortStableFunc(pins, func(a, b series.SegmentPin) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	return pins[:min(len(pins), maxPinCount)]
+}

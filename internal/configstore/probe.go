@@ -1,0 +1,24 @@
+package configstore
+
+import (
+	"context"
+	"sync"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// ProbeMembers returns the endpoint of each member, with the error of a
+// linearizable read through it.
+func (s *Store) ProbeMembers(ctx context.Context) map[string]error {
+	failures := make([]error, len(s.members))
+	var probes sync.WaitGroup
+	for index, member := range s.members {
+		probes.Go(func() { _, failures[index] = member.Get(ctx, statePrefix, clientv3.WithCountOnly()) })
+	}
+	probes.Wait()
+	result := map[string]error{}
+	for index, member := range s.members {
+		result[member.Endpoints()[0]] = failures[index]
+	}
+	return result
+}

@@ -1,0 +1,138 @@
+package csvimport
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/phasordb/phasordb/internal/textformat"
+)
+
+const (
+	cleanFile = "time,a,b\n2024-01-31 12:00:00.5,1234.5,-2\n2024-01-31 12:00:01,0.25,1\n"
+	noon      = int64(1706702400e9)
+	// The points of cleanFile, with times in milliseconds after noon.
+	cleanPoints = "a 500:1234.5 1000:0.25 b 500:-2 1000:1 "
+)
+
+func readAll(text string, options Options) (string, error) {
+	reader, err := NewReader(strings.NewReader(text), options)
+	if err != nil {
+		return "", err
+	}
+	columns := make([]string, len(reader.Columns()))
+	for {
+		batch, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return "", err
+		}
+		for index, points := range batch {
+			for offset, timestamp := range points.Times {
+				columns[index] += fmt.Sprintf("%v:%v ", float64(timestamp-noon)/1e6, points.Values[offset])
+			}
+		}
+	}
+	for index, column := range reader.Columns() {
+		columns[index] = column.Name + " " + columns[index]
+	}
+	return strings.Join(columns, ""), nil
+}
+
+func editCleanFile(replacements ...string) string {
+	return strings.NewReplacer(replacements...).Replace(cleanFile)
+}
+
+func withTimes(first, second string) string {
+	return editCleanFile("2024-01-31 12:00:00.5", first, "2024-01-31 12:00:01", second)
+}
+
+func TestVariantsOfAFileGiveTheSamePoints(t *testing.T) {
+	utf16File, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(editCleanFile(",", "\t"))
+	origin := noon
+	for name, variant := range map[string]struct {
+		text    string
+		options Options
+	}{
+		"clean":             {text: cleanFile},
+		"byte order mark":   {text: "\ufeff" + editCleanFile("\n", "\r\n")},
+		"UTF-16":            {text: utf16File},
+		"carriage returns":  {text: editCleanFile("\n", "\r")},
+		"decimal commas":    {text: editCleanFile(",", ";", "1234.5", "1.234,5", ".", ",")},
+		"thousands commas":  {text: editCleanFile("1234.5", `"1,234.5"`, "-2", "\u22122")},
+		"separator hint":    {text: "sep=|\n" + editCleanFile(",", "|")},
+		"padding":           {text: editCleanFile(",", " , ", "\n", ",\n\n,,\n")},
+		"titles":            {text: "Report,,\n# Exported, today\nRate,30\nStart,2024-01-01\n" + cleanFile},
+		"units row":         {text: editCleanFile("b\n", "b\nUTC,V,A\n")},
+		"commented header":  {text: "# " + cleanFile},
+		"unnamed time":      {text: editCleanFile("time", "")},
+		"text column":       {text: editCleanFile("b\n", "b,note\n", "\n", ",ok\n")},
+		"row numbers":       {text: ",time,a,b\n0,2024-01-31 12:00:00.5,1234.5,-2\n1,2024-01-31 12:00:01,0.25,0x1\n"},
+		"time last":         {text: "a,b,when\n1234.5,-2,2024-01-31T13:00:00.5+01:00\n0.25,TRUE,2024-01-31T12:00:01Z\n"},
+		"date and clock":    {text: editCleanFile("time", "Date,Time", "2024-01-31 ", "1/31/2024,")},
+		"day first":         {text: editCleanFile("2024-01-31", "31/01/2024")},
+		"Unix seconds":      {text: withTimes("1706702400.5", "1706702401")},
+		"Unix nanoseconds":  {text: withTimes("1706702400500000000", "1706702401000000000")},
+		"relative seconds":  {withTimes("0.5", "1"), Options{TimeUnit: time.Second, TimeOrigin: &origin}},
+		"local time":        {editCleanFile(" 12:", " 14:"), Options{Location: time.FixedZone("", 7200)}},
+		"skipped total row": {cleanFile + "Total,1,2\n", Options{SkipInvalid: true}},
+	} {
+		if actual, err := readAll(variant.text, variant.options); err != nil || actual != cleanPoints {
+			t.Errorf("%s: got %q, %v, expected %q", name, actual, err, cleanPoints)
+		}
+	}
+}
+
+func TestBlankCellsYieldNoPointAndNaNIsStored(t *testing.T) {
+	actual, err := readAll(editCleanFile("1234.5", "", "0.25", "nan", "-2", "N/A", ",1\n", ",-inf\n"), Options{})
+	if expected := "a 1000:NaN b 1000:-Inf "; err != nil || actual != expected {
+		t.Errorf("got %q, %v, expected %q", actual, err, expected)
+	}
+}
+
+func TestAmbiguousFilesGetAnErrorThatNamesTheCause(t *testing.T) {
+	for text, expected := range map[string]string{
+		"":                                             "expected a header",
+		"a,b\n1,2\n":                                   "no time column",
+		cleanFile[9:]:                                  "line 1: expected a header",
+		withTimes("0.5", "1"):                          "--time-origin",
+		cleanFile + "Total,1,2\n":                      `line 4: "Total"`,
+		"time;a\n2024-01-31;1,234":                     "--decimal-mark",
+		withTimes("1.7067E+18", "1.7067E+18"):          "exponent",
+		withTimes("noon", "2024-01-31 12:00:01"):       `line 2: "noon"`,
+		editCleanFile("2024-01-31", "01/02/2024"):      "--date-order",
+		editCleanFile("1234.5", "#DIV/0!"):             `line 2, column "a"`,
+		editCleanFile("0.25", "0,25"):                  "line 3: the row has 4 cells",
+		editCleanFile(",b", ",a"):                      "both named",
+		editCleanFile(",b", ",\xb0C"):                  "--encoding",
+		"start,end,a\n2024-01-30,2024-01-31,1":         "--time-column",
+		"t,pmu,a\n2024-01-31,x,1\n2024-01-31,y,2":      "would overwrite",
+		cleanFile + strings.Repeat("9", maxRowBytes*2): "line 4 is longer",
+	} {
+		if actual, err := readAll(text, Options{}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("file %.80q: got %q, %v, expected an error with %q", text, actual, err, expected)
+		}
+	}
+}
+
+func FuzzReader(f *testing.F) {
+	f.Add(cleanFile)
+	f.Add("sep=;\nDate;Time;a\n1/31/2024;12:00;1,5\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		options := Options{DateOrder: textformat.DayFirst}
+		expected, err := readAll(text, options)
+		if err != nil {
+			return
+		}
+		options.SkipInvalid = true
+		if actual, err := readAll(text, options); err != nil || actual != expected {
+			t.Errorf("SkipInvalid changed the result of a valid file to %q, %v, expected %q", actual, err, expected)
+		}
+	})
+}

@@ -1,0 +1,162 @@
+package csvimport
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
+
+	"github.com/phasordb/phasordb/internal/textformat"
+)
+
+const (
+	// The layout of a file is detected in a sample of at most this size.
+	sampleBytes    = 4 << 20
+	sampleRowCount = 1000
+	// The separator is detected in fewer rows, because each candidate parses them.
+	separatorSampleRowCount = 100
+	maxRowBytes             = sampleBytes / 4
+)
+
+var separatorHintPattern = regexp.MustCompile(`^"?sep=(.)"?\r?\n`)
+
+// row is a record that is neither blank nor a comment.
+type row struct {
+	line  int
+	cells []string
+}
+
+// cell returns the trimmed cell at index, or "" if the row is shorter.
+func (r row) cell(index int) string {
+	if index < len(r.cells) {
+		return strings.TrimSpace(r.cells[index])
+	}
+	return ""
+}
+
+// rowReader splits text into rows.
+type rowReader struct {
+	records *csv.Reader
+	input   *io.LimitedReader
+}
+
+func newRowReader(input io.Reader, separator rune) *rowReader {
+	limited := &io.LimitedReader{R: input}
+	records := csv.NewReader(limited)
+	records.Comma, records.FieldsPerRecord, records.ReuseRecord = separator, -1, true
+	records.LazyQuotes, records.TrimLeadingSpace = true, separator != '\t' && separator != ' '
+	return &rowReader{records: records, input: limited}
+}
+
+// read returns the next row, whose cells are valid until the next call, or io.EOF.
+func (r *rowReader) read() (row, error) {
+	for {
+		r.input.N = maxRowBytes
+		cells, err := r.records.Read()
+		if err != nil {
+			return row{}, err
+		}
+		line, _ := r.records.FieldPos(0)
+		if r.input.N == 0 {
+			return row{}, fmt.Errorf("line %d is longer than %d bytes, or has an unclosed quote", line, maxRowBytes)
+		}
+		// A header may start with "#", as may a spreadsheet error such as #REF!.
+		isComment := strings.HasPrefix(cells[0], "#") && !slices.ContainsFunc(cells[1:], isNonBlank)
+		if !isComment && slices.ContainsFunc(cells, isNonBlank) {
+			return row{line: line, cells: cells}, nil
+		}
+	}
+}
+
+func isNonBlank(cell string) bool { return strings.TrimSpace(cell) != "" }
+
+// openRows decodes input and detects its separator. It returns a reader of all
+// rows, and a copy of the first rows.
+func openRows(input io.Reader, options Options) (*rowReader, []row, error) {
+	charset := encoding.Nop
+	if options.Encoding != "" {
+		var err error
+		if charset, err = htmlindex.Get(options.Encoding); err != nil {
+			return nil, nil, fmt.Errorf("--encoding %q: %w", options.Encoding, err)
+		}
+	}
+	buffered := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(charset.NewDecoder())), sampleBytes)
+	sample, err := buffered.Peek(sampleBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, nil, err
+	}
+	if bytes.HasPrefix(sample, []byte("PK\x03\x04")) || bytes.HasPrefix(sample, []byte("\x1f\x8b")) {
+		return nil, nil, errors.New("the file is a workbook or an archive; save or extract it as CSV")
+	}
+	var text io.Reader = buffered
+	if !bytes.Contains(sample, []byte("\n")) { // The line ends of Excel's "CSV (Macintosh)".
+		toLineFeeds := runes.Map(func(character rune) rune {
+			if character == '\r' {
+				return '\n'
+			}
+			return character
+		})
+		text, sample = transform.NewReader(text, toLineFeeds), toLineFeeds.Bytes(sample)
+	}
+	if len(sample) >= sampleBytes {
+		sample = sample[:bytes.LastIndexByte(sample, '\n')+1]
+	}
+	separator := options.Separator
+	if hint := separatorHintPattern.FindSubmatch(sample); hint != nil {
+		separator = cmp.Or(separator, bytes.Runes(hint[1])[0])
+	}
+	if separator == 0 {
+		separator = detectSeparator(sample)
+	}
+	rows, err := readSample(sample, separator)
+	return newRowReader(text, separator), rows, err
+}
+
+func readSample(sample []byte, separator rune) (rows []row, err error) {
+	for reader := newRowReader(bytes.NewReader(sample), separator); len(rows) < sampleRowCount; {
+		next, err := reader.read()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		rows = append(rows, row{line: next.line, cells: slices.Clone(next.cells)})
+	}
+	return rows, nil
+}
+
+// detectSeparator returns the candidate that yields the most numbers and dates
+// in rows that have more than one cell.
+func detectSeparator(sample []byte) rune {
+	bestSeparator, bestScore := ',', 0
+	for _, separator := range "\t;|," {
+		reader, score := newRowReader(bytes.NewReader(sample), separator), 0
+		for range separatorSampleRowCount {
+			next, err := reader.read()
+			if err != nil {
+				break
+			}
+			for index := range next.cells {
+				if cell := next.cell(index); len(next.cells) > 1 && (isValue(cell) || textformat.IsDate(cell)) {
+					score++
+				}
+			}
+		}
+		if score > bestScore {
+			bestSeparator, bestScore = separator, score
+		}
+	}
+	return bestSeparator
+}

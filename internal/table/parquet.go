@@ -1,0 +1,78 @@
+package table
+
+import (
+	"io"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// A row group is buffered in memory until it has this many cells.
+const rowGroupCellCount = 4 << 20
+
+// parquetWriter writes one Parquet file. Absent cells are null.
+type parquetWriter struct {
+	file           *parquet.GenericWriter[any]
+	columns        []Column
+	groupCellCount int
+	values         []parquet.Value
+}
+
+// orderedGroup keeps the order of its fields, which parquet.Group sorts by name.
+type orderedGroup struct {
+	parquet.Group
+	fields []parquet.Field
+}
+
+func (g orderedGroup) Fields() []parquet.Field { return g.fields }
+
+func newParquetWriter(output io.Writer, schema Schema) Writer {
+	root := orderedGroup{Group: parquet.Group{}}
+	addField := func(name string, node parquet.Node) {
+		root.Group[name] = node
+		root.fields = append(root.fields, parquet.Group{name: node}.Fields()...)
+	}
+	addField(timeColumnName, parquet.Encoded(parquet.Timestamp(parquet.Nanosecond), &parquet.DeltaBinaryPacked))
+	for _, column := range schema.Columns {
+		if column.IsCount {
+			addField(column.Name, parquet.Optional(parquet.Int(64)))
+		} else {
+			addField(column.Name, parquet.Optional(parquet.Leaf(parquet.DoubleType)))
+		}
+	}
+	// Each column allocates a page buffer.
+	pageBytes := min(parquet.DefaultPageBufferSize, 8*rowGroupCellCount/len(root.fields))
+	file := parquet.NewGenericWriter[any](output, parquet.NewSchema("table", root), parquet.Compression(&parquet.Snappy), parquet.PageBufferSize(pageBytes))
+	return &parquetWriter{file: file, columns: schema.Columns}
+}
+
+func (w *parquetWriter) Write(rows series.Rows) error {
+	for index, chunk := range w.file.ColumnWriters() {
+		w.values = w.values[:0]
+		for row, timestamp := range rows.Times {
+			value, definitionLevel := parquet.NullValue(), 0
+			switch {
+			case index == 0:
+				value = parquet.Int64Value(timestamp)
+			case w.columns[index-1].IsCount:
+				value, definitionLevel = parquet.Int64Value(int64(rows.Columns[index-1].Values[row])), 1
+			case rows.Columns[index-1].IsPresent(row):
+				value, definitionLevel = parquet.DoubleValue(rows.Columns[index-1].Values[row]), 1
+			}
+			w.values = append(w.values, value.Level(0, definitionLevel, index))
+		}
+		if _, err := chunk.WriteRowValues(w.values); err != nil {
+			return err
+		}
+	}
+	if w.groupCellCount += len(rows.Times) * (1 + len(rows.Columns)); w.groupCellCount < rowGroupCellCount {
+		return nil
+	}
+	w.groupCellCount = 0
+	return w.file.Flush()
+}
+
+func (w *parquetWriter) Finish() error { return w.file.Close() }
+
+func (w *parquetWriter) Release() {}

@@ -1,0 +1,67 @@
+// Package table encodes query results as JSON, CSV, Arrow, Parquet and
+// COMTRADE, in bounded memory. A table has a time column and value columns.
+package table
+
+import (
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// timeColumnName is the name of the first column in every format but JSON.
+const timeColumnName = "time"
+
+// Column describes a value column.
+type Column struct {
+	Name string
+	Unit string
+	// IsCount selects an integer type in the formats that have types.
+	IsCount bool
+}
+
+// Schema describes a table.
+type Schema struct {
+	Columns []Column
+	// IsJoin says that each column is a stream. JSON then lists the columns under "streams".
+	IsJoin bool
+	// IntegerTimes makes CSV contain Unix nanoseconds instead of RFC 3339.
+	IntegerTimes bool
+}
+
+// Writer encodes one table.
+type Writer interface {
+	Write(series.Rows) error
+	// Finish completes the output.
+	Finish() error
+	// Release frees the Writer's resources. It writes nothing, so that a table
+	// which failed is left incomplete.
+	Release()
+}
+
+// Format is an encoding of tables.
+type Format struct {
+	Name      string
+	MediaType string
+	Extension string
+	NewWriter func(io.Writer, Schema) Writer
+}
+
+// Formats contains the formats by name.
+var Formats = map[string]Format{
+	"json":     {"json", "application/json", ".json", newJSONWriter},
+	"csv":      {"csv", "text/csv; charset=utf-8", ".csv", newCSVWriter},
+	"arrow":    {"arrow", "application/vnd.apache.arrow.stream", ".arrows", newArrowWriter},
+	"parquet":  {"parquet", "application/vnd.apache.parquet", ".parquet", newParquetWriter},
+	"comtrade": {"comtrade", "application/octet-stream", ".cff", newCombinedCOMTRADEWriter},
+}
+
+// FindFormat returns the format called name.
+func FindFormat(name string) (Format, error) {
+	format, ok := Formats[name]
+	if !ok {
+		return format, series.Errorf(series.CodeInvalid, "format %.32q is not one of %q", name, slices.Sorted(maps.Keys(Formats)))
+	}
+	return format, nil
+}

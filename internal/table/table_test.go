@@ -1,0 +1,137 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+const firstTime = 1484119757366666653
+
+var (
+	payloadNaN = math.Float64frombits(0x7ff8000000000123)
+	testSchema = Schema{Columns: []Column{{Name: `=z,"1"`, Unit: "V"}, {Name: "count", IsCount: true}}}
+	testRows   = []series.Rows{
+		{Times: []int64{firstTime, firstTime + 1}, Columns: []series.Cells{
+			{Values: []float64{math.Copysign(0, -1), math.NaN()}, Present: []bool{true, false}}, {Values: []float64{1, 2}},
+		}},
+		{Times: []int64{firstTime + 10e9}, Columns: []series.Cells{{Values: []float64{payloadNaN}}, {Values: []float64{3}}}},
+	}
+)
+
+func encodeTable(t *testing.T, format string, schema Schema, batches ...series.Rows) []byte {
+	t.Helper()
+	var output bytes.Buffer
+	writer := Formats[format].NewWriter(&output, schema)
+	defer writer.Release()
+	for _, rows := range batches {
+		if err := writer.Write(rows); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := writer.Finish(); err != nil {
+		t.Fatal(err)
+	}
+	return output.Bytes()
+}
+
+func TestTextFormats(t *testing.T) {
+	joined := testSchema
+	joined.IsJoin = true
+	const times = `{"times":[1484119757366666653,1484119757366666654,1484119767366666653],`
+	for expected, actual := range map[string][]byte{
+		`time,"'=z,""1""",count` + "\n2017-01-11T07:29:17.366666653Z,-0.0,1\n2017-01-11T07:29:17.366666654Z,,2\n" +
+			"2017-01-11T07:29:27.366666653Z,NaN,3\n": encodeTable(t, "csv", testSchema, testRows...),
+		times + `"=z,\"1\"":[-0.0,null,"NaN"],"count":[1,2,3]}` + "\n":                                                 encodeTable(t, "json", testSchema, testRows...),
+		times + `"streams":[{"name":"=z,\"1\"","values":[-0.0,null,"NaN"]},{"name":"count","values":[1,2,3]}]}` + "\n": encodeTable(t, "json", joined, testRows...),
+		`{"times":[],"=z,\"1\"":[],"count":[]}` + "\n":                                                                 encodeTable(t, "json", testSchema),
+	} {
+		if string(actual) != expected {
+			t.Errorf("got %s, expected %s", actual, expected)
+		}
+	}
+}
+
+func TestJSONLargerThanTheSpoolMemoryIsComplete(t *testing.T) {
+	var batches []series.Rows
+	var expected []float64
+	for len(expected) < spoolMemoryBytes/16 {
+		values := make([]float64, 50_000)
+		for index := range values {
+			values[index] = math.Sqrt(float64(len(expected) + index))
+		}
+		batches = append(batches, series.Rows{Times: make([]int64, len(values)), Columns: []series.Cells{{Values: values}}})
+		expected = append(expected, values...)
+	}
+	var actual struct{ Values []float64 }
+	if err := json.Unmarshal(encodeTable(t, "json", Schema{Columns: []Column{{Name: "values"}}}, batches...), &actual); err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(actual.Values, expected) {
+		t.Errorf("got %d values that differ from the expected %d", len(actual.Values), len(expected))
+	}
+}
+
+func TestArrowKeepsBitsAndNulls(t *testing.T) {
+	reader, err := ipc.NewReader(bytes.NewReader(encodeTable(t, "arrow", testSchema, testRows...)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, expected := range testRows {
+		if !reader.Next() {
+			t.Fatalf("the stream ended early: %v", reader.Err())
+		}
+		batch := reader.RecordBatch()
+		times, values, counts := batch.Column(0).(*array.Timestamp), batch.Column(1).(*array.Float64), batch.Column(2).(*array.Int64)
+		for row, timestamp := range expected.Times {
+			if int64(times.Value(row)) != timestamp || values.IsValid(row) != expected.Columns[0].IsPresent(row) ||
+				math.Float64bits(values.Value(row)) != math.Float64bits(expected.Columns[0].Values[row]) ||
+				float64(counts.Value(row)) != expected.Columns[1].Values[row] {
+				t.Errorf("row %d of %v differs from %v", row, batch, expected)
+			}
+		}
+	}
+}
+
+func TestParquetKeepsBitsNullsAndColumnOrder(t *testing.T) {
+	reader := parquet.NewReader(bytes.NewReader(encodeTable(t, "parquet", testSchema, testRows...)))
+	rows := make([]parquet.Row, 4)
+	if count, err := reader.ReadRows(rows); count != 3 || err != nil && !errors.Is(err, io.EOF) {
+		t.Fatalf("ReadRows returned %d, %v, expected 3 rows", count, err)
+	}
+	if rows[1][0].Int64() != firstTime+1 || !math.Signbit(rows[0][1].Double()) || !rows[1][1].IsNull() ||
+		math.Float64bits(rows[2][1].Double()) != math.Float64bits(payloadNaN) || rows[2][2].Int64() != 3 {
+		t.Errorf("got %v, expected %v", rows, testRows)
+	}
+}
+
+func TestCOMTRADEScalesTimestampsToFit(t *testing.T) {
+	configuration, data, _ := strings.Cut(string(encodeTable(t, "comtrade", testSchema, testRows...)), "--- file type: DAT FLOAT32: 48 ---\r\n")
+	for _, expected := range []string{"2,2A,0D\r\n1,=z;\"1\",,,V,1,0,0,", "\r\n0\r\n0,3\r\n11/01/2017,07:29:17.366666653\r\n", "FLOAT32\r\n10\r\n"} {
+		if !strings.Contains(configuration, expected) {
+			t.Errorf("configuration %q lacks %q", configuration, expected)
+		}
+	}
+	var records [3]struct {
+		Number, Timestamp uint32
+		Values            [2]float32
+	}
+	if err := binary.Read(strings.NewReader(data), binary.LittleEndian, &records); err != nil {
+		t.Fatal(err)
+	}
+	if last := records[2]; last.Number != 3 || last.Timestamp != 1e9 || last.Values[1] != 3 {
+		t.Errorf("the last record is %+v, expected number 3 at 1e9 ticks with the value 3", last)
+	}
+}

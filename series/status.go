@@ -1,0 +1,109 @@
+package series
+
+// ClusterStatus is the state of a cluster, as one node observes it.
+type ClusterStatus struct {
+	// Ready is true if every range has an owner and has finished its replay.
+	Ready      bool             `json:"ready"`
+	ClusterID  string           `json:"cluster_id"`
+	Revision   int64            `json:"revision"` // The config store revision that the status reflects.
+	ReportedBy string           `json:"reported_by"`
+	Ranges     RangeCounts      `json:"ranges"`
+	Nodes      []NodeStatus     `json:"nodes"`
+	Takeovers  []TakeoverStatus `json:"takeovers"`
+	Replicas   []ReplicaStatus  `json:"replicas"`
+	// Pins lists the largest groups of closed journal segments that await a release.
+	Pins     []SegmentPin `json:"pins"`
+	Problems []Problem    `json:"problems"`
+}
+
+// RangeCounts classifies the hash ranges.
+type RangeCounts struct {
+	Total int `json:"total"`
+	// Serving ranges accept writes and queries.
+	Serving int `json:"serving"`
+	// Replaying ranges accept writes. Queries wait for the replay.
+	Replaying int `json:"replaying"`
+	Unowned   int `json:"unowned"`
+}
+
+// NodeStatus describes a storage node whose journal is open. The fields after
+// Reachable are zero if it is false.
+type NodeStatus struct {
+	Name                  string  `json:"name"`
+	Address               string  `json:"address"`
+	Journal               string  `json:"journal"`
+	Group                 string  `json:"group"`
+	Draining              bool    `json:"draining"`
+	RangeCount            int     `json:"range_count"`
+	ReplayingRangeCount   int     `json:"replaying_range_count"`
+	Reachable             bool    `json:"reachable"`
+	PointsPerSecond       float64 `json:"points_per_second"`
+	AcceptedPointCount    int64   `json:"accepted_point_count"`
+	BufferedBytes         int64   `json:"buffered_bytes"`
+	UnflushedJournalBytes int64   `json:"unflushed_journal_bytes"`
+	ReplayedBytes         int64   `json:"replayed_bytes"`
+	FlushCount            int64   `json:"flush_count"`
+}
+
+// TakeoverStatus describes a journal whose ranges are moving to other nodes.
+type TakeoverStatus struct {
+	Node    string `json:"node"`
+	Journal string `json:"journal"`
+	// State is "sealing", "sealed", or "handoff" if the node is alive.
+	State string `json:"state"`
+	// UnassignedRangeCount ranges have no new owner yet.
+	UnassignedRangeCount int `json:"unassigned_range_count"`
+	// ReplayingRangeCount ranges have a new owner that has not released them.
+	ReplayingRangeCount int `json:"replaying_range_count"`
+	// RetainedBytes is the largest size of the journal on any replica.
+	RetainedBytes int64 `json:"retained_bytes"`
+	// Survivors maps the name of each node that is replaying to its remaining range count.
+	Survivors map[string]int `json:"survivors"`
+}
+
+// ReplicaStatus describes a journal replica. The fields after Reachable are
+// zero if it is false.
+type ReplicaStatus struct {
+	Group              string `json:"group"`
+	Member             int    `json:"member"`
+	Address            string `json:"address"`
+	Rebuilding         bool   `json:"rebuilding"`
+	Draining           bool   `json:"draining"`
+	Reachable          bool   `json:"reachable"`
+	UsedBytes          int64  `json:"used_bytes"`
+	QuotaBytes         int64  `json:"quota_bytes"`
+	SegmentCount       int    `json:"segment_count"`
+	MissingRecordCount int64  `json:"missing_record_count"`
+	// AbstainingJournalCount counts the journals in whose seal the replica would not vote.
+	AbstainingJournalCount int `json:"abstaining_journal_count"`
+}
+
+// SegmentPin describes consecutive segments that wait for the release of one range.
+type SegmentPin struct {
+	Journal       string `json:"journal"`
+	Writer        string `json:"writer"` // The node that wrote the journal.
+	FirstSequence uint64 `json:"first_sequence"`
+	LastSequence  uint64 `json:"last_sequence"`
+	SegmentCount  int    `json:"segment_count"`
+	Bytes         int64  `json:"bytes"`
+	Range         uint32 `json:"range"`
+	Owner         string `json:"owner"` // The node that must flush the range.
+}
+
+// Severity ranks a Problem.
+type Severity string
+
+// The severities.
+const (
+	SeverityCritical Severity = "critical" // Some writes or queries cannot succeed.
+	SeverityWarning  Severity = "warning"  // Redundancy or capacity is reduced.
+)
+
+// Problem says what is wrong and what an operator can do about it.
+type Problem struct {
+	Severity Severity `json:"severity"`
+	// Code is a stable identifier, such as "seal_blocked".
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Action  string `json:"action"`
+}
