@@ -29,12 +29,17 @@ func Compute(times []int64, values []float64) Summary {
 	if isLarge(s.Min, s.Max) || math.IsNaN(s.Sum) {
 		s = summarizeExtremeValues(values)
 	}
+	s.First, s.Last, s.MaxGap, s.Count = times[0], times[len(times)-1], FindMaxGap(times), uint64(len(times))
+	return s
+}
+
+// FindMaxGap returns the largest difference between consecutive times.
+func FindMaxGap(times []int64) uint64 {
 	previous, maxGap := times[0], uint64(0)
 	for _, time := range times {
 		maxGap, previous = max(maxGap, uint64(time-previous)), time
 	}
-	s.First, s.Last, s.MaxGap, s.Count = times[0], previous, maxGap, uint64(len(times))
-	return s
+	return maxGap
 }
 
 // summarizeValues needs one pass. Deviations are taken from the first value,

@@ -1,0 +1,131 @@
+package tree
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"unsafe"
+
+	"github.com/phasordb/phasordb/internal/storage/wire"
+	"github.com/phasordb/phasordb/series"
+)
+
+// rangeRoot is the parsed form of RangeState.Root. Names and tags are apart
+// from the catalog because they rarely change. A range without streams has
+// neither blob.
+type rangeRoot struct {
+	rangeIndex        uint32
+	epoch, sequence   uint64
+	catalog, metadata pointer
+}
+
+func (r *rangeRoot) encode() []byte {
+	buffer := binary.AppendUvarint([]byte{formatVersion}, uint64(r.rangeIndex))
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, r.epoch), r.sequence)
+	if r.catalog.isStored() {
+		buffer = appendPointer(append(buffer, 1), &r.catalog, new(pointer))
+		buffer = appendPointer(buffer, &r.metadata, &r.catalog)
+	} else {
+		buffer = append(buffer, 0)
+	}
+	return wire.AppendChecksum(buffer, 0)
+}
+
+func parseRoot(data []byte) (rangeRoot, error) {
+	if len(data) == 0 {
+		return rangeRoot{}, nil
+	}
+	decoder := wire.NewCheckedDecoder(data, formatVersion)
+	root := rangeRoot{rangeIndex: uint32(decoder.ReadBounded(math.MaxInt32)), epoch: decoder.ReadUvarint(), sequence: decoder.ReadUvarint()}
+	if decoder.ReadBounded(1) == 1 {
+		root.catalog = readPointer(decoder, new(pointer))
+		root.metadata = readPointer(decoder, &root.catalog)
+	}
+	if err := decoder.Finish(); err != nil {
+		return rangeRoot{}, series.Errorf(series.CodeDataLoss, "parse range root of %d bytes: %v", len(data), err)
+	}
+	return root, nil
+}
+
+// catalogStream is the tree of one stream.
+type catalogStream struct {
+	id        series.StreamID
+	described bool
+	// tops are subtrees in time order, with decreasing heights. Keeping the
+	// right edge as separate subtrees lets an append leave the tall ones alone.
+	tops []entry
+}
+
+// catalog lists the streams of a range in the order of their IDs.
+type catalog []catalogStream
+
+func compareIDs(a, b series.StreamID) int { return bytes.Compare(a[:], b[:]) }
+
+// findStream returns nil for an unknown stream.
+func (c catalog) findStream(id series.StreamID) *catalogStream {
+	index, found := slices.BinarySearchFunc(c, id, func(stream catalogStream, id series.StreamID) int { return compareIDs(stream.id, id) })
+	if !found {
+		return nil
+	}
+	return &c[index]
+}
+
+func (c catalog) encode() []byte {
+	buffer := binary.AppendUvarint([]byte{formatVersion}, uint64(len(c)))
+	var previous pointer
+	for _, stream := range c {
+		flags := byte(0)
+		if stream.described {
+			flags = 1
+		}
+		buffer = appendEntries(append(append(buffer, stream.id[:]...), flags), stream.tops, &previous)
+		for index := range stream.tops {
+			buffer = append(buffer, stream.tops[index].height)
+		}
+	}
+	return buffer
+}
+
+func parseCatalog(data []byte) (result catalog, sizeBytes int, err error) {
+	decoder := wire.NewDecoder(data, formatVersion)
+	result = make(catalog, decoder.ReadCount(18))
+	var previous pointer
+	for index := range result {
+		stream := catalogStream{id: decoder.ReadID(), described: decoder.ReadBounded(1) == 1, tops: readEntries(decoder, &previous)}
+		heightLimit := uint8(maxHeight)
+		for topIndex := range stream.tops {
+			height := decoder.ReadUint8()
+			if height == 0 || height > heightLimit {
+				decoder.Failf("stream %s has a subtree of height %d, expected 1 to %d", stream.id, height, heightLimit)
+			}
+			stream.tops[topIndex].height, heightLimit = height, height-1
+		}
+		if index > 0 && compareIDs(result[index-1].id, stream.id) >= 0 {
+			decoder.Failf("stream %s is out of order", stream.id)
+		}
+		result[index] = stream
+		sizeBytes += int(unsafe.Sizeof(stream)) + len(stream.tops)*entryBytes
+	}
+	return result, sizeBytes, decoder.Finish()
+}
+
+// encodeMetadata encodes the streams of a catalog, in the same order.
+func encodeMetadata(streams []series.Stream) []byte {
+	buffer := binary.AppendUvarint([]byte{formatVersion}, uint64(len(streams)))
+	for _, stream := range streams {
+		buffer = wire.AppendStream(buffer, stream)
+	}
+	return buffer
+}
+
+func parseMetadata(data []byte) (streams []series.Stream, sizeBytes int, err error) {
+	const tagMapBytes = 336 // The smallest map of strings.
+	decoder := wire.NewDecoder(data, formatVersion)
+	streams = make([]series.Stream, decoder.ReadCount(18))
+	for index := range streams {
+		streams[index] = decoder.ReadStream()
+		sizeBytes += int(unsafe.Sizeof(streams[index])) + (len(streams[index].Tags)+7)/8*tagMapBytes
+	}
+	return streams, sizeBytes + len(data), decoder.Finish()
+}

@@ -1,0 +1,236 @@
+package tree
+
+import (
+	"container/heap"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// source is the unread remainder of a run or of a stored tree: its decoded
+// points, then its parts, then the lists of suspended from last to first.
+type source struct {
+	run
+	suspended [][]part
+	buffer    series.Points // The memory of points, if the cursor decoded them.
+	head      int64         // The earliest remaining time.
+	heapIndex int
+}
+
+// updateHead returns false if the source is exhausted.
+func (s *source) updateHead() bool {
+	if len(s.points.Times) > 0 {
+		s.head = s.points.Times[0]
+		return true
+	}
+	for len(s.parts) == 0 {
+		last := len(s.suspended) - 1
+		if last < 0 {
+			return false
+		}
+		s.parts = s.suspended[last]
+		s.suspended = slices.Delete(s.suspended, last, last+1)
+	}
+	s.head = s.parts[0].First
+	return true
+}
+
+func (s *source) dropPoints(count int) { s.points = s.points.Slice(count, len(s.points.Times)) }
+
+// sourceHeap orders by head. At an equal head, a source that is not decoded
+// comes first, and then the highest priority.
+type sourceHeap []*source
+
+func (h sourceHeap) Len() int { return len(h) }
+
+func (h sourceHeap) Less(i, j int) bool {
+	a, b := h[i], h[j]
+	if a.head != b.head {
+		return a.head < b.head
+	}
+	if isDecoded := len(b.points.Times) > 0; isDecoded != (len(a.points.Times) > 0) {
+		return isDecoded
+	}
+	return a.priority > b.priority
+}
+
+func (h sourceHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *sourceHeap) Push(value any) {
+	value.(*source).heapIndex = len(*h)
+	*h = append(*h, value.(*source))
+}
+
+func (h *sourceHeap) Pop() any {
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return nil
+}
+
+// getSecond returns the source that follows the first, or nil.
+func (h sourceHeap) getSecond() *source {
+	switch {
+	case len(h) < 2:
+		return nil
+	case len(h) > 2 && h.Less(2, 1):
+		return h[2]
+	default:
+		return h[1]
+	}
+}
+
+// piece is a step of a cursor: an intact part, or points if part.entry is nil.
+// The points are valid until the next step.
+type piece struct {
+	part
+	points series.Points
+}
+
+// cursor merges trees and an overlay in time order. It yields a subtree or a
+// chunk intact if no other mutation falls in its span and acceptsIntact agrees.
+// Otherwise it descends, down to points. Queries and Flush both use it.
+type cursor struct {
+	loader        *loader
+	interval      series.Interval
+	deletions     deletionSet
+	acceptsIntact func(*entry) bool
+	isScan        bool // The leaves of large reads stay out of the cache.
+	sources       sourceHeap
+	freeBuffers   []series.Points
+}
+
+func newCursor(loader *loader, changes *overlay, interval series.Interval, acceptsIntact func(*entry) bool) *cursor {
+	c := &cursor{loader: loader, interval: interval, deletions: changes.deletions, acceptsIntact: acceptsIntact}
+	for _, current := range changes.runs {
+		start := sort.Search(len(current.parts), func(index int) bool { return current.parts[index].Last >= interval.Start })
+		current.parts = current.parts[start:]
+		c.addRun(current)
+	}
+	return c
+}
+
+// addEntries adds stored subtrees.
+func (c *cursor) addEntries(entries []entry) {
+	c.addRun(run{priority: treePriority, parts: c.appendParts(nil, entries)})
+}
+
+func (c *cursor) addRun(added run) {
+	current := source{run: added}
+	c.dropEarlyPoints(&current)
+	if current.updateHead() && current.head < c.interval.End {
+		heap.Push(&c.sources, new(current))
+	}
+}
+
+// appendParts appends the entries that intersect the interval.
+func (c *cursor) appendParts(parts []part, entries []entry) []part {
+	for index := range entries {
+		if current := &entries[index]; current.Last >= c.interval.Start && current.First < c.interval.End {
+			parts = append(parts, part{entry: current})
+		}
+	}
+	return parts
+}
+
+func (c *cursor) dropEarlyPoints(s *source) {
+	earlyCount, _ := slices.BinarySearch(s.points.Times, c.interval.Start)
+	s.dropPoints(earlyCount)
+}
+
+// hasDataBefore reports whether a source may have a point before end.
+func (c *cursor) hasDataBefore(end int64) bool { return len(c.sources) > 0 && c.sources[0].head < end }
+
+// reorder restores the heap after s advanced.
+func (c *cursor) reorder(s *source) {
+	if !s.updateHead() {
+		heap.Remove(&c.sources, s.heapIndex)
+		if s.buffer.Times != nil {
+			c.freeBuffers = append(c.freeBuffers, s.buffer)
+		}
+	} else if len(c.sources) > 1 {
+		heap.Fix(&c.sources, s.heapIndex)
+	}
+}
+
+// visitPieces calls visit with the remaining pieces before end, in time order.
+func (c *cursor) visitPieces(end int64, visit func(*piece) error) error {
+	var current piece
+	for c.hasDataBefore(end) {
+		first, second, limit := c.sources[0], c.sources.getSecond(), end
+		if second != nil {
+			limit = min(limit, second.head)
+		}
+		var err error
+		switch {
+		case len(first.points.Times) == 0:
+			next := first.parts[0]
+			someDeleted, allDeleted := c.deletions.findCoverage(&next.Summary, first.priority)
+			if allDeleted {
+				first.parts = first.parts[1:]
+			} else if !someDeleted && next.First >= c.interval.Start && next.Last < limit && c.acceptsIntact(next.entry) {
+				first.parts, current = first.parts[1:], piece{part: next}
+				err = visit(&current)
+			} else {
+				err = c.descend(first)
+			}
+		case first.head == limit: // The points of first replace those of second.
+			times, replaced := first.points.Times, second.points.Times
+			count := 1
+			for count < min(len(times), len(replaced)) && times[count] == replaced[count] {
+				count++
+			}
+			second.dropPoints(count)
+			first = second
+		default:
+			count := first.points.CountThrough(limit - 1)
+			current = piece{points: first.points.Slice(0, count)}
+			first.dropPoints(count)
+			err = visit(&current)
+		}
+		if err != nil {
+			return err
+		}
+		c.reorder(first)
+	}
+	return nil
+}
+
+// descend replaces the first part of s by its content.
+func (c *cursor) descend(s *source) (err error) {
+	if err := c.loader.ctx.Err(); err != nil {
+		return err
+	}
+	next := s.parts[0]
+	if next.isStored() && next.block == nil {
+		return c.loadBatch(s)
+	}
+	if last := len(c.freeBuffers) - 1; s.buffer.Times == nil && last >= 0 {
+		s.buffer, c.freeBuffers = c.freeBuffers[last], c.freeBuffers[:last]
+	}
+	if s.buffer, err = next.decode(s.buffer); err != nil {
+		return err
+	}
+	if next.isStored() {
+		s.parts[0].block = nil // The list outlives the batch that holds this block.
+	}
+	s.parts, s.points = s.parts[1:], c.deletions.filterPoints(s.buffer, s.priority)
+	c.dropEarlyPoints(s)
+	return nil
+}
+
+var pointBuffers = sync.Pool{New: func() any { return new(series.Points) }}
+
+// getPointBuffer returns an empty buffer from pointBuffers.
+func getPointBuffer() *series.Points {
+	buffer := pointBuffers.Get().(*series.Points)
+	*buffer = buffer.Slice(0, 0)
+	return buffer
+}
+
+func appendPoints(buffer *series.Points, points series.Points) {
+	buffer.Times, buffer.Values = append(buffer.Times, points.Times...), append(buffer.Values, points.Values...)
+}

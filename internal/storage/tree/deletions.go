@@ -1,0 +1,87 @@
+package tree
+
+import (
+	"sort"
+
+	"github.com/phasordb/phasordb/internal/storage/summary"
+	"github.com/phasordb/phasordb/series"
+)
+
+// deletion removes the points of every source with a lower priority.
+type deletion struct {
+	series.Interval
+	priority int
+}
+
+// deletionSet holds disjoint deletions in time order.
+type deletionSet []deletion
+
+// newDeletionSet keeps, for each time, the deletion with the highest priority.
+// The argument is ordered by priority.
+func newDeletionSet(deletions []deletion) deletionSet {
+	if len(deletions) <= 1 {
+		return deletions
+	}
+	older, newer := newDeletionSet(deletions[:len(deletions)/2]), newDeletionSet(deletions[len(deletions)/2:])
+	merged := make(deletionSet, 0, len(deletions))
+	covered := series.MinTime // The end of the last element of merged.
+	for _, old := range older {
+		for old.Start = max(old.Start, covered); old.Start < old.End; old.Start = max(old.Start, covered) {
+			if len(newer) > 0 && newer[0].Start <= old.Start {
+				merged, newer = append(merged, newer[0]), newer[1:]
+			} else {
+				visible := old
+				if len(newer) > 0 {
+					visible.End = min(old.End, newer[0].Start)
+				}
+				merged = append(merged, visible)
+			}
+			covered = merged[len(merged)-1].End
+		}
+	}
+	return append(merged, newer...)
+}
+
+// skipBefore drops the deletions that end at or before time.
+func (d deletionSet) skipBefore(time int64) deletionSet {
+	return d[sort.Search(len(d), func(index int) bool { return d[index].End > time }):]
+}
+
+// findCoverage reports whether deletions above priority cover some, and all, of
+// the time span of target.
+func (d deletionSet) findCoverage(target *summary.Summary, priority int) (some, all bool) {
+	if len(d) == 0 {
+		return false, false
+	}
+	uncovered := target.First
+	for _, candidate := range d.skipBefore(target.First) {
+		if candidate.Start > target.Last {
+			break
+		}
+		if candidate.priority > priority {
+			if candidate.Start > uncovered {
+				return true, false
+			}
+			some, uncovered = true, candidate.End
+		}
+	}
+	return some, uncovered > target.Last
+}
+
+// filterPoints removes, in place, the points that deletions above priority cover.
+func (d deletionSet) filterPoints(points series.Points, priority int) series.Points {
+	if len(d) == 0 || len(points.Times) == 0 {
+		return points
+	}
+	keptCount := 0
+	for index, time := range points.Times {
+		if len(d) > 0 && d[0].End <= time {
+			d = d.skipBefore(time)
+		}
+		if len(d) == 0 || time < d[0].Start || d[0].priority < priority {
+			points.Times[keptCount], points.Values[keptCount] = time, points.Values[index]
+			keptCount++
+		}
+	}
+	return points.Slice(0, keptCount)
+}

@@ -1,0 +1,216 @@
+package tree
+
+import (
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// streamsPerBatch bounds the nodes that a range holds in memory.
+	streamsPerBatch = 64
+	// maxEdgeHeight is the height up to which most flushes replace a top subtree.
+	maxEdgeHeight = 2
+)
+
+// streamFlush is the change of one stream.
+type streamFlush struct {
+	stored  *catalogStream // Nil for a new stream.
+	deltas  []memtable.Delta
+	result  catalogStream
+	exists  bool
+	drafts  []draft // The new tops.
+	hasData bool    // The stream has deltas, so its next flush is likely to have some too.
+}
+
+// flushRange returns the new root.
+func (f *flush) flushRange(update *RangeUpdate) ([]byte, error) {
+	root, err := parseRoot(update.Root)
+	if err != nil {
+		return nil, err
+	}
+	root.rangeIndex, root.epoch, root.sequence = update.Range, update.Epoch, update.Sequence
+	if len(update.Deltas) == 0 && update.ExpireBefore == nil && len(update.Relocation.getStreams(update.Range)) == 0 {
+		return root.encode(), nil
+	}
+	stored, err := f.store.newLoader(f.ctx).loadCatalog(&root)
+	if err != nil {
+		return nil, err
+	}
+	ids := slices.Collect(maps.Keys(update.Deltas))
+	for index := range stored {
+		ids = append(ids, stored[index].id)
+	}
+	slices.SortFunc(ids, compareIDs)
+	var updated catalog
+	for batch := range slices.Chunk(slices.Compact(ids), streamsPerBatch) {
+		if updated, err = f.appendFlushedStreams(updated, update, stored, batch); err != nil {
+			return nil, err
+		}
+	}
+	if err := f.writeCatalog(update, &root, stored, updated); err != nil {
+		return nil, err
+	}
+	return root.encode(), nil
+}
+
+// appendFlushedStreams appends the streams among ids that exist after update.
+func (f *flush) appendFlushedStreams(updated catalog, update *RangeUpdate, stored catalog, ids []series.StreamID) (catalog, error) {
+	var expiry []memtable.Delta
+	if update.ExpireBefore != nil {
+		var buffer memtable.Buffer
+		buffer.DeleteInterval(series.Interval{Start: series.MinTime, End: *update.ExpireBefore})
+		expiry = []memtable.Delta{buffer.Take()}
+	}
+	streams := make([]streamFlush, len(ids))
+	for index, id := range ids {
+		deltas := update.Deltas[id]
+		streams[index] = streamFlush{stored: stored.findStream(id), deltas: slices.Concat(deltas, expiry), result: catalogStream{id: id}, hasData: len(deltas) > 0}
+	}
+	edgeNodes, err := f.prefetchEdges(streams)
+	if err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	for index := range streams {
+		f.streamTokens <- struct{}{}
+		group.Go(func() error {
+			f.cpuTokens <- struct{}{}
+			defer func() { <-f.cpuTokens; <-f.streamTokens }()
+			return f.flushStream(update, &streams[index], &loader{store: f.store, ctx: f.ctx, skipsCache: true, prefetched: edgeNodes, cpuTokens: f.cpuTokens})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	// The edges of a batch are adjacent, so the next flush reads them in one request.
+	var edges []newBlob
+	for index := range streams {
+		edges = appendNewBlobs(edges, update.Range, ids[index], streams[index].drafts, func(*draft) bool { return true })
+	}
+	f.uploader.writeBlobs(shortLived, edges)
+	for index := range streams {
+		if stream := &streams[index]; stream.exists {
+			stream.result.tops = unwrapDrafts(stream.drafts)
+			updated = append(updated, stream.result)
+		}
+	}
+	return updated, nil
+}
+
+// prefetchEdges reads the nodes that an append to each stream replaces.
+func (f *flush) prefetchEdges(streams []streamFlush) (map[pointer][]entry, error) {
+	var edges []*entry
+	for _, stream := range streams {
+		for index := 0; stream.hasData && stream.stored != nil && index < len(stream.stored.tops); index++ {
+			if top := &stream.stored.tops[index]; top.height <= maxEdgeHeight {
+				edges = append(edges, top)
+			}
+		}
+	}
+	contents, err := (&loader{store: f.store, ctx: f.ctx, skipsCache: true}).loadEntries(edges, false)
+	nodes := make(map[pointer][]entry, len(contents))
+	for index := range contents {
+		nodes[edges[index].pointer] = contents[index].children
+	}
+	return nodes, err
+}
+
+// flushStream updates one tree, and writes all of it but the short-lived edge.
+func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *loader) (err error) {
+	id, changes := stream.result.id, newOverlay(stream.deltas)
+	if stream.stored != nil && changes.deletesStream {
+		for index := range stream.stored.tops {
+			f.garbage.addSubtree(&stream.stored.tops[index])
+		}
+	} else if stream.stored != nil {
+		stream.result, stream.exists = *stream.stored, true
+	}
+	stream.exists = stream.exists || changes.createsStream
+	stream.result.described = stream.result.described || changes.stream != nil && changes.stream.Name != ""
+	tree := &treeUpdate{shape: &f.store.shape, garbage: &f.garbage,
+		relocation: streamRelocation{update.Relocation, update.Relocation.getStreams(update.Range)[id]}}
+	tree.cursor = newCursor(loader, changes, series.AllTime, tree.keepsLeaf)
+	if stream.drafts, err = tree.updateTops(stream.result.tops); err != nil || len(stream.drafts) == 0 {
+		return err
+	}
+	// Children are written before their parents, and siblings next to each other.
+	for height := range stream.drafts[0].height + 1 {
+		var blobs []newBlob
+		for index := range stream.drafts {
+			top := &stream.drafts[index]
+			isEdge := stream.hasData && top.height <= maxEdgeHeight
+			blobs = appendNewBlobs(blobs, update.Range, id, stream.drafts[index:index+1], func(candidate *draft) bool {
+				return candidate.height == height && (candidate != top || !isEdge)
+			})
+		}
+		f.uploader.writeBlobs(longLived, blobs)
+	}
+	return nil
+}
+
+// appendNewBlobs appends the topmost unwritten drafts that isSelected accepts.
+// Their children must be written.
+func appendNewBlobs(blobs []newBlob, rangeIndex uint32, id series.StreamID, drafts []draft, isSelected func(*draft) bool) []newBlob {
+	for index := range drafts {
+		switch current := &drafts[index]; {
+		case current.isStored():
+		case isSelected(current):
+			data := current.block
+			if current.height > 0 {
+				data = appendNode(make([]byte, 0, 56*len(current.children)), unwrapDrafts(current.children))
+			}
+			location := extent{rangeIndex: rangeIndex, stream: id, height: current.height, first: current.First, last: current.Last}
+			blobs = append(blobs, newBlob{data, location, &current.pointer})
+			current.block, current.children = nil, nil
+		default:
+			blobs = appendNewBlobs(blobs, rangeIndex, id, current.children, isSelected)
+		}
+	}
+	return blobs
+}
+
+func unwrapDrafts(drafts []draft) []entry {
+	entries := make([]entry, len(drafts))
+	for index := range drafts {
+		entries[index] = drafts[index].entry
+	}
+	return entries
+}
+
+// writeCatalog writes the catalog and the metadata if they changed, and updates root.
+func (f *flush) writeCatalog(update *RangeUpdate, root *rangeRoot, stored, updated catalog) error {
+	replaceBlob := func(kind lifetime, blob *pointer, data []byte) {
+		f.garbage.addBlob(blob)
+		if *blob = (pointer{}); len(updated) > 0 {
+			f.uploader.writeBlobs(kind, []newBlob{{data, extent{rangeIndex: update.Range, height: rootHeight}, blob}})
+		}
+	}
+	hasSameIdentity := func(old, current catalogStream) bool {
+		change, _ := resolveIdentity(update.Deltas[old.id])
+		return old.id == current.id && old.described == current.described && !change.deletesStream
+	}
+	keepsIdentities := slices.EqualFunc(stored, updated, hasSameIdentity)
+	if !keepsIdentities || update.Relocation.movesBlob(&root.metadata) {
+		streams, err := f.store.ListStreams(f.ctx, update.RangeState)
+		if err != nil {
+			return err
+		}
+		replaceBlob(longLived, &root.metadata, encodeMetadata(streams))
+	}
+	hasSameTree := func(old, current catalogStream) bool {
+		return slices.EqualFunc(old.tops, current.tops, func(a, b entry) bool { return a.pointer == b.pointer })
+	}
+	if !keepsIdentities || update.Relocation.movesBlob(&root.catalog) || !slices.EqualFunc(stored, updated, hasSameTree) {
+		kind := longLived
+		if len(update.Deltas) > 0 {
+			kind = shortLived
+		}
+		replaceBlob(kind, &root.catalog, updated.encode())
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+package tree
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/wire"
+	"github.com/phasordb/phasordb/series"
+)
+
+// HintPrefix followed by the object prefix of a flush names its garbage hints.
+const HintPrefix = "hints/"
+
+// garbageHints lists where a flush may have left unreachable blobs. It only
+// tells the garbage collector what to examine first; it proves nothing.
+type garbageHints struct {
+	mutex    sync.Mutex
+	objects  map[string]bool
+	subtrees []entry // Dropped without being read.
+}
+
+func (g *garbageHints) addObject(name string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.objects == nil {
+		g.objects = map[string]bool{}
+	}
+	g.objects[name] = true
+}
+
+func (g *garbageHints) addBlob(blob *pointer) {
+	if blob.isStored() {
+		g.addObject(blob.object)
+	}
+}
+
+func (g *garbageHints) addSubtree(node *entry) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.subtrees = append(g.subtrees, *node)
+}
+
+// addReplacedLeaves adds the stored leaves that are not among leaves. Both are in time order.
+func (g *garbageHints) addReplacedLeaves(stored []entry, leaves []draft) {
+	for index := range stored {
+		old := &stored[index]
+		for len(leaves) > 0 && leaves[0].First < old.First {
+			leaves = leaves[1:]
+		}
+		if len(leaves) == 0 || leaves[0].pointer != old.pointer {
+			g.addBlob(&old.pointer)
+		}
+	}
+}
+
+func (g *garbageHints) isEmpty() bool { return len(g.objects) == 0 && len(g.subtrees) == 0 }
+
+func (g *garbageHints) encode() []byte {
+	buffer := binary.AppendUvarint([]byte{formatVersion}, uint64(len(g.objects)))
+	for _, name := range slices.Sorted(maps.Keys(g.objects)) {
+		buffer = wire.AppendBytes(buffer, name)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(g.subtrees)))
+	previous := new(pointer)
+	for index := range g.subtrees {
+		subtree := &g.subtrees[index]
+		buffer, previous = appendPointer(append(buffer, subtree.height), &subtree.pointer, previous), &subtree.pointer
+	}
+	return wire.AppendChecksum(buffer, 0)
+}
+
+func parseHints(data []byte) (*garbageHints, error) {
+	decoder, hints := wire.NewCheckedDecoder(data, formatVersion), new(garbageHints)
+	for range decoder.ReadCount(1) {
+		hints.addObject(string(decoder.ReadBytes()))
+	}
+	hints.subtrees = make([]entry, decoder.ReadCount(2+wire.ChecksumBytes))
+	previous := new(pointer)
+	for index := range hints.subtrees {
+		subtree := &hints.subtrees[index]
+		subtree.height = uint8(decoder.ReadBounded(maxHeight))
+		subtree.pointer = readPointer(decoder, previous)
+		previous = &subtree.pointer
+	}
+	return hints, decoder.Finish()
+}
+
+// ReadHints returns the names of the objects in which a flush may have left
+// unreachable blobs. info describes an object under HintPrefix.
+func (s *Store) ReadHints(ctx context.Context, info objectstore.ObjectInfo) ([]string, error) {
+	blob := pointer{object: info.Name, length: uint32(info.Size)}
+	data, err := s.readRange(ctx, &blob)
+	if err != nil {
+		return nil, err
+	}
+	hints, err := parseHints(data)
+	if err != nil {
+		return nil, newCorruptionError(&blob, err)
+	}
+	err = hints.addDescendants(&loader{store: s, ctx: ctx, skipsCache: true}, hints.subtrees)
+	return slices.Sorted(maps.Keys(hints.objects)), err
+}
+
+// addDescendants adds the objects of subtrees. It omits those below a missing
+// node, which an earlier collection may have deleted.
+func (g *garbageHints) addDescendants(loader *loader, subtrees []entry) error {
+	for batch := range slices.Chunk(subtrees, maxConcurrentReads) {
+		children := make([][]entry, len(batch))
+		var group errgroup.Group
+		for index := range batch {
+			if g.addBlob(&batch[index].pointer); batch[index].height == 0 {
+				continue
+			}
+			group.Go(func() (err error) {
+				if children[index], err = loader.loadChildren(&batch[index]); series.HasCode(err, series.CodeDataLoss) {
+					return nil
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		if err := g.addDescendants(loader, slices.Concat(children...)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package tree
+
+// The limits of one batch of reads, which bound the memory of a cursor.
+const (
+	maxBatchNodes     = 256
+	maxBatchBytes     = 4 << 20
+	maxBatchLeaves    = 4096
+	readAheadBytes    = 32 << 10
+	maxCachedScanSize = 16 // Entries. A scan caches the leaves of smaller batches.
+)
+
+// needsContent predicts whether the cursor will descend into target. It ignores
+// the writes of the overlay, for which loadBatch is called on demand.
+func (c *cursor) needsContent(target *entry) bool {
+	someDeleted, allDeleted := c.deletions.findCoverage(&target.Summary, treePriority)
+	return !allDeleted && (someDeleted || target.First < c.interval.Start || target.Last >= c.interval.End || !c.acceptsIntact(target))
+}
+
+// selectBatch returns the indexes of the parts to load together with the first.
+func (c *cursor) selectBatch(parts []part) []int {
+	indexes := []int{0}
+	nodeCount, sizeBytes := 0, int(parts[0].length)
+	// Writes that overlap one leaf tend to overlap the next ones too.
+	readsAhead := parts[0].height == 0 && !c.needsContent(parts[0].entry)
+	for index := 1; index < len(parts) && nodeCount < maxBatchNodes && sizeBytes < maxBatchBytes && len(indexes) < maxBatchLeaves; index++ {
+		candidate := parts[index]
+		readsAhead = readsAhead && sizeBytes < readAheadBytes && candidate.height == 0 && candidate.follows(&parts[index-1].pointer)
+		if candidate.block == nil && (readsAhead || c.needsContent(candidate.entry)) {
+			indexes = append(indexes, index)
+			sizeBytes += int(candidate.length)
+			if candidate.height > 0 {
+				nodeCount++
+			}
+		}
+	}
+	return indexes
+}
+
+// loadBatch loads the first part of s and, concurrently, the later parts that
+// will be needed. Nodes are replaced by their children, so a query makes one
+// round trip for each level of the tree and not for each node.
+func (c *cursor) loadBatch(s *source) error {
+	indexes := c.selectBatch(s.parts)
+	entries := make([]*entry, len(indexes))
+	for batchIndex, index := range indexes {
+		entries[batchIndex] = s.parts[index].entry
+	}
+	contents, err := c.loader.loadEntries(entries, !c.isScan || len(entries) <= maxCachedScanSize)
+	if err != nil {
+		return err
+	}
+	childCount := 0
+	for batchIndex, index := range indexes {
+		s.parts[index].block = contents[batchIndex].block
+		childCount += len(contents[batchIndex].children)
+	}
+	if childCount == 0 {
+		return nil
+	}
+	end := indexes[len(indexes)-1] + 1
+	expanded, next := make([]part, 0, end+childCount), 0
+	for batchIndex, index := range indexes {
+		if children := contents[batchIndex].children; children != nil {
+			expanded, next = c.appendParts(append(expanded, s.parts[next:index]...), children), index+1
+		}
+	}
+	expanded = append(expanded, s.parts[next:end]...)
+	clear(s.parts[:end])
+	s.parts, s.suspended = expanded, append(s.suspended, s.parts[end:])
+	return nil
+}

@@ -1,0 +1,224 @@
+package tree
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// rawBatchPoints is the size above which Raw emits a batch.
+const rawBatchPoints = 8192
+
+// errStopped ends a traversal that has found its result.
+var errStopped = errors.New("traversal stopped")
+
+// Reader answers queries on one version of one stream. It is safe for
+// concurrent use. Missing or corrupt data is an error with series.CodeDataLoss.
+// A query stops at the first error of its emit function, and returns that error.
+type Reader struct {
+	store   *Store
+	id      series.StreamID
+	root    rangeRoot
+	tops    []entry
+	changes *overlay
+}
+
+// OpenStream returns a reader of the stream id in state, or an error with
+// series.CodeNotFound.
+func (s *Store) OpenStream(ctx context.Context, state RangeState, id series.StreamID) (*Reader, error) {
+	root, err := parseRoot(state.Root)
+	if err != nil {
+		return nil, err
+	}
+	reader := &Reader{store: s, id: id, root: root, changes: newOverlay(state.Deltas[id])}
+	if !reader.changes.deletesStream {
+		streams, err := s.newLoader(ctx).loadCatalog(&root)
+		if err != nil {
+			return nil, err
+		}
+		if stored := streams.findStream(id); stored != nil {
+			reader.tops = stored.tops
+			return reader, nil
+		}
+	}
+	if !reader.changes.createsStream {
+		return nil, series.Errorf(series.CodeNotFound, "stream %s does not exist", id)
+	}
+	return reader, nil
+}
+
+// ListStreams returns the streams of state in the order of their IDs. The
+// caller must not modify their tags.
+func (s *Store) ListStreams(ctx context.Context, state RangeState) ([]series.Stream, error) {
+	root, err := parseRoot(state.Root)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := s.newLoader(ctx).loadMetadata(&root)
+	if err != nil {
+		return nil, err
+	}
+	streams := make([]series.Stream, 0, max(len(stored), len(state.Deltas)))
+	for index := range stored {
+		change, _ := resolveIdentity(state.Deltas[stored[index].ID])
+		if stream, exists := change.applyToMetadata(stored[index].ID, &stored[index]); exists {
+			streams = append(streams, stream)
+		}
+	}
+	for id, deltas := range state.Deltas {
+		if findMetadata(stored, id) == nil {
+			change, _ := resolveIdentity(deltas)
+			if stream, exists := change.applyToMetadata(id, nil); exists {
+				streams = append(streams, stream)
+			}
+		}
+	}
+	slices.SortFunc(streams, func(a, b series.Stream) int { return compareIDs(a.ID, b.ID) })
+	return streams, nil
+}
+
+func findMetadata(streams []series.Stream, id series.StreamID) *series.Stream {
+	index, found := slices.BinarySearchFunc(streams, id, func(stream series.Stream, id series.StreamID) int { return compareIDs(stream.ID, id) })
+	if !found {
+		return nil
+	}
+	return &streams[index]
+}
+
+// Stream returns the metadata. The caller must not modify the tags.
+func (r *Reader) Stream(ctx context.Context) (series.Stream, error) {
+	stored, err := r.store.newLoader(ctx).loadMetadata(&r.root)
+	if err != nil {
+		return series.Stream{}, err
+	}
+	stream, _ := r.changes.applyToMetadata(r.id, findMetadata(stored, r.id))
+	return stream, nil
+}
+
+func (r *Reader) newCursor(ctx context.Context, interval series.Interval, acceptsIntact func(*entry) bool) *cursor {
+	c := newCursor(r.store.newLoader(ctx), r.changes, interval, acceptsIntact)
+	c.addEntries(r.tops)
+	return c
+}
+
+func acceptAll(*entry) bool  { return true }
+func acceptNone(*entry) bool { return false }
+
+// Raw emits the points in interval in time order, in non-empty batches that are
+// valid only during the call of emit.
+func (r *Reader) Raw(ctx context.Context, interval series.Interval, emit func(series.Points) error) error {
+	if err := interval.Validate(); err != nil {
+		return err
+	}
+	c := r.newCursor(ctx, interval, acceptNone)
+	c.isScan = true
+	batch := getPointBuffer()
+	defer pointBuffers.Put(batch)
+	err := c.visitPieces(interval.End, func(next *piece) error {
+		if appendPoints(batch, next.points); len(batch.Times) < rawBatchPoints {
+			return nil
+		}
+		full := *batch
+		*batch = batch.Slice(0, 0)
+		return emit(full)
+	})
+	if err != nil || len(batch.Times) == 0 {
+		return err
+	}
+	return emit(*batch)
+}
+
+// Earliest returns the first point, or an error with series.CodeNotFound.
+func (r *Reader) Earliest(ctx context.Context) (series.Point, error) {
+	return r.Nearest(ctx, series.MinTime, series.Forward)
+}
+
+// Latest returns the last point, or an error with series.CodeNotFound.
+func (r *Reader) Latest(ctx context.Context) (series.Point, error) {
+	return r.Nearest(ctx, series.EndOfTime, series.Backward)
+}
+
+// Nearest returns the point next to time in direction, or an error with
+// series.CodeNotFound.
+func (r *Reader) Nearest(ctx context.Context, time int64, direction series.Direction) (point series.Point, err error) {
+	if direction < series.Forward || direction > series.Closest {
+		return point, series.Errorf(series.CodeInvalid, "find nearest point: direction=%d is unknown", direction)
+	}
+	var before, after int64
+	var hasBefore, hasAfter bool
+	if direction != series.Backward {
+		after, hasAfter, err = r.findFirstTime(ctx, series.Interval{Start: time, End: series.EndOfTime})
+	}
+	if direction != series.Forward && err == nil {
+		before, hasBefore, err = r.findTimeBefore(ctx, time)
+	}
+	switch {
+	case err != nil:
+		return point, err
+	case hasBefore && (!hasAfter || uint64(time-before) <= uint64(after-time)):
+		point.Time = before
+	case hasAfter:
+		point.Time = after
+	default:
+		return point, series.Errorf(series.CodeNotFound, "stream %s has no matching point: time=%d direction=%d", r.id, time, direction)
+	}
+	err = r.Raw(ctx, series.Interval{Start: point.Time, End: point.Time + 1}, func(points series.Points) error {
+		point.Value = points.Values[0]
+		return nil
+	})
+	return point, err
+}
+
+func (p *piece) getSpan() (first, last int64) {
+	if p.entry != nil {
+		return p.First, p.Last
+	}
+	return p.points.Times[0], p.points.Times[len(p.points.Times)-1]
+}
+
+func (r *Reader) findFirstTime(ctx context.Context, interval series.Interval) (time int64, found bool, err error) {
+	err = r.newCursor(ctx, interval, acceptAll).visitPieces(interval.End, func(next *piece) error {
+		time, _ = next.getSpan()
+		return errStopped
+	})
+	if errors.Is(err, errStopped) {
+		return time, true, nil
+	}
+	return 0, false, err
+}
+
+// findTimeBefore searches first from the latest known write before end, to
+// avoid merging older overlapping writes. A deletion can make that search fail.
+func (r *Reader) findTimeBefore(ctx context.Context, end int64) (time int64, found bool, err error) {
+	latestWrite := series.MinTime
+	consider := func(candidate int64) {
+		if candidate < end {
+			latestWrite = max(latestWrite, candidate)
+		}
+	}
+	for index := range r.tops {
+		consider(r.tops[index].First)
+		consider(r.tops[index].Last)
+	}
+	for _, current := range r.changes.runs {
+		for _, chunk := range current.parts {
+			consider(chunk.Last)
+		}
+		if count, _ := slices.BinarySearch(current.points.Times, end); count > 0 {
+			consider(current.points.Times[count-1])
+		}
+	}
+	for _, interval := range []series.Interval{{Start: latestWrite, End: end}, {Start: series.MinTime, End: latestWrite}} {
+		err = r.newCursor(ctx, interval, acceptAll).visitPieces(interval.End, func(next *piece) error {
+			_, time = next.getSpan()
+			found = true
+			return nil
+		})
+		if found || err != nil {
+			break
+		}
+	}
+	return time, found, err
+}

@@ -1,0 +1,71 @@
+package tree
+
+import (
+	"math/bits"
+
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/summary"
+)
+
+// shape is the policy by which Flush builds trees. Readers do not depend on it.
+// See journal/tree-shape.md.
+type shape struct {
+	leafPoints int // The points in a new leaf.
+	// A chunk with fewer than minChunkPoints is encoded again with its neighbors.
+	// So is a stored leaf at the end of its node with fewer than minLeafPoints.
+	minChunkPoints, minLeafPoints uint64
+	// maxChildren limits nodes of height 1, of height 2, and taller ones. The low
+	// nodes are narrow because every flush rewrites them; the tall ones are wide
+	// because each level costs a query one round trip.
+	maxChildren [3]int
+	// A leaf is cut where it crosses a multiple of the largest power of two that
+	// spans at most alignedPoints points, so that nodes can split exactly there.
+	alignedPoints uint64
+	objectBytes   int // The size at which an object is uploaded.
+}
+
+var defaultShape = shape{
+	leafPoints:     memtable.ChunkPoints,
+	minChunkPoints: memtable.ChunkPoints * 7 / 16,
+	minLeafPoints:  64,
+	maxChildren:    [3]int{44, 20, 160},
+	alignedPoints:  36 * memtable.ChunkPoints,
+	objectBytes:    24 << 20,
+}
+
+// getAlignment returns n such that (earlier, later] holds a multiple of 2^(n-1) but none of 2^n.
+func getAlignment(earlier, later int64) int { return bits.Len64(uint64(earlier ^ later)) }
+
+// findAlignedTime returns the time in (earlier, later] with the most trailing zero bits.
+func findAlignedTime(earlier, later int64) int64 {
+	return later &^ int64(uint64(1)<<(getAlignment(earlier, later)-1)-1)
+}
+
+// needsCut reports whether a leaf must be cut at findAlignedTime(First, Last).
+func (s *shape) needsCut(leaf *summary.Summary) bool {
+	if leaf.Count < s.minLeafPoints || leaf.Count < 3 {
+		return false
+	}
+	period := (uint64(leaf.Last-leaf.First) - leaf.MaxGap) / (leaf.Count - 2)
+	overflow, span := bits.Mul64(period, s.alignedPoints)
+	return overflow == 0 && getAlignment(leaf.First, leaf.Last) >= bits.Len64(span)
+}
+
+// appendNodes appends the new nodes that hold children. It splits an overfull
+// node at its most aligned boundary, and among equals nearest to the middle.
+func (s *shape) appendNodes(nodes, children []draft) []draft {
+	if len(children) == 0 {
+		return nodes
+	}
+	if len(children) <= s.maxChildren[min(children[0].height, 2)] {
+		return append(nodes, newNodeDraft(children))
+	}
+	splitIndex, bestAlignment := 0, 0
+	for index := 1; index < len(children); index++ {
+		alignment := getAlignment(children[index-1].Last, children[index].First)
+		if alignment > bestAlignment || alignment == bestAlignment && index <= len(children)/2 {
+			splitIndex, bestAlignment = index, alignment
+		}
+	}
+	return s.appendNodes(s.appendNodes(nodes, children[:splitIndex]), children[splitIndex:])
+}

@@ -1,0 +1,50 @@
+// Package tree stores each stream as a copy-on-write tree over time, in an
+// object store, and answers queries over a tree and its unflushed deltas.
+//
+// Invariant: the entries of a node are disjoint and ordered by time, and each
+// holds the exact summary and the checksum of what it points to. Stored bytes
+// never change. Queries depend on nothing else: the shape of a tree is a policy
+// of Flush. docs/formats/tree.md specifies the formats.
+package tree
+
+import (
+	"github.com/maypok86/otter/v2"
+
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/series"
+)
+
+// cacheItemOverheadBytes is the memory of a cache item apart from its value.
+const cacheItemOverheadBytes = 192
+
+// Store reads and writes the trees in one object store. It is safe for
+// concurrent use.
+type Store struct {
+	objects objectstore.Store
+	cache   *otter.Cache[pointer, cacheItem]
+	shape   shape
+}
+
+// cacheItem is the parsed form of a blob.
+type cacheItem struct {
+	value     any
+	sizeBytes int
+}
+
+// RangeState is the content of one range.
+type RangeState struct {
+	Root   []byte                               // A result of Flush, or nil for an empty range.
+	Deltas map[series.StreamID][]memtable.Delta // The later mutations, oldest first.
+}
+
+// NewStore returns a store that caches at most cacheBytes of parsed blobs.
+func NewStore(objects objectstore.Store, cacheBytes int64) *Store {
+	return &Store{objects: objects, shape: defaultShape, cache: otter.Must(&otter.Options[pointer, cacheItem]{
+		MaximumWeight: uint64(max(cacheBytes, 1)),
+		Weigher:       func(_ pointer, item cacheItem) uint32 { return uint32(item.sizeBytes + cacheItemOverheadBytes) },
+	})}
+}
+
+// CachedBytes returns the approximate memory that the cache uses.
+func (s *Store) CachedBytes() int64 { return int64(s.cache.WeightedSize()) }

@@ -1,0 +1,88 @@
+package tree
+
+import (
+	"context"
+	"math"
+
+	"github.com/phasordb/phasordb/internal/storage/summary"
+	"github.com/phasordb/phasordb/series"
+)
+
+// MaxWidthExponent is the largest exponent that AlignedWindows accepts.
+const MaxWidthExponent = 62
+
+// Windows emits the exact statistics of each window of width nanoseconds that
+// holds a point, in time order. Windows are anchored at interval.Start, and the
+// last one is cut at interval.End.
+func (r *Reader) Windows(ctx context.Context, interval series.Interval, width int64, emit func(series.Window) error) error {
+	if err := interval.Validate(); err != nil {
+		return err
+	}
+	if width <= 0 {
+		return series.Errorf(series.CodeInvalid, "compute windows: width=%d, expected a positive number of nanoseconds", width)
+	}
+	return r.scanWindows(ctx, interval, uint64(width), emit)
+}
+
+// AlignedWindows is Windows with the width 2^exponent nanoseconds, after
+// interval is widened to multiples of that width. Nodes are split at such
+// multiples, so wide windows need no leaves.
+func (r *Reader) AlignedWindows(ctx context.Context, interval series.Interval, exponent int, emit func(series.Window) error) error {
+	if exponent < 0 || exponent > MaxWidthExponent {
+		return series.Errorf(series.CodeInvalid, "compute aligned windows: exponent=%d, expected 0 to %d", exponent, MaxWidthExponent)
+	}
+	if interval.End <= interval.Start {
+		return interval.Validate()
+	}
+	mask := int64(1)<<exponent - 1
+	widened := series.Interval{Start: interval.Start &^ mask, End: min((interval.End-1)|mask, series.EndOfTime-1) + 1}
+	return r.Windows(ctx, widened, mask+1, emit)
+}
+
+func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, width uint64, emit func(series.Window) error) error {
+	// Differences between times are unsigned, because they can exceed MaxInt64.
+	getWindowStart := func(time int64) int64 { return time - int64(uint64(time-interval.Start)%width) }
+	var total summary.Summary
+	start := interval.Start
+	emitWindow := func() error {
+		if total.Count == 0 {
+			return nil
+		}
+		window := series.Window{Start: start, Count: total.FiniteCount(), NonFinite: total.NonFinite,
+			Min: total.Min, Mean: total.Mean(), Max: total.Max, StdDev: total.StandardDeviation()}
+		if window.Count == 0 {
+			window.Min, window.Max = math.NaN(), math.NaN()
+		}
+		total = summary.Summary{}
+		return emit(window)
+	}
+	advanceTo := func(time int64) (err error) {
+		if uint64(time-start) >= width {
+			err = emitWindow()
+			start = getWindowStart(time)
+		}
+		return err
+	}
+	fitsInWindow := func(target *entry) bool { return uint64(target.Last-getWindowStart(target.First)) < width }
+	err := r.newCursor(ctx, interval, fitsInWindow).visitPieces(interval.End, func(next *piece) error {
+		if next.entry != nil {
+			err := advanceTo(next.First)
+			total.Extend(&next.Summary)
+			return err
+		}
+		for points := next.points; len(points.Times) > 0; {
+			if err := advanceTo(points.Times[0]); err != nil {
+				return err
+			}
+			count := points.CountThrough(start + int64(min(width-1, uint64(series.EndOfTime-start))))
+			added := summary.Compute(points.Times[:count], points.Values[:count])
+			total.Extend(&added)
+			points = points.Slice(count, len(points.Times))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return emitWindow()
+}
