@@ -36,7 +36,7 @@ type Store interface {
 	// ErrOutOfRange if the object is too short or length is not positive.
 	ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error)
 
-	// List yields the objects whose names start with prefix, in ascending byte
+	// List yields the objects whose names start with prefix, in an unspecified
 	// order. An error ends the sequence. Objects may be deleted during iteration.
 	//
 	// A running or interrupted Put can appear as an extra entry: its name followed

@@ -3,25 +3,34 @@ package backends
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/directory"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/s3"
 )
 
-// Open returns the store at storeURL, which is file:///ABSOLUTE/PATH.
+// Open returns the store at storeURL, which is file:///ABSOLUTE/PATH or
+// s3://BUCKET/PREFIX?PARAMETERS (see docs/object-store.md).
 func Open(_ context.Context, storeURL string) (objectstore.Store, error) {
 	parsed, err := url.Parse(storeURL)
 	if err != nil {
-		return nil, fmt.Errorf("open object store: %w", err)
+		return nil, fmt.Errorf("open object store: invalid URL: %w", errors.Unwrap(err)) // The outer error quotes the URL, which may contain a secret.
 	}
-	if parsed.Scheme != "file" || parsed.Host != "" || parsed.Path == "" {
-		return nil, fmt.Errorf("open object store %q: expected file:///ABSOLUTE/PATH", parsed.Redacted())
+	var store objectstore.Store
+	switch {
+	case parsed.Scheme == "s3":
+		store, err = s3.Open(parsed)
+	case parsed.Scheme == "file" && parsed.Host == "" && parsed.Path != "":
+		store, err = directory.Open(parsed.Path)
+	default:
+		err = errors.New("expected file:///ABSOLUTE/PATH or s3://BUCKET/PREFIX")
 	}
-	store, err := directory.Open(parsed.Path)
 	if err != nil {
-		return nil, err
+		parsed.User, parsed.RawQuery = nil, ""
+		return nil, fmt.Errorf("open object store %q: %w", parsed, err)
 	}
 	return store, nil
 }

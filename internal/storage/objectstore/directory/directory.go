@@ -11,7 +11,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -30,7 +29,7 @@ type Store struct {
 // Open returns the store at the directory root, and creates it if it is missing.
 func Open(root string) (*Store, error) {
 	if err := vfs.CreateDirectory(root); err != nil {
-		return nil, fmt.Errorf("open object store directory %q: %w", root, err)
+		return nil, err
 	}
 	return &Store{root: root}, nil
 }
@@ -155,7 +154,6 @@ func (s *Store) walkDirectory(ctx context.Context, parent, prefix string, visit 
 			names = append(names, name)
 		}
 	}
-	slices.Sort(names)
 	for _, name := range names {
 		if strings.HasSuffix(name, "/") {
 			if proceed, err := s.walkDirectory(ctx, name, prefix, visit); !proceed {

@@ -1,0 +1,117 @@
+package s3
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+)
+
+const (
+	defaultEndpoint = "https://s3.amazonaws.com"
+	defaultRegion   = "us-east-1"
+	defaultTimeout  = 10 * time.Second
+	// maxIdleConnections covers the parallel reads of a cold query.
+	maxIdleConnections = 256
+)
+
+var parameterNames = []string{"endpoint", "region", "credentials", "timeout"}
+
+// Open returns the store at s3://BUCKET/PREFIX?PARAMETERS, which
+// docs/object-store.md describes. It sends no request to the server, so that a
+// node can start while the server is down.
+func Open(storeURL *url.URL) (*Store, error) {
+	if storeURL.User != nil {
+		return nil, errors.New("the URL contains credentials: use AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	if err := s3utils.CheckValidBucketName(storeURL.Host); err != nil {
+		return nil, fmt.Errorf("bucket %q: %w", storeURL.Host, err)
+	}
+	store := &Store{bucket: storeURL.Host, timeout: defaultTimeout}
+	if prefix := strings.Trim(storeURL.Path, "/"); prefix != "" {
+		if err := objectstore.ValidateName(prefix); err != nil {
+			return nil, err
+		}
+		store.prefix = prefix + "/"
+	}
+	parameters, err := url.ParseQuery(storeURL.RawQuery)
+	if err != nil {
+		return nil, err
+	}
+	for name := range parameters {
+		if !slices.Contains(parameterNames, name) {
+			return nil, fmt.Errorf("parameter %q is unknown, expected one of %q", name, parameterNames)
+		}
+	}
+	if text := parameters.Get("timeout"); text != "" {
+		if store.timeout, err = time.ParseDuration(text); err != nil || store.timeout <= 0 {
+			return nil, fmt.Errorf("timeout=%q is invalid, expected a positive duration such as 10s", text)
+		}
+	}
+	client, err := newClient(parameters, store.timeout)
+	if err != nil {
+		return nil, err
+	}
+	store.client = minio.Core{Client: client}
+	return store, nil
+}
+
+func newClient(parameters url.Values, timeout time.Duration) (*minio.Client, error) {
+	endpointText := cmp.Or(parameters.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint)
+	endpoint, err := url.Parse(endpointText)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("the endpoint is invalid, expected http://HOST[:PORT] or https://HOST[:PORT]")
+	}
+	region := cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
+	if endpointText != defaultEndpoint { // Otherwise the library asks Amazon S3 for the bucket's region.
+		region = cmp.Or(region, defaultRegion)
+	}
+	keys, err := loadCredentials(parameters.Get("credentials"))
+	if err != nil {
+		return nil, err
+	}
+	isSecure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(isSecure)
+	if err != nil {
+		return nil, err
+	}
+	transport.DialContext = (&net.Dialer{Timeout: timeout}).DialContext
+	transport.TLSHandshakeTimeout, transport.ResponseHeaderTimeout = timeout, timeout
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
+	return minio.New(endpoint.Host, &minio.Options{Creds: keys, Secure: isSecure, Region: region, Transport: transport, MaxRetries: maxAttempts})
+}
+
+// loadCredentials returns the credentials that source selects. Only the source
+// "instance" contacts a metadata service.
+func loadCredentials(source string) (*credentials.Credentials, error) {
+	switch source {
+	case "instance":
+		return credentials.NewIAM(""), nil
+	case "anonymous":
+		return credentials.NewStatic("", "", "", credentials.SignatureAnonymous), nil
+	case "":
+		var failure error
+		for _, keys := range []*credentials.Credentials{credentials.NewEnvAWS(), credentials.NewFileAWSCredentials("", "")} {
+			value, err := keys.GetWithContext(nil)
+			if err == nil && value.AccessKeyID != "" && value.SecretAccessKey != "" {
+				return keys, nil
+			}
+			failure = err
+		}
+		return nil, errors.Join(errors.New("no credentials found: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
+			"provide an AWS credentials file, or add credentials=instance or credentials=anonymous to the URL"), failure)
+	default:
+		return nil, fmt.Errorf("credentials=%q is invalid, expected \"instance\" or \"anonymous\"", source)
+	}
+}

@@ -1,0 +1,120 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+)
+
+// These tests cover server faults. The conformance suite is in package backends.
+
+// openMockStore returns a store whose requests go to handle, with their 1-based number.
+func openMockStore(t *testing.T, timeout string, handle func(http.ResponseWriter, *http.Request, int32)) *Store {
+	t.Parallel()
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		handle(response, request, requestCount.Add(1))
+	}))
+	t.Cleanup(server.Close)
+	store, err := Open(&url.URL{Host: "bucket", RawQuery: "credentials=anonymous&timeout=" + timeout + "&endpoint=" + server.URL})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return store
+}
+
+func TestPutResendsWholeBodyAfterServerError(t *testing.T) {
+	bodies := make(chan string, maxAttempts)
+	store := openMockStore(t, "10s", func(response http.ResponseWriter, request *http.Request, number int32) {
+		body, _ := io.ReadAll(request.Body)
+		bodies <- string(body) + " " + request.Header.Get("Content-Md5")
+		if number == 1 {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+	if err := store.Put(t.Context(), "a/b", []byte("data")); err != nil || len(bodies) != 2 {
+		t.Fatalf("Put returned %v after %d requests, expected nil after 2", err, len(bodies))
+	}
+	for range 2 {
+		if actual, expected := <-bodies, "data jXd/OF09/siBXSD3SWAm3A=="; actual != expected {
+			t.Errorf("the body and its digest are %q, expected %q", actual, expected)
+		}
+	}
+}
+
+func TestPutFailsAfterMaxAttempts(t *testing.T) {
+	var actual atomic.Int32
+	store := openMockStore(t, "10s", func(response http.ResponseWriter, _ *http.Request, number int32) {
+		actual.Store(number)
+		response.WriteHeader(http.StatusInternalServerError)
+	})
+	if err := store.Put(t.Context(), "a/b", nil); err == nil || actual.Load() != maxAttempts {
+		t.Fatalf("Put returned %v after %d requests, expected an error after %d", err, actual.Load(), maxAttempts)
+	}
+}
+
+func TestReadAtRetriesInterruptedBody(t *testing.T) {
+	store := openMockStore(t, "10s", func(response http.ResponseWriter, request *http.Request, number int32) {
+		if number == 1 {
+			response.Header().Set("Content-Length", "4")
+			fmt.Fprint(response, "da")
+			return
+		}
+		http.ServeContent(response, request, "", time.Now(), strings.NewReader("data and more"))
+	})
+	if actual, err := store.ReadAt(t.Context(), "a/b", 0, 4); err != nil || string(actual) != "data" {
+		t.Fatalf("ReadAt returned %q and %v, expected \"data\"", actual, err)
+	}
+}
+
+func TestReadAtRejectsIgnoredRange(t *testing.T) {
+	store := openMockStore(t, "10s", func(response http.ResponseWriter, _ *http.Request, _ int32) { fmt.Fprint(response, "whole object") })
+	if actual, err := store.ReadAt(t.Context(), "a/b", 6, 6); err == nil {
+		t.Fatalf("ReadAt returned %q, expected an error", actual)
+	}
+}
+
+func TestMissingBucketIsNotMissingObject(t *testing.T) {
+	store := openMockStore(t, "10s", func(response http.ResponseWriter, _ *http.Request, _ int32) {
+		response.WriteHeader(http.StatusNotFound)
+		fmt.Fprint(response, "<Error><Code>NoSuchBucket</Code></Error>")
+	})
+	if _, err := store.ReadAt(t.Context(), "a/b", 0, 1); err == nil || errors.Is(err, objectstore.ErrNotFound) {
+		t.Fatalf("ReadAt returned %v, expected an error other than ErrNotFound", err)
+	}
+}
+
+func TestDeleteReportsFailureOfOneKey(t *testing.T) {
+	store := openMockStore(t, "10s", func(response http.ResponseWriter, _ *http.Request, _ int32) {
+		fmt.Fprint(response, "<DeleteResult><Deleted><Key>a/b</Key></Deleted><Error><Key>a/c</Key><Code>AccessDenied</Code></Error></DeleteResult>")
+	})
+	if err := store.Delete(t.Context(), []string{"a/b", "a/c"}); err == nil || !strings.Contains(err.Error(), "a/c") {
+		t.Fatalf("Delete returned %v, expected an error that names a/c", err)
+	}
+}
+
+func TestStalledBodyTimesOut(t *testing.T) {
+	store := openMockStore(t, "50ms", func(response http.ResponseWriter, request *http.Request, _ int32) {
+		response.Header().Set("Content-Length", "4")
+		_ = http.NewResponseController(response).Flush()
+		<-request.Context().Done()
+	})
+	var listErr error
+	for _, listErr = range store.List(t.Context(), "") {
+	}
+	_, readErr := store.ReadAt(t.Context(), "a/b", 0, 4)
+	if !errors.Is(listErr, context.DeadlineExceeded) || !errors.Is(readErr, context.DeadlineExceeded) {
+		t.Fatalf("List returned %v and ReadAt returned %v, expected context.DeadlineExceeded", listErr, readErr)
+	}
+}
