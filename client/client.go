@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/series"
@@ -29,6 +30,8 @@ type Client struct {
 	routes *routeWatcher
 	ctx    context.Context // Ends at Close.
 	cancel context.CancelFunc
+
+	queryServices sync.Map // From address to pbconnect.QueryServiceClient.
 }
 
 // Owner identifies a storage node.

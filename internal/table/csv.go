@@ -2,8 +2,10 @@ package table
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"io"
+	"slices"
 	"strconv"
 
 	"github.com/phasordb/phasordb/internal/textformat"
@@ -15,7 +17,8 @@ const outputBufferBytes = 64 << 10
 type csvWriter struct {
 	output       *bufio.Writer // Its first error persists.
 	integerTimes bool
-	line         []byte
+	line         []byte // It starts with the label.
+	labelLength  int
 }
 
 func newCSVWriter(output io.Writer, schema Schema) Writer {
@@ -24,18 +27,33 @@ func newCSVWriter(output io.Writer, schema Schema) Writer {
 	for _, column := range schema.Columns {
 		names = append(names, textformat.EscapeCell(column.Name))
 	}
-	_ = csv.NewWriter(w.output).Write(names) // It adopts w.output as its buffer.
+	if schema.Label != "" {
+		names = slices.Insert(names, 0, "name")
+		w.line = formatCSVRecord([]string{textformat.EscapeCell(schema.Label)})
+		w.line[len(w.line)-1], w.labelLength = ',', len(w.line)
+	}
+	if !schema.IsContinuation {
+		_, _ = w.output.Write(formatCSVRecord(names))
+	}
 	return w
+}
+
+func formatCSVRecord(cells []string) []byte {
+	var buffer bytes.Buffer
+	_ = csv.NewWriter(&buffer).WriteAll([][]string{cells})
+	return buffer.Bytes()
+}
+
+func appendCSVTime(buffer []byte, timestamp int64, asInteger bool) []byte {
+	if asInteger {
+		return strconv.AppendInt(buffer, timestamp, 10)
+	}
+	return textformat.AppendTime(buffer, timestamp)
 }
 
 func (w *csvWriter) Write(rows series.Rows) error {
 	for row, timestamp := range rows.Times {
-		line := w.line[:0]
-		if w.integerTimes {
-			line = strconv.AppendInt(line, timestamp, 10)
-		} else {
-			line = textformat.AppendTime(line, timestamp)
-		}
+		line := appendCSVTime(w.line[:w.labelLength], timestamp, w.integerTimes)
 		for _, cells := range rows.Columns {
 			if line = append(line, ','); cells.IsPresent(row) {
 				line = textformat.AppendFloat(line, cells.Values[row])

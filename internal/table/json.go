@@ -24,7 +24,15 @@ type jsonWriter struct {
 
 func newJSONWriter(output io.Writer, schema Schema) Writer {
 	w := &jsonWriter{output: bufio.NewWriter(output), schema: schema, extents: make([][]extent, len(schema.Columns))}
-	_, _ = w.output.WriteString(`{"times":[`)
+	start := []byte("{")
+	if schema.Label != "" {
+		start, _ = jsontext.AppendQuote(append(start, `"name":`...), schema.Label)
+		start = append(start, ',')
+	}
+	if schema.WindowWidth != 0 {
+		start = append(strconv.AppendInt(append(start, `"width":`...), schema.WindowWidth, 10), ',')
+	}
+	_, _ = w.output.Write(append(start, `"times":[`...))
 	return w
 }
 

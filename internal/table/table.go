@@ -26,6 +26,13 @@ type Schema struct {
 	Columns []Column
 	// IsJoin says that each column is a stream. JSON then lists the columns under "streams".
 	IsJoin bool
+	// Label, if not empty, names the stream of a table that is one of several in
+	// an output. CSV repeats it in a first column, and omits the header if
+	// IsContinuation is set. JSON stores it as "name".
+	Label          string
+	IsContinuation bool
+	// WindowWidth, if not 0, is stored as "width" in JSON.
+	WindowWidth int64
 	// IntegerTimes makes CSV contain Unix nanoseconds instead of RFC 3339.
 	IntegerTimes bool
 }

@@ -99,6 +99,7 @@ type cursor struct {
 	deletions     deletionSet
 	acceptsIntact func(*entry) bool
 	isScan        bool // The leaves of large reads stay out of the cache.
+	acceptsBlocks bool // A leaf in memory is yielded intact, whatever acceptsIntact says.
 	sources       sourceHeap
 	freeBuffers   []series.Points
 }
@@ -171,7 +172,7 @@ func (c *cursor) visitPieces(end int64, visit func(*piece) error) error {
 			someDeleted, allDeleted := c.deletions.findCoverage(&next.Summary, first.priority)
 			if allDeleted {
 				first.parts = first.parts[1:]
-			} else if !someDeleted && next.First >= c.interval.Start && next.Last < limit && c.acceptsIntact(next.entry) {
+			} else if !someDeleted && next.First >= c.interval.Start && next.Last < limit && (c.acceptsBlocks && next.block != nil || c.acceptsIntact(next.entry)) {
 				first.parts, current = first.parts[1:], piece{part: next}
 				err = visit(&current)
 			} else {

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/codec"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// scanBatchPoints is the size at which ScanRaw yields.
+	scanBatchPoints = 256 << 10
+	// decodeTaskPoints is the work for which a goroutine is started.
+	decodeTaskPoints = 32 << 10
+)
+
+var rawQuery = &pb.QueryRequest{Kind: &pb.QueryRequest_Raw_{Raw: &pb.QueryRequest_Raw{AcceptsBlocks: true}}}
+
+// Raw returns the points of a stream in interval, in time order. An unknown
+// stream has none. For more points than fit in memory, use ScanRaw.
+func (c *Client) Raw(ctx context.Context, id series.StreamID, interval series.Interval) (series.Points, error) {
+	results, err := c.RawMany(ctx, []series.StreamID{id}, interval)
+	if err != nil {
+		return series.Points{}, err
+	}
+	return results[0], nil
+}
+
+// RawMany is Raw for each of ids. The results share one allocation.
+func (c *Client) RawMany(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]series.Points, error) {
+	var chunks []*pb.Chunk
+	counts := make([]int, len(ids))
+	for part, err := range c.scanPages(ctx, rawQuery, ids, interval) {
+		if err != nil {
+			return nil, err
+		}
+		chunks = append(chunks, part.Data.Chunks...)
+		counts[part.StreamIndex] += countPoints(part.Data.Chunks)
+	}
+	all, err := decodeChunks(chunks, series.Points{})
+	if err != nil {
+		return nil, err
+	}
+	results := make([]series.Points, len(ids))
+	for index, count := range counts {
+		results[index], all = splitPoints(all, count)
+	}
+	return results, nil
+}
+
+// ScanRaw yields the points of the first stream in time order, then those of
+// the second, and so on, in bounded memory. The points of a part are valid until
+// the next iteration. If the result is incomplete, the last element is an error.
+func (c *Client) ScanRaw(ctx context.Context, ids []series.StreamID, interval series.Interval) iter.Seq2[Part[series.Points], error] {
+	return func(yield func(Part[series.Points], error) bool) {
+		var points series.Points
+		for page, err := range c.scanPages(ctx, rawQuery, ids, interval) {
+			for chunks := page.Data.GetChunks(); len(chunks) > 0 && err == nil; {
+				var batch []*pb.Chunk
+				batch, chunks = splitChunks(chunks, scanBatchPoints)
+				if points, err = decodeChunks(batch, points); err == nil && !yield(Part[series.Points]{page.StreamIndex, points}, nil) {
+					return
+				}
+			}
+			if err != nil {
+				yield(Part[series.Points]{}, err)
+				return
+			}
+		}
+	}
+}
+
+func countPoints(chunks []*pb.Chunk) (count int) {
+	for _, chunk := range chunks {
+		count += int(chunk.Count)
+	}
+	return count
+}
+
+// splitChunks returns the shortest prefix that has pointCount points, or all chunks.
+func splitChunks(chunks []*pb.Chunk, pointCount int) (prefix, rest []*pb.Chunk) {
+	length := 0
+	for ; length < len(chunks) && pointCount > 0; length++ {
+		pointCount -= int(chunks[length].Count)
+	}
+	return chunks[:length], chunks[length:]
+}
+
+// splitPoints returns the first count points, without spare capacity, and the rest.
+func splitPoints(points series.Points, count int) (prefix, rest series.Points) {
+	return series.Points{Times: points.Times[:count:count], Values: points.Values[:count:count]}, points.Slice(count, len(points.Times))
+}
+
+// decodeChunks decodes in parallel, into the memory of reuse if that is large enough.
+func decodeChunks(chunks []*pb.Chunk, reuse series.Points) (series.Points, error) {
+	count := countPoints(chunks)
+	if count > cap(reuse.Times) {
+		reuse = series.Points{Times: make([]int64, count), Values: make([]float64, count)}
+	}
+	points := reuse.Slice(0, count)
+	if count <= decodeTaskPoints {
+		return points, decodeChunksInto(chunks, points)
+	}
+	var tasks errgroup.Group
+	tasks.SetLimit(runtime.GOMAXPROCS(0))
+	for rest := points; len(chunks) > 0; {
+		var batch []*pb.Chunk
+		var destination series.Points
+		batch, chunks = splitChunks(chunks, decodeTaskPoints)
+		destination, rest = splitPoints(rest, countPoints(batch))
+		tasks.Go(func() error { return decodeChunksInto(batch, destination) })
+	}
+	return points, tasks.Wait()
+}
+
+func decodeChunksInto(chunks []*pb.Chunk, rest series.Points) error {
+	for _, chunk := range chunks {
+		var destination series.Points
+		destination, rest = splitPoints(rest, int(chunk.Count))
+		if len(chunk.Block) == 0 {
+			if !chunk.CopyColumns(destination) {
+				return series.Errorf(series.CodeDataLoss, "chunk of %d points has %d bytes of times", chunk.Count, len(chunk.Times))
+			}
+			continue
+		}
+		times, _, err := codec.Decode(chunk.Block, destination.Times[:0], destination.Values[:0])
+		if err != nil || len(times) != int(chunk.Count) {
+			return series.Errorf(series.CodeDataLoss, "block of %d points decoded to %d: %v", chunk.Count, len(times), err)
+		}
+	}
+	return nil
+}

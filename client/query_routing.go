@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// pageTimeout bounds the attempts to fetch one page. It covers a takeover and a replay.
+	pageTimeout        = time.Minute
+	minQueryRetryDelay = 5 * time.Millisecond
+	maxQueryRetryDelay = 200 * time.Millisecond
+	maxConcurrentCalls = 128
+)
+
+// routedCall runs a read-only RPC for a list of items on the owners of their ranges.
+type routedCall struct {
+	client *Client
+	ranges []uint32 // By item.
+	// send makes the RPC for the items with the given indexes. Calls are
+	// concurrent, and a failed one must have no effect.
+	send func(ctx context.Context, service pbconnect.QueryServiceClient, indexes []int) error
+}
+
+// run returns nil once send has succeeded exactly once for each item.
+func (r *routedCall) run(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	defer context.AfterFunc(r.client.ctx, cancel)()
+	indexes := make([]int, len(r.ranges))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return r.complete(ctx, indexes)
+}
+
+func (r *routedCall) complete(ctx context.Context, indexes []int) error {
+	var failure *series.Error
+	for delay := minQueryRetryDelay; ; delay = min(2*delay, maxQueryRetryDelay) {
+		table := r.client.routes.table()
+		if groups := r.groupByOwner(table, indexes); len(groups) != 1 {
+			calls, ctx := errgroup.WithContext(ctx)
+			calls.SetLimit(maxConcurrentCalls)
+			for _, group := range groups {
+				calls.Go(func() error { return r.complete(ctx, group) })
+			}
+			return calls.Wait()
+		}
+		err := series.AsError(r.attempt(ctx, table, indexes))
+		if err == nil {
+			return nil
+		}
+		if !err.Retryable() {
+			return err
+		}
+		if ctx.Err() == nil || failure == nil { // The cause is more useful than the timeout.
+			failure = err
+		}
+		if err.Code != series.CodeOverloaded {
+			r.client.routes.suspect()
+		}
+		select {
+		case <-table.superseded:
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return series.Errorf(failure.Code, "query of range %d: %v; last failure: %s", r.ranges[indexes[0]], ctx.Err(), failure.Message)
+		}
+	}
+}
+
+func (r *routedCall) groupByOwner(table *routeTable, indexes []int) (groups [][]int) {
+	byAddress := map[string][]int{}
+	for _, index := range indexes {
+		address := table.addressOf(r.ranges[index])
+		byAddress[address] = append(byAddress[address], index)
+	}
+	for _, owned := range byAddress {
+		groups = slices.AppendSeq(groups, slices.Chunk(owned, pb.MaxQueryTargets))
+	}
+	return groups
+}
+
+// attempt abandons the call if one of its ranges moves, because the former
+// owner may be paused or cut off.
+func (r *routedCall) attempt(ctx context.Context, table *routeTable, indexes []int) error {
+	address := table.addressOf(r.ranges[indexes[0]])
+	if address == "" {
+		return series.Errorf(series.CodeUnavailable, "the range has no owner")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for current := table; ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(staleRouteTimeout):
+				r.client.routes.suspect()
+			case <-current.superseded:
+				current = r.client.routes.table()
+				if slices.ContainsFunc(indexes, func(index int) bool {
+					return current.routes[r.ranges[index]].epoch != table.routes[r.ranges[index]].epoch
+				}) {
+					return
+				}
+			}
+		}
+	}()
+	return transport.FromRPCError(r.send(ctx, r.client.getQueryService(address), indexes))
+}
+
+func (c *Client) getQueryService(address string) pbconnect.QueryServiceClient {
+	service, ok := c.queryServices.Load(address)
+	if !ok {
+		service, _ = c.queryServices.LoadOrStore(address, transport.NewClient(c.dialer, address, pbconnect.NewQueryServiceClient))
+	}
+	return service.(pbconnect.QueryServiceClient)
+}

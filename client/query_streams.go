@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"math"
+	"sync"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Describe returns the metadata of each of ids, or nil for an unknown stream.
+func (c *Client) Describe(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
+	pages, err := c.fetchSinglePages(ctx, &pb.QueryRequest{Kind: &pb.QueryRequest_Describe_{Describe: &pb.QueryRequest_Describe{}}}, ids, series.AllTime)
+	if err != nil {
+		return nil, err
+	}
+	streams := make([]*series.Stream, len(ids))
+	for index, page := range pages {
+		if page.Stream != nil {
+			streams[index] = new(page.Stream.ToSeries())
+		}
+	}
+	return streams, nil
+}
+
+// FindStreams returns the first limit streams that match filter, in the order
+// of series.CompareStreams, and the number of all matches. A limit of 0 is unlimited.
+func (c *Client) FindStreams(ctx context.Context, filter series.StreamFilter, limit int) (streams []series.Stream, matchCount int, err error) {
+	if limit < 0 || limit > math.MaxInt32 {
+		return nil, 0, series.Errorf(series.CodeInvalid, "limit=%d, expected 0 to %d", limit, math.MaxInt32)
+	}
+	call := routedCall{client: c, ranges: make([]uint32, c.RangeCount())}
+	for index := range call.ranges {
+		call.ranges[index] = uint32(index)
+	}
+	var mutex sync.Mutex
+	call.send = func(ctx context.Context, service pbconnect.QueryServiceClient, indexes []int) error {
+		request := &pb.ListStreamsRequest{Prefix: filter.Prefix, Contains: filter.Contains, Tags: filter.Tags, After: pb.NewStream(filter.After), Limit: uint32(limit)}
+		for _, index := range indexes {
+			request.Ranges = append(request.Ranges, uint32(index))
+		}
+		response, err := service.ListStreams(ctx, request)
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, stream := range response.Streams {
+			streams = append(streams, stream.ToSeries())
+		}
+		if matchCount += int(response.MatchCount); limit > 0 && len(streams) > 4*limit {
+			streams = series.SortStreams(streams, limit)
+		}
+		return nil
+	}
+	if err := call.run(ctx); err != nil {
+		return nil, 0, err
+	}
+	return series.SortStreams(streams, limit), matchCount, nil
+}

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+// MaxReportedGaps bounds the product of maxGaps and the number of streams in a
+// call of Completeness.
+const MaxReportedGaps = pb.MaxReportedGaps
+
+// Windows returns the exact statistics of each window of width that contains a
+// point. Windows are anchored at interval.Start, and the last one is cut at
+// interval.End. series.Interval.AlignWindows returns the fastest arguments.
+func (c *Client) Windows(ctx context.Context, id series.StreamID, interval series.Interval, width time.Duration) ([]series.Window, error) {
+	results, err := c.WindowsMany(ctx, []series.StreamID{id}, interval, width)
+	if err != nil {
+		return nil, err
+	}
+	return results[0], nil
+}
+
+// WindowsMany is Windows for each of ids.
+func (c *Client) WindowsMany(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]series.Window, error) {
+	return collectParts(c.ScanWindows(ctx, ids, interval, width), len(ids))
+}
+
+// ScanWindows yields the result of WindowsMany in order, in bounded memory. A
+// part may be empty. If the result is incomplete, the last element is an error.
+func (c *Client) ScanWindows(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) iter.Seq2[Part[[]series.Window], error] {
+	query := &pb.QueryRequest{Kind: &pb.QueryRequest_Windows_{Windows: &pb.QueryRequest_Windows{Width: int64(width)}}}
+	return convertPages(c.scanPages(ctx, query, ids, interval), func(page *pb.Page) ([]series.Window, error) { return page.Windows.ToSeries() })
+}
+
+// Excursions returns, for each of ids, the maximal runs of consecutive points
+// in interval that match threshold. It reads only the leaves in which a run
+// starts or ends.
+func (c *Client) Excursions(ctx context.Context, ids []series.StreamID, interval series.Interval, threshold series.Threshold) ([][]series.Excursion, error) {
+	return collectParts(c.ScanExcursions(ctx, ids, interval, threshold), len(ids))
+}
+
+// ScanExcursions yields the result of Excursions as ScanWindows does.
+func (c *Client) ScanExcursions(ctx context.Context, ids []series.StreamID, interval series.Interval, threshold series.Threshold) iter.Seq2[Part[[]series.Excursion], error] {
+	query := &pb.QueryRequest{Kind: &pb.QueryRequest_Excursions_{Excursions: &pb.QueryRequest_Excursions{Threshold: threshold.Value, Below: threshold.Below}}}
+	return convertPages(c.scanPages(ctx, query, ids, interval), func(page *pb.Page) (excursions []series.Excursion, _ error) {
+		for _, excursion := range page.Excursions {
+			excursions = append(excursions, excursion.ToSeries())
+		}
+		return excursions, nil
+	})
+}
+
+// Completeness compares each of ids with a nominal rate in points per second.
+// A report counts every gap, and lists the first maxGaps.
+func (c *Client) Completeness(ctx context.Context, ids []series.StreamID, interval series.Interval, rate float64, maxGaps int) ([]series.CompletenessReport, error) {
+	if maxGaps < 0 || maxGaps > MaxReportedGaps/max(len(ids), 1) {
+		return nil, series.Errorf(series.CodeTooLarge, "%d gaps for each of %d streams: expected 0 to %d in total", maxGaps, len(ids), MaxReportedGaps)
+	}
+	query := &pb.QueryRequest{Kind: &pb.QueryRequest_Completeness_{Completeness: &pb.QueryRequest_Completeness{Rate: rate, MaxGaps: uint32(maxGaps)}}}
+	pages, err := c.fetchSinglePages(ctx, query, ids, interval)
+	if err != nil {
+		return nil, err
+	}
+	reports := make([]series.CompletenessReport, len(ids))
+	for index, page := range pages {
+		reports[index] = page.Completeness.ToSeries()
+	}
+	return reports, nil
+}
+
+// Nearest returns, for each of ids, the point next to timestamp in direction,
+// or nil if there is none.
+func (c *Client) Nearest(ctx context.Context, ids []series.StreamID, timestamp int64, direction series.Direction) ([]*series.Point, error) {
+	query := &pb.QueryRequest{Kind: &pb.QueryRequest_Nearest_{Nearest: &pb.QueryRequest_Nearest{
+		Time: timestamp, Direction: pb.QueryRequest_Nearest_Direction(direction),
+	}}}
+	pages, err := c.fetchSinglePages(ctx, query, ids, series.AllTime)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]*series.Point, len(ids))
+	for index, page := range pages {
+		points, err := decodeChunks(page.Chunks, series.Points{})
+		if err != nil {
+			return nil, err
+		}
+		if len(points.Times) > 0 {
+			results[index] = &series.Point{Time: points.Times[0], Value: points.Values[0]}
+		}
+	}
+	return results, nil
+}
+
+// Earliest returns the first point of each of ids, or nil if it has none.
+func (c *Client) Earliest(ctx context.Context, ids []series.StreamID) ([]*series.Point, error) {
+	return c.Nearest(ctx, ids, series.MinTime, series.Forward)
+}
+
+// Latest returns the last point of each of ids, or nil if it has none.
+func (c *Client) Latest(ctx context.Context, ids []series.StreamID) ([]*series.Point, error) {
+	return c.Nearest(ctx, ids, series.EndOfTime, series.Backward)
+}

@@ -1,0 +1,131 @@
+package export
+
+import (
+	"context"
+	"net/url"
+	"strings"
+
+	"github.com/google/uuid"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// maxSelectedStreams is the largest number of streams in one query.
+const maxSelectedStreams = 100_000
+
+// ParseStreams returns the distinct streams that the parameters "stream" and
+// "id" list. A stream that is listed by ID has that ID as its name.
+func ParseStreams(parameters url.Values) ([]series.Stream, error) {
+	var streams []series.Stream
+	seen := map[series.StreamID]bool{}
+	for _, parameter := range []string{"stream", "id"} {
+		for _, text := range parameters[parameter] {
+			stream := series.Named(text)
+			if parameter == "id" {
+				var err error
+				if stream.ID, err = uuid.Parse(text); err != nil {
+					return nil, invalidf("id=%.64q is not a UUID", text)
+				}
+			}
+			if text == "" {
+				return nil, invalidf("parameter stream is empty")
+			}
+			if err := stream.Validate(); err != nil {
+				return nil, err
+			}
+			if !seen[stream.ID] {
+				streams, seen[stream.ID] = append(streams, stream), true
+			}
+		}
+	}
+	return streams, nil
+}
+
+// ParseTags parses texts of the form KEY=VALUE.
+func ParseTags(pairs []string) (map[string]string, error) {
+	tags := map[string]string{}
+	for _, pair := range pairs {
+		key, value, hasValue := strings.Cut(pair, "=")
+		if _, isRepeated := tags[key]; !hasValue || isRepeated {
+			return nil, invalidf("tag %.64q: expected KEY=VALUE, with each key once", pair)
+		}
+		tags[key] = value
+	}
+	return tags, nil
+}
+
+func (r *Request) hasFilter() bool {
+	return r.Parameters.Has("prefix") || r.Parameters.Has("contains") || r.Parameters.Has("tag")
+}
+
+func (r *Request) parseFilter() (series.StreamFilter, error) {
+	if r.Parameters.Has("stream") || r.Parameters.Has("id") {
+		return series.StreamFilter{}, invalidf("stream and id cannot be combined with prefix, contains or tag")
+	}
+	tags, err := ParseTags(r.Parameters["tag"])
+	return series.StreamFilter{Prefix: r.Parameters.Get("prefix"), Contains: r.Parameters.Get("contains"), Tags: tags}, err
+}
+
+// selectStreams returns the listed streams in their order, or the streams that
+// match the filter in the order of their names. With mustExist, it returns
+// stored metadata, and fails for an unknown stream or an empty selection.
+func (r *Request) selectStreams(ctx context.Context, mustExist bool) ([]series.Stream, error) {
+	mustExist = mustExist || r.IsCommand
+	if r.hasFilter() {
+		return r.findStreams(ctx, mustExist)
+	}
+	streams, err := ParseStreams(r.Parameters)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(streams) == 0:
+		return nil, invalidf("no stream is selected: the parameter stream is missing")
+	case !mustExist:
+		return streams, nil
+	}
+	stored, err := r.Client.Describe(ctx, listIDs(streams))
+	for index, stream := range stored {
+		if stream == nil {
+			return nil, series.Errorf(series.CodeNotFound, "stream %q does not exist", streams[index].Name)
+		}
+		if stream.Name != "" {
+			streams[index] = *stream
+		}
+	}
+	return streams, err
+}
+
+func (r *Request) findStreams(ctx context.Context, mustExist bool) ([]series.Stream, error) {
+	filter, err := r.parseFilter()
+	if err != nil {
+		return nil, err
+	}
+	streams, matchCount, err := r.Client.FindStreams(ctx, filter, maxSelectedStreams)
+	switch {
+	case err != nil:
+		return nil, err
+	case matchCount > maxSelectedStreams:
+		return nil, series.Errorf(series.CodeTooLarge, "%d streams match, limit is %d", matchCount, maxSelectedStreams)
+	case matchCount == 0 && mustExist:
+		return nil, series.Errorf(series.CodeNotFound, "no stream matches prefix=%q contains=%q tags=%v", filter.Prefix, filter.Contains, filter.Tags)
+	}
+	return streams, nil
+}
+
+// selectData parses the interval and selects the streams.
+func (r *Request) selectData(ctx context.Context, mustExist bool) ([]series.Stream, series.Interval, error) {
+	interval, err := r.parseInterval()
+	if err != nil {
+		return nil, interval, err
+	}
+	streams, err := r.selectStreams(ctx, mustExist)
+	return streams, interval, err
+}
+
+func listIDs(streams []series.Stream) []series.StreamID {
+	ids := make([]series.StreamID, len(streams))
+	for index, stream := range streams {
+		ids[index] = stream.ID
+	}
+	return ids
+}

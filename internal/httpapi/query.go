@@ -1,0 +1,103 @@
+package httpapi
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/phasordb/phasordb/internal/export"
+	"github.com/phasordb/phasordb/internal/table"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// A failure within the first replyBufferBytes of a reply gets an error status.
+	replyBufferBytes = 256 << 10
+	// sendTimeout ends a reply whose receiver has stopped reading.
+	sendTimeout = time.Minute
+)
+
+var replyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, replyBufferBytes) }}
+
+func (a *api) newQueryHandler(kind export.Kind) handlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) error {
+		if err := request.ParseForm(); err != nil {
+			return series.Errorf(series.CodeInvalid, "parse the parameters: %v", err)
+		}
+		format, err := table.FindFormat(cmp.Or(request.Form.Get("format"), findAcceptedFormat(request.Header.Get("Accept"))))
+		if err != nil {
+			return err
+		}
+		if err := acquire(request.Context(), a.querySlots, 1, "concurrent queries"); err != nil {
+			return err
+		}
+		defer a.querySlots.Release(1)
+
+		body := &replyBody{response: response, format: format}
+		buffer := replyBuffers.Get().(*bufio.Writer)
+		buffer.Reset(body)
+		defer func() {
+			buffer.Reset(nil)
+			replyBuffers.Put(buffer)
+		}()
+		// The wrapper keeps encoders from adopting the buffer and flushing it.
+		err = kind.Run(request.Context(), &export.Request{Client: a.client, Parameters: request.Form, Format: format, Output: struct{ io.Writer }{buffer}})
+		if err == nil {
+			err = buffer.Flush()
+		}
+		if err != nil && body.isStarted {
+			body.abort(err)
+		}
+		return err
+	}
+}
+
+// findAcceptedFormat returns the format of the first media type in an Accept header.
+func findAcceptedFormat(accept string) string {
+	for name, format := range table.Formats {
+		if mediaType, _, _ := strings.Cut(format.MediaType, ";"); strings.HasPrefix(accept, mediaType) && name != "comtrade" {
+			return name
+		}
+	}
+	return "json"
+}
+
+// replyBody sends the header of a successful reply with its first bytes.
+type replyBody struct {
+	response  http.ResponseWriter
+	format    table.Format
+	isStarted bool
+}
+
+func (b *replyBody) Write(data []byte) (int, error) {
+	if !b.isStarted {
+		b.isStarted = true
+		b.response.Header().Set("Content-Type", b.format.MediaType)
+		if b.format.Name != "json" {
+			b.response.Header().Set("Content-Disposition", `attachment; filename="phasordb`+b.format.Extension+`"`)
+		}
+	}
+	controller := http.NewResponseController(b.response)
+	if err := controller.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil && !errors.Is(err, http.ErrNotSupported) {
+		return 0, err
+	}
+	defer controller.SetWriteDeadline(time.Time{}) //nolint:errcheck // The same call has just succeeded.
+	return b.response.Write(data)
+}
+
+// abort ends a reply that has the status 200. The appended text makes the body
+// invalid in its format, and the missing final chunk fails the transfer.
+func (b *replyBody) abort(err error) {
+	document, _ := json.Marshal(newErrorReply(err))
+	_, _ = fmt.Fprintf(b, "\nERROR: the result is incomplete: %s\n", document)
+	_ = http.NewResponseController(b.response).Flush()
+	panic(http.ErrAbortHandler)
+}

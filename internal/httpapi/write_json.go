@@ -1,0 +1,153 @@
+package httpapi
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/google/uuid"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/textformat"
+	"github.com/phasordb/phasordb/series"
+)
+
+// maxStreamsPerWrite bounds the memory of a body that consists of tiny elements.
+const maxStreamsPerWrite = 200_000
+
+var nonFiniteValues = map[string]float64{
+	`"NaN"`: textformat.QuietNaN, `"Infinity"`: math.Inf(1), `"-Infinity"`: math.Inf(-1),
+	`"Inf"`: math.Inf(1), `"+Inf"`: math.Inf(1), `"-Inf"`: math.Inf(-1),
+}
+
+type writeRequest struct {
+	Streams *runList `json:"streams"`
+}
+
+type runList []client.Run
+
+type streamWrite struct {
+	Name   string            `json:"name"`
+	ID     *uuid.UUID        `json:"id"`
+	Tags   map[string]string `json:"tags"`
+	Times  timeArray         `json:"times"`
+	Values valueArray        `json:"values"`
+}
+
+// The arrays bypass reflection, which would cost more than parsing the numbers.
+type (
+	timeArray  []int64
+	valueArray []float64
+)
+
+// parseWriteRequest leaves the validation of the runs to client.Writer.
+func parseWriteRequest(body []byte) ([]client.Run, error) {
+	var request writeRequest
+	err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), &request, json.RejectUnknownMembers(true))
+	if err == nil && request.Streams == nil {
+		err = errors.New(`the member "streams" is missing`)
+	}
+	if err == nil {
+		return *request.Streams, nil
+	}
+	if failure, ok := errors.AsType[*series.Error](err); ok {
+		return nil, failure
+	}
+	message := describeJSONError(err)
+	if strings.Contains(message, "character 'N'") || strings.Contains(message, "character 'I'") {
+		message += `; write non-finite values as the strings "NaN", "Infinity" and "-Infinity"`
+	}
+	return nil, series.Errorf(series.CodeInvalid, "parse the JSON body: %.500s", message)
+}
+
+// describeJSONError omits the names of Go types.
+func describeJSONError(err error) string {
+	if syntactic, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return fmt.Sprintf("at byte %d: %v", syntactic.ByteOffset, syntactic.Err)
+	}
+	semantic, ok := errors.AsType[*json.SemanticError](err)
+	switch {
+	case !ok:
+		return err.Error()
+	case semantic.Err == nil:
+		return fmt.Sprintf("at %q: the type %v is not allowed here", semantic.JSONPointer, semantic.JSONKind)
+	default:
+		return fmt.Sprintf("at %q: %v", semantic.JSONPointer, semantic.Err)
+	}
+}
+
+func (l *runList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if token, err := decoder.ReadToken(); err != nil {
+		return err
+	} else if token.Kind() != '[' {
+		return errors.New("expected an array")
+	}
+	for decoder.PeekKind() != ']' {
+		if len(*l) == maxStreamsPerWrite {
+			return series.Errorf(series.CodeTooLarge, "the request has more than %d streams; split it", maxStreamsPerWrite)
+		}
+		var element streamWrite
+		if err := json.UnmarshalDecode(decoder, &element); err != nil {
+			return err
+		}
+		if element.Name == "" {
+			return series.Errorf(series.CodeInvalid, "streams[%d] has no name", len(*l))
+		}
+		stream := series.Stream{Name: element.Name, Tags: element.Tags}
+		if element.ID != nil {
+			stream.ID = *element.ID
+		} else {
+			stream.ID = series.IDFromName(element.Name)
+		}
+		*l = append(*l, client.Run{Stream: stream, Points: series.Points{Times: element.Times, Values: element.Values}})
+	}
+	_, err := decoder.ReadToken()
+	return err
+}
+
+func (a *timeArray) UnmarshalJSON(array []byte) (err error) {
+	*a, err = parseArray(array, "int64 Unix nanoseconds without a fraction or an exponent", func(element []byte) (int64, bool) {
+		if length := len(element); length > 2 && element[0] == '"' && element[length-1] == '"' { // For JavaScript, whose numbers have 53 bits.
+			element = element[1 : length-1]
+		}
+		timestamp, err := strconv.ParseInt(string(element), 10, 64)
+		return timestamp, err == nil
+	})
+	return err
+}
+
+func (a *valueArray) UnmarshalJSON(array []byte) (err error) {
+	*a, err = parseArray(array, `a float64, "NaN", "Infinity" or "-Infinity"`, func(element []byte) (float64, bool) {
+		if value, err := strconv.ParseFloat(string(element), 64); err == nil {
+			return value, true
+		}
+		value, ok := nonFiniteValues[string(element)]
+		return value, ok
+	})
+	return err
+}
+
+// parseArray splits valid JSON at every comma. An element that contains a
+// comma is cut, and parse rejects its first piece.
+func parseArray[T any](array []byte, expected string, parse func([]byte) (T, bool)) ([]T, error) {
+	if array[0] != '[' {
+		return nil, errors.New("expected an array")
+	}
+	rest := bytes.TrimSpace(array[1 : len(array)-1])
+	elements := make([]T, 0, bytes.Count(rest, []byte(","))+1)
+	for len(rest) > 0 {
+		var text []byte
+		text, rest, _ = bytes.Cut(rest, []byte(","))
+		element, ok := parse(bytes.TrimSpace(text))
+		if !ok {
+			return nil, fmt.Errorf("element %d is %.40s, expected %s", len(elements), bytes.TrimSpace(text), expected)
+		}
+		elements = append(elements, element)
+	}
+	return elements, nil
+}

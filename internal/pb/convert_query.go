@@ -1,0 +1,79 @@
+package pb
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// Limits of QueryService.
+const (
+	// MaxQueryTargets is the largest number of streams or ranges in a call.
+	MaxQueryTargets = 128
+	// MaxResponseBytes bounds the product of page_bytes and the number of targets.
+	MaxResponseBytes = 8 << 20
+	// MaxReportedGaps bounds the product of max_gaps and the number of streams.
+	MaxReportedGaps = 1_000_000
+)
+
+// AppendPoints adds points to the columns of the chunk.
+func (x *Chunk) AppendPoints(points series.Points) {
+	x.Count += uint32(len(points.Times))
+	x.Times, _ = binary.Append(x.Times, binary.LittleEndian, points.Times) // It fails only for other types.
+	x.Values, _ = binary.Append(x.Values, binary.LittleEndian, points.Values)
+}
+
+// CopyColumns fills points, which has Count elements. It reports false if the
+// columns have another length.
+func (x *Chunk) CopyColumns(points series.Points) bool {
+	if len(x.Times) != 8*len(points.Times) || len(x.Values) != len(x.Times) {
+		return false
+	}
+	for index := range points.Times {
+		points.Times[index] = int64(binary.LittleEndian.Uint64(x.Times[8*index:]))
+		points.Values[index] = math.Float64frombits(binary.LittleEndian.Uint64(x.Values[8*index:]))
+	}
+	return true
+}
+
+// Append adds a window to the columns.
+func (x *WindowColumns) Append(window series.Window) {
+	x.Start, x.Count, x.NonFinite = append(x.Start, window.Start), append(x.Count, window.Count), append(x.NonFinite, window.NonFinite)
+	x.Min, x.Mean = append(x.Min, window.Min), append(x.Mean, window.Mean)
+	x.Max, x.Stddev = append(x.Max, window.Max), append(x.Stddev, window.StdDev)
+}
+
+// ToSeries converts the message. It fails if the columns differ in length.
+func (x *WindowColumns) ToSeries() ([]series.Window, error) {
+	windows := make([]series.Window, len(x.GetStart()))
+	if len(windows) > 0 && min(len(x.Count), len(x.NonFinite), len(x.Min), len(x.Mean), len(x.Max), len(x.Stddev)) < len(windows) {
+		return nil, series.Errorf(series.CodeDataLoss, "a column of a response has fewer than %d windows", len(windows))
+	}
+	for index := range windows {
+		windows[index] = series.Window{Start: x.Start[index], Count: x.Count[index], NonFinite: x.NonFinite[index],
+			Min: x.Min[index], Mean: x.Mean[index], Max: x.Max[index], StdDev: x.Stddev[index]}
+	}
+	return windows, nil
+}
+
+// NewExcursion converts excursion to its message.
+func NewExcursion(excursion series.Excursion) *Excursion {
+	return &Excursion{First: excursion.First, Last: excursion.Last, Count: excursion.Count, Extreme: &excursion.Extreme}
+}
+
+// ToSeries converts the message.
+func (x *Excursion) ToSeries() series.Excursion {
+	return series.Excursion{First: x.GetFirst(), Last: x.GetLast(), Count: x.GetCount(), Extreme: x.GetExtreme()}
+}
+
+// ToSeries converts the message.
+func (x *CompletenessReport) ToSeries() series.CompletenessReport {
+	report := series.CompletenessReport{Completeness: series.Completeness{
+		Expected: x.GetExpected(), Received: x.GetReceived(), NonFinite: x.GetNonFinite(), GapCount: x.GetGapCount(),
+	}}
+	for _, gap := range x.GetGaps() {
+		report.Gaps = append(report.Gaps, series.Gap{Interval: gap.Interval.ToSeries(), Missing: gap.Missing})
+	}
+	return report
+}

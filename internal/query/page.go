@@ -1,0 +1,151 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// After pageDuration, each page ends at its next element.
+	pageDuration = 250 * time.Millisecond
+	// The memory of each kind of element, by which pages are limited.
+	chunkOverheadBytes = 160
+	pointBytes         = 16
+	windowBytes        = 56
+	excursionBytes     = 96
+)
+
+var errPageFull = errors.New("the page is full")
+
+// pageBuilder computes the page of one target.
+type pageBuilder struct {
+	reader         *tree.Reader
+	interval       series.Interval
+	page           *pb.Page
+	remainingBytes int
+	deadline       time.Time
+	hasElements    bool
+}
+
+func newPageBuilder(reader *tree.Reader, request *pb.QueryRequest, targetIndex int) *pageBuilder {
+	maxBytes := pb.MaxResponseBytes / len(request.Targets)
+	return &pageBuilder{
+		reader: reader, interval: request.Targets[targetIndex].Interval.ToSeries(), page: new(pb.Page),
+		remainingBytes: min(cmp.Or(int(request.PageBytes), maxBytes), maxBytes), deadline: time.Now().Add(pageDuration),
+	}
+}
+
+func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, streamExists bool) (err error) {
+	switch kind := request.Kind.(type) {
+	case *pb.QueryRequest_Raw_:
+		err = b.addPoints(ctx, kind.Raw.GetAcceptsBlocks())
+	case *pb.QueryRequest_Windows_:
+		err = b.addWindows(ctx, kind.Windows.GetWidth())
+	case *pb.QueryRequest_Excursions_:
+		err = b.addExcursions(ctx, series.Threshold{Value: kind.Excursions.GetThreshold(), Below: kind.Excursions.GetBelow()})
+	case *pb.QueryRequest_Completeness_:
+		err = b.addCompleteness(ctx, kind.Completeness.GetRate(), int(kind.Completeness.GetMaxGaps()))
+	case *pb.QueryRequest_Nearest_:
+		err = b.addNearest(ctx, kind.Nearest.GetTime(), series.Direction(kind.Nearest.GetDirection()))
+	case *pb.QueryRequest_Describe_:
+		if streamExists {
+			var stream series.Stream
+			stream, err = b.reader.Stream(ctx)
+			b.page.Stream = pb.NewStream(stream)
+		}
+	default:
+		err = series.Errorf(series.CodeInvalid, "the query has no known kind")
+	}
+	if errors.Is(err, errPageFull) {
+		return nil
+	}
+	return err
+}
+
+// reserve accounts for an element that starts at a time. If the page is full,
+// it makes that element the start of the remainder and returns errPageFull.
+func (b *pageBuilder) reserve(start int64, sizeBytes int) error {
+	if b.hasElements && (b.remainingBytes <= 0 || time.Until(b.deadline) <= 0) {
+		b.page.Remainder = &pb.Interval{Start: start, End: b.interval.End}
+		return errPageFull
+	}
+	b.hasElements, b.remainingBytes = true, b.remainingBytes-sizeBytes
+	return nil
+}
+
+func (b *pageBuilder) addPoints(ctx context.Context, acceptsBlocks bool) error {
+	const maxChunkPoints = 8192
+	var open *pb.Chunk // The last chunk, if it has columns.
+	emitPoints := func(points series.Points) error {
+		if err := b.reserve(points.Times[0], pointBytes*len(points.Times)); err != nil {
+			return err
+		}
+		if open == nil || open.Count >= maxChunkPoints {
+			open = new(pb.Chunk)
+			b.page.Chunks = append(b.page.Chunks, open)
+		}
+		open.AppendPoints(points)
+		return nil
+	}
+	if !acceptsBlocks {
+		return b.reader.Raw(ctx, b.interval, emitPoints)
+	}
+	return b.reader.RawBlocks(ctx, b.interval, emitPoints, func(first int64, count int, block []byte) error {
+		err := b.reserve(first, chunkOverheadBytes+len(block))
+		if err == nil {
+			b.page.Chunks, open = append(b.page.Chunks, &pb.Chunk{Count: uint32(count), Block: block}), nil
+		}
+		return err
+	})
+}
+
+func (b *pageBuilder) addWindows(ctx context.Context, width int64) error {
+	b.page.Windows = new(pb.WindowColumns)
+	return b.reader.Windows(ctx, b.interval, width, func(window series.Window) error {
+		err := b.reserve(window.Start, windowBytes)
+		if err == nil {
+			b.page.Windows.Append(window)
+		}
+		return err
+	})
+}
+
+func (b *pageBuilder) addExcursions(ctx context.Context, threshold series.Threshold) error {
+	return b.reader.Excursions(ctx, b.interval, threshold, func(excursion series.Excursion) error {
+		err := b.reserve(excursion.First, excursionBytes)
+		if err == nil {
+			b.page.Excursions = append(b.page.Excursions, pb.NewExcursion(excursion))
+		}
+		return err
+	})
+}
+
+func (b *pageBuilder) addCompleteness(ctx context.Context, rate float64, maxGaps int) error {
+	var gaps []*pb.CompletenessReport_Gap
+	totals, err := b.reader.Completeness(ctx, b.interval, rate, func(gap series.Gap) error {
+		if len(gaps) < maxGaps {
+			gaps = append(gaps, &pb.CompletenessReport_Gap{Interval: pb.NewInterval(gap.Interval), Missing: gap.Missing})
+		}
+		return nil
+	})
+	b.page.Completeness = &pb.CompletenessReport{
+		Expected: totals.Expected, Received: totals.Received, NonFinite: totals.NonFinite, GapCount: totals.GapCount, Gaps: gaps,
+	}
+	return err
+}
+
+func (b *pageBuilder) addNearest(ctx context.Context, timestamp int64, direction series.Direction) error {
+	point, err := b.reader.Nearest(ctx, timestamp, direction)
+	if series.HasCode(err, series.CodeNotFound) {
+		return nil
+	}
+	b.page.Chunks = []*pb.Chunk{{}}
+	b.page.Chunks[0].AppendPoints(series.Points{Times: []int64{point.Time}, Values: []float64{point.Value}})
+	return err
+}

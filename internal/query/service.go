@@ -1,0 +1,128 @@
+// Package query serves the read path of a storage node. Each call takes a
+// snapshot, computes a bounded page, and releases the snapshot, so a slow or
+// dead client holds nothing on the node. See journal/query-pages.md.
+package query
+
+import (
+	"context"
+	"slices"
+
+	"github.com/google/uuid"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Source supplies linearizable snapshots. Both methods wait for replay, run
+// the read barrier, and fail with series.CodeNotOwner unless the node serves
+// every range. A snapshot is readable until release is called.
+type Source interface {
+	// SnapshotStreams returns one state for each element of ids.
+	SnapshotStreams(ctx context.Context, ids []series.StreamID) (states []tree.RangeState, release func(), err error)
+	// SnapshotRanges returns one state, with all of its streams, for each element of ranges.
+	SnapshotRanges(ctx context.Context, ranges []uint32) (states []tree.RangeState, release func(), err error)
+}
+
+type service struct {
+	source    Source
+	store     *tree.Store
+	admission *admission
+}
+
+// NewService returns the query service of a node.
+func NewService(source Source, store *tree.Store) pbconnect.QueryServiceHandler {
+	return &service{source: source, store: store, admission: newAdmission()}
+}
+
+func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
+	ids, err := validateQuery(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.admission.enter(); err != nil {
+		return nil, err
+	}
+	defer s.admission.leave()
+	states, release, err := s.source.SnapshotStreams(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	// The work of these kinds is not bounded by the size of their result.
+	isBulk := request.IsContinuation || request.GetExcursions() != nil || request.GetCompleteness() != nil
+	response := &pb.QueryResponse{Pages: make([]*pb.Page, len(ids))}
+	return response, s.admission.runTasks(ctx, isBulk, len(ids), func(ctx context.Context, index int) error {
+		reader, err := s.store.OpenStream(ctx, states[index], ids[index])
+		exists := err == nil
+		if series.HasCode(err, series.CodeNotFound) {
+			reader = s.store.OpenEmptyStream()
+		} else if err != nil {
+			return err
+		}
+		builder := newPageBuilder(reader, request, index)
+		response.Pages[index] = builder.page
+		return builder.build(ctx, request, exists)
+	})
+}
+
+// validateQuery leaves the parameters of each kind to the tree.
+func validateQuery(request *pb.QueryRequest) ([]series.StreamID, error) {
+	if err := validateTargetCount(len(request.Targets)); err != nil {
+		return nil, err
+	}
+	if maxGaps := request.GetCompleteness().GetMaxGaps(); int(maxGaps) > pb.MaxReportedGaps/len(request.Targets) {
+		return nil, series.Errorf(series.CodeTooLarge, "max_gaps=%d for %d streams, limit is %d in total", maxGaps, len(request.Targets), pb.MaxReportedGaps)
+	}
+	ids := make([]series.StreamID, len(request.Targets))
+	for index, target := range request.Targets {
+		var err error
+		if ids[index], err = uuid.FromBytes(target.Stream); err != nil {
+			return nil, series.Errorf(series.CodeInvalid, "target %d: %v", index, err)
+		}
+	}
+	return ids, nil
+}
+
+func validateTargetCount(count int) error {
+	if count == 0 || count > pb.MaxQueryTargets {
+		return series.Errorf(series.CodeInvalid, "request has %d targets, expected 1 to %d", count, pb.MaxQueryTargets)
+	}
+	return nil
+}
+
+func (s *service) ListStreams(ctx context.Context, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
+	if err := validateTargetCount(len(request.Ranges)); err != nil {
+		return nil, err
+	}
+	if err := s.admission.enter(); err != nil {
+		return nil, err
+	}
+	defer s.admission.leave()
+	states, release, err := s.source.SnapshotRanges(ctx, request.Ranges)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	filter := series.StreamFilter{Prefix: request.Prefix, Contains: request.Contains, Tags: request.Tags, After: request.After.ToSeries()}
+	byRange := make([][]series.Stream, len(states))
+	err = s.admission.runTasks(ctx, false, len(states), func(ctx context.Context, index int) error {
+		streams, err := s.store.ListStreams(ctx, states[index])
+		for _, stream := range streams {
+			if filter.Matches(stream) {
+				byRange[index] = append(byRange[index], stream)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	matches := slices.Concat(byRange...)
+	response := &pb.ListStreamsResponse{MatchCount: uint64(len(matches))}
+	for _, stream := range series.SortStreams(matches, int(request.Limit)) {
+		response.Streams = append(response.Streams, pb.NewStream(stream))
+	}
+	return response, nil
+}

@@ -1,0 +1,29 @@
+package tree
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// OpenEmptyStream returns a reader of a stream without points.
+func (s *Store) OpenEmptyStream() *Reader { return &Reader{store: s, changes: newOverlay(nil)} }
+
+// RawBlocks is Raw without decompression: each leaf that lies in interval, and
+// that no other mutation overlaps, goes to emitBlock as a codec block of count
+// points starting at the time first. A block is immutable and stays valid.
+func (r *Reader) RawBlocks(ctx context.Context, interval series.Interval,
+	emitPoints func(series.Points) error, emitBlock func(first int64, count int, block []byte) error,
+) error {
+	if err := interval.Validate(); err != nil {
+		return err
+	}
+	c := r.newCursor(ctx, interval, acceptNone)
+	c.isScan, c.acceptsBlocks = true, true
+	return c.visitPieces(interval.End, func(next *piece) error {
+		if next.entry != nil {
+			return emitBlock(next.First, int(next.Count), next.block)
+		}
+		return emitPoints(next.points)
+	})
+}

@@ -1,0 +1,73 @@
+package series
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// maxAlignedWidth is the largest power of two that is a time.Duration.
+const maxAlignedWidth = 1 << 62
+
+// AlignWindows returns the narrowest power-of-two width that covers the
+// interval with at most maxCount windows, and the interval widened to multiples
+// of that width. Tree nodes are split at such multiples, so these windows are
+// the fastest, and they stay the same as a plot is panned.
+func (i Interval) AlignWindows(maxCount int) (Interval, time.Duration) {
+	if i.End <= i.Start {
+		return i, 1
+	}
+	for width := int64(1); ; width *= 2 {
+		first, last := i.Start&^(width-1), (i.End-1)|(width-1)
+		if uint64(last-first)/uint64(width) < uint64(max(maxCount, 1)) || width == maxAlignedWidth {
+			return Interval{Start: first, End: min(last, EndOfTime-1) + 1}, time.Duration(width)
+		}
+	}
+}
+
+// CompletenessReport is the Completeness of a stream with its first gaps.
+type CompletenessReport struct {
+	Completeness
+	Gaps []Gap
+}
+
+// StreamFilter selects the streams that satisfy all of its fields. The zero
+// value selects every stream.
+type StreamFilter struct {
+	Prefix string
+	// Contains is a part of the name, in any letter case.
+	Contains string
+	Tags     map[string]string
+	// After selects the streams that follow it in the order of CompareStreams.
+	After Stream
+}
+
+// Matches reports whether f selects stream.
+func (f *StreamFilter) Matches(stream Stream) bool {
+	if !strings.HasPrefix(stream.Name, f.Prefix) || CompareStreams(stream, f.After) <= 0 {
+		return false
+	}
+	for key, expected := range f.Tags {
+		if actual, ok := stream.Tags[key]; !ok || actual != expected {
+			return false
+		}
+	}
+	return f.Contains == "" || strings.Contains(strings.ToLower(stream.Name), strings.ToLower(f.Contains))
+}
+
+// CompareStreams orders by name, and then by ID.
+func CompareStreams(a, b Stream) int {
+	if a.Name != b.Name {
+		return cmp.Compare(a.Name, b.Name)
+	}
+	return bytes.Compare(a.ID[:], b.ID[:])
+}
+
+// SortStreams sorts streams by CompareStreams, and returns the first limit of
+// them. A limit of 0 is unlimited.
+func SortStreams(streams []Stream, limit int) []Stream {
+	slices.SortFunc(streams, CompareStreams)
+	return streams[:min(len(streams), cmp.Or(limit, len(streams)))]
+}
