@@ -5,7 +5,8 @@
 package memtable
 
 import (
-	"bytes"
+	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"unsafe"
@@ -15,22 +16,27 @@ import (
 
 const (
 	chunkBytes   = int(unsafe.Sizeof(Chunk{}))
-	minTailBytes = 32
+	stagingBytes = 128
 	// fullTailBytes is an allocation size class that holds ChunkPoints float32 points.
-	fullTailBytes = ChunkPoints*5 + ChunkPoints/4
+	fullTailBytes = ChunkPoints*minPointBytes + ChunkPoints/4
 )
 
 // Buffer accumulates the ordered mutations of one stream. The zero value is
-// empty. It is not safe for concurrent use. It has the size of one cache line,
-// and AppendPoint touches only that and the end of the tail.
+// empty. It is not safe for concurrent use.
+//
+// It has three cache lines, of which AppendPoint touches two. The newest bytes
+// of the tail are staged inline, because the tails of many streams lie on more
+// pages than the TLB holds.
 type Buffer struct {
-	tail           []byte
 	lastTime       int64
 	lastDifference int64
-	tailCount      int32
-	tailLimit      int32 // The tailCount at which the tail is compressed; 0 before the first point.
+	tailCount      uint16 // Including the staged points.
+	tailLimit      uint16 // The tailCount at which the tail is compressed; 0 before the first point.
+	stagedBytes    uint8
+	tail           []byte
 	sealedBytes    int
 	sealed         *sealedMutations
+	staging        [stagingBytes]byte
 }
 
 // sealedMutations is everything that precedes the tail. Its slices only grow,
@@ -44,38 +50,48 @@ type sealedMutations struct {
 
 // AppendPoint writes one point, in any time order.
 func (b *Buffer) AppendPoint(time int64, value float64) {
-	if b.tailCount == b.tailLimit || cap(b.tail)-len(b.tail) < maxPointBytes {
-		b.reserveTail()
+	if b.tailCount == b.tailLimit || b.stagedBytes > stagingBytes-maxPointBytes {
+		b.reserveStaging()
 	}
 	difference := time - b.lastTime
-	// Assigning only the length avoids a write barrier.
-	b.tail = b.tail[:len(appendTailPoint(b.tail, difference-b.lastDifference, value))]
+	change, valueBits := difference-b.lastDifference, math.Float64bits(value)
 	b.lastTime, b.lastDifference = time, difference
 	b.tailCount++
+	output := (*[maxPointBytes]byte)(b.staging[b.stagedBytes:])
+	if code := uint64(change + changeBias); code < escapeInt32 && valueBits&lowValueMask == 0 {
+		binary.LittleEndian.PutUint64(output[:], valueBits>>(lowValueBits-tagBits)|code) // The usual case of encodeTailPoint.
+		b.stagedBytes += minPointBytes
+		return
+	}
+	b.stagedBytes += uint8(encodeTailPoint(output, change, valueBits))
 }
 
-// reserveTail makes room for one point. Streams that receive the same frames
+// reserveStaging makes room for one point. Streams that receive the same frames
 // get random first limits and capacities, so that they do not all compress or
 // allocate in the same frame.
-func (b *Buffer) reserveTail() {
-	if b.tailLimit == 0 {
-		b.tailLimit = ChunkPoints - rand.Int32N(ChunkPoints/2)
-	} else if b.tailCount == b.tailLimit {
+func (b *Buffer) reserveStaging() {
+	switch b.tailLimit {
+	case 0:
+		b.tailLimit = ChunkPoints - rand.N[uint16](ChunkPoints/2)
+	case b.tailCount:
 		b.sealTail()
 		b.tailLimit = ChunkPoints
-	}
-	capacity := cap(b.tail)
-	switch {
-	case capacity-len(b.tail) >= maxPointBytes:
-		return
-	case capacity == 0:
-		capacity = minTailBytes
-	case capacity < fullTailBytes:
-		capacity = min(2*capacity+rand.IntN(4*capacity), fullTailBytes)
 	default:
-		capacity += capacity / 4
+		b.moveStagedBytes()
 	}
-	b.tail = append(slices.Grow([]byte(nil), capacity), b.tail...)
+}
+
+func (b *Buffer) moveStagedBytes() {
+	if capacity := cap(b.tail); capacity-len(b.tail) < int(b.stagedBytes) {
+		if capacity < fullTailBytes {
+			capacity = max(capacity, stagingBytes)
+			capacity = min(2*capacity+rand.IntN(6*capacity), fullTailBytes)
+		} else {
+			capacity += capacity / 4
+		}
+		b.tail = append(slices.Grow([]byte(nil), capacity), b.tail...)
+	}
+	b.tail, b.stagedBytes = append(b.tail, b.staging[:b.stagedBytes]...), 0
 }
 
 // Append writes the points (times[i], values[i]) in index order, in any time
@@ -104,6 +120,7 @@ func (b *Buffer) getSealed() *sealedMutations {
 
 func (b *Buffer) sealTail() {
 	if b.tailCount > 0 {
+		b.moveStagedBytes()
 		b.setChunks(appendTailChunks(b.getSealed().chunks, b.tail, int(b.tailCount)))
 		b.tail, b.tailCount, b.lastTime, b.lastDifference = b.tail[:0], 0, 0, 0
 	}
@@ -151,15 +168,17 @@ func (b *Buffer) Describe(stream series.Stream) {
 // IsEmpty reports whether the buffer holds no mutation.
 func (b *Buffer) IsEmpty() bool { return b.tailCount == 0 && b.sealed == nil }
 
-// SizeBytes returns the heap memory that the buffer references, in constant time.
-func (b *Buffer) SizeBytes() int { return b.sealedBytes + cap(b.tail) }
+// SizeBytes returns the memory that the mutations use, in constant time.
+func (b *Buffer) SizeBytes() int { return b.sealedBytes + cap(b.tail) + int(b.stagedBytes) }
 
 // Snapshot returns the current mutations. It copies only the tail.
-func (b *Buffer) Snapshot() Delta { return b.buildDelta(bytes.Clone(b.tail)) }
+func (b *Buffer) Snapshot() Delta {
+	return b.buildDelta(slices.Concat(b.tail, b.staging[:b.stagedBytes]))
+}
 
 // Take returns the current mutations and empties the buffer, in constant time.
 func (b *Buffer) Take() Delta {
-	delta := b.buildDelta(b.tail)
+	delta := b.buildDelta(append(b.tail, b.staging[:b.stagedBytes]...))
 	*b = Buffer{}
 	return delta
 }

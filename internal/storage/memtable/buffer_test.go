@@ -114,8 +114,8 @@ func TestDescribeKeepsTheFirstMetadataSinceDeleteStream(t *testing.T) {
 func TestBufferWithOnePointIsSmall(t *testing.T) {
 	var buffer Buffer
 	buffer.AppendPoint(1.8e18, 0.1)
-	if actual := int(unsafe.Sizeof(buffer)) + buffer.SizeBytes(); actual > 96 {
-		t.Fatalf("buffer has %d bytes, expected at most 96", actual)
+	if actual := int(unsafe.Sizeof(buffer)) + buffer.SizeBytes(); actual > 256 {
+		t.Fatalf("buffer has %d bytes, expected at most 256", actual)
 	}
 }
 

@@ -10,33 +10,44 @@ import (
 )
 
 // A tail is an in-memory log of points in arrival order, never stored. A point
-// is a tag byte, an optional time field and a value: 5 bytes for a regularly
-// sampled float32. Bit 0 of the tag selects a float64 value. The other bits are
-// the change of the time difference plus changeBias, or one of the two escapes.
+// starts with 40 bits: a 5-bit tag and the high 35 bits of the value, which are
+// all that a float32 sets. The low 4 bits of the tag are the change of the time
+// difference plus changeBias, or an escape to a field that follows. tagLowBits
+// adds a last field with the other 29 bits of the value.
 const (
-	tagFloat64    = 1
-	changeBias    = 63
-	escapeInt32   = 126
-	escapeInt64   = 127
-	maxPointBytes = 17
+	tagBits       = 5
+	tagLowBits    = 16
+	changeBias    = 7
+	escapeInt32   = 14
+	escapeInt64   = 15
+	lowValueBits  = 29
+	lowValueMask  = 1<<lowValueBits - 1
+	minPointBytes = 5
+	maxPointBytes = minPointBytes + 8 + 4
 )
 
-// appendTailPoint needs maxPointBytes of capacity in tail.
-func appendTailPoint(tail []byte, change int64, value float64) []byte {
-	tagIndex := len(tail)
+// encodeTailPoint writes one point to output, and returns its size.
+func encodeTailPoint(output *[maxPointBytes]byte, change int64, valueBits uint64) int {
+	head, size := valueBits>>lowValueBits<<tagBits, minPointBytes
 	switch {
 	case uint64(change+changeBias) < escapeInt32:
-		tail = append(tail, byte(change+changeBias)<<1)
+		head |= uint64(change + changeBias)
 	case change == int64(int32(change)):
-		tail = binary.LittleEndian.AppendUint32(append(tail, escapeInt32<<1), uint32(change))
+		head, size = head|escapeInt32, size+4
 	default:
-		tail = binary.LittleEndian.AppendUint64(append(tail, escapeInt64<<1), uint64(change))
+		head, size = head|escapeInt64, size+8
 	}
-	if narrow := float32(value); math.Float64bits(float64(narrow)) == math.Float64bits(value) {
-		return binary.LittleEndian.AppendUint32(tail, math.Float32bits(narrow))
+	lowBits := uint32(valueBits & lowValueMask)
+	if lowBits != 0 {
+		head |= tagLowBits
 	}
-	tail[tagIndex] |= tagFloat64
-	return binary.LittleEndian.AppendUint64(tail, math.Float64bits(value))
+	binary.LittleEndian.PutUint64(output[:], head)
+	binary.LittleEndian.PutUint64(output[minPointBytes:], uint64(change))
+	if lowBits == 0 {
+		return size
+	}
+	binary.LittleEndian.PutUint32(output[size:], lowBits)
+	return size + 4
 }
 
 // decodeTail fills times and values, whose length is the point count of tail.
@@ -45,27 +56,26 @@ func decodeTail(tail []byte, times []int64, values []float64) {
 	values = values[:len(times)]
 	offset := 0
 	for index := range times {
-		tag := tail[offset]
-		offset++
-		switch {
-		case tag>>1 < escapeInt32:
-			difference += int64(tag>>1) - changeBias
-		case tag>>1 == escapeInt32:
+		point := tail[offset : offset+minPointBytes]
+		tag := point[0]
+		valueBits := uint64(binary.LittleEndian.Uint32(point[1:]))<<32 | uint64(tag>>tagBits)<<lowValueBits
+		offset += minPointBytes
+		switch code := int64(tag & (tagLowBits - 1)); {
+		case code < escapeInt32:
+			difference += code - changeBias
+		case code == escapeInt32:
 			difference += int64(int32(binary.LittleEndian.Uint32(tail[offset:])))
 			offset += 4
 		default:
 			difference += int64(binary.LittleEndian.Uint64(tail[offset:]))
 			offset += 8
 		}
-		time += difference
-		times[index] = time
-		if tag&tagFloat64 == 0 {
-			values[index] = float64(math.Float32frombits(binary.LittleEndian.Uint32(tail[offset : offset+4])))
+		if tag&tagLowBits != 0 {
+			valueBits |= uint64(binary.LittleEndian.Uint32(tail[offset:]))
 			offset += 4
-		} else {
-			values[index] = math.Float64frombits(binary.LittleEndian.Uint64(tail[offset : offset+8]))
-			offset += 8
 		}
+		time += difference
+		times[index], values[index] = time, math.Float64frombits(valueBits)
 	}
 }
 

@@ -46,23 +46,23 @@ func FindMaxGap(times []int64) uint64 {
 // which bounds the relative error of SquaredDeviation by len(values) roundings.
 func summarizeValues(values []float64) Summary {
 	origin := values[0]
-	minimum, maximum := origin, origin
+	minimum, maximum := int64(math.MaxInt64), int64(math.MinInt64)
 	var sum, offsetSum, squareSum float64
 	for _, value := range values {
-		if value < minimum {
-			minimum = value
-		}
-		if value > maximum {
-			maximum = value
-		}
+		key := flipNegative(int64(math.Float64bits(value))) // Integer comparisons need no branch.
+		minimum, maximum = min(minimum, key), max(maximum, key)
 		offset := value - origin
 		sum += value
 		offsetSum += offset
 		squareSum += offset * offset
 	}
 	deviation := squareSum - offsetSum*(offsetSum/float64(len(values)))
-	return Summary{Min: minimum, Max: maximum, Sum: sum, SquaredDeviation: max(deviation, 0)}
+	return Summary{Sum: sum, SquaredDeviation: max(deviation, 0),
+		Min: math.Float64frombits(uint64(flipNegative(minimum))), Max: math.Float64frombits(uint64(flipNegative(maximum)))}
 }
+
+// flipNegative maps the bits of a float64 to an integer with the same order, and back.
+func flipNegative(bits int64) int64 { return bits ^ int64(uint64(bits>>63)>>1) }
 
 // summarizeExtremeValues handles NaN, infinities and values that need scaling.
 func summarizeExtremeValues(values []float64) Summary {

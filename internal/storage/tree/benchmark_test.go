@@ -3,6 +3,7 @@ package tree
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -19,7 +20,8 @@ import (
 
 const (
 	baseTime       = 1_800_000_000e9
-	framesPerFlush = 36_000 // Five minutes at 120 Hz.
+	framesPerFlush = 36_000  // Five minutes at 120 Hz.
+	stepOffsets    = 1 << 14 // Each frame takes its steps from a random offset of a table.
 )
 
 func getFrameTime(frame int) int64 { return baseTime + int64(frame)*25_000_000/3 }
@@ -29,19 +31,24 @@ type fleet struct {
 	testing.TB
 	store       *Store
 	buffers     []memtable.Buffer
-	values      []float32
+	values      []float64
+	steps       []float64
 	updates     []RangeUpdate
-	random      *rand.PCG
-	latePercent uint64
+	random      *rand.Rand
+	latePercent int
 	frame       int
 	flushCount  int
 }
 
 func newFleet(t testing.TB, objects objectstore.Store, streamCount int) *fleet {
 	f := &fleet{TB: t, store: NewStore(objects, 64<<20), buffers: make([]memtable.Buffer, streamCount),
-		updates: make([]RangeUpdate, min(streamCount, 256)), random: rand.NewPCG(1, 2)}
+		updates: make([]RangeUpdate, min(streamCount, 256)), random: rand.New(rand.NewPCG(1, 2))}
+	for range (streamCount + stepOffsets + 1) / 2 {
+		step := f.random.Float64() * 0.05
+		f.steps = append(f.steps, step, -step) // No drift.
+	}
 	for index := range streamCount {
-		f.values = append(f.values, float32(100+index%200))
+		f.values = append(f.values, float64(100+(100+index*77)%200))
 		f.buffers[index].Describe(series.Stream{ID: getFleetID(index), Name: fmt.Sprintf("substation%d/pmu/L%dMAG", index/20, index%20)})
 	}
 	return f
@@ -53,14 +60,15 @@ func getFleetID(index int) series.StreamID {
 
 func (f *fleet) writeFrames(frameCount int) {
 	for range frameCount {
-		time := getFrameTime(f.frame)
+		const float32Mask = ^uint64(1<<29 - 1)
+		time, steps := getFrameTime(f.frame), f.steps[f.random.IntN(stepOffsets):]
 		for index := range f.buffers {
-			bits := f.random.Uint64()
-			f.values[index] += float32(int32(bits)) * (0.05 / (1 << 31))
-			f.buffers[index].AppendPoint(time, float64(f.values[index]))
-			if (bits>>48)*100>>16 < f.latePercent { // A correction of a point from the last 8.5 s.
-				f.buffers[index].AppendPoint(getFrameTime(max(f.frame-int(bits>>32&1023), 0)), float64(f.values[index]))
-			}
+			f.values[index] += steps[index]
+			f.buffers[index].AppendPoint(time, math.Float64frombits(math.Float64bits(f.values[index])&float32Mask))
+		}
+		for range len(f.buffers) * f.latePercent / 100 { // Corrections of points from the last 8.5 s.
+			index := f.random.IntN(len(f.buffers))
+			f.buffers[index].AppendPoint(getFrameTime(max(f.frame-f.random.IntN(1024), 0)), float64(float32(f.values[index])))
 		}
 		f.frame++
 	}
@@ -129,7 +137,7 @@ func sumLongLivedBytes(t testing.TB, store *Store) (sizeBytes int64) {
 }
 
 // BenchmarkIngest measures AppendPoint through Flush. Run it with -cpu 1 for CPU
-// time. The figures include about 2 ns for the generation of each value.
+// time. The figures include the generation of each value.
 func BenchmarkIngest(b *testing.B) {
 	for _, load := range []struct{ streams, frames, flushes, latePercent int }{
 		{625, framesPerFlush, 4, 0}, {625, framesPerFlush, 4, 1}, {12_500, 10_000, 2, 0}, {16, framesPerFlush, 288, 0}, {16, 10_000, 9, 0},
@@ -137,7 +145,7 @@ func BenchmarkIngest(b *testing.B) {
 		b.Run(fmt.Sprintf("streams=%d/frames=%d/late=%d", load.streams, load.frames, load.latePercent), func(b *testing.B) {
 			objects := &meteredStore{Store: memory.New()}
 			f := newFleet(b, objects, load.streams)
-			f.latePercent = uint64(load.latePercent)
+			f.latePercent = load.latePercent
 			var flushTime time.Duration
 			bufferBytes := 0
 			for b.Loop() {

@@ -3,6 +3,9 @@ package tree
 import (
 	"context"
 	"math"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
@@ -10,6 +13,13 @@ import (
 
 // MaxWidthExponent is the largest exponent that AlignedWindows accepts.
 const MaxWidthExponent = 62
+
+// The limits of partitionWindows.
+const (
+	maxPartitions         = 8
+	minPartitionLeaves    = 64
+	maxPartitionedWindows = 1 << 16
+)
 
 // Windows emits the exact statistics of each window of width nanoseconds that
 // holds a point, in time order. Windows are anchored at interval.Start, and the
@@ -21,7 +31,55 @@ func (r *Reader) Windows(ctx context.Context, interval series.Interval, width in
 	if width <= 0 {
 		return series.Errorf(series.CodeInvalid, "compute windows: width=%d, expected a positive number of nanoseconds", width)
 	}
-	return r.scanWindows(ctx, interval, uint64(width), emit)
+	partitions := r.partitionWindows(interval, uint64(width))
+	if len(partitions) == 0 {
+		return r.scanWindows(ctx, interval, uint64(width), emit)
+	}
+	results := make([][]series.Window, len(partitions))
+	group, groupContext := errgroup.WithContext(ctx)
+	for index, partition := range partitions {
+		group.Go(func() error {
+			return r.scanWindows(groupContext, partition, uint64(width), func(window series.Window) error {
+				results[index] = append(results[index], window)
+				return nil
+			})
+		})
+	}
+	err := group.Wait()
+	for _, windows := range results {
+		for index := 0; index < len(windows) && err == nil; index++ {
+			err = emit(windows[index])
+		}
+	}
+	return err
+}
+
+// partitionWindows divides a query that decodes many leaves among several cores.
+// It returns nil for a query that is cheap, or whose result is too large to hold.
+func (r *Reader) partitionWindows(interval series.Interval, width uint64) (partitions []series.Interval) {
+	var total summary.Summary
+	for index := range r.tops {
+		total.Extend(&r.tops[index].Summary)
+	}
+	first, last := max(interval.Start, total.First), min(interval.End-1, total.Last)
+	if total.Count == 0 || last <= first || interval.Start == interval.End {
+		return nil
+	}
+	density := float64(total.Count) / float64(uint64(total.Last-total.First))
+	leafCount := uint64(density*float64(uint64(last-first))) / uint64(r.store.shape.leafPoints)
+	firstWindow, lastWindow := uint64(first-interval.Start)/width, uint64(last-interval.Start)/width
+	windowCount := lastWindow - firstWindow + 1
+	partitionCount := min(min(windowCount, leafCount)/minPartitionLeaves, maxPartitions, uint64(runtime.GOMAXPROCS(0)))
+	endsAtNodes := width&(width-1) == 0 && uint64(interval.Start)%width == 0 && 2*density*float64(width) > float64(r.store.shape.alignedPoints)
+	if partitionCount < 2 || windowCount > maxPartitionedWindows || endsAtNodes {
+		return nil
+	}
+	start := interval.Start
+	for index := uint64(1); index < partitionCount; index++ {
+		end := interval.Start + int64((firstWindow+windowCount*index/partitionCount)*width)
+		partitions, start = append(partitions, series.Interval{Start: start, End: end}), end
+	}
+	return append(partitions, series.Interval{Start: start, End: interval.End})
 }
 
 // AlignedWindows is Windows with the width 2^exponent nanoseconds, after
