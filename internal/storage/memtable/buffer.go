@@ -50,20 +50,62 @@ type sealedMutations struct {
 
 // AppendPoint writes one point, in any time order.
 func (b *Buffer) AppendPoint(time int64, value float64) {
-	if b.tailCount == b.tailLimit || b.stagedBytes > stagingBytes-maxPointBytes {
+	if !b.hasRoom() {
 		b.reserveStaging()
 	}
 	difference := time - b.lastTime
-	change, valueBits := difference-b.lastDifference, math.Float64bits(value)
+	b.stagedBytes += uint8(encodeTailPoint((*[maxPointBytes]byte)(b.staging[b.stagedBytes:]), difference-b.lastDifference, math.Float64bits(value)))
 	b.lastTime, b.lastDifference = time, difference
 	b.tailCount++
-	output := (*[maxPointBytes]byte)(b.staging[b.stagedBytes:])
-	if code := uint64(change + changeBias); code < escapeInt32 && valueBits&lowValueMask == 0 {
-		binary.LittleEndian.PutUint64(output[:], valueBits>>(lowValueBits-tagBits)|code) // The usual case of encodeTailPoint.
-		b.stagedBytes += minPointBytes
-		return
+}
+
+func (b *Buffer) hasRoom() bool {
+	return b.tailCount != b.tailLimit && b.stagedBytes <= stagingBytes-maxPointBytes
+}
+
+// AppendFrame writes the point (time, values[i]) to each buffers[i]. It is
+// faster than calls of AppendPoint.
+func AppendFrame(buffers []*Buffer, time int64, values []float64) {
+	for index := 0; index < len(buffers); index++ {
+		if index += appendShortPoints(buffers[index:], time, values[index:]); index < len(buffers) {
+			buffers[index].AppendPoint(time, values[index])
+		}
 	}
-	b.stagedBytes += uint8(encodeTailPoint(output, change, valueBits))
+}
+
+// appendShortPoints is AppendFrame without calls. It stops at the first buffer
+// that needs one, and returns its index.
+func appendShortPoints(buffers []*Buffer, time int64, values []float64) int {
+	values = values[:len(buffers)]
+	for index, b := range buffers {
+		difference, offset := time-b.lastTime, b.stagedBytes
+		head, isShort := encodeShortPoint(difference-b.lastDifference, values[index])
+		if !isShort || !b.hasRoom() {
+			return index
+		}
+		b.lastTime, b.lastDifference, b.tailCount, b.stagedBytes = time, difference, b.tailCount+1, offset+minPointBytes
+		binary.LittleEndian.PutUint64(b.staging[offset:], head)
+	}
+	return len(buffers)
+}
+
+// appendShortRun is Append without calls. It stops at the first point that
+// needs one, and returns its index.
+func (b *Buffer) appendShortRun(times []int64, values []float64) int {
+	times = times[:min(len(times), int(b.tailLimit-b.tailCount))]
+	values = values[:len(times)]
+	lastTime, lastDifference, offset, index := b.lastTime, b.lastDifference, int(b.stagedBytes), 0
+	for ; index < len(times) && offset <= stagingBytes-maxPointBytes; index++ {
+		difference := times[index] - lastTime
+		head, isShort := encodeShortPoint(difference-lastDifference, values[index])
+		if !isShort {
+			break
+		}
+		binary.LittleEndian.PutUint64(b.staging[offset:], head)
+		lastTime, lastDifference, offset = times[index], difference, offset+minPointBytes
+	}
+	b.lastTime, b.lastDifference, b.stagedBytes, b.tailCount = lastTime, lastDifference, uint8(offset), b.tailCount+uint16(index)
+	return index
 }
 
 // reserveStaging makes room for one point. Streams that receive the same frames
@@ -105,8 +147,12 @@ func (b *Buffer) Append(times []int64, values []float64) {
 			index = end
 			continue
 		}
-		b.AppendPoint(times[index], values[index])
-		index++
+		count := b.appendShortRun(times[index:], values[index:])
+		if count == 0 {
+			b.AppendPoint(times[index], values[index])
+			count = 1
+		}
+		index += count
 	}
 }
 

@@ -47,7 +47,7 @@ func deleteInterval(points map[int64]uint64, interval series.Interval) {
 func TestSnapshotsMatchAMapAfterLaterWritesAndSerialization(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		var buffer Buffer
+		var buffer, other Buffer
 		var snapshots []Delta
 		var states []map[int64]uint64
 		state, time := map[int64]uint64{}, int64(0)
@@ -72,7 +72,13 @@ func TestSnapshotsMatchAMapAfterLaterWritesAndSerialization(t *testing.T) {
 					run.Times, run.Values = append(run.Times, pointTime), append(run.Values, value)
 					state[pointTime] = math.Float64bits(value)
 				}
-				buffer.Append(run.Times, run.Values)
+				if random.IntN(2) == 0 {
+					buffer.Append(run.Times, run.Values)
+					break
+				}
+				for index, pointTime := range run.Times {
+					AppendFrame([]*Buffer{&other, &buffer}, pointTime, []float64{float64(index), run.Values[index]})
+				}
 			}
 			snapshots, states = append(snapshots, buffer.Snapshot()), append(states, maps.Clone(state))
 		}

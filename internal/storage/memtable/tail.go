@@ -50,12 +50,29 @@ func encodeTailPoint(output *[maxPointBytes]byte, change int64, valueBits uint64
 	return size + 4
 }
 
+// encodeShortPoint is encodeTailPoint for the usual point, of minPointBytes.
+func encodeShortPoint(change int64, value float64) (head uint64, isShort bool) {
+	code, valueBits := uint64(change+changeBias), math.Float64bits(value)
+	return valueBits>>(lowValueBits-tagBits) | code, code < escapeInt32 && valueBits&lowValueMask == 0
+}
+
 // decodeTail fills times and values, whose length is the point count of tail.
 func decodeTail(tail []byte, times []int64, values []float64) {
 	var time, difference int64
 	values = values[:len(times)]
 	offset := 0
-	for index := range times {
+	for index := 0; index < len(times); index++ {
+		// The inner loop keeps the next offset independent of the loaded tag.
+		for ; index < len(times)-2; index, offset = index+1, offset+minPointBytes {
+			head := binary.LittleEndian.Uint64(tail[offset : offset+8])
+			code := int64(head & (1<<tagBits - 1))
+			if code >= escapeInt32 {
+				break
+			}
+			difference += code - changeBias
+			time += difference
+			times[index], values[index] = time, math.Float64frombits(head>>tagBits<<lowValueBits)
+		}
 		point := tail[offset : offset+minPointBytes]
 		tag := point[0]
 		valueBits := uint64(binary.LittleEndian.Uint32(point[1:]))<<32 | uint64(tag>>tagBits)<<lowValueBits

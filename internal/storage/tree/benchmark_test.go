@@ -136,7 +136,7 @@ func sumLongLivedBytes(t testing.TB, store *Store) (sizeBytes int64) {
 	return sizeBytes
 }
 
-// BenchmarkIngest measures AppendPoint through Flush. Run it with -cpu 1 for CPU
+// BenchmarkIngest measures AppendPoint through Flush. Set GOMAXPROCS=1 for CPU
 // time. The figures include the generation of each value.
 func BenchmarkIngest(b *testing.B) {
 	for _, load := range []struct{ streams, frames, flushes, latePercent int }{
