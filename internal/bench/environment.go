@@ -1,0 +1,130 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/bench/fault"
+	"github.com/phasordb/phasordb/internal/bench/host"
+	"github.com/phasordb/phasordb/internal/bench/monitor"
+	"github.com/phasordb/phasordb/internal/bench/workload"
+	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/transport"
+)
+
+const startTimeout = 3 * time.Minute
+
+// environment is the cluster under test, with the connections to it.
+type environment struct {
+	url    string
+	client *client.Client
+	dialer *transport.Dialer
+	// monitor is nil for an existing cluster whose etcd endpoints are unknown.
+	monitor *monitor.Monitor
+
+	// The remaining fields are zero for an existing cluster.
+	local       *localcluster.Cluster
+	objectStore fault.ObjectStore
+	serverCores int
+}
+
+// open starts a cluster unless options names one, and connects to it. The
+// caller calls close even if open fails.
+func (e *environment) open(ctx context.Context, w workload.Workload, options Options) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	e.url, e.dialer = options.URL, transport.NewDialer(options.Client.TLS, options.Client.Token)
+	etcdEndpoints, replicaDirectories := options.EtcdEndpoints, map[string]string{}
+	if options.URL == "" {
+		if err := e.startCluster(ctx, w, options); err != nil {
+			return err
+		}
+		e.url, etcdEndpoints = e.local.URL(), e.local.EtcdEndpoints()
+		for _, replica := range e.local.Processes(localcluster.RoleJournal) {
+			replicaDirectories[replica.Address()] = replica.DataDirectory
+		}
+	}
+	if e.client, err = client.Connect(ctx, e.url, options.Client); err != nil {
+		return err
+	}
+	if len(etcdEndpoints) > 0 {
+		e.monitor, err = monitor.Start(ctx, e.dialer, etcdEndpoints, replicaDirectories)
+	}
+	return err
+}
+
+func (e *environment) startCluster(ctx context.Context, w workload.Workload, options Options) error {
+	directory, err := filepath.Abs(options.DataDirectory)
+	if err != nil {
+		return err
+	}
+	if w.FiltersPackets() {
+		if err := fault.CheckPacketFilter(); err != nil {
+			return err
+		}
+	}
+	e.objectStore = fault.ObjectStore{Directory: filepath.Join(directory, localcluster.ObjectDirectoryName)}
+	if err := e.objectStore.Start(); err != nil {
+		return fmt.Errorf("create the object store: %w", err)
+	}
+	journalArgs := w.Cluster.JournalArgs
+	if w.Cluster.JournalQuota > 0 {
+		journalArgs = slices.Concat([]string{"--quota", strconv.FormatInt(int64(w.Cluster.JournalQuota), 10)}, journalArgs)
+	}
+	config := localcluster.Config{
+		Binary: options.Binary, DataDirectory: directory, ObjectStoreURL: e.objectStore.URL(),
+		NodeCount: w.Cluster.Nodes, RangeCount: w.Cluster.Ranges,
+		JournalGroupCount: w.Cluster.JournalGroups, JournalGroupSize: w.Cluster.JournalGroupSize,
+		ExtraArgs:          map[localcluster.Role][]string{localcluster.RoleNode: w.Cluster.NodeArgs, localcluster.RoleJournal: journalArgs},
+		SeparateUnixGroups: w.FiltersPackets(),
+	}
+	if w.Cluster.ServerCores > 0 {
+		if config.CommandPrefix, err = host.ReserveCores(w.Cluster.ServerCores); err != nil {
+			return err
+		}
+		if config.CommandPrefix != nil {
+			e.serverCores = w.Cluster.ServerCores
+		}
+	}
+	slog.Info("starting the cluster", "nodes", config.NodeCount, "directory", directory)
+	e.local, err = localcluster.Start(ctx, config)
+	return err
+}
+
+func (e *environment) close() error {
+	if e.monitor != nil {
+		e.monitor.Close()
+	}
+	if e.client != nil {
+		e.client.Close()
+	}
+	e.dialer.Close()
+	if e.local != nil {
+		return e.local.KillAll()
+	}
+	return nil
+}
+
+// flushNode returns when everything that the node has acknowledged is in tree storage.
+func (e *environment) flushNode(ctx context.Context, node client.Owner) error {
+	if _, err := transport.NewClient(e.dialer, node.Address, pbconnect.NewNodeServiceClient).Flush(ctx, &pb.FlushRequest{}); err != nil {
+		return fmt.Errorf("flush %s: %w", node.Node, transport.FromRPCError(err))
+	}
+	return nil
+}
+
+// sumReplayedBytes returns the journal bytes that the current owners have read for replays.
+func (e *environment) sumReplayedBytes(ctx context.Context) (totalBytes int64) {
+	for _, owner := range e.client.Owners() {
+		totalBytes += monitor.GetNodeStatus(ctx, e.dialer, owner.Address).GetReplayedBytes()
+	}
+	return totalBytes
+}

@@ -1,0 +1,99 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/phasordb/phasordb/internal/bench/host"
+	"github.com/phasordb/phasordb/internal/bench/workload"
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/localcluster"
+)
+
+// A throttled process runs for a tenth of the time, and stops too briefly to count as failed.
+const (
+	throttleStoppedTime = 90 * time.Millisecond
+	throttleRunningTime = 10 * time.Millisecond
+)
+
+// apply starts a fault. undo is nil if there is nothing to undo.
+func (i *Injector) apply(action workload.Action, process localcluster.Process) (undo func() error, err error) {
+	name := process.Name
+	restart := func() error { return i.Cluster.Restart(name) }
+	switch action {
+	case workload.ActionKill:
+		return restart, i.Cluster.Kill(name)
+	case workload.ActionTerminate:
+		return restart, i.Cluster.Terminate(name)
+	case workload.ActionWipe:
+		return restart, i.Cluster.Wipe(name)
+	case workload.ActionPause:
+		return func() error { return ignoreExit(i.Cluster.Resume(name)) }, i.Cluster.Pause(name)
+	case workload.ActionThrottle:
+		return i.throttle(name), nil
+	case workload.ActionPartition, workload.ActionDropSent, workload.ActionDropReceived:
+		return filterPackets(process, i.Cluster.UnixGroupID(name), action != workload.ActionDropReceived, action != workload.ActionDropSent)
+	case workload.ActionStopObjectStore:
+		return i.ObjectStore.Start, i.ObjectStore.stop()
+	case workload.ActionEvictPageCache:
+		for _, replica := range i.Cluster.Processes(localcluster.RoleJournal) {
+			err = errors.Join(err, host.EvictPageCache(replica.DataDirectory))
+		}
+		return nil, err
+	default:
+		return nil, fmt.Errorf("unknown action=%q", action)
+	}
+}
+
+func ignoreExit(err error) error {
+	if errors.Is(err, os.ErrProcessDone) {
+		return nil
+	}
+	return err
+}
+
+func (i *Injector) throttle(name string) (undo func() error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil && clock.Sleep(ctx, throttleRunningTime) {
+			err = i.Cluster.Pause(name)
+			clock.Sleep(ctx, throttleStoppedTime)
+			err = errors.Join(err, i.Cluster.Resume(name))
+		}
+		result <- ignoreExit(err)
+	}()
+	return func() error {
+		cancel()
+		return <-result
+	}
+}
+
+// ObjectStore is a directory that the nodes reach through a symbolic link. In
+// an outage the link points at itself, so that every access fails, and none
+// reports a missing object.
+type ObjectStore struct{ Directory string }
+
+func (s ObjectStore) getLinkPath() string { return s.Directory + "-link" }
+
+// URL returns the value of the nodes' --object-store flag.
+func (s ObjectStore) URL() string { return localcluster.FileURL(s.getLinkPath()) }
+
+// Start creates the store, or ends an outage.
+func (s ObjectStore) Start() error {
+	if err := os.MkdirAll(s.Directory, 0o755); err != nil {
+		return err
+	}
+	return renameio.Symlink(filepath.Base(s.Directory), s.getLinkPath())
+}
+
+func (s ObjectStore) stop() error {
+	return renameio.Symlink(filepath.Base(s.getLinkPath()), s.getLinkPath())
+}

@@ -1,0 +1,197 @@
+// Package fault runs the fault schedule of a workload against a local cluster.
+// Every fault comes from outside the servers: signals, a packet filter, or a
+// change to a directory.
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/bench/monitor"
+	"github.com/phasordb/phasordb/internal/bench/workload"
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/transport"
+)
+
+// Event is one action on one process, or on the object store or the page cache.
+type Event struct {
+	Action  workload.Action
+	Process localcluster.Process // Zero for an action without targets.
+	// EndedAt is zero until the fault is undone.
+	StartedAt, EndedAt time.Time
+	// NodeStatus is that of a node just before the fault, or nil.
+	NodeStatus *pb.NodeStatus
+	// PendingRangeCount is the number of ranges that a node had yet to replay.
+	PendingRangeCount int
+
+	undo        func() error
+	hasDuration bool
+}
+
+// EndsProcess reports whether the action ends the process until it is undone.
+func (e *Event) EndsProcess() bool {
+	return e.Action == workload.ActionKill || e.Action == workload.ActionTerminate || e.Action == workload.ActionWipe
+}
+
+// Config holds what an Injector acts on.
+type Config struct {
+	Cluster     *localcluster.Cluster
+	Monitor     *monitor.Monitor
+	Dialer      *transport.Dialer
+	ObjectStore ObjectStore
+	// Victims maps the name of a victim to the names of its nodes.
+	Victims map[string][]string
+	// IsJournalFull evaluates workload.ConditionJournalFull.
+	IsJournalFull func(context.Context) bool
+	Seed          uint64
+}
+
+// Injector runs one fault schedule.
+type Injector struct {
+	Config
+	random *rand.Rand
+	timers errgroup.Group // Undoes the faults that have a duration.
+
+	mutex  sync.Mutex
+	events []*Event
+}
+
+// NewInjector returns an Injector, which the caller ends with Restore.
+func NewInjector(config Config) *Injector {
+	return &Injector{Config: config, random: rand.New(rand.NewPCG(config.Seed, 0))}
+}
+
+// Run applies the faults of w, then its random faults until deadline, and
+// returns when those with a duration are undone.
+func (i *Injector) Run(ctx context.Context, w workload.Workload, deadline time.Time) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		if err != nil {
+			cancel()
+		}
+		err = errors.Join(err, i.timers.Wait())
+		cancel()
+	}()
+	for index, fault := range w.Faults {
+		if err := i.runStep(ctx, fault); err != nil {
+			return fmt.Errorf("fault %d: %w", index, err)
+		}
+	}
+	for len(w.RandomFaults) > 0 {
+		fault := w.RandomFaults[i.random.IntN(len(w.RandomFaults))]
+		if time.Until(deadline) < time.Duration(fault.Delay+fault.Duration) {
+			break
+		}
+		if err := i.runStep(ctx, fault); err != nil {
+			return fmt.Errorf("random fault: %w", err)
+		}
+	}
+	return nil
+}
+
+func (i *Injector) runStep(ctx context.Context, fault workload.Fault) error {
+	if err := i.WaitFor(ctx, fault.WaitFor); err != nil {
+		return err
+	}
+	if !clock.Sleep(ctx, time.Duration(fault.Delay)) {
+		return ctx.Err()
+	}
+	switch fault.Action {
+	case "":
+		return nil
+	case workload.ActionUndo:
+		return i.undoAll(func(event *Event) bool { return !event.hasDuration })
+	}
+	events, err := i.prepareEvents(ctx, fault)
+	if err != nil {
+		return err
+	}
+	var applying errgroup.Group
+	for _, event := range events {
+		applying.Go(func() (err error) {
+			event.StartedAt = time.Now()
+			if event.undo, err = i.apply(event.Action, event.Process); err != nil {
+				return err
+			}
+			slog.Info("fault", "action", event.Action, "process", event.Process.Name)
+			i.mutex.Lock()
+			defer i.mutex.Unlock()
+			if i.events = append(i.events, event); event.undo == nil {
+				event.EndedAt = time.Now()
+			}
+			return nil
+		})
+	}
+	if err := applying.Wait(); err != nil || fault.Duration == 0 {
+		return err
+	}
+	i.timers.Go(func() error {
+		clock.Sleep(ctx, time.Duration(fault.Duration))
+		return i.undoAll(func(event *Event) bool { return slices.Contains(events, event) })
+	})
+	return nil
+}
+
+func (i *Injector) prepareEvents(ctx context.Context, fault workload.Fault) ([]*Event, error) {
+	if len(fault.Targets) == 0 {
+		return []*Event{{Action: fault.Action, hasDuration: fault.Duration > 0}}, nil
+	}
+	processes, err := i.resolveTargets(ctx, fault.Targets)
+	if err != nil {
+		return nil, err
+	}
+	var events []*Event
+	for _, process := range processes {
+		event := &Event{Action: fault.Action, Process: process, hasDuration: fault.Duration > 0}
+		if process.Role == localcluster.RoleNode {
+			event.NodeStatus = monitor.GetNodeStatus(ctx, i.Dialer, process.Address())
+			for _, r := range i.Monitor.Snapshot().Ranges {
+				if r.Owner == cluster.JournalID(event.NodeStatus.GetJournal()) && len(r.Pending) > 0 {
+					event.PendingRangeCount++
+				}
+			}
+		}
+		events = append(events, event)
+	}
+	return events, nil
+}
+
+func (i *Injector) undoAll(selects func(*Event) bool) (err error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, event := range i.events {
+		if event.EndedAt.IsZero() && selects(event) {
+			err = errors.Join(err, event.undo())
+			event.EndedAt = time.Now()
+			slog.Info("fault undone", "action", event.Action, "process", event.Process.Name)
+		}
+	}
+	return err
+}
+
+// Restore undoes the remaining faults, except that it restarts no process.
+func (i *Injector) Restore() error {
+	return i.undoAll(func(event *Event) bool { return !event.EndsProcess() })
+}
+
+// Events returns the faults so far, in the order in which they completed their start.
+func (i *Injector) Events() []Event {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	events := make([]Event, len(i.events))
+	for index, event := range i.events {
+		events[index] = *event
+	}
+	return events
+}

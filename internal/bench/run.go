@@ -1,0 +1,292 @@
+// Package bench runs a workload against a cluster and reports what it measured.
+//
+// A run has five phases: start the cluster, prepare the victims, apply load and
+// faults, flush every node, and read every stream back.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/bench/fault"
+	"github.com/phasordb/phasordb/internal/bench/host"
+	"github.com/phasordb/phasordb/internal/bench/load"
+	"github.com/phasordb/phasordb/internal/bench/monitor"
+	"github.com/phasordb/phasordb/internal/bench/probe"
+	"github.com/phasordb/phasordb/internal/bench/workload"
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/localcluster"
+)
+
+const (
+	// startDelay lets every collector reach its timer before the first batch is due.
+	startDelay = 200 * time.Millisecond
+	// recoveredPeriod is the time for which the load continues after the recovery from the last fault.
+	recoveredPeriod   = time.Second
+	usagePollInterval = 500 * time.Millisecond
+	phaseTimeout      = 3 * time.Minute
+)
+
+// Options says where and how a workload runs.
+type Options struct {
+	// Binary and DataDirectory, which must be empty, are for the cluster that the run starts.
+	Binary        string
+	DataDirectory string
+
+	// URL selects an existing cluster, to which the run applies no faults.
+	URL    string
+	Client client.Options
+	// EtcdEndpoints, if set, lets the run observe the takeovers of an existing cluster.
+	EtcdEndpoints []string
+	// Victims names the nodes to choose as victims, before the busiest ones.
+	Victims []string
+	// Shard defaults to the whole load.
+	Shard load.Shard
+
+	Seed uint64
+}
+
+// run is the state of one call of Run.
+type run struct {
+	environment
+	workload workload.Workload
+	options  Options
+	load     *load.Load
+	prober   *probe.Prober
+	// victims maps the name of a victim to the names of its nodes.
+	victims   map[string][]string
+	nodeCount int
+
+	start, end time.Time // From the first due batch to the last acknowledgement.
+	events     []fault.Event
+	report     Report
+}
+
+// Run applies w and checks the answers. An error means that the run could not
+// be carried out. A broken promise is no error: see Report.Violations.
+func Run(ctx context.Context, w workload.Workload, options Options) (report *Report, err error) {
+	options.Shard.Count = max(options.Shard.Count, 1)
+	r := &run{workload: w, options: options, victims: map[string][]string{}}
+	defer func() { err = errors.Join(err, r.close()) }()
+	if err := r.open(ctx, w, options); err != nil {
+		return nil, err
+	}
+	prefix := "bench"
+	if r.local == nil {
+		prefix = fmt.Sprintf("bench-%d-%d", time.Now().UnixMilli(), options.Shard.Index)
+	}
+	r.load = load.New(w, r.client, load.Options{URL: r.url, Client: options.Client, Prefix: prefix, Seed: options.Seed, Shard: options.Shard})
+	defer r.load.Close()
+	if r.prober, err = probe.Start(ctx, r.client, r.dialer, prefix); err != nil {
+		return nil, err
+	}
+	defer r.prober.Stop()
+	if err := r.prepare(ctx); err != nil {
+		return nil, err
+	}
+
+	r.measure(ctx)
+	slog.Info("reading every stream back")
+	r.load.Verify(ctx)
+	verifyContext, cancel := context.WithTimeout(ctx, phaseTimeout)
+	defer cancel()
+	r.report.Results, err = r.prober.Verify(verifyContext)
+	r.recordError(err)
+	if r.local != nil {
+		r.recordError(r.local.CheckExits())
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	r.completeReport()
+	return &r.report, nil
+}
+
+func (r *run) recordError(err error) {
+	if err != nil {
+		r.report.Violations = append(r.report.Violations, err.Error())
+	}
+}
+
+// prepare chooses and preloads the victims, and creates the streams.
+func (r *run) prepare(ctx context.Context) error {
+	rates, candidates := r.load.GetNodeRates(), r.client.Owners()
+	r.nodeCount = len(candidates)
+	slices.SortStableFunc(candidates, func(a, b client.Owner) int {
+		getRank := func(owner client.Owner) uint { return uint(slices.Index(r.options.Victims, owner.Node)) }
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(rates[b.Node], rates[a.Node]))
+	})
+	preloading, preloadContext := errgroup.WithContext(ctx)
+	for _, victim := range r.workload.Victims {
+		if victim.Count > len(candidates) {
+			return fmt.Errorf("victim %q needs %d nodes, and %d remain", victim.Name, victim.Count, len(candidates))
+		}
+		for _, node := range candidates[:victim.Count] {
+			slog.Info("chose a victim", "victim", victim.Name, "node", node.Node, "points_per_second", rates[node.Node], "preload", victim.Preload)
+			r.victims[victim.Name] = append(r.victims[victim.Name], node.Node)
+			r.load.MarkVictim(node.Node)
+			if victim.Preload > 0 {
+				preloading.Go(func() error { return r.preload(preloadContext, node, victim) })
+			}
+		}
+		candidates = candidates[victim.Count:]
+	}
+	if err := preloading.Wait(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
+	defer cancel()
+	startedAt := time.Now()
+	err := r.load.Connect(ctx)
+	r.report.FirstBatchMs = toMilliseconds(time.Since(startedAt))
+	return err
+}
+
+// preload flushes node first, which restarts its flush timer.
+func (r *run) preload(ctx context.Context, node client.Owner, victim workload.Victim) error {
+	if err := r.flushNode(ctx, node); err != nil {
+		return err
+	}
+	return r.load.Preload(ctx, node.Node, victim.Preload, func() bool {
+		if victim.PreloadJournalBytes == 0 {
+			return false
+		}
+		status := monitor.GetNodeStatus(ctx, r.dialer, node.Address)
+		journalBytes := status.GetUnflushedJournalBytes()
+		if r.monitor != nil {
+			journalBytes = r.monitor.GetJournalBytes(ctx, cluster.JournalID(status.GetJournal()))
+		}
+		return journalBytes >= int64(victim.PreloadJournalBytes)
+	})
+}
+
+// measure runs the load, the faults and the final flush, and meters the resources that they use.
+func (r *run) measure(ctx context.Context) {
+	replayedBefore := r.sumReplayedBytes(ctx)
+	meter := monitor.NewUsageMeter(r.local)
+	r.start = time.Now().Add(startDelay)
+	sampling, stopSampling := context.WithCancel(ctx)
+	var samplers sync.WaitGroup
+	samplers.Go(func() { clock.Repeat(sampling, usagePollInterval, func() { meter.Sample() }) })
+	if period := time.Duration(r.workload.ResourcePeriod); period > 0 && r.local != nil {
+		samplers.Go(func() { clock.Repeat(sampling, period, func() { r.sampleResources(ctx) }) })
+	}
+
+	slog.Info("starting the load", "duration", r.workload.Duration)
+	stop := make(chan struct{})
+	var loading sync.WaitGroup
+	loading.Go(func() { r.load.Run(ctx, r.start, stop) })
+	r.runFaults(ctx)
+	close(stop)
+	loading.Wait()
+	r.end = time.Now()
+	r.prober.Stop()
+
+	slog.Info("flushing every node")
+	r.flushAll(ctx)
+	stopSampling()
+	samplers.Wait()
+	r.report.Usage = meter.Sample()
+	r.report.ReplayedBytes = r.sumReplayedBytes(ctx) - replayedBefore
+	for _, event := range r.events {
+		if event.EndsProcess() {
+			r.report.ReplayedBytes += event.NodeStatus.GetReplayedBytes()
+		}
+	}
+	if r.local != nil {
+		r.recordError(r.measureDisk(ctx))
+	}
+}
+
+// runFaults returns when the load can stop.
+func (r *run) runFaults(ctx context.Context) {
+	deadline := r.start.Add(time.Duration(r.workload.Duration))
+	clock.Sleep(ctx, time.Until(r.start))
+	if r.local != nil && len(r.workload.Faults)+len(r.workload.RandomFaults) > 0 {
+		injector := fault.NewInjector(fault.Config{
+			Cluster: r.local, Monitor: r.monitor, Dialer: r.dialer, ObjectStore: r.objectStore,
+			Victims: r.victims, IsJournalFull: r.prober.IsJournalFull, Seed: r.options.Seed,
+		})
+		err := injector.Run(ctx, r.workload, deadline)
+		if err == nil {
+			clock.Sleep(ctx, time.Until(deadline))
+		}
+		if err = errors.Join(err, injector.Restore()); err == nil {
+			err = injector.WaitFor(ctx, workload.ConditionRecovered)
+		}
+		r.recordError(err)
+		r.events, deadline = injector.Events(), time.Now().Add(recoveredPeriod)
+	}
+	clock.Sleep(ctx, time.Until(deadline))
+}
+
+// flushAll flushes every node. On a local cluster, which now has no other
+// writer, that releases every segment.
+func (r *run) flushAll(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
+	defer cancel()
+	if r.local != nil {
+		// A handoff to a restarted node would keep segments of flushed nodes unreleased.
+		r.recordError(r.waitUntilStable(ctx))
+	}
+	startedAt := time.Now()
+	var flushing errgroup.Group
+	for _, node := range r.client.Owners() {
+		flushing.Go(func() error {
+			status := monitor.GetNodeStatus(ctx, r.dialer, node.Address)
+			err := r.flushNode(ctx, node)
+			if err == nil && status != nil && r.local != nil {
+				r.monitor.RecordRelease(cluster.JournalID(status.Journal), time.Now())
+			}
+			return err
+		})
+	}
+	if err := flushing.Wait(); r.local != nil {
+		r.recordError(err)
+	} else if err != nil {
+		slog.Warn("the final flush failed", "error", err)
+	}
+	r.report.FinalFlushMs = toMilliseconds(time.Since(startedAt))
+	if r.monitor != nil {
+		ctx, cancel := context.WithTimeout(ctx, maxReclaimDelay+time.Second)
+		defer cancel()
+		r.monitor.WaitForReclaims(ctx)
+	}
+}
+
+func (r *run) waitUntilStable(ctx context.Context) error {
+	if len(r.monitor.Takeovers()) == 0 {
+		return nil
+	}
+	return r.local.WaitUntilReady(ctx)
+}
+
+func (r *run) sampleResources(ctx context.Context) {
+	r.report.Resources = append(r.report.Resources, ResourceSample{
+		AtMs: toMilliseconds(time.Since(r.start)), Resources: r.monitor.GetResources(ctx, r.local.Processes()),
+	})
+}
+
+func (r *run) measureDisk(ctx context.Context) error {
+	treeBytes, err := host.SumFileSizes(r.objectStore.Directory, "")
+	var journalBytes int64
+	statuses := r.monitor.GetReplicaStatuses(ctx)
+	for _, replica := range r.local.Processes(localcluster.RoleJournal) {
+		if statuses[replica.Address()] != nil {
+			size, sizeError := host.SumFileSizes(replica.DataDirectory, "")
+			journalBytes, err = max(journalBytes, size), errors.Join(err, sizeError)
+		}
+	}
+	r.report.TreeBytes, r.report.FinalReplicaDiskBytes = &treeBytes, &journalBytes
+	return err
+}

@@ -1,0 +1,66 @@
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/phasordb/phasordb/internal/bench/monitor"
+	"github.com/phasordb/phasordb/internal/localcluster"
+)
+
+const maxSummaryLines = 6
+
+// WriteSummary writes the main figures as text, with the names of the report's fields.
+func (r *Report) WriteSummary(output io.Writer) {
+	printLine := func(label, format string, arguments ...any) {
+		fmt.Fprintf(output, "%-9s %s\n", label, fmt.Sprintf(format, arguments...))
+	}
+	printLine("workload", "%s: %d nodes, %d streams, %.1f s, seed %d", r.Workload, r.NodeCount, r.StreamCount, r.DurationMs/1000, r.Seed)
+	for _, takeover := range r.Takeovers[:min(len(r.Takeovers), maxSummaryLines)] {
+		printLine("takeover", "%s (%s at %.1f s, %s): detected %.0f, sealed %s, reassigned %s, released %s ms",
+			takeover.Node, cmp.Or(takeover.Cause, "no fault"), takeover.AtMs/1000, formatBytes(takeover.JournalBytes),
+			takeover.DetectedMs, formatOptional(takeover.SealedMs, 0), formatOptional(takeover.ReassignedMs, 0), formatOptional(takeover.ReleasedMs, 0))
+	}
+	if r.UnexpectedTakeovers != nil {
+		printLine("recovery", "%d faults, %d takeovers, unexpected_takeovers=%d max_recovery_ms=%s, %s replayed",
+			len(r.Faults), len(r.Takeovers), *r.UnexpectedTakeovers, formatOptional(r.MaxRecoveryMs, 0), formatBytes(r.ReplayedBytes))
+	}
+	printLine("writes", "max_write_stall_ms=%.1f (at %.1f s) ack_p50_ms=%.2f ack_p99_ms=%.2f send_lag_p99_ms=%.2f",
+		r.MaxWriteStallMs, r.MaxWriteStallAtMs/1000, r.AckP50Ms, r.AckP99Ms, r.SendLagP99Ms)
+	printLine("", "unaffected_ack_p99_ms=%s fault_free_ack_p99_ms=%s", formatOptional(r.UnaffectedAckP99Ms, 2), formatOptional(r.FaultFreeAckP99Ms, 2))
+	printLine("reads", "max_read_stall_ms=%s read_p50_ms=%s read_p99_ms=%s", formatOptional(r.MaxReadStallMs, 1), formatOptional(r.ReadP50Ms, 2), formatOptional(r.ReadP99Ms, 2))
+	printLine("rate", "points_per_second=%.0f points_per_cpu_second=%s", r.PointsPerSecond, formatOptional(r.PointsPerCPUSecond, 0))
+	var usages []string
+	for _, role := range append(localcluster.Roles, monitor.RoleGenerator) {
+		if usage, isMeasured := r.Usage[role]; isMeasured {
+			usages = append(usages, fmt.Sprintf("%s %.1f s, %s", role, usage.CPUSeconds, formatBytes(usage.PeakRSSBytes)))
+		}
+	}
+	printLine("CPU, RSS", "%s", strings.Join(usages, "; "))
+	printLine("storage", "tree_bytes_per_point=%s final_flush_ms=%.0f max_reclaim_delay_ms=%s", formatOptional(r.TreeBytesPerPoint, 3), r.FinalFlushMs, formatOptional(r.MaxReclaimDelayMs, 0))
+	printLine("checked", "%s points, %s windows, %d live queries, %d stale requests, %d refusals",
+		humanize.Comma(r.CheckedPoints), humanize.Comma(r.CheckedWindows), r.LiveQueries, r.StaleWritesAnswered+r.StaleQueriesAnswered, r.JournalFullRefusals)
+	printLine("", "lost_points=%d duplicate_points=%d wrong_answers=%d stale_owner_acks=%d", r.LostPoints, r.DuplicatePoints, r.WrongAnswers, r.StaleOwnerAcks)
+	for _, violation := range r.Violations[:min(len(r.Violations), 2*maxSummaryLines)] {
+		printLine("violation", "%s", violation)
+	}
+	if len(r.Violations) == 0 {
+		fmt.Fprintln(output, "PASS")
+	} else {
+		fmt.Fprintln(output, "FAIL")
+	}
+}
+
+func formatBytes(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }
+
+func formatOptional(value *float64, decimalCount int) string {
+	if value == nil {
+		return "n/a"
+	}
+	return strconv.FormatFloat(*value, 'f', decimalCount, 64)
+}

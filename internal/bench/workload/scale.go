@@ -1,0 +1,70 @@
+package workload
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// The least values that scaling produces.
+const (
+	minNodeCount     = 4
+	minRangesPerNode = 16
+	minJournalQuota  = 1 << 20
+	minQueryRate     = 10
+)
+
+// Scale returns w with the numbers of nodes, ranges, streams, collectors and
+// queries, and the journal sizes, multiplied by factor. Enough nodes remain for its faults.
+func (w Workload) Scale(factor float64) Workload {
+	if factor == 1 {
+		return w
+	}
+	scale := func(count, minimum int) int {
+		return max(int(math.Round(float64(count)*factor)), min(count, minimum))
+	}
+	successorCount := 0
+	for _, fault := range w.Faults {
+		if slices.Contains(fault.Targets, TargetSuccessor) {
+			successorCount++
+		}
+	}
+	const defaultRangesPerNode = 256
+	if w.Cluster.Ranges == 0 {
+		w.Cluster.Ranges = defaultRangesPerNode * w.Cluster.Nodes
+	}
+	w.Cluster.Nodes = scale(w.Cluster.Nodes, max(minNodeCount, w.countVictims()+successorCount+2))
+	w.Cluster.Ranges = scale(w.Cluster.Ranges, minRangesPerNode*w.Cluster.Nodes)
+	w.Cluster.JournalQuota = Size(scale(int(w.Cluster.JournalQuota), minJournalQuota))
+	if factor < 1 {
+		w.Cluster.ServerCores = 0
+	}
+	w.Groups, w.Victims = slices.Clone(w.Groups), slices.Clone(w.Victims)
+	for index, group := range w.Groups {
+		w.Groups[index].Streams, w.Groups[index].Collectors = scale(group.Streams, 1), scale(group.Collectors, 1)
+	}
+	for index, victim := range w.Victims {
+		w.Victims[index].PreloadJournalBytes = Size(scale(int(victim.PreloadJournalBytes), 1))
+	}
+	w.Queries.PerSecond = max(w.Queries.PerSecond*factor, min(w.Queries.PerSecond, minQueryRate))
+	return w
+}
+
+// WithDuration returns w with another duration. A shorter one also shortens the
+// delays and durations of the faults in proportion.
+func (w Workload) WithDuration(duration time.Duration) Workload {
+	factor := min(1, float64(duration)/float64(w.Duration))
+	w.Duration, w.Faults, w.RandomFaults = Duration(duration), slices.Clone(w.Faults), slices.Clone(w.RandomFaults)
+	for _, faults := range [][]Fault{w.Faults, w.RandomFaults} {
+		for index, fault := range faults {
+			faults[index].Delay = Duration(float64(fault.Delay) * factor)
+			faults[index].Duration = Duration(float64(fault.Duration) * factor)
+		}
+	}
+	return w
+}
+
+// FiltersPackets reports whether a fault of w needs a packet filter.
+func (w Workload) FiltersPackets() bool {
+	return slices.ContainsFunc(slices.Concat(w.Faults, w.RandomFaults), func(fault Fault) bool { return fault.Action.FiltersPackets() })
+}

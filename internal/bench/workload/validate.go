@@ -1,0 +1,133 @@
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/bench/synth"
+)
+
+const maxRateHz = 1_000_000
+
+var (
+	targetedActions = []Action{
+		ActionKill, ActionTerminate, ActionWipe, ActionPause, ActionThrottle, ActionPartition, ActionDropSent, ActionDropReceived,
+	}
+	globalActions = []Action{ActionStopObjectStore, ActionEvictPageCache, ActionUndo}
+	conditions    = []Condition{ConditionReassigned, ConditionRecovered, ConditionJournalFull}
+	interfaces    = []Interface{InterfaceFrames, InterfaceRuns, InterfaceHTTP}
+)
+
+func (w *Workload) setDefaults() {
+	w.Duration = cmp.Or(w.Duration, Duration(30*time.Second))
+	w.MaxStall = cmp.Or(w.MaxStall, Duration(30*time.Second))
+	w.Cluster.Nodes = cmp.Or(w.Cluster.Nodes, 4)
+	for index := range w.Groups {
+		g := &w.Groups[index]
+		g.Name = cmp.Or(g.Name, fmt.Sprintf("group-%d", index))
+		g.RateHz, g.Collectors = cmp.Or(g.RateHz, 120), cmp.Or(g.Collectors, 1)
+		g.Values, g.Timestamps = cmp.Or(g.Values, synth.ValuesFloat32), cmp.Or(g.Timestamps, synth.TimestampsC37118)
+		g.Interface, g.FramesPerCall = cmp.Or(g.Interface, InterfaceFrames), cmp.Or(g.FramesPerCall, 1)
+		g.Speed, g.Delay = cmp.Or(g.Speed, 1), cmp.Or(g.Delay, Duration(2*time.Second))
+	}
+	for index := range w.Victims {
+		w.Victims[index].Count = cmp.Or(w.Victims[index].Count, 1)
+	}
+}
+
+func (w *Workload) validate() error {
+	switch {
+	case w.Duration < 0 || w.MaxStall < 0:
+		return fmt.Errorf("duration=%s and max_stall=%s must be positive", w.Duration, w.MaxStall)
+	case len(w.Groups) == 0:
+		return errors.New("groups is empty")
+	case w.countVictims() >= w.Cluster.Nodes:
+		return fmt.Errorf("%d victims leave none of the %d nodes", w.countVictims(), w.Cluster.Nodes)
+	}
+	for index, group := range w.Groups {
+		if slices.ContainsFunc(w.Groups[:index], func(other Group) bool { return other.Name == group.Name }) {
+			return fmt.Errorf("two groups have name=%q", group.Name)
+		}
+		if err := group.validate(); err != nil {
+			return fmt.Errorf("group %q: %w", group.Name, err)
+		}
+	}
+	for _, victim := range w.Victims {
+		if victim.Name == "" || victim.Count < 0 || victim.Preload < 0 {
+			return fmt.Errorf("victim name=%q count=%d preload=%s: expected a name and no negative number", victim.Name, victim.Count, victim.Preload)
+		}
+	}
+	for index, fault := range slices.Concat(w.Faults, w.RandomFaults) {
+		if err := fault.validate(); err != nil {
+			return fmt.Errorf("fault %d: %w", index, err)
+		}
+		if index >= len(w.Faults) && fault.Delay <= 0 {
+			return fmt.Errorf("fault %d: a random fault needs a positive delay", index)
+		}
+	}
+	return w.Queries.validate()
+}
+
+func (w *Workload) countVictims() (count int) {
+	for _, victim := range w.Victims {
+		count += victim.Count
+	}
+	return count
+}
+
+func (g Group) validate() error {
+	fractions := []float64{g.LateFraction, g.ResentFraction, g.OverwrittenFraction, g.DroppedFraction}
+	switch {
+	case g.Collectors < 1 || g.Streams < g.Collectors:
+		return fmt.Errorf("streams=%d collectors=%d, expected at least one stream for each collector", g.Streams, g.Collectors)
+	case g.RateHz < 1 || g.RateHz > maxRateHz:
+		return fmt.Errorf("rate_hz=%d, expected 1 to %d", g.RateHz, maxRateHz)
+	case g.FramesPerCall < 1 || g.Speed < 0 || g.StreamsPerCall < 0 || g.InFlight < 0 || g.Delay < 0:
+		return errors.New("frames_per_call, speed, streams_per_call, in_flight and delay must not be negative")
+	case !slices.Contains(interfaces, g.Interface):
+		return fmt.Errorf("interface=%q, expected one of %q", g.Interface, interfaces)
+	case !slices.Contains(synth.TimestampModels, g.Timestamps):
+		return fmt.Errorf("timestamps=%q, expected one of %q", g.Timestamps, synth.TimestampModels)
+	case slices.Min(fractions) < 0 || fractions[0]+fractions[1]+fractions[2]+fractions[3] > 1:
+		return fmt.Errorf("the late, resent, overwritten and dropped fractions %v must not be negative or add up to more than 1", fractions)
+	case g.NaNFraction < 0 || g.NaNFraction > 1:
+		return fmt.Errorf("nan_fraction=%v, expected 0 to 1", g.NaNFraction)
+	case g.ClockStep.Size != 0 && (g.CountFrames(g.ClockStep.Period) < g.FramesPerCall || -g.ClockStep.Size >= g.ClockStep.Period):
+		return fmt.Errorf("clock_step period=%s must exceed one batch and a backward size=%s", g.ClockStep.Period, g.ClockStep.Size)
+	case g.Descending && g.Values == synth.ValuesWalk:
+		return errors.New("a walk cannot be generated in descending order")
+	case g.Interface == InterfaceHTTP && (g.OverwrittenFraction > 0 || g.ClockStep.Size < 0 || g.NaNFraction > 0 || g.SequentialIDs):
+		return errors.New("interface=\"http\" supports no overwrites, backward clock steps, NaN or sequential IDs")
+	}
+	return g.Fleet("", 0).Validate()
+}
+
+func (q Queries) validate() error {
+	if q.PerSecond < 0 || (q.PerSecond > 0 && len(q.Mix) == 0) || (q.ZipfExponent != 0 && q.ZipfExponent <= 1) {
+		return fmt.Errorf("queries per_second=%v zipf_exponent=%v with %d in mix: expected a mix and an exponent of 0 or above 1", q.PerSecond, q.ZipfExponent, len(q.Mix))
+	}
+	for _, query := range q.Mix {
+		if query.Weight <= 0 || query.Span <= 0 || query.Width < 0 {
+			return fmt.Errorf("query weight=%v span=%s width=%s: expected positive values", query.Weight, query.Span, query.Width)
+		}
+	}
+	return nil
+}
+
+func (f Fault) validate() error {
+	isTargeted := slices.Contains(targetedActions, f.Action)
+	switch {
+	case f.Action != "" && !isTargeted && !slices.Contains(globalActions, f.Action):
+		return fmt.Errorf("action=%q, expected one of %q", f.Action, slices.Concat(targetedActions, globalActions))
+	case isTargeted != (len(f.Targets) > 0):
+		return fmt.Errorf("action=%q has %d targets; exactly the actions %q need targets", f.Action, len(f.Targets), targetedActions)
+	case f.WaitFor != "" && !slices.Contains(conditions, f.WaitFor):
+		return fmt.Errorf("wait_for=%q, expected one of %q", f.WaitFor, conditions)
+	case f.Delay < 0 || f.Duration < 0:
+		return fmt.Errorf("delay=%s and duration=%s must not be negative", f.Delay, f.Duration)
+	}
+	return nil
+}

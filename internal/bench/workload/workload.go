@@ -1,0 +1,215 @@
+// Package workload defines the files that describe a benchmark: the cluster,
+// the writes, the queries and the faults. docs/phasorbench.md specifies them.
+package workload
+
+import (
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/phasordb/phasordb/internal/bench/synth"
+)
+
+// Workload is the content of a workload file.
+type Workload struct {
+	Name        string `json:"-"`
+	Description string `json:"description"`
+	// Duration is the least time for which the load runs. It continues until the last fault has ended.
+	Duration Duration `json:"duration"`
+	// MaxStall is the longest write stall that the run accepts.
+	MaxStall Duration `json:"max_stall"`
+	Cluster  Cluster  `json:"cluster"`
+	Groups   []Group  `json:"groups"`
+	Queries  Queries  `json:"queries"`
+	Victims  []Victim `json:"victims"`
+	// Faults run in order.
+	Faults []Fault `json:"faults"`
+	// RandomFaults are drawn one at a time after Faults, until Duration has passed.
+	RandomFaults []Fault `json:"random_faults"`
+	// ResourcePeriod, if positive, is the period of the report's resource timeline.
+	ResourcePeriod Duration `json:"resource_period"`
+}
+
+// Cluster describes the cluster that a run starts. A zero selects the default.
+type Cluster struct {
+	Nodes            int `json:"nodes"`
+	Ranges           int `json:"ranges"`
+	JournalGroups    int `json:"journal_groups"`
+	JournalGroupSize int `json:"journal_group_size"`
+	// ServerCores confines the servers to that many cores, and the load to the others.
+	ServerCores int `json:"server_cores"`
+	// JournalQuota applies to each replica.
+	JournalQuota Size     `json:"journal_quota"`
+	NodeArgs     []string `json:"node_args"`
+	JournalArgs  []string `json:"journal_args"`
+}
+
+// Interface is the API through which a group writes.
+type Interface string
+
+// The write interfaces.
+const (
+	InterfaceFrames Interface = "frames" // client.StreamSet.Write
+	InterfaceRuns   Interface = "runs"   // client.Writer.Write
+	InterfaceHTTP   Interface = "http"   // POST /v1/write
+)
+
+// Group is a set of streams with one rate and one batch shape, divided evenly
+// among its collectors. A batch is FramesPerCall frames of all streams of a collector.
+type Group struct {
+	Name       string `json:"name"`
+	Streams    int    `json:"streams"`
+	RateHz     int64  `json:"rate_hz"`
+	Collectors int    `json:"collectors"`
+
+	Kinds         []synth.Kind         `json:"kinds"`
+	Values        synth.ValueModel     `json:"values"`
+	Timestamps    synth.TimestampModel `json:"timestamps"`
+	NaNFraction   float64              `json:"nan_fraction"`
+	SequentialIDs bool                 `json:"sequential_ids"`
+
+	Interface     Interface `json:"interface"`
+	FramesPerCall int64     `json:"frames_per_call"`
+	// StreamsPerCall, if positive, divides a batch into several calls.
+	StreamsPerCall int `json:"streams_per_call"`
+	// Speed is the ratio of the send rate to RateHz.
+	Speed float64 `json:"speed"`
+	// InFlight, if positive, selects a closed loop with that many unacknowledged batches for each collector.
+	InFlight int `json:"in_flight"`
+	// Descending sends the batches from the newest to the oldest.
+	Descending bool `json:"descending"`
+
+	// The fractions of batches that are sent Delay late, sent again after Delay,
+	// sent with other values and corrected after Delay, or never sent.
+	LateFraction        float64   `json:"late_fraction"`
+	ResentFraction      float64   `json:"resent_fraction"`
+	OverwrittenFraction float64   `json:"overwritten_fraction"`
+	DroppedFraction     float64   `json:"dropped_fraction"`
+	Delay               Duration  `json:"delay"`
+	ClockStep           ClockStep `json:"clock_step"`
+}
+
+// ClockStep makes the devices' clock jump by Size once in each Period. After a
+// negative step, the repeated timestamps are written again with other values.
+type ClockStep struct {
+	Period Duration `json:"period"`
+	Size   Duration `json:"size"`
+}
+
+// Fleet returns the devices of the group.
+func (g Group) Fleet(prefix string, seed uint64) synth.Fleet {
+	return synth.Fleet{Prefix: prefix + "/" + g.Name, Seed: seed, RateHz: g.RateHz, Values: g.Values, Kinds: g.Kinds, NaNFraction: g.NaNFraction}
+}
+
+// CountFrames returns the number of frames in duration.
+func (g Group) CountFrames(duration Duration) int64 {
+	return int64(time.Duration(duration).Seconds() * float64(g.RateHz))
+}
+
+// Queries is an open-loop query load.
+type Queries struct {
+	PerSecond float64 `json:"per_second"`
+	// ZipfExponent, which exceeds 1, skews the choice of streams. 0 is uniform.
+	ZipfExponent float64 `json:"zipf_exponent"`
+	Mix          []Query `json:"mix"`
+}
+
+// Query reads the latest Span of a stream: raw, or in windows if Width is positive.
+type Query struct {
+	Weight float64  `json:"weight"`
+	Span   Duration `json:"span"`
+	Width  Duration `json:"width"`
+}
+
+// Victim names nodes that faults can target. Before the load starts, each
+// Victim in turn takes the Count busiest remaining nodes.
+type Victim struct {
+	Name  string `json:"name"`
+	Count int    `json:"count"`
+	// Preload is the history of their streams that the nodes receive after a flush.
+	Preload Duration `json:"preload"`
+	// PreloadJournalBytes, if positive, ends the preload when the node's journal has this size.
+	PreloadJournalBytes Size `json:"preload_journal_bytes"`
+}
+
+// Action is what a fault does.
+type Action string
+
+// The actions.
+const (
+	ActionKill            Action = "kill"
+	ActionTerminate       Action = "terminate"
+	ActionWipe            Action = "wipe"
+	ActionPause           Action = "pause"
+	ActionThrottle        Action = "throttle"
+	ActionPartition       Action = "partition"
+	ActionDropSent        Action = "drop_sent"
+	ActionDropReceived    Action = "drop_received"
+	ActionStopObjectStore Action = "stop_object_store"
+	ActionEvictPageCache  Action = "evict_page_cache"
+	// ActionUndo ends every fault that has no duration.
+	ActionUndo Action = "undo"
+)
+
+// FiltersPackets reports whether the action needs a packet filter.
+func (a Action) FiltersPackets() bool {
+	return a == ActionPartition || a == ActionDropSent || a == ActionDropReceived
+}
+
+// Condition is a state of the cluster for which a fault can wait.
+type Condition string
+
+// The conditions.
+const (
+	// ConditionReassigned holds when every range has an owner that no fault has stopped.
+	ConditionReassigned Condition = "reassigned"
+	// ConditionRecovered holds when every fault with a duration has ended, no
+	// slice is pending, and the running journal replicas have caught up.
+	ConditionRecovered Condition = "recovered"
+	// ConditionJournalFull holds when most nodes refuse writes for lack of journal space.
+	ConditionJournalFull Condition = "journal_full"
+)
+
+// The targets that are resolved when their fault starts.
+const (
+	TargetEtcdLeader        = "etcd_leader"
+	TargetSuccessor         = "successor" // The node with the longest list of pending slices.
+	TargetRandomNode        = "random_node"
+	TargetRandomJournal     = "random_journal"
+	TargetRandomCoordinator = "random_coordinator"
+)
+
+// Fault is one step of the fault schedule. It waits for WaitFor, then for
+// Delay, and then applies Action to all Targets at once.
+type Fault struct {
+	WaitFor Condition `json:"wait_for"`
+	Delay   Duration  `json:"delay"`
+	Action  Action    `json:"action"`
+	// Targets holds names of victims or processes, and Target constants.
+	Targets []string `json:"targets"`
+	// Duration, if positive, is the time after which the fault is undone. The
+	// next step does not wait for it.
+	Duration Duration `json:"duration"`
+}
+
+// Duration is a time.Duration that is a string such as "1.5s" in JSON.
+type Duration time.Duration
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = Duration(parsed)
+	return err
+}
+
+func (d Duration) String() string { return time.Duration(d).String() }
+
+// Size is a number of bytes that is a string such as "8GB" or "256MiB" in JSON.
+type Size int64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Size) UnmarshalText(text []byte) error {
+	parsed, err := humanize.ParseBytes(string(text))
+	*s = Size(parsed)
+	return err
+}

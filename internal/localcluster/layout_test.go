@@ -1,0 +1,56 @@
+package localcluster
+
+import (
+	"maps"
+	"strings"
+	"sync"
+	"testing"
+)
+
+func TestConcurrentClustersGetDistinctPortsAndKeepThem(t *testing.T) {
+	configs, layouts := make([]Config, 8), make([]*layout, 8)
+	var opening sync.WaitGroup
+	for index := range configs {
+		configs[index] = Config{DataDirectory: t.TempDir(), NodeCount: 64}
+		opening.Go(func() {
+			var err error
+			if layouts[index], err = openLayout(configs[index]); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if opening.Wait(); t.Failed() {
+		return
+	}
+	isUsed := map[int]bool{}
+	for index, first := range layouts {
+		for name, port := range first.Ports {
+			if isUsed[port] || port >= 32768 {
+				t.Errorf("cluster %d: port=%d of %s is ephemeral or used twice", index, port, name)
+			}
+			isUsed[port] = true
+		}
+		first.close()
+		second, err := openLayout(Config{DataDirectory: configs[index].DataDirectory})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer second.close()
+		if !maps.Equal(first.Ports, second.Ports) || second.NodeCount != 64 || second.RangeCount != 16384 {
+			t.Errorf("the second layout is %+v, expected %+v", second, first)
+		}
+	}
+}
+
+func TestLayoutRejectsChangesThatWouldLoseData(t *testing.T) {
+	for expected, config := range map[string]Config{
+		"group size is fixed":      {JournalGroupSize: 5},
+		"range count is fixed":     {RangeCount: 1},
+		"journal groups hold data": {JournalGroupCount: 1},
+	} {
+		stored := layout{Version: layoutVersion, NodeCount: 4, JournalGroupCount: 2, JournalGroupSize: 3, RangeCount: 64}
+		if err := stored.applyConfig(config); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("applyConfig(%+v) returned %v, expected an error with %q", config, err, expected)
+		}
+	}
+}

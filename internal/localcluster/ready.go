@@ -1,0 +1,98 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/transport"
+)
+
+const (
+	// stablePeriod is the time for which no range may have moved.
+	stablePeriod  = 500 * time.Millisecond
+	statusTimeout = 2 * time.Second
+)
+
+// WaitUntilReady returns when every range is served and has no pending slice,
+// every running node serves at least half of an equal share of the ranges, and
+// no range has moved for stablePeriod. It fails if a process exits by itself,
+// unless the cluster has started and restarts processes.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	store, err := configstore.Dial(c.EtcdEndpoints(), nil)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	dialer := transport.NewDialer(nil, "")
+	defer dialer.Close()
+
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for !c.isRestarting() && clock.Sleep(ctx, pollInterval) {
+			if err := c.CheckExits(); err != nil {
+				cancel(err)
+			}
+		}
+	}()
+	if err := store.Load(ctx); err != nil {
+		return fmt.Errorf("wait for the coordinators (%v): %w", err, context.Cause(ctx)) //nolint:errorlint // The cause is the error.
+	}
+
+	var epochSum uint64
+	var obstacle error
+	for stableSince := time.Now(); time.Since(stableSince) < stablePeriod || obstacle != nil; {
+		if !clock.Sleep(ctx, pollInterval) {
+			return fmt.Errorf("wait until the cluster is ready (%v): %w", obstacle, context.Cause(ctx)) //nolint:errorlint // The cause is the error.
+		}
+		state, previousSum := store.Snapshot(), epochSum
+		epochSum = 0
+		for _, record := range state.Ranges {
+			epochSum += record.Epoch
+		}
+		if obstacle = c.checkReady(ctx, dialer, state); obstacle != nil || epochSum != previousSum {
+			stableSince = time.Now()
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) isRestarting() bool {
+	c.publishMutex.Lock()
+	defer c.publishMutex.Unlock()
+	return c.isPublished && c.config.Restart
+}
+
+// checkReady also asks the nodes, because the config store shows the previous
+// incarnations as open until their failure is detected.
+func (c *Cluster) checkReady(ctx context.Context, dialer *transport.Dialer, state *cluster.State) error {
+	if !state.IsReady() {
+		return fmt.Errorf("at revision %d, a range has no open owner or has a pending slice", state.Revision)
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	nodes, servedCount := c.Processes(RoleNode), 0
+	for _, node := range nodes {
+		if node.PID == 0 {
+			continue
+		}
+		status, err := transport.NewClient(dialer, node.Address(), pbconnect.NewNodeServiceClient).GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
+		if err != nil {
+			return fmt.Errorf("get status of %s: %w", node.Name, err)
+		}
+		if minimum := len(state.Ranges) / len(nodes) / 2; len(status.Ranges) < minimum {
+			return fmt.Errorf("%s serves %d ranges, expected at least %d", node.Name, len(status.Ranges), minimum)
+		}
+		servedCount += len(status.Ranges)
+	}
+	if servedCount != len(state.Ranges) {
+		return fmt.Errorf("the nodes serve %d ranges, expected %d", servedCount, len(state.Ranges))
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package localcluster
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Role is the subcommand that a server process runs.
+type Role string
+
+// The server roles.
+const (
+	RoleCoordinator Role = "coordinator"
+	RoleJournal     Role = "journal"
+	RoleNode        Role = "node"
+)
+
+// Roles lists the roles in the order in which they stop.
+var Roles = []Role{RoleNode, RoleJournal, RoleCoordinator}
+
+const (
+	coordinatorCount        = 3
+	defaultNodeCount        = 4
+	defaultJournalGroupSize = 3
+	defaultRangesPerNode    = 256
+
+	etcdSuffix = "/etcd"
+	peerSuffix = "/peer"
+)
+
+// Process describes a server process. It is an element of cluster.json.
+type Process struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	// PID is 0 while the process is down.
+	PID int `json:"pid"`
+	// Args is the full command line that starts the process.
+	Args    []string `json:"args"`
+	HTTPURL string   `json:"http_url"`
+	// DataDirectory is empty for a node, which has no local state.
+	DataDirectory string `json:"data_dir"`
+	LogFile       string `json:"log_file"`
+}
+
+// Address returns the host and port on which the process listens.
+func (p Process) Address() string { return strings.TrimPrefix(p.HTTPURL, "http://") }
+
+// CoordinatorName returns the process name of a coordinator.
+func CoordinatorName(index int) string { return fmt.Sprintf("coordinator-%d", index) }
+
+// JournalName returns the process name of a journal replica.
+func JournalName(group, member int) string { return fmt.Sprintf("journal-%d-%d", group, member) }
+
+// NodeName returns the name of a node and of its process.
+func NodeName(index int) string { return fmt.Sprintf("node-%d", index) }
+
+// FileURL returns the object store URL of the absolute path directory.
+func FileURL(directory string) string { return (&url.URL{Scheme: "file", Path: directory}).String() }
+
+func (l *layout) etcdEndpoints() []string {
+	var endpoints []string
+	for index := range coordinatorCount {
+		endpoints = append(endpoints, l.address(CoordinatorName(index)+etcdSuffix))
+	}
+	return endpoints
+}
+
+// describeProcesses returns every process of the cluster, without process IDs.
+func (l *layout) describeProcesses(config Config) []Process {
+	var processes []Process
+	add := func(role Role, name string, args ...string) {
+		process := Process{
+			Name: name, Role: role, HTTPURL: "http://" + l.address(name),
+			LogFile: filepath.Join(config.DataDirectory, LogDirectoryName, name+".log"),
+		}
+		if role != RoleNode {
+			process.DataDirectory = filepath.Join(config.DataDirectory, name)
+			args = append(args, "--data-dir", process.DataDirectory)
+		}
+		process.Args = slices.Concat(config.CommandPrefix,
+			[]string{config.Binary, string(role), "--listen", l.address(name)}, args, config.ExtraArgs[role])
+		processes = append(processes, process)
+	}
+
+	var peers []string
+	for index := range coordinatorCount {
+		name := CoordinatorName(index)
+		peers = append(peers, name+"="+l.address(name+peerSuffix))
+	}
+	for index := range coordinatorCount {
+		name := CoordinatorName(index)
+		add(RoleCoordinator, name, "--name", name, "--etcd-listen", l.address(name+etcdSuffix),
+			"--peer-listen", l.address(name+peerSuffix), "--peers", strings.Join(peers, ","),
+			"--ranges", strconv.Itoa(l.RangeCount))
+	}
+	etcd := strings.Join(l.etcdEndpoints(), ",")
+	for group := range l.JournalGroupCount {
+		for member := range l.JournalGroupSize {
+			add(RoleJournal, JournalName(group, member), "--group", fmt.Sprintf("group-%d", group),
+				"--member", strconv.Itoa(member), "--group-size", strconv.Itoa(l.JournalGroupSize), "--etcd", etcd)
+		}
+	}
+	objectStore := cmp.Or(config.ObjectStoreURL, FileURL(filepath.Join(config.DataDirectory, ObjectDirectoryName)))
+	for index := range l.NodeCount {
+		add(RoleNode, NodeName(index), "--name", NodeName(index), "--etcd", etcd, "--object-store", objectStore)
+	}
+	return processes
+}
