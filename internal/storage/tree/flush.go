@@ -3,6 +3,7 @@ package tree
 import (
 	"context"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -14,6 +15,8 @@ const (
 	maxConcurrentStreams = 64
 	maxFlushCores        = 4
 )
+
+const announceTimeout = 5 * time.Second
 
 // RangeUpdate is the input of Flush for one range.
 type RangeUpdate struct {
@@ -79,9 +82,20 @@ func (s *Store) Flush(ctx context.Context, objectPrefix string, updates []RangeU
 	}
 	_ = output.uploads.Wait()
 	if ctx.Err() != nil {
+		if len(output.names) > 0 {
+			go s.announceOrphans(context.WithoutCancel(ctx), objectPrefix)
+		}
 		return nil, context.Cause(ctx)
 	}
 	return roots, nil
+}
+
+// announceOrphans writes the empty hints of a failed flush again. If the node
+// was paused and fenced, the collector may have processed them before the last upload.
+func (s *Store) announceOrphans(ctx context.Context, objectPrefix string) {
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	_ = s.objects.Put(ctx, HintPrefix+objectPrefix, encodeHints(nil)) // The collector's sweep is the fallback.
 }
 
 func (f *flush) uploadRemainder() {
@@ -92,6 +106,6 @@ func (f *flush) uploadRemainder() {
 		f.garbage.addObject(name) // The caller may fail to commit the new roots.
 	}
 	if !f.garbage.isEmpty() {
-		f.uploader.startUpload(HintPrefix+f.uploader.prefix, f.garbage.encode())
+		f.uploader.startUpload(HintPrefix+f.uploader.prefix, encodeHints(&f.garbage))
 	}
 }

@@ -206,11 +206,7 @@ func (f *flush) writeCatalog(update *RangeUpdate, root *rangeRoot, stored, updat
 		return slices.EqualFunc(old.tops, current.tops, func(a, b entry) bool { return a.pointer == b.pointer })
 	}
 	if !keepsIdentities || update.Relocation.movesBlob(&root.catalog) || !slices.EqualFunc(stored, updated, hasSameTree) {
-		kind := longLived
-		if len(update.Deltas) > 0 {
-			kind = shortLived
-		}
-		replaceBlob(kind, &root.catalog, updated.encode())
+		replaceBlob(shortLived, &root.catalog, updated.encode())
 	}
 	return nil
 }

@@ -61,7 +61,11 @@ func (g *garbageHints) addReplacedLeaves(stored []entry, leaves []draft) {
 
 func (g *garbageHints) isEmpty() bool { return len(g.objects) == 0 && len(g.subtrees) == 0 }
 
-func (g *garbageHints) encode() []byte {
+// encodeHints encodes nil as empty hints, which mean that the flush has not finished.
+func encodeHints(g *garbageHints) []byte {
+	if g == nil {
+		g = new(garbageHints)
+	}
 	buffer := binary.AppendUvarint([]byte{formatVersion}, uint64(len(g.objects)))
 	for _, name := range slices.Sorted(maps.Keys(g.objects)) {
 		buffer = wire.AppendBytes(buffer, name)
@@ -91,9 +95,11 @@ func parseHints(data []byte) (*garbageHints, error) {
 	return hints, decoder.Finish()
 }
 
-// ReadHints returns the names of the objects in which a flush may have left
-// unreachable blobs. info describes an object under HintPrefix.
-func (s *Store) ReadHints(ctx context.Context, info objectstore.ObjectInfo) ([]string, error) {
+// ResolveHints returns the names of the objects in which a flush may have left
+// unreachable blobs, or none if the flush did not finish. info describes an
+// object under HintPrefix. If that lists dropped subtrees, it is rewritten with
+// the names of their objects, so that it stays usable while those are deleted.
+func (s *Store) ResolveHints(ctx context.Context, info objectstore.ObjectInfo) ([]string, error) {
 	blob := pointer{object: info.Name, length: uint32(info.Size)}
 	data, err := s.readRange(ctx, &blob)
 	if err != nil {
@@ -103,7 +109,11 @@ func (s *Store) ReadHints(ctx context.Context, info objectstore.ObjectInfo) ([]s
 	if err != nil {
 		return nil, newCorruptionError(&blob, err)
 	}
-	err = hints.addDescendants(&loader{store: s, ctx: ctx, skipsCache: true}, hints.subtrees)
+	if len(hints.subtrees) > 0 {
+		if err = hints.addDescendants(&loader{store: s, ctx: ctx, skipsCache: true}, hints.subtrees); err == nil {
+			err = s.objects.Put(ctx, info.Name, encodeHints(&garbageHints{objects: hints.objects}))
+		}
+	}
 	return slices.Sorted(maps.Keys(hints.objects)), err
 }
 

@@ -14,12 +14,12 @@ func NewRelocation(indexes []*ObjectIndex) *Relocation {
 	relocation := &Relocation{objects: map[string]bool{}, ranges: map[uint32]map[series.StreamID]extentList{}}
 	for _, index := range indexes {
 		relocation.objects[index.Name] = true
-		for _, current := range index.extents {
-			if relocation.ranges[current.rangeIndex] == nil {
-				relocation.ranges[current.rangeIndex] = map[series.StreamID]extentList{}
+		for key, extents := range index.groupExtents() {
+			if relocation.ranges[key.rangeIndex] == nil {
+				relocation.ranges[key.rangeIndex] = map[series.StreamID]extentList{}
 			}
-			streams := relocation.ranges[current.rangeIndex]
-			streams[current.stream] = append(streams[current.stream], current)
+			streams := relocation.ranges[key.rangeIndex]
+			streams[key.id] = append(streams[key.id], extents...)
 		}
 	}
 	return relocation

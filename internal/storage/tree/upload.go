@@ -20,8 +20,8 @@ type lifetime int
 
 const (
 	longLived lifetime = iota
-	// shortLived blobs are replaced by the next flush of their stream, so their
-	// object becomes unreachable as a whole.
+	// shortLived blobs are replaced by the next flush of their stream or range,
+	// so their object becomes unreachable as a whole.
 	shortLived
 )
 
@@ -47,6 +47,9 @@ type uploader struct {
 	cancel      context.CancelCauseFunc // Ends the flush after a failed upload.
 	uploads     errgroup.Group
 	freeBuffers chan []byte
+	// announce writes empty hints before the first object, so that the garbage
+	// collector finds the objects of a flush that never finishes.
+	announce sync.Once
 
 	mutex         sync.Mutex
 	expectedBytes int // An estimate of the long-lived bytes that are not yet written.
@@ -103,9 +106,8 @@ func (u *uploader) closeObject(object *openObject) {
 
 func (u *uploader) startUpload(name string, data []byte) {
 	u.uploads.Go(func() error {
-		if err := u.objects.Put(u.ctx, name, data); err != nil {
-			u.cancel(series.Errorf(series.CodeUnavailable, "upload object %q of %d bytes: %v", name, len(data), err))
-		}
+		u.announce.Do(func() { u.putObject(HintPrefix+u.prefix, encodeHints(nil)) })
+		u.putObject(name, data)
 		if len(data) > u.objectBytes/2 {
 			select {
 			case u.freeBuffers <- data:
@@ -114,4 +116,13 @@ func (u *uploader) startUpload(name string, data []byte) {
 		}
 		return nil
 	})
+}
+
+func (u *uploader) putObject(name string, data []byte) {
+	if u.ctx.Err() != nil {
+		return
+	}
+	if err := u.objects.Put(u.ctx, name, data); err != nil {
+		u.cancel(series.Errorf(series.CodeUnavailable, "upload object %q of %d bytes: %v", name, len(data), err))
+	}
 }

@@ -1,0 +1,160 @@
+package tree
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/storage/summary"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Damage is a part of a range that is missing, corrupt or inconsistent.
+type Damage struct {
+	Range uint32
+	// Stream is the zero value if the root, the catalog or the metadata is damaged.
+	Stream   series.Stream
+	Interval series.Interval
+	Err      error
+}
+
+// Verification accumulates the results of VerifyRange.
+type Verification struct {
+	// SkipsLeaves limits the check to nodes, about 3% of the bytes.
+	SkipsLeaves bool
+
+	StreamCount, PointCount uint64
+	Objects                 map[string]ObjectReferences
+	Damages                 []Damage
+}
+
+// ObjectReferences describes the reachable blobs of one object.
+type ObjectReferences struct {
+	SizeBytes int64
+	End       int64 // The largest end offset.
+}
+
+// VerifyRange reads everything that a root reaches, bypassing the cache of
+// nodes and leaves. It checks checksums, and that every summary matches the
+// data below it. It returns an error only if the check itself cannot proceed.
+func (s *Store) VerifyRange(ctx context.Context, rangeIndex uint32, encodedRoot []byte, result *Verification) error {
+	if result.Objects == nil {
+		result.Objects = map[string]ObjectReferences{}
+	}
+	v := &verifier{Verification: result, loader: s.newLoader(ctx), location: Damage{Range: rangeIndex, Interval: series.AllTime}}
+	root, err := parseRoot(encodedRoot)
+	if err != nil {
+		return v.recordDamage(nil, err)
+	}
+	if len(encodedRoot) > 0 && root.rangeIndex != rangeIndex {
+		return v.recordDamage(nil, series.Errorf(series.CodeDataLoss, "root belongs to range %d", root.rangeIndex))
+	}
+	v.addReference(&root.catalog)
+	v.addReference(&root.metadata)
+	streams, err := v.loader.loadCatalog(&root)
+	if err != nil {
+		return v.recordDamage(nil, err)
+	}
+	metadata, err := v.loader.loadMetadata(&root)
+	if err == nil && !slices.EqualFunc(streams, metadata, func(a catalogStream, b series.Stream) bool { return a.id == b.ID }) {
+		err = newCorruptionError(&root.metadata, "metadata does not list the streams of the catalog")
+	}
+	err = v.recordDamage(nil, err)
+	for index := 0; index < len(streams) && err == nil; index++ {
+		v.location.Stream = series.Stream{ID: streams[index].id}
+		if described := findMetadata(metadata, streams[index].id); described != nil {
+			v.location.Stream = *described
+		}
+		v.StreamCount++
+		err = v.verifyEntries(streams[index].tops)
+	}
+	return err
+}
+
+type verifier struct {
+	*Verification
+	loader   *loader
+	location Damage
+	points   series.Points
+}
+
+func (v *verifier) addReference(blob *pointer) {
+	if blob.isStored() {
+		references := v.Objects[blob.object]
+		v.Objects[blob.object] = ObjectReferences{references.SizeBytes + int64(blob.length), max(references.End, blob.getEnd())}
+	}
+}
+
+// recordDamage returns err unless it means data loss. damaged is nil for a whole range.
+func (v *verifier) recordDamage(damaged *entry, err error) error {
+	if !series.HasCode(err, series.CodeDataLoss) {
+		return err
+	}
+	damage := v.location
+	if damage.Err = err; damaged != nil {
+		damage.Interval = series.Interval{Start: damaged.First, End: damaged.Last + 1}
+	}
+	v.Damages = append(v.Damages, damage)
+	return nil
+}
+
+func (v *verifier) verifyEntries(entries []entry) error {
+	pointers := make([]*pointer, len(entries))
+	for index := range entries {
+		pointers[index] = &entries[index].pointer
+		if v.addReference(pointers[index]); entries[index].height == 0 {
+			v.PointCount += entries[index].Count
+		}
+	}
+	if len(entries) == 0 || v.SkipsLeaves && entries[0].height == 0 {
+		return nil
+	}
+	blobs, batchErr := v.loader.readBlobs(pointers)
+	if batchErr != nil && !series.HasCode(batchErr, series.CodeDataLoss) {
+		return batchErr
+	}
+	for index := range entries {
+		blob, err := blobs[index:], error(nil)
+		if batchErr != nil { // Find which blobs are damaged.
+			blob, err = v.loader.readBlobs(pointers[index : index+1])
+		}
+		if err == nil {
+			err = v.verifyBlob(&entries[index], blob[0])
+		}
+		if err := v.recordDamage(&entries[index], err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *verifier) verifyBlob(target *entry, blob []byte) (err error) {
+	var actual summary.Summary
+	var children []entry
+	if target.height == 0 {
+		if v.points, err = (part{target, blob}).decode(v.points); err != nil {
+			return err
+		}
+		actual = summary.Compute(v.points.Times, v.points.Values)
+	} else if children, err = parseNode(blob, target.height); err != nil {
+		return newCorruptionError(&target.pointer, err)
+	}
+	for index := range children {
+		actual.Extend(&children[index].Summary)
+	}
+	if !isSameSummary(actual, target.Summary) {
+		return newCorruptionError(&target.pointer, fmt.Sprintf("content has the summary %+v, expected %+v", actual, target.Summary))
+	}
+	return v.verifyEntries(children)
+}
+
+// isSameSummary tolerates rounding, which differs between processors.
+func isSameSummary(a, b summary.Summary) bool {
+	tolerance := 1e-9 * max(-a.Min, a.Max)
+	if math.Abs(a.Mean()-b.Mean()) > tolerance || math.Abs(a.StandardDeviation()-b.StandardDeviation()) > tolerance {
+		return false
+	}
+	a.Sum, a.SquaredDeviation = b.Sum, b.SquaredDeviation
+	return a == b
+}
