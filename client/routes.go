@@ -125,11 +125,12 @@ func (w *routeWatcher) follow(ctx context.Context) {
 		}
 		previous = sources[index]
 		startedAt := time.Now()
-		// The first response may need longer on a slow network.
-		timeout := min(routeSilenceTimeout*time.Duration(1+failureCount/2), maxRouteTimeout)
+		w.suspected.Store(false)
+		// The whole table may need longer on a slow network.
+		timeout := min(routeSilenceTimeout*time.Duration(1+failureCount/4), maxRouteTimeout)
 		_ = w.watch(ctx, previous, timeout, func() bool {
 			failureCount = 0
-			return !w.suspected.Swap(false) || time.Since(startedAt) < minRouteSourceAge
+			return !w.suspected.Load() || time.Since(startedAt) < minRouteSourceAge
 		})
 		if !clock.Sleep(ctx, routeRetryDelay*time.Duration(min(failureCount, 40))) {
 			return
@@ -138,23 +139,11 @@ func (w *routeWatcher) follow(ctx context.Context) {
 }
 
 // watch applies the updates of one node for as long as shouldContinue says so.
-func (w *routeWatcher) watch(ctx context.Context, address string, firstTimeout time.Duration, shouldContinue func() bool) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(firstTimeout, cancel)
-	defer silence.Stop()
-	stream, err := transport.NewClient(w.dialer, address, pbconnect.NewRoutingServiceClient).WatchRoutes(ctx, &pb.WatchRoutesRequest{})
-	if err != nil {
-		return transport.FromRPCError(err)
-	}
-	defer func() {
-		cancel() // Close would otherwise drain the stream.
-		_ = stream.Close()
-	}()
-	for stream.Receive() {
-		silence.Reset(routeSilenceTimeout)
+func (w *routeWatcher) watch(ctx context.Context, address string, idleTimeout time.Duration, shouldContinue func() bool) error {
+	service := transport.NewClient(w.dialer, address, pbconnect.NewRoutingServiceClient)
+	err := transport.ReceiveStream(ctx, idleTimeout, service.WatchRoutes, &pb.WatchRoutesRequest{}, func(update *pb.RouteUpdate) error {
 		table := w.table()
-		merged, err := table.merge(stream.Msg())
+		merged, err := table.merge(update)
 		if err != nil {
 			return err
 		}
@@ -162,11 +151,12 @@ func (w *routeWatcher) watch(ctx context.Context, address string, firstTimeout t
 			close(table.superseded)
 		}
 		if !shouldContinue() {
-			return nil
+			return transport.ErrStopStream
 		}
+		return nil
+	})
+	if err == nil && w.table() == nil {
+		return series.Errorf(series.CodeUnavailable, "the route stream is empty")
 	}
-	if stream.Err() == nil {
-		return series.Errorf(series.CodeUnavailable, "route stream ended")
-	}
-	return transport.FromRPCError(stream.Err())
+	return err
 }

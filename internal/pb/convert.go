@@ -38,3 +38,11 @@ func NewError(err error) *Error {
 func (x *Error) ToSeries() *series.Error {
 	return &series.Error{Code: series.Code(x.GetCode()), Message: x.GetMessage(), MayBeStored: x.GetMayBeStored()}
 }
+
+// Copy returns a message that shares no memory with x, which may alias a frame.
+func (x *Stream) Copy() *Stream {
+	encoded, _ := x.MarshalVT() // Neither direction has a failure path for a decoded message.
+	copied := new(Stream)
+	_ = copied.UnmarshalVTUnsafe(encoded)
+	return copied
+}

@@ -235,7 +235,8 @@ type NodeStatus struct {
 	// The time for which flushes or replays have been failing, and the last error.
 	FlushFailingMs int64  `protobuf:"varint,8,opt,name=flush_failing_ms,json=flushFailingMs,proto3" json:"flush_failing_ms,omitempty"`
 	FlushError     string `protobuf:"bytes,9,opt,name=flush_error,json=flushError,proto3" json:"flush_error,omitempty"`
-	// The ranges that the node serves, and the recent rate of each.
+	// The ranges that the node serves, and the rate that each has sustained
+	// recently, which is negative until it has been measured.
 	Ranges          []uint32  `protobuf:"varint,10,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
 	PointsPerSecond []float32 `protobuf:"fixed32,11,rep,packed,name=points_per_second,json=pointsPerSecond,proto3" json:"points_per_second,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -424,8 +425,7 @@ func (*FlushResponse) Descriptor() ([]byte, []int) {
 type HandOffRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Source        uint64                 `protobuf:"fixed64,1,opt,name=source,proto3" json:"source,omitempty"` // The journal that the receiving node is expected to write.
-	Target        uint64                 `protobuf:"fixed64,2,opt,name=target,proto3" json:"target,omitempty"`
-	Ranges        []uint32               `protobuf:"varint,3,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	Moves         []*HandOffRequest_Move `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,16 +467,9 @@ func (x *HandOffRequest) GetSource() uint64 {
 	return 0
 }
 
-func (x *HandOffRequest) GetTarget() uint64 {
+func (x *HandOffRequest) GetMoves() []*HandOffRequest_Move {
 	if x != nil {
-		return x.Target
-	}
-	return 0
-}
-
-func (x *HandOffRequest) GetRanges() []uint32 {
-	if x != nil {
-		return x.Ranges
+		return x.Moves
 	}
 	return nil
 }
@@ -517,6 +510,66 @@ func (*HandOffResponse) Descriptor() ([]byte, []int) {
 	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
+type HandOffRequest_Move struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Target        uint64                 `protobuf:"fixed64,3,opt,name=target,proto3" json:"target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandOffRequest_Move) Reset() {
+	*x = HandOffRequest_Move{}
+	mi := &file_phasordb_v1_node_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandOffRequest_Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandOffRequest_Move) ProtoMessage() {}
+
+func (x *HandOffRequest_Move) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_node_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandOffRequest_Move.ProtoReflect.Descriptor instead.
+func (*HandOffRequest_Move) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *HandOffRequest_Move) GetRange() uint32 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *HandOffRequest_Move) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HandOffRequest_Move) GetTarget() uint64 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
 var File_phasordb_v1_node_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_node_proto_rawDesc = "" +
@@ -552,11 +605,14 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	" \x03(\rR\x06ranges\x12*\n" +
 	"\x11points_per_second\x18\v \x03(\x02R\x0fpointsPerSecond\"\x0e\n" +
 	"\fFlushRequest\"\x0f\n" +
-	"\rFlushResponse\"X\n" +
+	"\rFlushResponse\"\xac\x01\n" +
 	"\x0eHandOffRequest\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\x06R\x06source\x12\x16\n" +
-	"\x06target\x18\x02 \x01(\x06R\x06target\x12\x16\n" +
-	"\x06ranges\x18\x03 \x03(\rR\x06ranges\"\x11\n" +
+	"\x06source\x18\x01 \x01(\x06R\x06source\x126\n" +
+	"\x05moves\x18\x02 \x03(\v2 .phasordb.v1.HandOffRequest.MoveR\x05moves\x1aJ\n" +
+	"\x04Move\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\rR\x05range\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06target\x18\x03 \x01(\x06R\x06target\"\x11\n" +
 	"\x0fHandOffResponse2\\\n" +
 	"\x0eRoutingService\x12J\n" +
 	"\vWatchRoutes\x12\x1f.phasordb.v1.WatchRoutesRequest\x1a\x18.phasordb.v1.RouteUpdate0\x012\xe0\x01\n" +
@@ -577,7 +633,7 @@ func file_phasordb_v1_node_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_node_proto_rawDescData
 }
 
-var file_phasordb_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_phasordb_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_phasordb_v1_node_proto_goTypes = []any{
 	(*WatchRoutesRequest)(nil),   // 0: phasordb.v1.WatchRoutesRequest
 	(*RouteUpdate)(nil),          // 1: phasordb.v1.RouteUpdate
@@ -588,22 +644,24 @@ var file_phasordb_v1_node_proto_goTypes = []any{
 	(*FlushResponse)(nil),        // 6: phasordb.v1.FlushResponse
 	(*HandOffRequest)(nil),       // 7: phasordb.v1.HandOffRequest
 	(*HandOffResponse)(nil),      // 8: phasordb.v1.HandOffResponse
+	(*HandOffRequest_Move)(nil),  // 9: phasordb.v1.HandOffRequest.Move
 }
 var file_phasordb_v1_node_proto_depIdxs = []int32{
 	2, // 0: phasordb.v1.RouteUpdate.owners:type_name -> phasordb.v1.OwnerRoutes
-	0, // 1: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
-	3, // 2: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
-	5, // 3: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
-	7, // 4: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
-	1, // 5: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
-	4, // 6: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
-	6, // 7: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
-	8, // 8: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	9, // 1: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
+	0, // 2: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
+	3, // 3: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
+	5, // 4: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
+	7, // 5: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
+	1, // 6: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
+	4, // 7: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
+	6, // 8: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
+	8, // 9: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_node_proto_init() }
@@ -617,7 +675,7 @@ func file_phasordb_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_node_proto_rawDesc), len(file_phasordb_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -126,7 +126,7 @@ type NodeServiceClient interface {
 	GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.NodeStatus, error)
 	// Flush returns when every write acknowledged before the call is in tree storage.
 	Flush(context.Context, *pb.FlushRequest) (*pb.FlushResponse, error)
-	// HandOff transfers ranges to another node.
+	// HandOff transfers ranges to other nodes.
 	HandOff(context.Context, *pb.HandOffRequest) (*pb.HandOffResponse, error)
 }
 
@@ -201,7 +201,7 @@ type NodeServiceHandler interface {
 	GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.NodeStatus, error)
 	// Flush returns when every write acknowledged before the call is in tree storage.
 	Flush(context.Context, *pb.FlushRequest) (*pb.FlushResponse, error)
-	// HandOff transfers ranges to another node.
+	// HandOff transfers ranges to other nodes.
 	HandOff(context.Context, *pb.HandOffRequest) (*pb.HandOffResponse, error)
 }
 

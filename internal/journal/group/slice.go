@@ -1,0 +1,93 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/transport"
+)
+
+const (
+	// A replica gets minReadTimeout for each response. If none answers in time,
+	// the next pass over the group allows four times as long.
+	minReadTimeout = 500 * time.Millisecond
+	maxReadTimeout = 10 * time.Second
+	// A replica that failed a read is asked last for this long.
+	failurePenalty = 5 * time.Second
+)
+
+// SliceReader reads slices. It spreads ranges over the replicas, and avoids
+// those that failed recently. It is safe for concurrent use.
+type SliceReader struct {
+	dialer   *transport.Dialer
+	mutex    sync.Mutex
+	failedAt map[cluster.ReplicaID]time.Time
+}
+
+// NewSliceReader returns a reader.
+func NewSliceReader(dialer *transport.Dialer) *SliceReader {
+	return &SliceReader{dialer: dialer, failedAt: map[cluster.ReplicaID]time.Time{}}
+}
+
+// Read returns the blocks of the first pending slice of a range, in order, and
+// the sequence number that they reach. It reports their sizes to
+// shouldContinue, and stops early, at the end of a segment, if that returns false.
+func (r *SliceReader) Read(ctx context.Context, state *cluster.State, index uint32, shouldContinue func(size int) bool) (blocks [][]byte, last uint64, err error) {
+	cursor := protocol.NewSliceCursor(state.Ranges[index])
+	if cursor.IsDone() {
+		return nil, cursor.Last, nil
+	}
+	journal := state.Journals[state.Ranges[index].Pending[0].Journal]
+	isStopped := false
+	consume := func(response *pb.ReadSliceResponse) error {
+		if err := cursor.Advance(response); err != nil {
+			return err
+		}
+		blocks = append(blocks, response.Blocks...)
+		if isStopped = !shouldContinue(response.SizeVT()); isStopped && !cursor.IsDone() {
+			return transport.ErrStopStream
+		}
+		return nil
+	}
+	for timeout := minReadTimeout; timeout <= maxReadTimeout && ctx.Err() == nil; timeout *= 4 {
+		err = nil
+		for _, member := range r.orderMembers(state.ListMembers(journal.Group), index) {
+			service := transport.NewClient(r.dialer, member.Address, pbconnect.NewJournalServiceClient)
+			failure := transport.ReceiveStream(ctx, timeout, service.ReadSlice, cursor.MakeRequest(), consume)
+			if isStopped || cursor.IsDone() {
+				return blocks, cursor.Last, nil
+			}
+			r.mutex.Lock()
+			r.failedAt[member.ID] = time.Now()
+			r.mutex.Unlock()
+			err = errors.Join(err, failure)
+		}
+	}
+	if cursor.Last > state.Ranges[index].Flushed.Sequence {
+		return blocks, cursor.Last, nil // The next read starts at the obstacle.
+	}
+	return nil, 0, fmt.Errorf("read range %d of journal %v after record %d: %w", index, journal.ID, cursor.Last, errors.Join(ctx.Err(), err))
+}
+
+func (r *SliceReader) orderMembers(members []*cluster.Replica, index uint32) []*cluster.Replica {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var healthy, suspected []*cluster.Replica
+	for offset := range members {
+		member := members[(int(index)+offset)%len(members)]
+		if member.Rebuilding || time.Since(r.failedAt[member.ID]) < failurePenalty {
+			suspected = append(suspected, member)
+		} else {
+			healthy = append(healthy, member)
+		}
+	}
+	return slices.Concat(healthy, suspected)
+}

@@ -1,0 +1,137 @@
+package protocol
+
+import (
+	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+const (
+	// Small records are sent one at a time: whatever arrives during a round trip
+	// shares the next record. A record of fullRecordBytes does not wait.
+	fullRecordBytes = 256 << 10
+	// MaxSegmentBytes is the size at which a segment is closed.
+	MaxSegmentBytes = 32 << 20
+)
+
+// Appender is the state machine of a journal's writer. It groups mutations
+// into records, and runs each completion function once the mutations before it
+// are committed.
+type Appender struct {
+	*Tracker
+	// broadcast sends a request to every connected member, without blocking.
+	broadcast        func(*pb.AppendRequest)
+	maxSegmentBytes  int
+	builder          record.Builder
+	completions      []func() // Of the next record.
+	uncommitted      []sentRecord
+	uncommittedBytes int64
+	round            uint64
+	requestedRound   uint64
+}
+
+type sentRecord struct {
+	record      *pb.Record
+	completions []func()
+}
+
+// Entry is a mutation and its layout.
+type Entry struct {
+	Layout   *record.Layout
+	Mutation *pb.Mutation
+}
+
+// NewAppender returns the writer of an empty journal.
+func NewAppender(groupSize, maxSegmentBytes int, broadcast func(*pb.AppendRequest)) *Appender {
+	return &Appender{Tracker: NewTracker(groupSize), maxSegmentBytes: maxSegmentBytes, broadcast: broadcast}
+}
+
+// Admit decides whether size more bytes may be appended.
+func (a *Appender) Admit(size int64) Admission {
+	return a.admit(a.uncommittedBytes+int64(a.builder.PendingBytes()), size)
+}
+
+// Append journals entries, which must not be empty.
+func (a *Appender) Append(entries []Entry, completion func()) {
+	for _, entry := range entries {
+		if a.builder.PendingBytes() >= fullRecordBytes {
+			a.cut(false)
+		}
+		a.builder.Add(entry.Layout, entry.Mutation)
+	}
+	a.completions = append(a.completions, completion)
+	a.cutIfDue()
+}
+
+// CloseSegment ends the current segment, with an empty record if necessary.
+// completion receives the segment's last sequence number.
+func (a *Appender) CloseSegment(completion func(last uint64)) {
+	last := a.builder.Last() + 1
+	a.completions = append(a.completions, func() { completion(last) })
+	a.cut(true)
+}
+
+// HasOpenSegment reports whether a mutation follows the last closed segment.
+func (a *Appender) HasOpenSegment() bool { return a.builder.SegmentBytes() > 0 }
+
+func (a *Appender) cutIfDue() {
+	if pending := a.builder.PendingBytes(); pending >= fullRecordBytes || (pending > 0 && len(a.uncommitted) == 0) {
+		a.cut(false)
+	}
+}
+
+func (a *Appender) cut(closesSegment bool) {
+	next := a.builder.Cut(a.commit, closesSegment || a.builder.SegmentBytes() >= a.maxSegmentBytes)
+	a.uncommitted = append(a.uncommitted, sentRecord{next, a.completions})
+	a.uncommittedBytes += int64(len(next.Body))
+	a.completions = nil
+	a.broadcast(&pb.AppendRequest{Record: next})
+}
+
+// Connect returns the first requests for a new connection to a member. It sets
+// open.Commit.
+func (a *Appender) Connect(open *pb.AppendRequest_Open) []*pb.AppendRequest {
+	a.Reset(int(open.Member))
+	open.Commit = a.commit
+	requests := []*pb.AppendRequest{{Open: open}, a.makeHeartbeat()}
+	for _, sent := range a.uncommitted {
+		requests = append(requests, &pb.AppendRequest{Record: sent.record})
+	}
+	return requests
+}
+
+// Receive applies a response of a member's current connection. It appends the
+// completions that are due to completions, in journal order.
+func (a *Appender) Receive(member int, response *pb.AppendResponse, completions []func()) []func() {
+	a.acknowledge(member, response)
+	for len(a.uncommitted) > 0 && a.uncommitted[0].record.Sequence <= a.commit {
+		completions = append(completions, a.uncommitted[0].completions...)
+		a.uncommittedBytes -= int64(len(a.uncommitted[0].record.Body))
+		a.uncommitted[0] = sentRecord{}
+		a.uncommitted = a.uncommitted[1:]
+	}
+	a.cutIfDue()
+	a.startRoundIfDue()
+	return completions
+}
+
+// RequestRound returns a read barrier round that begins after this call. The
+// barrier has passed once ConfirmedRound reaches it. Callers share rounds.
+func (a *Appender) RequestRound() uint64 {
+	a.requestedRound = a.round + 1
+	a.startRoundIfDue()
+	return a.requestedRound
+}
+
+func (a *Appender) startRoundIfDue() {
+	if a.requestedRound > a.round && a.confirmedRound == a.round {
+		a.round++
+		a.SendHeartbeat()
+	}
+}
+
+// SendHeartbeat tells the members that the writer is alive, and its commit index.
+func (a *Appender) SendHeartbeat() { a.broadcast(a.makeHeartbeat()) }
+
+func (a *Appender) makeHeartbeat() *pb.AppendRequest {
+	return &pb.AppendRequest{Round: a.round, Commit: a.commit}
+}

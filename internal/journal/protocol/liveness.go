@@ -1,0 +1,131 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// The timing of failure detection. It affects the length of a stall, and never
+// the result of a write.
+const (
+	// HeartbeatInterval is the longest time between two messages of a writer.
+	HeartbeatInterval = 100 * time.Millisecond
+	// LivenessTickInterval is how often a replica calls Liveness.Report.
+	LivenessTickInterval = 25 * time.Millisecond
+	// ReplicaTimeout is the silence after which a writer replaces a connection.
+	ReplicaTimeout = 2 * time.Second
+
+	silenceTimeout = 500 * time.Millisecond
+	connectTimeout = 2 * time.Second
+	// A longer time between two reports is a pause of the replica itself.
+	maxTickGap = 4 * LivenessTickInterval
+)
+
+// Liveness is a replica's view of which writers are alive. It measures silence
+// on a clock that stops while the replica itself is paused.
+type Liveness struct {
+	writers    map[cluster.JournalID]*writerLiveness
+	runTime    time.Duration
+	lastReport time.Time
+	// Until this run time, a closed connection is no evidence: writers close
+	// their connections to a replica that was paused.
+	graceUntil time.Duration
+}
+
+type writerLiveness struct {
+	heardAt     time.Duration // Or when the journal was first seen.
+	wasHeard    bool
+	isConnected bool
+}
+
+// NewLiveness returns the view of a replica that starts at now.
+func NewLiveness(now time.Time) *Liveness {
+	return &Liveness{writers: map[cluster.JournalID]*writerLiveness{}, lastReport: now}
+}
+
+func (l *Liveness) getWriter(id cluster.JournalID) *writerLiveness {
+	if l.writers[id] == nil {
+		l.writers[id] = &writerLiveness{heardAt: l.runTime}
+	}
+	return l.writers[id]
+}
+
+// Hear records a message of a writer.
+func (l *Liveness) Hear(id cluster.JournalID) {
+	*l.getWriter(id) = writerLiveness{heardAt: l.runTime, wasHeard: true, isConnected: true}
+}
+
+// Disconnect records that the writer's current connection has closed.
+func (l *Liveness) Disconnect(id cluster.JournalID) { l.getWriter(id).isConnected = false }
+
+// Report classifies the writers of the open journals. A writer that is in
+// neither list has not had the time to connect.
+func (l *Liveness) Report(now time.Time, open []cluster.JournalID) *pb.WatchWritersResponse {
+	gap := max(now.Sub(l.lastReport), 0)
+	l.lastReport = now
+	l.runTime += min(gap, maxTickGap)
+	if gap > ReplicaTimeout/2 {
+		l.graceUntil = l.runTime + connectTimeout
+	}
+	report := &pb.WatchWritersResponse{}
+	writers := make(map[cluster.JournalID]*writerLiveness, len(open))
+	for _, id := range open {
+		writer := l.getWriter(id)
+		writers[id] = writer
+		silence := l.runTime - writer.heardAt
+		switch {
+		case writer.isConnected && silence <= silenceTimeout:
+			report.Alive = append(report.Alive, uint64(id))
+		case l.runTime >= l.graceUntil && (writer.wasHeard || silence > connectTimeout):
+			report.Failed = append(report.Failed, uint64(id))
+		}
+	}
+	l.writers = writers
+	return report
+}
+
+// Verdict is the group's opinion of a writer.
+type Verdict int
+
+// The verdicts.
+const (
+	// Undecided means that too few replicas have an opinion. Sealing would not succeed, or not help.
+	Undecided Verdict = iota
+	// Alive means that a majority hears the writer.
+	Alive
+	// Isolated means that a majority has an opinion, but no majority hears the writer.
+	Isolated
+	// Failed means that a majority does not hear the writer.
+	Failed
+)
+
+// JudgeWriters combines the current reports of a group, indexed by member, with
+// nil for a member that does not report.
+func JudgeWriters(reports []*pb.WatchWritersResponse) map[cluster.JournalID]Verdict {
+	aliveCounts, failedCounts := map[uint64]int{}, map[uint64]int{}
+	for _, report := range reports {
+		for _, id := range report.GetAlive() {
+			aliveCounts[id]++
+		}
+		for _, id := range report.GetFailed() {
+			failedCounts[id]++
+		}
+	}
+	majority := cluster.Majority(len(reports))
+	verdicts := map[cluster.JournalID]Verdict{}
+	for id, aliveCount := range aliveCounts {
+		if aliveCount >= majority {
+			verdicts[cluster.JournalID(id)] = Alive
+		}
+	}
+	for id, failedCount := range failedCounts {
+		if failedCount >= majority {
+			verdicts[cluster.JournalID(id)] = Failed
+		} else if aliveCounts[id] < majority && aliveCounts[id]+failedCount >= majority {
+			verdicts[cluster.JournalID(id)] = Isolated
+		}
+	}
+	return verdicts
+}

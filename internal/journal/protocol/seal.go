@@ -1,0 +1,73 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// The reasons for which replies do not decide a seal.
+var (
+	ErrNoSealQuorum = errors.New("no seal quorum")
+	ErrPossibleLoss = errors.New("a majority of the group lost its disks, so acknowledged writes may be lost")
+)
+
+// Seal is a proposal for the end of a journal.
+type Seal struct {
+	End uint64
+	// Tail must be durable on a majority before End is proposed to the config store.
+	Tail []*pb.Record
+}
+
+// DecideSeal computes the end of a journal from the replies of its sealed
+// replicas, indexed by member, with nil for no reply. The end includes every
+// acknowledged record, because the replies include a replica that acknowledged
+// it and has not forgotten it.
+func DecideSeal(replies []*pb.SealResponse) (Seal, error) {
+	var replyCount, voterCount, lostCount int
+	var seal Seal
+	records := map[uint64]*pb.Record{}
+	for _, reply := range replies {
+		if reply == nil {
+			continue
+		}
+		replyCount++
+		if !reply.Abstains {
+			voterCount++
+		} else if reply.LostDisk {
+			lostCount++
+		}
+		seal.End = max(seal.End, reply.Commit)
+		for _, record := range reply.Tail {
+			records[record.Sequence] = record
+		}
+	}
+	majority := cluster.Majority(len(replies))
+	if lostCount >= majority {
+		return Seal{}, ErrPossibleLoss
+	}
+	if voterCount < majority && replyCount < len(replies) {
+		return Seal{}, fmt.Errorf("%w: %d of %d replicas replied, and %d of them abstain after a restart",
+			ErrNoSealQuorum, replyCount, len(replies), replyCount-voterCount)
+	}
+	for ; records[seal.End+1] != nil; seal.End++ {
+		seal.Tail = append(seal.Tail, records[seal.End+1])
+	}
+	return seal, nil
+}
+
+// CheckTailStored returns nil if a majority has stored the tail of a Seal.
+func CheckTailStored(replies []*pb.StoreTailResponse) error {
+	storedCount := 0
+	for _, reply := range replies {
+		if reply != nil {
+			storedCount++
+		}
+	}
+	if storedCount < cluster.Majority(len(replies)) {
+		return fmt.Errorf("%w: %d of %d replicas stored the tail", ErrNoSealQuorum, storedCount, len(replies))
+	}
+	return nil
+}

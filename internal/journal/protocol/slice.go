@@ -1,0 +1,41 @@
+package protocol
+
+import (
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/span"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+// SliceCursor is the progress of reading the first pending slice of a range. It
+// can continue on another replica, and accepts no gap.
+type SliceCursor struct {
+	base *cluster.Range
+	// Last is the sequence number up to which the slice has been read.
+	Last uint64
+}
+
+// NewSliceCursor starts after the flushed position of base, which must have a pending slice.
+func NewSliceCursor(base *cluster.Range) *SliceCursor {
+	return &SliceCursor{base: base, Last: base.Flushed.Sequence}
+}
+
+// IsDone reports whether the slice has been read to its end.
+func (c *SliceCursor) IsDone() bool { return c.Last >= c.base.Pending[0].End }
+
+// MakeRequest returns the request for the rest of the slice.
+func (c *SliceCursor) MakeRequest() *pb.ReadSliceRequest {
+	slice := c.base.Pending[0]
+	return &pb.ReadSliceRequest{Journal: uint64(slice.Journal), Range: c.base.Index, Epoch: slice.Epoch,
+		Span: span.Span{First: c.Last + 1, Last: slice.End}.ToMessage(), Revision: c.base.Revision}
+}
+
+// Advance accepts a response that continues the slice.
+func (c *SliceCursor) Advance(response *pb.ReadSliceResponse) error {
+	read := span.FromMessage(response.Span)
+	if read.First != c.Last+1 || read.Last < read.First || read.Last > c.base.Pending[0].End {
+		return series.Errorf(series.CodeDataLoss, "slice of range %d continues with records %v, expected record %d", c.base.Index, read, c.Last+1)
+	}
+	c.Last = read.Last
+	return nil
+}

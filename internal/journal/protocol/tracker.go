@@ -1,0 +1,116 @@
+// Package protocol contains the decisions of the journal's replication
+// protocol: when a record is committed, when a write is admitted, where a
+// sealed journal ends, and when a writer has failed. It performs no I/O and
+// reads no clock.
+package protocol
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// Tracker is the writer's view of its journal group.
+//
+// Invariant: every record up to Commit was durable on a majority, by
+// acknowledgements of connections that were current at the time.
+type Tracker struct {
+	members        []member
+	commit         uint64
+	confirmedRound uint64
+}
+
+// member is what one replica has reported on its current connection.
+type member struct {
+	durable uint64
+	round   uint64
+	usage   *pb.JournalUsage
+}
+
+// NewTracker returns the tracker of an empty journal.
+func NewTracker(groupSize int) *Tracker { return &Tracker{members: make([]member, groupSize)} }
+
+// Reset discards the acknowledgements of a member, which may have restarted
+// with an older disk. The caller must then ignore the member's previous
+// connection, name Commit on the new one, and send every later record on it.
+func (t *Tracker) Reset(index int) { t.members[index] = member{} }
+
+// acknowledge applies a response of the member's current connection.
+func (t *Tracker) acknowledge(index int, response *pb.AppendResponse) {
+	m := &t.members[index]
+	m.durable, m.round = max(m.durable, response.Durable), max(m.round, response.Round)
+	if response.Usage != nil {
+		m.usage = response.Usage
+	}
+	t.commit = max(t.commit, t.reachedByMajority(func(m member) uint64 { return m.durable }))
+	t.confirmedRound = max(t.confirmedRound, t.reachedByMajority(func(m member) uint64 { return m.round }))
+}
+
+// reachedByMajority returns the highest value that a majority has reached.
+func (t *Tracker) reachedByMajority(get func(member) uint64) uint64 {
+	values := make([]uint64, 0, 8)
+	for _, m := range t.members {
+		values = append(values, get(m))
+	}
+	slices.Sort(values)
+	return values[len(values)-cluster.Majority(len(values))]
+}
+
+// Commit returns the commit index.
+func (t *Tracker) Commit() uint64 { return t.commit }
+
+// ConfirmedRound returns the highest read barrier round for which a majority
+// has confirmed that the journal is not sealed.
+func (t *Tracker) ConfirmedRound() uint64 { return t.confirmedRound }
+
+// Usage returns the report of the fullest member of the emptiest majority, or
+// nil if no majority has reported.
+func (t *Tracker) Usage() *pb.JournalUsage {
+	reports := make([]*pb.JournalUsage, 0, 8)
+	for _, m := range t.members {
+		if m.usage != nil {
+			reports = append(reports, m.usage)
+		}
+	}
+	majority := cluster.Majority(len(t.members))
+	if len(reports) < majority {
+		return nil
+	}
+	slices.SortFunc(reports, func(a, b *pb.JournalUsage) int { return cmp.Compare(getFreeBytes(b), getFreeBytes(a)) })
+	return reports[majority-1]
+}
+
+func getFreeBytes(usage *pb.JournalUsage) int64 { return usage.QuotaBytes - usage.UsedBytes }
+
+// MaxWindowBytes bounds the uncommitted bytes of a journal.
+const MaxWindowBytes = 16 << 20
+
+// Admission is the answer to a request for journal space.
+type Admission int
+
+// The admissions.
+const (
+	Admit      Admission = iota
+	WindowFull           // Wait for a commit.
+	QuotaFull            // Wait for a release.
+	NoMajority           // Wait for a replica.
+)
+
+// admit decides whether size more bytes may be journaled while uncommittedBytes
+// are in flight. The journal's credit is an equal share of the free quota. One
+// request may exceed it, so that a small remainder cannot block a large request.
+func (t *Tracker) admit(uncommittedBytes, size int64) Admission {
+	usage := t.Usage()
+	switch {
+	case usage == nil:
+		return NoMajority
+	case getFreeBytes(usage) <= 0:
+		return QuotaFull
+	case uncommittedBytes > 0 && uncommittedBytes+size > min(MaxWindowBytes, getFreeBytes(usage)/max(usage.WriterCount, 1)):
+		return WindowFull
+	default:
+		return Admit
+	}
+}

@@ -1,0 +1,72 @@
+// Package record builds journal records from mutations, and applies mutations
+// to write buffers.
+//
+// Invariant: a segment defines every layout that its mutations use, so it stays
+// decodable after earlier segments are freed.
+package record
+
+import (
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// Layout is a list of (stream ID, range, epoch) that one Builder can journal.
+type Layout struct {
+	columns []*pb.Column
+	segment uint64 // The layout has the ID id in this segment.
+	id      uint64
+}
+
+// NewLayout returns the layout of columns, without their names and tags.
+func NewLayout(columns []*pb.Column) *Layout {
+	layout := &Layout{columns: make([]*pb.Column, len(columns))}
+	for index, column := range columns {
+		layout.columns[index] = &pb.Column{Stream: &pb.Stream{Id: column.Stream.Id}, Range: column.Range, Epoch: column.Epoch}
+	}
+	return layout
+}
+
+// Builder assigns sequence numbers and segments. The zero value starts a journal.
+type Builder struct {
+	body         pb.RecordBody
+	bodyBytes    int
+	last         uint64
+	lastClosed   uint64 // The last sequence number of the last closed segment.
+	layoutCount  uint64
+	segmentBytes int
+}
+
+// Add appends mutation to the next record, and overwrites its Layout field.
+func (b *Builder) Add(layout *Layout, mutation *pb.Mutation) {
+	if segment := b.lastClosed + 1; layout.segment != segment {
+		b.layoutCount++
+		layout.segment, layout.id = segment, b.layoutCount
+		b.body.Layouts = append(b.body.Layouts, &pb.Layout{Id: layout.id, Columns: layout.columns})
+	}
+	mutation.Layout = layout.id
+	b.body.Mutations = append(b.body.Mutations, mutation)
+	b.bodyBytes += mutation.SizeVT()
+}
+
+// PendingBytes returns the size of the mutations that await Cut.
+func (b *Builder) PendingBytes() int { return b.bodyBytes }
+
+// SegmentBytes returns the size of the open segment, which is zero if there is none.
+func (b *Builder) SegmentBytes() int { return b.segmentBytes + b.bodyBytes }
+
+// Last returns the sequence number of the last record.
+func (b *Builder) Last() uint64 { return b.last }
+
+// Cut returns the next record, which may be empty.
+func (b *Builder) Cut(commit uint64, closesSegment bool) *pb.Record {
+	body, _ := b.body.MarshalVT() // The generated code has no failure path for this message.
+	clear(b.body.Layouts)
+	clear(b.body.Mutations)
+	b.body.Layouts, b.body.Mutations, b.bodyBytes = b.body.Layouts[:0], b.body.Mutations[:0], 0
+	b.last++
+	record := &pb.Record{Sequence: b.last, Commit: commit, Segment: b.lastClosed + 1, ClosesSegment: closesSegment, Body: body}
+	b.segmentBytes += record.SizeVT()
+	if closesSegment {
+		b.lastClosed, b.layoutCount, b.segmentBytes = b.last, 0, 0
+	}
+	return record
+}

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/transport"
+)
+
+const (
+	repairInterval    = 100 * time.Millisecond
+	repairIdleTimeout = 2 * time.Second
+	repairBatchBytes  = 1 << 20
+)
+
+// repair copies the missing records of every journal from the peers.
+func (r *replica) repair(ctx context.Context) {
+	state := r.Config.Snapshot()
+	for _, peer := range state.ListMembers(r.id.Group) {
+		if peer.ID == r.id {
+			continue
+		}
+		for _, request := range r.store.ListRepairs() {
+			if err := r.fetch(ctx, peer, request); err != nil {
+				slog.Debug("repair failed", "peer", peer.ID, "error", err)
+				break
+			}
+		}
+	}
+	if state.Replicas[r.id].Rebuilding && r.store.IsCaughtUp() {
+		ctx, cancel := context.WithTimeout(ctx, repairIdleTimeout)
+		defer cancel()
+		if _, err := r.Config.Update(ctx, cluster.FinishRebuild(*state.Replicas[r.id])); err == nil {
+			slog.Info("rebuilt the disk from the peers")
+		}
+	}
+}
+
+func (r *replica) fetch(ctx context.Context, peer *cluster.Replica, request *pb.FetchRequest) error {
+	var facts []*pb.JournalFact
+	var size int
+	applyFacts := func() error {
+		batch := facts
+		facts, size = nil, 0
+		return r.checkDisk(r.store.ApplyRepair(cluster.JournalID(request.Journal), batch))
+	}
+	service := transport.NewClient(r.Dialer, peer.Address, pbconnect.NewJournalServiceClient)
+	err := transport.ReceiveStream(ctx, repairIdleTimeout, service.Fetch, request, func(fact *pb.JournalFact) error {
+		if facts, size = append(facts, fact), size+fact.SizeVT(); size >= repairBatchBytes {
+			return applyFacts()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return applyFacts()
+}

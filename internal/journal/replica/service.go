@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+
+	"connectrpc.com/connect"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// service implements pbconnect.JournalServiceHandler.
+type service struct{ *replica }
+
+func (s service) Seal(_ context.Context, request *pb.SealRequest) (*pb.SealResponse, error) {
+	return s.store.Seal(request)
+}
+
+func (s service) StoreTail(_ context.Context, request *pb.StoreTailRequest) (*pb.StoreTailResponse, error) {
+	return &pb.StoreTailResponse{}, s.checkDisk(s.store.StoreTail(request))
+}
+
+func (s service) ReadSlice(ctx context.Context, request *pb.ReadSliceRequest, stream *connect.ServerStream[pb.ReadSliceResponse]) error {
+	// The store needs the journal's end to close its last segment.
+	state, err := s.Config.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= request.Revision })
+	if err != nil {
+		return err
+	}
+	s.store.ApplyState(state)
+	return s.checkDisk(s.store.ReadSlice(request, stream.Send))
+}
+
+func (s service) Fetch(_ context.Context, request *pb.FetchRequest, stream *connect.ServerStream[pb.JournalFact]) error {
+	return s.store.Fetch(request, stream.Send)
+}
+
+func (s service) WatchWriters(ctx context.Context, _ *pb.WatchWritersRequest, stream *connect.ServerStream[pb.WatchWritersResponse]) error {
+	for {
+		report, superseded := s.detector.watch()
+		if err := stream.Send(report); err != nil {
+			return err
+		}
+		select {
+		case <-superseded:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (s service) Attest(context.Context, *pb.AttestRequest) (*pb.AttestResponse, error) {
+	count := s.store.Attest()
+	slog.Warn("an operator attested that the disk is intact", "journals", count)
+	return &pb.AttestResponse{JournalCount: uint32(count)}, nil
+}
+
+func (s service) GetReplicaStatus(context.Context, *pb.GetReplicaStatusRequest) (*pb.ReplicaStatus, error) {
+	return s.store.GetStatus(), nil
+}

@@ -1,0 +1,64 @@
+package segment
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+
+	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/series"
+)
+
+// An envelope is a magic number, the format version, the size of a protobuf
+// message and its CRC-32C (4 bytes each), and then the message.
+const (
+	formatVersion       = 1
+	envelopeHeaderBytes = 16
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// EncodeEnvelope returns message with a header. magic has 4 bytes.
+func EncodeEnvelope(magic string, message transport.Message) []byte {
+	size := message.SizeVT()
+	envelope := make([]byte, envelopeHeaderBytes+size)
+	_, _ = message.MarshalToSizedBufferVT(envelope[envelopeHeaderBytes:]) // The buffer has the right size.
+	copy(envelope, magic)
+	binary.LittleEndian.PutUint32(envelope[4:], formatVersion)
+	binary.LittleEndian.PutUint32(envelope[8:], uint32(size))
+	binary.LittleEndian.PutUint32(envelope[12:], crc32.Checksum(envelope[envelopeHeaderBytes:], castagnoli))
+	return envelope
+}
+
+// DecodeEnvelope decodes the envelope at the start of a file of fileSize bytes
+// into message, and returns the envelope's size.
+func DecodeEnvelope(magic string, file io.ReaderAt, fileSize int64, message transport.Message) (int64, error) {
+	var header [envelopeHeaderBytes]byte
+	if _, err := file.ReadAt(header[:], 0); err != nil {
+		return 0, series.Errorf(series.CodeDataLoss, "read header of %s file: %v", magic, err)
+	}
+	version, size := binary.LittleEndian.Uint32(header[4:]), int64(binary.LittleEndian.Uint32(header[8:]))
+	if string(header[:4]) != magic || version != formatVersion || envelopeHeaderBytes+size > fileSize {
+		return 0, series.Errorf(series.CodeDataLoss, "file of %d bytes has magic=%q version=%d size=%d, expected magic=%q version=%d",
+			fileSize, header[:4], version, size, magic, formatVersion)
+	}
+	encoded, err := readChecked(file, envelopeHeaderBytes, size, binary.LittleEndian.Uint32(header[12:]))
+	if err != nil {
+		return 0, err
+	}
+	if err := message.UnmarshalVT(encoded); err != nil {
+		return 0, series.Errorf(series.CodeDataLoss, "decode %s file: %v", magic, err)
+	}
+	return envelopeHeaderBytes + size, nil
+}
+
+func readChecked(file io.ReaderAt, offset, size int64, expected uint32) ([]byte, error) {
+	data := make([]byte, size)
+	if count, err := file.ReadAt(data, offset); count < len(data) {
+		return nil, series.Errorf(series.CodeDataLoss, "read %d bytes at offset %d: %v", size, offset, err)
+	}
+	if actual := crc32.Checksum(data, castagnoli); actual != expected {
+		return nil, series.Errorf(series.CodeDataLoss, "%d bytes at offset %d have checksum %08x, expected %08x", size, offset, actual, expected)
+	}
+	return data, nil
+}

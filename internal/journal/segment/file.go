@@ -1,0 +1,110 @@
+// Package segment defines the file that holds one closed journal segment,
+// sorted by range. A survivor reads only the blocks of its own ranges, which
+// hold compressed deltas that the tree can store without decoding them.
+package segment
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"slices"
+
+	"github.com/google/uuid"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/span"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/series"
+)
+
+const magic = "PHSG"
+
+// Index locates the blocks of a segment file.
+type Index struct {
+	Journal cluster.JournalID
+	Span    span.Span
+	// Coverage is ordered, and has one element for each block.
+	Coverage  []cluster.RangeEpoch
+	offsets   []int64 // One more element than Coverage.
+	checksums []uint32
+}
+
+func compareCoverage(a, b cluster.RangeEpoch) int {
+	return cmp.Or(cmp.Compare(a.Range, b.Range), cmp.Compare(a.Epoch, b.Epoch))
+}
+
+// ReadIndex reads the header of a segment file of fileSize bytes.
+func ReadIndex(file io.ReaderAt, fileSize int64) (*Index, error) {
+	var header pb.SegmentIndex
+	offset, err := DecodeEnvelope(magic, file, fileSize, &header)
+	if err != nil {
+		return nil, err
+	}
+	index := &Index{Journal: cluster.JournalID(header.Journal), Span: span.FromMessage(header.Span),
+		offsets: []int64{offset}, checksums: header.BlockChecksums}
+	count := len(header.Ranges)
+	if len(header.Epochs) != count || len(header.BlockSizes) != count || len(header.BlockChecksums) != count {
+		return nil, series.Errorf(series.CodeDataLoss, "segment index has columns of unequal length")
+	}
+	for position, size := range header.BlockSizes {
+		index.Coverage = append(index.Coverage, cluster.RangeEpoch{Range: header.Ranges[position], Epoch: header.Epochs[position]})
+		offset += int64(size)
+		index.offsets = append(index.offsets, offset)
+	}
+	if offset != fileSize || index.Span.First == 0 || index.Span.First > index.Span.Last {
+		return nil, series.Errorf(series.CodeDataLoss, "segment file for %v has %d bytes, expected %d", index.Span, fileSize, offset)
+	}
+	return index, nil
+}
+
+// Verify checks every block of a segment file, and returns its index.
+func Verify(file []byte) (*Index, error) {
+	reader := bytes.NewReader(file)
+	index, err := ReadIndex(reader, reader.Size())
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range index.Coverage {
+		if _, err := index.ReadBlock(reader, key); err != nil {
+			return nil, err
+		}
+	}
+	return index, nil
+}
+
+// FileSize returns the size of the file in bytes.
+func (x *Index) FileSize() int64 { return x.offsets[len(x.offsets)-1] }
+
+// Covers reports whether the segment has a block for key.
+func (x *Index) Covers(key cluster.RangeEpoch) bool {
+	_, ok := slices.BinarySearchFunc(x.Coverage, key, compareCoverage)
+	return ok
+}
+
+// ReadBlock returns the block for key, which the segment must cover.
+func (x *Index) ReadBlock(file io.ReaderAt, key cluster.RangeEpoch) ([]byte, error) {
+	position, _ := slices.BinarySearchFunc(x.Coverage, key, compareCoverage)
+	return readChecked(file, x.offsets[position], x.offsets[position+1]-x.offsets[position], x.checksums[position])
+}
+
+// AppendDeltas appends the delta of each stream in block to that stream's list.
+// The deltas alias block.
+func AppendDeltas(deltas map[series.StreamID][]memtable.Delta, block []byte) error {
+	var message pb.RangeBlock
+	if err := message.UnmarshalVTUnsafe(block); err != nil || len(message.StreamIds) != len(message.Deltas) {
+		return series.Errorf(series.CodeDataLoss, "range block of %d bytes is malformed", len(block))
+	}
+	for position, encoded := range message.Deltas {
+		id, err := uuid.FromBytes(message.StreamIds[position])
+		if err != nil {
+			return series.Errorf(series.CodeDataLoss, "range block: %v", err)
+		}
+		delta, err := memtable.ParseDelta(encoded)
+		if err != nil {
+			return err
+		}
+		deltas[id] = append(deltas[id], delta)
+	}
+	return nil
+}

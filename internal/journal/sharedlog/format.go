@@ -1,0 +1,66 @@
+package sharedlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/transport"
+)
+
+// A file starts with the magic number, the format version (4 bytes each), a
+// random salt (8 bytes) and the CRC-32C of those. Each entry is the salt, the
+// payload's size and CRC-32C (4 bytes each), and the payload. The salt changes
+// when a file is reused, and lets a scan find the entries after a damaged one.
+const (
+	magic            = "PHLG"
+	formatVersion    = 1
+	fileHeaderBytes  = 20
+	entryHeaderBytes = 16
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func appendFileHeader(buffer []byte, salt uint64) []byte {
+	header := binary.LittleEndian.AppendUint32([]byte(magic), formatVersion)
+	header = binary.LittleEndian.AppendUint64(header, salt)
+	return binary.LittleEndian.AppendUint32(append(buffer, header...), crc32.Checksum(header, castagnoli))
+}
+
+func appendEntry(buffer []byte, salt uint64, message transport.Message) []byte {
+	start, size := len(buffer), message.SizeVT()
+	buffer = slices.Grow(buffer, entryHeaderBytes+size)[:start+entryHeaderBytes+size]
+	payload := buffer[start+entryHeaderBytes:]
+	_, _ = message.MarshalToSizedBufferVT(payload) // The buffer has the right size.
+	binary.LittleEndian.PutUint64(buffer[start:], salt)
+	binary.LittleEndian.PutUint32(buffer[start+8:], uint32(size))
+	binary.LittleEndian.PutUint32(buffer[start+12:], crc32.Checksum(payload, castagnoli))
+	return buffer
+}
+
+// scanEntries returns the intact payloads of a file. It skips damaged entries,
+// and a file with a damaged header: their records are unknown, and come back by repair.
+func scanEntries(file []byte) ([][]byte, error) {
+	if len(file) < fileHeaderBytes || string(file[:4]) != magic ||
+		crc32.Checksum(file[:16], castagnoli) != binary.LittleEndian.Uint32(file[16:]) {
+		return nil, nil
+	}
+	if version := binary.LittleEndian.Uint32(file[4:]); version != formatVersion {
+		return nil, fmt.Errorf("log has format version %d, this program supports %d", version, formatVersion)
+	}
+	salt, rest := file[8:16], file[fileHeaderBytes:]
+	var payloads [][]byte
+	for {
+		_, after, found := bytes.Cut(rest, salt)
+		if !found || len(after) < 8 {
+			return payloads, nil
+		}
+		rest = after
+		size := int64(binary.LittleEndian.Uint32(after))
+		if size > 0 && size <= int64(len(after)-8) && crc32.Checksum(after[8:8+size], castagnoli) == binary.LittleEndian.Uint32(after[4:]) {
+			payloads, rest = append(payloads, after[8:8+size]), after[8+size:]
+		}
+	}
+}

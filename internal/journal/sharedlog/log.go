@@ -1,0 +1,218 @@
+// Package sharedlog is the write-ahead log of a journal replica. All journals
+// share it, so one fdatasync commits a record of each of them. It is read only
+// at start-up.
+//
+// Entries are idempotent facts, so their order is irrelevant. A file whose
+// entries are all released is overwritten in place, because an fdatasync that
+// changes no file size needs no file system transaction.
+package sharedlog
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/vfs"
+)
+
+const (
+	namePrefix = "log-"
+	// A file without live entries is deleted if it is not reused within this time.
+	spareLifetime = 2 * time.Second
+)
+
+// File is a file of the log. It is retained while it has unreleased entries.
+type File struct {
+	name      string
+	handle    vfs.File
+	size      int64
+	liveCount int
+	idleSince time.Time // When Trim first saw no live entries.
+}
+
+// Config sizes a log.
+type Config struct {
+	// A file is closed once it has FileBytes.
+	FileBytes int64
+	// MaxSpareBytes bounds the files that are kept for reuse.
+	MaxSpareBytes int64
+	// Random supplies the salts.
+	Random *rand.Rand
+}
+
+// Log is safe for concurrent use, except that only one Append may run at a time.
+type Log struct {
+	directory vfs.FS
+	config    Config
+	buffer    []byte
+	salt      uint64
+	offset    int64
+
+	mutex      sync.Mutex
+	files      []*File
+	active     *File
+	nextNumber int
+}
+
+// Open calls restore for each intact entry. If restore returns true, the entry
+// is live until the caller releases it.
+func Open(directory vfs.FS, config Config, restore func(*pb.JournalFact, *File) bool) (*Log, error) {
+	names, err := directory.List()
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{directory: directory, config: config}
+	for _, name := range names {
+		if number, err := strconv.Atoi(strings.TrimPrefix(name, namePrefix)); err == nil && strings.HasPrefix(name, namePrefix) {
+			l.nextNumber = max(l.nextNumber, number+1)
+			if err := l.restoreFile(name, restore); err != nil {
+				l.Close()
+				return nil, fmt.Errorf("read %s: %w", name, err)
+			}
+		}
+	}
+	return l, nil
+}
+
+func (l *Log) restoreFile(name string, restore func(*pb.JournalFact, *File) bool) error {
+	data, err := vfs.ReadFile(l.directory, name)
+	if err != nil {
+		return err
+	}
+	payloads, err := scanEntries(data)
+	if err != nil {
+		return err
+	}
+	handle, err := l.directory.Open(name)
+	if err != nil {
+		return err
+	}
+	file := &File{name: name, handle: handle, size: int64(len(data))}
+	l.files = append(l.files, file)
+	for _, payload := range payloads {
+		fact := new(pb.JournalFact)
+		if fact.UnmarshalVT(payload) == nil && restore(fact, file) {
+			file.liveCount++
+		}
+	}
+	// After a process crash, the entries may be only in the page cache.
+	return handle.Sync()
+}
+
+// Append makes facts durable. Each of them is live until the caller releases it.
+// After an error the contents of the log are unknown, and it must not be used.
+func (l *Log) Append(facts []*pb.JournalFact) (*File, error) {
+	file, isFresh := l.acquireFile(len(facts))
+	isCreated := file.handle == nil
+	if isCreated {
+		handle, err := l.directory.Create(file.name)
+		if err != nil {
+			return nil, err
+		}
+		file.handle = handle
+	}
+	l.buffer = l.buffer[:0]
+	if isFresh {
+		l.salt, l.offset = l.config.Random.Uint64(), 0
+		l.buffer = appendFileHeader(l.buffer, l.salt)
+	}
+	for _, fact := range facts {
+		l.buffer = appendEntry(l.buffer, l.salt, fact)
+	}
+	_, err := file.handle.WriteAt(l.buffer, l.offset)
+	if err == nil {
+		err = file.handle.Sync()
+	}
+	if err == nil && isCreated {
+		err = l.directory.SyncDirectory()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("append %d bytes to %s: %w", len(l.buffer), file.name, err)
+	}
+	l.offset += int64(len(l.buffer))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	file.size = max(file.size, l.offset)
+	return file, nil
+}
+
+// acquireFile returns the file for entryCount entries, and whether they start it.
+func (l *Log) acquireFile(entryCount int) (file *File, isFresh bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if isFresh = l.active == nil || l.offset >= l.config.FileBytes; isFresh {
+		index := slices.IndexFunc(l.files, func(file *File) bool { return file.liveCount == 0 })
+		if index < 0 {
+			index = len(l.files)
+			l.files = append(l.files, &File{name: namePrefix + strconv.Itoa(l.nextNumber)})
+			l.nextNumber++
+		}
+		l.active = l.files[index]
+	}
+	l.active.liveCount += entryCount
+	l.active.idleSince = time.Time{}
+	return l.active, isFresh
+}
+
+// Release declares that entries are no longer needed after a crash. files has
+// one element for each entry.
+func (l *Log) Release(files ...*File) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, file := range files {
+		file.liveCount--
+	}
+}
+
+// Trim deletes the files without live entries that are not worth keeping for reuse.
+func (l *Log) Trim(now time.Time) (err error) {
+	var expired []*File
+	var spareBytes int64
+	l.mutex.Lock()
+	l.files = slices.DeleteFunc(l.files, func(file *File) bool {
+		if file.liveCount > 0 {
+			return false
+		}
+		if file.idleSince.IsZero() {
+			file.idleSince = now
+		}
+		if spareBytes += file.size; spareBytes <= l.config.MaxSpareBytes && now.Sub(file.idleSince) < spareLifetime {
+			return false
+		}
+		if file == l.active {
+			l.active = nil
+		}
+		expired = append(expired, file)
+		return true
+	})
+	l.mutex.Unlock()
+	for _, file := range expired {
+		err = errors.Join(err, file.handle.Close(), l.directory.Remove(file.name))
+	}
+	return err
+}
+
+// SizeBytes returns the total size of the files.
+func (l *Log) SizeBytes() (size int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, file := range l.files {
+		size += file.size
+	}
+	return size
+}
+
+// Close closes the files. No other call may be running.
+func (l *Log) Close() {
+	for _, file := range l.files {
+		if file.handle != nil {
+			_ = file.handle.Close()
+		}
+	}
+}

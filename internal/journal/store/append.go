@@ -1,0 +1,166 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+// A replica that falls this far behind a writer ends the session, and catches
+// up by repair.
+const maxQueuedSessionBytes = 8 * protocol.MaxWindowBytes
+
+// ErrSealed is the answer to every request of a sealed journal's writer.
+var ErrSealed = errors.New("the journal is sealed")
+
+// Session is one connection of a journal's writer.
+type Session struct {
+	respond     func(*pb.AppendResponse)
+	journal     *journal
+	next        uint64
+	durable     uint64
+	queuedBytes int
+}
+
+type queuedRecord struct {
+	journal *journal
+	record  *pb.Record
+	session *Session // Nil for a record from a peer or a sealer.
+}
+
+// OpenSession replaces the journal's previous session. It ends the abstention,
+// because the writer has discarded this replica's earlier acknowledgements and
+// names the commit index. The results of Sync pass responses to respond.
+func (s *Store) OpenSession(open *pb.AppendRequest_Open, respond func(*pb.AppendResponse)) (*Session, error) {
+	if target := (cluster.ReplicaID{Group: open.Group, Member: int(open.Member)}); target != s.config.ID {
+		return nil, series.Errorf(series.CodeUnavailable, "this is replica %v, expected %v", s.config.ID, target)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	j, err := s.findJournal(cluster.JournalID(open.Journal), open.Revision)
+	if err != nil || j.isSealed {
+		return nil, ErrSealed
+	}
+	j.abstains, j.commit = false, max(j.commit, open.Commit)
+	j.session = &Session{respond: respond, journal: j, next: open.Commit + 1, durable: open.Commit}
+	return j.session, nil
+}
+
+// IsCurrent reports whether no later session has replaced session.
+func (s *Store) IsCurrent(session *Session) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return session.journal.session == session
+}
+
+// Handle applies a request of the writer. A record is queued for Sync; any
+// other request has an immediate response. After an error, the driver closes
+// the connection.
+func (s *Store) Handle(session *Session, request *pb.AppendRequest) (*pb.AppendResponse, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	j, record := session.journal, request.Record
+	switch {
+	case j.isSealed:
+		return nil, ErrSealed
+	case j.session != session:
+		return nil, series.Errorf(series.CodeUnavailable, "journal %v has a newer connection", j.id)
+	case record == nil:
+		j.commit = max(j.commit, request.Commit)
+		return &pb.AppendResponse{Round: request.Round, Usage: s.getUsage()}, nil
+	case record.Sequence != session.next:
+		return nil, series.Errorf(series.CodeInvalid, "journal %v sent record %d, expected %d", j.id, record.Sequence, session.next)
+	case session.queuedBytes > maxQueuedSessionBytes:
+		return nil, series.Errorf(series.CodeOverloaded, "journal %v has %d bytes queued for the disk", j.id, session.queuedBytes)
+	case s.usedBytes > s.limitBytes && len(record.Body) > 0:
+		return nil, series.Errorf(series.CodeJournalFull, "replica uses %d bytes, limit is %d", s.usedBytes, s.limitBytes)
+	}
+	if err := validateRecord(record); err != nil {
+		return nil, err
+	}
+	session.next++
+	session.queuedBytes += len(record.Body)
+	s.queue = append(s.queue, queuedRecord{j, record, session})
+	return nil, nil
+}
+
+func validateRecord(record *pb.Record) error {
+	if record.GetSegment() == 0 || record.Segment > record.Sequence || record.Commit >= record.Sequence {
+		return series.Errorf(series.CodeInvalid, "record has sequence=%d segment=%d commit=%d", record.GetSequence(), record.GetSegment(), record.GetCommit())
+	}
+	return nil
+}
+
+// Sync makes the queued records durable with one write and one fdatasync. It
+// returns a function that sends the acknowledgements, so that the driver can
+// overlap that with the next Sync.
+func (s *Store) Sync() (acknowledge func(), err error) {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	if s.logFailure != nil {
+		return nil, s.logFailure
+	}
+	s.mutex.Lock()
+	queue := s.queue
+	s.queue = make([]queuedRecord, 0, len(queue))
+	s.mutex.Unlock()
+	if len(queue) == 0 {
+		return func() {}, nil
+	}
+	facts := make([]*pb.JournalFact, len(queue))
+	for position, queued := range queue {
+		facts[position] = &pb.JournalFact{Journal: uint64(queued.journal.id), Record: queued.record}
+	}
+	file, err := s.log.Append(facts)
+	if s.logFailure = err; err != nil {
+		return nil, err
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, queued := range queue {
+		if s.journals[queued.journal.id] != queued.journal || !s.addRecord(queued.journal, queued.record, file) {
+			s.log.Release(file)
+		}
+		if queued.session != nil {
+			queued.session.durable = queued.record.Sequence
+			queued.session.queuedBytes -= len(queued.record.Body)
+		}
+	}
+	// Only the last record of each session is acknowledged.
+	queue = slices.DeleteFunc(queue, func(queued queuedRecord) bool {
+		return queued.session == nil || queued.journal.isSealed || queued.record.Sequence != queued.session.durable
+	})
+	usage := s.getUsage()
+	return func() {
+		for _, queued := range queue {
+			queued.session.respond(&pb.AppendResponse{Durable: queued.record.Sequence, Usage: usage})
+		}
+	}, nil
+}
+
+// storeRecords makes records durable that do not come from the writer. They need no quota.
+func (s *Store) storeRecords(j *journal, records []*pb.Record) error {
+	for _, record := range records {
+		if err := validateRecord(record); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	for _, record := range records {
+		if !j.known.Contains(record.Sequence) {
+			s.queue = append(s.queue, queuedRecord{journal: j, record: record})
+		}
+	}
+	s.mutex.Unlock()
+	// A concurrent Sync that took the records has finished when this one starts.
+	acknowledge, err := s.Sync()
+	if err == nil {
+		acknowledge()
+	}
+	return err
+}

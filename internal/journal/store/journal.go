@@ -1,0 +1,193 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/segment"
+	"github.com/phasordb/phasordb/internal/journal/sharedlog"
+	"github.com/phasordb/phasordb/internal/journal/span"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// journal is what a replica holds of one journal: any subset of its records.
+type journal struct {
+	id       cluster.JournalID
+	revision int64 // The config store revision that created the journal.
+	isSealed bool
+	hasEnd   bool
+	end      uint64
+	// abstains is set while the replica may have forgotten an acknowledgement
+	// that the writer still counts.
+	abstains bool
+	commit   uint64
+	session  *Session
+
+	segments []*storedSegment // Ordered by first.
+	known    span.Set         // What segments and freed contain.
+	freed    span.Set
+}
+
+// storedSegment is first a list of records, which are in memory and in the
+// shared log, and later a segment file.
+type storedSegment struct {
+	journal *journal
+	first   uint64
+	last    uint64 // Zero until the segment is known to be closed.
+	size    int64
+
+	records     []*pb.Record // Ordered by sequence number.
+	logFiles    []*sharedlog.File
+	firstSeenAt time.Time
+
+	index       *segment.Index
+	isDamaged   bool
+	scrubNumber int64 // The value of Store.scrubCount when the file was last verified.
+	// fileMutex is held while the file is written. It precedes the store's mutex.
+	fileMutex sync.Mutex
+
+	hasCoverage bool
+	unreleased  []cluster.RangeEpoch
+	isRemoved   bool
+}
+
+// isComplete reports whether the segment is closed, committed and wholly present.
+func (s *storedSegment) isComplete() bool {
+	return s.index != nil || (s.last != 0 && s.last <= s.journal.commit && uint64(len(s.records)) == s.last-s.first+1)
+}
+
+func (s *storedSegment) getSpan() span.Span {
+	if s.last == 0 && len(s.records) > 0 {
+		return span.Span{First: s.first, Last: s.records[len(s.records)-1].Sequence}
+	}
+	return span.Span{First: s.first, Last: s.last}
+}
+
+func (s *storedSegment) searchRecords(sequence uint64) int {
+	position, _ := slices.BinarySearchFunc(s.records, sequence, func(r *pb.Record, sequence uint64) int { return cmp.Compare(r.Sequence, sequence) })
+	return position
+}
+
+func (j *journal) searchSegments(first uint64) (int, bool) {
+	return slices.BinarySearchFunc(j.segments, first, func(s *storedSegment, first uint64) int { return cmp.Compare(s.first, first) })
+}
+
+// getSegment returns the segment that starts at first, and creates it if necessary.
+func (j *journal) getSegment(first uint64) *storedSegment {
+	position, ok := j.searchSegments(first)
+	if !ok {
+		j.segments = slices.Insert(j.segments, position, &storedSegment{journal: j, first: first})
+	}
+	return j.segments[position]
+}
+
+// findSegment returns the complete segment that contains sequence, or nil.
+func (j *journal) findSegment(sequence uint64) *storedSegment {
+	position, ok := j.searchSegments(sequence)
+	if !ok {
+		position--
+	}
+	if position < 0 || !j.segments[position].isComplete() || j.segments[position].last < sequence {
+		return nil
+	}
+	return j.segments[position]
+}
+
+// getMissing returns the committed records that the replica needs from its peers.
+func (j *journal) getMissing() span.Set {
+	missing := j.known.Complement(j.commit)
+	for _, s := range j.segments {
+		if s.isDamaged {
+			missing.Add(s.getSpan())
+		}
+	}
+	return missing
+}
+
+// addRecord indexes a durable record. It returns false if the record is redundant.
+func (s *Store) addRecord(j *journal, record *pb.Record, file *sharedlog.File) bool {
+	if j.known.Contains(record.Sequence) || (j.hasEnd && record.Sequence > j.end) {
+		return false
+	}
+	j.known.Add(span.Span{First: record.Sequence, Last: record.Sequence})
+	j.commit = max(j.commit, record.Commit)
+	stored := j.getSegment(record.Segment)
+	position := stored.searchRecords(record.Sequence)
+	stored.records = slices.Insert(stored.records, position, record)
+	stored.logFiles = slices.Insert(stored.logFiles, position, file)
+	if record.ClosesSegment || (j.hasEnd && record.Sequence == j.end) {
+		stored.last = record.Sequence
+	}
+	s.resize(stored, stored.size+int64(record.SizeVT()))
+	return true
+}
+
+// addFile indexes a durable segment file, which replaces the segment's records.
+func (s *Store) addFile(stored *storedSegment, index *segment.Index) {
+	s.releaseRecords(stored, 0)
+	stored.index, stored.last, stored.isDamaged = index, index.Span.Last, false
+	if !stored.hasCoverage {
+		stored.hasCoverage, stored.unreleased = true, index.Coverage
+	}
+	s.resize(stored, index.FileSize())
+	stored.journal.known.Add(index.Span)
+	stored.journal.commit = max(stored.journal.commit, index.Span.Last)
+}
+
+// addFreed records that every range has released the whole segments in freed.
+// Their bytes stay until Maintain has made that fact durable.
+func (s *Store) addFreed(j *journal, freed span.Span) {
+	j.freed.Add(freed)
+	j.known.Add(freed)
+	j.commit = max(j.commit, freed.Last)
+	s.isFreedStale = true
+	start, _ := j.searchSegments(freed.First)
+	end, _ := j.searchSegments(freed.Last + 1)
+	s.removeSegments(j, start, end)
+}
+
+func (s *Store) removeSegments(j *journal, start, end int) {
+	for _, stored := range j.segments[start:end] {
+		stored.isRemoved = true
+		s.removed = append(s.removed, stored)
+	}
+	j.segments = slices.Delete(j.segments, start, end)
+}
+
+// setEnd discards the records past the decided end, and closes the last segment.
+func (s *Store) setEnd(j *journal, end uint64) {
+	j.hasEnd, j.end, j.commit, j.abstains = true, end, end, false
+	start, _ := j.searchSegments(end + 1)
+	s.removeSegments(j, start, len(j.segments))
+	if start == 0 || j.segments[start-1].index != nil {
+		return
+	}
+	stored := j.segments[start-1]
+	s.releaseRecords(stored, stored.searchRecords(end+1))
+	if stored.last > end || (len(stored.records) > 0 && stored.records[len(stored.records)-1].Sequence == end) {
+		stored.last = end
+	}
+}
+
+// releaseRecords drops the records of a segment from the index position on.
+func (s *Store) releaseRecords(stored *storedSegment, position int) {
+	if position == len(stored.records) {
+		return
+	}
+	s.log.Release(stored.logFiles[position:]...)
+	size := stored.size
+	for _, record := range stored.records[position:] {
+		size -= int64(record.SizeVT())
+	}
+	s.resize(stored, size)
+	// Copies, because a running rewrite may be reading the old list.
+	stored.records, stored.logFiles = slices.Clone(stored.records[:position]), slices.Clone(stored.logFiles[:position])
+}
+
+func (s *Store) resize(stored *storedSegment, size int64) {
+	s.usedBytes += size - stored.size
+	stored.size = size
+}

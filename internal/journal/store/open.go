@@ -1,0 +1,156 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/segment"
+	"github.com/phasordb/phasordb/internal/journal/sharedlog"
+	"github.com/phasordb/phasordb/internal/journal/span"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/vfs"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	identityName  = "identity"
+	identityMagic = "PHID"
+	freedName     = "freed"
+	freedMagic    = "PHFR"
+	segmentPrefix = "segment-"
+
+	maxSpareLogBytes = 512 << 20
+)
+
+func (s *storedSegment) getFileName() string {
+	return fmt.Sprintf("%s%v-%d", segmentPrefix, s.journal.id, s.first)
+}
+
+func readEnvelope(directory vfs.FS, name, magic string, message transport.Message) error {
+	data, err := vfs.ReadFile(directory, name)
+	if err == nil {
+		_, err = segment.DecodeEnvelope(magic, bytes.NewReader(data), int64(len(data)), message)
+	}
+	return err
+}
+
+func publishDurably(directory vfs.FS, name string, data []byte) error {
+	if err := vfs.Publish(directory, name, data); err != nil {
+		return err
+	}
+	return directory.SyncDirectory()
+}
+
+// LoadDiskID returns the random ID of the disk, and creates it on an empty disk.
+// It refuses the disk of another cluster or member.
+func LoadDiskID(directory vfs.FS, config Config, clusterID uint64) (uint64, error) {
+	var identity pb.DiskIdentity
+	err := readEnvelope(directory, identityName, identityMagic, &identity)
+	if errors.Is(err, fs.ErrNotExist) {
+		created := &pb.DiskIdentity{ClusterId: clusterID, Group: config.ID.Group, Member: uint32(config.ID.Member), DiskId: config.Random.Uint64()}
+		return created.DiskId, publishDurably(directory, identityName, segment.EncodeEnvelope(identityMagic, created))
+	}
+	if err != nil {
+		return 0, fmt.Errorf("read the file %q: %w; if this is the replica's own directory, delete that file and start again", identityName, err)
+	}
+	if stored := (cluster.ReplicaID{Group: identity.Group, Member: int(identity.Member)}); stored != config.ID || identity.ClusterId != clusterID {
+		return 0, fmt.Errorf("data directory belongs to replica %v of cluster %016x, expected replica %v of cluster %016x",
+			stored, identity.ClusterId, config.ID, clusterID)
+	}
+	return identity.DiskId, nil
+}
+
+// Open recovers a store. state must come from a linearizable read that began
+// after the previous process on this disk ended. Damaged data is skipped, and
+// is then missing until repair.
+func Open(directory vfs.FS, config Config, state *cluster.State) (*Store, error) {
+	s := &Store{directory: directory, config: config, startRevision: state.Revision, journals: map[cluster.JournalID]*journal{}}
+	s.ApplyState(state)
+	// After a process crash, a rename may be only in the page cache.
+	err := directory.SyncDirectory()
+	if err == nil {
+		err = s.restoreFreed()
+	}
+	if err == nil {
+		err = s.restoreSegments()
+	}
+	if err == nil {
+		logConfig := sharedlog.Config{FileBytes: config.LogFileBytes, MaxSpareBytes: min(maxSpareLogBytes, config.QuotaBytes/8), Random: config.Random}
+		s.log, err = sharedlog.Open(directory, logConfig, func(fact *pb.JournalFact, file *sharedlog.File) bool {
+			j := s.journals[cluster.JournalID(fact.Journal)]
+			return j != nil && validateRecord(fact.Record) == nil && s.addRecord(j, fact.Record, file)
+		})
+	}
+	if err == nil {
+		err = s.updateQuota()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("recover replica %v: %w", config.ID, err)
+	}
+	return s, nil
+}
+
+func (s *Store) restoreFreed() error {
+	var freed pb.FreedSpans
+	err := readEnvelope(s.directory, freedName, freedMagic, &freed)
+	if series.HasCode(err, series.CodeDataLoss) {
+		slog.Warn("ignoring a damaged file", "file", freedName, "error", err)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, fact := range freed.Journals {
+		if j := s.journals[cluster.JournalID(fact.Journal)]; j != nil {
+			for _, message := range fact.Freed {
+				s.addFreed(j, span.FromMessage(message))
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) restoreSegments() error {
+	names, err := s.directory.List()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		isObsolete := strings.HasSuffix(name, vfs.TemporarySuffix)
+		if !isObsolete && strings.HasPrefix(name, segmentPrefix) {
+			index, err := s.readIndex(name)
+			if series.HasCode(err, series.CodeDataLoss) {
+				slog.Warn("deleting a damaged file", "file", name, "error", err)
+			} else if err != nil {
+				return err
+			}
+			isObsolete = err != nil || s.journals[index.Journal] == nil || s.journals[index.Journal].freed.Contains(index.Span.First)
+			if !isObsolete {
+				s.addFile(s.journals[index.Journal].getSegment(index.Span.First), index)
+			}
+		}
+		if isObsolete {
+			if err := s.directory.Remove(name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) readIndex(name string) (*segment.Index, error) {
+	file, err := s.directory.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	return segment.ReadIndex(file, size)
+}

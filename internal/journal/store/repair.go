@@ -1,0 +1,171 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/segment"
+	"github.com/phasordb/phasordb/internal/journal/span"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/vfs"
+	"github.com/phasordb/phasordb/series"
+)
+
+// ListRepairs returns a request for each journal of which committed records are
+// missing or damaged, apart from those that the writer has already sent.
+func (s *Store) ListRepairs() []*pb.FetchRequest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var requests []*pb.FetchRequest
+	for _, j := range s.listJournals() {
+		missing := j.getMissing()
+		if j.session != nil && !j.isSealed {
+			missing = slices.DeleteFunc(missing, func(gap span.Span) bool { return gap.First > j.session.durable })
+		}
+		if len(missing) > 0 {
+			requests = append(requests, &pb.FetchRequest{Journal: uint64(j.id), Spans: missing.ToMessages()})
+		}
+	}
+	return requests
+}
+
+// Fetch sends what the replica knows about the requested spans.
+func (s *Store) Fetch(request *pb.FetchRequest, send func(*pb.JournalFact) error) error {
+	facts, files := s.collectFacts(request)
+	for _, fact := range facts {
+		if err := send(fact); err != nil {
+			return series.AsError(err)
+		}
+	}
+	for _, stored := range files {
+		file, err := s.readSegmentFile(stored)
+		if err != nil {
+			continue // Another peer may have an intact copy.
+		}
+		if err := send(&pb.JournalFact{Journal: request.Journal, SegmentFile: file}); err != nil {
+			return series.AsError(err)
+		}
+	}
+	return nil
+}
+
+func (s *Store) readSegmentFile(stored *storedSegment) ([]byte, error) {
+	file, err := vfs.ReadFile(s.directory, stored.getFileName())
+	if err == nil {
+		_, err = segment.Verify(file)
+	}
+	if err != nil {
+		return nil, s.markDamaged(stored, err)
+	}
+	return file, nil
+}
+
+func (s *Store) collectFacts(request *pb.FetchRequest) (facts []*pb.JournalFact, files []*storedSegment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	j := s.journals[cluster.JournalID(request.Journal)]
+	if j == nil {
+		return nil, nil
+	}
+	isRequested := func(held span.Span) bool {
+		return slices.ContainsFunc(request.Spans, func(message *pb.Span) bool { return span.FromMessage(message).Overlaps(held) })
+	}
+	if len(j.freed) > 0 {
+		facts = append(facts, &pb.JournalFact{Journal: request.Journal, Freed: j.freed.ToMessages()})
+	}
+	for _, stored := range j.segments {
+		if !isRequested(stored.getSpan()) {
+			continue
+		}
+		if stored.index != nil {
+			files = append(files, stored)
+		}
+		for _, record := range stored.records {
+			if isRequested(span.Span{First: record.Sequence, Last: record.Sequence}) {
+				facts = append(facts, &pb.JournalFact{Journal: request.Journal, Record: record})
+			}
+		}
+	}
+	return facts, files
+}
+
+// ApplyRepair stores facts about one journal that a peer's Fetch sent.
+func (s *Store) ApplyRepair(id cluster.JournalID, facts []*pb.JournalFact) error {
+	s.mutex.Lock()
+	j := s.journals[id]
+	s.mutex.Unlock()
+	if j == nil {
+		return nil
+	}
+	var records []*pb.Record
+	for _, fact := range facts {
+		if fact.Record != nil {
+			records = append(records, fact.Record)
+		}
+		s.repairFreed(j, fact.Freed)
+		if fact.SegmentFile != nil {
+			if err := s.repairFile(j, fact.SegmentFile); err != nil {
+				return err
+			}
+		}
+	}
+	return s.storeRecords(j, records)
+}
+
+func (s *Store) repairFreed(j *journal, spans []*pb.Span) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, message := range spans {
+		if held, ok := j.freed.Find(message.First); !ok || held.Last < message.Last {
+			s.addFreed(j, span.FromMessage(message))
+		}
+	}
+}
+
+func (s *Store) repairFile(j *journal, file []byte) error {
+	index, err := segment.Verify(file)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	if s.journals[index.Journal] != j || j.freed.Contains(index.Span.First) {
+		s.mutex.Unlock()
+		return nil
+	}
+	stored := j.getSegment(index.Span.First)
+	s.mutex.Unlock()
+
+	stored.fileMutex.Lock()
+	defer stored.fileMutex.Unlock()
+	s.mutex.Lock()
+	isNeeded := !stored.isRemoved && (stored.index == nil || stored.isDamaged)
+	s.mutex.Unlock()
+	if !isNeeded {
+		return nil
+	}
+	return s.publishSegment(stored, index, file)
+}
+
+// Scrub verifies the segment file that was verified least recently, so that
+// repair replaces a damaged one while its peers are intact. It returns the
+// file's size.
+func (s *Store) Scrub() int64 {
+	s.mutex.Lock()
+	var oldest *storedSegment
+	for _, j := range s.listJournals() {
+		for _, stored := range j.segments {
+			if stored.index != nil && (oldest == nil || stored.scrubNumber < oldest.scrubNumber) {
+				oldest = stored
+			}
+		}
+	}
+	if oldest == nil {
+		s.mutex.Unlock()
+		return 0
+	}
+	s.scrubCount++
+	oldest.scrubNumber = s.scrubCount
+	s.mutex.Unlock()
+	file, _ := s.readSegmentFile(oldest) // A failure marks the segment.
+	return int64(len(file))
+}

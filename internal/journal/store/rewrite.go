@@ -1,0 +1,86 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/journal/segment"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// A segment that is released within rewriteDelay is never written a second
+	// time, which halves the disk traffic of a node that flushes that often.
+	rewriteDelay = 5 * time.Second
+	// maxRecordBytes bounds the records that wait in memory for that delay.
+	maxRecordBytes = 2 << 30
+)
+
+// ListRewrites returns a function for each segment that is due to move from the
+// shared log to its own file, most urgent first. They may run concurrently.
+func (s *Store) ListRewrites(now time.Time) []func() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var waiting []*storedSegment
+	var recordBytes int64
+	for _, j := range s.listJournals() {
+		for _, stored := range j.segments {
+			if stored.index != nil {
+				continue
+			}
+			if stored.firstSeenAt.IsZero() {
+				stored.firstSeenAt = now
+			}
+			if recordBytes += stored.size; stored.isComplete() {
+				waiting = append(waiting, stored)
+			}
+		}
+	}
+	slices.SortStableFunc(waiting, func(a, b *storedSegment) int { return a.firstSeenAt.Compare(b.firstSeenAt) })
+	var urgent, due []func() error
+	for _, stored := range waiting {
+		rewrite := func() error { return s.rewrite(stored) }
+		if stored.journal.hasEnd {
+			urgent = append(urgent, rewrite) // Survivors are about to read it.
+		} else if now.Sub(stored.firstSeenAt) >= rewriteDelay || recordBytes > min(maxRecordBytes, s.quotaBytes/2) {
+			due = append(due, rewrite)
+			recordBytes -= stored.size
+		}
+	}
+	return append(urgent, due...)
+}
+
+// rewrite gives a complete segment its file, unless it has one or was freed.
+func (s *Store) rewrite(stored *storedSegment) error {
+	stored.fileMutex.Lock()
+	defer stored.fileMutex.Unlock()
+	s.mutex.Lock()
+	records, isDone := stored.records, stored.index != nil || stored.isRemoved
+	s.mutex.Unlock()
+	if isDone {
+		return nil
+	}
+	file, err := segment.Build(stored.journal.id, records)
+	if err != nil {
+		return series.Errorf(series.CodeDataLoss, "rewrite %s: %v", stored.getFileName(), err)
+	}
+	index, err := segment.ReadIndex(bytes.NewReader(file), int64(len(file)))
+	if err != nil {
+		return err
+	}
+	return s.publishSegment(stored, index, file)
+}
+
+// publishSegment requires stored.fileMutex, which makes Maintain wait with the
+// deletion of a segment that is freed meanwhile.
+func (s *Store) publishSegment(stored *storedSegment, index *segment.Index, file []byte) error {
+	if err := publishDurably(s.directory, stored.getFileName(), file); err != nil {
+		return fmt.Errorf("write %s: %w", stored.getFileName(), err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addFile(stored, index)
+	return nil
+}

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// Seal stops the acknowledgements of a journal, and reports its durable tail.
+// It needs no disk access: a record that is still queued is never acknowledged.
+func (s *Store) Seal(request *pb.SealRequest) (*pb.SealResponse, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	j, err := s.findJournal(cluster.JournalID(request.Journal), request.Revision)
+	if err != nil {
+		return nil, err
+	}
+	j.isSealed = true
+	self := s.state.Replicas[s.config.ID]
+	response := &pb.SealResponse{Abstains: j.abstains, LostDisk: self != nil && self.Rebuilding, Commit: j.commit}
+	for _, stored := range j.segments {
+		response.Tail = append(response.Tail, stored.records[stored.searchRecords(j.commit+1):]...)
+	}
+	return response, nil
+}
+
+// StoreTail makes the records that a sealer chose durable.
+func (s *Store) StoreTail(request *pb.StoreTailRequest) error {
+	s.mutex.Lock()
+	j, err := s.findJournal(cluster.JournalID(request.Journal), request.Revision)
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.storeRecords(j, request.Records)
+}
+
+// Attest ends every abstention, and returns their number. The caller asserts
+// that the disk holds everything that this replica ever acknowledged.
+func (s *Store) Attest() (journalCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, j := range s.journals {
+		if j.abstains {
+			j.abstains = false
+			journalCount++
+		}
+	}
+	return journalCount
+}

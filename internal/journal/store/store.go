@@ -1,0 +1,161 @@
+// Package store is the state of a journal replica on its disk. It starts no
+// goroutine, reads no clock and uses no network: a driver calls Sync, Rewrite
+// and Maintain, and delivers the responses.
+//
+// Invariants:
+//   - A record is acknowledged only after it is durable, and never after the
+//     journal is sealed here.
+//   - A segment is freed only after every range that it covers has released it,
+//     and its bytes are deleted only after that fact is durable.
+//   - A seal need not be stored: it is in the config store before any replica
+//     hears of it, and Open takes a linearizable read of the config store.
+package store
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/sharedlog"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/vfs"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Config describes a replica.
+type Config struct {
+	ID         cluster.ReplicaID
+	QuotaBytes int64
+	// LogFileBytes is the size of one file of the shared log.
+	LogFileBytes int64
+	Random       *rand.Rand
+}
+
+// Store is safe for concurrent use. An error from Sync, Rewrite, Maintain or
+// ApplyRepair that is not a *series.Error is a disk failure, after which the
+// process must stop: a failed fsync cannot be retried.
+type Store struct {
+	directory vfs.FS
+	config    Config
+	log       *sharedlog.Log
+	// startRevision is the config store revision at Open. The replica cannot
+	// have forgotten anything about a later journal.
+	startRevision int64
+
+	syncMutex  sync.Mutex // Precedes mutex.
+	logFailure error
+
+	mutex    sync.Mutex
+	state    *cluster.State
+	journals map[cluster.JournalID]*journal
+	queue    []queuedRecord
+	// removed holds the segments whose bytes await deletion.
+	removed      []*storedSegment
+	isFreedStale bool
+	scrubCount   int64
+	usedBytes    int64
+	// quotaBytes is the configured quota, or less on a small disk.
+	quotaBytes  int64
+	limitBytes  int64 // The usage at which the replica itself refuses appends.
+	writerCount int64
+}
+
+// Close closes the files. No other call may be running.
+func (s *Store) Close() { s.log.Close() }
+
+// ApplyState applies a state of the config store.
+func (s *Store) ApplyState(state *cluster.State) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.state != nil && state.Revision <= s.state.Revision {
+		return
+	}
+	s.state, s.writerCount = state, 0
+	for _, j := range s.listJournals() {
+		// A journal is deleted once no range refers to it.
+		if record := state.Journals[j.id]; j.revision <= state.Revision && (record == nil || record.CreateRevision != j.revision) {
+			j.isSealed = true
+			s.removeSegments(j, 0, len(j.segments))
+			delete(s.journals, j.id)
+		}
+	}
+	for _, record := range state.ListJournals() {
+		if record.Group != s.config.ID.Group {
+			continue
+		}
+		j := s.getJournal(record.ID, record.CreateRevision)
+		if record.State == cluster.Open {
+			s.writerCount++
+			continue
+		}
+		j.isSealed = true
+		if record.State == cluster.Sealed && !j.hasEnd {
+			s.setEnd(j, record.End)
+		}
+	}
+}
+
+// getJournal returns the journal, and creates it if necessary.
+func (s *Store) getJournal(id cluster.JournalID, revision int64) *journal {
+	if s.journals[id] == nil {
+		s.journals[id] = &journal{id: id, revision: revision, abstains: revision <= s.startRevision}
+	}
+	return s.journals[id]
+}
+
+// findJournal returns a journal that was created at revision. It may be newer
+// than the replica's view of the config store.
+func (s *Store) findJournal(id cluster.JournalID, revision int64) (*journal, error) {
+	if j := s.journals[id]; revision > s.state.Revision || j != nil {
+		if j = s.getJournal(id, revision); j.revision == revision {
+			return j, nil
+		}
+	}
+	return nil, series.Errorf(series.CodeNotFound, "journal %v of revision %d is not in group %s", id, revision, s.config.ID.Group)
+}
+
+func (s *Store) listJournals() []*journal {
+	return slices.SortedFunc(maps.Values(s.journals), func(a, b *journal) int { return cmp.Compare(a.id, b.id) })
+}
+
+func (s *Store) getUsage() *pb.JournalUsage {
+	return &pb.JournalUsage{UsedBytes: s.usedBytes, QuotaBytes: s.quotaBytes, WriterCount: s.writerCount}
+}
+
+// IsCaughtUp reports whether the replica abstains for no journal and misses no
+// committed record.
+func (s *Store) IsCaughtUp() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !slices.ContainsFunc(s.listJournals(), func(j *journal) bool { return j.abstains || len(j.getMissing()) > 0 })
+}
+
+// GetStatus describes the replica's journals, and the ranges that pin their segments.
+func (s *Store) GetStatus() *pb.ReplicaStatus {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	status := &pb.ReplicaStatus{Usage: s.getUsage(), LogBytes: s.log.SizeBytes()}
+	for _, j := range s.listJournals() {
+		entry := &pb.ReplicaJournalStatus{Journal: uint64(j.id), SegmentCount: uint32(len(j.segments)), Commit: j.commit,
+			MissingRecordCount: j.getMissing().Count(), Abstains: j.abstains}
+		status.Journals = append(status.Journals, entry)
+		var pin *pb.SegmentPin
+		for _, stored := range j.segments {
+			entry.Bytes += stored.size
+			if len(stored.unreleased) == 0 {
+				continue
+			}
+			if pinning := stored.unreleased[0].Range; pin == nil || pin.Range != pinning {
+				pin = &pb.SegmentPin{Span: stored.getSpan().ToMessage(), Range: pinning}
+				entry.Pins = append(entry.Pins, pin)
+			}
+			pin.Span.Last = stored.last
+			pin.SegmentCount++
+			pin.Bytes += stored.size
+		}
+	}
+	return status
+}

@@ -1,0 +1,92 @@
+package writer
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/transport"
+)
+
+const (
+	reconnectDelay = 50 * time.Millisecond
+	// A replica that is this far behind is disconnected, and catches up by repair.
+	maxBacklogBytes = 4 * protocol.MaxWindowBytes
+)
+
+// member is the connection to one replica.
+type member struct {
+	conn        *transport.Conn // Nil while disconnected.
+	silentTicks int
+}
+
+func (w *Writer) broadcast(request *pb.AppendRequest) {
+	frame := transport.EncodeFrame(request)
+	for _, m := range w.members {
+		if m.conn == nil {
+			continue
+		}
+		if m.conn.SendFrame(frame); m.conn.BacklogBytes() > maxBacklogBytes {
+			m.conn.Close()
+		}
+	}
+}
+
+func (w *Writer) runMember(index int) {
+	for ok := true; ok; ok = clock.Sleep(w.ctx, reconnectDelay) {
+		w.runSession(index)
+	}
+}
+
+// runSession processes the responses of one connection. Sessions of a member
+// never overlap, so a response of an earlier one cannot count.
+func (w *Writer) runSession(index int) {
+	ctx, cancel := context.WithCancel(w.ctx)
+	defer cancel()
+	journal := w.config.Journal
+	replica := w.config.GetState().ListMembers(journal.Group)[index]
+	conn, err := w.config.Dialer.DialFramed(ctx, replica.Address, transport.AppendPath)
+	if err != nil {
+		return
+	}
+	w.mutex.Lock()
+	w.members[index] = member{conn: conn}
+	for _, request := range w.appender.Connect(&pb.AppendRequest_Open{
+		Journal: uint64(journal.ID), Revision: journal.CreateRevision, Group: journal.Group, Member: uint32(index),
+	}) {
+		conn.Send(request)
+	}
+	w.mutex.Unlock()
+
+	for {
+		var response pb.AppendResponse
+		if err = conn.Receive(&response); err != nil {
+			break
+		}
+		if response.Sealed {
+			w.config.OnSealed()
+			break
+		}
+		w.receive(index, &response)
+	}
+	if ctx.Err() == nil {
+		slog.Warn("lost the connection to a replica", "replica", replica.ID, "error", err)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.members[index].conn = nil
+	w.appender.Reset(index)
+}
+
+func (w *Writer) receive(index int, response *pb.AppendResponse) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.members[index].silentTicks = 0
+	if w.completions = w.appender.Receive(index, response, w.completions); len(w.completions) > 0 {
+		w.hasCompletions.Notify()
+	}
+	w.progressed.Notify()
+}

@@ -1,0 +1,178 @@
+// Package placement decides which node owns which range. It performs no I/O
+// and reads no clock.
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+)
+
+const (
+	// DefaultRangesPerNode sizes a new cluster.
+	DefaultRangesPerNode = 256
+	// survivorCount is the number of nodes that share the ranges of one node.
+	survivorCount = 12
+	// The limit on the ranges of a node doubles after each such interval in which
+	// ranges stay unassigned and no node joins.
+	limitDoublingInterval = time.Second
+)
+
+// Planner holds the measurements that placement depends on. The zero value
+// places by range count.
+type Planner struct {
+	// PointsPerSecond is indexed by range, and may be nil.
+	PointsPerSecond []float32
+	// Excluded nodes receive no ranges.
+	Excluded map[cluster.JournalID]bool
+}
+
+// candidate is a node that can receive ranges.
+type candidate struct {
+	id     cluster.JournalID
+	weight float64
+	ranges []*cluster.Range
+}
+
+// plan is a placement in progress.
+type plan struct {
+	weights    []float64
+	candidates []*candidate
+}
+
+// newPlan weighs each range half by its existence and half by its rate, so that
+// idle ranges, which may become busy, are spread too.
+func (p Planner) newPlan(state *cluster.State) *plan {
+	var totalRate float64
+	for _, rate := range p.PointsPerSecond {
+		totalRate += float64(rate)
+	}
+	result := &plan{weights: slices.Repeat([]float64{1}, len(state.Ranges))}
+	for index, rate := range p.PointsPerSecond {
+		// One point a second for each range is added, so that a nearly idle cluster has no hot range.
+		result.weights[index] += float64(rate) / (1 + totalRate/float64(len(state.Ranges)))
+	}
+	byID := map[cluster.JournalID]*candidate{}
+	for _, journal := range state.ListJournals() {
+		if journal.State == cluster.Open && !journal.Draining && !p.Excluded[journal.ID] {
+			byID[journal.ID] = &candidate{id: journal.ID}
+			result.candidates = append(result.candidates, byID[journal.ID])
+		}
+	}
+	for _, r := range state.Ranges {
+		if owner := byID[r.Owner]; owner != nil {
+			result.add(owner, r)
+		}
+	}
+	return result
+}
+
+func (p *plan) add(c *candidate, r *cluster.Range) cluster.Move {
+	c.ranges = append(c.ranges, r)
+	c.weight += p.weights[r.Index]
+	return cluster.Move{RangeEpoch: cluster.RangeEpoch{Range: r.Index, Epoch: r.Epoch}, Target: c.id}
+}
+
+func compareWeight(a, b *candidate) int { return cmp.Compare(a.weight, b.weight) }
+
+// spread assigns ranges, heaviest first, to the lightest of the targetCount
+// lightest nodes. A node that has rangeLimit ranges is replaced by the next.
+func (p *plan) spread(ranges []*cluster.Range, targetCount, rangeLimit int) []cluster.Move {
+	available := slices.DeleteFunc(slices.Clone(p.candidates), func(c *candidate) bool { return len(c.ranges) >= rangeLimit })
+	slices.SortStableFunc(available, compareWeight)
+	slices.SortStableFunc(ranges, func(a, b *cluster.Range) int { return cmp.Compare(p.weights[b.Index], p.weights[a.Index]) })
+	var moves []cluster.Move
+	for _, r := range ranges {
+		if len(available) == 0 {
+			break
+		}
+		target := slices.MinFunc(available[:min(targetCount, len(available))], compareWeight)
+		if moves = append(moves, p.add(target, r)); len(target.ranges) >= rangeLimit {
+			available = slices.DeleteFunc(available, func(c *candidate) bool { return c == target })
+		}
+	}
+	return moves
+}
+
+// Evacuate spreads ranges of the node source over other nodes.
+func (p Planner) Evacuate(state *cluster.State, source cluster.JournalID, ranges []*cluster.Range) []cluster.Move {
+	plan := p.newPlan(state)
+	plan.candidates = slices.DeleteFunc(plan.candidates, func(c *candidate) bool { return c.id == source })
+	return plan.spread(slices.Clone(ranges), survivorCount, len(state.Ranges)+1)
+}
+
+// ListOrphans returns the ranges that can be reassigned: their owner's journal
+// has a decided end, or they never had an owner.
+func ListOrphans(state *cluster.State) []*cluster.Range {
+	var orphans []*cluster.Range
+	for _, r := range state.Ranges {
+		if r.Owner == 0 || state.Journals[r.Owner].State == cluster.Sealed {
+			orphans = append(orphans, r)
+		}
+	}
+	return orphans
+}
+
+// Reassign transfers orphaned ranges to survivors. waited is the time for which
+// ranges have been orphaned since a node last joined. It raises the limit on
+// the ranges of a node, which keeps the first node that returns from a mass
+// failure from inheriting everything.
+func (p Planner) Reassign(state *cluster.State, waited time.Duration) []cluster.Step {
+	orphans := ListOrphans(state)
+	if len(orphans) == 0 {
+		return nil
+	}
+	nodeNames, formerOwners := map[string]bool{}, map[cluster.JournalID]bool{}
+	for _, journal := range state.Journals {
+		nodeNames[journal.Node] = true
+	}
+	for _, r := range orphans {
+		formerOwners[r.Owner] = true
+	}
+	nodeCount, targetCount := max(len(nodeNames), 1), survivorCount*len(formerOwners)
+	if formerOwners[0] {
+		nodeCount, targetCount = max(nodeCount, len(state.Ranges)/DefaultRangesPerNode), len(state.Journals)
+	}
+	doublings := min(int(waited/limitDoublingInterval), 16)
+	if 2*len(orphans) <= len(state.Ranges) && !formerOwners[0] {
+		doublings += 2
+	}
+	rangeLimit := (len(state.Ranges) + nodeCount - 1) / nodeCount << doublings
+
+	var steps []cluster.Step
+	for _, move := range p.newPlan(state).spread(orphans, targetCount, rangeLimit) {
+		r := state.Ranges[move.Range]
+		var end uint64
+		if r.Owner != 0 {
+			end = state.Journals[r.Owner].End
+		}
+		steps = append(steps, cluster.Step{Guards: []*cluster.Journal{state.Journals[move.Target]}, Range: r.Transfer(move.Target, end)})
+	}
+	return steps
+}
+
+// ChooseGroup returns the complete journal group with the fewest open journals,
+// or the empty string. Nodes that start together pass different values of
+// tieBreaker.
+func ChooseGroup(state *cluster.State, tieBreaker int) string {
+	counts := map[string]int{}
+	for _, journal := range state.Journals {
+		if journal.State == cluster.Open {
+			counts[journal.Group]++
+		}
+	}
+	var groups []string
+	for id := range state.Replicas {
+		if id.Member == 0 && state.IsGroupAvailable(id.Group) {
+			groups = append(groups, id.Group)
+		}
+	}
+	if len(groups) == 0 {
+		return ""
+	}
+	slices.Sort(groups)
+	offset := tieBreaker % len(groups)
+	return slices.MinFunc(slices.Concat(groups[offset:], groups[:offset]), func(a, b string) int { return cmp.Compare(counts[a], counts[b]) })
+}

@@ -1,0 +1,61 @@
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+)
+
+// Rebalancing starts when the weight of a node deviates from the mean by
+// triggerDeviation, and moves ranges until all are within targetDeviation.
+const (
+	triggerDeviation = 0.25
+	targetDeviation  = 0.05
+)
+
+// Rebalance returns the handoffs that even out the nodes, by source node. It
+// moves no range that is being replayed.
+func (p Planner) Rebalance(state *cluster.State) map[cluster.JournalID][]cluster.Move {
+	plan := p.newPlan(state)
+	if len(plan.candidates) < 2 {
+		return nil
+	}
+	var mean float64
+	for _, c := range plan.candidates {
+		mean += c.weight / float64(len(plan.candidates))
+	}
+	moves := map[cluster.JournalID][]cluster.Move{}
+	sources := slices.Clone(plan.candidates)
+	for tolerance := triggerDeviation; len(sources) > 0; {
+		heaviest, lightest := slices.MaxFunc(sources, compareWeight), slices.MinFunc(plan.candidates, compareWeight)
+		if heaviest.weight <= mean*(1+tolerance) && lightest.weight >= mean*(1-tolerance) {
+			break
+		}
+		position := plan.chooseRange(heaviest, heaviest.weight-lightest.weight)
+		if position < 0 {
+			sources = slices.DeleteFunc(sources, func(c *candidate) bool { return c == heaviest })
+			continue
+		}
+		r := heaviest.ranges[position]
+		heaviest.ranges = slices.Delete(heaviest.ranges, position, position+1)
+		heaviest.weight -= plan.weights[r.Index]
+		moves[heaviest.id] = append(moves[heaviest.id], plan.add(lightest, r))
+		tolerance = targetDeviation
+	}
+	return moves
+}
+
+// chooseRange returns the position of the range of source whose move reduces
+// the weight difference most, or -1 if no move reduces it by a quarter of its weight.
+func (p *plan) chooseRange(source *candidate, difference float64) int {
+	best, bestRemainder := -1, difference
+	for position, r := range source.ranges {
+		weight := p.weights[r.Index]
+		remainder := math.Abs(difference - 2*weight)
+		if r.Owner == source.id && len(r.Pending) == 0 && remainder < bestRemainder && remainder < difference-weight/4 {
+			best, bestRemainder = position, remainder
+		}
+	}
+	return best
+}

@@ -1,0 +1,98 @@
+// Package server contains what every server role needs: a listener with the
+// operational endpoints, a dialer, and a connection to the config store.
+package server
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/transport"
+)
+
+// Options are the settings that all roles share.
+type Options struct {
+	Listen string
+	// Advertise is the address at which other processes reach the server. The default is Listen.
+	Advertise     string
+	EtcdEndpoints []string
+}
+
+// Environment is what a role runs in.
+type Environment struct {
+	Address string
+	Mux     *http.ServeMux
+	Dialer  *transport.Dialer
+	// Config is connected but not loaded.
+	Config  *configstore.Store
+	isReady atomic.Bool
+}
+
+// SetReady declares that the role has registered all of its handlers. Until
+// then, /healthz and unknown paths answer 503.
+func (e *Environment) SetReady() {
+	e.isReady.Store(true)
+	slog.Info("ready", "address", e.Address)
+}
+
+// Run serves until role returns. ctx asks the role to stop; requests are still
+// served while it does so.
+func Run(ctx context.Context, options Options, role func(context.Context, *Environment) error) error {
+	listener, err := net.Listen("tcp", options.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	env := &Environment{Address: options.Advertise, Mux: http.NewServeMux(), Dialer: transport.NewDialer(nil, "")}
+	if env.Address == "" {
+		if listener.Addr().(*net.TCPAddr).IP.IsUnspecified() {
+			return fmt.Errorf("--listen %s names no host, so --advertise is required", options.Listen)
+		}
+		env.Address = listener.Addr().String()
+	}
+	if env.Config, err = configstore.Dial(options.EtcdEndpoints, nil); err != nil {
+		return err
+	}
+	defer env.Config.Close()
+	env.registerOperationalHandlers()
+
+	serveContext, stopServing := context.WithCancel(context.Background())
+	defer stopServing()
+	roleContext, stopRole := context.WithCancelCause(ctx)
+	defer stopRole(nil)
+	go func() { stopRole(transport.Serve(serveContext, listener, http.HandlerFunc(env.route))) }()
+	err = role(roleContext, env)
+	switch {
+	case ctx.Err() != nil:
+		return nil
+	case roleContext.Err() != nil:
+		return context.Cause(roleContext)
+	default:
+		return err
+	}
+}
+
+func (e *Environment) route(writer http.ResponseWriter, request *http.Request) {
+	if !e.isReady.Load() {
+		if _, pattern := e.Mux.Handler(request); pattern == "" || request.URL.Path == "/healthz" {
+			http.Error(writer, "the server is starting", http.StatusServiceUnavailable)
+			return
+		}
+	}
+	e.Mux.ServeHTTP(writer, request)
+}
+
+func (e *Environment) registerOperationalHandlers() {
+	e.Mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
+	e.Mux.Handle("GET /metrics", promhttp.Handler())
+	e.Mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	e.Mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	e.Mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+}
