@@ -43,8 +43,8 @@ func NewChunk(times []int64, values []float64) Chunk {
 // large enough. It fails if the block does not match the summary.
 func (c *Chunk) Decode(reuse series.Points) (series.Points, error) {
 	times, values, err := codec.Decode(c.Block, reuse.Times[:0], reuse.Values[:0])
-	if err == nil && (uint64(len(times)) != c.Count || times[0] != c.First || times[len(times)-1] != c.Last) {
-		err = fmt.Errorf("block has %d points from time %d to %d", len(times), times[0], times[len(times)-1])
+	if err == nil && (uint64(len(times)) != c.Count || times[0] != c.First || times[len(times)-1] != c.Last || countAscending(times) != len(times)) {
+		err = fmt.Errorf("block has %d points, of which %d ascend, from time %d to %d", len(times), countAscending(times), times[0], times[len(times)-1])
 	}
 	if err != nil {
 		return series.Points{}, series.Errorf(series.CodeDataLoss, "decode %d points from time %d to %d: %v", c.Count, c.First, c.Last, err)

@@ -34,7 +34,7 @@ func (f *flush) flushRange(update *RangeUpdate) ([]byte, error) {
 		return nil, err
 	}
 	root.rangeIndex, root.epoch, root.sequence = update.Range, update.Epoch, update.Sequence
-	if len(update.Deltas) == 0 && update.ExpireBefore == nil && len(update.Relocation.getStreams(update.Range)) == 0 {
+	if len(update.Deltas) == 0 && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
 		return root.encode(), nil
 	}
 	stored, err := f.store.newLoader(f.ctx).loadCatalog(&root)

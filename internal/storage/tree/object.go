@@ -3,9 +3,11 @@ package tree
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/wire"
 	"github.com/phasordb/phasordb/series"
 )
@@ -107,12 +109,13 @@ type ObjectIndex struct {
 	extents []extent
 }
 
-// ReadObjectIndex reads the index of an object that Flush wrote. A missing or
-// corrupt object is an error with series.CodeDataLoss.
+// ReadObjectIndex reads the index of an object that Flush wrote. The error
+// matches objectstore.ErrNotFound if the object is missing, and has
+// series.CodeDataLoss if it is corrupt.
 func (s *Store) ReadObjectIndex(ctx context.Context, name string) (*ObjectIndex, error) {
 	headerPointer := pointer{object: name, length: uint32(objectHeaderBytes)}
-	header, err := s.readRange(ctx, &headerPointer)
-	if err != nil {
+	header, err := s.objects.ReadAt(ctx, name, 0, objectHeaderBytes)
+	if err != nil && !errors.Is(err, objectstore.ErrOutOfRange) {
 		return nil, err
 	}
 	indexPointer, err := parseObjectHeader(name, header)

@@ -18,6 +18,9 @@ const firstSampleStreams = 8
 // Usage says how much of an object some roots reach, in bytes of blobs.
 type Usage struct {
 	Total, Examined, Reachable int64
+	// Ancestors counts the nodes in other objects above the reachable blobs. A
+	// relocation replaces them, so it makes that much new garbage.
+	Ancestors int64
 }
 
 // IsUnreachable reports whether it is proven that no blob is reachable.
@@ -59,7 +62,7 @@ func (s *Store) MeasureUsage(ctx context.Context, index *ObjectIndex, getRoots f
 	keys := slices.Collect(maps.Keys(groups))
 	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 	for batchSize := firstSampleStreams; len(keys) > 0; batchSize = min(2*batchSize, maxConcurrentReads) {
-		var reachable atomic.Int64
+		var reachable, ancestors atomic.Int64
 		group, groupContext := errgroup.WithContext(ctx)
 		batch := keys[:min(batchSize, len(keys))]
 		keys = keys[len(batch):]
@@ -70,6 +73,7 @@ func (s *Store) MeasureUsage(ctx context.Context, index *ObjectIndex, getRoots f
 					search := blobSearch{loader: s.newLoader(groupContext), object: index.Name, extents: groups[key]}
 					err := search.visitRoot(root, key.id)
 					reachable.Add(search.foundBytes)
+					ancestors.Add(search.ancestorBytes)
 					return err
 				})
 			}
@@ -77,6 +81,7 @@ func (s *Store) MeasureUsage(ctx context.Context, index *ObjectIndex, getRoots f
 		if err := group.Wait(); err != nil {
 			return Usage{Total: usage.Total}, err
 		}
+		usage.Ancestors += ancestors.Load()
 		if usage.Reachable += reachable.Load(); isConclusive(usage) {
 			break
 		}
@@ -93,10 +98,11 @@ func (l extentList) sumBytes() (sizeBytes int64) {
 
 // blobSearch finds the pointers of one stream into one object.
 type blobSearch struct {
-	loader     *loader
-	object     string
-	extents    extentList
-	foundBytes int64
+	loader        *loader
+	object        string
+	extents       extentList
+	foundBytes    int64
+	ancestorBytes int64
 }
 
 func (b *blobSearch) visitPointer(blob *pointer) {
@@ -134,7 +140,10 @@ func (b *blobSearch) visitEntries(entries []entry) error {
 	}
 	contents, err := b.loader.loadEntries(parents, false)
 	for index := 0; index < len(contents) && err == nil; index++ {
-		err = b.visitEntries(contents[index].children)
+		foundBefore := b.foundBytes
+		if err = b.visitEntries(contents[index].children); b.foundBytes > foundBefore && parents[index].object != b.object {
+			b.ancestorBytes += int64(parents[index].length)
+		}
 	}
 	return err
 }

@@ -1,6 +1,12 @@
 package tree
 
-import "github.com/phasordb/phasordb/series"
+import (
+	"context"
+	"errors"
+
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/series"
+)
 
 // Relocation asks Flush to copy the reachable blobs out of some objects, so
 // that those objects become unreachable. It is immutable.
@@ -9,10 +15,16 @@ type Relocation struct {
 	ranges  map[uint32]map[series.StreamID]extentList
 }
 
-// NewRelocation returns the relocation of the given objects.
-func NewRelocation(indexes []*ObjectIndex) *Relocation {
+// PlanRelocation returns the relocation of those named objects that exist.
+func (s *Store) PlanRelocation(ctx context.Context, names []string) (*Relocation, error) {
 	relocation := &Relocation{objects: map[string]bool{}, ranges: map[uint32]map[series.StreamID]extentList{}}
-	for _, index := range indexes {
+	for _, name := range names {
+		index, err := s.ReadObjectIndex(ctx, name)
+		if errors.Is(err, objectstore.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
 		relocation.objects[index.Name] = true
 		for key, extents := range index.groupExtents() {
 			if relocation.ranges[key.rangeIndex] == nil {
@@ -22,8 +34,11 @@ func NewRelocation(indexes []*ObjectIndex) *Relocation {
 			streams[key.id] = append(streams[key.id], extents...)
 		}
 	}
-	return relocation
+	return relocation, nil
 }
+
+// AffectsRange reports whether the objects hold blobs of a range. r may be nil.
+func (r *Relocation) AffectsRange(rangeIndex uint32) bool { return len(r.getStreams(rangeIndex)) > 0 }
 
 // getStreams returns the extents in one range. r may be nil.
 func (r *Relocation) getStreams(rangeIndex uint32) map[series.StreamID]extentList {

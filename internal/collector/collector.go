@@ -1,0 +1,210 @@
+// Package collector deletes unreachable objects and compacts sparse ones.
+//
+// Invariant: an object is deleted only if the flush that wrote it is settled,
+// and neither a committed root nor a root that an unfenced node can still read
+// reaches it. A new root reaches only what its predecessor did and its own
+// objects, so such an object stays unreachable. The proof uses no clock, and
+// holds if several collectors run at once or one is paused.
+package collector
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+)
+
+const (
+	cacheBytes = 32 << 20
+	// maxRelocationBytes bounds the bytes that one cycle asks the nodes to copy.
+	maxRelocationBytes = 128 << 20
+)
+
+var (
+	deletedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "phasordb_collector_deleted_bytes_total",
+		Help: "Bytes of blobs in the unreachable objects that were deleted."})
+	relocatedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "phasordb_collector_relocated_bytes_total",
+		Help: "Reachable bytes in the sparse objects whose compaction was requested."})
+	queuedFlushes = promauto.NewGauge(prometheus.GaugeOpts{Name: "phasordb_collector_queued_flushes",
+		Help: "Flushes whose garbage is not yet collected."})
+	failedCycles = promauto.NewCounter(prometheus.CounterOpts{Name: "phasordb_collector_failed_cycles_total",
+		Help: "Garbage collection cycles that failed or were suspended."})
+)
+
+// Config holds the periods of a collector. They affect only its promptness.
+type Config struct {
+	Interval time.Duration
+	// CompactionDelay is how long a sparse object is left, because ordinary
+	// flushes may yet make all of it unreachable.
+	CompactionDelay time.Duration
+}
+
+// Collector is not safe for concurrent use. It has no state that must survive it.
+type Collector struct {
+	config     Config
+	cluster    Cluster
+	objects    objectstore.Store
+	store      *tree.Store
+	hasClaimed bool
+	queue      map[string]*hintedFlush // By the name of the hints.
+
+	swept          hintedFlush
+	nextSwept      func() (objectstore.ObjectInfo, error, bool)
+	stopSweep      func()
+	sweepNotBefore time.Time
+}
+
+// New returns a collector of the objects of source. The caller must close it.
+func New(config Config, source Cluster, objects objectstore.Store) *Collector {
+	return &Collector{config: config, cluster: source, objects: objects, store: tree.NewStore(objects, cacheBytes), stopSweep: func() {}}
+}
+
+// Close releases the listing of a running sweep.
+func (c *Collector) Close() {
+	c.stopSweep()
+	queuedFlushes.Set(0)
+}
+
+func (c *Collector) startSweep(ctx context.Context) {
+	c.nextSwept, c.stopSweep = iter.Pull2(c.objects.List(ctx, ""))
+}
+
+// Run runs cycles until ctx ends.
+func (c *Collector) Run(ctx context.Context) {
+	for lastError := ""; ; {
+		hasMore, err := c.RunCycle(ctx, time.Now())
+		if err != nil && ctx.Err() == nil {
+			if failedCycles.Inc(); err.Error() != lastError {
+				slog.Warn("garbage collection failed and will be retried", "error", err)
+			}
+			lastError = err.Error()
+		} else {
+			lastError = ""
+		}
+		if (err != nil || !hasMore) && !clock.Sleep(ctx, c.config.Interval) {
+			return
+		}
+	}
+}
+
+// RunCycle examines a bounded number of objects, and reports whether more are
+// due. Every call must get the same ctx.
+func (c *Collector) RunCycle(ctx context.Context, now time.Time) (hasMore bool, err error) {
+	// Candidates are discovered before the view is read, as the view requires.
+	if err := errors.Join(c.discoverHints(ctx), c.advanceSweep(ctx, now)); err != nil {
+		return false, err
+	}
+	if queuedFlushes.Set(float64(len(c.queue))); c.hasClaimed && !c.hasDueWork(now) {
+		return false, nil
+	}
+	if err := c.claimStore(ctx); err != nil {
+		return false, err
+	}
+	c.hasClaimed = true
+	v, err := readView(ctx, c.cluster)
+	if err != nil {
+		return false, err
+	}
+	if err := c.loadHints(ctx, v); err != nil {
+		return false, err
+	}
+	selected, hasMore := c.selectCandidates(now)
+	findings, err := c.examineObjects(ctx, v, slices.Collect(maps.Keys(selected)))
+	if err != nil {
+		return false, err
+	}
+	if err := c.deleteUnreachable(ctx, findings); err != nil {
+		return false, err
+	}
+	relocations := c.updateCandidates(v, selected, findings, now)
+	return hasMore, errors.Join(c.deleteFinishedHints(ctx), c.requestRelocations(ctx, v, relocations))
+}
+
+func (c *Collector) deleteUnreachable(ctx context.Context, findings []finding) error {
+	var names []string
+	var sizeBytes int64
+	for _, current := range findings {
+		if current.verdict == unreachable {
+			names, sizeBytes = append(names, current.name), sizeBytes+current.usage.Total
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	if err := c.objects.Delete(ctx, names); err != nil {
+		return err
+	}
+	deletedBytes.Add(float64(sizeBytes))
+	return nil
+}
+
+// updateCandidates applies the findings, and returns the objects that each node must compact.
+func (c *Collector) updateCandidates(v *view, selected map[string][]*candidate, findings []finding, now time.Time) map[cluster.JournalID][]string {
+	relocations := map[cluster.JournalID][]string{}
+	var sizeBytes int64
+	for _, current := range findings {
+		isDue := false
+		for _, waiting := range selected[current.name] {
+			waiting.isDone = current.verdict == retained || current.verdict == unreachable
+			waiting.notBefore = now.Add(c.config.Interval / 2)
+			if current.verdict == sparse && !waiting.wasSparse {
+				waiting.wasSparse, waiting.notBefore = true, now.Add(c.config.CompactionDelay)
+			} else if current.verdict == sparse {
+				isDue = true
+			}
+		}
+		if !isDue || sizeBytes >= maxRelocationBytes {
+			continue
+		}
+		sizeBytes += current.usage.Reachable
+		owners := map[cluster.JournalID]bool{}
+		for _, index := range current.index.ListRanges() {
+			if int(index) < len(v.state.Ranges) && v.state.IsOpen(v.state.Ranges[index].Owner) {
+				owners[v.state.Ranges[index].Owner] = true
+			}
+		}
+		for owner := range owners {
+			relocations[owner] = append(relocations[owner], current.name)
+		}
+	}
+	relocatedBytes.Add(float64(sizeBytes))
+	return relocations
+}
+
+func (c *Collector) deleteFinishedHints(ctx context.Context) error {
+	isDone := func(current *candidate) bool { return current.isDone }
+	c.swept.candidates = slices.DeleteFunc(c.swept.candidates, isDone)
+	var names []string
+	for name, flush := range c.queue {
+		if flush.candidates = slices.DeleteFunc(flush.candidates, isDone); flush.isLoaded && len(flush.candidates) == 0 {
+			names = append(names, name)
+			delete(c.queue, name)
+		}
+	}
+	if queuedFlushes.Set(float64(len(c.queue))); len(names) == 0 {
+		return nil
+	}
+	return c.objects.Delete(ctx, names)
+}
+
+func (c *Collector) requestRelocations(ctx context.Context, v *view, relocations map[cluster.JournalID][]string) error {
+	var calls sync.WaitGroup
+	failures := make([]error, len(relocations))
+	for index, owner := range slices.Collect(maps.Keys(relocations)) {
+		calls.Go(func() { failures[index] = c.cluster.Relocate(ctx, v.state.Journals[owner], relocations[owner]) })
+	}
+	calls.Wait()
+	return errors.Join(failures...)
+}

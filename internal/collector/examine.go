@@ -1,0 +1,97 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	maxConcurrentObjects = 4
+	// An object is compacted if less than sparseFraction of it is reachable. A
+	// sample with denseSampleFraction ends its examination early.
+	sparseFraction      = 2.0 / 3
+	denseSampleFraction = 0.85
+)
+
+type verdict int
+
+const (
+	retained    verdict = iota // Mostly reachable, already deleted, or damaged.
+	undecided                  // Its flush is not settled, or only a pinned root reaches it.
+	sparse                     // Reachable, but mostly garbage.
+	unreachable                // Proven.
+)
+
+type finding struct {
+	name    string
+	verdict verdict
+	index   *tree.ObjectIndex
+	usage   tree.Usage
+}
+
+func (c *Collector) examineObjects(ctx context.Context, v *view, names []string) ([]finding, error) {
+	findings := make([]finding, len(names))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentObjects)
+	for index, name := range names {
+		group.Go(func() (err error) {
+			result := &findings[index]
+			result.name = name
+			result.verdict, err = c.examineObject(ctx, v, result)
+			switch {
+			case errors.Is(err, objectstore.ErrNotFound):
+				result.verdict = retained
+			case series.HasCode(err, series.CodeDataLoss):
+				result.verdict = retained
+				slog.Warn("object is retained because it or a tree is unreadable; run phasordb verify", "object", name, "error", err)
+			default:
+				return err
+			}
+			return nil
+		})
+	}
+	return findings, group.Wait()
+}
+
+func (c *Collector) examineObject(ctx context.Context, v *view, result *finding) (_ verdict, err error) {
+	id, isPartial, ok := parseName(result.name)
+	switch {
+	case !ok:
+		return retained, nil
+	case !v.isSettled(id):
+		return undecided, nil
+	case isPartial:
+		return unreachable, nil
+	}
+	if result.index, err = c.store.ReadObjectIndex(ctx, result.name); err != nil {
+		return retained, err
+	}
+	isDense := func(usage tree.Usage) bool {
+		return float64(usage.Reachable) >= min(denseSampleFraction*float64(usage.Examined), sparseFraction*float64(usage.Total))
+	}
+	if result.usage, err = c.store.MeasureUsage(ctx, result.index, v.getCommittedRoots, isDense); err != nil {
+		return retained, err
+	}
+	if !result.usage.IsUnreachable() {
+		// Each compaction must reduce the total garbage, or two objects could make each other sparse forever.
+		if isDense(result.usage) || result.usage.Total-result.usage.Reachable <= result.usage.Ancestors {
+			return retained, nil
+		}
+		return sparse, nil
+	}
+	pinned, err := c.store.MeasureUsage(ctx, result.index, v.getPinnedRoots, func(usage tree.Usage) bool { return usage.Reachable > 0 })
+	if series.HasCode(err, series.CodeDataLoss) {
+		return undecided, nil // Until that root is released.
+	}
+	if err != nil || !pinned.IsUnreachable() {
+		return undecided, err
+	}
+	return unreachable, nil
+}

@@ -1,0 +1,81 @@
+package collector
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/phasordb/phasordb/internal/storage/wire"
+)
+
+// A marker is an object that names a cluster that uses the store, and holds the
+// config store revision of its latest collection.
+const (
+	markerPrefix     = "clusters/"
+	markerVersion    = 1
+	markerNameLength = len(markerPrefix) + 16
+	// restoredMarker belongs to no cluster, so it suspends collection until it is deleted.
+	restoredMarker = markerPrefix + "config-restored"
+)
+
+// ErrSuspended means that the config store may not know every root in the
+// object store, so that nothing can be proven unreachable.
+var ErrSuspended = errors.New("garbage collection is suspended")
+
+// claimStore fails if another cluster uses the object store, or if the config
+// store is older than an earlier collection. Otherwise it updates the marker.
+func (c *Collector) claimStore(ctx context.Context) error {
+	clusterID, err := c.readClusterID(ctx)
+	if err != nil {
+		return err
+	}
+	ownName := fmt.Sprintf("%s%016x", markerPrefix, clusterID)
+	var foreignName string
+	var revision uint64
+	for info, err := range c.objects.List(ctx, markerPrefix) {
+		switch {
+		case err != nil:
+			return err
+		case info.Name == ownName:
+			data, err := c.objects.ReadAt(ctx, info.Name, 0, int(info.Size))
+			if err != nil {
+				return err
+			}
+			decoder := wire.NewCheckedDecoder(data, markerVersion)
+			if revision = decoder.ReadUint64(); decoder.Finish() != nil {
+				return fmt.Errorf("%w: object %q is corrupt: %w", ErrSuspended, info.Name, decoder.Finish())
+			}
+		case len(info.Name) == markerNameLength || info.Name == restoredMarker:
+			foreignName = info.Name
+		}
+	}
+	state, err := c.cluster.ReadState(ctx) // After the marker, which another collector may just have written.
+	if err != nil {
+		return err
+	}
+	marker := wire.AppendChecksum(binary.LittleEndian.AppendUint64([]byte{markerVersion}, uint64(state.Revision)), 0)
+	if uint64(state.Revision) < revision {
+		if err := c.objects.Put(ctx, restoredMarker, marker); err != nil {
+			return err
+		}
+		foreignName = restoredMarker
+	}
+	if uint64(state.Revision) != revision {
+		if err := c.objects.Put(ctx, ownName, marker); err != nil {
+			return err
+		}
+	}
+	if foreignName != "" {
+		return fmt.Errorf("%w: object %q shows that the store holds data that this config store does not know; delete that object to give the data up", ErrSuspended, foreignName)
+	}
+	return nil
+}
+
+func (c *Collector) readClusterID(ctx context.Context) (uint64, error) {
+	state, err := c.cluster.ReadState(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return state.ClusterID, nil
+}

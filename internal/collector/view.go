@@ -1,0 +1,106 @@
+package collector
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+)
+
+// Pins is what a node may still read or commit.
+type Pins struct {
+	// SettledFlushes bounds the settled flushes: each with a lower number has
+	// either committed or can never commit.
+	SettledFlushes uint64
+	// Roots holds, for each range, the roots that a running or a future query or
+	// flush of the node can read, except those that are committed later.
+	Roots map[uint32][][]byte
+}
+
+// Cluster is the collector's access to the config store and the nodes.
+type Cluster interface {
+	// ReadState returns a state that includes every change committed before the call.
+	ReadState(ctx context.Context) (*cluster.State, error)
+	// GetPins fails unless the answer comes from the writer of journal.
+	GetPins(ctx context.Context, journal *cluster.Journal) (Pins, error)
+	// Relocate asks the writer of journal to copy the reachable blobs of its
+	// ranges out of the named objects.
+	Relocate(ctx context.Context, journal *cluster.Journal, names []string) error
+}
+
+// view is the evidence for one cycle. It applies only to objects whose flush
+// began before the view was read: it takes an unknown journal to be sealed.
+type view struct {
+	state          *cluster.State
+	settledFlushes map[cluster.JournalID]uint64
+	pinnedRoots    map[uint32][][]byte // Without the roots of state.
+}
+
+// readView depends on its order. A flush that settled before the state was read
+// is in that state or never will be. A root that the state no longer has was
+// pinned before the second round, or will never be read.
+func readView(ctx context.Context, source Cluster) (*view, error) {
+	v := &view{settledFlushes: map[cluster.JournalID]uint64{}, pinnedRoots: map[uint32][][]byte{}}
+	earlier, err := source.ReadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := visitPins(ctx, source, earlier, func(id cluster.JournalID, pins Pins) { v.settledFlushes[id] = pins.SettledFlushes }); err != nil {
+		return nil, err
+	}
+	if v.state, err = source.ReadState(ctx); err != nil {
+		return nil, err
+	}
+	return v, visitPins(ctx, source, v.state, func(_ cluster.JournalID, pins Pins) {
+		for index, roots := range pins.Roots {
+			for _, root := range roots {
+				isSame := func(other []byte) bool { return bytes.Equal(root, other) }
+				if !slices.ContainsFunc(v.getCommittedRoots(index), isSame) && !slices.ContainsFunc(v.pinnedRoots[index], isSame) {
+					v.pinnedRoots[index] = append(v.pinnedRoots[index], root)
+				}
+			}
+		}
+	})
+}
+
+// visitPins fails unless every node with an open journal answers. A node that
+// stays silent is fenced by the coordinators, which unblocks a later cycle.
+func visitPins(ctx context.Context, source Cluster, state *cluster.State, visit func(cluster.JournalID, Pins)) (failure error) {
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	for id, journal := range state.Journals {
+		if !state.IsOpen(id) {
+			continue
+		}
+		calls.Go(func() {
+			pins, err := source.GetPins(ctx, journal)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				failure = fmt.Errorf("get the pins of node %s: %w", journal.Node, err)
+			} else {
+				visit(id, pins)
+			}
+		})
+	}
+	calls.Wait()
+	return failure
+}
+
+// isSettled reports whether state shows the final outcome of a flush. A commit
+// requires an open journal.
+func (v *view) isSettled(id flushID) bool {
+	return !v.state.IsOpen(id.journal) || id.number < v.settledFlushes[id.journal]
+}
+
+func (v *view) getCommittedRoots(index uint32) [][]byte {
+	if int(index) >= len(v.state.Ranges) {
+		return nil
+	}
+	return [][]byte{v.state.Ranges[index].Root}
+}
+
+func (v *view) getPinnedRoots(index uint32) [][]byte { return v.pinnedRoots[index] }
