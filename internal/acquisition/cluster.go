@@ -1,0 +1,46 @@
+package acquisition
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/series"
+)
+
+// writerBufferBytes bounds the client's copy of the unacknowledged frames.
+const writerBufferBytes = 64 << 20
+
+// Cluster is the Destination that writes to PhasorDB. It connects at its first
+// use, so that collection can start while the cluster is down. It is not safe
+// for concurrent use.
+type Cluster struct {
+	Connect func(context.Context) (*client.Client, error)
+
+	client *client.Client
+	writer *client.Writer
+}
+
+// OpenStreams implements Destination.
+func (c *Cluster) OpenStreams(ctx context.Context, streams []series.Stream) (WriteFunc, error) {
+	if c.client == nil {
+		connected, err := c.Connect(ctx)
+		if err != nil {
+			return nil, err
+		}
+		c.client, c.writer = connected, connected.NewWriter(client.WriterOptions{MaxBufferedBytes: writerBufferBytes})
+	}
+	set, err := c.writer.NewStreamSet(streams)
+	if err != nil {
+		return nil, err
+	}
+	return func(ctx context.Context, times []int64, values []float64) (Ack, error) {
+		return set.Write(ctx, times, values)
+	}, nil
+}
+
+// Close releases the connections.
+func (c *Cluster) Close() {
+	if c.client != nil {
+		c.client.Close()
+	}
+}

@@ -1,0 +1,85 @@
+package acquisition
+
+import (
+	"maps"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/c37118"
+	"github.com/phasordb/phasordb/internal/c37118/c37118test"
+	"github.com/phasordb/phasordb/internal/storage/wire"
+)
+
+func TestAwkwardChannelNamesBecomeDistinctValidStreams(t *testing.T) {
+	config := &c37118.Config{DataRate: -4, Stations: []c37118.Station{
+		{
+			Name: "Bus 1/2\x00junk", IDCode: 3, NominalFrequency: 60, Format: c37118.FormatPolar, Latitude: 37.87, Longitude: float32(math.Inf(1)),
+			Phasors:  []c37118.Phasor{{Name: "IA   ", IsCurrent: true}, {Name: "IA"}, {Name: "   "}},
+			Analogs:  []c37118.Analog{{Name: "status#2"}, {Name: "status"}, {Name: "T \xb0C\a"}},
+			Digitals: [][16]string{{15: "Breaker  "}},
+		},
+		{Name: "Bus 1/2", Format: c37118.FormatFloatPhasors, Phasors: []c37118.Phasor{{Name: "V", Scale: c37118.Scale{Multiplier: 2.5}}}},
+	}}
+	streams := describeStreams(newStream("site", map[string]string{"owner": "grid"}), config)
+	var actual []string
+	for _, stream := range streams {
+		requireNoError(t, stream.Validate())
+		actual = append(actual, strings.TrimPrefix(stream.Name, "site/Bus 1_2"))
+	}
+	expected := []string{
+		"site/time_quality", "/status", "/IA.magnitude", "/IA.angle", "/IA.magnitude#2", "/IA.angle#2", "/phasor3.magnitude", "/phasor3.angle",
+		"/frequency", "/rocof", "/status#2", "/status#2#2", "/T _C_", "/digital1", "#2/status", "#2/V.real", "#2/V.imaginary", "#2/frequency", "#2/rocof",
+	}
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("the names are %q, expected %q", actual, expected)
+	}
+	expectedTags := map[string]string{
+		"owner": "grid", "device": "site", "rate": "0.25", "station": "Bus 1_2", "id_code": "3", "nominal_frequency": "60", "latitude": "37.87",
+		"kind": "magnitude", "unit": "A", "channel": "IA", "quantity": "current",
+	}
+	if !maps.Equal(streams[2].Tags, expectedTags) || streams[3].Tags["unit"] != "rad" || streams[13].Tags["bit15"] != "Breaker" || streams[15].Tags["scale"] != "2.5" {
+		t.Errorf("the tags are %v, %v, %v and %v", streams[2].Tags, streams[3].Tags, streams[13].Tags, streams[15].Tags)
+	}
+}
+
+func TestVersion1SpoolFixtureDecodes(t *testing.T) {
+	content, err := os.ReadFile("testdata/version1.spool")
+	requireNoError(t, err)
+	batches, err := decodeSpoolFile(content)
+	requireNoError(t, err)
+	device, config, err := decodeSource(batches[0].source)
+	requireNoError(t, err)
+	times, values := batches[0].decodeFrames(config, nil, nil)
+	expected := []float64{5, 1, 4, 0.5, 50.01, 0.02}
+	if device.Name != "site" || device.Tags["owner"] != "grid" || !slices.Equal(times, []int64{getFrameTime(1)}) || !slices.Equal(values, expected) {
+		t.Fatalf("the fixture has device %+v, times %v and values %v, expected values %v", device, times, values, expected)
+	}
+}
+
+// FuzzSpoolFile checks that a file with a correct checksum is rejected or gives valid writes.
+func FuzzSpoolFile(f *testing.F) {
+	for _, frameType := range []c37118.FrameType{c37118.TypeConfig2, c37118.TypeConfig3} {
+		next := batch{source: encodeSource(Device{Name: "site"}, frameType, c37118test.EncodeConfig(frameType, buildConfig(1, "VA")))}
+		next.appendFrame(1, c37118.Frame{Body: make([]byte, 10)})
+		content := encodeSpoolFile([]batch{next})
+		f.Add(content[:len(content)-wire.ChecksumBytes])
+	}
+	f.Fuzz(func(t *testing.T, content []byte) {
+		batches, _ := decodeSpoolFile(wire.AppendChecksum(slices.Clone(content), 0))
+		for _, next := range batches {
+			_, config, err := decodeSource(next.source)
+			requireNoError(t, err)
+			streams, names := describeStreams(newStream("site", nil), config), map[string]bool{}
+			for _, stream := range streams {
+				requireNoError(t, stream.Validate())
+				names[stream.Name] = true
+			}
+			if times, values := next.decodeFrames(config, nil, nil); len(times) != next.frameCount || len(values) != len(times)*len(names) {
+				t.Fatalf("%d frames gave %d times and %d values for %d distinct streams", next.frameCount, len(times), len(values), len(names))
+			}
+		}
+	})
+}

@@ -1,0 +1,28 @@
+# Buffering in the collector
+
+## Problem
+
+A PMU sends each frame once. The cluster can refuse writes for longer than a takeover: while its journal is full, or while
+it is down as a whole. A collector of 5,000 streams at 120 Hz receives 2.4 MB/s.
+
+## Options
+
+Only the last was built; the others were rejected by arithmetic.
+
+| Option | Outcome |
+| --- | --- |
+| Rely on the client's write buffer | 256 MiB last under 2 minutes, and then reception blocks. A restart loses all of it, and the collector cannot start while the cluster is down |
+| Write every frame to a local log, and send from the log | One path, and a kill loses least. But it writes 200 GB a day to a substation computer's disk, and a disk fault stops a healthy system |
+| Keep frames in memory, and spool those that stay unacknowledged for a second | No disk writes in normal operation. A disk fault matters only together with an outage. A kill during an outage loses about a second |
+
+## Details that mattered
+
+- Frames are buffered in the device's encoding with their configuration: 4 bytes for a float and not 8, and a spool file needs
+  no other state.
+- The sender does not wait for acknowledgements, so one stalled range does not delay the other streams. Entries that are
+  already submitted must therefore be spooled too. If a spool file joins submitted and unsubmitted entries, all of it is sent
+  again: repeating a suffix of the writes in order leaves the same final values.
+- The first version applied the CFG-3 factor and angle offset to float phasors. Wireshark applies them only to integers.
+  The standard's text was not available, so floats stay unconverted and the factors become tags, which loses nothing under either reading.
+- A damaged FRAMESIZE can claim 65,535 bytes, which is 24 s of a small PMU. The splitter looks past an incomplete frame for a
+  valid one with the known IDCODE, so only the damaged frame is lost and no later one is delayed.
