@@ -141,6 +141,8 @@ func (w *Writer) runSession(ctx context.Context, l *link, hello *pb.WriteHello) 
 		if err := conn.Receive(&response); err != nil {
 			return series.Errorf(series.CodeUnavailable, "connection to %s: %v", l.address, err)
 		}
+		// A refusal can pass the acknowledgement of a mutation that it counts as undecided.
+		response.DurableCount = max(response.DurableCount, durableCount)
 		if err := w.handleResponse(ctx, l, &response, response.DurableCount-durableCount); err != nil {
 			return err
 		}

@@ -136,19 +136,26 @@ func ValidateTimes(times []int64) error {
 // PointCount returns frames times columns.
 func (b *Block) PointCount() int { return len(b.Times) * b.columnCount }
 
-// Value returns the value at frame*columnCount + column.
-func (b *Block) Value(index int) float64 {
+// Gather fills values with the values at start, start+stride and so on. The
+// index of a value is frame*columnCount + column.
+func (b *Block) Gather(values []float64, start, stride int) {
+	encoded := b.values
 	if b.isFloat32 {
-		return float64(math.Float32frombits(binary.LittleEndian.Uint32(b.values[4*index:])))
+		for index := range values {
+			offset := 4 * (start + index*stride)
+			values[index] = float64(math.Float32frombits(binary.LittleEndian.Uint32(encoded[offset : offset+4])))
+		}
+		return
 	}
-	return math.Float64frombits(binary.LittleEndian.Uint64(b.values[8*index:]))
+	for index := range values {
+		offset := 8 * (start + index*stride)
+		values[index] = math.Float64frombits(binary.LittleEndian.Uint64(encoded[offset : offset+8]))
+	}
 }
 
 // Frames decodes the values. The result aliases b.Times.
 func (b *Block) Frames() Frames {
 	values := make([]float64, b.PointCount())
-	for index := range values {
-		values[index] = b.Value(index)
-	}
+	b.Gather(values, 0, 1)
 	return Frames{Times: b.Times, Values: values, ColumnCount: b.columnCount}
 }

@@ -25,17 +25,6 @@ type Step struct {
 // that succeeded, failed or has an unknown outcome. Steps are independent.
 type Decision func(*State) ([]Step, error)
 
-// CreateJournal adds an open journal. The caller must not evaluate it again
-// after it has seen the journal, which could recreate a deleted one.
-func CreateJournal(journal Journal) Decision {
-	return func(state *State) ([]Step, error) {
-		if state.Journals[journal.ID] != nil {
-			return nil, nil
-		}
-		return []Step{{Journal: &journal}}, nil
-	}
-}
-
 // updateJournals applies update to each journal that exists and that it changes.
 func updateJournals(ids []JournalID, update func(*Journal)) Decision {
 	return func(state *State) (steps []Step, _ error) {

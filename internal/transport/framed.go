@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -147,4 +148,11 @@ func (c *Conn) Close() {
 		socket = wrapper.NetConn() // Closing a TLS connection writes to it.
 	}
 	_ = socket.Close()
+}
+
+// Drain discards input until the peer closes the connection or timeout passes.
+// Closing with unread input would reset the connection, and lose the last frames sent.
+func (c *Conn) Drain(timeout time.Duration) {
+	_ = c.conn.SetReadDeadline(time.Now().Add(timeout))
+	_, _ = io.Copy(io.Discard, c.reader)
 }

@@ -16,7 +16,7 @@ const minRunFrames = 4
 // its memory. It is not safe for concurrent use.
 type Applier struct {
 	block  batch.Block
-	column []float64
+	values []float64
 }
 
 // Validate returns the number of points that mutation writes to a layout of
@@ -69,18 +69,16 @@ func (a *Applier) Apply(mutation *pb.Mutation, buffers []*memtable.Buffer) error
 func (a *Applier) appendPoints(buffers []*memtable.Buffer) {
 	times := a.block.Times
 	if len(times) < minRunFrames {
+		a.values = slices.Grow(a.values[:0], len(buffers))[:len(buffers)]
 		for frame, time := range times {
-			for column, buffer := range buffers {
-				buffer.AppendPoint(time, a.block.Value(frame*len(buffers)+column))
-			}
+			a.block.Gather(a.values, frame*len(buffers), 1)
+			memtable.AppendFrame(buffers, time, a.values)
 		}
 		return
 	}
-	a.column = slices.Grow(a.column[:0], len(times))[:len(times)]
+	a.values = slices.Grow(a.values[:0], len(times))[:len(times)]
 	for column, buffer := range buffers {
-		for frame := range a.column {
-			a.column[frame] = a.block.Value(frame*len(buffers) + column)
-		}
-		buffer.Append(times, a.column)
+		a.block.Gather(a.values, column, len(buffers))
+		buffer.Append(times, a.values)
 	}
 }

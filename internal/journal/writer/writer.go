@@ -58,14 +58,20 @@ func Start(ctx context.Context, config Config) *Writer {
 	return w
 }
 
-// TryAppend journals entries of size bytes if they are admitted. Otherwise it
-// returns the reason, and a channel that is closed when that may have changed.
-func (w *Writer) TryAppend(entries []protocol.Entry, size int64, completion func()) (<-chan struct{}, *series.Error) {
+// Append journals entries, which Admit has admitted.
+func (w *Writer) Append(entries []protocol.Entry, completion func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.appender.Append(entries, completion)
+}
+
+// Admit returns nil if size more bytes may be appended. Otherwise it returns
+// the reason, and a channel that is closed when that may have changed.
+func (w *Writer) Admit(size int64) (<-chan struct{}, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	admission := w.appender.Admit(size)
 	if admission == protocol.Admit {
-		w.appender.Append(entries, completion)
 		return nil, nil
 	}
 	group := w.config.Journal.Group

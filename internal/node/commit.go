@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+)
+
+// treeUpdate is the mutations of a range's flushed epoch up to sequence, to be
+// applied to the root of base.
+type treeUpdate struct {
+	base     *cluster.Range
+	deltas   deltaMap
+	sequence uint64
+}
+
+// commitUpdates writes the new trees, and then commits their roots, which
+// releases the journal records. It skips a range that has changed since its base.
+func (inc *incarnation) commitUpdates(updates []treeUpdate) (err error) {
+	defer func() { inc.flushHealth.record(err) }()
+	inputs := make([]tree.RangeUpdate, len(updates))
+	for position, update := range updates {
+		inputs[position] = tree.RangeUpdate{RangeState: tree.RangeState{Root: update.base.Root, Deltas: update.deltas},
+			Range: update.base.Index, Epoch: update.base.Flushed.Epoch, Sequence: update.sequence}
+	}
+	roots, err := inc.trees.Flush(inc.ctx, fmt.Sprintf("%v/%d", inc.journal.ID, inc.objectCount.Add(1)), inputs)
+	if err != nil {
+		return err
+	}
+	flushes := make([]cluster.Flush, len(updates))
+	for position, update := range updates {
+		flushes[position] = cluster.Flush{Base: update.base, Root: roots[position], Sequence: update.sequence}
+	}
+	if _, err := inc.Config.Update(inc.ctx, cluster.CommitFlushes(inc.journal.ID, flushes)); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(updates, func(update treeUpdate) bool { return len(update.deltas) > 0 }) {
+		inc.flushCount.Add(1) // The controller takes this as proof that the object store works.
+	}
+	return nil
+}
+
+// health records for how long flushes have been failing.
+type health struct {
+	mutex        sync.Mutex
+	failingSince time.Time
+	lastError    error
+}
+
+func (h *health) record(err error) {
+	if errors.Is(err, context.Canceled) || errors.Is(err, cluster.ErrFenced) {
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.lastError == nil && err != nil {
+		slog.Error("cannot flush; retrying", "error", err)
+		h.failingSince = time.Now()
+	}
+	h.lastError = err
+}
+
+func (h *health) getFailure() (time.Duration, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.lastError == nil {
+		return 0, nil
+	}
+	return time.Since(h.failingSince), h.lastError
+}

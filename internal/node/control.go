@@ -1,0 +1,54 @@
+package node
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+// controlService implements pbconnect.NodeServiceHandler.
+type controlService struct{ *node }
+
+func (s controlService) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.NodeStatus, error) {
+	inc, err := s.getIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	status := &pb.NodeStatus{Journal: uint64(inc.journal.ID), BufferedBytes: inc.buffers.sizeBytes(),
+		UnflushedJournalBytes: inc.flusher.unflushedBytes.Load(), ReplayedBytes: inc.replay.replayedBytes.Load(), FlushCount: inc.flushCount.Load()}
+	if duration, err := inc.flushHealth.getFailure(); err != nil {
+		status.FlushFailingMs, status.FlushError = max(duration.Milliseconds(), 1), err.Error()
+	}
+	inc.mutex.Lock()
+	defer inc.mutex.Unlock()
+	status.Revision, status.AcceptedPointCount = inc.revision, inc.pointCount
+	for index, owned := range inc.ranges {
+		status.Ranges, status.PointsPerSecond = append(status.Ranges, index), append(status.PointsPerSecond, owned.load.getRate())
+	}
+	return status, nil
+}
+
+func (s controlService) Flush(ctx context.Context, _ *pb.FlushRequest) (*pb.FlushResponse, error) {
+	inc, err := s.getIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	return &pb.FlushResponse{}, inc.flusher.flushAll(ctx)
+}
+
+func (s controlService) HandOff(_ context.Context, request *pb.HandOffRequest) (*pb.HandOffResponse, error) {
+	inc, err := s.getIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	if source := cluster.JournalID(request.Source); source != inc.journal.ID {
+		return nil, series.Errorf(series.CodeNotOwner, "node %s writes journal %v, not %v", s.config.Name, inc.journal.ID, source)
+	}
+	moves := make([]cluster.Move, len(request.Moves))
+	for position, move := range request.Moves {
+		moves[position] = cluster.Move{RangeEpoch: cluster.RangeEpoch{Range: move.Range, Epoch: move.Epoch}, Target: cluster.JournalID(move.Target)}
+	}
+	return &pb.HandOffResponse{}, inc.handOff(moves)
+}

@@ -1,0 +1,135 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/cluster"
+)
+
+const (
+	flushCheckInterval = 100 * time.Millisecond
+	flushRetryDelay    = 500 * time.Millisecond
+	// minFlushGap limits the flushes that cannot lower what triggered them.
+	minFlushGap = time.Second
+)
+
+// flusher flushes the node's own writes.
+type flusher struct {
+	*incarnation
+	isLarge        clock.Signal
+	unflushedBytes atomic.Int64 // In the journal.
+
+	flushMutex sync.Mutex
+	dueAt      time.Time // Zero while nothing is unflushed.
+	nextDelay  time.Duration
+	notBefore  time.Time
+}
+
+func newFlusher(inc *incarnation) *flusher {
+	// Nodes that start together flush at different times.
+	interval := inc.config.FlushInterval
+	return &flusher{incarnation: inc, isLarge: clock.NewSignal(), nextDelay: interval/10 + rand.N(interval*9/10+1)}
+}
+
+func (f *flusher) countWrite(journalBytes int64) {
+	if f.unflushedBytes.Add(journalBytes); f.isBufferLarge() {
+		f.isLarge.Notify()
+	}
+}
+
+func (f *flusher) isBufferLarge() bool { return f.buffers.activeBytes.Load() >= f.buffers.limitBytes/2 }
+
+func (f *flusher) run() {
+	ticker := time.NewTicker(flushCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-f.ctx.Done():
+			return
+		case <-ticker.C:
+		case <-f.isLarge:
+		}
+		f.flushMutex.Lock()
+		if f.isDue(time.Now()) {
+			_ = f.flush() // It fails only when the incarnation ends.
+		}
+		f.flushMutex.Unlock()
+	}
+}
+
+func (f *flusher) isDue(now time.Time) bool {
+	unflushed := f.unflushedBytes.Load()
+	if unflushed == 0 || now.Before(f.notBefore) {
+		return false
+	}
+	if f.dueAt.IsZero() {
+		f.dueAt = now.Add(f.nextDelay)
+	}
+	if now.After(f.dueAt) || f.isBufferLarge() {
+		return true
+	}
+	// Above half of the quota, the journals that hold more than their share of
+	// that half flush. Near the quota, all do.
+	usage := f.writer.GetUsage()
+	return usage != nil && usage.UsedBytes >= usage.QuotaBytes/2 &&
+		(unflushed >= usage.QuotaBytes/2/max(usage.WriterCount, 1) || usage.UsedBytes >= usage.QuotaBytes/10*8)
+}
+
+// flushAll returns when every earlier acknowledged write is in tree storage.
+func (f *flusher) flushAll(ctx context.Context) error {
+	if _, err := f.Config.WaitUntil(ctx, func(state *cluster.State) bool { return len(f.replay.listPending(state)) == 0 }); err != nil {
+		return err
+	}
+	f.flushMutex.Lock()
+	defer f.flushMutex.Unlock()
+	return f.flush()
+}
+
+// flush retries until the buffered mutations are committed. It leaves out the
+// ranges with inherited slices, which must be flushed first. It requires flushMutex.
+func (f *flusher) flush() error {
+	var frozen map[*rangeBuffer]deltaMap
+	var sequence uint64
+	var flushedBytes int64
+	var isComplete bool
+	if err := f.closeSegment(func(last uint64) {
+		state := f.Config.Snapshot()
+		frozen, isComplete = f.buffers.freeze(func(key cluster.RangeEpoch) bool { return state.Ranges[key.Range].Flushed.Epoch == key.Epoch })
+		sequence, flushedBytes = last, f.unflushedBytes.Load()
+	}); err != nil {
+		return err
+	}
+	f.dueAt, f.nextDelay = time.Now().Add(f.config.FlushInterval), f.config.FlushInterval
+	for {
+		var updates []treeUpdate
+		state := f.Config.Snapshot()
+		for r, deltas := range frozen {
+			if base := state.Ranges[r.Range]; base.Epoch == r.Epoch && base.Flushed.Sequence < sequence {
+				updates = append(updates, treeUpdate{base, deltas, sequence})
+			}
+		}
+		if len(updates) == 0 {
+			break
+		}
+		slices.SortFunc(updates, func(a, b treeUpdate) int { return cmp.Compare(a.base.Index, b.base.Index) })
+		if f.commitUpdates(updates) != nil && !clock.Sleep(f.ctx, flushRetryDelay) {
+			return cluster.ErrFenced
+		}
+	}
+	f.buffers.dropFrozen(frozen)
+	if !isComplete {
+		f.notBefore = time.Now().Add(minFlushGap)
+		return nil
+	}
+	if f.unflushedBytes.Add(-flushedBytes) == 0 {
+		f.dueAt = time.Time{}
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/writer"
+	"github.com/phasordb/phasordb/series"
+)
+
+// incarnation is the life of one journal. It ends when the journal is sealed,
+// and all of its buffers are then discarded: survivors replay them.
+type incarnation struct {
+	*node
+	journal *cluster.Journal
+	ctx     context.Context
+	stop    context.CancelFunc
+	writer  *writer.Writer
+	buffers *bufferSet
+	flusher *flusher
+	replay  *replayer
+
+	objectCount atomic.Uint64
+	flushCount  atomic.Int64
+	flushHealth health
+
+	// mutex makes the ownership check of a write atomic with its position in the
+	// journal. It precedes the mutexes of writer and buffers.
+	mutex    sync.Mutex
+	revision int64
+	ranges   map[uint32]*ownedRange
+	// version changes when a range stops being served or a stream is deleted,
+	// which invalidates what a boundLayout has checked.
+	version       uint64
+	rangesChanged clock.Broadcast
+	producers     map[uint64]*writeSession
+	loadTick      int
+	pointCount    int64
+}
+
+// ownedRange is one epoch of a range on this node.
+type ownedRange struct {
+	cluster.RangeEpoch
+	// isServed is cleared, with the incarnation's mutex held, before a handoff.
+	// It is never set again.
+	isServed atomic.Bool
+	buffer   *rangeBuffer
+
+	// The incarnation's mutex guards these fields.
+	isDescribed map[series.StreamID]bool
+	load        loadMeter
+}
+
+func startIncarnation(n *node, journal *cluster.Journal) *incarnation {
+	inc := &incarnation{node: n, journal: journal, buffers: newBufferSet(n.config.BufferLimitBytes),
+		ranges: map[uint32]*ownedRange{}, version: 1, producers: map[uint64]*writeSession{}}
+	inc.ctx, inc.stop = context.WithCancel(context.Background())
+	inc.writer = writer.Start(inc.ctx, writer.Config{Journal: journal, Dialer: n.Dialer, GetState: n.Config.Snapshot, OnSealed: inc.stop})
+	inc.flusher, inc.replay = newFlusher(inc), newReplayer(inc)
+	go n.Config.Follow(inc.ctx, inc.applyState)
+	go inc.flusher.run()
+	go inc.replay.run()
+	go clock.Repeat(inc.ctx, loadTickInterval, inc.advanceLoad)
+	return inc
+}
+
+// applyState starts to serve the ranges that were assigned to this node, and
+// drops those that it has handed off. A range accepts writes before its replay.
+func (inc *incarnation) applyState(state *cluster.State) {
+	if !state.IsOpen(inc.journal.ID) {
+		inc.stop()
+		return
+	}
+	var assigned []*cluster.Range
+	for _, record := range state.Ranges {
+		if record.Owner == inc.journal.ID {
+			assigned = append(assigned, record)
+		}
+	}
+	inc.mutex.Lock()
+	defer inc.mutex.Unlock()
+	for index, owned := range inc.ranges {
+		if state.Ranges[index].Epoch != owned.Epoch {
+			owned.isServed.Store(false)
+			inc.version++
+			inc.buffers.remove(owned.buffer)
+			delete(inc.ranges, index)
+		}
+	}
+	for _, record := range assigned {
+		if inc.ranges[record.Index] == nil {
+			key := cluster.RangeEpoch{Range: record.Index, Epoch: record.Epoch}
+			owned := &ownedRange{RangeEpoch: key, buffer: inc.buffers.add(key), isDescribed: map[series.StreamID]bool{}}
+			owned.isServed.Store(true)
+			inc.ranges[record.Index] = owned
+		}
+		if len(record.Pending) > 0 {
+			inc.replay.hasWork.Notify()
+		}
+	}
+	inc.revision = state.Revision
+	inc.rangesChanged.Notify()
+}
+
+// waitForRanges calls isSettled, with the mutex held, after each change of the
+// served ranges, until it returns true or ctx ends.
+func (inc *incarnation) waitForRanges(ctx context.Context, isSettled func() bool) {
+	inc.mutex.Lock()
+	defer inc.mutex.Unlock()
+	for !isSettled() && ctx.Err() == nil && inc.ctx.Err() == nil {
+		changed := inc.rangesChanged.Next()
+		inc.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-inc.ctx.Done():
+		}
+		inc.mutex.Lock()
+	}
+}
+
+// closeSegment ends the journal's segment, and runs action with its last
+// sequence number, after the earlier mutations are applied and before the later ones.
+func (inc *incarnation) closeSegment(action func(last uint64)) error {
+	done := make(chan struct{})
+	inc.writer.CloseSegment(func(last uint64) {
+		action(last)
+		close(done)
+	})
+	select {
+	case <-done:
+		return nil
+	case <-inc.ctx.Done():
+		return cluster.ErrFenced
+	}
+}

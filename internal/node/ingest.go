@@ -1,0 +1,226 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	maxSessionColumns     = 1 << 20
+	maxSessionLayoutBytes = 256 << 20
+	// A write waits this long for space before it is refused, so that a short
+	// shortage is backpressure and not a reconnect.
+	admissionTimeout = time.Second
+	memoryPollDelay  = 2 * time.Millisecond
+	// refusalTimeout bounds the wait for earlier mutations before a refusal, and
+	// the wait for the client to read it.
+	refusalTimeout = time.Second
+)
+
+// writeSession is one connection of a producer. It accepts mutations in order
+// until its first refusal, so that a retry cannot be overtaken.
+type writeSession struct {
+	inc        *incarnation
+	conn       *transport.Conn
+	generation uint64
+	// isSuperseded is guarded by the incarnation's mutex.
+	isSuperseded bool
+
+	layouts     map[uint64]*boundLayout
+	columnCount int
+	layoutBytes int
+	validator   record.Applier
+
+	acceptedCount uint64
+	durableCount  atomic.Uint64
+}
+
+// pendingMutation is a validated mutation of a request.
+type pendingMutation struct {
+	mutation   *pb.Mutation
+	layout     *boundLayout
+	pointCount int
+}
+
+func (n *node) serveWrites(ctx context.Context, conn *transport.Conn) {
+	var hello pb.WriteHello
+	inc, err := n.getIncarnation()
+	if err != nil || conn.Receive(&hello) != nil {
+		return
+	}
+	defer context.AfterFunc(inc.ctx, conn.Close)()
+	session := &writeSession{inc: inc, conn: conn, generation: hello.Generation, layouts: map[uint64]*boundLayout{}}
+	if !inc.registerSession(hello.Producer, session) {
+		return
+	}
+	defer inc.unregisterSession(hello.Producer, session)
+	conn.Send(&pb.WriteResponse{})
+	for err == nil {
+		var request pb.WriteRequest
+		if err = conn.Receive(&request); err == nil {
+			err = session.handle(ctx, &request)
+		}
+	}
+	if _, isRefusal := errors.AsType[*series.Error](err); isRefusal {
+		session.refuse(err)
+	}
+}
+
+// registerSession ends the producer's older session. A client sends mutations
+// only after the greeting, so only live sessions need to be remembered.
+func (inc *incarnation) registerSession(producer uint64, session *writeSession) bool {
+	inc.mutex.Lock()
+	defer inc.mutex.Unlock()
+	if previous := inc.producers[producer]; previous != nil {
+		if previous.generation >= session.generation {
+			return false
+		}
+		previous.isSuperseded = true
+		previous.conn.Close()
+	}
+	inc.producers[producer] = session
+	return true
+}
+
+func (inc *incarnation) unregisterSession(producer uint64, session *writeSession) {
+	inc.mutex.Lock()
+	defer inc.mutex.Unlock()
+	if inc.producers[producer] == session {
+		delete(inc.producers, producer)
+	}
+}
+
+// handle journals all mutations of a request, or none.
+func (s *writeSession) handle(ctx context.Context, request *pb.WriteRequest) error {
+	if err := s.defineLayouts(ctx, request); err != nil || len(request.Mutations) == 0 {
+		return err
+	}
+	mutations := make([]pendingMutation, len(request.Mutations))
+	var size int64
+	for position, received := range request.Mutations {
+		layout := s.layouts[received.Layout]
+		if layout == nil || received.Kind == pb.Mutation_KIND_DESCRIBE || received.Streams != nil {
+			return series.Errorf(series.CodeInvalid, "mutation of kind %v uses the undefined layout %d or carries metadata", received.Kind, received.Layout)
+		}
+		pointCount, err := s.validator.Validate(received, len(layout.ids))
+		if err != nil {
+			return err
+		}
+		mutationBytes := received.SizeVT()
+		if mutationBytes > maxLayoutBytes {
+			return series.Errorf(series.CodeTooLarge, "mutation has %d bytes, limit is %d", mutationBytes, maxLayoutBytes)
+		}
+		mutations[position], size = pendingMutation{received, layout, pointCount}, size+int64(mutationBytes)
+	}
+	var timeout <-chan time.Time
+	for {
+		progressed, err := s.tryAppend(mutations, size)
+		if err == nil || series.HasCode(err, series.CodeNotOwner) {
+			return err
+		}
+		if timeout == nil {
+			timeout = time.After(admissionTimeout)
+		}
+		var poll <-chan time.Time
+		if progressed == nil {
+			poll = time.After(memoryPollDelay)
+		}
+		select {
+		case <-progressed:
+		case <-poll:
+		case <-timeout:
+			return err
+		}
+	}
+}
+
+func (s *writeSession) defineLayouts(ctx context.Context, request *pb.WriteRequest) (err error) {
+	if request.ResetLayouts {
+		clear(s.layouts)
+		s.columnCount, s.layoutBytes = 0, 0
+	}
+	for _, message := range request.Layouts {
+		s.columnCount += max(len(message.Columns), 1)
+		if s.layoutBytes += message.SizeVT(); s.columnCount > maxSessionColumns || s.layoutBytes > maxSessionLayoutBytes {
+			return series.Errorf(series.CodeTooLarge, "connection has layouts of %d columns and %d bytes, limits are %d and %d",
+				s.columnCount, s.layoutBytes, maxSessionColumns, maxSessionLayoutBytes)
+		}
+		if s.layouts[message.Id], err = s.inc.bindLayout(ctx, message); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tryAppend checks ownership and space, and assigns the journal positions. With
+// a refusal for journal space, it returns a channel that signals progress.
+func (s *writeSession) tryAppend(mutations []pendingMutation, size int64) (<-chan struct{}, error) {
+	inc := s.inc
+	inc.mutex.Lock()
+	defer inc.mutex.Unlock()
+	if s.isSuperseded {
+		return nil, series.Errorf(series.CodeNotOwner, "the producer has a newer connection")
+	}
+	for _, pending := range mutations {
+		if err := pending.layout.checkServed(inc.version); err != nil {
+			return nil, err
+		}
+	}
+	if buffered := inc.buffers.sizeBytes(); buffered >= inc.buffers.limitBytes {
+		return nil, series.Errorf(series.CodeOverloaded, "node %s buffers %d unflushed bytes, limit is %d", inc.config.Name, buffered, inc.buffers.limitBytes)
+	}
+	if progressed, err := inc.writer.Admit(size); err != nil {
+		return progressed, err
+	}
+
+	entries, bound := make([]protocol.Entry, 0, len(mutations)), make([]boundMutation, 0, len(mutations))
+	add := func(layout *boundLayout, mutation *pb.Mutation) {
+		entries = append(entries, protocol.Entry{Layout: layout.journaled, Mutation: mutation})
+		bound = append(bound, boundMutation{mutation, layout.buffers})
+	}
+	for _, pending := range mutations {
+		switch pending.mutation.Kind {
+		case pb.Mutation_KIND_POINTS:
+			if description := pending.layout.describe(inc.version); description != nil {
+				add(pending.layout, description)
+			}
+			inc.countPoints(pending.layout, pending.pointCount)
+		case pb.Mutation_KIND_DELETE_STREAM:
+			pending.layout.forgetDescriptions()
+			inc.version++
+		}
+		add(pending.layout, pending.mutation)
+	}
+	s.acceptedCount += uint64(len(mutations))
+	durableCount := s.acceptedCount
+	inc.writer.Append(entries, func() {
+		// The mutations are visible before they are acknowledged.
+		inc.buffers.apply(bound, size)
+		inc.flusher.countWrite(size)
+		s.conn.Send(&pb.WriteResponse{DurableCount: durableCount})
+		s.durableCount.Store(durableCount)
+	})
+	return nil, nil
+}
+
+// refuse sends the last response, after the acknowledgements of the accepted mutations.
+func (s *writeSession) refuse(cause error) {
+	for deadline := time.Now().Add(refusalTimeout); s.durableCount.Load() < s.acceptedCount && time.Now().Before(deadline); {
+		time.Sleep(200 * time.Microsecond)
+	}
+	response := &pb.WriteResponse{DurableCount: s.durableCount.Load(), Refusal: pb.NewError(cause)}
+	response.Refusal.MayBeStored = response.DurableCount < s.acceptedCount
+	if notOwner, ok := errors.AsType[*notOwnerError](cause); ok {
+		response.RefusedRanges = notOwner.ranges
+	}
+	s.conn.Send(response)
+	s.conn.Drain(refusalTimeout)
+}

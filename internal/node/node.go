@@ -1,0 +1,151 @@
+// Package node is the storage node role. A node owns ranges: it journals their
+// writes, buffers them, flushes them to tree storage, replays the slices that
+// it inherits, and supplies snapshots to queries. It stores nothing locally.
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/clusterstatus"
+	"github.com/phasordb/phasordb/internal/httpapi"
+	"github.com/phasordb/phasordb/internal/journal/group"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/placement"
+	"github.com/phasordb/phasordb/internal/query"
+	"github.com/phasordb/phasordb/internal/server"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Config describes a node.
+type Config struct {
+	Name    string
+	Objects objectstore.Store
+	// JournalGroup is empty to choose the least used group.
+	JournalGroup  string
+	FlushInterval time.Duration
+	// A flush starts at half of BufferLimitBytes, and writes are refused at the limit.
+	BufferLimitBytes int64
+	CacheBytes       int64
+}
+
+// node is what outlives an incarnation.
+type node struct {
+	*server.Environment
+	config      Config
+	trees       *tree.Store
+	sliceReader *group.SliceReader
+	current     atomic.Pointer[incarnation]
+}
+
+// Run runs a node. When ctx ends, it hands its ranges to other nodes and returns.
+func Run(ctx context.Context, env *server.Environment, config Config) error {
+	if err := env.Config.Load(ctx); err != nil {
+		return err
+	}
+	n := &node{Environment: env, config: config,
+		trees: tree.NewStore(config.Objects, config.CacheBytes), sliceReader: group.NewSliceReader(env.Dialer)}
+	options := transport.HandlerOptions()
+	env.Mux.Handle(transport.WritePath, transport.FramedHandler(n.serveWrites))
+	env.Mux.Handle(pbconnect.NewRoutingServiceHandler(routingService{env.Config}, options))
+	env.Mux.Handle(pbconnect.NewNodeServiceHandler(controlService{n}, options))
+	env.Mux.Handle(pbconnect.NewQueryServiceHandler(query.NewService(snapshotSource{n}, n.trees), options))
+	env.Mux.Handle(pbconnect.NewStatusServiceHandler(clusterstatus.NewService(config.Name, env.Config, env.Dialer), options))
+
+	// The HTTP API is a client of the cluster, which this node bootstraps.
+	self, err := client.Connect(ctx, env.Dialer.URL(env.Address), client.Options{})
+	if err != nil {
+		return fmt.Errorf("reach this node at its advertised address: %w", err)
+	}
+	defer self.Close()
+	httpapi.Register(env.Mux, self)
+	env.SetReady()
+
+	for ctx.Err() == nil {
+		if err := n.runIncarnation(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runIncarnation opens a journal, and serves until it is sealed or ctx ends.
+func (n *node) runIncarnation(ctx context.Context) error {
+	journal, err := n.createJournal(ctx)
+	if err != nil {
+		return err
+	}
+	slog.Info("opened a journal", "journal", journal.ID, "group", journal.Group)
+	current := startIncarnation(n, journal)
+	defer current.stop()
+	n.current.Store(current)
+	select {
+	case <-ctx.Done():
+		current.drain()
+	case <-current.ctx.Done():
+		slog.Warn("the journal was sealed; rejoining without ranges", "journal", journal.ID)
+		if _, err := current.flushHealth.getFailure(); err != nil {
+			n.waitForObjectStore(ctx)
+		}
+	}
+	return nil
+}
+
+func (n *node) createJournal(ctx context.Context) (*cluster.Journal, error) {
+	for ctx.Err() == nil {
+		journal := cluster.Journal{ID: cluster.JournalID(max(rand.Uint64(), 1)), Node: n.config.Name, Address: n.Address}
+		state, err := n.Config.WaitUntil(ctx, func(state *cluster.State) bool {
+			if journal.Group = n.config.JournalGroup; journal.Group == "" {
+				journal.Group = placement.ChooseGroup(state, rand.Int())
+			}
+			return state.IsGroupAvailable(journal.Group)
+		})
+		if err == nil {
+			err = n.Config.Commit(ctx, state, []cluster.Step{{Journal: &journal}})
+		}
+		if err == nil {
+			// If a retry found the journal already created, the mirror may not show it yet.
+			waitContext, cancel := context.WithTimeout(ctx, time.Second)
+			state, err = n.Config.WaitUntil(waitContext, func(state *cluster.State) bool { return state.Journals[journal.ID] != nil })
+			cancel()
+		}
+		if err == nil {
+			return state.Journals[journal.ID], nil
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// waitForObjectStore keeps a node that was sealed because it could not flush
+// from receiving ranges again.
+func (n *node) waitForObjectStore(ctx context.Context) {
+	name := "probe/" + n.config.Name
+	for {
+		err := n.config.Objects.Put(ctx, name, []byte{0})
+		if err == nil {
+			_ = n.config.Objects.Delete(ctx, []string{name}) // A leftover has one byte, and is reused.
+			return
+		}
+		if slog.Error("waiting for the object store before rejoining", "error", err); !clock.Sleep(ctx, time.Second) {
+			return
+		}
+	}
+}
+
+// getIncarnation returns the incarnation that is running.
+func (n *node) getIncarnation() (*incarnation, error) {
+	if current := n.current.Load(); current != nil && current.ctx.Err() == nil {
+		return current, nil
+	}
+	return nil, series.Errorf(series.CodeNotOwner, "node %s has no open journal", n.config.Name)
+}

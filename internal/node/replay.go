@@ -1,0 +1,129 @@
+package node
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/segment"
+)
+
+const (
+	// A step reads about replayStepBytes, and then flushes. This memory is apart
+	// from the buffer limit: new writes cannot flush before the replay ends, so
+	// they must not be able to starve it.
+	replayStepBytes    = 48 << 20
+	maxConcurrentReads = 6
+	replayRetryDelay   = 250 * time.Millisecond
+)
+
+// replayer moves the inherited slices of the node's ranges into tree storage.
+type replayer struct {
+	*incarnation
+	hasWork       clock.Signal
+	replayedBytes atomic.Int64
+
+	queueMutex sync.Mutex
+	isAwaited  map[uint32]bool
+	hasFailed  map[uint32]bool
+}
+
+func newReplayer(inc *incarnation) *replayer {
+	return &replayer{incarnation: inc, hasWork: clock.NewSignal(), isAwaited: map[uint32]bool{}, hasFailed: map[uint32]bool{}}
+}
+
+// prioritize moves a range that a query waits for to the front.
+func (r *replayer) prioritize(index uint32) {
+	r.queueMutex.Lock()
+	defer r.queueMutex.Unlock()
+	r.isAwaited[index] = true
+}
+
+// listPending returns the ranges to replay: awaited ones first, failed ones last.
+func (r *replayer) listPending(state *cluster.State) []*cluster.Range {
+	r.queueMutex.Lock()
+	defer r.queueMutex.Unlock()
+	var awaited, others, failed []*cluster.Range
+	for _, record := range state.Ranges {
+		switch {
+		case record.Owner != r.journal.ID:
+		case len(record.Pending) == 0:
+			delete(r.isAwaited, record.Index)
+		case r.hasFailed[record.Index]:
+			failed = append(failed, record)
+		case r.isAwaited[record.Index]:
+			awaited = append(awaited, record)
+		default:
+			others = append(others, record)
+		}
+	}
+	return slices.Concat(awaited, others, failed)
+}
+
+func (r *replayer) run() {
+	for r.hasWork.Wait(r.ctx) {
+		for r.ctx.Err() == nil {
+			state := r.Config.Snapshot()
+			pending := r.listPending(state)
+			if len(pending) == 0 {
+				break
+			}
+			if updates := r.readStep(state, pending); len(updates) == 0 || r.commitUpdates(updates) != nil {
+				clock.Sleep(r.ctx, replayRetryDelay)
+			}
+		}
+	}
+}
+
+// readStep reads from the first pending slice of as many ranges as fit in a step.
+func (r *replayer) readStep(state *cluster.State, pending []*cluster.Range) []treeUpdate {
+	var stepBytes atomic.Int64
+	hasRoom := func(size int) bool {
+		r.replayedBytes.Add(int64(size))
+		return stepBytes.Add(int64(size)) < replayStepBytes
+	}
+	updates := make([]treeUpdate, len(pending))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentReads)
+	for position, record := range pending {
+		group.Go(func() error {
+			if hasRoom(0) {
+				var err error
+				updates[position], err = r.readRange(state, record, hasRoom)
+				r.recordRead(record.Index, err)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // A range that fails must not hold back the others.
+	return slices.DeleteFunc(updates, func(update treeUpdate) bool { return update.base == nil })
+}
+
+func (r *replayer) readRange(state *cluster.State, record *cluster.Range, hasRoom func(int) bool) (treeUpdate, error) {
+	blocks, last, err := r.sliceReader.Read(r.ctx, state, record.Index, hasRoom)
+	if err != nil {
+		return treeUpdate{}, err
+	}
+	deltas := deltaMap{}
+	for _, block := range blocks {
+		if err := segment.AppendDeltas(deltas, block); err != nil {
+			return treeUpdate{}, err
+		}
+	}
+	return treeUpdate{record, deltas, last}, nil
+}
+
+func (r *replayer) recordRead(index uint32, err error) {
+	r.queueMutex.Lock()
+	defer r.queueMutex.Unlock()
+	if err != nil && !r.hasFailed[index] && r.ctx.Err() == nil {
+		slog.Error("cannot replay a range; retrying", "range", index, "error", err)
+	}
+	r.hasFailed[index] = err != nil
+}
