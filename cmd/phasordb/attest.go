@@ -1,0 +1,23 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/transport"
+)
+
+type attestCommand struct {
+	Replica string `arg:"" help:"The address (HOST:PORT) of the journal replica. If its disk lacks a write that it acknowledged, that write can be lost."`
+}
+
+func (c *attestCommand) Run(ctx context.Context) error {
+	response, err := transport.NewClient(transport.NewDialer(nil, ""), c.Replica, pbconnect.NewJournalServiceClient).Attest(ctx, &pb.AttestRequest{})
+	if err != nil {
+		return fmt.Errorf("attest replica %s: %w", c.Replica, transport.FromRPCError(err))
+	}
+	fmt.Printf("Replica %s now votes on %d more journals.\n", c.Replica, response.JournalCount)
+	return nil
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/coordinator"
+	"github.com/phasordb/phasordb/internal/server"
+)
+
+const maxRangeCount = 1 << 17
+
+type coordinatorCommand struct {
+	Server          serverFlags       `embed:"" set:"listen=127.0.0.1:8430"`
+	Name            string            `default:"coordinator" help:"The name of this member in --peers."`
+	DataDir         string            `placeholder:"DIR" help:"The directory of the embedded etcd member. Without it, --etcd names an external etcd."`
+	EtcdListen      string            `default:"127.0.0.1:8379" help:"The address at which the embedded member serves clients."`
+	PeerListen      string            `default:"127.0.0.1:8380" help:"The address at which the embedded member serves its peers."`
+	Peers           map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT" help:"The peer address of every member, this one included. The default is this member alone."`
+	ElectionTimeout time.Duration     `default:"300ms" help:"The silence after which the embedded members replace their leader."`
+	Ranges          int               `default:"16384" help:"The number of hash ranges, fixed when the cluster is created. Use 256 for each node of the largest planned size."`
+}
+
+func (c *coordinatorCommand) Run(ctx context.Context) error {
+	if c.Ranges < 1 || c.Ranges > maxRangeCount {
+		return fmt.Errorf("--ranges is %d, expected 1 to %d", c.Ranges, maxRangeCount)
+	}
+	config := coordinator.Config{RangeCount: c.Ranges}
+	switch {
+	case c.DataDir != "":
+		if len(c.Peers) == 0 {
+			c.Peers = map[string]string{c.Name: c.PeerListen}
+		}
+		if len(c.Server.Etcd) == 0 {
+			c.Server.Etcd = []string{c.EtcdListen}
+		}
+		config.Etcd = &coordinator.EtcdConfig{Name: c.Name, DataDirectory: c.DataDir, ClientListen: c.EtcdListen,
+			PeerListen: c.PeerListen, Peers: c.Peers, ElectionTimeout: c.ElectionTimeout}
+	case len(c.Server.Etcd) == 0:
+		return fmt.Errorf("pass --data-dir to run an embedded etcd member, or --etcd to use an external etcd")
+	}
+	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error { return coordinator.Run(ctx, env, config) })
+}

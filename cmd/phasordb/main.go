@@ -1,0 +1,27 @@
+// Command phasordb runs the servers of PhasorDB, and its client commands.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+type commands struct {
+	Coordinator coordinatorCommand `cmd:"" group:"Servers" help:"Run a coordinator: a member of the config store, and the controller."`
+	Journal     journalCommand     `cmd:"" group:"Servers" help:"Run a journal replica."`
+	Node        nodeCommand        `cmd:"" group:"Servers" help:"Run a storage node."`
+
+	Attest attestCommand `cmd:"" group:"Operations" help:"Declare that a restarted journal replica's disk is intact, to unblock a takeover."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	parsed := kong.Parse(&commands{}, kong.Name("phasordb"), kong.Description("A distributed time-series store for synchrophasor data."),
+		kong.BindTo(ctx, (*context.Context)(nil)), kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))
+	parsed.FatalIfErrorf(parsed.Run())
+}

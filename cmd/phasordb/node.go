@@ -1,0 +1,36 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/node"
+	"github.com/phasordb/phasordb/internal/server"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
+)
+
+type nodeCommand struct {
+	Server        serverFlags   `embed:"" set:"listen=127.0.0.1:8420"`
+	Name          string        `help:"The name of the node in status reports. The default is its address."`
+	ObjectStore   string        `required:"" placeholder:"URL" help:"The tree storage that all nodes share: a file:// or s3:// URL."`
+	JournalGroup  string        `placeholder:"NAME" help:"The journal group to use. The default is the one with the fewest nodes."`
+	FlushInterval time.Duration `default:"5m" help:"The longest time for which a write stays only in the journal."`
+	BufferLimit   byteSize      `default:"512MiB" help:"The memory for unflushed writes. A flush starts at half of it, and writes are refused at the limit."`
+	CacheSize     byteSize      `default:"64MiB" help:"The memory for cached tree nodes."`
+}
+
+func (c *nodeCommand) Run(ctx context.Context) error {
+	if c.FlushInterval <= 0 {
+		return fmt.Errorf("--flush-interval is %v, expected a positive duration", c.FlushInterval)
+	}
+	objects, err := backends.Open(ctx, c.ObjectStore)
+	if err != nil {
+		return err
+	}
+	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error {
+		return node.Run(ctx, env, node.Config{Name: cmp.Or(c.Name, env.Address), Objects: objects, JournalGroup: c.JournalGroup,
+			FlushInterval: c.FlushInterval, BufferLimitBytes: int64(c.BufferLimit), CacheBytes: int64(c.CacheSize)})
+	})
+}

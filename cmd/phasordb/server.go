@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/phasordb/phasordb/internal/server"
+)
+
+// serverFlags are the flags of every server role.
+type serverFlags struct {
+	Listen    string     `default:"${listen}" placeholder:"HOST:PORT" help:"The address to listen on (default: ${default})."`
+	Advertise string     `placeholder:"HOST:PORT" help:"The address at which other processes reach this one. The default is --listen."`
+	Etcd      []string   `placeholder:"HOST:PORT" help:"The client addresses of the config store's members (default: 127.0.0.1:8379)."`
+	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
+}
+
+const defaultEtcdAddress = "127.0.0.1:8379"
+
+func (f *serverFlags) run(ctx context.Context, role func(context.Context, *server.Environment) error) error {
+	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})))
+	options := server.Options{Listen: f.Listen, Advertise: f.Advertise, EtcdEndpoints: f.Etcd}
+	if len(f.Etcd) == 0 {
+		options.EtcdEndpoints = []string{defaultEtcdAddress}
+	}
+	return server.Run(ctx, options, role)
+}
+
+// byteSize is a flag value such as 512MiB or 8GB.
+type byteSize int64
+
+func (s *byteSize) UnmarshalText(text []byte) error {
+	size, err := humanize.ParseBytes(string(text))
+	if err != nil || size == 0 || size > math.MaxInt64/2 {
+		return fmt.Errorf("expected a positive size such as 512MiB, got %q", text)
+	}
+	*s = byteSize(size)
+	return nil
+}
