@@ -11,6 +11,7 @@ import (
 )
 
 type commands struct {
+	Dev         devCommand         `cmd:"" group:"Servers" help:"Run a whole cluster on this machine."`
 	Coordinator coordinatorCommand `cmd:"" group:"Servers" help:"Run a coordinator: a member of the config store, and the controller."`
 	Journal     journalCommand     `cmd:"" group:"Servers" help:"Run a journal replica."`
 	Node        nodeCommand        `cmd:"" group:"Servers" help:"Run a storage node."`

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/phasordb/phasordb/internal/devserver"
+	"github.com/phasordb/phasordb/internal/localcluster"
+)
+
+type devCommand struct {
+	Nodes            int    `help:"The number of nodes. The default is that of the previous start, or 4."`
+	DataDir          string `default:"phasordb-data" placeholder:"DIR" help:"The directory for data, logs and cluster.json. A second start keeps the data."`
+	HTTPPort         int    `default:"8420" help:"The port of the cluster's URL. 0 selects a free one."`
+	NoRestart        bool   `help:"Do not restart a process that exits."`
+	Demo             bool   `help:"Write a simulated sensor fleet continuously."`
+	JournalGroups    int    `help:"The number of journal groups. The default is that of the previous start, or 1."`
+	JournalGroupSize int    `help:"The replicas in each journal group, fixed at the first start. The default is 3."`
+	Ranges           int    `help:"The number of hash ranges, fixed at the first start. The default is 256 for each node."`
+	ObjectStore      string `placeholder:"URL" help:"A file:// or s3:// URL. The default is a directory in the data directory."`
+}
+
+func (c *devCommand) Run(ctx context.Context) error {
+	binary, err := os.Executable()
+	if err != nil {
+		return fmt.Errorf("find the phasordb executable: %w", err)
+	}
+	return devserver.Run(ctx, devserver.Options{
+		Cluster: localcluster.Config{
+			Binary: binary, DataDirectory: c.DataDir, ObjectStoreURL: c.ObjectStore, Restart: !c.NoRestart,
+			NodeCount: c.Nodes, JournalGroupCount: c.JournalGroups, JournalGroupSize: c.JournalGroupSize, RangeCount: c.Ranges,
+		},
+		Port: c.HTTPPort, Demo: c.Demo, OnReady: c.printBanner,
+	})
+}
+
+func (c *devCommand) printBanner(url string) {
+	fmt.Printf("PhasorDB is ready at %s\n", url)
+	fmt.Printf("Processes: %s\n", filepath.Join(c.DataDir, localcluster.DescriptionFileName))
+	fmt.Printf("Logs:      %s\n", filepath.Join(c.DataDir, localcluster.LogDirectoryName))
+	if c.Demo {
+		fmt.Printf("Demo:      a simulated fleet writes streams such as %s/substation-001/pmu-1/VA_MAG\n", devserver.DemoPrefix)
+	}
+	fmt.Println("Press Ctrl-C to stop.")
+}
