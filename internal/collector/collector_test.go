@@ -50,7 +50,7 @@ func newQuietSimulation(t *testing.T) *simulation {
 }
 
 func (s *simulation) writeAllStreams(_ uint32, _ int, buffer *memtable.Buffer) {
-	s.appendPoints(buffer, s.time, 100)
+	s.appendPoints(buffer, s.time)
 }
 
 func TestRetentionFreesSpaceDespiteIdleStreamsAndPointsDated2099(t *testing.T) {
@@ -61,7 +61,7 @@ func TestRetentionFreesSpaceDespiteIdleStreamsAndPointsDated2099(t *testing.T) {
 				buffer.AppendPoint(year2099+flush<<50, 1) // Every object holds one.
 			}
 			if index < 2 || flush == 0 {
-				s.appendPoints(buffer, s.time, 100)
+				s.appendPoints(buffer, s.time)
 			}
 		})
 	}

@@ -88,9 +88,9 @@ func getStreamID(rangeIndex uint32, index int) series.StreamID {
 	return series.IDFromName(fmt.Sprint(rangeIndex, "/", index))
 }
 
-// appendPoints writes incompressible values, so that they dominate the sizes.
-func (s *simulation) appendPoints(buffer *memtable.Buffer, start int64, count int) {
-	for index := range int64(count) {
+// appendPoints writes 100 incompressible values, so that they dominate the sizes.
+func (s *simulation) appendPoints(buffer *memtable.Buffer, start int64) {
+	for index := range int64(100) {
 		buffer.AppendPoint(start+index, s.random.Float64())
 	}
 }
@@ -103,9 +103,9 @@ func (s *simulation) mutateRandomly(_ uint32, _ int, buffer *memtable.Buffer) {
 		start := s.random.Int64N(s.time + 1)
 		buffer.DeleteInterval(series.Interval{Start: start, End: start + s.random.Int64N(s.time+1)})
 	case 3, 4:
-		s.appendPoints(buffer, s.random.Int64N(s.time+1), 100)
+		s.appendPoints(buffer, s.random.Int64N(s.time+1))
 	case 5, 6, 7, 8, 9, 10, 11, 12:
-		s.appendPoints(buffer, s.time, 100)
+		s.appendPoints(buffer, s.time)
 	}
 }
 

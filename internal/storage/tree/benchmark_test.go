@@ -219,7 +219,7 @@ func BenchmarkQueries(b *testing.B) {
 	}
 	ctx, interval := b.Context(), series.Interval{Start: baseTime, End: getFrameTime(pointCount)}
 	var resultCount int
-	countWindow := func(series.Window) error { resultCount++; return nil }
+	countWindow := func(series.Window) error { resultCount++; return ctx.Err() }
 	for _, query := range []struct {
 		name string
 		run  func(*Reader) error
