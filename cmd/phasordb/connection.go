@@ -1,0 +1,22 @@
+package main
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/client"
+)
+
+// connectionFlags are the flags of every client command.
+type connectionFlags struct {
+	URL string `env:"PHASORDB_URL" default:"http://127.0.0.1:8420" help:"The URL of any node, or several URLs separated by commas."`
+}
+
+// withClient calls use with a client of the cluster, and closes it afterwards.
+func (f *connectionFlags) withClient(ctx context.Context, use func(*client.Client) error) error {
+	connection, err := client.Connect(ctx, f.URL, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	return use(connection)
+}

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/export"
+	"github.com/phasordb/phasordb/internal/table"
+)
+
+type exportCommand struct {
+	selectionFlags
+	intervalFlags
+	Tolerance string `placeholder:"DURATION" help:"Put points of different streams in one row if they are at most this far apart."`
+	Output    string `short:"o" placeholder:"FILE" help:"The file to write. The default is standard output."`
+	Format    string `placeholder:"FORMAT" help:"csv, parquet, comtrade, arrow or json. The default follows the extension of --output (.csv, .parquet, .cfg, .cff, .arrows, .json), or is csv."`
+}
+
+func (c *exportCommand) Run(ctx context.Context) error {
+	isStandardOutput, name := c.Output == "" || c.Output == "-", cmp.Or(c.Format, export.FindFileFormat(c.Output))
+	if name == "" && !isStandardOutput {
+		return fmt.Errorf("the extension of --output %q names no format; pass --format", c.Output)
+	}
+	format, err := table.FindFormat(cmp.Or(name, "csv"))
+	if err != nil {
+		return err
+	}
+	return c.withClient(ctx, func(connection *client.Client) error {
+		request := export.Request{
+			Client: connection, Parameters: c.buildParameters("start", c.Start, "end", c.End, "tolerance", c.Tolerance),
+			Format: format, Output: os.Stdout, IsCommand: true,
+		}
+		if isStandardOutput {
+			return export.Kinds["join"].Run(ctx, &request)
+		}
+		progress := newProgressBar(-1, c.Output)
+		defer progress.Close()
+		request.Output = progress
+		return export.Kinds["join"].RunToFile(ctx, request, c.Output)
+	})
+}

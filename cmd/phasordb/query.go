@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"net/url"
+	"os"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/export"
+	"github.com/phasordb/phasordb/internal/table"
+)
+
+type queryCommand struct {
+	Points       pointsCommand       `cmd:"" default:"withargs" aliases:"raw,windows" help:"Print points, or window statistics. This is the default."`
+	Earliest     earliestCommand     `cmd:"" help:"Print the first point of each stream."`
+	Latest       latestCommand       `cmd:"" help:"Print the last point of each stream."`
+	Nearest      nearestCommand      `cmd:"" help:"Print the point of each stream next to a time."`
+	Excursions   excursionsCommand   `cmd:"" help:"Print the intervals in which each stream is above or below a threshold."`
+	Completeness completenessCommand `cmd:"" help:"Print the expected and the received points of each stream, and its gaps."`
+	Streams      streamsCommand      `cmd:"" help:"List streams."`
+}
+
+// selectionFlags choose streams.
+type selectionFlags struct {
+	connectionFlags
+	Streams    []string `arg:"" optional:"" name:"stream" sep:"none" help:"Stream names."`
+	ID         []string `help:"Select a stream by its UUID. Repeatable."`
+	Prefix     string   `help:"Select the streams whose names start with this text."`
+	Contains   string   `help:"Select the streams whose names contain this text, in any letter case."`
+	Tag        []string `sep:"none" placeholder:"KEY=VALUE" help:"Select the streams that have this tag. Repeatable."`
+	TimeFormat string   `enum:"rfc3339,ns" default:"rfc3339" help:"The form of times in CSV: ${enum}."`
+}
+
+// buildParameters returns the query's parameters, with the non-empty pairs of name and value.
+func (f *selectionFlags) buildParameters(pairs ...string) url.Values {
+	parameters := url.Values{}
+	for name, values := range map[string][]string{"stream": f.Streams, "id": f.ID, "tag": f.Tag} {
+		if len(values) > 0 {
+			parameters[name] = values
+		}
+	}
+	for pairs = append(pairs, "prefix", f.Prefix, "contains", f.Contains, "time_format", f.TimeFormat); len(pairs) > 0; pairs = pairs[2:] {
+		if pairs[1] != "" {
+			parameters.Set(pairs[0], pairs[1])
+		}
+	}
+	return parameters
+}
+
+type intervalFlags struct {
+	Start string `placeholder:"TIME" help:"The inclusive start: RFC 3339, Unix nanoseconds, or a form such as now-5m."`
+	End   string `placeholder:"TIME" help:"The exclusive end."`
+}
+
+type queryFlags struct {
+	selectionFlags
+	Format string `enum:"csv,json" default:"csv" help:"The output format: ${enum}."`
+}
+
+func (f *queryFlags) runQuery(ctx context.Context, kind string, pairs ...string) error {
+	return f.withClient(ctx, func(connection *client.Client) error {
+		return export.Kinds[kind].Run(ctx, &export.Request{
+			Client: connection, Parameters: f.buildParameters(pairs...), Format: table.Formats[f.Format], Output: os.Stdout, IsCommand: true,
+		})
+	})
+}
+
+type pointsCommand struct {
+	queryFlags
+	intervalFlags
+	Width      string `xor:"shape" placeholder:"DURATION" help:"Print statistics for windows of this width, such as 1s, anchored at --start."`
+	MaxWindows string `xor:"shape" placeholder:"COUNT" help:"Print statistics for at most this many windows, aligned to the tree."`
+	Tolerance  string `xor:"shape" placeholder:"DURATION" help:"Put points of different streams in one row if they are at most this far apart."`
+}
+
+func (c *pointsCommand) Run(ctx context.Context) error {
+	single, several := "raw", "join"
+	if c.Width != "" || c.MaxWindows != "" {
+		single, several = "windows", "batch/windows"
+	}
+	kind := several
+	if len(c.Streams)+len(c.ID) == 1 && c.Prefix+c.Contains+c.Tolerance == "" && len(c.Tag) == 0 {
+		kind = single
+	}
+	return c.runQuery(ctx, kind, "start", c.Start, "end", c.End, "width", c.Width, "max_windows", c.MaxWindows, "tolerance", c.Tolerance)
+}
+
+type earliestCommand struct{ queryFlags }
+
+func (c *earliestCommand) Run(ctx context.Context) error { return c.runQuery(ctx, "earliest") }
+
+type latestCommand struct{ queryFlags }
+
+func (c *latestCommand) Run(ctx context.Context) error { return c.runQuery(ctx, "latest") }
+
+type nearestCommand struct {
+	queryFlags
+	Time      string `required:"" help:"RFC 3339, Unix nanoseconds, or a form such as now-5m."`
+	Direction string `enum:"closest,forward,backward" default:"closest" help:"forward is at or after the time, and backward is strictly before it."`
+}
+
+func (c *nearestCommand) Run(ctx context.Context) error {
+	return c.runQuery(ctx, "nearest", "time", c.Time, "direction", c.Direction)
+}
+
+type excursionsCommand struct {
+	queryFlags
+	intervalFlags
+	Above string `xor:"threshold" required:"" placeholder:"VALUE" help:"Find the values strictly above this one."`
+	Below string `xor:"threshold" required:"" placeholder:"VALUE" help:"Find the values strictly below this one."`
+}
+
+func (c *excursionsCommand) Run(ctx context.Context) error {
+	return c.runQuery(ctx, "excursions", "start", c.Start, "end", c.End, "above", c.Above, "below", c.Below)
+}
+
+type completenessCommand struct {
+	queryFlags
+	intervalFlags
+	Rate    string `required:"" placeholder:"HZ" help:"The nominal number of points per second."`
+	MaxGaps string `placeholder:"COUNT" help:"The number of gaps to list for each stream. The default is 1000."`
+}
+
+func (c *completenessCommand) Run(ctx context.Context) error {
+	return c.runQuery(ctx, "completeness", "start", c.Start, "end", c.End, "rate", c.Rate, "max_gaps", c.MaxGaps)
+}
+
+type streamsCommand struct {
+	queryFlags
+	Limit string `placeholder:"COUNT" help:"List only the first streams in the order of their names."`
+}
+
+func (c *streamsCommand) Run(ctx context.Context) error {
+	return c.runQuery(ctx, "streams", "limit", c.Limit)
+}

@@ -1,0 +1,75 @@
+package clusterstatus
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+const printedPinCount = 5
+
+// WriteText writes status for a person to read. The problems come last, so
+// that they stay on the screen.
+func WriteText(output io.Writer, status *series.ClusterStatus) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	printLine := func(format string, arguments ...any) { _, _ = fmt.Fprintf(table, format+"\n", arguments...) }
+	formatBytes := func(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }
+
+	printLine("NODE\tADDRESS\tSTATE\tRANGES\tREPLAYING\tPOINTS/S\tBUFFERED\tUNFLUSHED JOURNAL")
+	for _, node := range status.Nodes {
+		printLine("%s\t%s\t%s\t%d\t%d\t%.0f\t%s\t%s", node.Name, node.Address, describeState(node.Reachable, node.Draining, false),
+			node.RangeCount, node.ReplayingRangeCount, node.PointsPerSecond, formatBytes(node.BufferedBytes), formatBytes(node.UnflushedJournalBytes))
+	}
+	printLine("\nREPLICA\tADDRESS\tSTATE\tUSED\tQUOTA\tSEGMENTS")
+	for _, replica := range status.Replicas {
+		printLine("%s/%d\t%s\t%s\t%s\t%s\t%d", replica.Group, replica.Member, replica.Address, describeState(replica.Reachable, replica.Draining, replica.Rebuilding),
+			formatBytes(replica.UsedBytes), formatBytes(replica.QuotaBytes), replica.SegmentCount)
+	}
+	if len(status.Takeovers) > 0 {
+		printLine("\nTAKEOVER OF\tSTATE\tUNASSIGNED\tREPLAYING\tJOURNAL\tREMAINING RANGES BY NODE")
+	}
+	for _, takeover := range status.Takeovers {
+		var survivors []string
+		for _, name := range slices.Sorted(maps.Keys(takeover.Survivors)) {
+			survivors = append(survivors, fmt.Sprintf("%s:%d", name, takeover.Survivors[name]))
+		}
+		printLine("%s\t%s\t%d\t%d\t%s\t%s", takeover.Node, takeover.State, takeover.UnassignedRangeCount, takeover.ReplayingRangeCount,
+			formatBytes(takeover.RetainedBytes), strings.Join(survivors, " "))
+	}
+	if len(status.Pins) > 0 {
+		printLine("\nJOURNAL OF\tSEGMENTS\tSIZE\tPINNED BY RANGE\tON NODE")
+	}
+	for _, pin := range status.Pins[:min(len(status.Pins), printedPinCount)] {
+		printLine("%s\t%d\t%s\t%d\t%s", pin.Writer, pin.SegmentCount, formatBytes(pin.Bytes), pin.Range, pin.Owner)
+	}
+	readiness := "ready"
+	if !status.Ready {
+		readiness = "not ready"
+	}
+	printLine("\nCluster %s is %s. Ranges: %d serving, %d replaying, %d unowned. Problems: %d.",
+		status.ClusterID, readiness, status.Ranges.Serving, status.Ranges.Replaying, status.Ranges.Unowned, len(status.Problems))
+	for _, problem := range status.Problems {
+		printLine("%s: %s.\n  Action: %s", strings.ToUpper(string(problem.Severity)), problem.Message, problem.Action)
+	}
+	return table.Flush()
+}
+
+func describeState(isReachable, isDraining, isRebuilding bool) string {
+	switch {
+	case !isReachable:
+		return "unreachable"
+	case isRebuilding:
+		return "rebuilding"
+	case isDraining:
+		return "draining"
+	default:
+		return "up"
+	}
+}
