@@ -1,1 +1,690 @@
 openapi: 3.0.3
+info:
+  title: PhasorDB HTTP API
+  version: '1'
+  description: |
+    Every node serves this API and routes each request to the owners of its streams.
+    Times are int64 Unix nanoseconds, which exceed the 53 bits of a JavaScript number.
+    Every query also accepts POST, with its parameters as a form in the body.
+servers:
+  - url: /
+paths:
+  /v1/write:
+    post:
+      operationId: write
+      summary: Store points, and create unknown streams
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/Write'}}
+      responses:
+        '200':
+          description: Every point is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/WriteResult'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/raw:
+    get:
+      operationId: getRaw
+      summary: The points of one stream, in time order
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Points'}}
+            text/csv: {}
+            application/vnd.apache.arrow.stream: {}
+            application/vnd.apache.parquet: {}
+            application/octet-stream: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/windows:
+    get:
+      operationId: getWindows
+      summary: Statistics for each non-empty window of one stream
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/width'
+        - $ref: '#/components/parameters/max_windows'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Windows'}}
+            text/csv: {}
+            application/vnd.apache.arrow.stream: {}
+            application/vnd.apache.parquet: {}
+            application/octet-stream: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/join:
+    get:
+      operationId: getJoin
+      summary: Several streams as one table, joined on time
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/tolerance'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Join'}}
+            text/csv: {}
+            application/vnd.apache.arrow.stream: {}
+            application/vnd.apache.parquet: {}
+            application/octet-stream: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/batch/raw:
+    get:
+      operationId: getRawBatch
+      summary: The points of several streams
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/PointsBatch'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/batch/windows:
+    get:
+      operationId: getWindowsBatch
+      summary: Window statistics of several streams
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/width'
+        - $ref: '#/components/parameters/max_windows'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/WindowsBatch'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/earliest:
+    get:
+      operationId: getEarliest
+      summary: The first point of each stream
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/SinglePoints'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/latest:
+    get:
+      operationId: getLatest
+      summary: The last point of each stream
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/SinglePoints'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/nearest:
+    get:
+      operationId: getNearest
+      summary: The point of each stream next to a time
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/time'
+        - $ref: '#/components/parameters/direction'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/SinglePoints'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/excursions:
+    get:
+      operationId: getExcursions
+      summary: The runs of points above or below a threshold
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/above'
+        - $ref: '#/components/parameters/below'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Excursions'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/completeness:
+    get:
+      operationId: getCompleteness
+      summary: Expected and received points, and gaps
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/rate'
+        - $ref: '#/components/parameters/max_gaps'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Completeness'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/streams:
+    get:
+      operationId: getStreams
+      summary: Stream names, IDs and tags, in the order of their names
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/after_id'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Streams'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: deleteStreams
+      summary: Delete streams with their points and metadata
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200':
+          description: The deletion is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/DeleteResult'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/points:
+    delete:
+      operationId: deletePoints
+      summary: Delete the points in an interval, both of whose bounds are required
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+      responses:
+        '200':
+          description: The deletion is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/DeleteResult'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: The state of the cluster, and its problems
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Status'}}
+        default: {$ref: '#/components/responses/Error'}
+  /api/v2/write:
+    post:
+      operationId: writeLineProtocol
+      summary: Store InfluxDB line protocol; /write?db= is the same for InfluxDB 1 clients
+      parameters:
+        - {name: bucket, in: query, schema: {type: string}, description: The first part of the stream names.}
+        - {name: precision, in: query, schema: {type: string, enum: [ns, us, ms, s], default: ns}}
+      requestBody:
+        required: true
+        content:
+          text/plain: {schema: {type: string}}
+      responses:
+        '204': {description: Every point is durable.}
+        default: {$ref: '#/components/responses/Error'}
+components:
+  responses:
+    Error:
+      description: 429 and 503 are retryable. 400, 404, 413 and 500 are not.
+      content:
+        application/json: {schema: {$ref: '#/components/schemas/Error'}}
+  parameters:
+    stream:
+      name: stream
+      in: query
+      schema: {type: array, items: {type: string}}
+      description: A stream name.
+    id:
+      name: id
+      in: query
+      schema: {type: array, items: {type: string, format: uuid}}
+      description: A stream ID.
+    prefix:
+      name: prefix
+      in: query
+      schema: {type: string}
+      description: Selects the names that start with this text.
+    contains:
+      name: contains
+      in: query
+      schema: {type: string}
+      description: Selects the names that contain this text, in any letter case.
+    tag:
+      name: tag
+      in: query
+      schema: {type: array, items: {type: string}}
+      description: KEY=VALUE. Selects the streams that have this tag.
+    start:
+      name: start
+      in: query
+      schema: {type: string}
+      description: Inclusive. Unix nanoseconds, RFC 3339, or a form such as now-5m. The default is unbounded.
+    end:
+      name: end
+      in: query
+      schema: {type: string}
+      description: Exclusive, in the forms of start.
+    width:
+      name: width
+      in: query
+      schema: {type: string}
+      description: Nanoseconds, or a form such as 500ms. Windows are anchored at start.
+    max_windows:
+      name: max_windows
+      in: query
+      schema: {type: integer, minimum: 1}
+      description: Instead of width. Selects a power-of-two width, and widens the interval to multiples of it.
+    tolerance:
+      name: tolerance
+      in: query
+      schema: {type: string}
+      description: The largest distance between the points in a row, in the forms of width. The default is 0.
+    time:
+      name: time
+      in: query
+      required: true
+      schema: {type: string}
+      description: In the forms of start.
+    direction:
+      name: direction
+      in: query
+      schema: {type: string, enum: [closest, forward, backward], default: closest}
+      description: forward is at or after time. backward is strictly before it.
+    above:
+      name: above
+      in: query
+      schema: {type: number}
+      description: Matches the finite values strictly above this one.
+    below:
+      name: below
+      in: query
+      schema: {type: number}
+      description: Instead of above.
+    rate:
+      name: rate
+      in: query
+      required: true
+      schema: {type: number}
+      description: The nominal points per second.
+    max_gaps:
+      name: max_gaps
+      in: query
+      schema: {type: integer, default: 1000}
+      description: The number of gaps to list for each stream.
+    limit:
+      name: limit
+      in: query
+      schema: {type: integer, minimum: 1, maximum: 100000, default: 1000}
+      description: The number of streams to list.
+    after:
+      name: after
+      in: query
+      schema: {type: string}
+      description: The name of the last stream of the previous page.
+    after_id:
+      name: after_id
+      in: query
+      schema: {type: string, format: uuid}
+      description: The ID of that stream, if names are not unique.
+    format:
+      name: format
+      in: query
+      schema: {type: string, enum: [json, csv, arrow, parquet, comtrade], default: json}
+      description: Only raw, windows and join have the last three.
+    time_format:
+      name: time_format
+      in: query
+      schema: {type: string, enum: [rfc3339, ns], default: rfc3339}
+      description: The form of times in CSV.
+  schemas:
+    Time: {type: integer, format: int64, description: Unix nanoseconds.}
+    Value:
+      oneOf:
+        - {type: number, format: double}
+        - {type: string, enum: [NaN, Infinity, -Infinity]}
+    OptionalValue:
+      nullable: true
+      oneOf:
+        - {type: number, format: double}
+        - {type: string, enum: [NaN, Infinity, -Infinity]}
+    Tags: {type: object, additionalProperties: {type: string}}
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, message, retryable, may_be_stored]
+      properties:
+        code: {type: string, enum: [invalid, too_large, not_found, unauthorized, forbidden, not_owner, journal_full, overloaded, unavailable, data_loss]}
+        message: {type: string}
+        retryable: {type: boolean}
+        may_be_stored: {type: boolean}
+    Write:
+      type: object
+      additionalProperties: false
+      required: [streams]
+      properties:
+        streams: {type: array, items: {$ref: '#/components/schemas/StreamWrite'}}
+    StreamWrite:
+      type: object
+      additionalProperties: false
+      required: [name, times, values]
+      properties:
+        name: {type: string}
+        id: {type: string, format: uuid}
+        tags: {$ref: '#/components/schemas/Tags'}
+        times: {type: array, items: {$ref: '#/components/schemas/Time'}}
+        values: {type: array, items: {$ref: '#/components/schemas/Value'}}
+    WriteResult:
+      type: object
+      additionalProperties: false
+      required: [point_count]
+      properties:
+        point_count: {type: integer, format: int64}
+    DeleteResult:
+      type: object
+      additionalProperties: false
+      required: [stream_count]
+      properties:
+        stream_count: {type: integer, format: int64}
+    Points:
+      type: object
+      additionalProperties: false
+      required: [times, values]
+      properties:
+        name: {type: string}
+        times: {type: array, items: {$ref: '#/components/schemas/Time'}}
+        values: {type: array, items: {$ref: '#/components/schemas/Value'}}
+    PointsBatch:
+      type: object
+      additionalProperties: false
+      required: [streams]
+      properties:
+        streams: {type: array, items: {$ref: '#/components/schemas/Points'}}
+    Windows:
+      type: object
+      additionalProperties: false
+      required: [times, count, min, mean, max, stddev, non_finite]
+      properties:
+        name: {type: string}
+        width: {type: integer, format: int64}
+        times: {type: array, items: {$ref: '#/components/schemas/Time'}}
+        count: {type: array, items: {type: integer, format: int64}}
+        min: {type: array, items: {$ref: '#/components/schemas/Value'}}
+        mean: {type: array, items: {$ref: '#/components/schemas/Value'}}
+        max: {type: array, items: {$ref: '#/components/schemas/Value'}}
+        stddev: {type: array, items: {$ref: '#/components/schemas/Value'}}
+        non_finite: {type: array, items: {type: integer, format: int64}}
+    WindowsBatch:
+      type: object
+      additionalProperties: false
+      required: [streams]
+      properties:
+        streams: {type: array, items: {$ref: '#/components/schemas/Windows'}}
+    Join:
+      type: object
+      additionalProperties: false
+      required: [times, streams]
+      properties:
+        times: {type: array, items: {$ref: '#/components/schemas/Time'}}
+        streams: {type: array, items: {$ref: '#/components/schemas/JoinColumn'}}
+    JoinColumn:
+      type: object
+      additionalProperties: false
+      required: [name, values]
+      properties:
+        name: {type: string}
+        values: {type: array, items: {$ref: '#/components/schemas/OptionalValue'}}
+    SinglePoints:
+      type: object
+      additionalProperties: false
+      required: [streams]
+      properties:
+        streams: {type: array, items: {$ref: '#/components/schemas/SinglePoint'}}
+    SinglePoint:
+      type: object
+      additionalProperties: false
+      required: [name, time, value]
+      properties:
+        name: {type: string}
+        time: {type: integer, format: int64, nullable: true}
+        value: {$ref: '#/components/schemas/OptionalValue'}
+    Excursions:
+      type: object
+      additionalProperties: false
+      required: [excursions]
+      properties:
+        excursions: {type: array, items: {$ref: '#/components/schemas/Excursion'}}
+    Excursion:
+      type: object
+      additionalProperties: false
+      required: [name, first, last, count, extreme]
+      properties:
+        name: {type: string}
+        first: {$ref: '#/components/schemas/Time'}
+        last: {$ref: '#/components/schemas/Time'}
+        count: {type: integer, format: int64}
+        extreme: {$ref: '#/components/schemas/Value'}
+    Completeness:
+      type: object
+      additionalProperties: false
+      required: [streams]
+      properties:
+        streams: {type: array, items: {$ref: '#/components/schemas/StreamCompleteness'}}
+    StreamCompleteness:
+      type: object
+      additionalProperties: false
+      required: [name, expected, received, non_finite, gap_count, gaps]
+      properties:
+        name: {type: string}
+        expected: {type: integer, format: int64}
+        received: {type: integer, format: int64}
+        non_finite: {type: integer, format: int64}
+        gap_count: {type: integer, format: int64}
+        gaps: {type: array, items: {$ref: '#/components/schemas/Gap'}}
+    Gap:
+      type: object
+      additionalProperties: false
+      required: [start, end, missing]
+      properties:
+        start: {$ref: '#/components/schemas/Time'}
+        end: {$ref: '#/components/schemas/Time'}
+        missing: {type: integer, format: int64}
+    Streams:
+      type: object
+      additionalProperties: false
+      required: [match_count, streams]
+      properties:
+        match_count: {type: integer, format: int64}
+        streams: {type: array, items: {$ref: '#/components/schemas/Stream'}}
+    Stream:
+      type: object
+      additionalProperties: false
+      required: [name, id, tags]
+      properties:
+        name: {type: string}
+        id: {type: string, format: uuid}
+        tags: {$ref: '#/components/schemas/Tags'}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [ready, cluster_id, revision, reported_by, ranges, nodes, takeovers, replicas, pins, problems]
+      properties:
+        ready: {type: boolean}
+        cluster_id: {type: string}
+        revision: {type: integer, format: int64}
+        reported_by: {type: string}
+        ranges: {$ref: '#/components/schemas/RangeCounts'}
+        nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
+        takeovers: {type: array, items: {$ref: '#/components/schemas/Takeover'}}
+        replicas: {type: array, items: {$ref: '#/components/schemas/Replica'}}
+        pins: {type: array, items: {$ref: '#/components/schemas/SegmentPin'}}
+        problems: {type: array, items: {$ref: '#/components/schemas/Problem'}}
+    RangeCounts:
+      type: object
+      additionalProperties: false
+      required: [total, serving, replaying, unowned]
+      properties:
+        total: {type: integer, format: int64}
+        serving: {type: integer, format: int64}
+        replaying: {type: integer, format: int64}
+        unowned: {type: integer, format: int64}
+    Node:
+      type: object
+      additionalProperties: false
+      required: [name, address, journal, group, draining, reachable, points_per_second, range_count, replaying_range_count, accepted_point_count, buffered_bytes, unflushed_journal_bytes, replayed_bytes, flush_count]
+      properties:
+        name: {type: string}
+        address: {type: string}
+        journal: {type: string}
+        group: {type: string}
+        draining: {type: boolean}
+        reachable: {type: boolean}
+        points_per_second: {type: number}
+        range_count: {type: integer, format: int64}
+        replaying_range_count: {type: integer, format: int64}
+        accepted_point_count: {type: integer, format: int64}
+        buffered_bytes: {type: integer, format: int64}
+        unflushed_journal_bytes: {type: integer, format: int64}
+        replayed_bytes: {type: integer, format: int64}
+        flush_count: {type: integer, format: int64}
+    Takeover:
+      type: object
+      additionalProperties: false
+      required: [node, journal, state, unassigned_range_count, replaying_range_count, retained_bytes, survivors]
+      properties:
+        node: {type: string}
+        journal: {type: string}
+        state: {type: string, enum: [sealing, sealed, handoff]}
+        unassigned_range_count: {type: integer, format: int64}
+        replaying_range_count: {type: integer, format: int64}
+        retained_bytes: {type: integer, format: int64}
+        survivors: {type: object, additionalProperties: {type: integer}}
+    Replica:
+      type: object
+      additionalProperties: false
+      required: [group, address, rebuilding, draining, reachable, member, used_bytes, quota_bytes, segment_count, missing_record_count, abstaining_journal_count]
+      properties:
+        group: {type: string}
+        address: {type: string}
+        rebuilding: {type: boolean}
+        draining: {type: boolean}
+        reachable: {type: boolean}
+        member: {type: integer, format: int64}
+        used_bytes: {type: integer, format: int64}
+        quota_bytes: {type: integer, format: int64}
+        segment_count: {type: integer, format: int64}
+        missing_record_count: {type: integer, format: int64}
+        abstaining_journal_count: {type: integer, format: int64}
+    SegmentPin:
+      type: object
+      additionalProperties: false
+      required: [journal, writer, owner, first_sequence, last_sequence, segment_count, bytes, range]
+      properties:
+        journal: {type: string}
+        writer: {type: string}
+        owner: {type: string}
+        first_sequence: {type: integer, format: int64}
+        last_sequence: {type: integer, format: int64}
+        segment_count: {type: integer, format: int64}
+        bytes: {type: integer, format: int64}
+        range: {type: integer, format: int64}
+    Problem:
+      type: object
+      additionalProperties: false
+      required: [severity, code, message, action]
+      properties:
+        severity: {type: string, enum: [critical, warning]}
+        code: {type: string}
+        message: {type: string}
+        action: {type: string}

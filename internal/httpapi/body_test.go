@@ -1,0 +1,98 @@
+package httpapi
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/phasordb/phasordb/internal/table"
+	"github.com/phasordb/phasordb/series"
+)
+
+func TestBodyLimitAppliesAfterDecompression(t *testing.T) {
+	var megabyte bytes.Buffer
+	compressor := gzip.NewWriter(&megabyte)
+	_, _ = compressor.Write(make([]byte, 1<<20))
+	_ = compressor.Close()
+	for memberCount, isTooLarge := range map[int]bool{1: false, 3: false, maxBodyBytes>>20 + 1: true} {
+		request := httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(bytes.Repeat(megabyte.Bytes(), memberCount)))
+		request.Header.Set("Content-Encoding", "gzip")
+		body, _, err := (&api{bodyBytes: semaphore.NewWeighted(maxBodyBytes)}).readBody(httptest.NewRecorder(), request)
+		if series.HasCode(err, series.CodeTooLarge) != isTooLarge || !isTooLarge && len(body) != memberCount<<20 {
+			t.Errorf("a body of %d MiB returned %d bytes, %v", memberCount, len(body), err)
+		}
+	}
+}
+
+func TestFailureAfterTheStatusLineFailsTheTransfer(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		body := &replyBody{response: response, format: table.Formats["csv"]}
+		_, _ = io.WriteString(body, "time,value\n1,2\n")
+		body.abort(series.Errorf(series.CodeDataLoss, "checksum mismatch"))
+	}))
+	defer server.Close()
+	response, err := http.Get(server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if body, err := io.ReadAll(response.Body); err == nil || !strings.Contains(string(body), "checksum mismatch") {
+		t.Errorf("got %q, %v, expected the cause in the body and a failed transfer", body, err)
+	}
+}
+
+func FuzzTimeArrayAgreesWithTheLibrary(f *testing.F) {
+	f.Add(`[ 1, -2 ,3]`)
+	f.Add(`["1,2", [3], {"a":1,"b":2}]`)
+	f.Fuzz(func(t *testing.T, text string) {
+		var actual timeArray
+		if json.Unmarshal([]byte(text), &actual) != nil {
+			return
+		}
+		var expected []int64
+		if err := json.Unmarshal([]byte(strings.ReplaceAll(text, `"`, "")), &expected); !strings.Contains(text, `"`) && err != nil || err == nil && !slices.Equal(actual, expected) {
+			t.Errorf("got %v, expected %v, %v", actual, expected, err)
+		}
+	})
+}
+
+func FuzzLineProtocolYieldsOneTimeForEachValue(f *testing.F) {
+	f.Add("m,b=2,a=1 x=1,y=2i 5\nm,a=1,b=2 x=t\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		runs, _ := (&lineParser{series: map[string]*lineSeries{}}).parse([]byte(text))
+		for _, run := range runs {
+			if len(run.Points.Times) != len(run.Points.Values) {
+				t.Errorf("got the run %+v", run)
+			}
+		}
+	})
+}
+
+func BenchmarkParseWriteRequest(b *testing.B) {
+	const streamCount, pointCount = 625, 12
+	var streams []string
+	for stream := range streamCount {
+		var times, values []string
+		for point := range pointCount {
+			times = append(times, strconv.Itoa(1700000000000000000+point*8333333))
+			values = append(values, strconv.FormatFloat(float64(float32(stream)+100.37*float32(point)), 'f', -1, 64))
+		}
+		streams = append(streams, `{"name":"site/pmu/`+strconv.Itoa(stream)+`","times":[`+strings.Join(times, ",")+`],"values":[`+strings.Join(values, ",")+`]}`)
+	}
+	body := []byte(`{"streams":[` + strings.Join(streams, ",") + `]}`)
+	for b.Loop() {
+		if _, err := parseWriteRequest(body); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*streamCount*pointCount), "ns/point")
+}
