@@ -1,0 +1,200 @@
+package main
+
+import (
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
+	"github.com/phasordb/phasordb/series"
+)
+
+type commandRunner struct {
+	cluster   *localcluster.Cluster
+	directory string
+}
+
+func (r commandRunner) tryCommand(t *testing.T, arguments ...string) (string, error) {
+	t.Helper()
+	var standardError bytes.Buffer
+	command := exec.CommandContext(t.Context(), clustertest.Binary(t), append(arguments, "--url", r.cluster.URL())...)
+	command.Dir, command.Stderr = r.directory, &standardError
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("phasordb %q: %w: %s", arguments, err, standardError.String())
+	}
+	return string(output), err
+}
+
+func (r commandRunner) runCommand(t *testing.T, arguments ...string) string {
+	t.Helper()
+	output, err := r.tryCommand(t, arguments...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return output
+}
+
+func (r commandRunner) killNode(t *testing.T, index int) {
+	t.Helper()
+	if err := r.cluster.Kill(localcluster.NodeName(index)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestClientCommands(t *testing.T) {
+	runner := commandRunner{clustertest.Start(t, localcluster.Config{NodeCount: 3}), t.TempDir()}
+	const file = "time,=a [V],b\n2024-01-31T12:00:00.000000001Z,-0.0,\n2024-01-31T12:00:01.000000000Z,0.1,NaN\n2024-01-31T12:00:03.000000000Z,2,-Infinity\n"
+	if err := os.WriteFile(filepath.Join(runner.directory, "input.csv"), []byte(file), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	runner.runCommand(t, "import", "input.csv", "--prefix", "p")
+	runner.runCommand(t, "import", "input.csv", "--prefix", "p/")
+	runner.killNode(t, 0)
+
+	t.Run("ExportedCSVImportsToTheSamePoints", func(t *testing.T) {
+		runner.runCommand(t, "export", "--prefix", "p/", "-o", "exported.csv")
+		runner.runCommand(t, "import", "exported.csv", "--prefix", "copy")
+		expected := strings.Replace(file, "=a [V],b", "copy/p/=a [V],copy/p/b", 1)
+		if actual := runner.runCommand(t, "export", "--prefix", "copy/"); actual != expected {
+			t.Errorf("got %q, expected %q", actual, expected)
+		}
+	})
+	t.Run("Output", func(t *testing.T) {
+		for commandLine, expected := range map[string]string{
+			"query p/b --start 2024-01-31T12:00:02Z":                    "time,value\n2024-01-31T12:00:03.000000000Z,-Infinity\n",
+			"query --prefix p/= --width 1d":                             "p/=a [V],2024-01-31T00:00:00.000000000Z,3,",
+			"query latest --prefix p/ --tag unit=V --format json":       `"time":1706702403000000000,"value":2}`,
+			"query nearest p/b --time 2024-01-31 --time-format ns":      "p/b,1706702401000000000,NaN\n",
+			"query excursions --prefix p/ --above 0.1 --time-format ns": "p/=a [V],1706702403000000000,1706702403000000000,1,2\n",
+			"query completeness p/b --rate 1":                           "p/b,3,2,2,1,",
+			"query streams --contains P/B":                              "\np/b," + series.IDFromName("p/b").String(),
+			"status":                                                    "Ranges: ",
+		} {
+			if actual := runner.runCommand(t, strings.Fields(commandLine)...); !strings.Contains(actual, expected) {
+				t.Errorf("phasordb %s printed %q, expected it to contain %q", commandLine, actual, expected)
+			}
+		}
+	})
+	t.Run("FailedExportLeavesNoFile", func(t *testing.T) {
+		_, err := runner.tryCommand(t, "export", "p/b", "p/typo", "-o", "failed.cfg")
+		if files, _ := filepath.Glob(filepath.Join(runner.directory, "failed*")); err == nil || !strings.Contains(err.Error(), "p/typo") || len(files) > 0 {
+			t.Errorf("got %v and the files %v, expected an error and none", err, files)
+		}
+	})
+	t.Run("PythonExample", func(t *testing.T) { testPythonExample(t, runner) })
+	t.Run("Delete", func(t *testing.T) {
+		runner.runCommand(t, "delete", "p/b", "--start", "2024-01-31", "--end", "now")
+		if actual := runner.runCommand(t, "query", "p/b"); actual != "time,value\n" {
+			t.Errorf("got %q, expected no points", actual)
+		}
+		runner.runCommand(t, "delete", "p/b", "--all")
+		if _, err := runner.tryCommand(t, "query", "p/b"); err == nil {
+			t.Error("a query of the deleted stream succeeded")
+		}
+	})
+	t.Run("RecordedEvents", func(t *testing.T) { testRecordedEvents(t, runner) })
+}
+
+// testPythonExample needs $PHASORDB_TEST_PYTHON, an interpreter with pyarrow and pandas.
+func testPythonExample(t *testing.T, runner commandRunner) {
+	interpreter := os.Getenv("PHASORDB_TEST_PYTHON")
+	if interpreter == "" {
+		t.Skip("PHASORDB_TEST_PYTHON is not set")
+	}
+	runner.runCommand(t, "export", "--prefix", "p/", "-o", "exported.parquet")
+	node, err := runner.cluster.Process(localcluster.NodeName(1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	command := exec.CommandContext(t.Context(), interpreter, "-B", "-c", `
+import sys, pandas, read_pandas
+frame = read_pandas.read_frame(sys.argv[1], prefix="p/")
+pandas.testing.assert_frame_equal(frame, pandas.read_parquet(sys.argv[2]).set_index("time"), check_exact=True)
+print(frame.index[0], frame["p/=a [V]"].tolist())`, node.HTTPURL, filepath.Join(runner.directory, "exported.parquet"))
+	command.Dir = "../../examples/python"
+	if actual, err := command.CombinedOutput(); err != nil || string(actual) != "2024-01-31 12:00:00.000000001+00:00 [-0.0, 0.1, 2.0]\n" {
+		t.Errorf("Python printed %s, %v", actual, err)
+	}
+}
+
+func parseCSV(t *testing.T, text string) [][]string {
+	t.Helper()
+	rows, err := csv.NewReader(strings.NewReader(text)).ReadAll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return rows
+}
+
+// testRecordedEvents imports real micro-PMU files, and kills a node before any flush.
+func testRecordedEvents(t *testing.T, runner commandRunner) {
+	if os.Getenv("PHASORDB_TEST_DATA") == "" {
+		t.Skip("PHASORDB_TEST_DATA is not set")
+	}
+	directory, _ := filepath.Abs(os.Getenv("PHASORDB_TEST_DATA"))
+	paths, _ := filepath.Glob(filepath.Join(directory, "lbnl-events", "*.csv"))
+	if len(paths) == 0 {
+		t.Fatalf("%s has no lbnl-events", directory)
+	}
+	for _, path := range paths {
+		runner.runCommand(t, "import", path, "--prefix", filepath.Base(path))
+	}
+	runner.killNode(t, 1)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		expected, arguments := parseCSV(t, strings.NewReplacer("False", "0", "True", "1").Replace(string(content))), []string{"export", "--time-format=ns"}
+		for _, name := range expected[0][1:] {
+			arguments = append(arguments, filepath.Base(path)+"/"+name)
+		}
+		if actual := parseCSV(t, runner.runCommand(t, arguments...)); !slices.EqualFunc(actual[1:], expected[1:], func(a, b []string) bool {
+			return a[0] == b[0] && slices.EqualFunc(a, b, func(a, b string) bool { return parseFloat(t, a) == parseFloat(t, b) })
+		}) {
+			t.Errorf("the export of %s differs from the file", path)
+		}
+		checkSag(t, runner, filepath.Base(path), expected)
+	}
+}
+
+// checkSag compares the excursions of one phase below 95% of its first value with the rows of its file.
+func checkSag(t *testing.T, runner commandRunner, prefix string, rows [][]string) {
+	column := slices.Index(rows[0], "L1-Mag [Vrms]")
+	threshold, expectedCount := 0.95*parseFloat(t, rows[1][column]), 0
+	for _, row := range rows[1:] {
+		if parseFloat(t, row[column]) < threshold {
+			expectedCount++
+		}
+	}
+	var actual struct{ Excursions []series.Excursion }
+	output := runner.runCommand(t, "query", "excursions", prefix+"/"+rows[0][column], "--below", fmt.Sprint(threshold), "--format", "json")
+	if err := json.Unmarshal([]byte(output), &actual); err != nil {
+		t.Fatal(err)
+	}
+	for _, excursion := range actual.Excursions {
+		expectedCount -= int(excursion.Count)
+	}
+	if expectedCount != 0 {
+		t.Errorf("%s: the excursions %+v miss %d points below %v", prefix, actual.Excursions, expectedCount, threshold)
+	}
+}
+
+func parseFloat(t *testing.T, text string) float64 {
+	t.Helper()
+	value, err := strconv.ParseFloat(text, 64)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return value
+}
