@@ -54,11 +54,11 @@ func parseDecimal(cell, decimalMark string) (float64, bool) {
 		}
 		cell = strings.Replace(cell, ",", ".", 1)
 	}
-	value, err := strconv.ParseFloat(cell, 64)
+	value, ok := textformat.ParseFloat(cell)
 	if math.IsNaN(value) {
 		value = textformat.QuietNaN
 	}
-	return value, err == nil
+	return value, ok
 }
 
 // isValue reports whether cell is a value with either decimal mark.

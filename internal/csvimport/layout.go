@@ -11,7 +11,11 @@ import (
 	"github.com/phasordb/phasordb/internal/textformat"
 )
 
-var unitPattern = regexp.MustCompile(`\[([^\[\]]+)\]$|\(([^()]+)\)$`)
+var (
+	unitPattern = regexp.MustCompile(`\[([^\[\]]+)\]$|\(([^()]+)\)$`)
+	// A column of cells such as "1.5 V" or "(1.5)" is an error, and not text to ignore.
+	decoratedNumberPattern = regexp.MustCompile(`^[-+(]?\d+([.,]\d+\D{1,6}|[ %°)]\D{0,5})$`)
+)
 
 // Column is a column of values.
 type Column struct {
@@ -114,7 +118,7 @@ func (l *layout) classifyColumns(header row, data []row, excluded []string) erro
 		}
 		var valueCount, textCount int
 		for _, row := range data {
-			if cell := row.cell(index); isValue(cell) {
+			if cell := row.cell(index); isValue(cell) || decoratedNumberPattern.MatchString(cell) {
 				valueCount++
 			} else if !isMissing(cell) {
 				textCount++

@@ -52,6 +52,7 @@ type Reader struct {
 	layout      layout
 	skipInvalid bool
 	counts      Counts
+	batch       []series.Points
 
 	previousTime  int64
 	previousTexts []string
@@ -68,7 +69,7 @@ func NewReader(input io.Reader, options Options) (*Reader, error) {
 		return nil, err
 	}
 	return &Reader{
-		rows: rows, layout: layout, skipInvalid: options.SkipInvalid,
+		rows: rows, layout: layout, skipInvalid: options.SkipInvalid, batch: make([]series.Points, len(layout.values)),
 		counts:        Counts{First: series.EndOfTime, Last: series.MinTime},
 		previousTexts: make([]string, len(layout.texts)),
 	}, nil
@@ -84,10 +85,12 @@ func (r *Reader) TextColumns() []Column { return r.layout.texts }
 func (r *Reader) Counts() Counts { return r.counts }
 
 // Read returns the next points of each element of Columns, in file order, or
-// io.EOF. A blank cell yields no point.
+// io.EOF. They are valid until the next call. A blank cell yields no point.
 func (r *Reader) Read() ([]series.Points, error) {
-	batch := make([]series.Points, len(r.layout.values))
-	rowCount := 0
+	batch, rowCount := r.batch, 0
+	for index := range batch {
+		batch[index] = batch[index].Slice(0, 0)
+	}
 	for rowCount*len(batch) < batchCellCount {
 		next, err := r.rows.read()
 		if errors.Is(err, io.EOF) && rowCount > 0 {

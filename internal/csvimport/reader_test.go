@@ -109,6 +109,7 @@ func TestAmbiguousFilesGetAnErrorThatNamesTheCause(t *testing.T) {
 		editCleanFile("2024-01-31", "01/02/2024"):      "--date-order",
 		editCleanFile("1234.5", "#DIV/0!"):             `line 2, column "a"`,
 		editCleanFile("0.25", "0,25"):                  "line 3: the row has 4 cells",
+		editCleanFile("-2", "-2 V", ",1\n", ",1 V\n"):  `"-2 V" is not a number`,
 		editCleanFile(",b", ",a"):                      "both named",
 		editCleanFile(",b", ",\xb0C"):                  "--encoding",
 		"start,end,a\n2024-01-30,2024-01-31,1":         "--time-column",

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -75,24 +74,4 @@ func FuzzLineProtocolYieldsOneTimeForEachValue(f *testing.F) {
 			}
 		}
 	})
-}
-
-func BenchmarkParseWriteRequest(b *testing.B) {
-	const streamCount, pointCount = 625, 12
-	var streams []string
-	for stream := range streamCount {
-		var times, values []string
-		for point := range pointCount {
-			times = append(times, strconv.Itoa(1700000000000000000+point*8333333))
-			values = append(values, strconv.FormatFloat(float64(float32(stream)+100.37*float32(point)), 'f', -1, 64))
-		}
-		streams = append(streams, `{"name":"site/pmu/`+strconv.Itoa(stream)+`","times":[`+strings.Join(times, ",")+`],"values":[`+strings.Join(values, ",")+`]}`)
-	}
-	body := []byte(`{"streams":[` + strings.Join(streams, ",") + `]}`)
-	for b.Loop() {
-		if _, err := parseWriteRequest(body); err != nil {
-			b.Fatal(err)
-		}
-	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*streamCount*pointCount), "ns/point")
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -115,15 +114,14 @@ func (a *timeArray) UnmarshalJSON(array []byte) (err error) {
 		if length := len(element); length > 2 && element[0] == '"' && element[length-1] == '"' { // For JavaScript, whose numbers have 53 bits.
 			element = element[1 : length-1]
 		}
-		timestamp, err := strconv.ParseInt(string(element), 10, 64)
-		return timestamp, err == nil
+		return textformat.ParseInt(element)
 	})
 	return err
 }
 
 func (a *valueArray) UnmarshalJSON(array []byte) (err error) {
 	*a, err = parseArray(array, `a float64, "NaN", "Infinity" or "-Infinity"`, func(element []byte) (float64, bool) {
-		if value, err := strconv.ParseFloat(string(element), 64); err == nil {
+		if value, ok := textformat.ParseFloat(element); ok {
 			return value, true
 		}
 		value, ok := nonFiniteValues[string(element)]
@@ -142,7 +140,11 @@ func parseArray[T any](array []byte, expected string, parse func([]byte) (T, boo
 	elements := make([]T, 0, bytes.Count(rest, []byte(","))+1)
 	for len(rest) > 0 {
 		var text []byte
-		text, rest, _ = bytes.Cut(rest, []byte(","))
+		if end := bytes.IndexByte(rest, ','); end >= 0 {
+			text, rest = rest[:end], rest[end+1:]
+		} else {
+			text, rest = rest, nil
+		}
 		element, ok := parse(bytes.TrimSpace(text))
 		if !ok {
 			return nil, fmt.Errorf("element %d is %.40s, expected %s", len(elements), bytes.TrimSpace(text), expected)
