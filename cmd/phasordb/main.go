@@ -16,6 +16,12 @@ type commands struct {
 	Journal     journalCommand     `cmd:"" group:"Servers" help:"Run a journal replica."`
 	Node        nodeCommand        `cmd:"" group:"Servers" help:"Run a storage node."`
 
+	Status statusCommand `cmd:"" group:"Client commands" help:"Print the state of the cluster, and its problems."`
+	Query  queryCommand  `cmd:"" group:"Client commands" help:"Print points, statistics or stream names."`
+	Import importCommand `cmd:"" group:"Client commands" help:"Store the columns of CSV files as streams."`
+	Export exportCommand `cmd:"" group:"Client commands" help:"Write streams, joined on time, as CSV, Parquet, Arrow or COMTRADE."`
+	Delete deleteCommand `cmd:"" group:"Client commands" help:"Delete points or streams."`
+
 	Attest attestCommand `cmd:"" group:"Operations" help:"Declare that a restarted journal replica's disk is intact, to unblock a takeover."`
 }
 
