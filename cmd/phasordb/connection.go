@@ -11,9 +11,13 @@ type connectionFlags struct {
 	URL string `env:"PHASORDB_URL" default:"http://127.0.0.1:8420" help:"The URL of any node, or several URLs separated by commas."`
 }
 
+func (f *connectionFlags) connect(ctx context.Context) (*client.Client, error) {
+	return client.Connect(ctx, f.URL, client.Options{})
+}
+
 // withClient calls use with a client of the cluster, and closes it afterwards.
 func (f *connectionFlags) withClient(ctx context.Context, use func(*client.Client) error) error {
-	connection, err := client.Connect(ctx, f.URL, client.Options{})
+	connection, err := f.connect(ctx)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,8 @@ type commands struct {
 	Export exportCommand `cmd:"" group:"Client commands" help:"Write streams, joined on time, as CSV, Parquet, Arrow or COMTRADE."`
 	Delete deleteCommand `cmd:"" group:"Client commands" help:"Delete points or streams."`
 
+	Collect collectCommand `cmd:"" group:"Client commands" help:"Receive IEEE C37.118 data from PMUs and store it."`
+
 	Attest attestCommand `cmd:"" group:"Operations" help:"Declare that a restarted journal replica's disk is intact, to unblock a takeover."`
 }
 

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/phasordb/phasordb/internal/acquisition"
+	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/vfs"
+	"github.com/phasordb/phasordb/series"
+)
+
+type collectCommand struct {
+	connectionFlags
+	File           string        `arg:"" help:"A TOML file with one [[device]] table for each PMU or concentrator."`
+	SpoolDir       string        `placeholder:"DIR" help:"The directory for frames that the cluster has not acknowledged. The default is FILE.spool."`
+	SpoolSize      byteSize      `default:"10GiB" help:"The limit of the spool."`
+	MemorySize     byteSize      `default:"256MiB" help:"The limit of the frames in memory. Frames are dropped when the spool is also full."`
+	BatchInterval  time.Duration `default:"50ms" help:"The time between two writes of a device."`
+	SilenceTimeout time.Duration `default:"5s" help:"The time without data after which a device is connected again."`
+	MetricsListen  string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at this address."`
+}
+
+func (c *collectCommand) Run(ctx context.Context) error {
+	if c.BatchInterval < time.Millisecond || c.SilenceTimeout < time.Millisecond {
+		return fmt.Errorf("--batch-interval is %v and --silence-timeout is %v, expected at least 1ms", c.BatchInterval, c.SilenceTimeout)
+	}
+	if err := c.validateURL(ctx); err != nil {
+		return err
+	}
+	devices, err := acquisition.LoadDevices(c.File)
+	if err != nil {
+		return err
+	}
+	spool, err := vfs.OpenDirectory(cmp.Or(c.SpoolDir, c.File+".spool"))
+	if err != nil {
+		return fmt.Errorf("open the spool (--spool-dir): %w", err)
+	}
+	defer spool.Close()
+	cluster := &acquisition.Cluster{Connect: c.connect}
+	defer cluster.Close()
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	collector, err := acquisition.New(acquisition.Options{
+		Devices: devices, Destination: cluster, Logger: logger,
+		Spool: spool, SpoolDelay: time.Second, MaxSpoolBytes: int64(c.SpoolSize), MaxMemoryBytes: int64(c.MemorySize),
+		BatchInterval: c.BatchInterval, SilenceTimeout: c.SilenceTimeout, DrainTimeout: 5 * time.Second,
+	})
+	if err != nil {
+		return err
+	}
+	if c.MetricsListen != "" {
+		listener, err := net.Listen("tcp", c.MetricsListen)
+		if err != nil {
+			return fmt.Errorf("--metrics-listen: %w", err)
+		}
+		prometheus.MustRegister(collector)
+		mux := http.NewServeMux()
+		mux.Handle("GET /metrics", promhttp.Handler())
+		go func() {
+			if err := transport.Serve(ctx, listener, mux); err != nil {
+				logger.Error("cannot serve metrics", "error", err)
+			}
+		}()
+	}
+	return collector.Run(ctx)
+}
+
+// validateURL rejects malformed connection flags without waiting for the
+// cluster, which may be down: a canceled context lets only their parsing run.
+func (c *collectCommand) validateURL(ctx context.Context) error {
+	canceled, cancel := context.WithCancel(ctx)
+	cancel()
+	connection, err := c.connect(canceled)
+	if err == nil {
+		connection.Close()
+	} else if series.HasCode(err, series.CodeInvalid) {
+		return err
+	}
+	return nil
+}
