@@ -38,7 +38,7 @@ func (i *Injector) apply(action workload.Action, process localcluster.Process) (
 	case workload.ActionThrottle:
 		return i.throttle(name), nil
 	case workload.ActionPartition, workload.ActionDropSent, workload.ActionDropReceived:
-		return filterPackets(process, i.Cluster.UnixGroupID(name), action != workload.ActionDropReceived, action != workload.ActionDropSent)
+		return FilterPackets(process, i.Cluster.UnixGroupID(name), action != workload.ActionDropReceived, action != workload.ActionDropSent)
 	case workload.ActionStopObjectStore:
 		return i.ObjectStore.Start, i.ObjectStore.stop()
 	case workload.ActionEvictPageCache:

@@ -24,14 +24,14 @@ func CheckPacketFilter() error {
 	return nil
 }
 
-// filterPackets silently drops the loopback TCP packets that process sends,
+// FilterPackets silently drops the loopback TCP packets that process sends,
 // receives, or both. The rules are in a table of their own, which the kernel
 // removes when its nft process exits, and so also if this process is killed.
 //
 // A sent packet is recognized by the Unix group of its socket. A received one
 // is recognized by the listening port or as the reverse of a sent one, so an
 // idle outgoing connection can receive one more window of data.
-func filterPackets(process localcluster.Process, groupID uint32, dropsSent, dropsReceived bool) (undo func() error, err error) {
+func FilterPackets(process localcluster.Process, groupID uint32, dropsSent, dropsReceived bool) (undo func() error, err error) {
 	_, port, err := net.SplitHostPort(process.Address())
 	if err != nil {
 		return nil, err

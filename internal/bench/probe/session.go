@@ -2,9 +2,6 @@ package probe
 
 import (
 	"context"
-	"fmt"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/client"
@@ -42,9 +39,9 @@ func openSession(ctx context.Context, dialer *transport.Dialer, owner client.Own
 	s := &session{dialer: dialer, address: owner.Address, stream: stream}
 	ctx, cancel := context.WithCancel(ctx)
 	timeout := time.AfterFunc(requestTimeout, cancel)
-	err := s.readRoute(ctx)
-	if err == nil {
-		s.conn, err = s.connect(ctx)
+	var err error
+	if s.column, err = ReadRoute(ctx, dialer, s.address, stream); err == nil {
+		s.conn, err = Connect(ctx, dialer, s.address)
 	}
 	if err == nil {
 		err = s.write(s.conn, currentRouteTime, 1)
@@ -58,43 +55,6 @@ func openSession(ctx context.Context, dialer *transport.Dialer, owner client.Own
 	}
 	s.close = cancel
 	return s, nil
-}
-
-func (s *session) readRoute(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	updates, err := transport.NewClient(s.dialer, s.address, pbconnect.NewRoutingServiceClient).WatchRoutes(ctx, &pb.WatchRoutesRequest{})
-	if err != nil {
-		return err
-	}
-	defer func() {
-		cancel() // Close would otherwise drain the stream.
-		_ = updates.Close()
-	}()
-	if !updates.Receive() {
-		return fmt.Errorf("watch the routes of %s: %w", s.address, updates.Err())
-	}
-	rangeIndex := series.RangeOf(s.stream.ID, int(updates.Msg().RangeCount))
-	for _, routes := range updates.Msg().Owners {
-		if position := slices.Index(routes.Ranges, rangeIndex); position >= 0 && routes.Address == s.address {
-			s.column = &pb.Column{Stream: pb.NewStream(s.stream), Range: rangeIndex, Epoch: routes.Epochs[position]}
-			return nil
-		}
-	}
-	return fmt.Errorf("%s does not own range %d", s.address, rangeIndex)
-}
-
-func (s *session) connect(ctx context.Context) (*transport.Conn, error) {
-	conn, err := s.dialer.DialFramed(ctx, s.address, transport.WritePath)
-	if err != nil {
-		return nil, err
-	}
-	conn.Send(&pb.WriteHello{Producer: rand.Uint64(), Generation: 1})
-	if err := awaitDurable(conn, 0); err != nil {
-		conn.Close()
-		return nil, err
-	}
-	return conn, nil
 }
 
 // write sends the connection's mutation number mutationCount, and returns nil if it is acknowledged.
@@ -135,7 +95,7 @@ func (s *session) writeOnOpenConnection() error {
 func (s *session) writeOnNewConnection(ctx context.Context) error {
 	for {
 		startedAt := time.Now()
-		conn, err := s.connect(ctx)
+		conn, err := Connect(ctx, s.dialer, s.address)
 		if err == nil {
 			defer conn.Close()
 			return s.write(conn, newConnectionTime, 1)
