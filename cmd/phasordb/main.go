@@ -24,6 +24,7 @@ type commands struct {
 
 	Collect collectCommand `cmd:"" group:"Client commands" help:"Receive IEEE C37.118 data from PMUs and store it."`
 
+	Verify verifyCommand `cmd:"" group:"Operations" help:"Check the checksums and summaries of all stored data."`
 	Attest attestCommand `cmd:"" group:"Operations" help:"Declare that a restarted journal replica's disk is intact, to unblock a takeover."`
 }
 

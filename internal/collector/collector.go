@@ -102,19 +102,27 @@ func (c *Collector) Run(ctx context.Context) {
 // RunCycle examines a bounded number of objects, and reports whether more are
 // due. Every call must get the same ctx.
 func (c *Collector) RunCycle(ctx context.Context, now time.Time) (hasMore bool, err error) {
+	// The first claim does not wait for the nodes, so that it precedes most changes to a restored config store.
+	if !c.hasClaimed {
+		if err := c.claimStore(ctx, c.cluster.ReadState); err != nil {
+			return false, err
+		}
+		c.hasClaimed = true
+	}
 	// Candidates are discovered before the view is read, as the view requires.
 	if err := errors.Join(c.discoverHints(ctx), c.advanceSweep(ctx, now)); err != nil {
 		return false, err
 	}
-	if queuedFlushes.Set(float64(len(c.queue))); c.hasClaimed && !c.hasDueWork(now) {
+	if queuedFlushes.Set(float64(len(c.queue))); !c.hasDueWork(now) {
 		return false, nil
 	}
-	if err := c.claimStore(ctx); err != nil {
-		return false, err
-	}
-	c.hasClaimed = true
-	v, err := readView(ctx, c.cluster)
-	if err != nil {
+	var v *view
+	if err := c.claimStore(ctx, func(ctx context.Context) (_ *cluster.State, err error) {
+		if v, err = readView(ctx, c.cluster); err != nil {
+			return nil, err
+		}
+		return v.state, nil
+	}); err != nil {
 		return false, err
 	}
 	if err := c.loadHints(ctx, v); err != nil {

@@ -33,9 +33,9 @@ func TestCollectorDeletesAllGarbageAndNothingElseUnderRandomFaults(t *testing.T)
 				node.queries, node.isUnresponsive = nil, false
 			}
 			s.collectUntilIdle(collector)
-			references := s.verifyRoots().Objects
+			references := s.verifyRoots().ReachableBytes
 			for _, info := range s.listObjects("") {
-				if references[info.Name].SizeBytes == 0 {
+				if references[info.Name] == 0 {
 					t.Errorf("object %q is unreachable and was not deleted", info.Name)
 				}
 			}

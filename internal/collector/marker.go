@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/wire"
 )
 
@@ -24,13 +25,10 @@ const (
 var ErrSuspended = errors.New("garbage collection is suspended")
 
 // claimStore fails if another cluster uses the object store, or if the config
-// store is older than an earlier collection. Otherwise it updates the marker.
-func (c *Collector) claimStore(ctx context.Context) error {
-	clusterID, err := c.readClusterID(ctx)
-	if err != nil {
-		return err
-	}
-	ownName := fmt.Sprintf("%s%016x", markerPrefix, clusterID)
+// store is older than an earlier collection. It updates the marker with the
+// result of readState, which must be linearizable.
+func (c *Collector) claimStore(ctx context.Context, readState func(context.Context) (*cluster.State, error)) error {
+	ownName := fmt.Sprintf("%s%016x", markerPrefix, c.cluster.Snapshot().ClusterID)
 	var foreignName string
 	var revision uint64
 	for info, err := range c.objects.List(ctx, markerPrefix) {
@@ -50,7 +48,7 @@ func (c *Collector) claimStore(ctx context.Context) error {
 			foreignName = info.Name
 		}
 	}
-	state, err := c.cluster.ReadState(ctx) // After the marker, which another collector may just have written.
+	state, err := readState(ctx) // After the marker, which another collector may just have written.
 	if err != nil {
 		return err
 	}
@@ -70,12 +68,4 @@ func (c *Collector) claimStore(ctx context.Context) error {
 		return fmt.Errorf("%w: object %q shows that the store holds data that this config store does not know; delete that object to give the data up", ErrSuspended, foreignName)
 	}
 	return nil
-}
-
-func (c *Collector) readClusterID(ctx context.Context) (uint64, error) {
-	state, err := c.cluster.ReadState(ctx)
-	if err != nil {
-		return 0, err
-	}
-	return state.ClusterID, nil
 }

@@ -219,12 +219,14 @@ func (s *simulation) findNode(id cluster.JournalID) (*simulatedNode, error) {
 
 var errUnresponsive = errors.New("node is unresponsive")
 
-func (s *simulation) ReadState(context.Context) (state *cluster.State, err error) {
+func (s *simulation) Snapshot() (state *cluster.State) {
 	s.interleave(func() { state = s.state })
-	return state, nil
+	return state
 }
 
-func (s *simulation) GetPins(_ context.Context, journal *cluster.Journal) (pins Pins, err error) {
+func (s *simulation) ReadState(context.Context) (*cluster.State, error) { return s.Snapshot(), nil }
+
+func (s *simulation) GetPins(_ context.Context, journal *cluster.Journal, _ int64) (pins Pins, err error) {
 	s.interleave(func() {
 		var node *simulatedNode
 		if node, err = s.findNode(journal.ID); err != nil {

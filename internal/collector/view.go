@@ -15,17 +15,19 @@ type Pins struct {
 	// SettledFlushes bounds the settled flushes: each with a lower number has
 	// either committed or can never commit.
 	SettledFlushes uint64
-	// Roots holds, for each range, the roots that a running or a future query or
-	// flush of the node can read, except those that are committed later.
+	// Roots holds, for each range, the roots that running queries and flushes read.
 	Roots map[uint32][][]byte
 }
 
 // Cluster is the collector's access to the config store and the nodes.
 type Cluster interface {
+	// Snapshot returns a state that may be stale.
+	Snapshot() *cluster.State
 	// ReadState returns a state that includes every change committed before the call.
 	ReadState(ctx context.Context) (*cluster.State, error)
-	// GetPins fails unless the answer comes from the writer of journal.
-	GetPins(ctx context.Context, journal *cluster.Journal) (Pins, error)
+	// GetPins fails unless the answer comes from the writer of journal, after
+	// its mirror of the config store reached revision.
+	GetPins(ctx context.Context, journal *cluster.Journal, revision int64) (Pins, error)
 	// Relocate asks the writer of journal to copy the reachable blobs of its
 	// ranges out of the named objects.
 	Relocate(ctx context.Context, journal *cluster.Journal, names []string) error
@@ -44,11 +46,8 @@ type view struct {
 // pinned before the second round, or will never be read.
 func readView(ctx context.Context, source Cluster) (*view, error) {
 	v := &view{settledFlushes: map[cluster.JournalID]uint64{}, pinnedRoots: map[uint32][][]byte{}}
-	earlier, err := source.ReadState(ctx)
+	err := visitPins(ctx, source, source.Snapshot(), func(id cluster.JournalID, pins Pins) { v.settledFlushes[id] = pins.SettledFlushes })
 	if err != nil {
-		return nil, err
-	}
-	if err := visitPins(ctx, source, earlier, func(id cluster.JournalID, pins Pins) { v.settledFlushes[id] = pins.SettledFlushes }); err != nil {
 		return nil, err
 	}
 	if v.state, err = source.ReadState(ctx); err != nil {
@@ -71,12 +70,16 @@ func readView(ctx context.Context, source Cluster) (*view, error) {
 func visitPins(ctx context.Context, source Cluster, state *cluster.State, visit func(cluster.JournalID, Pins)) (failure error) {
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
+	var revision int64 // Not state.Revision, which also counts keys that mirrors do not watch.
+	for _, record := range state.Ranges {
+		revision = max(revision, record.Revision)
+	}
 	for id, journal := range state.Journals {
 		if !state.IsOpen(id) {
 			continue
 		}
 		calls.Go(func() {
-			pins, err := source.GetPins(ctx, journal)
+			pins, err := source.GetPins(ctx, journal, revision)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {

@@ -68,21 +68,35 @@ func (s *Store) Follow(ctx context.Context, apply func(*cluster.State)) {
 	})
 }
 
-func (s *Store) list(ctx context.Context) error {
-	return s.retry(ctx, "list the cluster state", listTimeout, func(ctx context.Context, member *clientv3.Client) error {
+// ReadState returns a state that includes every change committed before the
+// call. It reads all keys, and bypasses the mirror.
+func (s *Store) ReadState(ctx context.Context) (*cluster.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*listTimeout)
+	defer cancel()
+	return s.readState(ctx)
+}
+
+func (s *Store) readState(ctx context.Context) (state *cluster.State, err error) {
+	err = s.retry(ctx, "list the cluster state", listTimeout, func(ctx context.Context, member *clientv3.Client) error {
 		response, err := member.Get(ctx, statePrefix, clientv3.WithPrefix())
 		if err != nil {
 			return err
 		}
-		state, err := decodeState(response.Kvs, response.Header.Revision)
-		if err != nil {
-			return err
-		}
-		s.mirrorMutex.Lock()
-		defer s.mirrorMutex.Unlock()
-		s.publish(state)
-		return nil
+		state, err = decodeState(response.Kvs, response.Header.Revision)
+		return err
 	})
+	return state, err
+}
+
+func (s *Store) list(ctx context.Context) error {
+	state, err := s.readState(ctx)
+	if err != nil {
+		return err
+	}
+	s.mirrorMutex.Lock()
+	defer s.mirrorMutex.Unlock()
+	s.publish(state)
+	return nil
 }
 
 // publish replaces the snapshot, if state is a newer state of the same cluster.

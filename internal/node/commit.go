@@ -1,11 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,28 +23,40 @@ type treeUpdate struct {
 
 // commitUpdates writes the new trees, and then commits their roots, which
 // releases the journal records. It skips a range that has changed since its base.
-func (inc *incarnation) commitUpdates(updates []treeUpdate) (err error) {
-	defer func() { inc.flushHealth.record(err) }()
+func (inc *incarnation) commitUpdates(updates []treeUpdate) error {
+	err := inc.flushTrees(updates, tree.Maintenance{})
+	inc.flushHealth.record(err)
+	if err == nil && slices.ContainsFunc(updates, func(update treeUpdate) bool { return len(update.deltas) > 0 }) {
+		inc.flushCount.Add(1) // The controller takes this as proof that the object store works.
+	}
+	return err
+}
+
+// flushTrees is commitUpdates with maintenance. Unless the incarnation has
+// ended, no transaction of it can commit after it returns.
+func (inc *incarnation) flushTrees(updates []treeUpdate, work tree.Maintenance) error {
+	objectPrefix, settle := inc.pins.BeginFlush(inc.journal.ID)
+	defer settle()
+	hold := inc.pins.NewHold(inc.journal.ID)
+	defer hold.Release()
 	inputs := make([]tree.RangeUpdate, len(updates))
 	for position, update := range updates {
+		hold.PinRange(update.base.Index)
 		inputs[position] = tree.RangeUpdate{RangeState: tree.RangeState{Root: update.base.Root, Deltas: update.deltas},
-			Range: update.base.Index, Epoch: update.base.Flushed.Epoch, Sequence: update.sequence}
+			Range: update.base.Index, Epoch: update.base.Flushed.Epoch, Sequence: update.sequence, Maintenance: work}
 	}
-	roots, err := inc.trees.Flush(inc.ctx, fmt.Sprintf("%v/%d", inc.journal.ID, inc.objectCount.Add(1)), inputs)
+	roots, err := inc.trees.Flush(inc.ctx, objectPrefix, inputs)
 	if err != nil {
 		return err
 	}
-	flushes := make([]cluster.Flush, len(updates))
+	var flushes []cluster.Flush
 	for position, update := range updates {
-		flushes[position] = cluster.Flush{Base: update.base, Root: roots[position], Sequence: update.sequence}
+		if work == (tree.Maintenance{}) || !bytes.Equal(roots[position], update.base.Root) {
+			flushes = append(flushes, cluster.Flush{Base: update.base, Root: roots[position], Sequence: update.sequence})
+		}
 	}
-	if _, err := inc.Config.Update(inc.ctx, cluster.CommitFlushes(inc.journal.ID, flushes)); err != nil {
-		return err
-	}
-	if slices.ContainsFunc(updates, func(update treeUpdate) bool { return len(update.deltas) > 0 }) {
-		inc.flushCount.Add(1) // The controller takes this as proof that the object store works.
-	}
-	return nil
+	_, err = inc.Config.Update(inc.ctx, cluster.CommitFlushes(inc.journal.ID, flushes))
+	return err
 }
 
 // health records for how long flushes have been failing.

@@ -23,7 +23,6 @@ type incarnation struct {
 	flusher *flusher
 	replay  *replayer
 
-	objectCount atomic.Uint64
 	flushCount  atomic.Int64
 	flushHealth health
 

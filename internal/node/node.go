@@ -15,6 +15,7 @@ import (
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/clusterstatus"
+	"github.com/phasordb/phasordb/internal/collector"
 	"github.com/phasordb/phasordb/internal/httpapi"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
@@ -34,6 +35,8 @@ type Config struct {
 	// JournalGroup is empty to choose the least used group.
 	JournalGroup  string
 	FlushInterval time.Duration
+	// Retention is the age at which points are deleted, or 0 to keep them.
+	Retention time.Duration
 	// A flush starts at half of BufferLimitBytes, and writes are refused at the limit.
 	BufferLimitBytes int64
 	CacheBytes       int64
@@ -44,6 +47,8 @@ type node struct {
 	*server.Environment
 	config      Config
 	trees       *tree.Store
+	pins        *collector.Tracker
+	relocations chan []string // The objects that the collector asks to compact.
 	sliceReader *group.SliceReader
 	current     atomic.Pointer[incarnation]
 }
@@ -53,12 +58,14 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	if err := env.Config.Load(ctx); err != nil {
 		return err
 	}
-	n := &node{Environment: env, config: config,
-		trees: tree.NewStore(config.Objects, config.CacheBytes), sliceReader: group.NewSliceReader(env.Dialer)}
+	pins := collector.NewTracker(env.Config.Snapshot)
+	n := &node{Environment: env, config: config, pins: pins, relocations: make(chan []string, 1),
+		trees: tree.NewStore(pins.GuardReads(config.Objects, env.Config.ReadState), config.CacheBytes), sliceReader: group.NewSliceReader(env.Dialer)}
 	options := transport.HandlerOptions()
 	env.Mux.Handle(transport.WritePath, transport.FramedHandler(n.serveWrites))
 	env.Mux.Handle(pbconnect.NewRoutingServiceHandler(routingService{env.Config}, options))
 	env.Mux.Handle(pbconnect.NewNodeServiceHandler(controlService{n}, options))
+	env.Mux.Handle(pbconnect.NewStorageServiceHandler(storageService{n}, options))
 	env.Mux.Handle(pbconnect.NewQueryServiceHandler(query.NewService(snapshotSource{n}, n.trees), options))
 	env.Mux.Handle(pbconnect.NewStatusServiceHandler(clusterstatus.NewService(config.Name, env.Config, env.Dialer), options))
 
@@ -70,6 +77,8 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	defer self.Close()
 	httpapi.Register(env.Mux, self)
 	env.SetReady()
+	go n.runCollector(ctx)
+	go n.runMaintenance(ctx)
 
 	for ctx.Err() == nil {
 		if err := n.runIncarnation(ctx); err != nil {

@@ -49,9 +49,11 @@ func (s snapshotSource) snapshot(ctx context.Context, indexes []uint32, selectio
 		return nil, nil, err
 	}
 	snapshots := make(map[uint32]tree.RangeState, len(ranges))
+	hold := s.pins.NewHold(inc.journal.ID)
 	for index, owned := range ranges {
-		record, deltas := inc.buffers.snapshot(owned.buffer, selection[index], s.Config.Snapshot)
+		record, deltas := inc.buffers.snapshot(owned.buffer, selection[index], func() *cluster.State { return hold.PinRange(index) })
 		if !owned.isServed.Load() || record.Epoch != owned.Epoch {
+			hold.Release()
 			return nil, nil, errNotServed(index)
 		}
 		snapshots[index] = tree.RangeState{Root: record.Root, Deltas: deltas}
@@ -60,7 +62,7 @@ func (s snapshotSource) snapshot(ctx context.Context, indexes []uint32, selectio
 	for position, index := range indexes {
 		states[position] = snapshots[index]
 	}
-	return states, func() {}, nil
+	return states, hold.Release, nil
 }
 
 func errNotServed(index uint32) error {

@@ -113,6 +113,9 @@ func (f *flush) prefetchEdges(streams []streamFlush) (map[pointer][]entry, error
 		}
 	}
 	contents, err := (&loader{store: f.store, ctx: f.ctx, skipsCache: true}).loadEntries(edges, false)
+	if series.HasCode(err, series.CodeDataLoss) {
+		return nil, nil // A deletion drops a damaged node without reading it.
+	}
 	nodes := make(map[pointer][]entry, len(contents))
 	for index := range contents {
 		nodes[edges[index].pointer] = contents[index].children

@@ -175,22 +175,33 @@ func (l *loader) loadChildren(node *entry) ([]entry, error) {
 	return contents[0].children, nil
 }
 
-// loadParsed returns the zero value for a pointer to nothing.
-func loadParsed[Value any](l *loader, blob *pointer, parse func([]byte) (Value, int, error)) (Value, error) {
-	value, found := getCached[Value](l.store, blob)
-	if found || !blob.isStored() {
-		return value, nil
+// readParsed returns the zero value for a pointer to nothing.
+func readParsed[Value any](l *loader, blob *pointer, parse func([]byte) (Value, int, error)) (value Value, sizeBytes int, err error) {
+	if !blob.isStored() {
+		return value, 0, nil
 	}
 	blobs, err := l.readBlobs([]*pointer{blob})
 	if err != nil {
-		return value, err
+		return value, 0, err
 	}
-	value, sizeBytes, err := parse(blobs[0])
+	parsed, sizeBytes, err := parse(blobs[0])
 	if err != nil {
-		return value, newCorruptionError(blob, err)
+		return value, 0, newCorruptionError(blob, err)
 	}
-	l.store.cache.Set(*blob, cacheItem{value, sizeBytes})
-	return value, nil
+	return parsed, sizeBytes, nil
+}
+
+// loadParsed is readParsed through the cache.
+func loadParsed[Value any](l *loader, blob *pointer, parse func([]byte) (Value, int, error)) (Value, error) {
+	value, found := getCached[Value](l.store, blob)
+	if found {
+		return value, nil
+	}
+	value, sizeBytes, err := readParsed(l, blob, parse)
+	if err == nil && blob.isStored() {
+		l.store.cache.Set(*blob, cacheItem{value, sizeBytes})
+	}
+	return value, err
 }
 
 func (l *loader) loadCatalog(root *rangeRoot) (catalog, error) {

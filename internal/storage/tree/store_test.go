@@ -63,7 +63,7 @@ func TestUsageMatchesAFullWalkAndRelocationEmptiesObjects(t *testing.T) {
 					r.Fatal(err)
 				}
 				usage, err := r.store.MeasureUsage(r.Context(), index, getRoots, func(Usage) bool { return false })
-				if expected := before.Objects[info.Name].SizeBytes; err != nil || usage.Reachable != expected || usage.IsUnreachable() != (expected == 0) {
+				if expected := before.ReachableBytes[info.Name]; err != nil || usage.Reachable != expected || usage.IsUnreachable() != (expected == 0) {
 					r.Fatalf("usage of %q is %+v, %v, expected %d reachable bytes", info.Name, usage, err, expected)
 				}
 				if g.IntN(3) == 0 {
@@ -100,8 +100,8 @@ func (r *testRange) checkHints(before *Verification) {
 		}
 	}
 	after := r.verify()
-	for name, references := range before.Objects {
-		if after.Objects[name].SizeBytes < references.SizeBytes && !slices.Contains(hinted, name) {
+	for name, sizeBytes := range before.ReachableBytes {
+		if after.ReachableBytes[name] < sizeBytes && !slices.Contains(hinted, name) {
 			r.Fatalf("object %q lost bytes, but the hints are %v", name, hinted)
 		}
 	}
@@ -116,7 +116,7 @@ func TestEveryDamagedByteGivesTheRightAnswerOrDataLoss(t *testing.T) {
 		r.write(testIDs[0], makeRun(flush*50+1, 10, 5, func(int) float64 { return 1 }))
 		r.flush(Maintenance{})
 	}
-	expected, references := r.models[testIDs[0]].getPoints(), r.verify().Objects
+	expected, references := r.models[testIDs[0]].getPoints(), r.verify().ReachableBytes
 	isDetected := func() bool {
 		r.restart()
 		var actual series.Points
@@ -149,7 +149,7 @@ func TestEveryDamagedByteGivesTheRightAnswerOrDataLoss(t *testing.T) {
 		_ = r.objects.Put(t.Context(), info.Name, data[:objectHeaderBytes])
 		isTruncationDetected := isDetected()
 		_ = r.objects.Delete(t.Context(), []string{info.Name})
-		if reachable := references[info.Name].SizeBytes; detectedCount != reachable || isDetected() != (reachable > 0) || isTruncationDetected != (reachable > 0) {
+		if reachable := references[info.Name]; detectedCount != reachable || isDetected() != (reachable > 0) || isTruncationDetected != (reachable > 0) {
 			t.Fatalf("object %q: %d corrupt bytes were detected, expected %d and also its truncation and deletion", info.Name, detectedCount, reachable)
 		}
 		_ = r.objects.Put(t.Context(), info.Name, data)

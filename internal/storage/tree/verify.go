@@ -25,22 +25,16 @@ type Verification struct {
 	SkipsLeaves bool
 
 	StreamCount, PointCount uint64
-	Objects                 map[string]ObjectReferences
+	ReachableBytes          map[string]int64 // By object name.
 	Damages                 []Damage
 }
 
-// ObjectReferences describes the reachable blobs of one object.
-type ObjectReferences struct {
-	SizeBytes int64
-	End       int64 // The largest end offset.
-}
-
-// VerifyRange reads everything that a root reaches, bypassing the cache of
-// nodes and leaves. It checks checksums, and that every summary matches the
+// VerifyRange reads everything that a root reaches, bypassing the cache.
+// It checks checksums, and that every summary matches the
 // data below it. It returns an error only if the check itself cannot proceed.
 func (s *Store) VerifyRange(ctx context.Context, rangeIndex uint32, encodedRoot []byte, result *Verification) error {
-	if result.Objects == nil {
-		result.Objects = map[string]ObjectReferences{}
+	if result.ReachableBytes == nil {
+		result.ReachableBytes = map[string]int64{}
 	}
 	v := &verifier{Verification: result, loader: s.newLoader(ctx), location: Damage{Range: rangeIndex, Interval: series.AllTime}}
 	root, err := parseRoot(encodedRoot)
@@ -52,11 +46,11 @@ func (s *Store) VerifyRange(ctx context.Context, rangeIndex uint32, encodedRoot 
 	}
 	v.addReference(&root.catalog)
 	v.addReference(&root.metadata)
-	streams, err := v.loader.loadCatalog(&root)
+	streams, _, err := readParsed(v.loader, &root.catalog, parseCatalog)
 	if err != nil {
 		return v.recordDamage(nil, err)
 	}
-	metadata, err := v.loader.loadMetadata(&root)
+	metadata, _, err := readParsed(v.loader, &root.metadata, parseMetadata)
 	if err == nil && !slices.EqualFunc(streams, metadata, func(a catalogStream, b series.Stream) bool { return a.id == b.ID }) {
 		err = newCorruptionError(&root.metadata, "metadata does not list the streams of the catalog")
 	}
@@ -81,8 +75,7 @@ type verifier struct {
 
 func (v *verifier) addReference(blob *pointer) {
 	if blob.isStored() {
-		references := v.Objects[blob.object]
-		v.Objects[blob.object] = ObjectReferences{references.SizeBytes + int64(blob.length), max(references.End, blob.getEnd())}
+		v.ReachableBytes[blob.object] += int64(blob.length)
 	}
 }
 

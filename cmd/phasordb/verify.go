@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/series"
+)
+
+type verifyCommand struct {
+	connectionFlags
+	Quick bool `help:"Check only catalogs and inner nodes, about 3% of the bytes. This does not detect damaged leaves."`
+}
+
+func (c *verifyCommand) Run(ctx context.Context) error {
+	return c.withClient(ctx, func(connection *client.Client) error {
+		progress := newProgressBar(-1, "verifying")
+		result, err := connection.Verify(ctx, client.VerifyOptions{SkipLeaves: c.Quick,
+			OnRange: func(partial *client.Verification) { _ = progress.Set64(int64(partial.ReachableBytes)) }})
+		if _ = progress.Finish(); err != nil {
+			return err
+		}
+		for _, damage := range result.Damages {
+			fmt.Printf("damaged: %s: %s\n", describeDamagedData(damage), damage.Message)
+		}
+		fmt.Printf("%d streams and %d flushed points in %d ranges\n", result.StreamCount, result.PointCount, connection.RangeCount())
+		fmt.Printf("%d objects with %s, of which the trees reference %s\n", result.ObjectCount, humanize.IBytes(result.StoredBytes), humanize.IBytes(result.ReachableBytes))
+		if result.DamageCount > 0 {
+			return fmt.Errorf("found %d damaged parts; restore the named objects from a backup, or delete the intervals", result.DamageCount)
+		}
+		fmt.Println("no damage found")
+		return nil
+	})
+}
+
+func describeDamagedData(damage client.Damage) string {
+	if damage.Stream.ID == (series.StreamID{}) {
+		return fmt.Sprintf("range %d", damage.Range)
+	}
+	formatTime := func(timestamp int64) string { return time.Unix(0, timestamp).UTC().Format(time.RFC3339Nano) }
+	return fmt.Sprintf("stream %q (%s) from %s to %s", damage.Stream.Name, damage.Stream.ID, formatTime(damage.Interval.Start), formatTime(damage.Interval.End))
+}

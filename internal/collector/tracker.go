@@ -1,0 +1,135 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+)
+
+// Tracker records the Pins of one node. It is safe for concurrent use.
+type Tracker struct {
+	getState func() *cluster.State
+
+	mutex          sync.Mutex
+	holds          map[*Hold]bool
+	nextFlush      uint64
+	runningFlushes map[uint64]bool
+}
+
+// NewTracker returns a tracker of a node whose mirror of the config store is getState.
+func NewTracker(getState func() *cluster.State) *Tracker {
+	return &Tracker{getState: getState, holds: map[*Hold]bool{}, nextFlush: 1, runningFlushes: map[uint64]bool{}}
+}
+
+// Hold keeps the objects of some roots from deletion, while its journal is open.
+type Hold struct {
+	tracker *Tracker
+	journal cluster.JournalID
+	ranges  []*cluster.Range
+}
+
+// NewHold returns an empty hold for an operation of the writer of journal.
+func (t *Tracker) NewHold(journal cluster.JournalID) *Hold {
+	hold := &Hold{tracker: t, journal: journal}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.holds[hold] = true
+	return hold
+}
+
+// PinRange returns the current state, and pins its root of a range. The two are
+// atomic, so GetPins either reports that root or precedes that state.
+func (h *Hold) PinRange(index uint32) *cluster.State {
+	h.tracker.mutex.Lock()
+	defer h.tracker.mutex.Unlock()
+	state := h.tracker.getState()
+	h.ranges = append(h.ranges, state.Ranges[index])
+	return state
+}
+
+// Release unpins the roots. It is idempotent.
+func (h *Hold) Release() {
+	h.tracker.mutex.Lock()
+	defer h.tracker.mutex.Unlock()
+	delete(h.tracker.holds, h)
+}
+
+// BeginFlush returns a new object prefix. The caller calls settle once the
+// flush has committed or can never commit, or once it has stopped answering
+// GetPins for journal.
+func (t *Tracker) BeginFlush(journal cluster.JournalID) (objectPrefix string, settle func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	number := t.nextFlush
+	t.nextFlush++
+	t.runningFlushes[number] = true
+	return FormatObjectPrefix(journal, number), func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.runningFlushes, number)
+	}
+}
+
+// GetPins returns the current pins.
+func (t *Tracker) GetPins() Pins {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	pins := Pins{SettledFlushes: t.nextFlush, Roots: map[uint32][][]byte{}}
+	for number := range t.runningFlushes {
+		pins.SettledFlushes = min(pins.SettledFlushes, number)
+	}
+	isListed := map[*cluster.Range]bool{}
+	for hold := range t.holds {
+		for _, record := range hold.ranges {
+			if !isListed[record] {
+				isListed[record], pins.Roots[record.Index] = true, append(pins.Roots[record.Index], record.Root)
+			}
+		}
+	}
+	return pins
+}
+
+func (t *Tracker) hasFencedHold(state *cluster.State) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for hold := range t.holds {
+		if !state.IsOpen(hold.journal) {
+			return true
+		}
+	}
+	return false
+}
+
+// GuardReads returns objects, changed so that a missing object counts as lost
+// only if the node's holds are still in force. The collector does not wait for
+// the queries of a fenced node, which must fail with a retryable error instead.
+// readState is linearizable.
+func (t *Tracker) GuardReads(objects objectstore.Store, readState func(context.Context) (*cluster.State, error)) objectstore.Store {
+	return guardedStore{objects, t, readState}
+}
+
+type guardedStore struct {
+	objectstore.Store
+	tracker   *Tracker
+	readState func(context.Context) (*cluster.State, error)
+}
+
+func (g guardedStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	data, err := g.Store.ReadAt(ctx, name, offset, length)
+	if !errors.Is(err, objectstore.ErrNotFound) {
+		return data, err
+	}
+	state, stateErr := g.readState(ctx)
+	switch {
+	case stateErr != nil:
+		return nil, fmt.Errorf("object %q is missing, and the config store cannot confirm that this node is not fenced: %w", name, stateErr)
+	case g.tracker.hasFencedHold(state):
+		return nil, fmt.Errorf("object %q may have been collected after this node was fenced", name)
+	default:
+		return nil, err
+	}
+}

@@ -1,0 +1,49 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+)
+
+func TestTrackerReportsTheOldestRunningFlushAndHeldRoots(t *testing.T) {
+	s := newQuietSimulation(t)
+	tracker := NewTracker(s.Snapshot)
+	_, settleFirst := tracker.BeginFlush(1)
+	_, settleSecond := tracker.BeginFlush(1)
+	s.updateRange(2, func(r *cluster.Range) { r.Root = []byte("old") })
+	hold := tracker.NewHold(1)
+	hold.PinRange(2)
+	s.updateRange(2, func(r *cluster.Range) { r.Root = []byte("new") })
+	settleSecond()
+	if actual := tracker.GetPins(); actual.SettledFlushes != 1 || len(actual.Roots[2]) != 1 || string(actual.Roots[2][0]) != "old" {
+		t.Fatalf("pins are %+v, expected no settled flush and the old root", actual)
+	}
+	settleFirst()
+	hold.Release()
+	if actual := tracker.GetPins(); actual.SettledFlushes != 3 || len(actual.Roots) != 0 {
+		t.Fatalf("pins are %+v, expected two settled flushes and no root", actual)
+	}
+}
+
+func TestMissingObjectIsLostOnlyIfTheNodeIsNotFenced(t *testing.T) {
+	s := newQuietSimulation(t)
+	tracker := NewTracker(s.Snapshot)
+	defer tracker.NewHold(s.nodes[0].id).Release()
+	isLost := func(readState func(context.Context) (*cluster.State, error)) bool {
+		_, err := tracker.GuardReads(s.Store, readState).ReadAt(t.Context(), "missing", 0, 1)
+		if err == nil {
+			t.Fatal("the read of a missing object succeeded")
+		}
+		return errors.Is(err, objectstore.ErrNotFound)
+	}
+	whileOpen := isLost(s.ReadState)
+	whileUnknown := isLost(func(context.Context) (*cluster.State, error) { return nil, errUnresponsive })
+	s.crashNode(0)
+	if whileFenced := isLost(s.ReadState); !whileOpen || whileUnknown || whileFenced {
+		t.Fatalf("the object is lost: open=%t unknown=%t fenced=%t, expected only the first", whileOpen, whileUnknown, whileFenced)
+	}
+}

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	maxReportedDamages  = 100
+	maxRelocatedObjects = 4096
+)
+
+// storageService implements pbconnect.StorageServiceHandler.
+type storageService struct{ *node }
+
+func (s storageService) GetPins(ctx context.Context, request *pb.GetPinsRequest) (*pb.GetPinsResponse, error) {
+	if _, err := s.Config.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= request.Revision }); err != nil {
+		return nil, err
+	}
+	pins := s.pins.GetPins()
+	// This check comes last: the end of an incarnation settles flushes whose outcome is unknown.
+	inc, err := s.getIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	if expected := cluster.JournalID(request.Journal); expected != inc.journal.ID {
+		return nil, series.Errorf(series.CodeNotOwner, "node %s writes journal %v, not %v", s.config.Name, inc.journal.ID, expected)
+	}
+	response := &pb.GetPinsResponse{SettledFlushes: pins.SettledFlushes}
+	for index, roots := range pins.Roots {
+		for _, root := range roots {
+			response.Ranges, response.Roots = append(response.Ranges, index), append(response.Roots, root)
+		}
+	}
+	return response, nil
+}
+
+func (s storageService) Relocate(_ context.Context, request *pb.RelocateRequest) (*pb.RelocateResponse, error) {
+	if len(request.Objects) > maxRelocatedObjects {
+		return nil, series.Errorf(series.CodeTooLarge, "relocate %d objects: limit is %d", len(request.Objects), maxRelocatedObjects)
+	}
+	select {
+	case s.relocations <- request.Objects:
+	default: // The collector repeats its request while the objects are sparse.
+	}
+	return &pb.RelocateResponse{}, nil
+}
+
+func (s storageService) VerifyRange(ctx context.Context, request *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error) {
+	inc, err := s.getIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	if rangeCount := len(s.Config.Snapshot().Ranges); int(request.Range) >= rangeCount {
+		return nil, series.Errorf(series.CodeInvalid, "verify range %d: the cluster has %d ranges", request.Range, rangeCount)
+	}
+	hold := s.pins.NewHold(inc.journal.ID)
+	defer hold.Release()
+	root := hold.PinRange(request.Range).Ranges[request.Range].Root
+	result := tree.Verification{SkipsLeaves: request.SkipLeaves}
+	if err := s.trees.VerifyRange(ctx, request.Range, root, &result); err != nil {
+		return nil, err
+	}
+	response := &pb.VerifyRangeResponse{StreamCount: result.StreamCount, PointCount: result.PointCount, DamageCount: uint64(len(result.Damages))}
+	for _, sizeBytes := range result.ReachableBytes {
+		response.ReachableBytes += uint64(sizeBytes)
+	}
+	for _, damage := range result.Damages[:min(len(result.Damages), maxReportedDamages)] {
+		reported := &pb.Damage{Interval: pb.NewInterval(damage.Interval), Message: series.AsError(damage.Err).Message}
+		if damage.Stream.ID != (series.StreamID{}) {
+			reported.Stream = pb.NewStream(damage.Stream)
+		}
+		response.Damages = append(response.Damages, reported)
+	}
+	return response, nil
+}
+
+func (s storageService) MeasureStore(ctx context.Context, _ *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {
+	response := new(pb.MeasureStoreResponse)
+	for info, err := range s.config.Objects.List(ctx, "") {
+		if err != nil {
+			return nil, err
+		}
+		response.ObjectCount++
+		response.SizeBytes += uint64(info.Size)
+	}
+	return response, nil
+}
