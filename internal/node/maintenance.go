@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/collector"
+	"github.com/phasordb/phasordb/internal/gc"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 )
 
@@ -18,12 +18,12 @@ const (
 	maxExpiryStep = 24 * time.Hour
 )
 
-// runCollector runs the cluster's garbage collector whenever this node is elected to.
-func (n *node) runCollector(ctx context.Context) {
-	config := collector.Config{CompactionDelay: n.config.FlushInterval,
+// runGarbageCollector runs the cluster's garbage collector whenever this node is elected to.
+func (n *node) runGarbageCollector(ctx context.Context) {
+	config := gc.Config{CompactionDelay: n.config.FlushInterval,
 		Interval: max(min(n.config.FlushInterval, maxCollectionInterval), minMaintenanceInterval)}
-	n.Config.Lead(ctx, "collector", func(ctx context.Context) {
-		current := collector.New(config, collector.RemoteCluster{Store: n.Config, Dialer: n.Dialer}, n.config.Objects)
+	n.Config.Lead(ctx, "gc", func(ctx context.Context) {
+		current := gc.New(config, gc.RemoteCluster{Store: n.Config, Dialer: n.Dialer}, n.config.Objects)
 		defer current.Close()
 		current.Run(ctx)
 	})

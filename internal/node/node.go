@@ -15,7 +15,7 @@ import (
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/clusterstatus"
-	"github.com/phasordb/phasordb/internal/collector"
+	"github.com/phasordb/phasordb/internal/gc"
 	"github.com/phasordb/phasordb/internal/httpapi"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
@@ -47,7 +47,7 @@ type node struct {
 	*server.Environment
 	config      Config
 	trees       *tree.Store
-	pins        *collector.Tracker
+	pins        *gc.Tracker
 	relocations chan []string // The objects that the collector asks to compact.
 	sliceReader *group.SliceReader
 	current     atomic.Pointer[incarnation]
@@ -58,7 +58,7 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	if err := env.Config.Load(ctx); err != nil {
 		return err
 	}
-	pins := collector.NewTracker(env.Config.Snapshot)
+	pins := gc.NewTracker(env.Config.Snapshot)
 	n := &node{Environment: env, config: config, pins: pins, relocations: make(chan []string, 1),
 		trees: tree.NewStore(pins.GuardReads(config.Objects, env.Config.ReadState), config.CacheBytes), sliceReader: group.NewSliceReader(env.Dialer)}
 	options := transport.HandlerOptions()
@@ -77,7 +77,7 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	defer self.Close()
 	httpapi.Register(env.Mux, self)
 	env.SetReady()
-	go n.runCollector(ctx)
+	go n.runGarbageCollector(ctx)
 	go n.runMaintenance(ctx)
 
 	for ctx.Err() == nil {

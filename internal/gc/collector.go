@@ -1,11 +1,11 @@
-// Package collector deletes unreachable objects and compacts sparse ones.
+// Package gc deletes unreachable objects and compacts sparse ones.
 //
 // Invariant: an object is deleted only if the flush that wrote it is settled,
 // and neither a committed root nor a root that an unfenced node can still read
 // reaches it. A new root reaches only what its predecessor did and its own
 // objects, so such an object stays unreachable. The proof uses no clock, and
 // holds if several collectors run at once or one is paused.
-package collector
+package gc
 
 import (
 	"context"
@@ -33,13 +33,13 @@ const (
 )
 
 var (
-	deletedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "phasordb_collector_deleted_bytes_total",
+	deletedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "phasordb_gc_deleted_bytes_total",
 		Help: "Bytes of blobs in the unreachable objects that were deleted."})
-	relocatedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "phasordb_collector_relocated_bytes_total",
+	relocatedBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "phasordb_gc_relocated_bytes_total",
 		Help: "Reachable bytes in the sparse objects whose compaction was requested."})
-	queuedFlushes = promauto.NewGauge(prometheus.GaugeOpts{Name: "phasordb_collector_queued_flushes",
+	queuedFlushes = promauto.NewGauge(prometheus.GaugeOpts{Name: "phasordb_gc_queued_flushes",
 		Help: "Flushes whose garbage is not yet collected."})
-	failedCycles = promauto.NewCounter(prometheus.CounterOpts{Name: "phasordb_collector_failed_cycles_total",
+	failedCycles = promauto.NewCounter(prometheus.CounterOpts{Name: "phasordb_gc_failed_cycles_total",
 		Help: "Garbage collection cycles that failed or were suspended."})
 )
 
