@@ -13,11 +13,11 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/bench"
 	"github.com/phasordb/phasordb/internal/bench/load"
 	"github.com/phasordb/phasordb/internal/bench/workload"
 	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/internal/security"
 )
 
 // A garbage collection in the generator delays batches. The ballast, which is
@@ -37,14 +37,16 @@ type runCommand struct {
 	Binary     string   `group:"New cluster" type:"existingfile" help:"The phasordb executable. The default is to build it, or else to use the one beside phasorbench or on PATH."`
 	DataDir    string   `group:"New cluster" type:"path" placeholder:"DIR" help:"Create the cluster's directory here. The default is the temporary directory."`
 	Keep       bool     `group:"New cluster" help:"Keep the cluster's data and logs. After a failure the logs are always kept."`
+	Secure     bool     `group:"New cluster" help:"Use TLS and tokens."`
 	Nodes      int      `group:"New cluster" help:"Replace the workload's node count, with 256 ranges for each."`
 	NodeArg    []string `group:"New cluster" sep:"none" placeholder:"ARG" help:"Append an argument to each node's command line. Repeatable."`
 	JournalArg []string `group:"New cluster" sep:"none" placeholder:"ARG" help:"Append an argument to each journal replica's command line. Repeatable."`
 	URL        string   `group:"Existing cluster" help:"Drive the cluster at these comma-separated URLs, and apply no faults."`
-	Token      string   `group:"Existing cluster" env:"PHASORDB_TOKEN" help:"The bearer token."`
 	Etcd       []string `group:"Existing cluster" placeholder:"HOST:PORT" help:"Its etcd endpoints, to measure takeovers."`
 	Victim     []string `group:"Existing cluster" placeholder:"NODE" help:"The nodes that will fail. They become the workload's victims, in place of the busiest nodes."`
 	Shard      string   `group:"Existing cluster" default:"0/1" placeholder:"INDEX/COUNT" help:"Drive and check one of COUNT shares of the streams."`
+
+	Credentials security.ClientFlags `embed:"" group:"Existing cluster"`
 }
 
 func (c *runCommand) Run(ctx context.Context) (err error) {
@@ -52,7 +54,10 @@ func (c *runCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	options := bench.Options{URL: c.URL, Client: client.Options{Token: c.Token}, EtcdEndpoints: c.Etcd, Victims: c.Victim, Seed: c.Seed}
+	options := bench.Options{URL: c.URL, Secure: c.Secure, EtcdEndpoints: c.Etcd, Victims: c.Victim, Seed: c.Seed}
+	if options.Client.TLS, options.Client.Token, err = c.Credentials.Load(); err != nil {
+		return err
+	}
 	if options.Shard, err = parseShard(c.Shard); err != nil {
 		return err
 	}

@@ -4,15 +4,21 @@ import (
 	"context"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/security"
 )
 
 // connectionFlags are the flags of every client command.
 type connectionFlags struct {
-	URL string `env:"PHASORDB_URL" default:"http://127.0.0.1:8420" help:"The URL of any node, or several URLs separated by commas."`
+	URL         string               `env:"PHASORDB_URL" default:"http://127.0.0.1:8420" help:"The URL of any node, or several URLs separated by commas."`
+	Credentials security.ClientFlags `embed:""`
 }
 
 func (f *connectionFlags) connect(ctx context.Context) (*client.Client, error) {
-	return client.Connect(ctx, f.URL, client.Options{})
+	tlsConfig, token, err := f.Credentials.Load()
+	if err != nil {
+		return nil, err
+	}
+	return client.Connect(ctx, f.URL, client.Options{TLS: tlsConfig, Token: token})
 }
 
 // withClient calls use with a client of the cluster, and closes it afterwards.

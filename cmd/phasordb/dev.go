@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/devserver"
 	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/internal/security"
 )
 
 type devCommand struct {
@@ -16,6 +17,7 @@ type devCommand struct {
 	HTTPPort         int    `default:"8420" help:"The port of the cluster's URL. 0 selects a free one."`
 	NoRestart        bool   `help:"Do not restart a process that exits."`
 	Demo             bool   `help:"Write a simulated sensor fleet continuously."`
+	Secure           bool   `help:"Use TLS and tokens, which are created in the data directory."`
 	JournalGroups    int    `help:"The number of journal groups. The default is that of the previous start, or 1."`
 	JournalGroupSize int    `help:"The replicas in each journal group, fixed at the first start. The default is 3."`
 	Ranges           int    `help:"The number of hash ranges, fixed at the first start. The default is 256 for each node."`
@@ -29,17 +31,21 @@ func (c *devCommand) Run(ctx context.Context) error {
 	}
 	return devserver.Run(ctx, devserver.Options{
 		Cluster: localcluster.Config{
-			Binary: binary, DataDirectory: c.DataDir, ObjectStoreURL: c.ObjectStore, Restart: !c.NoRestart,
+			Binary: binary, DataDirectory: c.DataDir, ObjectStoreURL: c.ObjectStore, Restart: !c.NoRestart, Secure: c.Secure,
 			NodeCount: c.Nodes, JournalGroupCount: c.JournalGroups, JournalGroupSize: c.JournalGroupSize, RangeCount: c.Ranges,
 		},
 		Port: c.HTTPPort, Demo: c.Demo, OnReady: c.printBanner,
 	})
 }
 
-func (c *devCommand) printBanner(url string) {
+func (c *devCommand) printBanner(url string, credentials security.LocalCredentials) {
 	fmt.Printf("PhasorDB is ready at %s\n", url)
 	fmt.Printf("Processes: %s\n", filepath.Join(c.DataDir, localcluster.DescriptionFileName))
 	fmt.Printf("Logs:      %s\n", filepath.Join(c.DataDir, localcluster.LogDirectoryName))
+	if c.Secure {
+		fmt.Printf("Clients:   --url %s --tls-ca %s --token-file %s\n", url,
+			filepath.Join(credentials.Identity.Directory, security.AuthorityFileName), credentials.AdminTokenFile)
+	}
 	if c.Demo {
 		fmt.Printf("Demo:      a simulated fleet writes streams such as %s/substation-001/pmu-1/VA_MAG\n", devserver.DemoPrefix)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/phasordb/phasordb/internal/access"
+	"github.com/phasordb/phasordb/internal/security"
 	"github.com/phasordb/phasordb/internal/server"
 )
 
@@ -18,13 +21,26 @@ type serverFlags struct {
 	Advertise string     `placeholder:"HOST:PORT" help:"The address at which other processes reach this one. The default is --listen."`
 	Etcd      []string   `placeholder:"HOST:PORT" help:"The client addresses of the config store's members (default: 127.0.0.1:8379)."`
 	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
+
+	TLSDir     string `name:"tls-dir" env:"PHASORDB_TLS_DIR" placeholder:"DIR" help:"This machine's directory from 'phasordb certs'. It turns on TLS, and requires --tokens-file."`
+	TokensFile string `env:"PHASORDB_TOKENS_FILE" placeholder:"FILE" help:"The file from 'phasordb token create'."`
+	EtcdTLSDir string `name:"etcd-tls-dir" placeholder:"DIR" help:"The ca.crt, tls.crt and tls.key for an external etcd. The default is --tls-dir."`
+	Insecure   bool   `help:"Permit addresses other than loopback without TLS and tokens."`
 }
 
 const defaultEtcdAddress = "127.0.0.1:8379"
 
 func (f *serverFlags) run(ctx context.Context, role func(context.Context, *server.Environment) error) error {
 	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})))
-	options := server.Options{Listen: f.Listen, Advertise: f.Advertise, EtcdEndpoints: f.Etcd}
+	policy, err := access.LoadPolicy(f.TLSDir, f.TokensFile, f.Insecure)
+	if err != nil {
+		return err
+	}
+	etcdIdentity, err := security.LoadIdentity(cmp.Or(f.EtcdTLSDir, f.TLSDir))
+	if err != nil {
+		return err
+	}
+	options := server.Options{Listen: f.Listen, Advertise: f.Advertise, EtcdEndpoints: f.Etcd, EtcdTLS: etcdIdentity.NewMutualConfig(), Policy: policy}
 	if len(f.Etcd) == 0 {
 		options.EtcdEndpoints = []string{defaultEtcdAddress}
 	}

@@ -24,9 +24,10 @@ const startTimeout = 3 * time.Minute
 
 // environment is the cluster under test, with the connections to it.
 type environment struct {
-	url    string
-	client *client.Client
-	dialer *transport.Dialer
+	url           string
+	clientOptions client.Options
+	client        *client.Client
+	dialer        *transport.Dialer
 	// monitor is nil for an existing cluster whose etcd endpoints are unknown.
 	monitor *monitor.Monitor
 
@@ -41,18 +42,22 @@ type environment struct {
 func (e *environment) open(ctx context.Context, w workload.Workload, options Options) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	e.url, e.dialer = options.URL, transport.NewDialer(options.Client.TLS, options.Client.Token)
+	e.url, e.clientOptions, e.dialer = options.URL, options.Client, transport.NewDialer(options.Client.TLS, options.Client.Token)
 	etcdEndpoints, replicaDirectories := options.EtcdEndpoints, map[string]string{}
 	if options.URL == "" {
 		if err := e.startCluster(ctx, w, options); err != nil {
 			return err
 		}
 		e.url, etcdEndpoints = e.local.URL(), e.local.EtcdEndpoints()
+		// The load authenticates as an application does. Etcd accepts only a certificate.
+		credentials := e.local.Credentials()
+		e.clientOptions = client.Options{TLS: credentials.Identity.NewAnonymousConfig(), Token: credentials.AdminToken}
+		e.dialer = transport.NewDialer(credentials.Identity.NewMutualConfig(), "")
 		for _, replica := range e.local.Processes(localcluster.RoleJournal) {
 			replicaDirectories[replica.Address()] = replica.DataDirectory
 		}
 	}
-	if e.client, err = client.Connect(ctx, e.url, options.Client); err != nil {
+	if e.client, err = client.Connect(ctx, e.url, e.clientOptions); err != nil {
 		return err
 	}
 	if len(etcdEndpoints) > 0 {
@@ -84,7 +89,7 @@ func (e *environment) startCluster(ctx context.Context, w workload.Workload, opt
 		NodeCount: w.Cluster.Nodes, RangeCount: w.Cluster.Ranges,
 		JournalGroupCount: w.Cluster.JournalGroups, JournalGroupSize: w.Cluster.JournalGroupSize,
 		ExtraArgs:          map[localcluster.Role][]string{localcluster.RoleNode: w.Cluster.NodeArgs, localcluster.RoleJournal: journalArgs},
-		SeparateUnixGroups: w.FiltersPackets(),
+		SeparateUnixGroups: w.FiltersPackets(), Secure: options.Secure,
 	}
 	if w.Cluster.ServerCores > 0 {
 		if config.CommandPrefix, err = host.ReserveCores(w.Cluster.ServerCores); err != nil {

@@ -42,6 +42,8 @@ type Options struct {
 	// Binary and DataDirectory, which must be empty, are for the cluster that the run starts.
 	Binary        string
 	DataDirectory string
+	// Secure gives that cluster TLS and tokens.
+	Secure bool
 
 	// URL selects an existing cluster, to which the run applies no faults.
 	URL    string
@@ -85,7 +87,7 @@ func Run(ctx context.Context, w workload.Workload, options Options) (report *Rep
 	if r.local == nil {
 		prefix = fmt.Sprintf("bench-%d-%d", time.Now().UnixMilli(), options.Shard.Index)
 	}
-	r.load = load.New(w, r.client, load.Options{URL: r.url, Client: options.Client, Prefix: prefix, Seed: options.Seed, Shard: options.Shard})
+	r.load = load.New(w, r.client, load.Options{URL: r.url, Client: r.clientOptions, Prefix: prefix, Seed: options.Seed, Shard: options.Shard})
 	defer r.load.Close()
 	if r.prober, err = probe.Start(ctx, r.client, r.dialer, prefix); err != nil {
 		return nil, err

@@ -36,7 +36,7 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	if config.Etcd != nil {
-		stopEtcd, err := startEtcd(*config.Etcd, stop)
+		stopEtcd, err := startEtcd(*config.Etcd, env.Policy, stop)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/phasordb/phasordb/internal/access"
 )
 
 // EtcdConfig describes a member of the embedded config store. Addresses are host:port.
@@ -25,11 +27,11 @@ type EtcdConfig struct {
 const etcdStopTimeout = 2 * time.Second
 
 // startEtcd starts the member, and calls fail if it stops by itself.
-func startEtcd(config EtcdConfig, fail func(error)) (stop func(), err error) {
+func startEtcd(config EtcdConfig, policy access.Policy, fail func(error)) (stop func(), err error) {
 	if config.Peers[config.Name] == "" {
 		return nil, fmt.Errorf("--peers does not contain this coordinator's name %q", config.Name)
 	}
-	toURLs := func(address string) []url.URL { return []url.URL{{Scheme: "http", Host: address}} }
+	toURLs := func(address string) []url.URL { return []url.URL{{Scheme: peerScheme, Host: address}} }
 	var peers []string
 	for name, address := range config.Peers {
 		peers = append(peers, name+"="+toURLs(address)[0].String())
@@ -44,6 +46,9 @@ func startEtcd(config EtcdConfig, fail func(error)) (stop func(), err error) {
 	settings.AutoCompactionMode, settings.AutoCompactionRetention = embed.CompactorModePeriodic, "5m"
 	settings.EnableGRPCGateway = false
 	settings.LogLevel = "error"
+	if err := secureEtcd(settings, policy); err != nil {
+		return nil, err
+	}
 	member, err := embed.StartEtcd(settings)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd member %q in %s: %w", config.Name, config.DataDirectory, err)

@@ -12,7 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/access"
 	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/internal/security"
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
@@ -26,7 +28,7 @@ type Options struct {
 	// Demo makes a simulated fleet write continuously.
 	Demo bool
 	// OnReady is called once, when the URL works.
-	OnReady func(url string)
+	OnReady func(url string, credentials security.LocalCredentials)
 }
 
 // Run runs the cluster until ctx ends, and then stops every process.
@@ -37,6 +39,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer listener.Close()
 	url := "http://" + listener.Addr().String()
+	if options.Cluster.Secure {
+		url = "https://" + listener.Addr().String()
+	}
 	options.Cluster.URL = url
 	defer func() {
 		if errors.Is(err, context.Canceled) && ctx.Err() != nil {
@@ -51,17 +56,20 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Stop()) }()
-	c, err := client.Connect(startContext, cluster.URL(), client.Options{})
+	credentials := cluster.Credentials()
+	policy := access.Policy{Identity: credentials.Identity, Tokens: credentials.Tokens}
+	c, err := client.Connect(startContext, cluster.URL(), client.Options{TLS: policy.Identity.NewMutualConfig()})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 
 	running, runContext := errgroup.WithContext(ctx)
-	running.Go(func() error { return transport.Serve(runContext, listener, newFront(c)) })
+	front := policy.Guard(newFront(c, policy.Identity.NewAnonymousConfig()))
+	running.Go(func() error { return transport.Serve(runContext, policy.WrapListener(listener), front) })
 	if options.Demo {
 		running.Go(func() error { return writeDemoFleet(runContext, c) })
 	}
-	options.OnReady(url)
+	options.OnReady(url, credentials)
 	return running.Wait()
 }

@@ -2,6 +2,7 @@ package devserver
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -21,7 +22,8 @@ const dialTimeout = time.Second
 
 // newFront returns the handler of the cluster's URL. It serves the HTTP API
 // itself, so that no request fails with a node, and forwards every other path to a node.
-func newFront(c *client.Client) http.Handler {
+// proxyTLS is nil for a cluster without TLS. Nodes check the caller's own token.
+func newFront(c *client.Client, proxyTLS *tls.Config) http.Handler {
 	mux := http.NewServeMux()
 	httpapi.Register(mux, c)
 	mux.Handle("GET /metrics", promhttp.Handler())
@@ -37,11 +39,14 @@ func newFront(c *client.Client) http.Handler {
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.Out.URL.Scheme, request.Out.URL.Host = "http", request.In.Host
+			if proxyTLS != nil {
+				request.Out.URL.Scheme = "https"
+			}
 		},
 		// Each request has its own connection, to a node that is an owner at that time.
 		Transport: &http.Transport{
 			DialContext:       func(ctx context.Context, _, _ string) (net.Conn, error) { return dialOwner(ctx, c) },
-			DisableKeepAlives: true, DisableCompression: true,
+			DisableKeepAlives: true, DisableCompression: true, TLSClientConfig: proxyTLS,
 		},
 		FlushInterval: -1,
 		ErrorLog:      slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),

@@ -20,13 +20,16 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/security"
 )
 
 // Names in the data directory.
 const (
-	DescriptionFileName = "cluster.json"
-	ObjectDirectoryName = "objects"
-	LogDirectoryName    = "logs"
+	DescriptionFileName      = "cluster.json"
+	ObjectDirectoryName      = "objects"
+	LogDirectoryName         = "logs"
+	CredentialsDirectoryName = "credentials"
 )
 
 const (
@@ -59,6 +62,8 @@ type Config struct {
 	// SeparateUnixGroups runs each process in its own Unix group, by which a
 	// packet filter can identify its sockets. It requires root.
 	SeparateUnixGroups bool
+	// Secure turns on TLS and tokens. See Cluster.Credentials.
+	Secure bool
 	// URL is published in cluster.json. It defaults to the comma-separated URLs of the nodes.
 	URL string
 }
@@ -73,6 +78,7 @@ type Description struct {
 type Cluster struct {
 	config      Config
 	layout      *layout
+	credentials security.LocalCredentials
 	supervisors []*supervisor
 
 	stopSupervising context.CancelFunc
@@ -119,7 +125,13 @@ func prepare(config Config) (cluster *Cluster, err error) {
 	if cluster.layout, err = openLayout(config); err != nil {
 		return nil, err
 	}
-	for _, description := range cluster.layout.describeProcesses(config) {
+	if config.Secure {
+		if cluster.credentials, err = security.OpenLocalCredentials(filepath.Join(config.DataDirectory, CredentialsDirectoryName)); err != nil {
+			cluster.layout.close()
+			return nil, err
+		}
+	}
+	for _, description := range cluster.layout.describeProcesses(config, cluster.credentials) {
 		created := &supervisor{description: description, onChange: cluster.republish}
 		if config.SeparateUnixGroups {
 			created.groupID = cluster.UnixGroupID(description.Name)
@@ -190,6 +202,9 @@ func (c *Cluster) URL() string {
 	}
 	return strings.Join(urls, ",")
 }
+
+// Credentials returns the zero value unless Config.Secure is set.
+func (c *Cluster) Credentials() security.LocalCredentials { return c.credentials }
 
 // EtcdEndpoints returns the client address of each coordinator's etcd member.
 func (c *Cluster) EtcdEndpoints() []string { return c.layout.etcdEndpoints() }

@@ -24,12 +24,13 @@ const (
 // no range has moved for stablePeriod. It fails if a process exits by itself,
 // unless the cluster has started and restarts processes.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
-	store, err := configstore.Dial(c.EtcdEndpoints(), nil)
+	tlsConfig := c.credentials.Identity.NewMutualConfig()
+	store, err := configstore.Dial(c.EtcdEndpoints(), tlsConfig)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	dialer := transport.NewDialer(nil, "")
+	dialer := transport.NewDialer(tlsConfig, "")
 	defer dialer.Close()
 
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/phasordb/phasordb/internal/security"
 )
 
 // Role is the subcommand that a server process runs.
@@ -48,7 +50,10 @@ type Process struct {
 }
 
 // Address returns the host and port on which the process listens.
-func (p Process) Address() string { return strings.TrimPrefix(p.HTTPURL, "http://") }
+func (p Process) Address() string {
+	_, address, _ := strings.Cut(p.HTTPURL, "://")
+	return address
+}
 
 // CoordinatorName returns the process name of a coordinator.
 func CoordinatorName(index int) string { return fmt.Sprintf("coordinator-%d", index) }
@@ -71,11 +76,15 @@ func (l *layout) etcdEndpoints() []string {
 }
 
 // describeProcesses returns every process of the cluster, without process IDs.
-func (l *layout) describeProcesses(config Config) []Process {
+func (l *layout) describeProcesses(config Config, credentials security.LocalCredentials) []Process {
+	scheme, securityArgs := "http://", []string(nil)
+	if config.Secure {
+		scheme, securityArgs = "https://", []string{"--tls-dir", credentials.Identity.Directory, "--tokens-file", credentials.TokensFile}
+	}
 	var processes []Process
 	add := func(role Role, name string, args ...string) {
 		process := Process{
-			Name: name, Role: role, HTTPURL: "http://" + l.address(name),
+			Name: name, Role: role, HTTPURL: scheme + l.address(name),
 			LogFile: filepath.Join(config.DataDirectory, LogDirectoryName, name+".log"),
 		}
 		if role != RoleNode {
@@ -83,7 +92,7 @@ func (l *layout) describeProcesses(config Config) []Process {
 			args = append(args, "--data-dir", process.DataDirectory)
 		}
 		process.Args = slices.Concat(config.CommandPrefix,
-			[]string{config.Binary, string(role), "--listen", l.address(name)}, args, config.ExtraArgs[role])
+			[]string{config.Binary, string(role), "--listen", l.address(name)}, args, securityArgs, config.ExtraArgs[role])
 		processes = append(processes, process)
 	}
 

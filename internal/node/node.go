@@ -70,7 +70,7 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	env.Mux.Handle(pbconnect.NewStatusServiceHandler(clusterstatus.NewService(config.Name, env.Config, env.Dialer), options))
 
 	// The HTTP API is a client of the cluster, which this node bootstraps.
-	self, err := client.Connect(ctx, env.Dialer.URL(env.Address), client.Options{})
+	self, err := client.Connect(ctx, env.Dialer.URL(env.Address), client.Options{TLS: env.Dialer.TLSConfig()})
 	if err != nil {
 		return fmt.Errorf("reach this node at its advertised address: %w", err)
 	}

@@ -4,6 +4,7 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/phasordb/phasordb/internal/access"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/transport"
 )
@@ -23,6 +25,9 @@ type Options struct {
 	// Advertise is the address at which other processes reach the server. The default is Listen.
 	Advertise     string
 	EtcdEndpoints []string
+	// EtcdTLS is nil for a config store without TLS.
+	EtcdTLS *tls.Config
+	Policy  access.Policy
 }
 
 // Environment is what a role runs in.
@@ -30,6 +35,7 @@ type Environment struct {
 	Address string
 	Mux     *http.ServeMux
 	Dialer  *transport.Dialer
+	Policy  access.Policy
 	// Config is connected but not loaded.
 	Config  *configstore.Store
 	isReady atomic.Bool
@@ -45,19 +51,26 @@ func (e *Environment) SetReady() {
 // Run serves until role returns. ctx asks the role to stop; requests are still
 // served while it does so.
 func Run(ctx context.Context, options Options, role func(context.Context, *Environment) error) error {
+	if err := options.Policy.CheckListenAddress("--listen", options.Listen); err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", options.Listen)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	env := &Environment{Address: options.Advertise, Mux: http.NewServeMux(), Dialer: transport.NewDialer(nil, "")}
+	env := &Environment{Address: options.Advertise, Mux: http.NewServeMux(), Policy: options.Policy,
+		Dialer: transport.NewDialer(options.Policy.Identity.NewMutualConfig(), "")}
 	if env.Address == "" {
 		if listener.Addr().(*net.TCPAddr).IP.IsUnspecified() {
 			return fmt.Errorf("--listen %s names no host, so --advertise is required", options.Listen)
 		}
 		env.Address = listener.Addr().String()
 	}
-	if env.Config, err = configstore.Dial(options.EtcdEndpoints, nil); err != nil {
+	if err := options.Policy.CheckAdvertisedAddress(env.Address); err != nil {
+		return err
+	}
+	if env.Config, err = configstore.Dial(options.EtcdEndpoints, options.EtcdTLS); err != nil {
 		return err
 	}
 	defer env.Config.Close()
@@ -67,7 +80,8 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 	defer stopServing()
 	roleContext, stopRole := context.WithCancelCause(ctx)
 	defer stopRole(nil)
-	go func() { stopRole(transport.Serve(serveContext, listener, http.HandlerFunc(env.route))) }()
+	handler := options.Policy.Guard(http.HandlerFunc(env.route), options.Listen, env.Address)
+	go func() { stopRole(transport.Serve(serveContext, options.Policy.WrapListener(listener), handler)) }()
 	err = role(roleContext, env)
 	switch {
 	case ctx.Err() != nil:

@@ -49,6 +49,9 @@ func (d *Dialer) URL(address string) string {
 	return "http://" + address
 }
 
+// TLSConfig returns the argument of NewDialer, for clients of other protocols.
+func (d *Dialer) TLSConfig() *tls.Config { return d.tlsConfig }
+
 // Do implements connect.HTTPClient.
 func (d *Dialer) Do(request *http.Request) (*http.Response, error) {
 	d.authorize(request)

@@ -18,7 +18,7 @@ type EtcdStatus struct {
 
 // GetEtcdStatus fails if no member is the leader.
 func (m *Monitor) GetEtcdStatus(ctx context.Context) (EtcdStatus, error) {
-	etcd, err := clientv3.New(clientv3.Config{Endpoints: m.etcdEndpoints, Logger: zap.NewNop()})
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: m.etcdEndpoints, TLS: m.dialer.TLSConfig(), Logger: zap.NewNop()})
 	if err != nil {
 		return EtcdStatus{}, fmt.Errorf("connect to etcd at %s: %w", m.etcdEndpoints, err)
 	}

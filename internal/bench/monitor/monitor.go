@@ -49,7 +49,7 @@ type Monitor struct {
 // Start returns a Monitor that records the takeovers that begin from now on.
 // replicaDirectories, by address, may be nil. ctx bounds only the start.
 func Start(ctx context.Context, dialer *transport.Dialer, etcdEndpoints []string, replicaDirectories map[string]string) (*Monitor, error) {
-	store, err := configstore.Dial(etcdEndpoints, nil)
+	store, err := configstore.Dial(etcdEndpoints, dialer.TLSConfig())
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,108 @@
+package security
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// Identity is the content of a TLS directory: the authorities to trust, and a
+// certificate that is reloaded when its files change. A nil Identity means no TLS.
+type Identity struct {
+	// Directory is the TLS directory.
+	Directory   string
+	authorities *x509.CertPool
+	certificate *reloader[tls.Certificate]
+}
+
+// LoadIdentity reads a TLS directory. It returns nil if directory is empty.
+func LoadIdentity(directory string) (*Identity, error) {
+	if directory == "" {
+		return nil, nil
+	}
+	authorities, err := loadAuthorities(filepath.Join(directory, AuthorityFileName))
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := newReloader(func() (*tls.Certificate, error) {
+		pair, err := tls.LoadX509KeyPair(filepath.Join(directory, CertificateFileName), filepath.Join(directory, KeyFileName))
+		if err != nil {
+			return nil, fmt.Errorf("load the certificate in TLS directory %s: %w", directory, err)
+		}
+		return &pair, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Identity{Directory: directory, authorities: authorities, certificate: certificate}, nil
+}
+
+func loadAuthorities(path string) (*x509.CertPool, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("load certificate authority: %w", err)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("load certificate authority: %s contains no PEM certificate", path)
+	}
+	return authorities, nil
+}
+
+// Verify returns an error unless other servers would accept the certificate, as
+// that of a client and as that of a server at host.
+func (i *Identity) Verify(host string) error {
+	pair := i.certificate.get()
+	options := x509.VerifyOptions{DNSName: host, Roots: i.authorities, Intermediates: x509.NewCertPool()}
+	for _, encoded := range pair.Certificate[1:] {
+		if intermediate, err := x509.ParseCertificate(encoded); err == nil {
+			options.Intermediates.AddCert(intermediate)
+		}
+	}
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options.KeyUsages = []x509.ExtKeyUsage{usage}
+		if _, err := pair.Leaf.Verify(options); err != nil {
+			return fmt.Errorf("verify the certificate in %s for host %s: %w", i.Directory, host, err)
+		}
+	}
+	return nil
+}
+
+// Leaf returns the current certificate.
+func (i *Identity) Leaf() *x509.Certificate { return i.certificate.get().Leaf }
+
+// NewServerConfig returns the configuration of a listener that verifies a
+// client's certificate if it presents one.
+func (i *Identity) NewServerConfig() *tls.Config {
+	config := newConfig(nil)
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.certificate.get(), nil }
+	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, i.authorities
+	config.NextProtos = []string{"h2", "http/1.1"}
+	return config
+}
+
+// NewMutualConfig returns the configuration of a client that presents the
+// certificate, or nil if i is nil.
+func (i *Identity) NewMutualConfig() *tls.Config {
+	config := i.NewAnonymousConfig()
+	if config != nil {
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return i.certificate.get(), nil }
+	}
+	return config
+}
+
+// NewAnonymousConfig returns the configuration of a client that verifies the
+// server and presents no certificate, or nil if i is nil.
+func (i *Identity) NewAnonymousConfig() *tls.Config {
+	if i == nil {
+		return nil
+	}
+	return newConfig(i.authorities)
+}
+
+func newConfig(authorities *x509.CertPool) *tls.Config {
+	// A receiver needs a whole frame, so small records would only add system calls.
+	return &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS12, DynamicRecordSizingDisabled: true}
+}

@@ -1,0 +1,47 @@
+package security
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+)
+
+// ReloadInterval is the age at which a certificate or a tokens file is read again.
+const ReloadInterval = time.Second
+
+// reloader caches what load returns. If a later load fails, as it does for a
+// file that is half copied, the previous value stays in use.
+type reloader[T any] struct {
+	load     func() (*T, error)
+	current  atomic.Pointer[T]
+	isFresh  atomic.Bool
+	hasError atomic.Bool
+}
+
+func newReloader[T any](load func() (*T, error)) (*reloader[T], error) {
+	value, err := load()
+	if err != nil {
+		return nil, err
+	}
+	r := &reloader[T]{load: load}
+	r.current.Store(value)
+	return r, nil
+}
+
+// get loads the value again if it is stale. Concurrent callers do not wait for that.
+func (r *reloader[T]) get() *T {
+	if !r.isFresh.Load() && !r.isFresh.Swap(true) {
+		r.reload()
+		time.AfterFunc(ReloadInterval, func() { r.isFresh.Store(false) })
+	}
+	return r.current.Load()
+}
+
+func (r *reloader[T]) reload() {
+	value, err := r.load()
+	if hadError := r.hasError.Swap(err != nil); err == nil {
+		r.current.Store(value)
+	} else if !hadError {
+		slog.Error("reload of credentials failed, so the previous ones stay in use", "error", err)
+	}
+}
