@@ -18,8 +18,6 @@ import (
 const (
 	reportTimeout = 5 * protocol.HeartbeatInterval
 	rewatchDelay  = 50 * time.Millisecond
-	// An isolated writer has this long to reach a majority again.
-	isolationTimeout = 2 * time.Second
 	// A decision to seal is dropped if the config store does not take it in this
 	// time, because the node may have recovered.
 	beginSealTimeout = 2 * time.Second
@@ -28,8 +26,8 @@ const (
 // detector begins the seal of each journal whose replicas do not hear its writer.
 type detector struct {
 	*server.Environment
-	hasReport     clock.Signal
-	isolatedSince map[cluster.JournalID]time.Time
+	hasReport clock.Signal
+	failures  protocol.FailureDetector
 
 	mutex   sync.Mutex
 	reports map[cluster.ReplicaID]*pb.WatchWritersResponse
@@ -50,7 +48,7 @@ func (d *detector) run(ctx context.Context) {
 		}
 	})
 	for d.hasReport.Wait(ctx) {
-		beginSeals(ctx, d.Environment, d.findFailed(time.Now()))
+		beginSeals(ctx, d.Environment, d.failures.FindFailed(time.Now(), d.judge()))
 	}
 }
 
@@ -74,42 +72,7 @@ func (d *detector) judge() map[cluster.JournalID]protocol.Verdict {
 	state := d.Config.Snapshot()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	verdicts := map[cluster.JournalID]protocol.Verdict{}
-	for id := range state.Replicas {
-		if id.Member != 0 {
-			continue
-		}
-		var reports []*pb.WatchWritersResponse
-		for _, member := range state.ListMembers(id.Group) {
-			reports = append(reports, d.reports[member.ID])
-		}
-		for journal, verdict := range protocol.JudgeWriters(reports) {
-			if state.IsOpen(journal) {
-				verdicts[journal] = verdict
-			}
-		}
-	}
-	return verdicts
-}
-
-func (d *detector) findFailed(now time.Time) map[cluster.JournalID]string {
-	failed, isolatedSince := map[cluster.JournalID]string{}, map[cluster.JournalID]time.Time{}
-	for id, verdict := range d.judge() {
-		switch verdict {
-		case protocol.Failed:
-			failed[id] = "a majority of its journal group does not hear it"
-		case protocol.Isolated:
-			since, ok := d.isolatedSince[id]
-			if !ok {
-				since = now
-			}
-			if isolatedSince[id] = since; now.Sub(since) > isolationTimeout {
-				failed[id] = "it reaches no majority of its journal group"
-			}
-		}
-	}
-	d.isolatedSince = isolatedSince
-	return failed
+	return protocol.JudgeCluster(state, d.reports)
 }
 
 // beginSeals records the seals in the config store. After a failure, the caller decides again.

@@ -10,23 +10,16 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 )
 
-// treeUpdate is the mutations of a range's flushed epoch up to sequence, to be
-// applied to the root of base.
-type treeUpdate struct {
-	base     *cluster.Range
-	deltas   deltaMap
-	sequence uint64
-}
-
 // commitUpdates writes the new trees, and then commits their roots, which
 // releases the journal records. It skips a range that has changed since its base.
-func (inc *incarnation) commitUpdates(updates []treeUpdate) error {
+func (inc *incarnation) commitUpdates(updates []writebuffer.Update) error {
 	err := inc.flushTrees(updates, tree.Maintenance{})
 	inc.flushHealth.record(err)
-	if err == nil && slices.ContainsFunc(updates, func(update treeUpdate) bool { return len(update.deltas) > 0 }) {
+	if err == nil && slices.ContainsFunc(updates, func(update writebuffer.Update) bool { return len(update.Deltas) > 0 }) {
 		inc.flushCount.Add(1) // The controller takes this as proof that the object store works.
 	}
 	return err
@@ -34,16 +27,16 @@ func (inc *incarnation) commitUpdates(updates []treeUpdate) error {
 
 // flushTrees is commitUpdates with maintenance. Unless the incarnation has
 // ended, no transaction of it can commit after it returns.
-func (inc *incarnation) flushTrees(updates []treeUpdate, work tree.Maintenance) error {
+func (inc *incarnation) flushTrees(updates []writebuffer.Update, work tree.Maintenance) error {
 	objectPrefix, settle := inc.pins.BeginFlush(inc.journal.ID)
 	defer settle()
 	hold := inc.pins.NewHold(inc.journal.ID)
 	defer hold.Release()
 	inputs := make([]tree.RangeUpdate, len(updates))
 	for position, update := range updates {
-		hold.PinRange(update.base.Index)
-		inputs[position] = tree.RangeUpdate{RangeState: tree.RangeState{Root: update.base.Root, Deltas: update.deltas},
-			Range: update.base.Index, Epoch: update.base.Flushed.Epoch, Sequence: update.sequence, Maintenance: work}
+		hold.PinRange(update.Base.Index)
+		inputs[position] = tree.RangeUpdate{RangeState: tree.RangeState{Root: update.Base.Root, Deltas: update.Deltas},
+			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Maintenance: work}
 	}
 	roots, err := inc.trees.Flush(inc.ctx, objectPrefix, inputs)
 	if err != nil {
@@ -51,8 +44,8 @@ func (inc *incarnation) flushTrees(updates []treeUpdate, work tree.Maintenance) 
 	}
 	var flushes []cluster.Flush
 	for position, update := range updates {
-		if work == (tree.Maintenance{}) || !bytes.Equal(roots[position], update.base.Root) {
-			flushes = append(flushes, cluster.Flush{Base: update.base, Root: roots[position], Sequence: update.sequence})
+		if work == (tree.Maintenance{}) || !bytes.Equal(roots[position], update.Base.Root) {
+			flushes = append(flushes, cluster.Flush{Base: update.Base, Root: roots[position], Sequence: update.Sequence})
 		}
 	}
 	_, err = inc.Config.Update(inc.ctx, cluster.CommitFlushes(inc.journal.ID, flushes))

@@ -16,7 +16,7 @@ func (s controlService) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest)
 	if err != nil {
 		return nil, err
 	}
-	status := &pb.NodeStatus{Journal: uint64(inc.journal.ID), BufferedBytes: inc.buffers.sizeBytes(),
+	status := &pb.NodeStatus{Journal: uint64(inc.journal.ID), BufferedBytes: inc.buffers.SizeBytes(),
 		UnflushedJournalBytes: inc.flusher.unflushedBytes.Load(), ReplayedBytes: inc.replay.replayedBytes.Load(), FlushCount: inc.flushCount.Load()}
 	if duration, err := inc.flushHealth.getFailure(); err != nil {
 		status.FlushFailingMs, status.FlushError = max(duration.Milliseconds(), 1), err.Error()

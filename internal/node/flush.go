@@ -1,9 +1,7 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -11,6 +9,8 @@ import (
 
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/node/writebuffer"
 )
 
 const (
@@ -39,12 +39,10 @@ func newFlusher(inc *incarnation) *flusher {
 }
 
 func (f *flusher) countWrite(journalBytes int64) {
-	if f.unflushedBytes.Add(journalBytes); f.isBufferLarge() {
+	if f.unflushedBytes.Add(journalBytes); f.buffers.IsLarge() {
 		f.isLarge.Notify()
 	}
 }
-
-func (f *flusher) isBufferLarge() bool { return f.buffers.activeBytes.Load() >= f.buffers.limitBytes/2 }
 
 func (f *flusher) run() {
 	ticker := time.NewTicker(flushCheckInterval)
@@ -72,14 +70,7 @@ func (f *flusher) isDue(now time.Time) bool {
 	if f.dueAt.IsZero() {
 		f.dueAt = now.Add(f.nextDelay)
 	}
-	if now.After(f.dueAt) || f.isBufferLarge() {
-		return true
-	}
-	// Above half of the quota, the journals that hold more than their share of
-	// that half flush. Near the quota, all do.
-	usage := f.writer.GetUsage()
-	return usage != nil && usage.UsedBytes >= usage.QuotaBytes/2 &&
-		(unflushed >= usage.QuotaBytes/2/max(usage.WriterCount, 1) || usage.UsedBytes >= usage.QuotaBytes/10*8)
+	return now.After(f.dueAt) || f.buffers.IsLarge() || protocol.IsFlushNeeded(f.writer.GetUsage(), unflushed)
 }
 
 // flushAll returns when every earlier acknowledged write is in tree storage.
@@ -92,39 +83,27 @@ func (f *flusher) flushAll(ctx context.Context) error {
 	return f.flush()
 }
 
-// flush retries until the buffered mutations are committed. It leaves out the
-// ranges with inherited slices, which must be flushed first. It requires flushMutex.
+// flush retries until the buffered mutations are committed. It requires flushMutex.
 func (f *flusher) flush() error {
-	var frozen map[*rangeBuffer]deltaMap
-	var sequence uint64
+	var frozen *writebuffer.Frozen
 	var flushedBytes int64
-	var isComplete bool
 	if err := f.closeSegment(func(last uint64) {
-		state := f.Config.Snapshot()
-		frozen, isComplete = f.buffers.freeze(func(key cluster.RangeEpoch) bool { return state.Ranges[key.Range].Flushed.Epoch == key.Epoch })
-		sequence, flushedBytes = last, f.unflushedBytes.Load()
+		frozen, flushedBytes = f.buffers.Freeze(f.Config.Snapshot(), last), f.unflushedBytes.Load()
 	}); err != nil {
 		return err
 	}
 	f.dueAt, f.nextDelay = time.Now().Add(f.config.FlushInterval), f.config.FlushInterval
 	for {
-		var updates []treeUpdate
-		state := f.Config.Snapshot()
-		for r, deltas := range frozen {
-			if base := state.Ranges[r.Range]; base.Epoch == r.Epoch && base.Flushed.Sequence < sequence {
-				updates = append(updates, treeUpdate{base, deltas, sequence})
-			}
-		}
+		updates := frozen.ListUpdates(f.Config.Snapshot())
 		if len(updates) == 0 {
 			break
 		}
-		slices.SortFunc(updates, func(a, b treeUpdate) int { return cmp.Compare(a.base.Index, b.base.Index) })
 		if f.commitUpdates(updates) != nil && !clock.Sleep(f.ctx, flushRetryDelay) {
 			return cluster.ErrFenced
 		}
 	}
-	f.buffers.dropFrozen(frozen)
-	if !isComplete {
+	frozen.Drop()
+	if !frozen.IsComplete {
 		f.notBefore = time.Now().Add(minFlushGap)
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/writer"
+	"github.com/phasordb/phasordb/internal/node/writebuffer"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -19,7 +20,7 @@ type incarnation struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	writer  *writer.Writer
-	buffers *bufferSet
+	buffers *writebuffer.Set
 	flusher *flusher
 	replay  *replayer
 
@@ -46,7 +47,7 @@ type ownedRange struct {
 	// isServed is cleared, with the incarnation's mutex held, before a handoff.
 	// It is never set again.
 	isServed atomic.Bool
-	buffer   *rangeBuffer
+	buffer   *writebuffer.Range
 
 	// The incarnation's mutex guards these fields.
 	isDescribed map[series.StreamID]bool
@@ -54,7 +55,7 @@ type ownedRange struct {
 }
 
 func startIncarnation(n *node, journal *cluster.Journal) *incarnation {
-	inc := &incarnation{node: n, journal: journal, buffers: newBufferSet(n.config.BufferLimitBytes),
+	inc := &incarnation{node: n, journal: journal, buffers: writebuffer.NewSet(n.config.BufferLimitBytes),
 		ranges: map[uint32]*ownedRange{}, version: 1, producers: map[uint64]*writeSession{}}
 	inc.ctx, inc.stop = context.WithCancel(context.Background())
 	inc.writer = writer.Start(inc.ctx, writer.Config{Journal: journal, Dialer: n.Dialer, GetState: n.Config.Snapshot, OnSealed: inc.stop})
@@ -85,14 +86,14 @@ func (inc *incarnation) applyState(state *cluster.State) {
 		if state.Ranges[index].Epoch != owned.Epoch {
 			owned.isServed.Store(false)
 			inc.version++
-			inc.buffers.remove(owned.buffer)
+			inc.buffers.Remove(owned.buffer)
 			delete(inc.ranges, index)
 		}
 	}
 	for _, record := range assigned {
 		if inc.ranges[record.Index] == nil {
 			key := cluster.RangeEpoch{Range: record.Index, Epoch: record.Epoch}
-			owned := &ownedRange{RangeEpoch: key, buffer: inc.buffers.add(key), isDescribed: map[series.StreamID]bool{}}
+			owned := &ownedRange{RangeEpoch: key, buffer: inc.buffers.Add(key), isDescribed: map[series.StreamID]bool{}}
 			owned.isServed.Store(true)
 			inc.ranges[record.Index] = owned
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/series"
@@ -174,17 +175,17 @@ func (s *writeSession) tryAppend(mutations []pendingMutation, size int64) (<-cha
 			return nil, err
 		}
 	}
-	if buffered := inc.buffers.sizeBytes(); buffered >= inc.buffers.limitBytes {
-		return nil, series.Errorf(series.CodeOverloaded, "node %s buffers %d unflushed bytes, limit is %d", inc.config.Name, buffered, inc.buffers.limitBytes)
+	if buffered := inc.buffers.SizeBytes(); buffered >= inc.buffers.LimitBytes() {
+		return nil, series.Errorf(series.CodeOverloaded, "node %s buffers %d unflushed bytes, limit is %d", inc.config.Name, buffered, inc.buffers.LimitBytes())
 	}
 	if progressed, err := inc.writer.Admit(size); err != nil {
 		return progressed, err
 	}
 
-	entries, bound := make([]protocol.Entry, 0, len(mutations)), make([]boundMutation, 0, len(mutations))
+	entries, bound := make([]protocol.Entry, 0, len(mutations)), make([]writebuffer.Mutation, 0, len(mutations))
 	add := func(layout *boundLayout, mutation *pb.Mutation) {
 		entries = append(entries, protocol.Entry{Layout: layout.journaled, Mutation: mutation})
-		bound = append(bound, boundMutation{mutation, layout.buffers})
+		bound = append(bound, writebuffer.Mutation{Mutation: mutation, Columns: layout.buffers})
 	}
 	for _, pending := range mutations {
 		switch pending.mutation.Kind {
@@ -203,7 +204,7 @@ func (s *writeSession) tryAppend(mutations []pendingMutation, size int64) (<-cha
 	durableCount := s.acceptedCount
 	inc.writer.Append(entries, func() {
 		// The mutations are visible before they are acknowledged.
-		inc.buffers.apply(bound, size)
+		inc.buffers.Apply(bound, size)
 		inc.flusher.countWrite(size)
 		s.conn.Send(&pb.WriteResponse{DurableCount: durableCount})
 		s.durableCount.Store(durableCount)

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -25,7 +25,7 @@ type boundLayout struct {
 	streams   []*pb.Stream
 	ids       []series.StreamID
 	ranges    []*ownedRange
-	buffers   []*memtable.Buffer
+	buffers   *writebuffer.Columns
 
 	// The incarnation's mutex guards these fields.
 	servedVersion    uint64
@@ -63,7 +63,11 @@ func (inc *incarnation) bindLayout(ctx context.Context, message *pb.Layout) (*bo
 	if err := inc.resolveRanges(ctx, layout, message.Columns); err != nil {
 		return nil, err
 	}
-	layout.journaled, layout.buffers = record.NewLayout(message.Columns), inc.buffers.getBuffers(layout.ranges, layout.ids)
+	ranges := make([]*writebuffer.Range, len(layout.ranges))
+	for column, owned := range layout.ranges {
+		ranges[column] = owned.buffer
+	}
+	layout.journaled, layout.buffers = record.NewLayout(message.Columns), inc.buffers.Bind(ranges, layout.ids)
 	return layout, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/gc"
+	"github.com/phasordb/phasordb/internal/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 )
 
@@ -65,11 +66,11 @@ func (n *node) runMaintenance(ctx context.Context) {
 func (f *flusher) maintainTrees(work tree.Maintenance) error {
 	f.flushMutex.Lock()
 	defer f.flushMutex.Unlock()
-	var updates []treeUpdate
+	var updates []writebuffer.Update
 	for _, record := range f.Config.Snapshot().Ranges {
 		isAffected := work.ExpireBefore != nil || work.Relocation.AffectsRange(record.Index)
 		if isAffected && record.Owner == f.journal.ID && len(record.Pending) == 0 && len(record.Root) > 0 {
-			updates = append(updates, treeUpdate{base: record, sequence: record.Flushed.Sequence})
+			updates = append(updates, writebuffer.Update{Base: record, Sequence: record.Flushed.Sequence})
 		}
 	}
 	return f.flushTrees(updates, work)

@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/segment"
+	"github.com/phasordb/phasordb/internal/node/writebuffer"
 )
 
 const (
@@ -82,13 +83,13 @@ func (r *replayer) run() {
 }
 
 // readStep reads from the first pending slice of as many ranges as fit in a step.
-func (r *replayer) readStep(state *cluster.State, pending []*cluster.Range) []treeUpdate {
+func (r *replayer) readStep(state *cluster.State, pending []*cluster.Range) []writebuffer.Update {
 	var stepBytes atomic.Int64
 	hasRoom := func(size int) bool {
 		r.replayedBytes.Add(int64(size))
 		return stepBytes.Add(int64(size)) < replayStepBytes
 	}
-	updates := make([]treeUpdate, len(pending))
+	updates := make([]writebuffer.Update, len(pending))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
 	for position, record := range pending {
@@ -102,21 +103,21 @@ func (r *replayer) readStep(state *cluster.State, pending []*cluster.Range) []tr
 		})
 	}
 	_ = group.Wait() // A range that fails must not hold back the others.
-	return slices.DeleteFunc(updates, func(update treeUpdate) bool { return update.base == nil })
+	return slices.DeleteFunc(updates, func(update writebuffer.Update) bool { return update.Base == nil })
 }
 
-func (r *replayer) readRange(state *cluster.State, record *cluster.Range, hasRoom func(int) bool) (treeUpdate, error) {
+func (r *replayer) readRange(state *cluster.State, record *cluster.Range, hasRoom func(int) bool) (writebuffer.Update, error) {
 	blocks, last, err := r.sliceReader.Read(r.ctx, state, record.Index, hasRoom)
 	if err != nil {
-		return treeUpdate{}, err
+		return writebuffer.Update{}, err
 	}
-	deltas := deltaMap{}
+	deltas := writebuffer.Deltas{}
 	for _, block := range blocks {
 		if err := segment.AppendDeltas(deltas, block); err != nil {
-			return treeUpdate{}, err
+			return writebuffer.Update{}, err
 		}
 	}
-	return treeUpdate{record, deltas, last}, nil
+	return writebuffer.Update{Base: record, Deltas: deltas, Sequence: last}, nil
 }
 
 func (r *replayer) recordRead(index uint32, err error) {

@@ -51,7 +51,7 @@ func (s snapshotSource) snapshot(ctx context.Context, indexes []uint32, selectio
 	snapshots := make(map[uint32]tree.RangeState, len(ranges))
 	hold := s.pins.NewHold(inc.journal.ID)
 	for index, owned := range ranges {
-		record, deltas := inc.buffers.snapshot(owned.buffer, selection[index], func() *cluster.State { return hold.PinRange(index) })
+		record, deltas := inc.buffers.Snapshot(owned.buffer, selection[index], func() *cluster.State { return hold.PinRange(index) })
 		if !owned.isServed.Load() || record.Epoch != owned.Epoch {
 			hold.Release()
 			return nil, nil, errNotServed(index)

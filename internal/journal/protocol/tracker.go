@@ -84,6 +84,14 @@ func (t *Tracker) Usage() *pb.JournalUsage {
 
 func getFreeBytes(usage *pb.JournalUsage) int64 { return usage.QuotaBytes - usage.UsedBytes }
 
+// IsFlushNeeded reports whether a writer with unflushedBytes in its journal must
+// flush to free quota. Above half of the quota, the journals that hold more than
+// their share of that half flush. Near the quota, all do. usage may be nil.
+func IsFlushNeeded(usage *pb.JournalUsage, unflushedBytes int64) bool {
+	return usage != nil && usage.UsedBytes >= usage.QuotaBytes/2 &&
+		(unflushedBytes >= usage.QuotaBytes/2/max(usage.WriterCount, 1) || usage.UsedBytes >= usage.QuotaBytes/10*8)
+}
+
 // MaxWindowBytes bounds the uncommitted bytes of a journal.
 const MaxWindowBytes = 16 << 20
 

@@ -1,0 +1,58 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// An isolated writer has this long to reach a majority again.
+const isolationTimeout = 2 * time.Second
+
+// JudgeCluster returns the verdict on the writer of each open journal, from the
+// current reports of all groups.
+func JudgeCluster(state *cluster.State, reports map[cluster.ReplicaID]*pb.WatchWritersResponse) map[cluster.JournalID]Verdict {
+	verdicts := map[cluster.JournalID]Verdict{}
+	for id := range state.Replicas {
+		if id.Member != 0 {
+			continue
+		}
+		var groupReports []*pb.WatchWritersResponse
+		for _, member := range state.ListMembers(id.Group) {
+			groupReports = append(groupReports, reports[member.ID])
+		}
+		for journal, verdict := range JudgeWriters(groupReports) {
+			if state.IsOpen(journal) {
+				verdicts[journal] = verdict
+			}
+		}
+	}
+	return verdicts
+}
+
+// FailureDetector turns successive verdicts into decisions to seal. The zero value is ready.
+type FailureDetector struct {
+	isolatedSince map[cluster.JournalID]time.Time
+}
+
+// FindFailed returns the journals to seal, with the reason for each.
+func (d *FailureDetector) FindFailed(now time.Time, verdicts map[cluster.JournalID]Verdict) map[cluster.JournalID]string {
+	failed, isolatedSince := map[cluster.JournalID]string{}, map[cluster.JournalID]time.Time{}
+	for id, verdict := range verdicts {
+		switch verdict {
+		case Failed:
+			failed[id] = "a majority of its journal group does not hear it"
+		case Isolated:
+			since, ok := d.isolatedSince[id]
+			if !ok {
+				since = now
+			}
+			if isolatedSince[id] = since; now.Sub(since) > isolationTimeout {
+				failed[id] = "it reaches no majority of its journal group"
+			}
+		}
+	}
+	d.isolatedSince = isolatedSince
+	return failed
+}

@@ -1,0 +1,160 @@
+// Package writebuffer holds the committed mutations of a node that are not yet
+// in tree storage, and decides what a flush and a query see of them. It performs
+// no I/O and reads no clock.
+package writebuffer
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/series"
+)
+
+// The buffers are measured after every 1/measureDivisor of their limit in journal bytes.
+const measureDivisor = 64
+
+// Deltas maps a stream to its mutations, oldest first.
+type Deltas = map[series.StreamID][]memtable.Delta
+
+// Set holds the buffers of a node's ranges. It is safe for concurrent use.
+type Set struct {
+	limitBytes int64
+	// activeBytes accept mutations; frozenBytes are being flushed.
+	activeBytes atomic.Int64
+	frozenBytes atomic.Int64
+
+	mutex           sync.Mutex
+	ranges          map[*Range]bool
+	applier         record.Applier
+	unmeasuredBytes int64
+}
+
+// Range holds the buffers of one epoch of a range. The mutex of its Set guards it.
+type Range struct {
+	cluster.RangeEpoch
+	streams map[series.StreamID]*memtable.Buffer
+	frozen  Deltas
+	// hasDeletion makes a flush include the range even if its buffers are empty:
+	// the deletion of an empty interval changes no buffer, but pins its segment.
+	hasDeletion bool
+}
+
+// Columns is the buffer and the range of each column of a layout.
+type Columns struct {
+	ranges  []*Range
+	buffers []*memtable.Buffer
+}
+
+// Mutation is a validated mutation and its destination.
+type Mutation struct {
+	*pb.Mutation
+	Columns *Columns
+}
+
+// NewSet returns a set without ranges.
+func NewSet(limitBytes int64) *Set {
+	return &Set{limitBytes: limitBytes, ranges: map[*Range]bool{}}
+}
+
+// LimitBytes returns the size at which writes are to be refused.
+func (b *Set) LimitBytes() int64 { return b.limitBytes }
+
+// IsLarge reports whether a flush should start, to stay below the limit.
+func (b *Set) IsLarge() bool { return b.activeBytes.Load() >= b.limitBytes/2 }
+
+// SizeBytes returns the memory that the mutations use.
+func (b *Set) SizeBytes() int64 { return b.activeBytes.Load() + b.frozenBytes.Load() }
+
+// Add adds a range that was assigned to the node.
+func (b *Set) Add(key cluster.RangeEpoch) *Range {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	added := &Range{RangeEpoch: key, streams: map[series.StreamID]*memtable.Buffer{}}
+	b.ranges[added] = true
+	return added
+}
+
+// Remove discards a range that has a new epoch.
+func (b *Set) Remove(removed *Range) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	delete(b.ranges, removed)
+	// A layout of an idle connection may still refer to the buffers.
+	for _, buffer := range removed.streams {
+		b.activeBytes.Add(-int64(buffer.SizeBytes()))
+		buffer.Take()
+	}
+}
+
+// Bind resolves each stream ids[i] of ranges[i], and creates the buffers that are missing.
+func (b *Set) Bind(ranges []*Range, ids []series.StreamID) *Columns {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	buffers := make([]*memtable.Buffer, len(ids))
+	for column, id := range ids {
+		streams := ranges[column].streams
+		if streams[id] == nil {
+			streams[id] = new(memtable.Buffer)
+		}
+		buffers[column] = streams[id]
+	}
+	return &Columns{ranges, buffers}
+}
+
+// Apply applies committed mutations, which have journalBytes.
+func (b *Set) Apply(mutations []Mutation, journalBytes int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, bound := range mutations {
+		if err := b.applier.Apply(bound.Mutation, bound.Columns.buffers); err != nil {
+			panic("a validated mutation cannot be applied: " + err.Error())
+		}
+		if bound.Kind == pb.Mutation_KIND_DELETE_INTERVAL {
+			for _, r := range bound.Columns.ranges {
+				r.hasDeletion = true
+			}
+		}
+	}
+	b.activeBytes.Add(journalBytes)
+	if b.unmeasuredBytes += journalBytes; b.unmeasuredBytes > b.limitBytes/measureDivisor {
+		b.measure()
+	}
+}
+
+func (b *Set) measure() {
+	var size int64
+	for r := range b.ranges {
+		for _, buffer := range r.streams {
+			size += int64(buffer.SizeBytes())
+		}
+	}
+	b.activeBytes.Store(size)
+	b.unmeasuredBytes = 0
+}
+
+// Snapshot returns the mutations of the streams ids of a range, or of all its
+// streams if ids is nil, and the record with the root that they apply to. That
+// root may already hold the frozen mutations, which is harmless.
+func (b *Set) Snapshot(r *Range, ids []series.StreamID, getState func() *cluster.State) (*cluster.Range, Deltas) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if ids == nil {
+		ids = slices.Collect(maps.Keys(r.streams))
+	}
+	deltas := make(Deltas, len(ids))
+	for _, id := range ids {
+		if frozen := r.frozen[id]; frozen != nil {
+			deltas[id] = frozen
+		}
+		if buffer := r.streams[id]; buffer != nil && !buffer.IsEmpty() {
+			deltas[id] = append(slices.Clip(r.frozen[id]), buffer.Snapshot())
+		}
+	}
+	return getState().Ranges[r.Range], deltas
+}

@@ -1,0 +1,102 @@
+package writebuffer_test
+
+import (
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/batch"
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+var streamID = series.IDFromName("a")
+
+// fixture is a node that owns range 0 at epoch 1.
+type fixture struct {
+	state *cluster.State
+	set   *writebuffer.Set
+	owned *writebuffer.Range
+}
+
+func newFixture() *fixture {
+	f := &fixture{state: cluster.NewState(1, 1), set: writebuffer.NewSet(1 << 20)}
+	f.state.Ranges[0] = f.state.Ranges[0].Transfer(1, 0)
+	f.owned = f.set.Add(cluster.RangeEpoch{Epoch: 1})
+	return f
+}
+
+func (f *fixture) apply(mutation *pb.Mutation) {
+	columns := f.set.Bind([]*writebuffer.Range{f.owned}, []series.StreamID{streamID})
+	f.set.Apply([]writebuffer.Mutation{{Mutation: mutation, Columns: columns}}, 1)
+}
+
+func (f *fixture) writePoint(time int64) {
+	f.apply(&pb.Mutation{Points: batch.Encode(batch.Frames{Times: []int64{time}, Values: []float64{1}, ColumnCount: 1}, []int32{0})})
+}
+
+func (f *fixture) countVisibleDeltas() int {
+	_, deltas := f.set.Snapshot(f.owned, nil, func() *cluster.State { return f.state })
+	return len(deltas[streamID])
+}
+
+func TestDeletionOfEmptyIntervalIsFlushedSoThatItsSegmentIsReleased(t *testing.T) {
+	f := newFixture()
+	f.apply(&pb.Mutation{Kind: pb.Mutation_KIND_DELETE_INTERVAL, Interval: pb.NewInterval(series.Interval{Start: 5, End: 5})})
+	frozen := f.set.Freeze(f.state, 3)
+	if updates := frozen.ListUpdates(f.state); len(updates) != 1 || updates[0].Sequence != 3 {
+		t.Fatalf("updates=%v, expected one with Sequence=3", updates)
+	}
+	frozen.Drop()
+	if updates := f.set.Freeze(f.state, 4).ListUpdates(f.state); len(updates) != 0 {
+		t.Fatalf("second flush has updates=%v, expected none", updates)
+	}
+}
+
+func TestFrozenMutationsStayVisibleAndListedUntilTheirRootIsCommitted(t *testing.T) {
+	f := newFixture()
+	f.writePoint(1)
+	frozen := f.set.Freeze(f.state, 3)
+	f.writePoint(2)
+	if actual := f.countVisibleDeltas(); actual != 2 {
+		t.Fatalf("snapshot during the flush has %d deltas, expected 2", actual)
+	}
+	updates := frozen.ListUpdates(f.state)
+	if len(updates) != 1 || len(updates[0].Deltas[streamID][0].DecodeTail().Times) != 1 {
+		t.Fatalf("updates=%v, expected only the point before the freeze", updates)
+	}
+	f.state.Ranges[0] = f.state.Ranges[0].Advance([]byte("root"), 3)
+	if updates := frozen.ListUpdates(f.state); len(updates) != 0 {
+		t.Fatalf("updates=%v after the commit, expected none", updates)
+	}
+	frozen.Drop()
+	if actual := f.countVisibleDeltas(); actual != 1 {
+		t.Fatalf("snapshot after the flush has %d deltas, expected 1", actual)
+	}
+}
+
+func TestOwnWritesAreNotFlushedBeforeInheritedSlices(t *testing.T) {
+	f := newFixture()
+	f.state.Ranges[0] = f.state.Ranges[0].Transfer(2, 9)
+	f.owned = f.set.Add(cluster.RangeEpoch{Epoch: 2})
+	f.writePoint(1)
+	frozen := f.set.Freeze(f.state, 3)
+	if updates := frozen.ListUpdates(f.state); frozen.IsComplete || len(updates) != 0 {
+		t.Fatalf("IsComplete=%t updates=%v, expected an incomplete flush without updates", frozen.IsComplete, updates)
+	}
+	frozen.Drop()
+	f.state.Ranges[0] = f.state.Ranges[0].Advance(nil, 9)
+	if updates := f.set.Freeze(f.state, 4).ListUpdates(f.state); len(updates) != 1 {
+		t.Fatalf("updates=%v after the replay, expected one", updates)
+	}
+}
+
+func TestFlushOmitsTransferredRange(t *testing.T) {
+	f := newFixture()
+	f.writePoint(1)
+	frozen := f.set.Freeze(f.state, 3)
+	f.state.Ranges[0] = f.state.Ranges[0].Transfer(1, 3)
+	if updates := frozen.ListUpdates(f.state); len(updates) != 0 {
+		t.Fatalf("updates=%v, expected none", updates)
+	}
+}

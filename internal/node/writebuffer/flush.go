@@ -1,0 +1,87 @@
+package writebuffer
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+)
+
+// Update is the mutations of a range's flushed epoch up to Sequence, to be
+// applied to the root of Base.
+type Update struct {
+	Base     *cluster.Range
+	Deltas   Deltas
+	Sequence uint64
+}
+
+// Frozen is the input of one flush. At most one exists for a Set at a time.
+type Frozen struct {
+	// IsComplete reports that no range with a mutation was left out.
+	IsComplete bool
+	set        *Set
+	sequence   uint64
+	ranges     []*Range
+}
+
+// Freeze moves the mutations out of the buffers, to which exactly the records
+// up to sequence must have been applied. It leaves out the ranges with inherited
+// slices, which must be flushed first. The mutations stay visible to snapshots
+// until Drop.
+func (b *Set) Freeze(state *cluster.State, sequence uint64) *Frozen {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	frozen := &Frozen{IsComplete: true, set: b, sequence: sequence}
+	for r := range b.ranges {
+		if !r.needsFlush() {
+			continue
+		}
+		if state.Ranges[r.Range].Flushed.Epoch != r.Epoch {
+			frozen.IsComplete = false
+			continue
+		}
+		r.frozen, r.hasDeletion = make(Deltas, len(r.streams)), false
+		frozen.ranges = append(frozen.ranges, r)
+		for id, buffer := range r.streams {
+			if !buffer.IsEmpty() {
+				b.frozenBytes.Add(int64(buffer.SizeBytes()))
+				r.frozen[id] = []memtable.Delta{buffer.Take()}
+			}
+		}
+	}
+	b.measure()
+	return frozen
+}
+
+func (r *Range) needsFlush() bool {
+	for _, buffer := range r.streams {
+		if !buffer.IsEmpty() {
+			return true
+		}
+	}
+	return r.hasDeletion
+}
+
+// ListUpdates returns, in range order, the updates that state does not show as
+// committed, apart from those of ranges that were transferred.
+func (f *Frozen) ListUpdates(state *cluster.State) []Update {
+	var updates []Update
+	for _, r := range f.ranges {
+		if base := state.Ranges[r.Range]; base.Epoch == r.Epoch && base.Flushed.Sequence < f.sequence {
+			updates = append(updates, Update{base, r.frozen, f.sequence})
+		}
+	}
+	slices.SortFunc(updates, func(a, b Update) int { return cmp.Compare(a.Base.Index, b.Base.Index) })
+	return updates
+}
+
+// Drop discards the mutations, once the node's mirror has no updates left.
+func (f *Frozen) Drop() {
+	f.set.mutex.Lock()
+	defer f.set.mutex.Unlock()
+	for _, r := range f.ranges {
+		r.frozen = nil
+	}
+	f.set.frozenBytes.Store(0)
+}
