@@ -1,0 +1,155 @@
+package bench
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/bench/fault"
+	"github.com/phasordb/phasordb/internal/bench/load"
+	"github.com/phasordb/phasordb/internal/bench/workload"
+	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
+	"github.com/phasordb/phasordb/series"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+func loadSmallForm(t *testing.T, name string, scale float64, duration time.Duration) workload.Workload {
+	t.Helper()
+	w, err := workload.Load(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w.Scale(scale).WithDuration(duration)
+}
+
+// runAndCheck fails the test unless every promise held and every acknowledged point was checked.
+func runAndCheck(t *testing.T, w workload.Workload, options Options) *Report {
+	report, err := Run(t.Context(), w, options)
+	if err != nil {
+		t.Error(err)
+		return nil
+	}
+	var summary strings.Builder
+	report.WriteSummary(&summary)
+	t.Log("\n" + summary.String())
+	if len(report.Violations) > 0 {
+		t.Errorf("violations=%q", report.Violations)
+	}
+	if report.AcknowledgedPoints == 0 || report.CheckedPoints < report.AcknowledgedPoints || report.CheckedWindows == 0 {
+		t.Errorf("checked %d points and %d windows, of %d acknowledged points", report.CheckedPoints, report.CheckedWindows, report.AcknowledgedPoints)
+	}
+	return report
+}
+
+func TestSmallFormsOfTheFaultWorkloadsKeepEveryPromise(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		scale    float64
+		duration time.Duration
+		// takeoverCause is that of at least one takeover.
+		takeoverCause workload.Action
+	}{
+		{"fleet-storm", 0.003, 6 * time.Second, workload.ActionPause},
+		{"fleet-replica", 0.003, 4 * time.Second, workload.ActionKill},
+		{"fleet-partition", 0.003, 15 * time.Second, workload.ActionPartition},
+		{"slow-survivor", 0.002, 4 * time.Second, workload.ActionKill},
+		{"journal-full", 0.03, 4 * time.Second, workload.ActionKill},
+		{"irregular", 0.03, 8 * time.Second, workload.ActionKill},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			options := Options{Binary: clustertest.Binary(t), DataDirectory: t.TempDir(), Seed: 1}
+			w := loadSmallForm(t, test.name, test.scale, test.duration)
+			if w.FiltersPackets() {
+				if err := fault.CheckPacketFilter(); err != nil {
+					t.Skip(err)
+				}
+			}
+			defer clustertest.CheckLogs(t, options.DataDirectory)
+			report := runAndCheck(t, w, options)
+			if report == nil {
+				return
+			}
+			if !slices.ContainsFunc(report.Takeovers, func(takeover TakeoverReport) bool { return takeover.Cause == test.takeoverCause }) {
+				t.Errorf("takeovers=%+v, expected one with cause=%s", report.Takeovers, test.takeoverCause)
+			}
+			if report.StaleWritesAnswered == 0 || report.MaxReclaimDelayMs == nil {
+				t.Errorf("stale_writes_answered=%d max_reclaim_delay_ms=%v, expected measurements", report.StaleWritesAnswered, report.MaxReclaimDelayMs)
+			}
+		})
+	}
+}
+
+func TestShardsDriveEveryShapeOnAnExistingCluster(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 2})
+	w, err := workload.Parse("shapes", []byte(`{"duration": "1s", "cluster": {"nodes": 2},
+		"victims": [{"name": "victim", "preload": "2s"}],
+		"queries": {"per_second": 40, "mix": [{"weight": 1, "span": "1s"}, {"weight": 1, "span": "1s", "width": "70ms"}]},
+		"groups": [
+			{"streams": 10, "collectors": 4, "interface": "http", "frames_per_call": 12, "streams_per_call": 2},
+			{"streams": 7, "interface": "runs", "streams_per_call": 1, "sequential_ids": true},
+			{"streams": 4, "interface": "runs", "descending": true, "frames_per_call": 50, "speed": 10},
+			{"streams": 4, "values": "walk", "in_flight": 2, "frames_per_call": 12}
+		]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var running sync.WaitGroup
+	streamCounts := make([]int, 2)
+	for index := range streamCounts {
+		running.Go(func() {
+			if report := runAndCheck(t, w, Options{URL: cluster.URL(), Shard: load.Shard{Index: index, Count: 2}}); report != nil {
+				streamCounts[index] = report.StreamCount
+			}
+		})
+	}
+	running.Wait()
+	if actual := streamCounts[0] + streamCounts[1]; actual != 25 {
+		t.Errorf("the shards drove %d streams, expected 25", actual)
+	}
+}
+
+// The cluster is correct here. Another producer changes its data after the load has written it.
+func TestVerificationDetectsChangesToStoredData(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 2})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	w, err := workload.Parse("damage", []byte(`{"groups": [{"name": "g", "streams": 3, "frames_per_call": 100}]}`))
+	requireNoError(t, err)
+	c, err := client.Connect(ctx, cluster.URL(), client.Options{})
+	requireNoError(t, err)
+	defer c.Close()
+	checked := load.New(w, c, load.Options{URL: cluster.URL(), Prefix: "p", Shard: load.Shard{Count: 1}})
+	defer checked.Close()
+	requireNoError(t, checked.Connect(ctx))
+
+	channels, writer := w.Groups[0].Fleet("p", 0).NewChannels(0, 3), c.NewWriter(client.WriterOptions{})
+	stored, err := c.Raw(ctx, channels[0].Stream.ID, series.AllTime)
+	requireNoError(t, err)
+	_, err = writer.DeleteInterval(ctx, channels[0].Stream, series.Interval{Start: stored.Times[50], End: stored.Times[51]})
+	requireNoError(t, err)
+	_, err = writer.Write(ctx,
+		client.Run{Stream: channels[1].Stream, Points: series.Points{Times: stored.Times[50:51], Values: []float64{1e9}}},
+		client.Run{Stream: channels[2].Stream, Points: series.Points{Times: []int64{stored.Times[50] + 1}, Values: []float64{1}}})
+	requireNoError(t, err)
+	requireNoError(t, writer.Flush(ctx))
+
+	checked.Verify(ctx)
+	// Each change is found by the raw query and by the window query, which counts the extra point as a duplicate.
+	actual := checked.Results().Findings
+	if actual.LostPoints != 2 || actual.DuplicatePoints != 1 || actual.WrongAnswers != 3 || actual.CheckedPoints != 298 {
+		t.Errorf("findings=%+v, expected 2 lost, 1 duplicate, 3 wrong and 298 checked", actual)
+	}
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
