@@ -139,13 +139,20 @@ func sumLongLivedBytes(t testing.TB, store *Store) (sizeBytes int64) {
 // BenchmarkIngest measures AppendPoint through Flush. Set GOMAXPROCS=1 for CPU
 // time. The figures include the generation of each value.
 func BenchmarkIngest(b *testing.B) {
-	for _, load := range []struct{ streams, frames, flushes, latePercent int }{
-		{625, framesPerFlush, 4, 0}, {625, framesPerFlush, 4, 1}, {12_500, 10_000, 2, 0}, {16, framesPerFlush, 288, 0}, {16, 10_000, 9, 0},
+	for _, load := range []struct {
+		name                                  string
+		streams, frames, flushes, latePercent int
+	}{
+		{"node", 625, framesPerFlush, 4, 0}, {"late", 625, framesPerFlush, 4, 1}, {"wide", 12_500, 10_000, 2, 0},
+		{"day", 13, framesPerFlush, 288, 0}, {"future", 13, framesPerFlush, 288, 0},
 	} {
-		b.Run(fmt.Sprintf("streams=%d/frames=%d/late=%d", load.streams, load.frames, load.latePercent), func(b *testing.B) {
+		b.Run(load.name, func(b *testing.B) {
 			objects := &meteredStore{Store: memory.New()}
 			f := newFleet(b, objects, load.streams)
 			f.latePercent = load.latePercent
+			for index := 0; load.name == "future" && index < load.streams; index++ {
+				f.buffers[index].AppendPoint(4e18, 0)
+			}
 			var flushTime time.Duration
 			bufferBytes := 0
 			for b.Loop() {
