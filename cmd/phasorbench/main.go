@@ -20,9 +20,10 @@ import (
 var errPromiseBroken = errors.New("a promise is broken")
 
 type commandLine struct {
-	Run  runCommand  `cmd:"" help:"Run a workload and check every answer."`
-	List listCommand `cmd:"" help:"List the built-in workloads."`
-	Show showCommand `cmd:"" help:"Print the file of a built-in workload."`
+	Run     runCommand     `cmd:"" help:"Run a workload and check every answer."`
+	List    listCommand    `cmd:"" help:"List the built-in workloads."`
+	Show    showCommand    `cmd:"" help:"Print the file of a built-in workload."`
+	History historyCommand `cmd:"" help:"Record the operations of concurrent clients on a running cluster, and check them against the guarantees."`
 }
 
 func main() {
