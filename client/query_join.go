@@ -4,9 +4,11 @@ import (
 	"context"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/timeslice"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -28,12 +30,12 @@ func (c *Client) Join(ctx context.Context, ids []series.StreamID, interval serie
 	return func(yield func(series.Rows, error) bool) {
 		j, err := c.newJoiner(ids, interval, tolerance)
 		for err == nil {
-			var rows series.Rows
-			if rows, err = j.readRows(ctx); err == nil && (len(rows.Times) == 0 || !yield(rows, nil)) {
+			err = timeslice.Run(ctx, 1, func(ctx context.Context, _ int) error { return j.readRows(ctx) })
+			if err == nil && (len(j.rows.Times) == 0 || !yield(j.rows, nil)) {
 				return
 			}
 		}
-		yield(series.Rows{}, err)
+		yield(series.Rows{}, series.AsError(err))
 	}
 }
 
@@ -66,8 +68,8 @@ func (c *Client) newJoiner(ids []series.StreamID, interval series.Interval, tole
 	return j, interval.Validate()
 }
 
-// readRows returns no rows at the end.
-func (j *joiner) readRows(ctx context.Context) (series.Rows, error) {
+// readRows replaces j.rows. They are empty at the end.
+func (j *joiner) readRows(ctx context.Context) error {
 	j.rows.Times = j.rows.Times[:0]
 	for index, cells := range j.rows.Columns {
 		j.rows.Columns[index] = series.Cells{Values: cells.Values[:0], Present: cells.Present[:0]}
@@ -78,7 +80,7 @@ func (j *joiner) readRows(ctx context.Context) (series.Rows, error) {
 		for index := range j.inputs {
 			input := &j.inputs[index]
 			if err := j.refill(ctx, input); err != nil {
-				return series.Rows{}, err
+				return err
 			}
 			if unreadCount := len(input.points.Times) - input.next; unreadCount > 0 {
 				rowCount, isExhausted = min(rowCount, unreadCount), false
@@ -87,9 +89,31 @@ func (j *joiner) readRows(ctx context.Context) (series.Rows, error) {
 		if isExhausted {
 			break
 		}
-		j.appendRows(rowCount)
+		if !j.appendAlignedRows(rowCount) {
+			j.appendRows(rowCount)
+		}
 	}
-	return j.rows, nil
+	return nil
+}
+
+// appendAlignedRows copies whole columns, if the next rowCount times of all streams are equal.
+func (j *joiner) appendAlignedRows(rowCount int) bool {
+	var times []int64
+	for _, input := range j.inputs {
+		unread := input.points.Times[input.next:]
+		if len(unread) < rowCount || times != nil && !slices.Equal(times, unread[:rowCount]) {
+			return false
+		}
+		times = unread[:rowCount]
+	}
+	j.rows.Times = append(j.rows.Times, times...)
+	present := slices.Repeat([]bool{true}, rowCount)
+	for index := range j.inputs {
+		input, cells := &j.inputs[index], &j.rows.Columns[index]
+		cells.Values, cells.Present = append(cells.Values, input.points.Values[input.next:][:rowCount]...), append(cells.Present, present...)
+		input.next += rowCount
+	}
+	return true
 }
 
 func (j *joiner) appendRows(rowCount int) {
@@ -127,6 +151,9 @@ func (j *joiner) refill(ctx context.Context, input *joinInput) (err error) {
 		default:
 			return nil
 		}
+		if err == nil {
+			err = timeslice.Yield(ctx)
+		}
 	}
 	return err
 }
@@ -139,5 +166,6 @@ func (j *joiner) fetchRound(ctx context.Context) error {
 			selected = append(selected, input.cursor)
 		}
 	}
+	timeslice.Release(ctx)
 	return j.client.fetchPages(ctx, rawQuery, selected, max(roundBytes/len(j.inputs), minJoinPageBytes))
 }

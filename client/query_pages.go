@@ -55,7 +55,6 @@ func (c *Client) fetchPages(ctx context.Context, query *pb.QueryRequest, cursors
 		request := &pb.QueryRequest{Kind: query.Kind, PageBytes: uint32(pageBytes)}
 		for _, index := range indexes {
 			request.Targets = append(request.Targets, &pb.QueryRequest_Target{Stream: cursors[index].id[:], Interval: cursors[index].remainder})
-			request.IsContinuation = request.IsContinuation || cursors[index].isStarted
 		}
 		response, err := service.Query(ctx, request)
 		if err != nil {

@@ -3,19 +3,17 @@ package client
 import (
 	"context"
 	"iter"
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/codec"
+	"github.com/phasordb/phasordb/internal/timeslice"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
 	// scanBatchPoints is the size at which ScanRaw yields.
 	scanBatchPoints = 256 << 10
-	// decodeTaskPoints is the work for which a goroutine is started.
+	// decodeTaskPoints is the work for which a task is started.
 	decodeTaskPoints = 32 << 10
 )
 
@@ -106,16 +104,18 @@ func decodeChunks(chunks []*pb.Chunk, reuse series.Points) (series.Points, error
 	if count <= decodeTaskPoints {
 		return points, decodeChunksInto(chunks, points)
 	}
-	var tasks errgroup.Group
-	tasks.SetLimit(runtime.GOMAXPROCS(0))
+	var batches [][]*pb.Chunk
+	var destinations []series.Points
 	for rest := points; len(chunks) > 0; {
 		var batch []*pb.Chunk
 		var destination series.Points
 		batch, chunks = splitChunks(chunks, decodeTaskPoints)
 		destination, rest = splitPoints(rest, countPoints(batch))
-		tasks.Go(func() error { return decodeChunksInto(batch, destination) })
+		batches, destinations = append(batches, batch), append(destinations, destination)
 	}
-	return points, tasks.Wait()
+	return points, timeslice.RunBulk(context.Background(), len(batches), func(_ context.Context, index int) error {
+		return decodeChunksInto(batches[index], destinations[index])
+	})
 }
 
 func decodeChunksInto(chunks []*pb.Chunk, rest series.Points) error {

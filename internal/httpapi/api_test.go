@@ -59,7 +59,7 @@ func testQueries(t *testing.T, s *testServer) {
 		"excursions?prefix=q/&below=4":                                 `{"excursions":[{"name":"q/a","first":20,"last":30,"count":2,"extreme":1}]}`,
 		"completeness?stream=q/a&rate=1e8": `{"streams":[{"name":"q/a","expected":6,"received":4,"non_finite":1,"gap_count":1,` +
 			`"gaps":[{"start":31,"end":60,"missing":2}]}]}`,
-		"streams?prefix=q/&tag=unit=V":         `{"match_count":1,"streams":[{"name":"q/a","id":"` + series.IDFromName("q/a").String() + `","tags":{"unit":"V"}}]}`,
+		"streams?prefix=q/&tag=unit=V":          `{"match_count":1,"streams":[{"name":"q/a","id":"` + series.IDFromName("q/a").String() + `","tags":{"unit":"V"}}]}`,
 		"streams?contains=Q/&after=q/a&limit=1": `{"match_count":1,"streams":[{"name":"q/b","id":"` + id + `","tags":{}}]}`,
 	} {
 		s.expectReply(t, "GET /v1/"+query, "", expected)

@@ -75,8 +75,6 @@ type QueryRequest struct {
 	Targets []*QueryRequest_Target `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"` // At most 128.
 	// The size at which the page of each target ends. The node may use a smaller one.
 	PageBytes uint32 `protobuf:"varint,2,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
-	// Set on all pages but the first. The node runs fewer such calls at a time.
-	IsContinuation bool `protobuf:"varint,3,opt,name=is_continuation,json=isContinuation,proto3" json:"is_continuation,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*QueryRequest_Raw_
@@ -132,13 +130,6 @@ func (x *QueryRequest) GetPageBytes() uint32 {
 		return x.PageBytes
 	}
 	return 0
-}
-
-func (x *QueryRequest) GetIsContinuation() bool {
-	if x != nil {
-		return x.IsContinuation
-	}
-	return false
 }
 
 func (x *QueryRequest) GetKind() isQueryRequest_Kind {
@@ -207,27 +198,27 @@ type isQueryRequest_Kind interface {
 }
 
 type QueryRequest_Raw_ struct {
-	Raw *QueryRequest_Raw `protobuf:"bytes,4,opt,name=raw,proto3,oneof"`
+	Raw *QueryRequest_Raw `protobuf:"bytes,3,opt,name=raw,proto3,oneof"`
 }
 
 type QueryRequest_Windows_ struct {
-	Windows *QueryRequest_Windows `protobuf:"bytes,5,opt,name=windows,proto3,oneof"`
+	Windows *QueryRequest_Windows `protobuf:"bytes,4,opt,name=windows,proto3,oneof"`
 }
 
 type QueryRequest_Nearest_ struct {
-	Nearest *QueryRequest_Nearest `protobuf:"bytes,6,opt,name=nearest,proto3,oneof"`
+	Nearest *QueryRequest_Nearest `protobuf:"bytes,5,opt,name=nearest,proto3,oneof"`
 }
 
 type QueryRequest_Excursions_ struct {
-	Excursions *QueryRequest_Excursions `protobuf:"bytes,7,opt,name=excursions,proto3,oneof"`
+	Excursions *QueryRequest_Excursions `protobuf:"bytes,6,opt,name=excursions,proto3,oneof"`
 }
 
 type QueryRequest_Completeness_ struct {
-	Completeness *QueryRequest_Completeness `protobuf:"bytes,8,opt,name=completeness,proto3,oneof"`
+	Completeness *QueryRequest_Completeness `protobuf:"bytes,7,opt,name=completeness,proto3,oneof"`
 }
 
 type QueryRequest_Describe_ struct {
-	Describe *QueryRequest_Describe `protobuf:"bytes,9,opt,name=describe,proto3,oneof"`
+	Describe *QueryRequest_Describe `protobuf:"bytes,8,opt,name=describe,proto3,oneof"`
 }
 
 func (*QueryRequest_Raw_) isQueryRequest_Kind() {}
@@ -1206,20 +1197,19 @@ var File_phasordb_v1_query_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"\x92\b\n" +
+	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"\xe9\a\n" +
 	"\fQueryRequest\x12:\n" +
 	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\x12\x1d\n" +
 	"\n" +
-	"page_bytes\x18\x02 \x01(\rR\tpageBytes\x12'\n" +
-	"\x0fis_continuation\x18\x03 \x01(\bR\x0eisContinuation\x121\n" +
-	"\x03raw\x18\x04 \x01(\v2\x1d.phasordb.v1.QueryRequest.RawH\x00R\x03raw\x12=\n" +
-	"\awindows\x18\x05 \x01(\v2!.phasordb.v1.QueryRequest.WindowsH\x00R\awindows\x12=\n" +
-	"\anearest\x18\x06 \x01(\v2!.phasordb.v1.QueryRequest.NearestH\x00R\anearest\x12F\n" +
+	"page_bytes\x18\x02 \x01(\rR\tpageBytes\x121\n" +
+	"\x03raw\x18\x03 \x01(\v2\x1d.phasordb.v1.QueryRequest.RawH\x00R\x03raw\x12=\n" +
+	"\awindows\x18\x04 \x01(\v2!.phasordb.v1.QueryRequest.WindowsH\x00R\awindows\x12=\n" +
+	"\anearest\x18\x05 \x01(\v2!.phasordb.v1.QueryRequest.NearestH\x00R\anearest\x12F\n" +
 	"\n" +
-	"excursions\x18\a \x01(\v2$.phasordb.v1.QueryRequest.ExcursionsH\x00R\n" +
+	"excursions\x18\x06 \x01(\v2$.phasordb.v1.QueryRequest.ExcursionsH\x00R\n" +
 	"excursions\x12L\n" +
-	"\fcompleteness\x18\b \x01(\v2&.phasordb.v1.QueryRequest.CompletenessH\x00R\fcompleteness\x12@\n" +
-	"\bdescribe\x18\t \x01(\v2\".phasordb.v1.QueryRequest.DescribeH\x00R\bdescribe\x1aS\n" +
+	"\fcompleteness\x18\a \x01(\v2&.phasordb.v1.QueryRequest.CompletenessH\x00R\fcompleteness\x12@\n" +
+	"\bdescribe\x18\b \x01(\v2\".phasordb.v1.QueryRequest.DescribeH\x00R\bdescribe\x1aS\n" +
 	"\x06Target\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x121\n" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x1a,\n" +

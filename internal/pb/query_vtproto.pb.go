@@ -361,16 +361,6 @@ func (m *QueryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.IsContinuation {
-		i--
-		if m.IsContinuation {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.PageBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageBytes))
 		i--
@@ -406,11 +396,11 @@ func (m *QueryRequest_Raw_) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x1a
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x22
+		dAtA[i] = 0x1a
 	}
 	return len(dAtA) - i, nil
 }
@@ -429,11 +419,11 @@ func (m *QueryRequest_Windows_) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x2a
+		dAtA[i] = 0x22
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x2a
+		dAtA[i] = 0x22
 	}
 	return len(dAtA) - i, nil
 }
@@ -452,11 +442,11 @@ func (m *QueryRequest_Nearest_) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x32
+		dAtA[i] = 0x2a
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x32
+		dAtA[i] = 0x2a
 	}
 	return len(dAtA) - i, nil
 }
@@ -475,11 +465,11 @@ func (m *QueryRequest_Excursions_) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x3a
+		dAtA[i] = 0x32
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x3a
+		dAtA[i] = 0x32
 	}
 	return len(dAtA) - i, nil
 }
@@ -498,11 +488,11 @@ func (m *QueryRequest_Completeness_) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x42
+		dAtA[i] = 0x3a
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x42
+		dAtA[i] = 0x3a
 	}
 	return len(dAtA) - i, nil
 }
@@ -521,11 +511,11 @@ func (m *QueryRequest_Describe_) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x4a
+		dAtA[i] = 0x42
 	} else {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
-		dAtA[i] = 0x4a
+		dAtA[i] = 0x42
 	}
 	return len(dAtA) - i, nil
 }
@@ -1288,9 +1278,6 @@ func (m *QueryRequest) SizeVT() (n int) {
 	}
 	if m.PageBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PageBytes))
-	}
-	if m.IsContinuation {
-		n += 2
 	}
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
@@ -2266,26 +2253,6 @@ func (m *QueryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsContinuation", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsContinuation = bool(v != 0)
-		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Raw", wireType)
 			}
@@ -2326,7 +2293,7 @@ func (m *QueryRequest) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &QueryRequest_Raw_{Raw: v}
 			}
 			iNdEx = postIndex
-		case 5:
+		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Windows", wireType)
 			}
@@ -2367,7 +2334,7 @@ func (m *QueryRequest) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &QueryRequest_Windows_{Windows: v}
 			}
 			iNdEx = postIndex
-		case 6:
+		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Nearest", wireType)
 			}
@@ -2408,7 +2375,7 @@ func (m *QueryRequest) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &QueryRequest_Nearest_{Nearest: v}
 			}
 			iNdEx = postIndex
-		case 7:
+		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Excursions", wireType)
 			}
@@ -2449,7 +2416,7 @@ func (m *QueryRequest) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &QueryRequest_Excursions_{Excursions: v}
 			}
 			iNdEx = postIndex
-		case 8:
+		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Completeness", wireType)
 			}
@@ -2490,7 +2457,7 @@ func (m *QueryRequest) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &QueryRequest_Completeness_{Completeness: v}
 			}
 			iNdEx = postIndex
-		case 9:
+		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Describe", wireType)
 			}
@@ -5026,26 +4993,6 @@ func (m *QueryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsContinuation", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsContinuation = bool(v != 0)
-		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Raw", wireType)
 			}
@@ -5086,7 +5033,7 @@ func (m *QueryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &QueryRequest_Raw_{Raw: v}
 			}
 			iNdEx = postIndex
-		case 5:
+		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Windows", wireType)
 			}
@@ -5127,7 +5074,7 @@ func (m *QueryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &QueryRequest_Windows_{Windows: v}
 			}
 			iNdEx = postIndex
-		case 6:
+		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Nearest", wireType)
 			}
@@ -5168,7 +5115,7 @@ func (m *QueryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &QueryRequest_Nearest_{Nearest: v}
 			}
 			iNdEx = postIndex
-		case 7:
+		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Excursions", wireType)
 			}
@@ -5209,7 +5156,7 @@ func (m *QueryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &QueryRequest_Excursions_{Excursions: v}
 			}
 			iNdEx = postIndex
-		case 8:
+		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Completeness", wireType)
 			}
@@ -5250,7 +5197,7 @@ func (m *QueryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &QueryRequest_Completeness_{Completeness: v}
 			}
 			iNdEx = postIndex
-		case 9:
+		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Describe", wireType)
 			}

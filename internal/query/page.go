@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// After pageDuration, each page ends at its next element.
-	pageDuration = 250 * time.Millisecond
+	// A page ends at most pageDuration after its first element.
+	pageDuration = 2 * time.Second
 	// The memory of each kind of element, by which pages are limited.
 	chunkOverheadBytes = 160
 	pointBytes         = 16
@@ -29,15 +29,14 @@ type pageBuilder struct {
 	interval       series.Interval
 	page           *pb.Page
 	remainingBytes int
-	deadline       time.Time
-	hasElements    bool
+	deadline       time.Time // Zero before the first element.
 }
 
 func newPageBuilder(reader *tree.Reader, request *pb.QueryRequest, targetIndex int) *pageBuilder {
 	maxBytes := pb.MaxResponseBytes / len(request.Targets)
 	return &pageBuilder{
 		reader: reader, interval: request.Targets[targetIndex].Interval.ToSeries(), page: new(pb.Page),
-		remainingBytes: min(cmp.Or(int(request.PageBytes), maxBytes), maxBytes), deadline: time.Now().Add(pageDuration),
+		remainingBytes: min(cmp.Or(int(request.PageBytes), maxBytes), maxBytes),
 	}
 }
 
@@ -71,11 +70,13 @@ func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, strea
 // reserve accounts for an element that starts at a time. If the page is full,
 // it makes that element the start of the remainder and returns errPageFull.
 func (b *pageBuilder) reserve(start int64, sizeBytes int) error {
-	if b.hasElements && (b.remainingBytes <= 0 || time.Until(b.deadline) <= 0) {
+	if b.deadline.IsZero() {
+		b.deadline = time.Now().Add(pageDuration)
+	} else if b.remainingBytes <= 0 || time.Until(b.deadline) <= 0 {
 		b.page.Remainder = &pb.Interval{Start: start, End: b.interval.End}
 		return errPageFull
 	}
-	b.hasElements, b.remainingBytes = true, b.remainingBytes-sizeBytes
+	b.remainingBytes -= sizeBytes
 	return nil
 }
 
@@ -107,7 +108,7 @@ func (b *pageBuilder) addPoints(ctx context.Context, acceptsBlocks bool) error {
 
 func (b *pageBuilder) addWindows(ctx context.Context, width int64) error {
 	b.page.Windows = new(pb.WindowColumns)
-	return b.reader.Windows(ctx, b.interval, width, func(window series.Window) error {
+	return b.reader.FirstWindows(ctx, b.interval, width, b.remainingBytes/windowBytes, func(window series.Window) error {
 		err := b.reserve(window.Start, windowBytes)
 		if err == nil {
 			b.page.Windows.Append(window)

@@ -8,12 +8,19 @@ import (
 	"slices"
 
 	"github.com/google/uuid"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/timeslice"
 	"github.com/phasordb/phasordb/series"
 )
+
+// maxPendingCalls bounds the calls that wait or run on a node.
+const maxPendingCalls = 4096
+
+var errOverloaded = series.Errorf(series.CodeOverloaded, "the node has reached its limit of %d pending queries", maxPendingCalls)
 
 // Source supplies linearizable snapshots. Both methods wait for replay, run
 // the read barrier, and fail with series.CodeNotOwner unless the node serves
@@ -26,14 +33,14 @@ type Source interface {
 }
 
 type service struct {
-	source    Source
-	store     *tree.Store
-	admission *admission
+	source       Source
+	store        *tree.Store
+	pendingCalls *semaphore.Weighted
 }
 
 // NewService returns the query service of a node.
 func NewService(source Source, store *tree.Store) pbconnect.QueryServiceHandler {
-	return &service{source: source, store: store, admission: newAdmission()}
+	return &service{source: source, store: store, pendingCalls: semaphore.NewWeighted(maxPendingCalls)}
 }
 
 func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
@@ -41,19 +48,17 @@ func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.Quer
 	if err != nil {
 		return nil, err
 	}
-	if err := s.admission.enter(); err != nil {
-		return nil, err
+	if !s.pendingCalls.TryAcquire(1) {
+		return nil, errOverloaded
 	}
-	defer s.admission.leave()
+	defer s.pendingCalls.Release(1)
 	states, release, err := s.source.SnapshotStreams(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	// The work of these kinds is not bounded by the size of their result.
-	isBulk := request.IsContinuation || request.GetExcursions() != nil || request.GetCompleteness() != nil
 	response := &pb.QueryResponse{Pages: make([]*pb.Page, len(ids))}
-	return response, s.admission.runTasks(ctx, isBulk, len(ids), func(ctx context.Context, index int) error {
+	return response, timeslice.Run(ctx, len(ids), func(ctx context.Context, index int) error {
 		reader, err := s.store.OpenStream(ctx, states[index], ids[index])
 		exists := err == nil
 		if series.HasCode(err, series.CodeNotFound) {
@@ -96,10 +101,10 @@ func (s *service) ListStreams(ctx context.Context, request *pb.ListStreamsReques
 	if err := validateTargetCount(len(request.Ranges)); err != nil {
 		return nil, err
 	}
-	if err := s.admission.enter(); err != nil {
-		return nil, err
+	if !s.pendingCalls.TryAcquire(1) {
+		return nil, errOverloaded
 	}
-	defer s.admission.leave()
+	defer s.pendingCalls.Release(1)
 	states, release, err := s.source.SnapshotRanges(ctx, request.Ranges)
 	if err != nil {
 		return nil, err
@@ -107,7 +112,7 @@ func (s *service) ListStreams(ctx context.Context, request *pb.ListStreamsReques
 	defer release()
 	filter := series.StreamFilter{Prefix: request.Prefix, Contains: request.Contains, Tags: request.Tags, After: request.After.ToSeries()}
 	byRange := make([][]series.Stream, len(states))
-	err = s.admission.runTasks(ctx, false, len(states), func(ctx context.Context, index int) error {
+	err = timeslice.Run(ctx, len(states), func(ctx context.Context, index int) error {
 		streams, err := s.store.ListStreams(ctx, states[index])
 		for _, stream := range streams {
 			if filter.Matches(stream) {

@@ -89,7 +89,7 @@ func (w *comtradeWriter) Finish() (err error) {
 	if _, err := io.WriteString(w.configuration, header); err != nil {
 		return err
 	}
-	output, sampleNumber := bufio.NewWriterSize(data, outputBufferBytes), uint32(0)
+	output, sampleNumber := bufio.NewWriter(data), uint32(0)
 	for _, source := range w.extents {
 		if w.buffer, err = w.spool.read(source, w.buffer); err != nil {
 			return err

@@ -12,25 +12,23 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-const outputBufferBytes = 64 << 10
-
 type csvWriter struct {
 	output       *bufio.Writer // Its first error persists.
 	integerTimes bool
-	line         []byte // It starts with the label.
-	labelLength  int
+	label        []byte // The start of each line.
+	formatter    pieceFormatter
 }
 
 func newCSVWriter(output io.Writer, schema Schema) Writer {
-	w := &csvWriter{output: bufio.NewWriterSize(output, outputBufferBytes), integerTimes: schema.IntegerTimes}
+	w := &csvWriter{output: bufio.NewWriter(output), integerTimes: schema.IntegerTimes}
 	names := []string{timeColumnName}
 	for _, column := range schema.Columns {
 		names = append(names, textformat.EscapeCell(column.Name))
 	}
 	if schema.Label != "" {
 		names = slices.Insert(names, 0, "name")
-		w.line = formatCSVRecord([]string{textformat.EscapeCell(schema.Label)})
-		w.line[len(w.line)-1], w.labelLength = ',', len(w.line)
+		w.label = formatCSVRecord([]string{textformat.EscapeCell(schema.Label)})
+		w.label[len(w.label)-1] = ','
 	}
 	if !schema.IsContinuation {
 		_, _ = w.output.Write(formatCSVRecord(names))
@@ -52,15 +50,21 @@ func appendCSVTime(buffer []byte, timestamp int64, asInteger bool) []byte {
 }
 
 func (w *csvWriter) Write(rows series.Rows) error {
-	for row, timestamp := range rows.Times {
-		line := appendCSVTime(w.line[:w.labelLength], timestamp, w.integerTimes)
-		for _, cells := range rows.Columns {
-			if line = append(line, ','); cells.IsPresent(row) {
-				line = textformat.AppendFloat(line, cells.Values[row])
+	cellCount := len(rows.Times) * (1 + len(rows.Columns))
+	pieceCount := 1 + cellCount/taskCellCount
+	for _, piece := range w.formatter.format(cellCount, pieceCount, func(buffer []byte, index int) []byte {
+		for row, end := getPiece(len(rows.Times), pieceCount, index); row < end; row++ {
+			buffer = appendCSVTime(append(buffer, w.label...), rows.Times[row], w.integerTimes)
+			for _, cells := range rows.Columns {
+				if buffer = append(buffer, ','); cells.IsPresent(row) {
+					buffer = textformat.AppendFloat(buffer, cells.Values[row])
+				}
 			}
+			buffer = append(buffer, '\n')
 		}
-		w.line = append(line, '\n')
-		if _, err := w.output.Write(w.line); err != nil {
+		return buffer
+	}) {
+		if _, err := w.output.Write(piece); err != nil {
 			return err
 		}
 	}

@@ -14,12 +14,12 @@ import (
 // jsonWriter writes one array for each column. The times go to the output at
 // once, and the other columns wait in a spool.
 type jsonWriter struct {
-	output  *bufio.Writer // Its first error persists.
-	schema  Schema
-	spool   spool
-	extents [][]extent // By column.
-	hasRows bool
-	buffer  []byte
+	output    *bufio.Writer // Its first error persists.
+	schema    Schema
+	spool     spool
+	extents   [][]extent // By column.
+	hasRows   bool
+	formatter pieceFormatter
 }
 
 func newJSONWriter(output io.Writer, schema Schema) Writer {
@@ -40,33 +40,38 @@ func (w *jsonWriter) Write(rows series.Rows) error {
 	if len(rows.Times) == 0 {
 		return nil
 	}
-	start := 0 // Each element is preceded by a comma, which the first of an array omits.
-	if !w.hasRows {
-		start, w.hasRows = 1, true
-	}
-	buffer := w.buffer[:0]
-	for _, timestamp := range rows.Times {
-		buffer = strconv.AppendInt(append(buffer, ','), timestamp, 10)
-	}
-	if _, err := w.output.Write(buffer[start:]); err != nil {
-		return err
-	}
-	for index, cells := range rows.Columns {
-		buffer = buffer[:0]
-		for row, value := range cells.Values {
-			if cells.IsPresent(row) {
-				buffer = textformat.AppendJSONFloat(append(buffer, ','), value)
-			} else {
-				buffer = append(buffer, ",null"...)
+	rowCount, arrayCount := len(rows.Times), 1+len(rows.Columns)
+	piecesPerArray := 1 + rowCount/taskCellCount
+	pieces := w.formatter.format(rowCount*arrayCount, piecesPerArray*arrayCount, func(buffer []byte, index int) []byte {
+		column := index/piecesPerArray - 1
+		for row, end := getPiece(rowCount, piecesPerArray, index%piecesPerArray); row < end; row++ {
+			if row > 0 || w.hasRows {
+				buffer = append(buffer, ',')
+			}
+			switch {
+			case column < 0:
+				buffer = strconv.AppendInt(buffer, rows.Times[row], 10)
+			case rows.Columns[column].IsPresent(row):
+				buffer = textformat.AppendJSONFloat(buffer, rows.Columns[column].Values[row])
+			default:
+				buffer = append(buffer, "null"...)
 			}
 		}
-		appended, err := w.spool.append(buffer[start:])
+		return buffer
+	})
+	w.hasRows = true
+	for _, piece := range pieces[:piecesPerArray] {
+		if _, err := w.output.Write(piece); err != nil {
+			return err
+		}
+	}
+	for index, piece := range pieces[piecesPerArray:] {
+		appended, err := w.spool.append(piece)
 		if err != nil {
 			return err
 		}
-		w.extents[index] = append(w.extents[index], appended)
+		w.extents[index/piecesPerArray] = append(w.extents[index/piecesPerArray], appended)
 	}
-	w.buffer = buffer
 	return nil
 }
 
@@ -75,15 +80,16 @@ func (w *jsonWriter) Finish() (err error) {
 	if w.schema.IsJoin {
 		beforeFirst, between, afterName, end = `],"streams":[{"name":`, `]},{"name":`, `,"values":[`, "]}]}\n"
 	}
+	var buffer []byte
 	prefix := beforeFirst
 	for index, column := range w.schema.Columns {
 		name, _ := jsontext.AppendQuote([]byte(prefix), column.Name) // Invalid UTF-8 is replaced.
 		_, _ = w.output.Write(append(name, afterName...))
 		for _, source := range w.extents[index] {
-			if w.buffer, err = w.spool.read(source, w.buffer); err != nil {
+			if buffer, err = w.spool.read(source, buffer); err != nil {
 				return err
 			}
-			if _, err := w.output.Write(w.buffer); err != nil {
+			if _, err := w.output.Write(buffer); err != nil {
 				return err
 			}
 		}

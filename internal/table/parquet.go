@@ -16,7 +16,6 @@ type parquetWriter struct {
 	file           *parquet.GenericWriter[any]
 	columns        []Column
 	groupCellCount int
-	values         []parquet.Value
 }
 
 // orderedGroup keeps the order of its fields, which parquet.Group sorts by name.
@@ -48,29 +47,42 @@ func newParquetWriter(output io.Writer, schema Schema) Writer {
 }
 
 func (w *parquetWriter) Write(rows series.Rows) error {
-	for index, chunk := range w.file.ColumnWriters() {
-		w.values = w.values[:0]
-		for row, timestamp := range rows.Times {
-			value, definitionLevel := parquet.NullValue(), 0
-			switch {
-			case index == 0:
-				value = parquet.Int64Value(timestamp)
-			case w.columns[index-1].IsCount:
-				value, definitionLevel = parquet.Int64Value(int64(rows.Columns[index-1].Values[row])), 1
-			case rows.Columns[index-1].IsPresent(row):
-				value, definitionLevel = parquet.DoubleValue(rows.Columns[index-1].Values[row]), 1
-			}
-			w.values = append(w.values, value.Level(0, definitionLevel, index))
-		}
-		if _, err := chunk.WriteRowValues(w.values); err != nil {
-			return err
-		}
+	cellCount := len(rows.Times) * (1 + len(rows.Columns))
+	if err := runTasks(cellCount, 1+len(rows.Columns), func(index int) error { return w.writeColumn(rows, index) }); err != nil {
+		return err
 	}
-	if w.groupCellCount += len(rows.Times) * (1 + len(rows.Columns)); w.groupCellCount < rowGroupCellCount {
+	if w.groupCellCount += cellCount; w.groupCellCount < rowGroupCellCount {
 		return nil
 	}
 	w.groupCellCount = 0
+	// Compress the last pages in parallel, which Flush would do sequentially.
+	if err := runTasks(rowGroupCellCount, 1+len(rows.Columns), func(index int) error { return w.file.ColumnWriters()[index].Close() }); err != nil {
+		return err
+	}
 	return w.file.Flush()
+}
+
+// writeColumn writes the times if index is 0.
+func (w *parquetWriter) writeColumn(rows series.Rows, index int) error {
+	values := make([]parquet.Value, 0, 256)
+	for row, timestamp := range rows.Times {
+		value, definitionLevel := parquet.NullValue(), 0
+		switch {
+		case index == 0:
+			value = parquet.Int64Value(timestamp)
+		case w.columns[index-1].IsCount:
+			value, definitionLevel = parquet.Int64Value(int64(rows.Columns[index-1].Values[row])), 1
+		case rows.Columns[index-1].IsPresent(row):
+			value, definitionLevel = parquet.DoubleValue(rows.Columns[index-1].Values[row]), 1
+		}
+		if values = append(values, value.Level(0, definitionLevel, index)); len(values) == cap(values) || row == len(rows.Times)-1 {
+			if _, err := w.file.ColumnWriters()[index].WriteRowValues(values); err != nil {
+				return err
+			}
+			values = values[:0]
+		}
+	}
+	return nil
 }
 
 func (w *parquetWriter) Finish() error { return w.file.Close() }

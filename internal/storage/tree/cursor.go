@@ -6,6 +6,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/phasordb/phasordb/internal/timeslice"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -202,7 +203,7 @@ func (c *cursor) visitPieces(end int64, visit func(*piece) error) error {
 
 // descend replaces the first part of s by its content.
 func (c *cursor) descend(s *source) (err error) {
-	if err := c.loader.ctx.Err(); err != nil {
+	if err := timeslice.Yield(c.loader.ctx); err != nil {
 		return err
 	}
 	next := s.parts[0]

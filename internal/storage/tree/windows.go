@@ -5,9 +5,8 @@ import (
 	"math"
 	"runtime"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/phasordb/phasordb/internal/storage/summary"
+	"github.com/phasordb/phasordb/internal/timeslice"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -25,27 +24,29 @@ const (
 // holds a point, in time order. Windows are anchored at interval.Start, and the
 // last one is cut at interval.End.
 func (r *Reader) Windows(ctx context.Context, interval series.Interval, width int64, emit func(series.Window) error) error {
+	return r.FirstWindows(ctx, interval, width, maxPartitionedWindows, emit)
+}
+
+// FirstWindows is Windows for a caller that stops after about expectedCount
+// windows. It computes no more than that in advance.
+func (r *Reader) FirstWindows(ctx context.Context, interval series.Interval, width int64, expectedCount int, emit func(series.Window) error) error {
 	if err := interval.Validate(); err != nil {
 		return err
 	}
 	if width <= 0 {
 		return series.Errorf(series.CodeInvalid, "compute windows: width=%d, expected a positive number of nanoseconds", width)
 	}
-	partitions := r.partitionWindows(interval, uint64(width))
+	partitions := r.partitionWindows(interval, uint64(width), uint64(min(expectedCount, maxPartitionedWindows)))
 	if len(partitions) == 0 {
 		return r.scanWindows(ctx, interval, uint64(width), emit)
 	}
 	results := make([][]series.Window, len(partitions))
-	group, groupContext := errgroup.WithContext(ctx)
-	for index, partition := range partitions {
-		group.Go(func() error {
-			return r.scanWindows(groupContext, partition, uint64(width), func(window series.Window) error {
-				results[index] = append(results[index], window)
-				return nil
-			})
+	err := timeslice.Run(ctx, len(partitions), func(ctx context.Context, index int) error {
+		return r.scanWindows(ctx, partitions[index], uint64(width), func(window series.Window) error {
+			results[index] = append(results[index], window)
+			return nil
 		})
-	}
-	err := group.Wait()
+	})
 	for _, windows := range results {
 		for index := 0; index < len(windows) && err == nil; index++ {
 			err = emit(windows[index])
@@ -56,7 +57,7 @@ func (r *Reader) Windows(ctx context.Context, interval series.Interval, width in
 
 // partitionWindows divides a query that decodes many leaves among several cores.
 // It returns nil for a query that is cheap, or whose result is too large to hold.
-func (r *Reader) partitionWindows(interval series.Interval, width uint64) (partitions []series.Interval) {
+func (r *Reader) partitionWindows(interval series.Interval, width, maxWindowCount uint64) (partitions []series.Interval) {
 	var total summary.Summary
 	for index := range r.tops {
 		total.Extend(&r.tops[index].Summary)
@@ -71,7 +72,7 @@ func (r *Reader) partitionWindows(interval series.Interval, width uint64) (parti
 	windowCount := lastWindow - firstWindow + 1
 	partitionCount := min(min(windowCount, leafCount)/minPartitionLeaves, maxPartitions, uint64(runtime.GOMAXPROCS(0)))
 	endsAtNodes := width&(width-1) == 0 && uint64(interval.Start)%width == 0 && 2*density*float64(width) > float64(r.store.shape.alignedPoints)
-	if partitionCount < 2 || windowCount > maxPartitionedWindows || endsAtNodes {
+	if partitionCount < 2 || windowCount > maxWindowCount || endsAtNodes {
 		return nil
 	}
 	start := interval.Start

@@ -1,0 +1,44 @@
+package table
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/internal/timeslice"
+)
+
+// taskCellCount is the work for which a task is started.
+const taskCellCount = 16 << 10
+
+// runTasks calls task with each index below taskCount. Unless the tasks cover
+// few cells, it does so in parallel and within the processor share of queries.
+func runTasks(cellCount, taskCount int, task func(index int) error) (err error) {
+	if cellCount > taskCellCount {
+		return timeslice.RunBulk(context.Background(), taskCount, func(_ context.Context, index int) error { return task(index) })
+	}
+	for index := 0; index < taskCount && err == nil; index++ {
+		err = task(index)
+	}
+	return err
+}
+
+// pieceFormatter formats the pieces of a text in parallel, because converting
+// numbers to text is 20 times slower than reading them.
+type pieceFormatter struct{ buffers [][]byte }
+
+// format returns the result of appendPiece for each index below pieceCount.
+// They are valid until the next call.
+func (f *pieceFormatter) format(cellCount, pieceCount int, appendPiece func(buffer []byte, index int) []byte) [][]byte {
+	for len(f.buffers) < pieceCount {
+		f.buffers = append(f.buffers, nil)
+	}
+	_ = runTasks(cellCount, pieceCount, func(index int) error {
+		f.buffers[index] = appendPiece(f.buffers[index][:0], index)
+		return nil
+	})
+	return f.buffers[:pieceCount]
+}
+
+// getPiece returns the rows of one of pieceCount equal pieces.
+func getPiece(rowCount, pieceCount, index int) (start, end int) {
+	return rowCount * index / pieceCount, rowCount * (index + 1) / pieceCount
+}

@@ -1,0 +1,150 @@
+// Package timeslice confines the work of queries to half of the processors of
+// a process, and shares that half fairly.
+//
+// The Go scheduler has no priorities: once every processor is busy, a write
+// waits 10 ms or more at each of its steps. So query work runs only while it
+// holds a slot. A slot expires after one quantum, whether its holder computes or
+// waits for I/O, and the holder queues again at its next call of Yield. From
+// then on it is bulk work, which gets only part of the slots, so that short
+// queries do not queue behind scans. See journal/query-admission.md.
+package timeslice
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	quantum = 10 * time.Millisecond
+	// maxWorkers bounds the slots that one call holds or waits for.
+	maxWorkers = 8
+)
+
+// Task is one of the independent parts of a job.
+type Task func(ctx context.Context, index int) error
+
+type pool struct {
+	slots chan struct{}
+	// Bulk work holds an element of bulkGate while it holds or waits for a slot.
+	bulkGate chan struct{}
+}
+
+var processPool = newPool(max(1, runtime.GOMAXPROCS(0)/2))
+
+func newPool(slotCount int) *pool {
+	return &pool{slots: make(chan struct{}, slotCount), bulkGate: make(chan struct{}, max(1, slotCount*3/4))}
+}
+
+// Run calls task with each index below taskCount, in parallel, and returns the
+// first error. A task that can outlast a quantum calls Yield with its context,
+// from its own goroutine.
+func Run(ctx context.Context, taskCount int, task Task) error {
+	return processPool.run(ctx, false, taskCount, task)
+}
+
+// RunBulk is Run for one of the many steps of a long job.
+func RunBulk(ctx context.Context, taskCount int, task Task) error {
+	return processPool.run(ctx, true, taskCount, task)
+}
+
+// Yield returns ctx.Err(). In a task whose slot has expired, it first waits for another.
+func Yield(ctx context.Context) error {
+	if current, ok := ctx.Value(workerKey{}).(*worker); ok && (current.lease == nil || current.lease.isReleased.Load()) {
+		current.acquire(ctx)
+	}
+	return ctx.Err()
+}
+
+// Release gives up the slot of a task before a long wait. The next Yield acquires one.
+func Release(ctx context.Context) {
+	if current, ok := ctx.Value(workerKey{}).(*worker); ok && current.lease != nil {
+		current.expiry.Stop()
+		if current.lease.release() {
+			current.lease = nil // It did not expire.
+		}
+	}
+}
+
+type workerKey struct{}
+
+// worker is a goroutine that runs tasks.
+type worker struct {
+	pool   *pool
+	isBulk bool
+	lease  *lease
+	expiry *time.Timer
+}
+
+// lease is one use of a slot.
+type lease struct {
+	pool       *pool
+	isBulk     bool
+	isReleased atomic.Bool
+}
+
+// release reports whether this is its first call.
+func (l *lease) release() bool {
+	if l.isReleased.Swap(true) {
+		return false
+	}
+	<-l.pool.slots
+	if l.isBulk {
+		<-l.pool.bulkGate
+	}
+	return true
+}
+
+// acquire fails only if ctx has ended.
+func (w *worker) acquire(ctx context.Context) {
+	w.isBulk = w.isBulk || w.lease != nil
+	if w.isBulk && !send(ctx, w.pool.bulkGate) {
+		return
+	}
+	if !send(ctx, w.pool.slots) {
+		if w.isBulk {
+			<-w.pool.bulkGate
+		}
+		return
+	}
+	acquired := &lease{pool: w.pool, isBulk: w.isBulk}
+	w.lease, w.expiry = acquired, time.AfterFunc(quantum, func() { acquired.release() })
+}
+
+func send(ctx context.Context, semaphore chan struct{}) bool {
+	select {
+	case semaphore <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (p *pool) run(ctx context.Context, isBulk bool, taskCount int, task Task) error {
+	if parent, ok := ctx.Value(workerKey{}).(*worker); ok {
+		isBulk = isBulk || parent.isBulk
+		Release(ctx)
+	}
+	var startedCount atomic.Int64
+	work := func(ctx context.Context) (err error) {
+		ctx = context.WithValue(ctx, workerKey{}, &worker{pool: p, isBulk: isBulk})
+		defer Release(ctx)
+		for index := int(startedCount.Add(1)) - 1; index < taskCount && err == nil; index = int(startedCount.Add(1)) - 1 {
+			if err = Yield(ctx); err == nil {
+				err = task(ctx, index)
+			}
+		}
+		return err
+	}
+	if taskCount <= 1 {
+		return work(ctx)
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	for range min(taskCount, maxWorkers) {
+		workers.Go(func() error { return work(ctx) })
+	}
+	return workers.Wait()
+}
