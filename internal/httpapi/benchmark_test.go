@@ -85,8 +85,8 @@ func (c benchmarkCluster) flush(b *testing.B) {
 	}
 }
 
-func (c benchmarkCluster) call(method, path string, body []byte) error {
-	request, err := http.NewRequest(method, c.url+path, bytes.NewReader(body))
+func (c benchmarkCluster) call(ctx context.Context, method, path string, body []byte) error {
+	request, err := http.NewRequestWithContext(ctx, method, c.url+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -115,7 +115,7 @@ func measure(b *testing.B, name string, pointCount int, operation func() error) 
 }
 
 func (c benchmarkCluster) measureGet(b *testing.B, name string, pointCount int, query string) {
-	measure(b, "HTTP/"+name, pointCount, func() error { return c.call(http.MethodGet, "/v1/"+query, nil) })
+	measure(b, "HTTP/"+name, pointCount, func() error { return c.call(b.Context(), http.MethodGet, "/v1/"+query, nil) })
 }
 
 func (c benchmarkCluster) scan(ctx context.Context, ids []series.StreamID) error {
@@ -154,14 +154,14 @@ func BenchmarkLongStream(b *testing.B) {
 	measure(b, "Completeness", 0, func() error { return getError(c.Completeness(ctx, ids, all, 120, 100)) })
 	measure(b, "Latest", 0, func() error { return getError(c.Latest(ctx, ids)) })
 
-	for _, scanCount := range []int{0, 32} {
-		b.Run(fmt.Sprint("WriteLatency/scans=", scanCount), func(b *testing.B) { c.measureWritesDuringScans(b, ids[0], scanCount) })
-	}
+	c.url = "http://" + c.OwnerOf(ids[0]).Address
+	b.Run("Interference/none", func(b *testing.B) { c.measureInterference(b, 0, "") })
+	b.Run("Interference/windows", func(b *testing.B) { c.measureInterference(b, 32, "windows?stream=long/0/0&width=20s") })
+	b.Run("Interference/export", func(b *testing.B) { c.measureInterference(b, 32, "raw?stream=long/0/0&format=csv") })
 }
 
-// measureWritesDuringScans writes to the stream while other callers make its
-// owner decode all of it, in windows that are narrower than a leaf.
-func (c benchmarkCluster) measureWritesDuringScans(b *testing.B, id series.StreamID, scanCount int) {
+// measureInterference times writes and short reads on the node that also serves scanCount long queries.
+func (c benchmarkCluster) measureInterference(b *testing.B, scanCount int, query string) {
 	ctx, cancel := context.WithCancel(b.Context())
 	var scans sync.WaitGroup
 	defer scans.Wait()
@@ -169,23 +169,27 @@ func (c benchmarkCluster) measureWritesDuringScans(b *testing.B, id series.Strea
 	for range scanCount {
 		scans.Go(func() {
 			for ctx.Err() == nil {
-				_, _ = c.Windows(ctx, id, series.AllTime, 8*time.Second)
+				_ = c.call(ctx, http.MethodGet, "/v1/"+query, nil)
 			}
 		})
 	}
 	writer := c.NewWriter(client.WriterOptions{})
 	defer writer.Close()
-	var latencies []time.Duration
+	stream, latencies := series.Named("long/0/0"), map[string][]time.Duration{}
 	for b.Loop() {
 		startedAt := time.Now()
-		ack, err := writer.Write(ctx, client.Run{Stream: series.Named("long/0/0"), Points: series.Points{Times: []int64{startedAt.UnixNano()}, Values: []float64{1}}})
+		ack, err := writer.Write(ctx, client.Run{Stream: stream, Points: series.Points{Times: []int64{startedAt.UnixNano()}, Values: []float64{1}}})
 		check(b, err)
 		check(b, ack.Wait(ctx))
-		latencies = append(latencies, time.Since(startedAt))
+		writtenAt := time.Now()
+		check(b, getError(c.Raw(ctx, stream.ID, getFrames(120))))
+		latencies["write"], latencies["read"] = append(latencies["write"], writtenAt.Sub(startedAt)), append(latencies["read"], time.Since(writtenAt))
 	}
-	slices.Sort(latencies)
-	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "p99-ms")
-	b.ReportMetric(latencies[len(latencies)-1].Seconds()*1e3, "max-ms")
+	for name, durations := range latencies {
+		slices.Sort(durations)
+		b.ReportMetric(durations[len(durations)/2].Seconds()*1e3, name+"-p50-ms")
+		b.ReportMetric(durations[len(durations)*99/100].Seconds()*1e3, name+"-p99-ms")
+	}
 }
 
 func BenchmarkThousandStreams(b *testing.B) {
@@ -233,7 +237,7 @@ func BenchmarkWrite(b *testing.B) {
 			streams = append(streams, fmt.Sprintf(`{"name":"pmu/%d","times":[%s],"values":[%s]}`, stream, strings.Join(times, ","), strings.Join(values, ",")))
 		}
 		document, name := []byte(`{"streams":[`+strings.Join(streams, ",")+`]}`), fmt.Sprintf("/%dx%d", shape[0], shape[1])
-		measure(b, "JSON"+name, shape[0]*shape[1], func() error { return c.call(http.MethodPost, "/v1/write", document) })
-		measure(b, "Lines"+name, shape[0]*shape[1], func() error { return c.call(http.MethodPost, "/api/v2/write", lines) })
+		measure(b, "JSON"+name, shape[0]*shape[1], func() error { return c.call(b.Context(), http.MethodPost, "/v1/write", document) })
+		measure(b, "Lines"+name, shape[0]*shape[1], func() error { return c.call(b.Context(), http.MethodPost, "/api/v2/write", lines) })
 	}
 }
