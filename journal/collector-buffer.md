@@ -26,3 +26,6 @@ Only the last was built; the others were rejected by arithmetic.
   The standard's text was not available, so floats stay unconverted and the factors become tags, which loses nothing under either reading.
 - A damaged FRAMESIZE can claim 65,535 bytes, which is 24 s of a small PMU. The splitter looks past an incomplete frame for a
   valid one with the known IDCODE, so only the damaged frame is lost and no later one is delayed.
+- With one blocking read for each frame, 250 devices at 120 Hz took 2.1 cores, three quarters of it in
+  scheduler wake-ups and system calls. A TCP reader now sleeps until shortly before the next batch, and the kernel buffers
+  meanwhile. That took 0.64 cores, on a shared host whose other load differed between the runs (`BenchmarkCollect`).

@@ -41,6 +41,8 @@ type Collector struct {
 	receivers []*receiver
 	listeners map[string]*listener
 	queue     *queue
+	// Batches are made at multiples of BatchInterval after createdAt.
+	createdAt time.Time
 }
 
 // New recovers the spool and opens the UDP sockets, which Run closes.
@@ -52,7 +54,7 @@ func New(options Options) (*Collector, error) {
 	if err != nil {
 		return nil, fmt.Errorf("recover spool: %w", err)
 	}
-	c := &Collector{options: options, listeners: map[string]*listener{}, queue: q}
+	c := &Collector{options: options, listeners: map[string]*listener{}, queue: q, createdAt: time.Now()}
 	for _, device := range options.Devices {
 		r := newReceiver(device, options.Logger.With("device", device.Name), &deviceCounters{})
 		c.receivers = append(c.receivers, r)
@@ -97,7 +99,9 @@ func (c *Collector) Run(ctx context.Context) error {
 	for _, r := range c.receivers {
 		sessions.Go(func() { c.runSessions(ctx, r) })
 	}
-	clock.Repeat(ctx, c.options.BatchInterval, func() { c.enqueueBatches(false) })
+	for clock.Sleep(ctx, c.computeDelayUntilBatch(0)) {
+		c.enqueueBatches(false)
+	}
 
 	sessions.Wait()
 	c.closeListeners()
@@ -116,6 +120,11 @@ func (c *Collector) Run(ctx context.Context) error {
 		return fmt.Errorf("spool the last %d bytes of unacknowledged frames, which may be lost: %w", usage.memoryBytes, err)
 	}
 	return nil
+}
+
+// computeDelayUntilBatch returns the time until the next instant that precedes a batch by lead.
+func (c *Collector) computeDelayUntilBatch(lead time.Duration) time.Duration {
+	return c.options.BatchInterval - (time.Since(c.createdAt)+lead)%c.options.BatchInterval
 }
 
 func (c *Collector) isDrained() bool {

@@ -108,7 +108,7 @@ func (c *Collector) runSession(ctx context.Context, r *receiver) error {
 		isFinished := make(chan struct{})
 		go func() {
 			defer close(isFinished)
-			cancel(readConnection(conn, r))
+			cancel(c.readConnection(conn, r))
 		}()
 		defer func() {
 			conn.Close()
@@ -148,7 +148,7 @@ func (c *Collector) sendCommands(ctx context.Context, r *receiver, sendFrame fun
 }
 
 // readConnection passes the data of conn to r, and returns the error that ends it.
-func readConnection(conn net.Conn, r *receiver) error {
+func (c *Collector) readConnection(conn net.Conn, r *receiver) error {
 	var splitter c37118.Splitter
 	buffer := make([]byte, tcpReadBytes)
 	udpConn, isUDP := conn.(*net.UDPConn)
@@ -167,6 +167,11 @@ func readConnection(conn net.Conn, r *receiver) error {
 		}
 		if err != nil {
 			return err
+		}
+		if !isUDP && size < len(buffer) {
+			// Waking for each frame costs far more than decoding it, so the kernel
+			// buffers the frames until shortly before the next batch.
+			time.Sleep(c.computeDelayUntilBatch(c.options.BatchInterval / 5))
 		}
 	}
 }

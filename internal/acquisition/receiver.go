@@ -51,6 +51,7 @@ type receiver struct {
 	lastDataAt             time.Time
 	lastFrameTime          int64 // The timestamp of the last accepted frame.
 	batches                []batch
+	lastBatchBytes         int
 }
 
 func newReceiver(device Device, logger *slog.Logger, counters *deviceCounters) *receiver {
@@ -216,7 +217,7 @@ func (r *receiver) acceptFrame(frame c37118.Frame) bool {
 	}
 	r.lastFrameTime = frameTime
 	if len(r.batches) == 0 || r.batches[len(r.batches)-1].source != r.source {
-		r.batches = append(r.batches, batch{source: r.source})
+		r.batches = append(r.batches, batch{source: r.source, frames: make([]byte, 0, r.lastBatchBytes)})
 	}
 	r.batches[len(r.batches)-1].appendFrame(frameTime, frame)
 	r.counters.add(receivedFrames, 1)
@@ -232,6 +233,9 @@ func (r *receiver) takeBatches(now time.Time, isFinal bool) []batch {
 		r.releaseHeldFrames()
 	}
 	batches := r.batches
+	if len(batches) > 0 {
+		r.lastBatchBytes = len(batches[0].frames)
+	}
 	r.batches = nil
 	return batches
 }
