@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/phasordb/phasordb/series"
@@ -30,7 +29,7 @@ const (
 // may send; one may receive.
 type Conn struct {
 	conn   net.Conn
-	raw    syscall.RawConn // Nil under TLS.
+	socket *socket // Nil if the connection has no fast path.
 	reader *bufio.Reader
 
 	mutex        sync.Mutex
@@ -43,10 +42,11 @@ type Conn struct {
 // newConn wraps conn. buffered holds bytes that were already read from it.
 func newConn(conn net.Conn, buffered *bufio.Reader) *Conn {
 	c := &Conn{conn: conn}
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		c.raw, _ = tcp.SyscallConn()
+	var source io.Reader = conn
+	if c.socket = newSocket(conn); c.socket != nil {
+		source = c.socket
 	}
-	source := io.MultiReader(io.LimitReader(buffered, int64(buffered.Buffered())), conn)
+	source = io.MultiReader(io.LimitReader(buffered, int64(buffered.Buffered())), source)
 	c.reader = bufio.NewReaderSize(source, readBufferBytes)
 	return c
 }
@@ -71,8 +71,8 @@ func (c *Conn) SendFrame(frame []byte) {
 	if c.isClosing {
 		return
 	}
-	if !c.isWriting && c.raw != nil && len(frame) <= maxInlineWriteBytes {
-		if frame = frame[writeWithoutBlocking(c.raw, frame):]; len(frame) == 0 {
+	if !c.isWriting && c.socket != nil && len(frame) <= maxInlineWriteBytes {
+		if frame = frame[c.socket.tryWrite(frame):]; len(frame) == 0 {
 			return
 		}
 	}
@@ -82,16 +82,6 @@ func (c *Conn) SendFrame(frame []byte) {
 		c.isWriting = true
 		go c.writeBacklog()
 	}
-}
-
-// writeWithoutBlocking returns the number of bytes that the socket accepted.
-// It leaves errors for writeBacklog to encounter.
-func writeWithoutBlocking(raw syscall.RawConn, data []byte) (written int) {
-	_ = raw.Write(func(descriptor uintptr) bool {
-		written, _ = syscall.Write(int(descriptor), data)
-		return true
-	})
-	return max(written, 0)
 }
 
 func (c *Conn) writeBacklog() {

@@ -70,6 +70,9 @@ func (a *Appender) CloseSegment(completion func(last uint64)) {
 	a.cut(true)
 }
 
+// UncommittedBytes returns the size of the records that await a majority.
+func (a *Appender) UncommittedBytes() int64 { return a.uncommittedBytes }
+
 // HasOpenSegment reports whether a mutation follows the last closed segment.
 func (a *Appender) HasOpenSegment() bool { return a.builder.SegmentBytes() > 0 }
 

@@ -14,7 +14,8 @@ import (
 const (
 	reconnectDelay = 50 * time.Millisecond
 	// A replica that is this far behind is disconnected, and catches up by repair.
-	maxBacklogBytes = 4 * protocol.MaxWindowBytes
+	maxBacklogBytes          = 4 * protocol.MaxWindowBytes
+	maxInlineCompletionBytes = 16 << 10
 )
 
 // member is the connection to one replica.
@@ -85,8 +86,8 @@ func (w *Writer) receive(index int, response *pb.AppendResponse) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.members[index].silentTicks = 0
-	if w.completions = w.appender.Receive(index, response, w.completions); len(w.completions) > 0 {
-		w.hasCompletions.Notify()
-	}
+	isSmall := w.appender.UncommittedBytes() <= maxInlineCompletionBytes
+	w.completions = w.appender.Receive(index, response, w.completions)
 	w.progressed.Notify()
+	w.runCompletions(isSmall)
 }

@@ -33,14 +33,14 @@ type Config struct {
 // journal order, without the Writer's mutex. After the context of Start has
 // ended, they may never run.
 type Writer struct {
-	config         Config
-	ctx            context.Context
-	hasCompletions clock.Signal
+	config Config
+	ctx    context.Context
 
 	mutex        sync.Mutex
 	appender     *protocol.Appender
 	members      []member
 	completions  []func()
+	isCompleting bool
 	segmentTicks int
 	progressed   clock.Broadcast
 }
@@ -48,12 +48,11 @@ type Writer struct {
 // Start connects to the replicas, until ctx ends.
 func Start(ctx context.Context, config Config) *Writer {
 	groupSize := len(config.GetState().ListMembers(config.Journal.Group))
-	w := &Writer{config: config, ctx: ctx, hasCompletions: clock.NewSignal(), members: make([]member, groupSize)}
+	w := &Writer{config: config, ctx: ctx, members: make([]member, groupSize)}
 	w.appender = protocol.NewAppender(groupSize, protocol.MaxSegmentBytes, w.broadcast)
 	for index := range w.members {
 		go w.runMember(index)
 	}
-	go w.runCompletions()
 	go clock.Repeat(ctx, protocol.HeartbeatInterval, w.tick)
 	return w
 }
@@ -135,15 +134,37 @@ func (w *Writer) tick() {
 	}
 }
 
-func (w *Writer) runCompletions() {
-	var due []func()
-	for w.hasCompletions.Wait(w.ctx) {
+// runCompletions runs the due completions, and requires the mutex. A small
+// batch runs on the goroutine that received the acknowledgement, which saves
+// the wake-up of a thread. That goroutine never stays for a second batch,
+// because its connection would go unread.
+func (w *Writer) runCompletions(isSmall bool) {
+	if w.isCompleting || len(w.completions) == 0 {
+		return
+	}
+	w.isCompleting = true
+	if isSmall {
+		w.runBatch()
+	}
+	if w.isCompleting = len(w.completions) > 0; !w.isCompleting {
+		return
+	}
+	go func() {
 		w.mutex.Lock()
-		due, w.completions = w.completions, due[:0]
-		w.mutex.Unlock()
-		for _, completion := range due {
-			completion()
+		defer w.mutex.Unlock()
+		for len(w.completions) > 0 {
+			w.runBatch()
 		}
-		clear(due)
+		w.isCompleting = false
+	}()
+}
+
+func (w *Writer) runBatch() {
+	due := w.completions
+	w.completions = nil
+	w.mutex.Unlock()
+	defer w.mutex.Lock()
+	for _, completion := range due {
+		completion()
 	}
 }
