@@ -88,7 +88,10 @@ func (c *controller) getPlanner() placement.Planner {
 	unhealthy := planner.Excluded
 	planner.Excluded = map[cluster.JournalID]bool{}
 	hasHealthyNode := false
-	for id, verdict := range c.detector.judge() {
+	// A new journal has no verdict until its replicas hear its node, which may be cut off.
+	verdicts := c.detector.judge()
+	for id := range c.Config.Snapshot().Journals {
+		verdict := verdicts[id]
 		planner.Excluded[id] = verdict != protocol.Alive
 		hasHealthyNode = hasHealthyNode || (verdict == protocol.Alive && !unhealthy[id])
 	}
