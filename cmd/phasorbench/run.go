@@ -28,11 +28,12 @@ const (
 )
 
 type runCommand struct {
-	Workload string        `arg:"" help:"The name of a built-in workload, or a JSON file."`
-	Duration time.Duration `help:"Replace the workload's duration. A shorter one also compresses the fault schedule."`
-	Seed     uint64        `default:"1" help:"The seed of the values, the queries and the random faults."`
-	Report   string        `placeholder:"FILE" help:"Write the full report to this JSON file."`
-	Scale    float64       `default:"1" help:"Multiply the numbers of nodes, ranges, streams, collectors and queries, and the journal sizes."`
+	Workload   string        `arg:"" help:"The name of a built-in workload, or a JSON file."`
+	Duration   time.Duration `help:"Replace the workload's duration. A shorter one also compresses the fault schedule."`
+	Seed       uint64        `default:"1" help:"The seed of the values, the queries and the random faults."`
+	Report     string        `placeholder:"FILE" help:"Write the full report to this JSON file."`
+	CPUProfile string        `placeholder:"FILE" help:"Write a CPU profile of the generator and its clients to this file."`
+	Scale      float64       `default:"1" help:"Multiply the numbers of nodes, ranges, streams, collectors and queries, and the journal sizes."`
 
 	Binary     string   `group:"New cluster" type:"existingfile" help:"The phasordb executable. The default is to build it, or else to use the one beside phasorbench or on PATH."`
 	DataDir    string   `group:"New cluster" type:"path" placeholder:"DIR" help:"Create the cluster's directory here. The default is the temporary directory."`
@@ -60,6 +61,14 @@ func (c *runCommand) Run(ctx context.Context) (err error) {
 	}
 	if options.Shard, err = parseShard(c.Shard); err != nil {
 		return err
+	}
+	if c.CPUProfile != "" {
+		profile, err := os.Create(c.CPUProfile)
+		if err != nil {
+			return err
+		}
+		defer profile.Close()
+		options.CPUProfile = profile
 	}
 	var report *bench.Report
 	defer func() { // Runs last, so that the summary ends the output.

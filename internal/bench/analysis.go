@@ -53,6 +53,7 @@ func (r *run) completeReport() {
 		r.reportReclaims(r.monitor.Reclaims())
 	}
 	r.reportLatencies(results)
+	report.Warnings = r.listWarnings()
 	report.Violations = append(report.listViolations(r.workload, results), report.Violations...)
 }
 
@@ -81,8 +82,13 @@ func raiseMaximum(maximum **float64, value *float64) {
 // findCause returns the latest fault that explains takeover, or nil.
 func findCause(events []fault.Event, takeover monitor.Takeover) *fault.Event {
 	for _, event := range slices.Backward(events) {
+		gracePeriod := causeGracePeriod
+		if event.Action.FiltersPackets() {
+			// TCP's retransmission backoff can keep a connection silent for as long again.
+			gracePeriod += event.EndedAt.Sub(event.StartedAt)
+		}
 		if event.Process.Name == takeover.Node && event.StartedAt.Before(takeover.DetectedAt) &&
-			(event.EndedAt.IsZero() || takeover.DetectedAt.Sub(event.EndedAt) < causeGracePeriod) {
+			(event.EndedAt.IsZero() || takeover.DetectedAt.Sub(event.EndedAt) < gracePeriod) {
 			return &event
 		}
 	}
@@ -173,6 +179,22 @@ func (r *run) getWindowEnd(index int) float64 {
 		}
 	}
 	return endMs
+}
+
+func (r *run) listWarnings() []string {
+	warnings := []string{}
+	if r.local != nil && r.workload.Cluster.ServerCores != r.serverCores {
+		warnings = append(warnings, fmt.Sprintf("the machine has too few cores for server_cores=%d", r.workload.Cluster.ServerCores))
+	}
+	for _, event := range r.events {
+		if flushCount, isPreloaded := r.flushCounts.LoadAndDelete(event.Process.Name); isPreloaded && flushCount != event.NodeStatus.GetFlushCount() {
+			warnings = append(warnings, fmt.Sprintf("%s flushed its preload before the fault", event.Process.Name))
+		}
+		if event.ExpectsReplay && event.PendingRangeCount == 0 {
+			warnings = append(warnings, fmt.Sprintf("the successor %s had no replay left at its fault", event.Process.Name))
+		}
+	}
+	return warnings
 }
 
 func (r *Report) listViolations(w workload.Workload, results load.Results) []string {

@@ -126,10 +126,14 @@ func (e *environment) flushNode(ctx context.Context, node client.Owner) error {
 	return nil
 }
 
-// sumReplayedBytes returns the journal bytes that the current owners have read for replays.
-func (e *environment) sumReplayedBytes(ctx context.Context) (totalBytes int64) {
+// getReplayedBytes returns the journal bytes that each current owner has read
+// for replays, by the ID of its own journal.
+func (e *environment) getReplayedBytes(ctx context.Context) map[uint64]int64 {
+	replayed := map[uint64]int64{}
 	for _, owner := range e.client.Owners() {
-		totalBytes += monitor.GetNodeStatus(ctx, e.dialer, owner.Address).GetReplayedBytes()
+		if status := monitor.GetNodeStatus(ctx, e.dialer, owner.Address); status != nil {
+			replayed[status.Journal] = status.ReplayedBytes
+		}
 	}
-	return totalBytes
+	return replayed
 }

@@ -22,6 +22,8 @@ type Report struct {
 	ServerCores int `json:"server_cores"`
 	// Violations describes each broken promise.
 	Violations []string `json:"violations"`
+	// Warnings describes where the run was easier than the workload specifies.
+	Warnings []string `json:"warnings"`
 
 	MaxWriteStallMs    float64  `json:"max_write_stall_ms"`
 	MaxWriteStallAtMs  float64  `json:"max_write_stall_at_ms"`

@@ -9,7 +9,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"time"
@@ -56,6 +58,8 @@ type Options struct {
 	Shard load.Shard
 
 	Seed uint64
+	// CPUProfile, if not nil, receives a profile of this process during the load.
+	CPUProfile io.Writer
 }
 
 // run is the state of one call of Run.
@@ -68,6 +72,8 @@ type run struct {
 	// victims maps the name of a victim to the names of its nodes.
 	victims   map[string][]string
 	nodeCount int
+	// flushCounts holds the flush count of each preloaded node before its preload, by name.
+	flushCounts sync.Map
 
 	start, end time.Time // From the first due batch to the last acknowledgement.
 	events     []fault.Event
@@ -159,6 +165,7 @@ func (r *run) preload(ctx context.Context, node client.Owner, victim workload.Vi
 	if err := r.flushNode(ctx, node); err != nil {
 		return err
 	}
+	r.flushCounts.Store(node.Node, monitor.GetNodeStatus(ctx, r.dialer, node.Address).GetFlushCount())
 	return r.load.Preload(ctx, node.Node, victim.Preload, func() bool {
 		if victim.PreloadJournalBytes == 0 {
 			return false
@@ -174,7 +181,7 @@ func (r *run) preload(ctx context.Context, node client.Owner, victim workload.Vi
 
 // measure runs the load, the faults and the final flush, and meters the resources that they use.
 func (r *run) measure(ctx context.Context) {
-	replayedBefore := r.sumReplayedBytes(ctx)
+	replayedBefore := r.getReplayedBytes(ctx)
 	meter := monitor.NewUsageMeter(r.local)
 	r.start = time.Now().Add(startDelay)
 	sampling, stopSampling := context.WithCancel(ctx)
@@ -185,6 +192,10 @@ func (r *run) measure(ctx context.Context) {
 	}
 
 	slog.Info("starting the load", "duration", r.workload.Duration)
+	if r.options.CPUProfile != nil {
+		r.recordError(pprof.StartCPUProfile(r.options.CPUProfile))
+		defer pprof.StopCPUProfile()
+	}
 	stop := make(chan struct{})
 	var loading sync.WaitGroup
 	loading.Go(func() { r.load.Run(ctx, r.start, stop) })
@@ -199,11 +210,14 @@ func (r *run) measure(ctx context.Context) {
 	stopSampling()
 	samplers.Wait()
 	r.report.Usage = meter.Sample()
-	r.report.ReplayedBytes = r.sumReplayedBytes(ctx) - replayedBefore
+	replayed := r.getReplayedBytes(ctx)
 	for _, event := range r.events {
-		if event.EndsProcess() {
-			r.report.ReplayedBytes += event.NodeStatus.GetReplayedBytes()
+		if status := event.NodeStatus; status != nil {
+			replayed[status.Journal] = max(replayed[status.Journal], status.ReplayedBytes)
 		}
+	}
+	for journal, byteCount := range replayed {
+		r.report.ReplayedBytes += byteCount - replayedBefore[journal]
 	}
 	if r.local != nil {
 		r.recordError(r.measureDisk(ctx))

@@ -65,6 +65,9 @@ func TestSmallFormsOfTheFaultWorkloadsKeepEveryPromise(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			options := Options{Binary: clustertest.Binary(t), DataDirectory: t.TempDir(), Seed: 1}
 			w := loadSmallForm(t, test.name, test.scale, test.duration)
+			if w.Victims[0].PreloadJournalBytes > 0 {
+				w.Cluster.JournalQuota = 0 // A small preload overshoots, and would be flushed to free a small quota.
+			}
 			if w.FiltersPackets() {
 				if err := fault.CheckPacketFilter(); err != nil {
 					t.Skip(err)

@@ -46,6 +46,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	printLine("checked", "%s points, %s windows, %d live queries, %d stale requests, %d refusals",
 		humanize.Comma(r.CheckedPoints), humanize.Comma(r.CheckedWindows), r.LiveQueries, r.StaleWritesAnswered+r.StaleQueriesAnswered, r.JournalFullRefusals)
 	printLine("", "lost_points=%d duplicate_points=%d wrong_answers=%d stale_owner_acks=%d", r.LostPoints, r.DuplicatePoints, r.WrongAnswers, r.StaleOwnerAcks)
+	for _, warning := range r.Warnings[:min(len(r.Warnings), maxSummaryLines)] {
+		printLine("warning", "%s", warning)
+	}
 	for _, violation := range r.Violations[:min(len(r.Violations), 2*maxSummaryLines)] {
 		printLine("violation", "%s", violation)
 	}

@@ -34,6 +34,8 @@ type Event struct {
 	NodeStatus *pb.NodeStatus
 	// PendingRangeCount is the number of ranges that a node had yet to replay.
 	PendingRangeCount int
+	// ExpectsReplay is true if the fault was meant for a node that is replaying.
+	ExpectsReplay bool
 
 	undo        func() error
 	hasDuration bool
@@ -155,6 +157,7 @@ func (i *Injector) prepareEvents(ctx context.Context, fault workload.Fault) ([]*
 	for _, process := range processes {
 		event := &Event{Action: fault.Action, Process: process, hasDuration: fault.Duration > 0}
 		if process.Role == localcluster.RoleNode {
+			event.ExpectsReplay = slices.Contains(fault.Targets, workload.TargetSuccessor)
 			event.NodeStatus = monitor.GetNodeStatus(ctx, i.Dialer, process.Address())
 			for _, r := range i.Monitor.Snapshot().Ranges {
 				if r.Owner == cluster.JournalID(event.NodeStatus.GetJournal()) && len(r.Pending) > 0 {

@@ -8,7 +8,10 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/phasordb/phasordb/internal/localcluster"
 )
@@ -29,8 +32,8 @@ func CheckPacketFilter() error {
 // removes when its nft process exits, and so also if this process is killed.
 //
 // A sent packet is recognized by the Unix group of its socket. A received one
-// is recognized by the listening port or as the reverse of a sent one, so an
-// idle outgoing connection can receive one more window of data.
+// is recognized by the listening port, as the reverse of a sent one, or by the
+// ports of a connection that was open at the start.
 func FilterPackets(process localcluster.Process, groupID uint32, dropsSent, dropsReceived bool) (undo func() error, err error) {
 	_, port, err := net.SplitHostPort(process.Address())
 	if err != nil {
@@ -45,6 +48,13 @@ func FilterPackets(process localcluster.Process, groupID uint32, dropsSent, drop
 		fmt.Sprintf("add chain %s input { type filter hook input priority 0; }", table),
 		fmt.Sprintf("add rule %s output oifname lo meta skgid %d add @flows { tcp sport . tcp dport }", table, groupID),
 	}
+	flows, err := listFlows(process.PID)
+	if err != nil {
+		return nil, fmt.Errorf("list the connections of %s: %w", process.Name, err)
+	}
+	if len(flows) > 0 {
+		commands = append(commands, fmt.Sprintf("add element %s flows { %s }", table, strings.Join(flows, ", ")))
+	}
 	drop := func(matches ...string) {
 		for _, match := range matches {
 			commands = append(commands, fmt.Sprintf("add rule %s input iifname lo %s drop", table, match))
@@ -57,6 +67,29 @@ func FilterPackets(process localcluster.Process, groupID uint32, dropsSent, drop
 		drop("tcp dport "+port, "tcp dport . tcp sport @flows")
 	}
 	return holdTable(table, commands)
+}
+
+// listFlows returns "LOCAL_PORT . REMOTE_PORT" for each IPv4 TCP connection of process pid.
+func listFlows(pid int) (flows []string, err error) {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil, err
+	}
+	process, err := fileSystem.Proc(pid)
+	if err != nil {
+		return nil, err
+	}
+	targets, err := process.FileDescriptorTargets()
+	if err != nil {
+		return nil, err
+	}
+	sockets, err := fileSystem.NetTCP()
+	for _, socket := range sockets {
+		if socket.RemPort != 0 && slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.Inode)) {
+			flows = append(flows, fmt.Sprintf("%d . %d", socket.LocalPort, socket.RemPort))
+		}
+	}
+	return flows, err
 }
 
 // holdTable runs commands, which create table, in an nft process that lives until release.
