@@ -62,7 +62,7 @@ func (o *observation) listNodes() (nodes []series.NodeStatus) {
 			UnflushedJournalBytes: report.GetUnflushedJournalBytes(), ReplayedBytes: report.GetReplayedBytes(), FlushCount: report.GetFlushCount(),
 		}
 		for _, rate := range report.GetPointsPerSecond() {
-			node.PointsPerSecond += float64(rate)
+			node.PointsPerSecond += float64(max(rate, 0)) // A rate that is not yet measured is negative.
 		}
 		nodes = append(nodes, node)
 	}

@@ -69,8 +69,7 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	env.Mux.Handle(pbconnect.NewQueryServiceHandler(query.NewService(snapshotSource{n}, n.trees), options))
 	env.Mux.Handle(pbconnect.NewStatusServiceHandler(clusterstatus.NewService(config.Name, env.Config, env.Dialer), options))
 
-	// The HTTP API is a client of the cluster, which this node bootstraps.
-	self, err := client.Connect(ctx, env.Dialer.URL(env.Address), client.Options{TLS: env.Dialer.TLSConfig()})
+	self, err := n.connectToSelf(ctx)
 	if err != nil {
 		return fmt.Errorf("reach this node at its advertised address: %w", err)
 	}
@@ -86,6 +85,20 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 		}
 	}
 	return nil
+}
+
+// connectToSelf returns the HTTP API's client of the cluster. It waits for a
+// network that is not up yet, as the connections to the other servers do.
+func (n *node) connectToSelf(ctx context.Context) (*client.Client, error) {
+	for {
+		self, err := client.Connect(ctx, n.Dialer.URL(n.Address), client.Options{TLS: n.Dialer.TLSConfig()})
+		if !series.HasCode(err, series.CodeUnavailable) {
+			return self, err
+		}
+		if slog.Error("cannot reach this node at its advertised address; retrying", "error", err); !clock.Sleep(ctx, time.Second) {
+			return nil, err
+		}
+	}
 }
 
 // runIncarnation opens a journal, and serves until it is sealed or ctx ends.
