@@ -1,0 +1,230 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/series"
+)
+
+var (
+	errJournalFull = series.Errorf(series.CodeJournalFull, "full")
+	errNotOwner    = series.Errorf(series.CodeNotOwner, "moved")
+)
+
+func TestUnacknowledgedMutationsAreResentInOrderOnANewerConnection(t *testing.T) {
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{})
+	acks := []*client.Ack{c.writePoint(writer, 0, 1), c.writePoint(writer, 0, 2)}
+	deletion, err := writer.DeleteStream(c.ctx, c.streams[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := c.acceptSession(0)
+	first.requireMutations("0@1=1", "0@1=2", "0@1=KIND_DELETE_STREAM")
+	first.acknowledge(1)
+	c.requireDurable(acks[0])
+	if actual := series.AsError(acks[1].Err()); actual == nil || !actual.MayBeStored {
+		t.Fatalf("Err of a pending write returned %#v, expected MayBeStored", actual)
+	}
+	first.conn.Close()
+
+	second := c.acceptSession(0)
+	if second.hello.Producer != first.hello.Producer || second.hello.Generation <= first.hello.Generation {
+		t.Fatalf("the second hello is %v, expected the producer of %v and a higher generation", &second.hello, &first.hello)
+	}
+	acks = append(acks, deletion, c.writePoint(writer, 0, 3))
+	second.requireMutations("0@1=2", "0@1=KIND_DELETE_STREAM", "0@1=3")
+	second.acknowledge(3)
+	if err := writer.Flush(c.ctx); err != nil {
+		t.Fatal(err)
+	}
+	c.requireDurable(acks...)
+}
+
+func TestPendingFramesAreSplitWhenOneRangeMoves(t *testing.T) {
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{})
+	set, err := writer.NewStreamSet(c.streams[:])
+	if err != nil {
+		t.Fatal(err)
+	}
+	values := []float64{1, 2}
+	frame, err := set.Write(c.ctx, []int64{1}, values)
+	if err != nil {
+		t.Fatal(err)
+	}
+	clear(values) // The Writer has a copy.
+	c.acceptSession(0).requireMutations("0@1=1", "1@1=2")
+
+	c.assignRange(1, 1, 2) // The former owner never answers, like a paused one.
+	successor := c.acceptSession(1)
+	correction := c.writePoint(writer, 1, 3)
+	successor.requireMutations("1@2=2", "1@2=3")
+	successor.acknowledge(2)
+	c.requireDurable(correction)
+	if frame.Err() == nil {
+		t.Fatal("the frame is acknowledged although range 0 has not stored its column")
+	}
+	remaining := c.acceptSession(0)
+	remaining.requireMutations("0@1=1")
+	remaining.acknowledge(1)
+	c.requireDurable(frame)
+}
+
+func TestRefusedRangeDoesNotBlockTheOtherRangesOfItsNode(t *testing.T) {
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{})
+	refused, other := c.writePoint(writer, 0, 1), c.writePoint(writer, 1, 2)
+	first := c.acceptSession(0)
+	first.requireMutations("0@1=1", "1@1=2")
+	first.refuse(0, errNotOwner, 0)
+
+	second := c.acceptSession(0)
+	second.requireMutations("1@1=2")
+	second.acknowledge(1)
+	c.requireDurable(other)
+	c.assignRange(0, 1, 2)
+	successor := c.acceptSession(1)
+	successor.requireMutations("0@2=1")
+	successor.acknowledge(1)
+	c.requireDurable(refused)
+}
+
+func TestRefusalFailsOnlyTheWritesAfterTheDurableOnes(t *testing.T) {
+	for name, refusal := range map[string]*series.Error{
+		"permanent":     {Code: series.CodeInvalid},
+		"full":          errJournalFull,
+		"indeterminate": {Code: series.CodeJournalFull, MayBeStored: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startScriptedCluster(t)
+			writer := c.client.NewWriter(client.WriterOptions{FailWhenFull: true})
+			durable, refused := c.writePoint(writer, 0, 1), c.writePoint(writer, 0, 2)
+			session := c.acceptSession(0)
+			session.requireMutations("0@1=1", "0@1=2")
+			session.refuse(1, refusal)
+			c.requireDurable(durable)
+			c.requireFailure(refused, refusal.Code, refusal.MayBeStored)
+
+			c.writePoint(writer, 0, 3)
+			c.acceptSession(0).requireMutations("0@1=3")
+		})
+	}
+}
+
+func TestFullJournalIsRetriedByDefault(t *testing.T) {
+	c := startScriptedCluster(t)
+	ack := c.writePoint(c.client.NewWriter(client.WriterOptions{}), 0, 1)
+	first := c.acceptSession(0)
+	first.requireMutations("0@1=1")
+	first.refuse(0, errJournalFull)
+	second := c.acceptSession(0)
+	second.requireMutations("0@1=1")
+	second.acknowledge(1)
+	c.requireDurable(ack)
+}
+
+func TestRefusalAfterALostAttemptMayBeStored(t *testing.T) {
+	c := startScriptedCluster(t)
+	ack := c.writePoint(c.client.NewWriter(client.WriterOptions{FailWhenFull: true}), 0, 1)
+	first := c.acceptSession(0)
+	first.requireMutations("0@1=1")
+	first.conn.Close()
+	second := c.acceptSession(0)
+	second.requireMutations("0@1=1")
+	second.refuse(0, errJournalFull)
+	c.requireFailure(ack, series.CodeJournalFull, true)
+}
+
+func TestPartlyRefusedWriteMayBeStored(t *testing.T) {
+	c := startScriptedCluster(t)
+	ack, err := c.client.NewWriter(client.WriterOptions{FailWhenFull: true}).Write(c.ctx, c.makeRun(0, 1), c.makeRun(1, 2))
+	if err != nil {
+		t.Fatal(err)
+	}
+	session := c.acceptSession(0)
+	session.requireMutations("0@1=1", "1@1=2")
+	session.refuse(1, errJournalFull)
+	c.requireFailure(ack, series.CodeJournalFull, true)
+}
+
+func TestAcknowledgementOfUnsentMutationsIsIgnored(t *testing.T) {
+	c := startScriptedCluster(t)
+	ack := c.writePoint(c.client.NewWriter(client.WriterOptions{}), 0, 1)
+	first := c.acceptSession(0)
+	first.requireMutations("0@1=1")
+	first.acknowledge(2)
+	c.acceptSession(0).requireMutations("0@1=1")
+	if ack.Err() == nil {
+		t.Fatal("the write is acknowledged, expected it to be pending")
+	}
+}
+
+func TestExpiredWriteThatWasNeverSentIsNotStored(t *testing.T) {
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{RetryTimeout: 50 * time.Millisecond})
+	c.requireFailure(c.writePoint(writer, 0, 1), series.CodeUnavailable, false) // The node sends no greeting.
+}
+
+func TestExpiredWriteThatWasSentMayBeStoredAndIsNotResent(t *testing.T) {
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{RetryTimeout: 2 * time.Second})
+	ack := c.writePoint(writer, 0, 1)
+	c.acceptSession(0).requireMutations("0@1=1")
+	c.requireFailure(ack, series.CodeUnavailable, true)
+
+	// A new connection fences the expired write, which the node may not have read yet.
+	c.writePoint(writer, 0, 2)
+	c.acceptSession(0).requireMutations("0@1=2")
+}
+
+func TestFullBufferBlocksUntilAnAcknowledgement(t *testing.T) {
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{MaxBufferedBytes: 1})
+	c.writePoint(writer, 0, 1)
+	session := c.acceptSession(0)
+	session.requireMutations("0@1=1")
+
+	ctx, cancel := context.WithTimeout(c.ctx, 50*time.Millisecond)
+	defer cancel()
+	if _, err := writer.Write(ctx, c.makeRun(0, 2)); !series.HasCode(err, series.CodeOverloaded) || series.AsError(err).MayBeStored {
+		t.Fatalf("Write to a full buffer returned %#v, expected %s and not stored", err, series.CodeOverloaded)
+	}
+	time.AfterFunc(50*time.Millisecond, func() { session.acknowledge(1) })
+	c.writePoint(writer, 0, 3)
+	session.requireMutations("0@1=3")
+}
+
+func TestCloseFailsPendingAndBlockedWrites(t *testing.T) {
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{MaxBufferedBytes: 1})
+	ack := c.writePoint(writer, 0, 1)
+	c.acceptSession(0).requireMutations("0@1=1")
+	time.AfterFunc(50*time.Millisecond, writer.Close)
+	if _, err := writer.Write(c.ctx, c.makeRun(0, 2)); !series.HasCode(err, series.CodeUnavailable) || series.AsError(err).MayBeStored {
+		t.Fatalf("Write to a closed Writer returned %#v, expected %s and not stored", err, series.CodeUnavailable)
+	}
+	c.requireFailure(ack, series.CodeUnavailable, true)
+}
+
+func TestInvalidWriteQueuesNothing(t *testing.T) {
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{})
+	for name, run := range map[string]client.Run{
+		"no name":     {},
+		"lengths":     {Stream: c.streams[0], Points: series.Points{Times: []int64{1}}},
+		"end of time": {Stream: c.streams[0], Points: series.Points{Times: []int64{series.EndOfTime}, Values: []float64{1}}},
+	} {
+		if _, err := writer.Write(c.ctx, c.makeRun(0, 1), run); !series.HasCode(err, series.CodeInvalid) {
+			t.Errorf("%s: Write returned %v, expected %s", name, err, series.CodeInvalid)
+		}
+	}
+	if _, err := writer.DeleteInterval(c.ctx, c.streams[0], series.Interval{Start: 2, End: 1}); !series.HasCode(err, series.CodeInvalid) {
+		t.Errorf("DeleteInterval of an inverted interval returned %v, expected %s", err, series.CodeInvalid)
+	}
+	c.writePoint(writer, 0, 2)
+	c.acceptSession(0).requireMutations("0@1=2")
+}
