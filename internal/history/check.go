@@ -49,12 +49,9 @@ func Check(history *History, maxStall time.Duration) *Report {
 		return stall.Milliseconds()
 	}
 	for _, write := range history.Writes {
-		c, span := getChecker(write.Stream), write.Span
+		c := getChecker(write.Stream)
 		c.writes = append(c.writes, write)
-		if write.Epoch != 0 {
-			span.Call = span.Return // A fixed owner may be paused for any time.
-		}
-		report.MaxWriteStallMillis = max(report.MaxWriteStallMillis, checkProgress(c, write, span, write.Failure))
+		report.MaxWriteStallMillis = max(report.MaxWriteStallMillis, checkProgress(c, write, write.Span, write.Failure))
 		switch {
 		case write.isAcknowledged():
 			report.AcknowledgedCount++
@@ -85,6 +82,9 @@ func Check(history *History, maxStall time.Duration) *Report {
 }
 
 func (h *History) measureStall(span Span) time.Duration {
+	if span.IsPinned {
+		return 0
+	}
 	start := span.Call
 	for _, outage := range h.Outages {
 		if outage.Call <= span.Return {

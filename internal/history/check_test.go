@@ -22,7 +22,9 @@ func makePoints(pairs []int) (points series.Points) {
 	return points
 }
 
-func makeSpan(call, end time.Duration) Span { return Span{call * time.Second, end * time.Second} }
+func makeSpan(call, end time.Duration) Span {
+	return Span{Call: call * time.Second, Return: end * time.Second}
+}
 
 func makeWrite(producer string, call, end time.Duration, pairs ...int) *Write {
 	return &Write{Span: makeSpan(call, end), Producer: producer, Points: makePoints(pairs)}
@@ -96,7 +98,7 @@ func TestCheckAcceptsOnlyHistoriesThatKeepTheGuarantees(t *testing.T) {
 		"overwritten point is missing":          {[]any{makeWrite("a", 0, 1, 1, 7), makeWrite("a", 2, 3, 1, 8), makeRead(4, 5)}, KindOrder},
 		"deleted point is absent":               {[]any{makeWrite("a", 0, 1, 1, 7, 10, 8), makeDelete("b", 2, 3), makeRead(4, 5, 10, 8)}, ""},
 		"deleted point returns":                 {[]any{makeWrite("a", 0, 1, 1, 7), makeDelete("b", 2, 3), makeRead(4, 5, 1, 7)}, KindOrder},
-		"delete removes a later write":          {[]any{makeDelete("a", 0, 3), makeWrite("a", 1, 3, 1, 7), makeRead(4, 5)}, KindOrder},
+		"delete removes a later write":          {[]any{makeDelete("a", 0, 2), makeWrite("a", 1, 2, 1, 7), makeRead(4, 5)}, KindOrder},
 		"refused delete takes effect":           {[]any{makeWrite("a", 0, 1, 1, 7), setFailure(makeDelete("b", 2, 3), errNotStored), makeRead(4, 5)}, KindOrder},
 		"windows are exact":                     {[]any{threePoints, makeWindowRead(2, 3, 10, makeWindow(0, 2, 2, 3, 4), lastWindow), finalRead}, ""},
 		"window counts a point twice":           {[]any{threePoints, makeWindowRead(2, 3, 10, makeWindow(0, 3, 2, 3, 4), lastWindow), finalRead}, KindDuplicate},

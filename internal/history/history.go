@@ -14,6 +14,9 @@ import (
 // one monotonic clock.
 type Span struct {
 	Call, Return time.Duration
+	// IsPinned marks an operation that was addressed to one node. It has no stall
+	// limit, because that node may be paused for any time.
+	IsPinned bool
 }
 
 // Write is the part of a write or a delete that concerns one stream.

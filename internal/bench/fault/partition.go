@@ -40,14 +40,7 @@ func FilterPackets(process localcluster.Process, groupID uint32, dropsSent, drop
 		return nil, err
 	}
 	table := "inet phasorbench_" + port
-	// Packets are dropped on input. A drop on output would return an error to the sender.
-	commands := []string{
-		fmt.Sprintf("add table %s { flags owner; }", table),
-		fmt.Sprintf("add set %s flows { type inet_service . inet_service; flags dynamic; }", table),
-		fmt.Sprintf("add chain %s output { type filter hook output priority 0; }", table),
-		fmt.Sprintf("add chain %s input { type filter hook input priority 0; }", table),
-		fmt.Sprintf("add rule %s output oifname lo meta skgid %d add @flows { tcp sport . tcp dport }", table, groupID),
-	}
+	commands := listTableCommands(table, groupID)
 	flows, err := listFlows(process.PID)
 	if err != nil {
 		return nil, fmt.Errorf("list the connections of %s: %w", process.Name, err)
@@ -67,6 +60,33 @@ func FilterPackets(process localcluster.Process, groupID uint32, dropsSent, drop
 		drop("tcp dport "+port, "tcp dport . tcp sport @flows")
 	}
 	return holdTable(table, commands)
+}
+
+// FilterDestinations silently drops the loopback TCP packets that the process
+// with the Unix group groupID sends to the ports of addresses.
+func FilterDestinations(groupID uint32, addresses []string) (undo func() error, err error) {
+	table := fmt.Sprintf("inet phasorbench_group_%d", groupID)
+	commands := listTableCommands(table, groupID)
+	for _, address := range addresses {
+		_, port, err := net.SplitHostPort(address)
+		if err != nil {
+			return nil, err
+		}
+		commands = append(commands, fmt.Sprintf("add rule %s input iifname lo tcp dport %s tcp sport . tcp dport @flows drop", table, port))
+	}
+	return holdTable(table, commands)
+}
+
+// listTableCommands creates a table whose set "flows" collects the connections of a Unix group.
+func listTableCommands(table string, groupID uint32) []string {
+	// Packets are dropped on input. A drop on output would return an error to the sender.
+	return []string{
+		fmt.Sprintf("add table %s { flags owner; }", table),
+		fmt.Sprintf("add set %s flows { type inet_service . inet_service; flags dynamic; }", table),
+		fmt.Sprintf("add chain %s output { type filter hook output priority 0; }", table),
+		fmt.Sprintf("add chain %s input { type filter hook input priority 0; }", table),
+		fmt.Sprintf("add rule %s output oifname lo meta skgid %d add @flows { tcp sport . tcp dport }", table, groupID),
+	}
 }
 
 // listFlows returns "LOCAL_PORT . REMOTE_PORT" for each IPv4 TCP connection of process pid.

@@ -19,6 +19,8 @@ import (
 
 const requestTimeout = 2 * time.Second
 
+var pinned = history.Span{IsPinned: true}
+
 // pickAddress returns any node that was ever an owner, even if it is now paused, fenced or down.
 func (r *Recorder) pickAddress(random *rand.Rand) string {
 	owners := r.connection.Owners()
@@ -53,7 +55,7 @@ func (r *Recorder) startHTTPWriter(name string, makeRuns func(*rand.Rand) []clie
 		for _, run := range makeRuns(random) {
 			streams = append(streams, map[string]any{"name": run.Stream.Name, "times": run.Points.Times, "values": run.Points.Values})
 			// A request that failed is not ordered with later ones, so those are of another producer.
-			writes = append(writes, &history.Write{Stream: run.Stream.Name, Producer: fmt.Sprintf("%s-%d", name, failureCount), Points: run.Points})
+			writes = append(writes, &history.Write{Span: pinned, Stream: run.Stream.Name, Producer: fmt.Sprintf("%s-%d", name, failureCount), Points: run.Points})
 		}
 		body, _ := json.Marshal(map[string]any{"streams": streams}) // The values are finite.
 		complete := r.beginWrites(writes...)
@@ -69,7 +71,7 @@ func (r *Recorder) readWithHTTP(ctx context.Context, address string, timeout tim
 	if read.Width > 0 {
 		path, parameters["width"] = "/v1/windows?", []string{fmt.Sprint(int64(read.Width))}
 	}
-	read.Reader = "http to " + address
+	read.Span, read.Reader = pinned, "http to "+address
 	_ = r.recordRead(read, func() error { // The history has the error.
 		var result struct {
 			Times                  []int64

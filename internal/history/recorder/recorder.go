@@ -86,7 +86,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	expiring, pipelined := r.addStreams("expiring", streamsPerClient), r.addStreams("pipelined", streamsPerClient)
 	shared := r.addStreams("shared", streamsPerClient)
 	r.contended = slices.Concat(pipelined, shared)
-	pinned := r.addStreamForEachOwner("stale", owners)
+	stale := r.addStreamForEachOwner("stale", owners)
 
 	if err := r.startFrameWriter(frames); err != nil {
 		r.Close()
@@ -98,7 +98,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	r.startSharedOverwriters(shared)
 	r.startHTTPWriters(posted, shared)
 	r.startReaders()
-	for _, stream := range pinned {
+	for _, stream := range stale {
 		r.startStaleClient(stream)
 	}
 	return r, nil

@@ -79,7 +79,7 @@ func (s *staleSession) sendRequests(ctx context.Context, cancel context.CancelFu
 	layouts := []*pb.Layout{{Id: layoutID, Columns: []*pb.Column{s.column}}}
 	for count := 0; len(s.pending) < cap(s.pending) && clock.Sleep(ctx, staleWriteInterval); count++ {
 		points := series.Points{Times: []int64{int64(s.getElapsed())}, Values: []float64{float64(s.lastValue.Add(1))}}
-		s.pending <- s.beginWrites(&history.Write{Stream: s.stream.Name, Producer: s.name, Points: points, Epoch: s.column.Epoch})
+		s.pending <- s.beginWrites(&history.Write{Span: pinned, Stream: s.stream.Name, Producer: s.name, Points: points, Epoch: s.column.Epoch})
 		block := batch.Encode(batch.Frames{Times: points.Times, Values: points.Values, ColumnCount: 1}, []int32{0})
 		s.conn.Send(&pb.WriteRequest{Layouts: layouts, Mutations: []*pb.Mutation{{Layout: layoutID, Points: block}}})
 		if layouts = nil; count%staleWritesPerRead == 0 {
@@ -116,7 +116,7 @@ func (s *staleSession) readWithRPC() {
 	ctx, cancel := context.WithTimeout(s.running, staleReadTimeout)
 	defer cancel()
 	read := s.makeRecentRead(s.stream)
-	read.Reader = s.name
+	read.Span, read.Reader = pinned, s.name
 	_ = s.recordRead(read, func() error { // The history has the error.
 		response, err := transport.NewClient(s.dialer, s.address, pbconnect.NewQueryServiceClient).Query(ctx, &pb.QueryRequest{
 			Targets: []*pb.QueryRequest_Target{{Stream: s.stream.ID[:], Interval: pb.NewInterval(read.Interval)}},

@@ -1,0 +1,109 @@
+package faulttest
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/s3/s3test"
+)
+
+// requestFault answers a request. It can pass the request to server.
+type requestFault func(server http.Handler, response http.ResponseWriter, request *http.Request)
+
+// faultyProxy forwards to an S3 server.
+type faultyProxy struct {
+	server      http.Handler
+	fault       atomic.Pointer[requestFault]
+	uploadCount atomic.Int64 // The uploads to which the fault was applied.
+}
+
+func (p *faultyProxy) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	fault := p.fault.Load()
+	if fault == nil {
+		p.server.ServeHTTP(response, request)
+		return
+	}
+	if request.Method == http.MethodPut {
+		p.uploadCount.Add(1)
+	}
+	(*fault)(p.server, response, request)
+}
+
+// startProxy returns the URL of the directory prefix in the store at storeURL, through the proxy.
+func startProxy(t *testing.T, storeURL, prefix string) (*faultyProxy, string) {
+	store, err := url.Parse(storeURL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	parameters := store.Query()
+	endpoint, err := url.Parse(parameters.Get("endpoint"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	forwarder := httputil.NewSingleHostReverseProxy(endpoint)
+	forwarder.ErrorHandler = func(response http.ResponseWriter, _ *http.Request, _ error) {
+		response.WriteHeader(http.StatusBadGateway)
+	}
+	proxy := &faultyProxy{server: forwarder}
+	listener := httptest.NewServer(proxy)
+	t.Cleanup(listener.Close)
+	parameters.Set("endpoint", listener.URL)
+	store.RawQuery = parameters.Encode()
+	return proxy, store.JoinPath(prefix).String()
+}
+
+func TestTakeoverLosesNothingWhileTheObjectStoreFails(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test starts server processes")
+	}
+	storeURL := s3test.StartServer(t)
+	for name, fault := range map[string]requestFault{
+		"down": func(http.Handler, http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"slow": func(server http.Handler, response http.ResponseWriter, request *http.Request) {
+			clock.Sleep(request.Context(), time.Second)
+			server.ServeHTTP(response, request)
+		},
+		"error-after-storing": func(server http.Handler, response http.ResponseWriter, request *http.Request) {
+			if request.Method != http.MethodPut {
+				server.ServeHTTP(response, request)
+				return
+			}
+			server.ServeHTTP(httptest.NewRecorder(), request)
+			response.WriteHeader(http.StatusInternalServerError)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := makeConfig(frequentFlushes)
+			var proxy *faultyProxy
+			proxy, config.ObjectStoreURL = startProxy(t, storeURL, name)
+			s := startScenario(t, config)
+			s.waitUntil(recoveryTimeout, s.flushNodes)
+
+			endOutage := s.clients.BeginOutage() // Only reads may stall: waitForProgress bounds the writes.
+			proxy.fault.Store(&fault)
+			s.waitUntil(recoveryTimeout, func(context.Context) error {
+				if proxy.uploadCount.Load() < 8 {
+					return errors.New("fewer than 8 uploads have met the fault")
+				}
+				return nil
+			})
+			s.killOwner(node0)
+			s.waitForProgress()
+			time.Sleep(blockedDuration)
+			s.waitForProgress()
+			proxy.fault.Store(nil)
+			endOutage()
+			s.waitForService()
+			s.replayEverything()
+			s.finish()
+		})
+	}
+}
