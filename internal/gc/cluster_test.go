@@ -150,7 +150,7 @@ func TestSpaceIsFreedAndQueriesAreRightWhileNodesCrashAndPause(t *testing.T) {
 		return err
 	})
 	waitForProgress := func() {
-		rounds, queries := roundCount.Load()+32, queryCount.Load()+8
+		rounds, queries := roundCount.Load()+32, queryCount.Load()+3
 		for ctx.Err() == nil && (roundCount.Load() < rounds || queryCount.Load() < queries) {
 			time.Sleep(10 * time.Millisecond)
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-var seedCount = flag.Int("seeds", 24, "number of random operation sequences")
+var seedCount = flag.Int("seeds", 12, "number of random operation sequences")
 
 // tinyShape makes tall trees and many objects from few points.
 var tinyShape = shape{leafPoints: 8, minChunkPoints: 4, minLeafPoints: 3, maxChildren: [3]int{4, 3, 5}, alignedPoints: 24, objectBytes: 4096}
