@@ -9,7 +9,9 @@ import (
 var ErrFenced = errors.New("the node's journal is sealed")
 
 // Step is an atomic, conditional update. It applies only if every record in it
-// still has its Revision; zero means that the record is absent.
+// still has its Revision; zero means that the record is absent. A step that
+// creates a journal also requires that none was deleted after the state on which
+// it was decided, so that a delayed duplicate cannot reopen a deleted journal.
 type Step struct {
 	// Guards are compared and not written.
 	Guards []*Journal
@@ -106,9 +108,9 @@ type Move struct {
 }
 
 // HandOff transfers ranges that their owner has stopped serving, and whose
-// last mutation is at or below end. A range whose target is no longer open goes
-// to the owner itself: an attempt with an unknown outcome can still commit, so
-// the owner must never resume at the same epoch.
+// last mutation is at or below end. A range whose target is sealed or draining
+// goes to the owner itself: an attempt with an unknown outcome can still commit,
+// so the owner must never resume at the same epoch.
 func HandOff(owner JournalID, end uint64, moves []Move) Decision {
 	return func(state *State) (steps []Step, _ error) {
 		if !state.IsOpen(owner) {
@@ -116,7 +118,7 @@ func HandOff(owner JournalID, end uint64, moves []Move) Decision {
 		}
 		for _, move := range moves {
 			if current := state.Ranges[move.Range]; current.Owner == owner && current.Epoch == move.Epoch {
-				if !state.IsOpen(move.Target) {
+				if !state.IsOpen(move.Target) || state.Journals[move.Target].Draining {
 					move.Target = owner
 				}
 				guards := []*Journal{state.Journals[owner], state.Journals[move.Target]}

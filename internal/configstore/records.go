@@ -20,7 +20,9 @@ const (
 	rangePrefix   = statePrefix + "range/"
 	journalPrefix = statePrefix + "journal/"
 	replicaPrefix = statePrefix + "replica/"
-	leaderPrefix  = "/phasordb/leader/"
+	// Every transaction that deletes a journal also writes journalDeletionKey.
+	journalDeletionKey = "/phasordb/last-journal-deletion"
+	leaderPrefix       = "/phasordb/leader/"
 )
 
 func rangeKey(index uint32) string           { return fmt.Sprintf("%s%d", rangePrefix, index) }

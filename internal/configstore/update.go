@@ -11,7 +11,8 @@ import (
 
 const (
 	// A stock etcd allows 128 comparisons, 128 operations and 1.5 MiB in a transaction.
-	maxTransactionComparisons = 128
+	// One of each is reserved for journalDeletionKey.
+	maxTransactionComparisons = 127
 	maxTransactionBytes       = 1 << 20
 	maxConcurrentTransactions = 8
 )
@@ -21,6 +22,8 @@ type transaction struct {
 	revisions  map[string]int64 // The expected revision of each compared key.
 	operations []clientv3.Op
 	size       int
+
+	createsJournal, deletesJournal bool
 }
 
 // Update commits the steps of decide until it returns none, and returns the
@@ -54,6 +57,12 @@ func (s *Store) commitTransaction(ctx context.Context, state *cluster.State, bat
 	for key, revision := range batch.revisions {
 		comparisons = append(comparisons, clientv3.Compare(clientv3.ModRevision(key), "=", revision))
 	}
+	if batch.createsJournal {
+		comparisons = append(comparisons, clientv3.Compare(clientv3.ModRevision(journalDeletionKey), "<", state.Revision+1))
+	}
+	if batch.deletesJournal {
+		batch.operations = append(batch.operations, clientv3.OpPut(journalDeletionKey, ""))
+	}
 	// A failed comparison means that a mirrored key is newer than state. Sending
 	// the transaction twice is harmless, because the first changes what it compares.
 	revision := state.Revision + 1
@@ -85,6 +94,8 @@ func batchSteps(steps []cluster.Step) []*transaction {
 		current.revisions[string(operation.KeyBytes())] = revision
 		current.operations = append(current.operations, operation)
 		current.size += len(operation.ValueBytes())
+		current.createsJournal = current.createsJournal || (step.Journal != nil && revision == 0)
+		current.deletesJournal = current.deletesJournal || step.DeleteJournal != nil
 	}
 	return batches
 }
