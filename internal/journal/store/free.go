@@ -22,11 +22,14 @@ const (
 // may run at a time.
 func (s *Store) Maintain(now time.Time) error {
 	coverageError := s.computeCoverage()
-	freed, removed := s.freeReleased()
+	freed, removed, repairCount := s.freeReleased()
 	if freed != nil {
 		if err := publishDurably(s.directory, freedName, freed); err != nil {
 			return err
 		}
+		s.mutex.Lock()
+		s.durableRepairCount = repairCount
+		s.mutex.Unlock()
 	}
 	for _, stored := range removed {
 		if err := s.deleteSegment(stored); err != nil {
@@ -65,8 +68,9 @@ func (s *Store) computeCoverage() (failure error) {
 }
 
 // freeReleased applies the release rule. It returns the new contents of the
-// file of freed spans, or nil, and the segments to delete once that is durable.
-func (s *Store) freeReleased() (freed []byte, removed []*storedSegment) {
+// file of freed spans, or nil, the segments to delete once that is durable, and
+// the number of repairs that it includes.
+func (s *Store) freeReleased() (freed []byte, removed []*storedSegment, repairCount int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var spans pb.FreedSpans
@@ -86,7 +90,7 @@ func (s *Store) freeReleased() (freed []byte, removed []*storedSegment) {
 		freed = segment.EncodeEnvelope(freedMagic, &spans)
 	}
 	removed, s.removed, s.isFreedStale = s.removed, nil, false
-	return freed, removed
+	return freed, removed, s.freedRepairCount
 }
 
 func (s *Store) deleteSegment(stored *storedSegment) error {

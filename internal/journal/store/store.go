@@ -55,8 +55,11 @@ type Store struct {
 	// removed holds the segments whose bytes await deletion.
 	removed      []*storedSegment
 	isFreedStale bool
-	scrubCount   int64
-	usedBytes    int64
+	// Of the freed spans that came from peers, the first durableRepairCount are on disk.
+	freedRepairCount, durableRepairCount int64
+
+	scrubCount int64
+	usedBytes  int64
 	// quotaBytes is the configured quota, or less on a small disk.
 	quotaBytes  int64
 	limitBytes  int64 // The usage at which the replica itself refuses appends.
@@ -125,12 +128,13 @@ func (s *Store) getUsage() *pb.JournalUsage {
 	return &pb.JournalUsage{UsedBytes: s.usedBytes, QuotaBytes: s.quotaBytes, WriterCount: s.writerCount}
 }
 
-// IsCaughtUp reports whether the replica abstains for no journal and misses no
-// committed record.
+// IsCaughtUp reports whether the replica abstains for no journal, and its disk
+// accounts for every committed record.
 func (s *Store) IsCaughtUp() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return !slices.ContainsFunc(s.listJournals(), func(j *journal) bool { return j.abstains || len(j.getMissing()) > 0 })
+	return s.durableRepairCount == s.freedRepairCount &&
+		!slices.ContainsFunc(s.listJournals(), func(j *journal) bool { return j.abstains || len(j.getMissing()) > 0 })
 }
 
 // GetStatus describes the replica's journals, and the ranges that pin their segments.
