@@ -10,7 +10,8 @@ import (
 )
 
 // An envelope is a magic number, the format version, the size of a protobuf
-// message and its CRC-32C (4 bytes each), and then the message.
+// message and a CRC-32C (4 bytes each), and then the message. The CRC covers the
+// fields before it and the message, so that another version differs from damage.
 const (
 	formatVersion       = 1
 	envelopeHeaderBytes = 16
@@ -26,25 +27,28 @@ func EncodeEnvelope(magic string, message transport.Message) []byte {
 	copy(envelope, magic)
 	binary.LittleEndian.PutUint32(envelope[4:], formatVersion)
 	binary.LittleEndian.PutUint32(envelope[8:], uint32(size))
-	binary.LittleEndian.PutUint32(envelope[12:], crc32.Checksum(envelope[envelopeHeaderBytes:], castagnoli))
+	binary.LittleEndian.PutUint32(envelope[12:], crc32.Update(crc32.Checksum(envelope[:12], castagnoli), castagnoli, envelope[envelopeHeaderBytes:]))
 	return envelope
 }
 
 // DecodeEnvelope decodes the envelope at the start of a file of fileSize bytes
-// into message, and returns the envelope's size.
+// into message, and returns the envelope's size. Damage is an error with
+// series.CodeDataLoss, and an intact file of another version is not.
 func DecodeEnvelope(magic string, file io.ReaderAt, fileSize int64, message transport.Message) (int64, error) {
 	var header [envelopeHeaderBytes]byte
 	if _, err := file.ReadAt(header[:], 0); err != nil {
 		return 0, series.Errorf(series.CodeDataLoss, "read header of %s file: %v", magic, err)
 	}
 	version, size := binary.LittleEndian.Uint32(header[4:]), int64(binary.LittleEndian.Uint32(header[8:]))
-	if string(header[:4]) != magic || version != formatVersion || envelopeHeaderBytes+size > fileSize {
-		return 0, series.Errorf(series.CodeDataLoss, "file of %d bytes has magic=%q version=%d size=%d, expected magic=%q version=%d",
-			fileSize, header[:4], version, size, magic, formatVersion)
+	if string(header[:4]) != magic || envelopeHeaderBytes+size > fileSize {
+		return 0, series.Errorf(series.CodeDataLoss, "file of %d bytes has magic=%q size=%d, expected magic=%q", fileSize, header[:4], size, magic)
 	}
-	encoded, err := readChecked(file, envelopeHeaderBytes, size, binary.LittleEndian.Uint32(header[12:]))
+	encoded, err := readChecked(file, envelopeHeaderBytes, size, crc32.Checksum(header[:12], castagnoli), binary.LittleEndian.Uint32(header[12:]))
 	if err != nil {
 		return 0, err
+	}
+	if version != formatVersion {
+		return 0, series.Errorf(series.CodeInvalid, "%s file has format version %d, this program supports %d", magic, version, formatVersion)
 	}
 	if err := message.UnmarshalVT(encoded); err != nil {
 		return 0, series.Errorf(series.CodeDataLoss, "decode %s file: %v", magic, err)
@@ -52,12 +56,13 @@ func DecodeEnvelope(magic string, file io.ReaderAt, fileSize int64, message tran
 	return envelopeHeaderBytes + size, nil
 }
 
-func readChecked(file io.ReaderAt, offset, size int64, expected uint32) ([]byte, error) {
+// readChecked reads bytes whose CRC, continued from initial, must be expected.
+func readChecked(file io.ReaderAt, offset, size int64, initial, expected uint32) ([]byte, error) {
 	data := make([]byte, size)
 	if count, err := file.ReadAt(data, offset); count < len(data) {
 		return nil, series.Errorf(series.CodeDataLoss, "read %d bytes at offset %d: %v", size, offset, err)
 	}
-	if actual := crc32.Checksum(data, castagnoli); actual != expected {
+	if actual := crc32.Update(initial, castagnoli, data); actual != expected {
 		return nil, series.Errorf(series.CodeDataLoss, "%d bytes at offset %d have checksum %08x, expected %08x", size, offset, actual, expected)
 	}
 	return data, nil

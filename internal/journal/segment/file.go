@@ -85,7 +85,7 @@ func (x *Index) Covers(key cluster.RangeEpoch) bool {
 // ReadBlock returns the block for key, which the segment must cover.
 func (x *Index) ReadBlock(file io.ReaderAt, key cluster.RangeEpoch) ([]byte, error) {
 	position, _ := slices.BinarySearchFunc(x.Coverage, key, compareCoverage)
-	return readChecked(file, x.offsets[position], x.offsets[position+1]-x.offsets[position], x.checksums[position])
+	return readChecked(file, x.offsets[position], x.offsets[position+1]-x.offsets[position], 0, x.checksums[position])
 }
 
 // AppendDeltas appends the delta of each stream in block to that stream's list.
