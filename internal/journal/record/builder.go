@@ -40,14 +40,16 @@ func (b *Builder) Add(layout *Layout, mutation *pb.Mutation) {
 	if segment := b.lastClosed + 1; layout.segment != segment {
 		b.layoutCount++
 		layout.segment, layout.id = segment, b.layoutCount
-		b.body.Layouts = append(b.body.Layouts, &pb.Layout{Id: layout.id, Columns: layout.columns})
+		definition := &pb.Layout{Id: layout.id, Columns: layout.columns}
+		b.body.Layouts = append(b.body.Layouts, definition)
+		b.bodyBytes += definition.SizeVT()
 	}
 	mutation.Layout = layout.id
 	b.body.Mutations = append(b.body.Mutations, mutation)
 	b.bodyBytes += mutation.SizeVT()
 }
 
-// PendingBytes returns the size of the mutations that await Cut.
+// PendingBytes returns the size of the layouts and mutations that await Cut.
 func (b *Builder) PendingBytes() int { return b.bodyBytes }
 
 // SegmentBytes returns the size of the open segment, which is zero if there is none.
