@@ -9,7 +9,6 @@ import (
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/group"
-	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/placement"
 )
 
@@ -81,22 +80,8 @@ func (c *controller) runReassignment(ctx context.Context) {
 	}
 }
 
-// getPlanner returns a planner that avoids the nodes that are about to be
-// sealed, and those that are unhealthy unless no other node is left.
 func (c *controller) getPlanner() placement.Planner {
 	planner := *c.planner.Load()
-	unhealthy := planner.Excluded
-	planner.Excluded = map[cluster.JournalID]bool{}
-	hasHealthyNode := false
-	// A new journal has no verdict until its replicas hear its node, which may be cut off.
-	verdicts := c.detector.judge()
-	for id := range c.Config.Snapshot().Journals {
-		verdict := verdicts[id]
-		planner.Excluded[id] = verdict != protocol.Alive
-		hasHealthyNode = hasHealthyNode || (verdict == protocol.Alive && !unhealthy[id])
-	}
-	for id, isUnhealthy := range unhealthy {
-		planner.Excluded[id] = planner.Excluded[id] || (isUnhealthy && hasHealthyNode)
-	}
+	planner.Excluded = placement.FindExcluded(c.Config.Snapshot(), c.detector.judge(), planner.Excluded)
 	return planner
 }

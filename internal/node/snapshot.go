@@ -87,7 +87,7 @@ func (inc *incarnation) waitForReplay(ctx context.Context, indexes []uint32) (ma
 	_, err := inc.Config.WaitUntil(ctx, func(state *cluster.State) bool {
 		isReplayed := true
 		for index, owned := range ranges {
-			if record := state.Ranges[index]; record.Epoch == owned.Epoch && len(record.Pending) > 0 {
+			if state.Ranges[index].IsReplaying(owned.Epoch) {
 				inc.replay.prioritize(index)
 				isReplayed = false
 			}

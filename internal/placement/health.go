@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
@@ -51,6 +52,21 @@ type Diagnosis struct {
 	SlowReplays map[cluster.JournalID][]*cluster.Range
 	// Unhealthy nodes should receive no ranges.
 	Unhealthy map[cluster.JournalID]bool
+}
+
+// FindExcluded returns the nodes that placement avoids: those that their replicas
+// do not hear, and those that are unhealthy unless no other node is left. A new
+// journal has no verdict until its replicas hear its node, which may be cut off.
+func FindExcluded(state *cluster.State, verdicts map[cluster.JournalID]protocol.Verdict, unhealthy map[cluster.JournalID]bool) map[cluster.JournalID]bool {
+	excluded, hasHealthyNode := map[cluster.JournalID]bool{}, false
+	for id := range state.Journals {
+		excluded[id] = verdicts[id] != protocol.Alive
+		hasHealthyNode = hasHealthyNode || (!excluded[id] && !unhealthy[id])
+	}
+	for id, isUnhealthy := range unhealthy {
+		excluded[id] = excluded[id] || (isUnhealthy && hasHealthyNode)
+	}
+	return excluded
 }
 
 // updateSince maintains the time since which a condition has held, and returns the duration.
