@@ -65,10 +65,6 @@ func (r Range) Advance(root []byte, sequence uint64) *Range {
 	return &r
 }
 
-// IsReplaying reports whether the owner of epoch must still replay a slice
-// before it answers a query.
-func (r *Range) IsReplaying(epoch uint64) bool { return r.Epoch == epoch && len(r.Pending) > 0 }
-
 // RangeEpoch names one period of ownership of a range.
 type RangeEpoch struct {
 	Range uint32

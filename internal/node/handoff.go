@@ -19,7 +19,7 @@ func (inc *incarnation) handOff(moves []cluster.Move) error {
 	inc.mutex.Lock()
 	moves = slices.DeleteFunc(moves, func(move cluster.Move) bool {
 		owned := inc.ranges[move.Range]
-		return owned == nil || owned.Epoch != move.Epoch || !owned.isServed.Swap(false)
+		return owned == nil || owned.Epoch != move.Epoch || !owned.buffer.StopServing()
 	})
 	inc.version++
 	inc.mutex.Unlock()

@@ -44,10 +44,8 @@ type incarnation struct {
 // ownedRange is one epoch of a range on this node.
 type ownedRange struct {
 	cluster.RangeEpoch
-	// isServed is cleared, with the incarnation's mutex held, before a handoff.
-	// It is never set again.
-	isServed atomic.Bool
-	buffer   *writebuffer.Range
+	// buffer stops being served only with the incarnation's mutex held.
+	buffer *writebuffer.Range
 
 	// The incarnation's mutex guards these fields.
 	isDescribed map[series.StreamID]bool
@@ -84,7 +82,6 @@ func (inc *incarnation) applyState(state *cluster.State) {
 	defer inc.mutex.Unlock()
 	for index, owned := range inc.ranges {
 		if state.Ranges[index].Epoch != owned.Epoch {
-			owned.isServed.Store(false)
 			inc.version++
 			inc.buffers.Remove(owned.buffer)
 			delete(inc.ranges, index)
@@ -94,7 +91,6 @@ func (inc *incarnation) applyState(state *cluster.State) {
 		if inc.ranges[record.Index] == nil {
 			key := cluster.RangeEpoch{Range: record.Index, Epoch: record.Epoch}
 			owned := &ownedRange{RangeEpoch: key, buffer: inc.buffers.Add(key), isDescribed: map[series.StreamID]bool{}}
-			owned.isServed.Store(true)
 			inc.ranges[record.Index] = owned
 		}
 		if len(record.Pending) > 0 {

@@ -101,7 +101,7 @@ func (l *boundLayout) checkServed(version uint64) error {
 	}
 	var refused []uint32
 	for _, owned := range l.ranges {
-		if !owned.isServed.Load() {
+		if !owned.buffer.IsServed() {
 			refused = append(refused, owned.Range)
 		}
 	}

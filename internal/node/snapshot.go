@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
@@ -39,24 +40,17 @@ func (s snapshotSource) snapshot(ctx context.Context, indexes []uint32, selectio
 	}
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
-	ranges, err := inc.waitForReplay(ctx, indexes)
+	ranges, err := inc.findRanges(ctx, indexes)
 	if err != nil {
 		return nil, nil, err
 	}
-	// The barrier follows the replay, so it proves that no successor had
-	// acknowledged a write or freed a segment before the replay ended.
-	if err := inc.writer.ConfirmOpen(ctx); err != nil {
-		return nil, nil, err
-	}
-	snapshots := make(map[uint32]tree.RangeState, len(ranges))
 	hold := s.pins.NewHold(inc.journal.ID)
-	for index, owned := range ranges {
-		record, deltas := inc.buffers.Snapshot(owned.buffer, selection[index], func() *cluster.State { return hold.PinRange(index) })
-		if !owned.isServed.Load() || record.Epoch != owned.Epoch {
-			hold.Release()
-			return nil, nil, errNotServed(index)
-		}
-		snapshots[index] = tree.RangeState{Root: record.Root, Deltas: deltas}
+	snapshots, err := inc.buffers.Read(writebuffer.Query{Ranges: ranges, Streams: selection, GetState: hold.PinRange,
+		WaitForReplay: func(listReplaying func(*cluster.State) []uint32) error { return inc.waitForReplay(ctx, listReplaying) },
+		ConfirmOpen:   func() error { return inc.writer.ConfirmOpen(ctx) }})
+	if err != nil {
+		hold.Release()
+		return nil, nil, err
 	}
 	states := make([]tree.RangeState, len(indexes))
 	for position, index := range indexes {
@@ -65,12 +59,8 @@ func (s snapshotSource) snapshot(ctx context.Context, indexes []uint32, selectio
 	return states, hold.Release, nil
 }
 
-func errNotServed(index uint32) error {
-	return series.Errorf(series.CodeNotOwner, "the node does not serve range %d", index)
-}
-
-// waitForReplay returns the served ranges once they have no pending slice.
-func (inc *incarnation) waitForReplay(ctx context.Context, indexes []uint32) (map[uint32]*ownedRange, error) {
+// findRanges returns the buffers of the distinct ranges in indexes.
+func (inc *incarnation) findRanges(ctx context.Context, indexes []uint32) ([]*writebuffer.Range, error) {
 	ranges := make(map[uint32]*ownedRange, len(indexes))
 	revision := inc.Config.Snapshot().Revision
 	inc.waitForRanges(ctx, func() bool {
@@ -79,23 +69,26 @@ func (inc *incarnation) waitForReplay(ctx context.Context, indexes []uint32) (ma
 		}
 		return inc.revision >= revision
 	})
+	buffers := make([]*writebuffer.Range, 0, len(ranges))
 	for index, owned := range ranges {
 		if owned == nil {
-			return nil, errNotServed(index)
+			return nil, writebuffer.NewNotServedError(index)
 		}
+		buffers = append(buffers, owned.buffer)
 	}
+	return buffers, nil
+}
+
+func (inc *incarnation) waitForReplay(ctx context.Context, listReplaying func(*cluster.State) []uint32) error {
 	_, err := inc.Config.WaitUntil(ctx, func(state *cluster.State) bool {
-		isReplayed := true
-		for index, owned := range ranges {
-			if state.Ranges[index].IsReplaying(owned.Epoch) {
-				inc.replay.prioritize(index)
-				isReplayed = false
-			}
+		replaying := listReplaying(state)
+		for _, index := range replaying {
+			inc.replay.prioritize(index)
 		}
-		return isReplayed
+		return len(replaying) == 0
 	})
 	if err != nil {
-		return nil, series.Errorf(series.CodeUnavailable, "node %s is still replaying the journal of a failed node: %v", inc.config.Name, err)
+		return series.Errorf(series.CodeUnavailable, "node %s is still replaying the journal of a failed node: %v", inc.config.Name, err)
 	}
-	return ranges, nil
+	return nil
 }

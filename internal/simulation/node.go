@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -35,9 +36,8 @@ type node struct {
 }
 
 type ownedRange struct {
-	buffer   *writebuffer.Range
-	isServed bool
-	layouts  map[*stream]*boundLayout
+	buffer  *writebuffer.Range
+	layouts map[*stream]*boundLayout
 }
 
 type boundLayout struct {
@@ -105,12 +105,12 @@ func (n *node) applyState() {
 	}
 	for index, current := range n.mirror.Ranges {
 		if owned := n.ranges[index]; owned != nil && owned.buffer.Epoch != current.Epoch {
-			owned.isServed, n.ranges[index] = false, nil
+			n.ranges[index] = nil
 			n.buffers.Remove(owned.buffer)
 		}
 		if n.ranges[index] == nil && current.Owner == n.journal.ID {
 			buffer := n.buffers.Add(cluster.RangeEpoch{Range: current.Index, Epoch: current.Epoch})
-			n.ranges[index] = &ownedRange{buffer: buffer, isServed: true, layouts: map[*stream]*boundLayout{}}
+			n.ranges[index] = &ownedRange{buffer: buffer, layouts: map[*stream]*boundLayout{}}
 		}
 	}
 	n.status.Revision = n.mirror.Revision
@@ -119,7 +119,7 @@ func (n *node) applyState() {
 // write journals an operation, and replies once it is committed.
 func (n *node) write(target *stream, op *operation, epoch uint64, generation int, reply func(*struct{})) {
 	owned := n.ranges[target.rangeIndex]
-	if owned == nil || !owned.isServed || owned.buffer.Epoch != epoch {
+	if owned == nil || !owned.buffer.IsServed() || owned.buffer.Epoch != epoch {
 		reply(nil)
 		return
 	}
@@ -157,19 +157,29 @@ func (n *node) query(target *stream) *content {
 	if owned == nil {
 		return nil
 	}
-	getRange := func() *cluster.Range { return n.mirror.Ranges[target.rangeIndex] }
-	if !n.waitUntil(queryTimeout, func() bool { return !getRange().IsReplaying(owned.buffer.Epoch) }) {
+	waitUntil := func(condition func() bool) error {
+		if !n.waitUntil(queryTimeout, condition) {
+			return context.DeadlineExceeded
+		}
+		n.sleep(n.drawLatency(0, 10*time.Microsecond))
 		return nil
 	}
-	if round := n.appender.RequestRound(); !n.waitUntil(queryTimeout, func() bool { return n.appender.ConfirmedRound() >= round }) {
+	snapshots, err := n.buffers.Read(writebuffer.Query{
+		Ranges:   []*writebuffer.Range{owned.buffer},
+		GetState: func(uint32) *cluster.State { return n.mirror },
+		WaitForReplay: func(listReplaying func(*cluster.State) []uint32) error {
+			return waitUntil(func() bool { return len(listReplaying(n.mirror)) == 0 })
+		},
+		ConfirmOpen: func() error {
+			round := n.appender.RequestRound()
+			return waitUntil(func() bool { return n.appender.ConfirmedRound() >= round })
+		},
+	})
+	if err != nil {
 		return nil
 	}
-	n.sleep(n.drawLatency(0, 10*time.Microsecond))
-	current, deltas := n.buffers.Snapshot(owned.buffer, nil, func() *cluster.State { return n.mirror })
-	if !owned.isServed || current.Epoch != owned.buffer.Epoch {
-		return nil
-	}
-	return new(n.applyDeltas(n.getRoot(current.Root)[target.index], target, deltas[target.ID]))
+	snapshot := snapshots[target.rangeIndex]
+	return new(n.applyDeltas(n.getRoot(snapshot.Root)[target.index], target, snapshot.Deltas[target.ID]))
 }
 
 // closeSegment runs action with the segment's last sequence number, in journal order.
@@ -185,11 +195,7 @@ func (n *node) closeSegment(action func(last uint64)) {
 func (n *node) handOff(moves []cluster.Move) {
 	moves = slices.DeleteFunc(slices.Clone(moves), func(move cluster.Move) bool {
 		owned := n.ranges[move.Range]
-		if owned == nil || owned.buffer.Epoch != move.Epoch || !owned.isServed {
-			return true
-		}
-		owned.isServed = false
-		return false
+		return owned == nil || owned.buffer.Epoch != move.Epoch || !owned.buffer.StopServing()
 	})
 	if len(moves) > 0 {
 		var end uint64

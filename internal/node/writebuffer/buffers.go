@@ -4,8 +4,6 @@
 package writebuffer
 
 import (
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -43,7 +41,14 @@ type Range struct {
 	// hasDeletion makes a flush include the range even if its buffers are empty:
 	// the deletion of an empty interval changes no buffer, but pins its segment.
 	hasDeletion bool
+	isStopped   atomic.Bool
 }
+
+// IsServed reports whether the range accepts writes and queries.
+func (r *Range) IsServed() bool { return !r.isStopped.Load() }
+
+// StopServing precedes a handoff, and is never undone. It reports whether the range was served.
+func (r *Range) StopServing() bool { return !r.isStopped.Swap(true) }
 
 // Columns is the buffer and the range of each column of a layout.
 type Columns struct {
@@ -84,6 +89,7 @@ func (b *Set) Add(key cluster.RangeEpoch) *Range {
 func (b *Set) Remove(removed *Range) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	removed.StopServing()
 	delete(b.ranges, removed)
 	// A layout of an idle connection may still refer to the buffers.
 	for _, buffer := range removed.streams {
@@ -136,25 +142,4 @@ func (b *Set) measure() {
 	}
 	b.activeBytes.Store(size)
 	b.unmeasuredBytes = 0
-}
-
-// Snapshot returns the mutations of the streams ids of a range, or of all its
-// streams if ids is nil, and the record with the root that they apply to. That
-// root may already hold the frozen mutations, which is harmless.
-func (b *Set) Snapshot(r *Range, ids []series.StreamID, getState func() *cluster.State) (*cluster.Range, Deltas) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if ids == nil {
-		ids = slices.Collect(maps.Keys(r.streams))
-	}
-	deltas := make(Deltas, len(ids))
-	for _, id := range ids {
-		if frozen := r.frozen[id]; frozen != nil {
-			deltas[id] = frozen
-		}
-		if buffer := r.streams[id]; buffer != nil && !buffer.IsEmpty() {
-			deltas[id] = append(slices.Clip(r.frozen[id]), buffer.Snapshot())
-		}
-	}
-	return getState().Ranges[r.Range], deltas
 }

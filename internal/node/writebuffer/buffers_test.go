@@ -35,9 +35,15 @@ func (f *fixture) writePoint(time int64) {
 	f.apply(&pb.Mutation{Points: batch.Encode(batch.Frames{Times: []int64{time}, Values: []float64{1}, ColumnCount: 1}, []int32{0})})
 }
 
+// makeQuery returns a query whose waits succeed at once.
+func (f *fixture) makeQuery() writebuffer.Query {
+	return writebuffer.Query{Ranges: []*writebuffer.Range{f.owned}, GetState: func(uint32) *cluster.State { return f.state },
+		WaitForReplay: func(func(*cluster.State) []uint32) error { return nil }, ConfirmOpen: func() error { return nil }}
+}
+
 func (f *fixture) countVisibleDeltas() int {
-	_, deltas := f.set.Snapshot(f.owned, nil, func() *cluster.State { return f.state })
-	return len(deltas[streamID])
+	snapshots, _ := f.set.Read(f.makeQuery()) // An error counts as no deltas.
+	return len(snapshots[0].Deltas[streamID])
 }
 
 func TestDeletionOfEmptyIntervalIsFlushedSoThatItsSegmentIsReleased(t *testing.T) {

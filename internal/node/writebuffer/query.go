@@ -1,0 +1,78 @@
+package writebuffer
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Query selects what to read, and supplies the waits of the node.
+type Query struct {
+	Ranges []*Range
+	// Streams lists the streams to read by range index. No list means all streams.
+	Streams map[uint32][]series.StreamID
+	// WaitForReplay returns nil once listReplaying returns no range index for the node's mirror.
+	WaitForReplay func(listReplaying func(*cluster.State) []uint32) error
+	// ConfirmOpen is the read barrier.
+	ConfirmOpen func() error
+	// GetState returns the mirror, from which the root of a range is read.
+	GetState func(rangeIndex uint32) *cluster.State
+}
+
+// NewNotServedError returns the refusal of a query for a range.
+func NewNotServedError(rangeIndex uint32) error {
+	return series.Errorf(series.CodeNotOwner, "the node does not serve range %d", rangeIndex)
+}
+
+// Read returns a snapshot of each range, by index, that includes every write
+// acknowledged before the call.
+func (b *Set) Read(query Query) (map[uint32]tree.RangeState, error) {
+	if err := query.WaitForReplay(func(state *cluster.State) (indexes []uint32) {
+		for _, r := range query.Ranges {
+			if record := state.Ranges[r.Range]; record.Epoch == r.Epoch && len(record.Pending) > 0 {
+				indexes = append(indexes, r.Range)
+			}
+		}
+		return indexes
+	}); err != nil {
+		return nil, err
+	}
+	// The barrier follows the replay, so it proves that no successor had
+	// acknowledged a write or freed a segment before the replay ended.
+	if err := query.ConfirmOpen(); err != nil {
+		return nil, err
+	}
+	snapshots := make(map[uint32]tree.RangeState, len(query.Ranges))
+	for _, r := range query.Ranges {
+		record, deltas := b.takeSnapshot(r, query)
+		if !r.IsServed() || record.Epoch != r.Epoch {
+			return nil, NewNotServedError(r.Range)
+		}
+		snapshots[r.Range] = tree.RangeState{Root: record.Root, Deltas: deltas}
+	}
+	return snapshots, nil
+}
+
+// takeSnapshot returns the mutations of a range, and the record with the root
+// that they apply to. That root may already hold the frozen mutations, which is harmless.
+func (b *Set) takeSnapshot(r *Range, query Query) (*cluster.Range, Deltas) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	ids := query.Streams[r.Range]
+	if ids == nil {
+		ids = slices.Collect(maps.Keys(r.streams))
+	}
+	deltas := make(Deltas, len(ids))
+	for _, id := range ids {
+		if frozen := r.frozen[id]; frozen != nil {
+			deltas[id] = frozen
+		}
+		if buffer := r.streams[id]; buffer != nil && !buffer.IsEmpty() {
+			deltas[id] = append(slices.Clip(r.frozen[id]), buffer.Snapshot())
+		}
+	}
+	return query.GetState(r.Range).Ranges[r.Range], deltas
+}
