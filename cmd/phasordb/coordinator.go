@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/coordinator"
+	"github.com/phasordb/phasordb/internal/etcdmember"
 	"github.com/phasordb/phasordb/internal/server"
 )
 
@@ -19,12 +20,17 @@ type coordinatorCommand struct {
 	PeerListen      string            `default:"127.0.0.1:8380" help:"The address at which the embedded member serves its peers."`
 	Peers           map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT" help:"The peer address of every member, this one included. The default is this member alone."`
 	ElectionTimeout time.Duration     `default:"300ms" help:"The silence after which the embedded members replace their leader."`
+	EtcdHistory     time.Duration     `default:"5m" help:"The age at which the embedded member compacts superseded revisions."`
+	EtcdQuota       byteSize          `default:"2GiB" help:"The database size at which the embedded member compacts all history and defragments."`
 	Ranges          int               `default:"16384" help:"The number of hash ranges, fixed when the cluster is created. Use 256 for each node of the largest planned size."`
 }
 
 func (c *coordinatorCommand) Run(ctx context.Context) error {
 	if c.Ranges < 1 || c.Ranges > maxRangeCount {
 		return fmt.Errorf("--ranges is %d, expected 1 to %d", c.Ranges, maxRangeCount)
+	}
+	if c.EtcdHistory < time.Second {
+		return fmt.Errorf("--etcd-history is %v, expected at least 1s", c.EtcdHistory)
 	}
 	config := coordinator.Config{RangeCount: c.Ranges}
 	switch {
@@ -35,8 +41,8 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 		if len(c.Server.Etcd) == 0 {
 			c.Server.Etcd = []string{c.EtcdListen}
 		}
-		config.Etcd = &coordinator.EtcdConfig{Name: c.Name, DataDirectory: c.DataDir, ClientListen: c.EtcdListen,
-			PeerListen: c.PeerListen, Peers: c.Peers, ElectionTimeout: c.ElectionTimeout}
+		config.Etcd = &etcdmember.Config{Name: c.Name, DataDirectory: c.DataDir, ClientListen: c.EtcdListen,
+			PeerListen: c.PeerListen, Peers: c.Peers, ElectionTimeout: c.ElectionTimeout, HistoryRetention: c.EtcdHistory, QuotaBytes: int64(c.EtcdQuota)}
 	case len(c.Server.Etcd) == 0:
 		return fmt.Errorf("pass --data-dir to run an embedded etcd member, or --etcd to use an external etcd")
 	}

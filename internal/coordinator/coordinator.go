@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/phasordb/phasordb/internal/etcdmember"
 	"github.com/phasordb/phasordb/internal/placement"
 	"github.com/phasordb/phasordb/internal/server"
 )
@@ -18,7 +19,7 @@ import (
 // Config describes a coordinator.
 type Config struct {
 	// Etcd is nil if the config store is external.
-	Etcd *EtcdConfig
+	Etcd *etcdmember.Config
 	// RangeCount applies when the cluster is created.
 	RangeCount int
 }
@@ -36,7 +37,7 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	if config.Etcd != nil {
-		stopEtcd, err := startEtcd(*config.Etcd, env.Policy, stop)
+		stopEtcd, err := etcdmember.Start(ctx, *config.Etcd, env.Policy, stop)
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,107 @@
+package etcdmember
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+)
+
+const (
+	// AttestFileName names the file in the data directory with which an operator
+	// declares that the disk is intact. It applies to one start.
+	AttestFileName = "attest"
+	discardedName  = "discarded"
+)
+
+func inspectDisk(dataDirectory string) diskState {
+	state, err := readDisk(dataDirectory)
+	if err != nil {
+		slog.Error("the etcd member's disk is damaged", "directory", dataDirectory, "error", err)
+		return diskState{IsDamaged: true}
+	}
+	return state
+}
+
+// readDisk verifies the checksums of the log and the structure of the database.
+func readDisk(dataDirectory string) (state diskState, err error) {
+	// Both readers panic on some corrupt inputs, and the database is memory-mapped.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("read corrupt data: %v", cause)
+		}
+	}()
+	logDirectory := datadir.ToWALDir(dataDirectory)
+	if !wal.Exist(logDirectory) {
+		return diskState{}, nil
+	}
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), logDirectory)
+	if err != nil || len(snapshots) == 0 {
+		return diskState{}, errors.Join(fmt.Errorf("the log in %s has no valid snapshot record", logDirectory), err)
+	}
+	snapshot := snapshots[len(snapshots)-1]
+	log, err := wal.OpenForRead(zap.NewNop(), logDirectory, snapshot)
+	if err != nil {
+		return diskState{}, err
+	}
+	defer log.Close()
+	_, _, entries, err := log.ReadAll()
+	if err != nil {
+		return diskState{}, err
+	}
+	if state = (diskState{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}); len(entries) > 0 {
+		state = diskState{Term: entries[len(entries)-1].GetTerm(), Index: entries[len(entries)-1].GetIndex()}
+	}
+	return state, walkDatabase(datadir.ToBackendFileName(dataDirectory))
+}
+
+func walkDatabase(path string) error {
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return fmt.Errorf("open %s: %w", path, err)
+	}
+	defer database.Close()
+	return database.View(func(transaction *bbolt.Tx) error {
+		return transaction.ForEach(func(_ []byte, bucket *bbolt.Bucket) error {
+			return bucket.ForEach(func(_, _ []byte) error { return nil })
+		})
+	})
+}
+
+// discardDisk removes the member's state atomically and durably.
+func discardDisk(dataDirectory string) error {
+	discarded := filepath.Join(dataDirectory, discardedName)
+	if err := os.RemoveAll(discarded); err != nil {
+		return err
+	}
+	if err := os.Rename(datadir.ToMemberDir(dataDirectory), discarded); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	directory, err := fileutil.OpenDir(dataDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := directory.Sync(); err != nil {
+		return err
+	}
+	return os.RemoveAll(discarded)
+}
+
+// consumeAttestation reports whether the attest file existed, and removes it.
+func consumeAttestation(dataDirectory string) bool {
+	return os.Remove(filepath.Join(dataDirectory, AttestFileName)) == nil
+}
