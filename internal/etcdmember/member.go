@@ -126,32 +126,30 @@ func newSettings(config Config, policy access.Policy) (*embed.Config, error) {
 	return settings, settings.PeerSelfCert()
 }
 
-// promote makes the member a voter, and waits until it serves clients. It does
-// not wait in the other order, because a member that receives its own
-// announcement inside a snapshot repeats it only after 5 s.
+// promote returns when the member is a voter and serves clients. It does not
+// wait for the latter first, because a member that receives its own announcement
+// inside a snapshot repeats it only after 5 s.
 func promote(ctx context.Context, server *etcdserver.EtcdServer) error {
-	for attempt := 1; ; attempt++ {
-		self := server.Cluster().Member(server.MemberID())
-		if self != nil && !self.IsLearner {
-			break
-		}
-		if self != nil {
+	for attempt, isReady := 1, false; ; attempt++ {
+		// A new member does not know that it is a learner until it has applied that entry.
+		if self := server.Cluster().Member(server.MemberID()); self != nil && self.IsLearner {
 			requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 			_, err := server.PromoteMember(requestContext, uint64(self.ID))
 			if cancel(); attempt%32 == 0 {
 				slog.Warn("the etcd learner is not yet promoted", "error", err)
 			}
+		} else if isReady {
+			slog.Info("the etcd member is a voter", "member", server.MemberID().String())
+			return nil
 		}
 		if !clock.Sleep(ctx, retryDelay) {
 			return context.Cause(ctx)
 		}
-	}
-	slog.Info("the etcd member is a voter", "member", server.MemberID().String())
-	select {
-	case <-server.ReadyNotify():
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
+		select {
+		case <-server.ReadyNotify():
+			isReady = true
+		default:
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package localcluster
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/clock"
@@ -20,9 +21,10 @@ const (
 )
 
 // WaitUntilReady returns when every range is served and has no pending slice,
-// every running node serves at least half of an equal share of the ranges, and
-// no range has moved for stablePeriod. It fails if a process exits by itself,
-// unless the cluster has started and restarts processes.
+// every running coordinator votes, every running node serves at least half of
+// an equal share of the ranges, and no range has moved for stablePeriod. It
+// fails if a process exits by itself, unless the cluster has started and
+// restarts processes.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	tlsConfig := c.credentials.Identity.NewMutualConfig()
 	store, err := configstore.Dial(c.EtcdEndpoints(), tlsConfig)
@@ -78,6 +80,11 @@ func (c *Cluster) checkReady(ctx context.Context, dialer *transport.Dialer, stat
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
+	for _, coordinator := range c.Processes(RoleCoordinator) {
+		if coordinator.PID != 0 && !isHealthy(ctx, dialer, coordinator) {
+			return fmt.Errorf("%s is not yet a voter of the config store", coordinator.Name)
+		}
+	}
 	nodes, servedCount := c.Processes(RoleNode), 0
 	for _, node := range nodes {
 		if node.PID == 0 {
@@ -96,4 +103,17 @@ func (c *Cluster) checkReady(ctx context.Context, dialer *transport.Dialer, stat
 		return fmt.Errorf("the nodes serve %d ranges, expected %d", servedCount, len(state.Ranges))
 	}
 	return nil
+}
+
+func isHealthy(ctx context.Context, dialer *transport.Dialer, process Process) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, process.HTTPURL+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := dialer.Do(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
 }
