@@ -65,9 +65,21 @@ func CompareStreams(a, b Stream) int {
 	return bytes.Compare(a.ID[:], b.ID[:])
 }
 
-// SortStreams sorts streams by CompareStreams, and returns the first limit of
-// them. A limit of 0 is unlimited.
+// SortStreams returns the first limit streams in the order of CompareStreams,
+// in the memory of its argument. A limit of 0 is unlimited.
 func SortStreams(streams []Stream, limit int) []Stream {
+	if limit > 0 && len(streams) > 2*limit { // Discard most streams with one comparison each.
+		kept := SortStreams(streams[:2*limit], limit)
+		for _, stream := range streams[2*limit:] {
+			if CompareStreams(stream, kept[limit-1]) >= 0 {
+				continue
+			}
+			if kept = append(kept, stream); len(kept) == 2*limit {
+				kept = SortStreams(kept, limit)
+			}
+		}
+		streams = kept
+	}
 	slices.SortFunc(streams, CompareStreams)
 	return streams[:min(len(streams), cmp.Or(limit, len(streams)))]
 }

@@ -1,9 +1,25 @@
 package series
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
+
+func TestSortStreamsKeepsTheFirstStreams(t *testing.T) {
+	for _, limit := range []int{1, 7, 100} {
+		var streams []Stream
+		for _, number := range rand.Perm(100) {
+			streams = append(streams, Stream{Name: fmt.Sprintf("%02d", number)})
+		}
+		expected := slices.SortedFunc(slices.Values(streams), CompareStreams)[:limit]
+		if actual := SortStreams(streams, limit); slices.CompareFunc(actual, expected, CompareStreams) != 0 {
+			t.Errorf("limit=%d: got %v, expected %v", limit, actual, expected)
+		}
+	}
+}
 
 func TestAlignWindows(t *testing.T) {
 	for _, example := range []struct {

@@ -20,6 +20,15 @@ type queryCommand struct {
 	Streams      streamsCommand      `cmd:"" help:"List streams."`
 }
 
+// Help implements kong.HelpProvider.
+func (*queryCommand) Help() string {
+	return `Examples, of which "phasordb query points --help" lists the flags:
+
+	phasordb query STREAM --url URL --start now-5m --end now
+	phasordb query STREAM --url URL --start 2024-01-31T12:00:00Z --width 1s
+	phasordb query streams --url URL --prefix site/`
+}
+
 // selectionFlags choose streams.
 type selectionFlags struct {
 	connectionFlags

@@ -113,55 +113,23 @@ func (r *Request) writeSingle(ctx context.Context, open func(context.Context) (s
 	if len(result.streams) > 1 {
 		return invalidf("%d streams are selected, expected one; /v1/batch/raw, /v1/batch/windows and /v1/join read several", len(result.streams))
 	}
-	return r.writeTable(result.schema, func(yield func(series.Rows, error) bool) {
+	return r.writeTable(ctx, r.Output, result.schema, func(yield func(series.Rows, error) bool) {
 		result.parts(func(part client.Part[series.Rows], err error) bool { return yield(part.Data, err) })
 	})
 }
 
-func (r *Request) writeTable(schema table.Schema, batches iter.Seq2[series.Rows, error]) error {
-	writer := r.Format.NewWriter(r.Output, schema)
+func (r *Request) writeTable(ctx context.Context, output io.Writer, schema table.Schema, batches iter.Seq2[series.Rows, error]) error {
+	writer := r.Format.NewWriter(output, schema)
 	defer writer.Release()
 	for rows, err := range batches {
 		if err == nil && len(rows.Times) > 0 {
-			err = writer.Write(rows)
+			err = writer.Write(ctx, rows)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return writer.Finish()
-}
-
-// writeBatch writes the tables one after another: as a JSON list, or as one CSV table.
-func (r *Request) writeBatch(ctx context.Context, open func(context.Context) (streamTables, error)) error {
-	result, err := open(ctx)
-	if err != nil {
-		return err
-	}
-	writeJSON := func(text string) {
-		if r.Format.Name == "json" {
-			_, _ = io.WriteString(r.Output, text) // The next write reports a failure.
-		}
-	}
-	next, stop := iter.Pull2(result.parts)
-	defer stop()
-	part, partError, hasPart := next()
-	writeJSON(`{"streams":[`)
-	for index, stream := range result.streams {
-		if result.schema.Label, result.schema.IsContinuation = stream.Name, index > 0; index > 0 {
-			writeJSON(",")
-		}
-		err := r.writeTable(result.schema, func(yield func(series.Rows, error) bool) {
-			for hasPart && (partError != nil || part.StreamIndex == index) && yield(part.Data, partError) {
-				part, partError, hasPart = next()
-			}
-		})
-		if err != nil {
-			return err
-		}
-	}
-	writeJSON("]}\n")
-	return nil
 }
 
 func (r *Request) writeJoin(ctx context.Context) error {
@@ -180,5 +148,5 @@ func (r *Request) writeJoin(ctx context.Context) error {
 	for _, stream := range streams {
 		schema.Columns = append(schema.Columns, table.Column{Name: stream.Name, Unit: stream.Tags["unit"]})
 	}
-	return r.writeTable(schema, r.Client.Join(ctx, listIDs(streams), interval, tolerance))
+	return r.writeTable(ctx, r.Output, schema, r.Client.Join(ctx, listIDs(streams), interval, tolerance))
 }

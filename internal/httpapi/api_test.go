@@ -2,8 +2,10 @@ package httpapi
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -20,7 +22,7 @@ func TestAPI(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *testServer){
 		"RoundTripIsExact": testRoundTripIsExact, "Queries": testQueries, "Deletes": testDeletes,
 		"InvalidWritesStoreNothing": testInvalidWritesStoreNothing, "InvalidQueriesNameTheCause": testInvalidQueriesNameTheCause,
-		"InfluxClient": testInfluxClient,
+		"InfluxClient": testInfluxClient, "BatchOfShortAndLongStreams": testBatchOfShortAndLongStreams,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}
@@ -63,6 +65,27 @@ func testQueries(t *testing.T, s *testServer) {
 		"streams?contains=Q/&after=q/a&limit=1": `{"match_count":1,"streams":[{"name":"q/b","id":"` + id + `","tags":{}}]}`,
 	} {
 		s.expectReply(t, "GET /v1/"+query, "", expected)
+	}
+}
+
+func testBatchOfShortAndLongStreams(t *testing.T, s *testServer) {
+	var streams []string
+	for index, count := range []int{3, 70_000, 1, 20_000, 20_000, 20_000, 20_000, 300_000} {
+		var numbers []string
+		for number := range count {
+			numbers = append(numbers, fmt.Sprint(number))
+		}
+		streams = append(streams, fmt.Sprintf(`{"name":"batch/%d","times":[%s],"values":[%[2]s]}`, index, strings.Join(numbers, ",")))
+	}
+	expected := `{"streams":[` + strings.Join(streams, ",") + `]}`
+	s.expectReply(t, "POST /v1/write", expected, `{"point_count":450004}`)
+	response, err := http.PostForm(s.url+"/v1/batch/raw", url.Values{"prefix": {"batch/"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if actual, err := io.ReadAll(response.Body); err != nil || strings.ReplaceAll(string(actual), "\n", "") != expected {
+		t.Errorf("got %d bytes and %v, expected the %d bytes that were written", len(actual), err, len(expected))
 	}
 }
 

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"context"
 	"io"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -34,7 +35,7 @@ func newArrowWriter(output io.Writer, schema Schema) Writer {
 	return &arrowWriter{arrowSchema, ipc.NewWriter(output, ipc.WithSchema(arrowSchema))}
 }
 
-func (w *arrowWriter) Write(rows series.Rows) error {
+func (w *arrowWriter) Write(_ context.Context, rows series.Rows) error {
 	rowCount := len(rows.Times)
 	arrays := []arrow.Array{newArrowArray(w.schema.Field(0).Type, rowCount, arrow.GetBytes(rows.Times), nil)}
 	for index, cells := range rows.Columns {

@@ -3,6 +3,7 @@ package table
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -52,7 +53,7 @@ func newCombinedCOMTRADEWriter(output io.Writer, schema Schema) Writer {
 	return NewCOMTRADEWriter(output, nil, schema)
 }
 
-func (w *comtradeWriter) Write(rows series.Rows) error {
+func (w *comtradeWriter) Write(_ context.Context, rows series.Rows) error {
 	buffer := w.buffer[:0]
 	for row, timestamp := range rows.Times {
 		if w.rowCount++; w.rowCount == 1 {

@@ -3,6 +3,7 @@ package table
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/csv"
 	"io"
 	"slices"
@@ -49,10 +50,10 @@ func appendCSVTime(buffer []byte, timestamp int64, asInteger bool) []byte {
 	return textformat.AppendTime(buffer, timestamp)
 }
 
-func (w *csvWriter) Write(rows series.Rows) error {
+func (w *csvWriter) Write(ctx context.Context, rows series.Rows) error {
 	cellCount := len(rows.Times) * (1 + len(rows.Columns))
 	pieceCount := 1 + cellCount/taskCellCount
-	for _, piece := range w.formatter.format(cellCount, pieceCount, func(buffer []byte, index int) []byte {
+	pieces, err := w.formatter.format(ctx, cellCount, pieceCount, func(buffer []byte, index int) []byte {
 		for row, end := getPiece(len(rows.Times), pieceCount, index); row < end; row++ {
 			buffer = appendCSVTime(append(buffer, w.label...), rows.Times[row], w.integerTimes)
 			for _, cells := range rows.Columns {
@@ -63,12 +64,11 @@ func (w *csvWriter) Write(rows series.Rows) error {
 			buffer = append(buffer, '\n')
 		}
 		return buffer
-	}) {
-		if _, err := w.output.Write(piece); err != nil {
-			return err
-		}
+	})
+	for index := 0; index < len(pieces) && err == nil; index++ {
+		_, err = w.output.Write(pieces[index])
 	}
-	return nil
+	return err
 }
 
 func (w *csvWriter) Finish() error { return w.output.Flush() }

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"strconv"
 
@@ -36,13 +37,13 @@ func newJSONWriter(output io.Writer, schema Schema) Writer {
 	return w
 }
 
-func (w *jsonWriter) Write(rows series.Rows) error {
+func (w *jsonWriter) Write(ctx context.Context, rows series.Rows) error {
 	if len(rows.Times) == 0 {
 		return nil
 	}
 	rowCount, arrayCount := len(rows.Times), 1+len(rows.Columns)
 	piecesPerArray := 1 + rowCount/taskCellCount
-	pieces := w.formatter.format(rowCount*arrayCount, piecesPerArray*arrayCount, func(buffer []byte, index int) []byte {
+	pieces, err := w.formatter.format(ctx, rowCount*arrayCount, piecesPerArray*arrayCount, func(buffer []byte, index int) []byte {
 		column := index/piecesPerArray - 1
 		for row, end := getPiece(rowCount, piecesPerArray, index%piecesPerArray); row < end; row++ {
 			if row > 0 || w.hasRows {
@@ -59,6 +60,9 @@ func (w *jsonWriter) Write(rows series.Rows) error {
 		}
 		return buffer
 	})
+	if err != nil {
+		return err
+	}
 	w.hasRows = true
 	for _, piece := range pieces[:piecesPerArray] {
 		if _, err := w.output.Write(piece); err != nil {

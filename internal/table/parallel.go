@@ -11,9 +11,9 @@ const taskCellCount = 16 << 10
 
 // runTasks calls task with each index below taskCount. Unless the tasks cover
 // few cells, it does so in parallel and within the processor share of queries.
-func runTasks(cellCount, taskCount int, task func(index int) error) (err error) {
+func runTasks(ctx context.Context, cellCount, taskCount int, task func(index int) error) (err error) {
 	if cellCount > taskCellCount {
-		return timeslice.RunBulk(context.Background(), taskCount, func(_ context.Context, index int) error { return task(index) })
+		return timeslice.RunBulk(ctx, taskCount, func(_ context.Context, index int) error { return task(index) })
 	}
 	for index := 0; index < taskCount && err == nil; index++ {
 		err = task(index)
@@ -27,15 +27,15 @@ type pieceFormatter struct{ buffers [][]byte }
 
 // format returns the result of appendPiece for each index below pieceCount.
 // They are valid until the next call.
-func (f *pieceFormatter) format(cellCount, pieceCount int, appendPiece func(buffer []byte, index int) []byte) [][]byte {
+func (f *pieceFormatter) format(ctx context.Context, cellCount, pieceCount int, appendPiece func(buffer []byte, index int) []byte) ([][]byte, error) {
 	for len(f.buffers) < pieceCount {
 		f.buffers = append(f.buffers, nil)
 	}
-	_ = runTasks(cellCount, pieceCount, func(index int) error {
+	err := runTasks(ctx, cellCount, pieceCount, func(index int) error {
 		f.buffers[index] = appendPiece(f.buffers[index][:0], index)
 		return nil
 	})
-	return f.buffers[:pieceCount]
+	return f.buffers[:pieceCount], err
 }
 
 // getPiece returns the rows of one of pieceCount equal pieces.

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"context"
 	"io"
 
 	"github.com/parquet-go/parquet-go"
@@ -46,9 +47,9 @@ func newParquetWriter(output io.Writer, schema Schema) Writer {
 	return &parquetWriter{file: file, columns: schema.Columns}
 }
 
-func (w *parquetWriter) Write(rows series.Rows) error {
+func (w *parquetWriter) Write(ctx context.Context, rows series.Rows) error {
 	cellCount := len(rows.Times) * (1 + len(rows.Columns))
-	if err := runTasks(cellCount, 1+len(rows.Columns), func(index int) error { return w.writeColumn(rows, index) }); err != nil {
+	if err := runTasks(ctx, cellCount, 1+len(rows.Columns), func(index int) error { return w.writeColumn(rows, index) }); err != nil {
 		return err
 	}
 	if w.groupCellCount += cellCount; w.groupCellCount < rowGroupCellCount {
@@ -56,7 +57,7 @@ func (w *parquetWriter) Write(rows series.Rows) error {
 	}
 	w.groupCellCount = 0
 	// Compress the last pages in parallel, which Flush would do sequentially.
-	if err := runTasks(rowGroupCellCount, 1+len(rows.Columns), func(index int) error { return w.file.ColumnWriters()[index].Close() }); err != nil {
+	if err := runTasks(ctx, rowGroupCellCount, 1+len(rows.Columns), func(index int) error { return w.file.ColumnWriters()[index].Close() }); err != nil {
 		return err
 	}
 	return w.file.Flush()

@@ -3,6 +3,7 @@
 package table
 
 import (
+	"context"
 	"io"
 	"maps"
 	"slices"
@@ -39,7 +40,7 @@ type Schema struct {
 
 // Writer encodes one table.
 type Writer interface {
-	Write(series.Rows) error
+	Write(context.Context, series.Rows) error
 	// Finish completes the output.
 	Finish() error
 	// Release frees the Writer's resources. It writes nothing, so that a table

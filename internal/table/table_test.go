@@ -37,7 +37,7 @@ func encodeTable(t *testing.T, format string, schema Schema, batches ...series.R
 	writer := Formats[format].NewWriter(&output, schema)
 	defer writer.Release()
 	for _, rows := range batches {
-		if err := writer.Write(rows); err != nil {
+		if err := writer.Write(t.Context(), rows); err != nil {
 			t.Fatal(err)
 		}
 	}
