@@ -128,7 +128,7 @@ func (o *observation) diagnoseSeal(problems *problemList, journal *cluster.Journ
 	action := "Restart replica " + strings.Join(unreachable, " and ") + " with its data directory."
 	if len(attestable) > 0 {
 		action += " If that is impossible, and the disk of the replica at " + strings.Join(attestable, " and ") +
-			" is known to be intact (not restored from a snapshot), run `phasordb attest` on it."
+			" is known to be intact (not restored from a snapshot), run `phasordb attest " + strings.Join(attestable, "` and `phasordb attest ") + "`."
 	}
 	problems.add(critical, "seal_blocked", action, "the takeover of node %s is blocked: replica %s is unreachable, and replica %s abstains because it restarted",
 		journal.Node, strings.Join(unreachable, " and "), strings.Join(abstaining, " and "))

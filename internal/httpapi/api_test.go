@@ -1,11 +1,14 @@
 package httpapi
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -14,11 +17,12 @@ import (
 	influxdb2 "github.com/influxdata/influxdb-client-go/v2"
 
 	"github.com/phasordb/phasordb/internal/export"
+	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/series"
 )
 
 func TestAPI(t *testing.T) {
-	server := startTestServer(t)
+	server := startTestServer(t, localcluster.Config{NodeCount: 3})
 	for name, test := range map[string]func(*testing.T, *testServer){
 		"RoundTripIsExact": testRoundTripIsExact, "Queries": testQueries, "Deletes": testDeletes,
 		"InvalidWritesStoreNothing": testInvalidWritesStoreNothing, "InvalidQueriesNameTheCause": testInvalidQueriesNameTheCause,
@@ -177,6 +181,34 @@ func testRequestsWaitOutATakeover(t *testing.T, s *testServer) {
 		t.Fatal(err)
 	}
 	s.expectReply(t, "GET /v1/raw?stream=takeover", "", `{"times":[1,2],"values":[1,2]}`)
+}
+
+func TestWriteIsRefusedWith429WhenTheJournalIsFull(t *testing.T) {
+	objectDirectory := t.TempDir()
+	s := startTestServer(t, localcluster.Config{
+		NodeCount: 1, ObjectStoreURL: localcluster.FileURL(objectDirectory),
+		ExtraArgs: map[localcluster.Role][]string{localcluster.RoleJournal: {"--quota", "4MiB"}},
+	})
+	// With a file in place of the object directory, no flush can release the journal.
+	if err := errors.Join(os.RemoveAll(objectDirectory), os.WriteFile(objectDirectory, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	var times, values []string
+	for index := range 20_000 {
+		times, values = append(times, fmt.Sprint(index)), append(values, fmt.Sprint(math.Sqrt(float64(index))))
+	}
+	for index := range 200 {
+		status, reply := s.send(t, "POST /v1/write", fmt.Sprintf(`{"streams":[{"name":"%d","times":[%s],"values":[%s]}]}`, index, strings.Join(times, ","), strings.Join(values, ",")))
+		if status == http.StatusOK {
+			continue
+		}
+		if status != http.StatusTooManyRequests || !strings.Contains(reply, `"journal_full"`) || !strings.Contains(reply, `"retryable":true,"may_be_stored":false`) {
+			t.Errorf("write %d returned %d %s, expected 429 journal_full", index, status, reply)
+		}
+		s.expectReply(t, fmt.Sprint("GET /v1/raw?stream=", index), "", `{"times":[],"values":[]}`)
+		return
+	}
+	t.Error("every write was accepted, expected a full journal")
 }
 
 func TestOpenAPIListsTheParametersOfEachQuery(t *testing.T) {

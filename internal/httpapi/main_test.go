@@ -38,8 +38,8 @@ func loadSpecification(t *testing.T) *openapi3.T {
 	return specification
 }
 
-func startTestServer(t *testing.T) *testServer {
-	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3})
+func startTestServer(t *testing.T, config localcluster.Config) *testServer {
+	cluster := clustertest.Start(t, config)
 	connection, err := client.Connect(t.Context(), cluster.URL(), client.Options{})
 	if err != nil {
 		t.Fatal(err)
