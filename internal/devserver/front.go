@@ -16,6 +16,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/httpapi"
+	"github.com/phasordb/phasordb/internal/web"
 )
 
 const dialTimeout = time.Second
@@ -26,6 +27,7 @@ const dialTimeout = time.Second
 func newFront(c *client.Client, proxyTLS *tls.Config) http.Handler {
 	mux := http.NewServeMux()
 	httpapi.Register(mux, c)
+	web.Register(mux)
 	mux.Handle("GET /metrics", promhttp.Handler())
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {
 		connection, err := dialOwner(request.Context(), c)

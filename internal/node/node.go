@@ -25,6 +25,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/web"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -75,6 +76,7 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	}
 	defer self.Close()
 	httpapi.Register(env.Mux, self)
+	web.Register(env.Mux)
 	env.SetReady()
 	go n.runGarbageCollector(ctx)
 	go n.runMaintenance(ctx)

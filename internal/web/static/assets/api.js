@@ -1,0 +1,72 @@
+// Requests to the HTTP API.
+
+/** @typedef {{id: string, name: string, tags?: Record<string, string>}} Stream */
+/** @typedef {Record<string, string | number | bigint | string[]>} Parameters An array repeats its parameter. */
+
+const TOKEN_KEY = "phasordb-token";
+
+export const getToken = () => sessionStorage.getItem(TOKEN_KEY) ?? "";
+
+/** @param {string} token */
+export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
+
+export class ApiError extends Error {
+  /**
+   * @param {string} code A code of the HTTP API.
+   * @param {string} message
+   * @param {boolean} isRetryable
+   */
+  constructor(code, message, isRetryable) {
+    super(message);
+    this.code = code;
+    this.isRetryable = isRetryable;
+  }
+}
+
+/** @param {unknown} error */
+export const isRetryable = (error) => error instanceof ApiError && error.isRetryable;
+
+/** @param {unknown} error */
+export function describeError(error) {
+  return (error instanceof Error ? error.message : String(error)).replace(/^./, (first) => first.toUpperCase());
+}
+
+/** @param {Parameters} parameters */
+export function encodeParameters(parameters) {
+  return new URLSearchParams(Object.entries(parameters).flatMap(([name, values]) => [values].flat().map((value) => [name, String(value)])));
+}
+
+/**
+ * Returns the body of a successful reply. A reply that breaks off is an error.
+ * @param {string} path
+ * @param {Parameters} parameters
+ * @param {AbortSignal} [signal]
+ */
+export async function fetchBlob(path, parameters, signal) {
+  const headers = new Headers(getToken() ? { Authorization: `Bearer ${getToken()}` } : {});
+  let response, body;
+  try {
+    response = await fetch(`v1/${path}?${encodeParameters(parameters)}`, { headers, signal });
+    body = await response.blob();
+  } catch {
+    throw new ApiError("unavailable", `No reply from ${location.host}. Every other node also serves this page.`, true);
+  }
+  if (response.ok) return body;
+  const text = await body.text();
+  if (!body.type.startsWith("application/json")) throw new ApiError("unavailable", `${response.status}: ${text}`, response.status >= 500);
+  const reply = JSON.parse(text);
+  throw new ApiError(reply.code, reply.message, reply.retryable);
+}
+
+/**
+ * Returns a reply in which times and widths are strings, which JSON.parse does not round.
+ * @param {string} path
+ * @param {Parameters} parameters
+ * @param {AbortSignal} [signal]
+ */
+export async function fetchJson(path, parameters, signal) {
+  const text = await (await fetchBlob(path, parameters, signal)).text();
+  signal?.throwIfAborted();
+  // The pattern cannot match inside a string, where every quote is escaped.
+  return JSON.parse(text.replace(/"(?:times?|width)":(?:\[[^\]]*\]|-?\d+)/g, (member) => member.replace(/-?\d+/g, '"$&"')));
+}

@@ -1,0 +1,171 @@
+// The cluster view, which presents the reply of /v1/status.
+
+/** @import {Tone} from "./widgets.js" */
+import { createElement, getElement } from "./dom.js";
+import { formatBytes, formatCompact, formatCount, formatInteger } from "./format.js";
+import { createBadge, createMeter, createPlaceholder, createTable, createTile } from "./widgets.js";
+
+/**
+ * @typedef {{name: string, address: string, journal: string, group: string, draining: boolean, reachable: boolean, range_count: number, replaying_range_count: number,
+ *   points_per_second: number, buffered_bytes: number, unflushed_journal_bytes: number, replayed_bytes: number}} NodeStatus
+ * @typedef {{node: string, journal: string, state: string, unassigned_range_count: number, replaying_range_count: number, retained_bytes: number,
+ *   survivors: Record<string, number>}} Takeover
+ * @typedef {{group: string, member: number, address: string, rebuilding: boolean, draining: boolean, reachable: boolean, used_bytes: number,
+ *   quota_bytes: number, segment_count: number, missing_record_count: number, abstaining_journal_count: number}} Replica
+ * @typedef {{journal: string, writer: string, first_sequence: number, last_sequence: number, segment_count: number, bytes: number, range: number, owner: string}} Pin
+ * @typedef {{severity: "warning" | "critical", code: string, message: string, action: string}} Problem
+ * @typedef {{ready: boolean, reported_by: string, ranges: {total: number, serving: number, replaying: number, unowned: number},
+ *   nodes: NodeStatus[], takeovers: Takeover[], replicas: Replica[], pins: Pin[], problems: Problem[]}} Status
+ */
+
+const FINISHED_TAKEOVER_RETENTION_MS = 10 * 60_000;
+
+/**
+ * The status has only the remaining ranges of a takeover, so its total is the
+ * largest number that this page has observed.
+ * @type {Map<string, Takeover & {rangeCount: number, observedAtMs: number}>} By journal.
+ */
+const takeovers = new Map();
+/** @type {Map<string, number>} The range count of each node's journal in the previous status. */
+let previousRangeCounts = new Map();
+
+/** @type {(status: Status) => [text: string, tone: Tone]} */
+export function describeHealth({ ready, problems }) {
+  if (problems.some(({ severity }) => severity === "critical")) return ["Degraded", "critical"];
+  if (!ready) return ["Recovering", "warning"];
+  return problems.length ? [formatCount(problems.length, "warning"), "warning"] : ["Healthy", "ok"];
+}
+
+/** @param {Takeover} takeover */
+const countRemaining = (takeover) => takeover.unassigned_range_count + takeover.replaying_range_count;
+
+/** @param {Status} status */
+function trackTakeovers(status) {
+  for (const [journal, takeover] of takeovers) {
+    Object.assign(takeover, { state: "finished", unassigned_range_count: 0, replaying_range_count: 0, retained_bytes: 0, survivors: {} });
+    if (Date.now() - takeover.observedAtMs > FINISHED_TAKEOVER_RETENTION_MS) takeovers.delete(journal);
+  }
+  for (const takeover of status.takeovers) {
+    const known = takeovers.get(takeover.journal)?.rangeCount ?? (takeover.state === "handoff" ? 0 : previousRangeCounts.get(takeover.journal));
+    takeovers.set(takeover.journal, { ...takeover, rangeCount: Math.max(known ?? 0, countRemaining(takeover)), observedAtMs: Date.now() });
+  }
+  previousRangeCounts = new Map(status.nodes.map((node) => [node.journal, node.range_count]));
+}
+
+/** @param {Replica} replica */
+const getUsage = (replica) => replica.used_bytes / replica.quota_bytes || 0;
+
+/** @type {(usage: number) => Tone} */
+const getUsageTone = (usage) => (usage >= 0.9 ? "critical" : usage >= 0.7 ? "warning" : "");
+
+/** @param {Status} status */
+function createSummary(status) {
+  const { nodes, ranges, replicas } = status;
+  const [health, tone] = describeHealth(status);
+  const usage = Math.max(0, ...replicas.map(getUsage));
+  return createElement("div", { className: "tiles" },
+    createTile("State", health, `Reported by ${status.reported_by}`, tone),
+    createTile("Nodes", formatInteger(nodes.length), `${nodes.filter((node) => node.reachable).length} reachable`),
+    createTile("Ranges serving", `${formatInteger(ranges.serving)} / ${formatInteger(ranges.total)}`,
+      `${formatInteger(ranges.replaying)} replaying, ${formatInteger(ranges.unowned)} without an owner`),
+    createTile("Ingest", formatCompact(nodes.reduce((sum, node) => sum + node.points_per_second, 0)), "points per second"),
+    createTile("Journal usage", `${(100 * usage).toFixed(1)}%`, "of the fullest replica's quota", getUsageTone(usage)));
+}
+
+/** @param {Problem[]} problems */
+function createProblemList(problems) {
+  if (problems.length === 0) return createPlaceholder("No problems.");
+  return createElement("div", {}, ...problems.map(({ severity, code, message, action }) => createElement("div", { className: "problem", title: code },
+    createBadge(severity, severity), createElement("p", {}, message), createElement("p", { className: "muted" }, action))));
+}
+
+function createTakeoverTable() {
+  return createTable([...takeovers.values()].reverse(), "No takeover is in progress.", {
+    "Node": (takeover) => takeover.node,
+    "Journal": (takeover) => takeover.journal,
+    "State": ({ state }) => createBadge(state, state === "finished" ? "ok" : "warning"),
+    "Ranges released": (takeover) => {
+      const releasedCount = takeover.rangeCount - countRemaining(takeover);
+      return createMeter(takeover.rangeCount ? releasedCount / takeover.rangeCount : 1, `${releasedCount} / ${takeover.rangeCount}`);
+    },
+    "Replaying on": ({ survivors }) => Object.entries(survivors).map(([name, rangeCount]) => `${name} (${rangeCount})`).join(", "),
+  }, {
+    "Unassigned": (takeover) => formatInteger(takeover.unassigned_range_count),
+    "Retained": (takeover) => formatBytes(takeover.retained_bytes),
+  });
+}
+
+/**
+ * Returns a badge for the first condition that holds.
+ * @param {{reachable: boolean, draining: boolean}} server
+ * @param {Record<string, boolean>} conditions By name.
+ */
+function createStateBadge({ reachable, draining }, conditions) {
+  if (!reachable) return createBadge("unreachable", "critical");
+  const [name] = Object.entries({ draining, ...conditions }).find(([, holds]) => holds) ?? [];
+  return name ? createBadge(name, "warning") : createBadge("serving", "ok");
+}
+
+/**
+ * The status of an unreachable server has zeros, which are not measurements.
+ * @type {(server: {reachable: boolean}, text: string) => string}
+ */
+const showIfReachable = ({ reachable }, text) => (reachable ? text : "–");
+
+/** @param {NodeStatus[]} nodes */
+function createNodeTable(nodes) {
+  const maxRangeCount = Math.max(...nodes.map((node) => node.range_count));
+  return createTable(nodes, "No node is running.", {
+    "Node": (node) => node.name,
+    "Address": (node) => node.address,
+    "Group": (node) => node.group,
+    "State": (node) => createStateBadge(node, { [`replaying ${node.replaying_range_count}`]: node.replaying_range_count > 0 }),
+    "Ranges": (node) => createMeter(node.range_count / maxRangeCount, formatInteger(node.range_count)),
+  }, {
+    "Points/s": (node) => showIfReachable(node, formatInteger(node.points_per_second)),
+    "Buffered": (node) => showIfReachable(node, formatBytes(node.buffered_bytes)),
+    "Unflushed journal": (node) => showIfReachable(node, formatBytes(node.unflushed_journal_bytes)),
+    "Replayed": (node) => showIfReachable(node, formatBytes(node.replayed_bytes)),
+  });
+}
+
+/** @param {Replica[]} replicas */
+function createReplicaTable(replicas) {
+  return createTable(replicas, "No replica has registered.", {
+    "Replica": (replica) => `${replica.group} / ${replica.member}`,
+    "Address": (replica) => replica.address,
+    "State": (replica) => createStateBadge(replica, { rebuilding: replica.rebuilding, abstaining: replica.abstaining_journal_count > 0 }),
+    "Usage": (replica) => createMeter(getUsage(replica),
+      showIfReachable(replica, `${formatBytes(replica.used_bytes)} of ${formatBytes(replica.quota_bytes)}`), getUsageTone(getUsage(replica))),
+  }, {
+    "Segments": (replica) => showIfReachable(replica, formatInteger(replica.segment_count)),
+    "Missing records": (replica) => showIfReachable(replica, formatInteger(replica.missing_record_count)),
+  });
+}
+
+/** @param {Pin[]} pins */
+function createPinTable(pins) {
+  return createTable(pins, "No closed segment is waiting for a flush.", {
+    "Written by": (pin) => pin.writer,
+    "Journal": (pin) => pin.journal,
+    "Records": (pin) => `${formatInteger(pin.first_sequence)} – ${formatInteger(pin.last_sequence)}`,
+    "Pinned by range": (pin) => String(pin.range),
+    "Its owner": (pin) => pin.owner || "none",
+  }, {
+    "Segments": (pin) => formatInteger(pin.segment_count),
+    "Size": (pin) => formatBytes(pin.bytes),
+  });
+}
+
+/** @param {Status} status */
+export function renderCluster(status) {
+  trackTakeovers(status);
+  const sections = {
+    summary: createSummary(status), problems: createProblemList(status.problems), takeovers: createTakeoverTable(),
+    nodes: createNodeTable(status.nodes), replicas: createReplicaTable(status.replicas), pins: createPinTable(status.pins),
+  };
+  for (const [id, content] of Object.entries(sections)) {
+    // An unchanged section keeps the user's text selection.
+    if (!content.isEqualNode(getElement(id).firstChild)) getElement(id).replaceChildren(content);
+  }
+}

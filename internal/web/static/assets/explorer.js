@@ -1,0 +1,249 @@
+// The explorer: its state, its controls, and the loading of its plots.
+
+/** @import {Stream} from "./api.js" */
+/** @import {State} from "./permalink.js" */
+/** @import {Trace} from "./trace.js" */
+import { describeError, isRetryable } from "./api.js";
+import { createElement, getElement, getInput, setMessage } from "./dom.js";
+import { exportView } from "./export.js";
+import { Panel } from "./panel.js";
+import { MAX_STREAM_COUNT, createLiveView, decodeState, encodeState } from "./permalink.js";
+import { fetchTimes, fetchTraces, listIds } from "./queries.js";
+import { StreamSearch } from "./search.js";
+import { SECOND, createInterval, formatDuration, formatTime, getSpan, parseDuration, parseTime, selectFraction } from "./time.js";
+import { summarizeTrace } from "./trace.js";
+
+const PRESETS = ["10s", "5m", "1h", "1d", "1y"];
+const COLORS = ["#2f6fed", "#e8730c", "#12996b", "#d6336c", "#8b5cf6", "#0e9fb8", "#b08a00", "#7a8699",
+  "#e03131", "#66a80f", "#be4bdb", "#a0522d", "#4dabf7", "#f783ac", "#20c997", "#5c5fc4"];
+const GESTURE_DELAY_MS = 80;
+const LIVE_DELAY_MS = 500;
+const RETRY_DELAY_MS = 1000;
+
+export class Explorer {
+  /** @type {State} */
+  #state = { streams: [], ...createLiveView() };
+  /** @type {Map<string, Trace>} By stream ID. They can belong to an earlier view. */
+  #traces = new Map();
+  /** @type {Map<string, string>} By stream ID. */
+  #colors = new Map();
+  /** @type {Panel[]} */
+  #panels = [];
+  #search = new StreamSearch((stream) => this.#toggleStream(stream));
+  #request = new AbortController();
+  #timer = 0;
+  /** The failure of the user's last action. */
+  #actionError = "";
+  #loadError = "";
+
+  constructor() {
+    /** @type {Record<string, () => unknown>} */
+    const actions = {
+      "live": () => this.#update(this.#state.isLive ? { isLive: false } : createLiveView(getSpan(this.#state.view))),
+      "pan-left": () => this.#selectFraction(-0.5, 0.5),
+      "pan-right": () => this.#selectFraction(0.5, 1.5),
+      "zoom-in": () => this.#zoom(0.25),
+      "zoom-out": () => this.#zoom(4),
+      "previous-point": () => this.#showNearestPoint("backward"),
+      "next-point": () => this.#showNearestPoint("forward"),
+      "copy-link": () => this.#copyLink(),
+      "export-button": () => exportView(this.#state, this.#countPoints()),
+    };
+    for (const [id, action] of Object.entries(actions)) getElement(id).onclick = () => this.#runAction(action);
+    getElement("presets").append(
+      ...PRESETS.map((text) => createElement("button", { title: `Follow the last ${text}`, onclick: () => this.#update(createLiveView(parseDuration(text))) }, text)),
+      createElement("button", { id: "show-all", title: "Show all points", onclick: () => this.#runAction(() => this.#showAll()) }, "All"));
+    for (const id of ["start", "end"]) {
+      getElement(id).onfocus = () => this.#state.isLive && this.#update({ isLive: false });
+      getElement(id).onchange = () => this.#runAction(() => this.#applyBounds());
+    }
+    new ResizeObserver(() => this.#panels.length && this.#scheduleLoad(GESTURE_DELAY_MS)).observe(getElement("explorer"));
+    document.addEventListener("visibilitychange", () => this.#scheduleLoad(0));
+    matchMedia("(prefers-color-scheme: dark)").onchange = () => this.#render();
+    this.#render();
+  }
+
+  /** Shows the state that the URL describes. */
+  async openLocation() {
+    const fragment = location.hash;
+    try {
+      const { hasView, unknownNames, ...state } = await decodeState(fragment, this.#state.streams);
+      if (fragment !== location.hash) return;
+      this.#update(state, true);
+      if (unknownNames.length) this.#showActionError(`These streams do not exist: ${unknownNames.join(", ")}`);
+      else if (!hasView) await this.#revealData();
+    } catch (error) {
+      this.#showActionError(describeError(error));
+      if (isRetryable(error)) setTimeout(() => fragment === location.hash && this.openLocation(), RETRY_DELAY_MS);
+    }
+  }
+
+  /** @param {() => unknown} action */
+  async #runAction(action) {
+    try {
+      await action();
+    } catch (error) {
+      this.#showActionError(describeError(error));
+    }
+  }
+
+  /** @param {string} message */
+  #showActionError(message) {
+    this.#actionError = message;
+    setMessage("explorer-error", message);
+  }
+
+  /**
+   * @param {Partial<State>} change
+   * @param {boolean} replacesHistoryEntry
+   */
+  #update(change, replacesHistoryEntry = false) {
+    const previousIds = listIds(this.#state.streams).join();
+    this.#state = { ...this.#state, ...change };
+    this.#actionError = "";
+    if (!replacesHistoryEntry && encodeState(this.#state) !== location.hash) history.pushState(null, "", encodeState(this.#state));
+    if (listIds(this.#state.streams).join() !== previousIds) this.#rebuildPanels();
+    this.#scheduleLoad(replacesHistoryEntry ? GESTURE_DELAY_MS : 0);
+    this.#render();
+  }
+
+  /** @type {import("./gestures.js").SelectHandler} */
+  #selectFraction = (from, to, isContinuation) => this.#update({ view: selectFraction(this.#state.view, from, to), isLive: false }, isContinuation);
+
+  /** @param {number} factor */
+  #zoom(factor) {
+    const view = selectFraction(this.#state.view, (1 - factor) / 2, (1 + factor) / 2);
+    this.#update(this.#state.isLive ? createLiveView(getSpan(view)) : { view });
+  }
+
+  #applyBounds() {
+    const [start, end] = ["start", "end"].map((id) => parseTime(getInput(id).value));
+    const { view } = this.#state;
+    // A bound that passes the other one moves the whole view.
+    const moved = start === view.start ? createInterval(end - getSpan(view), end) : createInterval(start, start + getSpan(view));
+    this.#update({ view: start < end ? createInterval(start, end) : moved, isLive: false });
+  }
+
+  /** @param {Stream} stream */
+  #toggleStream(stream) {
+    this.#runAction(async () => {
+      const streams = this.#state.streams.filter(({ id }) => id !== stream.id);
+      if (streams.length === MAX_STREAM_COUNT) {
+        this.#search.setSelection(listIds(streams));
+        throw new Error(`The explorer shows at most ${MAX_STREAM_COUNT} streams.`);
+      }
+      const isFirst = this.#state.streams.length === 0;
+      if (streams.length === this.#state.streams.length) streams.push(stream);
+      this.#update({ streams });
+      if (isFirst) await this.#revealData();
+    });
+  }
+
+  /** Shows all points if a live view has none, as for streams that were imported. */
+  async #revealData() {
+    const { streams, view, isLive } = this.#state;
+    const latest = isLive ? (await fetchTimes("latest", streams)).at(-1) : undefined;
+    if (latest !== undefined && latest < view.start && this.#state.isLive) await this.#showAll(true);
+  }
+
+  async #showAll(replacesHistoryEntry = false) {
+    const { streams } = this.#state;
+    const [[first], latest] = await Promise.all([fetchTimes("earliest", streams), fetchTimes("latest", streams)]);
+    const last = latest.at(-1);
+    if (last === undefined) throw new Error("No selected stream has a point.");
+    const margin = first === last ? SECOND : (last - first) / 100n + 1n;
+    this.#update({ view: createInterval(first - margin, last + margin), isLive: false }, replacesHistoryEntry);
+  }
+
+  /** @param {"backward" | "forward"} direction */
+  async #showNearestPoint(direction) {
+    const { streams, view } = this.#state;
+    const isForward = direction === "forward";
+    const time = (await fetchTimes("nearest", streams, { time: isForward ? view.end : view.start, direction })).at(isForward ? 0 : -1);
+    if (time === undefined) throw new Error(`There is no ${isForward ? "later" : "earlier"} point.`);
+    const start = time - getSpan(view) / 2n;
+    this.#update({ view: createInterval(start, start + getSpan(view)), isLive: false });
+  }
+
+  /** Copies a link to the current interval, even of a live view. */
+  async #copyLink() {
+    const link = new URL(encodeState({ ...this.#state, isLive: false }), location.href).href;
+    if (!window.isSecureContext) return prompt("The link to this view:", link);
+    await navigator.clipboard.writeText(link);
+    getElement("copy-link").textContent = "Copied";
+    return setTimeout(() => (getElement("copy-link").textContent = "Copy link"), 1500);
+  }
+
+  #rebuildPanels() {
+    const { streams } = this.#state;
+    const ids = listIds(streams);
+    this.#search.setSelection(ids);
+    this.#traces = new Map([...this.#traces].filter(([id]) => ids.includes(id)));
+    this.#colors = new Map([...this.#colors].filter(([id]) => ids.includes(id)));
+    const lines = streams.map((stream) => {
+      const color = this.#colors.get(stream.id) ?? COLORS.filter((color) => ![...this.#colors.values()].includes(color))[0];
+      this.#colors.set(stream.id, color);
+      return { stream, color };
+    });
+    getElement("welcome").hidden = streams.length > 0;
+    for (const panel of this.#panels) panel.destroy();
+    this.#panels = Array.from(Map.groupBy(lines, ({ stream }) => stream.tags?.unit ?? ""),
+      ([unit, lines]) => new Panel(getElement("panels"), unit, lines, this.#selectFraction, (stream) => this.#toggleStream(stream)));
+  }
+
+  /** @param {number} delayMs */
+  #scheduleLoad(delayMs) {
+    this.#request.abort();
+    clearTimeout(this.#timer);
+    getElement("explorer").ariaBusy = "true";
+    this.#timer = setTimeout(() => this.#load(), delayMs);
+  }
+
+  async #load() {
+    const element = getElement("explorer");
+    if (element.hidden || document.hidden) return;
+    // Browsers limit the rate of history changes, so a gesture makes them only here.
+    const fragment = encodeState(this.#state);
+    getElement("explorer-tab").setAttribute("href", fragment);
+    if (fragment !== location.hash) history.replaceState(null, "", fragment);
+
+    const { signal } = (this.#request = new AbortController());
+    const { streams, isLive } = this.#state;
+    const { view } = isLive ? createLiveView(getSpan(this.#state.view)) : this.#state;
+    let delayMs = isLive ? LIVE_DELAY_MS : 0;
+    element.ariaBusy = "true";
+    try {
+      this.#traces = await fetchTraces(streams, view, getElement("panels").clientWidth, signal);
+      this.#state = { ...this.#state, view };
+      this.#loadError = "";
+    } catch (error) {
+      if (signal.aborted) return;
+      this.#traces = new Map(); // An outdated plot would look like an answer.
+      this.#loadError = describeError(error);
+      delayMs = isRetryable(error) ? RETRY_DELAY_MS : 0;
+    }
+    element.ariaBusy = "false";
+    getElement("no-points").hidden = this.#traces.size === 0 || this.#countPoints() > 0;
+    this.#render();
+    if (delayMs) this.#timer = setTimeout(() => this.#load(), delayMs);
+  }
+
+  #countPoints() {
+    return [...this.#traces.values()].reduce((sum, trace) => sum + summarizeTrace(trace, this.#state.view).count, 0);
+  }
+
+  #render() {
+    const { streams, view, isLive } = this.#state;
+    for (const panel of this.#panels) panel.draw(view, this.#traces);
+    setMessage("explorer-error", this.#actionError || this.#loadError);
+    getElement("live").ariaPressed = String(isLive);
+    getElement("export-button").toggleAttribute("disabled", streams.length === 0);
+    for (const [id, time] of Object.entries(view)) {
+      // An unchanged bound keeps the text that the user is typing.
+      if (getInput(id).defaultValue !== formatTime(time)) getInput(id).value = getInput(id).defaultValue = formatTime(time);
+    }
+    const width = [...this.#traces.values()].find((trace) => trace.width)?.width;
+    getElement("resolution").textContent = this.#traces.size === 0 ? ""
+      : `${formatDuration(getSpan(view))} · ${width ? `mean, minimum and maximum of ${formatDuration(width)} windows` : "single points"}`;
+  }
+}

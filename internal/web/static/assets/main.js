@@ -1,0 +1,62 @@
+// The frame of the page: tabs, the health indicator and the token dialog.
+
+import { ApiError, describeError, fetchJson, setToken, getToken } from "./api.js";
+import { describeHealth, renderCluster } from "./cluster.js";
+import { getDialog, getElement, getInput, setMessage } from "./dom.js";
+import { Explorer } from "./explorer.js";
+
+const CLUSTER_VIEW_POLL_MS = 500;
+const BACKGROUND_POLL_MS = 5000;
+const STATUS_TIMEOUT_MS = 10_000;
+
+const explorer = new Explorer();
+const tokenDialog = getDialog("token-dialog");
+let pollTimer = 0;
+let isPolling = false;
+
+/** @type {(text: string, tone: string) => void} */
+const setHealth = (text, tone) => void Object.assign(getElement("health"), { textContent: text, className: `badge ${tone}` });
+
+async function pollStatus() {
+  clearTimeout(pollTimer);
+  if (isPolling || document.hidden) return;
+  isPolling = true;
+  try {
+    const status = await fetchJson("status", {}, AbortSignal.timeout(STATUS_TIMEOUT_MS));
+    setHealth(...describeHealth(status));
+    setMessage("cluster-error", "");
+    renderCluster(status);
+  } catch (error) {
+    setMessage("cluster-error", describeError(error));
+    if (error instanceof ApiError && ["unauthorized", "forbidden"].includes(error.code)) {
+      setHealth("Token needed", "warning");
+      setMessage("token-error", getToken() && describeError(error));
+      tokenDialog.showModal();
+      return;
+    }
+    setHealth("Unreachable", "critical");
+  } finally {
+    isPolling = false;
+  }
+  pollTimer = setTimeout(pollStatus, getElement("cluster").hidden ? BACKGROUND_POLL_MS : CLUSTER_VIEW_POLL_MS);
+}
+
+function showLocation() {
+  const current = location.hash === "#cluster" ? "cluster" : "explorer";
+  for (const id of ["explorer", "cluster"]) {
+    getElement(id).hidden = id !== current;
+    getElement(`${id}-tab`).ariaCurrent = String(id === current);
+  }
+  if (current === "explorer") explorer.openLocation();
+  pollStatus();
+}
+
+getElement("token-button").onclick = () => tokenDialog.showModal();
+tokenDialog.onclose = () => {
+  if (tokenDialog.returnValue !== "save") return;
+  setToken(getInput("token").value.trim());
+  location.reload(); // The URL holds the state, and no data of the previous token remains.
+};
+document.addEventListener("visibilitychange", pollStatus);
+window.addEventListener("hashchange", showLocation);
+showLocation();

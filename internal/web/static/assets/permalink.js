@@ -1,0 +1,48 @@
+// The explorer's state in the fragment of the URL, which the browser never sends.
+
+/** @import {Stream} from "./api.js" */
+/** @import {Interval} from "./time.js" */
+import { ApiError, encodeParameters } from "./api.js";
+import { fetchStreams, listIds } from "./queries.js";
+import { MINUTE, createInterval, getNow, getSpan, parseDuration, parseTime } from "./time.js";
+
+export const MAX_STREAM_COUNT = 16;
+
+/** @typedef {{streams: Stream[], view: Interval, isLive: boolean}} State */
+
+/** Returns the state that follows the last span nanoseconds. */
+export function createLiveView(span = 5n * MINUTE) {
+  const now = getNow();
+  return { view: createInterval(now - span, now), isLive: true };
+}
+
+/** @param {State} state */
+export function encodeState({ streams, view, isLive }) {
+  return `#explorer?${encodeParameters({ id: listIds(streams), ...(isLive ? { live: getSpan(view) } : view) })}`;
+}
+
+/**
+ * @param {string} fragment
+ * @param {Stream[]} knownStreams These need no query.
+ * @returns {Promise<State & {hasView: boolean, unknownNames: string[]}>}
+ */
+export async function decodeState(fragment, knownStreams) {
+  const parameters = new URLSearchParams(fragment.replace(/^[^?]*/, ""));
+  const [start, end, live] = ["start", "end", "live"].map((name) => parameters.get(name));
+  const view = start ? { view: createInterval(parseTime(start), parseTime(end ?? "now")), isLive: false } : createLiveView(live ? parseDuration(live) : undefined);
+  const selectors = [...parameters].filter(([name]) => name === "id" || name === "stream");
+  if (selectors.length > MAX_STREAM_COUNT) throw new Error(`The link has ${selectors.length} streams, and the limit is ${MAX_STREAM_COUNT}.`);
+  /** @type {string[]} */
+  const unknownNames = [];
+  const found = await Promise.all(selectors.map(async ([name, value]) => {
+    try {
+      return knownStreams.find((stream) => stream.id === value) ?? (await fetchStreams({ [name]: value })).streams;
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "not_found")) throw error;
+      unknownNames.push(value);
+      return [];
+    }
+  }));
+  const streams = [...new Map(found.flat().map((stream) => [stream.id, stream])).values()];
+  return { streams, ...view, hasView: Boolean(start || live), unknownNames };
+}

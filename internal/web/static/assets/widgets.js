@@ -1,0 +1,37 @@
+// The building blocks of the cluster view.
+
+import { createElement } from "./dom.js";
+
+/** @typedef {"ok" | "warning" | "critical" | ""} Tone */
+
+/** @type {(text: string, tone: Tone) => HTMLElement} */
+export const createBadge = (text, tone) => createElement("span", { className: `badge ${tone}` }, text);
+
+/** @type {(fraction: number, text: string, tone?: Tone) => HTMLElement} */
+export const createMeter = (fraction, text, tone = "") =>
+  createElement("span", { className: `meter ${tone}` }, createElement("progress", { value: Number.isFinite(fraction) ? fraction : 0 }), text);
+
+/** @type {(title: string, value: string, detail: string, tone?: Tone) => HTMLElement} */
+export const createTile = (title, value, detail, tone = "") => createElement("div", { className: `tile card ${tone}` },
+  createElement("span", { className: "muted" }, title), createElement("strong", {}, value), createElement("span", { className: "muted" }, detail));
+
+/** @param {string} text */
+export const createPlaceholder = (text) => createElement("p", { className: "empty muted" }, text);
+
+/**
+ * @template Row
+ * @param {Row[]} rows
+ * @param {string} placeholder Replaces a table without rows.
+ * @param {Record<string, (row: Row) => Node | string>} columns By title.
+ * @param {Record<string, (row: Row) => string>} numericColumns These follow, aligned to the right.
+ */
+export function createTable(rows, placeholder, columns, numericColumns) {
+  if (rows.length === 0) return createPlaceholder(placeholder);
+  const entries = Object.entries({ ...columns, ...numericColumns });
+  /** @param {string} title */
+  const getProperties = (title) => ({ className: title in numericColumns ? "numeric" : "" });
+  return createElement("table", {},
+    createElement("thead", {}, createElement("tr", {}, ...entries.map(([title]) => createElement("th", getProperties(title), title)))),
+    createElement("tbody", {}, ...rows.map((row) =>
+      createElement("tr", {}, ...entries.map(([title, getCell]) => createElement("td", getProperties(title), getCell(row)))))));
+}
