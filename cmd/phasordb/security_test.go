@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"io/fs"
@@ -199,6 +200,26 @@ func TestSecureCluster(t *testing.T) {
 		}
 		if !series.HasCode(err, series.CodeUnauthorized) {
 			t.Errorf("the last write returned %v, expected unauthorized", err)
+		}
+	})
+
+	t.Run("AnExternalEtcdCanHaveAnotherAuthority", func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		command := exec.CommandContext(ctx, clustertest.Binary(t), "journal", "--listen", "127.0.0.1:0", "--data-dir", t.TempDir(),
+			"--group", "other", "--member", "0", "--etcd", cluster.EtcdEndpoints()[0], "--etcd-tls-dir", credentials.Identity.Directory,
+			"--tls-dir", createIdentity(t, "localhost").Directory, "--tokens-file", credentials.TokensFile)
+		output, err := command.StderrPipe()
+		if err != nil || command.Start() != nil {
+			t.Fatalf("the replica did not start: %v", err)
+		}
+		isReady := false
+		for lines := bufio.NewScanner(output); !isReady && lines.Scan(); {
+			isReady = strings.Contains(lines.Text(), `"msg":"ready"`)
+		}
+		cancel()
+		if err := command.Wait(); !isReady {
+			t.Errorf("the replica ended with %v before it was ready", err)
 		}
 	})
 

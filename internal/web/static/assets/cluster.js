@@ -3,11 +3,12 @@
 /** @import {Tone} from "./widgets.js" */
 import { createElement, getElement } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, formatInteger } from "./format.js";
+import { countRemaining, getPointRate, listTakeovers, recordStatus } from "./history.js";
 import { createBadge, createMeter, createPlaceholder, createTable, createTile } from "./widgets.js";
 
 /**
  * @typedef {{name: string, address: string, journal: string, group: string, draining: boolean, reachable: boolean, range_count: number, replaying_range_count: number,
- *   points_per_second: number, buffered_bytes: number, unflushed_journal_bytes: number, replayed_bytes: number}} NodeStatus
+ *   accepted_point_count: number, buffered_bytes: number, unflushed_journal_bytes: number, replayed_bytes: number}} NodeStatus
  * @typedef {{node: string, journal: string, state: string, unassigned_range_count: number, replaying_range_count: number, retained_bytes: number,
  *   survivors: Record<string, number>}} Takeover
  * @typedef {{group: string, member: number, address: string, rebuilding: boolean, draining: boolean, reachable: boolean, used_bytes: number,
@@ -18,38 +19,11 @@ import { createBadge, createMeter, createPlaceholder, createTable, createTile } 
  *   nodes: NodeStatus[], takeovers: Takeover[], replicas: Replica[], pins: Pin[], problems: Problem[]}} Status
  */
 
-const FINISHED_TAKEOVER_RETENTION_MS = 10 * 60_000;
-
-/**
- * The status has only the remaining ranges of a takeover, so its total is the
- * largest number that this page has observed.
- * @type {Map<string, Takeover & {rangeCount: number, observedAtMs: number}>} By journal.
- */
-const takeovers = new Map();
-/** @type {Map<string, number>} The range count of each node's journal in the previous status. */
-let previousRangeCounts = new Map();
-
 /** @type {(status: Status) => [text: string, tone: Tone]} */
 export function describeHealth({ ready, problems }) {
   if (problems.some(({ severity }) => severity === "critical")) return ["Degraded", "critical"];
   if (!ready) return ["Recovering", "warning"];
   return problems.length ? [formatCount(problems.length, "warning"), "warning"] : ["Healthy", "ok"];
-}
-
-/** @param {Takeover} takeover */
-const countRemaining = (takeover) => takeover.unassigned_range_count + takeover.replaying_range_count;
-
-/** @param {Status} status */
-function trackTakeovers(status) {
-  for (const [journal, takeover] of takeovers) {
-    Object.assign(takeover, { state: "finished", unassigned_range_count: 0, replaying_range_count: 0, retained_bytes: 0, survivors: {} });
-    if (Date.now() - takeover.observedAtMs > FINISHED_TAKEOVER_RETENTION_MS) takeovers.delete(journal);
-  }
-  for (const takeover of status.takeovers) {
-    const known = takeovers.get(takeover.journal)?.rangeCount ?? (takeover.state === "handoff" ? 0 : previousRangeCounts.get(takeover.journal));
-    takeovers.set(takeover.journal, { ...takeover, rangeCount: Math.max(known ?? 0, countRemaining(takeover)), observedAtMs: Date.now() });
-  }
-  previousRangeCounts = new Map(status.nodes.map((node) => [node.journal, node.range_count]));
 }
 
 /** @param {Replica} replica */
@@ -68,7 +42,7 @@ function createSummary(status) {
     createTile("Nodes", formatInteger(nodes.length), `${nodes.filter((node) => node.reachable).length} reachable`),
     createTile("Ranges serving", `${formatInteger(ranges.serving)} / ${formatInteger(ranges.total)}`,
       `${formatInteger(ranges.replaying)} replaying, ${formatInteger(ranges.unowned)} without an owner`),
-    createTile("Ingest", formatCompact(nodes.reduce((sum, node) => sum + node.points_per_second, 0)), "points per second"),
+    createTile("Ingest", formatCompact(nodes.reduce((sum, node) => sum + getPointRate(node), 0)), "points per second"),
     createTile("Journal usage", `${(100 * usage).toFixed(1)}%`, "of the fullest replica's quota", getUsageTone(usage)));
 }
 
@@ -80,7 +54,7 @@ function createProblemList(problems) {
 }
 
 function createTakeoverTable() {
-  return createTable([...takeovers.values()].reverse(), "No takeover is in progress.", {
+  return createTable(listTakeovers(), "No takeover is in progress.", {
     "Node": (takeover) => takeover.node,
     "Journal": (takeover) => takeover.journal,
     "State": ({ state }) => createBadge(state, state === "finished" ? "ok" : "warning"),
@@ -119,10 +93,10 @@ function createNodeTable(nodes) {
     "Node": (node) => node.name,
     "Address": (node) => node.address,
     "Group": (node) => node.group,
-    "State": (node) => createStateBadge(node, { [`replaying ${node.replaying_range_count}`]: node.replaying_range_count > 0 }),
+    "State": (node) => createStateBadge(node, { [`replaying ${node.replaying_range_count}`]: node.replaying_range_count > 0, "no ranges": node.range_count === 0 }),
     "Ranges": (node) => createMeter(node.range_count / maxRangeCount, formatInteger(node.range_count)),
   }, {
-    "Points/s": (node) => showIfReachable(node, formatInteger(node.points_per_second)),
+    "Points/s": (node) => showIfReachable(node, formatInteger(getPointRate(node))),
     "Buffered": (node) => showIfReachable(node, formatBytes(node.buffered_bytes)),
     "Unflushed journal": (node) => showIfReachable(node, formatBytes(node.unflushed_journal_bytes)),
     "Replayed": (node) => showIfReachable(node, formatBytes(node.replayed_bytes)),
@@ -159,7 +133,7 @@ function createPinTable(pins) {
 
 /** @param {Status} status */
 export function renderCluster(status) {
-  trackTakeovers(status);
+  recordStatus(status);
   const sections = {
     summary: createSummary(status), problems: createProblemList(status.problems), takeovers: createTakeoverTable(),
     nodes: createNodeTable(status.nodes), replicas: createReplicaTable(status.replicas), pins: createPinTable(status.pins),

@@ -3,8 +3,9 @@
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
- * @param {Partial<NoInfer<HTMLElementTagNameMap[Tag]>>} properties
+ * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
  * @param {...(Node | string)} children
+ * @returns {HTMLElementTagNameMap[Tag]}
  */
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);

@@ -32,6 +32,8 @@ export class Explorer {
   #search = new StreamSearch((stream) => this.#toggleStream(stream));
   #request = new AbortController();
   #timer = 0;
+  /** Until the URL's state is applied, nothing may overwrite the URL. */
+  #isLocationPending = true;
   /** The failure of the user's last action. */
   #actionError = "";
   #loadError = "";
@@ -66,6 +68,7 @@ export class Explorer {
   /** Shows the state that the URL describes. */
   async openLocation() {
     const fragment = location.hash;
+    this.#isLocationPending = true;
     try {
       const { hasView, unknownNames, ...state } = await decodeState(fragment, this.#state.streams);
       if (fragment !== location.hash) return;
@@ -101,6 +104,7 @@ export class Explorer {
     const previousIds = listIds(this.#state.streams).join();
     this.#state = { ...this.#state, ...change };
     this.#actionError = "";
+    this.#isLocationPending = false;
     if (!replacesHistoryEntry && encodeState(this.#state) !== location.hash) history.pushState(null, "", encodeState(this.#state));
     if (listIds(this.#state.streams).join() !== previousIds) this.#rebuildPanels();
     this.#scheduleLoad(replacesHistoryEntry ? GESTURE_DELAY_MS : 0);
@@ -142,8 +146,10 @@ export class Explorer {
   /** Shows all points if a live view has none, as for streams that were imported. */
   async #revealData() {
     const { streams, view, isLive } = this.#state;
-    const latest = isLive ? (await fetchTimes("latest", streams)).at(-1) : undefined;
-    if (latest !== undefined && latest < view.start && this.#state.isLive) await this.#showAll(true);
+    if (!isLive || streams.length === 0) return;
+    const times = await fetchTimes("nearest", streams, { time: view.end, direction: "closest" });
+    const isNear = times.some((time) => time >= view.start && time < view.end + getSpan(view));
+    if (times.length > 0 && !isNear && this.#state.isLive) await this.#showAll(true);
   }
 
   async #showAll(replacesHistoryEntry = false) {
@@ -193,6 +199,7 @@ export class Explorer {
 
   /** @param {number} delayMs */
   #scheduleLoad(delayMs) {
+    if (this.#isLocationPending) return;
     this.#request.abort();
     clearTimeout(this.#timer);
     getElement("explorer").ariaBusy = "true";
@@ -201,7 +208,7 @@ export class Explorer {
 
   async #load() {
     const element = getElement("explorer");
-    if (element.hidden || document.hidden) return;
+    if (element.hidden || document.hidden || this.#isLocationPending) return;
     // Browsers limit the rate of history changes, so a gesture makes them only here.
     const fragment = encodeState(this.#state);
     getElement("explorer-tab").setAttribute("href", fragment);

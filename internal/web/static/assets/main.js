@@ -1,6 +1,6 @@
 // The frame of the page: tabs, the health indicator and the token dialog.
 
-import { ApiError, describeError, fetchJson, setToken, getToken } from "./api.js";
+import { ApiError, describeError, fetchJson, getToken, setToken } from "./api.js";
 import { describeHealth, renderCluster } from "./cluster.js";
 import { getDialog, getElement, getInput, setMessage } from "./dom.js";
 import { Explorer } from "./explorer.js";

@@ -95,7 +95,8 @@ export class Panel {
         { ...axis, size: 26, incrs: () => [Number(getSpan(this.#view))], space: 1,
           splits: (plot) => getTicks(plot).map(({ time }) => Number(time - this.#view.start)),
           values: (plot, offsets) => getTicks(plot).map(({ label }, index) => (isLabelCut(plot, offsets[index], label) ? "" : label)) },
-        { ...axis, size: 60, space: 28, label: unit, labelSize: 20, labelFont: `600 ${AXIS_FONT}`, values: (_, ticks) => formatValueTicks(ticks) },
+        { ...axis, size: 66, space: 28, label: unit, labelSize: 20, labelFont: `600 ${AXIS_FONT}`,
+          values: (_, ticks) => (this.#columns.some(([offsets]) => offsets.length) ? formatValueTicks(ticks) : []) },
       ],
       // Each stream has three series: minimum, mean and maximum. The band's outline keeps a short spike visible.
       series: [{}, ...this.#lines.flatMap(({ color }) => {
