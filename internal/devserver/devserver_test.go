@@ -15,6 +15,7 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
+	"github.com/phasordb/phasordb/internal/security"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -53,7 +54,7 @@ func TestURLServesTheDemoAndWritesWhileOneNodeRemains(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	ready, result := make(chan string, 1), make(chan error, 1)
 	go func() {
-		result <- Run(ctx, Options{Cluster: config, Demo: true, OnReady: func(url string) { ready <- url }})
+		result <- Run(ctx, Options{Cluster: config, Demo: true, OnReady: func(url string, _ security.LocalCredentials) { ready <- url }})
 		close(ready)
 	}()
 	defer func() {
