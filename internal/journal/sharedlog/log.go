@@ -179,7 +179,7 @@ func (l *Log) Trim(now time.Time) (err error) {
 		if file.liveCount > 0 {
 			return false
 		}
-		if file.idleSince.IsZero() {
+		if file.idleSince.IsZero() || now.Before(file.idleSince) {
 			file.idleSince = now
 		}
 		if spareBytes += file.size; spareBytes <= l.config.MaxSpareBytes && now.Sub(file.idleSince) < spareLifetime {

@@ -22,13 +22,13 @@ const (
 // may run at a time.
 func (s *Store) Maintain(now time.Time) error {
 	coverageError := s.computeCoverage()
-	freed, removed, repairCount := s.freeReleased()
+	freed, removed, version := s.freeReleased()
 	if freed != nil {
 		if err := publishDurably(s.directory, freedName, freed); err != nil {
 			return err
 		}
 		s.mutex.Lock()
-		s.durableRepairCount = repairCount
+		s.durableFreedVersion = version
 		s.mutex.Unlock()
 	}
 	for _, stored := range removed {
@@ -69,8 +69,8 @@ func (s *Store) computeCoverage() (failure error) {
 
 // freeReleased applies the release rule. It returns the new contents of the
 // file of freed spans, or nil, the segments to delete once that is durable, and
-// the number of repairs that it includes.
-func (s *Store) freeReleased() (freed []byte, removed []*storedSegment, repairCount int64) {
+// its version.
+func (s *Store) freeReleased() (freed []byte, removed []*storedSegment, version int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var spans pb.FreedSpans
@@ -86,11 +86,11 @@ func (s *Store) freeReleased() (freed []byte, removed []*storedSegment, repairCo
 		}
 		spans.Journals = append(spans.Journals, &pb.JournalFact{Journal: uint64(j.id), Freed: j.freed.ToMessages()})
 	}
-	if s.isFreedStale {
+	if s.freedVersion != s.durableFreedVersion {
 		freed = segment.EncodeEnvelope(freedMagic, &spans)
 	}
-	removed, s.removed, s.isFreedStale = s.removed, nil, false
-	return freed, removed, s.freedRepairCount
+	removed, s.removed = s.removed, nil
+	return freed, removed, s.freedVersion
 }
 
 func (s *Store) deleteSegment(stored *storedSegment) error {

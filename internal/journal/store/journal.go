@@ -143,7 +143,7 @@ func (s *Store) addFreed(j *journal, freed span.Span) {
 	j.freed.Add(freed)
 	j.known.Add(freed)
 	j.commit = max(j.commit, freed.Last)
-	s.isFreedStale = true
+	s.freedVersion++
 	start, _ := j.searchSegments(freed.First)
 	end, _ := j.searchSegments(freed.Last + 1)
 	s.removeSegments(j, start, end)

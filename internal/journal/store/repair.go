@@ -118,7 +118,6 @@ func (s *Store) repairFreed(j *journal, spans []*pb.Span) {
 	for _, message := range spans {
 		if held, ok := j.freed.Find(message.First); !ok || held.Last < message.Last {
 			s.addFreed(j, span.FromMessage(message))
-			s.freedRepairCount++
 		}
 	}
 }

@@ -53,10 +53,9 @@ type Store struct {
 	journals map[cluster.JournalID]*journal
 	queue    []queuedRecord
 	// removed holds the segments whose bytes await deletion.
-	removed      []*storedSegment
-	isFreedStale bool
-	// Of the freed spans that came from peers, the first durableRepairCount are on disk.
-	freedRepairCount, durableRepairCount int64
+	removed []*storedSegment
+	// freedVersion counts the changes of the freed spans. The disk has durableFreedVersion.
+	freedVersion, durableFreedVersion int64
 
 	scrubCount int64
 	usedBytes  int64
@@ -133,7 +132,7 @@ func (s *Store) getUsage() *pb.JournalUsage {
 func (s *Store) IsCaughtUp() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.durableRepairCount == s.freedRepairCount &&
+	return s.durableFreedVersion == s.freedVersion &&
 		!slices.ContainsFunc(s.listJournals(), func(j *journal) bool { return j.abstains || len(j.getMissing()) > 0 })
 }
 
