@@ -1,0 +1,127 @@
+package configstore
+
+import (
+	"net/url"
+	"slices"
+	"testing"
+
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+)
+
+type testStore struct {
+	*Store
+	t *testing.T
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// startTestStore returns a real etcd with the journals 1 and 2. Journal 1 owns every range.
+func startTestStore(t *testing.T, rangeCount int) testStore {
+	settings, loopback := embed.NewConfig(), []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	settings.Dir, settings.LogLevel, settings.UnsafeNoFsync = t.TempDir(), "fatal", true
+	settings.ListenClientUrls, settings.AdvertiseClientUrls, settings.ListenPeerUrls, settings.AdvertisePeerUrls = loopback, loopback, loopback, loopback
+	settings.InitialCluster, settings.EnableGRPCGateway = settings.InitialClusterFromName(settings.Name), false
+	settings.TickMs, settings.ElectionMs = 10, 100
+	member, err := embed.StartEtcd(settings)
+	requireNoError(t, err)
+	t.Cleanup(member.Close)
+	store, err := Dial([]string{member.Clients[0].Addr().String()}, nil)
+	requireNoError(t, err)
+	t.Cleanup(store.Close)
+	requireNoError(t, store.CreateCluster(t.Context(), rangeCount))
+	requireNoError(t, store.Load(t.Context()))
+	s := testStore{store, t}
+	steps := []cluster.Step{{Journal: &cluster.Journal{ID: 1}}, {Journal: &cluster.Journal{ID: 2}}}
+	for _, r := range s.Snapshot().Ranges {
+		steps = append(steps, cluster.Step{Range: r.Transfer(1, 0)})
+	}
+	requireNoError(t, s.Commit(t.Context(), s.Snapshot(), steps))
+	return s
+}
+
+func (s testStore) update(decisions ...cluster.Decision) {
+	s.t.Helper()
+	for _, decide := range decisions {
+		_, err := s.Update(s.t.Context(), decide)
+		requireNoError(s.t, err)
+	}
+}
+
+func (s testStore) makeFlush(sequence uint64) cluster.Decision {
+	return cluster.CommitFlushes(1, []cluster.Flush{{Base: s.Snapshot().Ranges[0], Sequence: sequence}})
+}
+
+func (s testStore) makeHandOff(target cluster.JournalID) cluster.Decision {
+	return cluster.HandOff(1, 9, []cluster.Move{{RangeEpoch: cluster.RangeEpoch{Epoch: s.Snapshot().Ranges[0].Epoch}, Target: target}})
+}
+
+// requireRefusedAfter decides now, runs overtake, and then commits the stale steps.
+func (s testStore) requireRefusedAfter(decide cluster.Decision, overtake ...cluster.Decision) {
+	s.t.Helper()
+	state := s.Snapshot()
+	steps, err := decide(state)
+	if err != nil || len(steps) == 0 {
+		s.t.Fatalf("steps=%v err=%v, expected a step", steps, err)
+	}
+	s.update(overtake...)
+	s.requireRefused(state, steps)
+}
+
+func (s testStore) requireRefused(state *cluster.State, steps []cluster.Step) {
+	s.t.Helper()
+	expected := s.Snapshot().Revision
+	requireNoError(s.t, s.Commit(s.t.Context(), state, steps))
+	if actual := s.Snapshot().Revision; actual != expected {
+		s.t.Fatalf("revision=%d after a stale transaction, expected %d", actual, expected)
+	}
+}
+
+func TestDelayedTransactionIsRefused(t *testing.T) {
+	for name, run := range map[string]func(testStore){
+		"flush after a later flush with the same root": func(s testStore) { s.requireRefusedAfter(s.makeFlush(3), s.makeFlush(5)) },
+		"flush after a transfer":                       func(s testStore) { s.requireRefusedAfter(s.makeFlush(3), s.makeHandOff(2)) },
+		"flush after the seal of its node":             func(s testStore) { s.requireRefusedAfter(s.makeFlush(3), cluster.BeginSeal(1)) },
+		"transfer after a flush in the same epoch":     func(s testStore) { s.requireRefusedAfter(s.makeHandOff(2), s.makeFlush(5)) },
+		"transfer after the seal of its target":        func(s testStore) { s.requireRefusedAfter(s.makeHandOff(2), cluster.BeginSeal(2)) },
+		"handoff after it was aborted":                 func(s testStore) { s.requireRefusedAfter(s.makeHandOff(2), s.makeHandOff(1)) },
+		"end after that of a competing sealer": func(s testStore) {
+			s.update(cluster.BeginSeal(1))
+			s.requireRefusedAfter(cluster.DecideEnd(1, 4), cluster.DecideEnd(1, 5))
+		},
+		"creation of a journal after its deletion": func(s testStore) {
+			state, creation := s.Snapshot(), []cluster.Step{{Journal: &cluster.Journal{ID: 3}}}
+			requireNoError(s.t, s.Commit(s.t.Context(), state, creation))
+			s.update(cluster.BeginSeal(3), cluster.DecideEnd(3, 0), cluster.DeleteReleasedJournals)
+			s.requireRefused(state, creation)
+			requireNoError(s.t, s.Commit(s.t.Context(), s.Snapshot(), []cluster.Step{{Journal: &cluster.Journal{ID: 4}}}))
+			if !s.Snapshot().IsOpen(4) {
+				s.t.Fatal("journal 4 is absent, expected a creation on the current state to commit")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) { run(startTestStore(t, 1)) })
+	}
+}
+
+func TestStepsBeyondOneTransactionAreSplitAndMirroredAsStored(t *testing.T) {
+	s := startTestStore(t, 3*maxTransactionComparisons)
+	var moves []cluster.Move
+	for _, r := range s.Snapshot().Ranges {
+		moves = append(moves, cluster.Move{RangeEpoch: cluster.RangeEpoch{Range: r.Index, Epoch: 1}, Target: 2})
+	}
+	s.update(cluster.HandOff(1, 9, moves))
+	stored, err := s.ReadState(t.Context())
+	requireNoError(t, err)
+	for index, r := range stored.Ranges {
+		if r.Owner != 2 || !slices.Equal(r.Pending, []cluster.Slice{{Journal: 1, Epoch: 1, End: 9}}) || r.Revision != s.Snapshot().Ranges[index].Revision {
+			t.Fatalf("range=%+v with the mirror %+v, expected the same range of owner 2", r, s.Snapshot().Ranges[index])
+		}
+	}
+}

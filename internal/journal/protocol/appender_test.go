@@ -1,0 +1,171 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+type testAppender struct {
+	*Appender
+	t         *testing.T
+	layout    *record.Layout
+	records   []*pb.Record
+	completed []string
+}
+
+func makeLayout(columnCount int) *record.Layout {
+	return record.NewLayout(slices.Repeat([]*pb.Column{{Stream: &pb.Stream{Id: make([]byte, 16)}, Epoch: 1}}, columnCount))
+}
+
+func newTestAppender(t *testing.T, groupSize int) *testAppender {
+	a := &testAppender{t: t, layout: makeLayout(1)}
+	a.Appender = NewAppender(groupSize, MaxSegmentBytes, func(request *pb.AppendRequest) {
+		if request.Record != nil {
+			a.records = append(a.records, request.Record)
+		}
+	})
+	return a
+}
+
+func (a *testAppender) write(name string) {
+	a.Append([]Entry{{a.layout, &pb.Mutation{Kind: pb.Mutation_KIND_DELETE_STREAM}}}, func() { a.completed = append(a.completed, name) })
+}
+
+func (a *testAppender) respond(response *pb.AppendResponse, members ...int) {
+	for _, member := range members {
+		for _, completion := range a.Receive(member, response, nil) {
+			completion()
+		}
+	}
+}
+
+func (a *testAppender) requireCompleted(expected ...string) {
+	a.t.Helper()
+	if !slices.Equal(a.completed, expected) {
+		a.t.Fatalf("completed=%v, expected %v", a.completed, expected)
+	}
+}
+
+func TestWriteCompletesAtAMajority(t *testing.T) {
+	for groupSize, majority := range map[int]int{1: 1, 3: 2, 5: 3} {
+		a := newTestAppender(t, groupSize)
+		a.write("first")
+		for member := range majority {
+			a.requireCompleted()
+			a.respond(&pb.AppendResponse{Durable: 1}, member, member)
+		}
+		a.requireCompleted("first")
+	}
+}
+
+func TestWritesDuringARoundTripShareARecordThatCarriesTheCommitIndex(t *testing.T) {
+	a := newTestAppender(t, 3)
+	a.write("first")
+	a.write("second")
+	a.write("third")
+	a.respond(&pb.AppendResponse{Durable: 1}, 0, 1)
+	if len(a.records) != 2 || a.records[1].Commit != 1 {
+		t.Fatalf("records=%v, expected a second one with Commit=1", a.records)
+	}
+	a.respond(&pb.AppendResponse{Durable: 2}, 1, 2)
+	a.requireCompleted("first", "second", "third")
+}
+
+func TestReconnectDiscardsAcknowledgementsNamesTheCommitIndexAndResendsTheRest(t *testing.T) {
+	a := newTestAppender(t, 3)
+	a.write("first")
+	a.write("second")
+	a.respond(&pb.AppendResponse{Durable: 1}, 0, 1)
+	a.respond(&pb.AppendResponse{Durable: 2}, 0)
+	requests := a.Connect(&pb.AppendRequest_Open{Member: 0})
+	if requests[0].Open.Commit != 1 || requests[len(requests)-1].Record != a.records[1] {
+		t.Fatalf("requests=%v, expected Commit=1 and then record 2", requests)
+	}
+	a.respond(&pb.AppendResponse{Durable: 2}, 1)
+	a.requireCompleted("first")
+	a.respond(&pb.AppendResponse{Durable: 2}, 0)
+	a.requireCompleted("first", "second")
+}
+
+// A flush and a handoff take their position from CloseSegment.
+func TestClosedSegmentIncludesExactlyTheEarlierWrites(t *testing.T) {
+	a := newTestAppender(t, 1)
+	a.write("in flight")
+	a.write("pending")
+	var end uint64
+	a.CloseSegment(func(last uint64) { end, a.completed = last, append(a.completed, "close") })
+	a.write("later")
+	a.respond(&pb.AppendResponse{Durable: 2}, 0)
+	a.requireCompleted("in flight", "pending", "close")
+	var body pb.RecordBody
+	if err := body.UnmarshalVT(a.records[2].Body); err != nil || end != 2 || !a.records[1].ClosesSegment || a.records[2].Segment != 3 || len(body.Layouts) != 1 {
+		t.Fatalf("end=%d records=%v err=%v, expected a new segment at record 3 that defines its layout again", end, a.records, err)
+	}
+}
+
+func TestLayoutDefinitionsCountTowardTheRecordSize(t *testing.T) {
+	a := newTestAppender(t, 3)
+	for range 20 {
+		a.layout = makeLayout(1 << 13)
+		a.write("deletion")
+	}
+	a.CloseSegment(func(uint64) {})
+	for _, sent := range a.records {
+		if len(sent.Body) > 2*fullRecordBytes {
+			t.Fatalf("record %d has %d bytes, expected at most %d", sent.Sequence, len(sent.Body), 2*fullRecordBytes)
+		}
+	}
+}
+
+func TestReadBarrierNeedsAMajorityInARoundThatBeganAfterTheRequest(t *testing.T) {
+	a := newTestAppender(t, 3)
+	first := a.RequestRound()
+	second, third := a.RequestRound(), a.RequestRound()
+	if second <= first || third != second {
+		t.Fatalf("rounds are %d, %d and %d, expected the later requests to share a new round", first, second, third)
+	}
+	for _, step := range []struct {
+		member          int
+		round, expected uint64
+	}{{0, first, 0}, {1, first, first}, {2, second, first}, {0, second, second}} {
+		if a.respond(&pb.AppendResponse{Round: step.round}, step.member); a.ConfirmedRound() != step.expected {
+			t.Fatalf("ConfirmedRound=%d after %+v", a.ConfirmedRound(), step)
+		}
+	}
+}
+
+func TestAdmissionFollowsTheEmptiestMajority(t *testing.T) {
+	a := newTestAppender(t, 3)
+	report := func(usedBytes int64, member int) {
+		a.respond(&pb.AppendResponse{Usage: &pb.JournalUsage{UsedBytes: usedBytes, QuotaBytes: 1000, WriterCount: 2}}, member)
+	}
+	requireAdmission := func(size int64, expected Admission) {
+		t.Helper()
+		if actual := a.Admit(size); actual != expected {
+			t.Fatalf("Admit(%d)=%d, expected %d", size, actual, expected)
+		}
+	}
+	report(0, 0)
+	requireAdmission(1, NoMajority)
+	report(1000, 1)
+	requireAdmission(1, QuotaFull)
+	report(0, 2)
+	requireAdmission(5000, Admit)
+	a.write("first")
+	requireAdmission(100, Admit)
+	requireAdmission(500, WindowFull)
+}
+
+func TestFlushIsNeededAboveAFairShareOfHalfTheQuota(t *testing.T) {
+	for _, test := range []struct {
+		usedBytes, unflushedBytes int64
+		expected                  bool
+	}{{499, 499, false}, {500, 99, false}, {500, 100, true}, {800, 1, true}} {
+		if actual := IsFlushNeeded(&pb.JournalUsage{UsedBytes: test.usedBytes, QuotaBytes: 1000, WriterCount: 5}, test.unflushedBytes); actual != test.expected {
+			t.Errorf("IsFlushNeeded=%t for %+v", actual, test)
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package sharedlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/vfs/memfs"
+)
+
+// openLog follows a power loss, and returns the journal ID of each entry.
+func openLog(t *testing.T, disk *memfs.Disk, fileBytes int64) (log *Log, ids []uint64) {
+	t.Helper()
+	random := rand.New(rand.NewPCG(uint64(disk.OperationCount()), 0))
+	disk.Crash(random)
+	directory, err := disk.Open()
+	if err == nil {
+		log, err = Open(directory, Config{FileBytes: fileBytes, MaxSpareBytes: 1 << 20, Random: random}, func(fact *pb.JournalFact, _ *File) bool {
+			ids = append(ids, fact.Journal)
+			return true
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return log, ids
+}
+
+func appendIDs(t *testing.T, log *Log, ids ...uint64) *File {
+	t.Helper()
+	var facts []*pb.JournalFact
+	for _, id := range ids {
+		facts = append(facts, &pb.JournalFact{Journal: id})
+	}
+	file, err := log.Append(facts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return file
+}
+
+func TestReusedFileShowsNoEntryOfItsEarlierUse(t *testing.T) {
+	disk := memfs.New()
+	log, _ := openLog(t, disk, 1)
+	released := appendIDs(t, log, 1, 2, 3)
+	appendIDs(t, log, 4)
+	log.Release(released, released, released)
+	if reused := appendIDs(t, log, 5); reused != released {
+		t.Fatalf("appended to %s, expected the released file %s", reused.name, released.name)
+	}
+	if _, actual := openLog(t, disk, 1); !slices.Equal(actual, []uint64{5, 4}) {
+		t.Fatalf("ids=%v, expected [5 4]", actual)
+	}
+}
+
+func TestTrimDeletesOnlyFilesThatStayWithoutLiveEntries(t *testing.T) {
+	disk := memfs.New()
+	log, _ := openLog(t, disk, 1)
+	partlyLive := appendIDs(t, log, 1, 2)
+	log.Release(partlyLive, appendIDs(t, log, 3))
+	// The clock steps backward after the first call.
+	offsets := []time.Duration{time.Hour, 0, spareLifetime}
+	for position, expected := range []int64{log.SizeBytes(), log.SizeBytes(), partlyLive.size} {
+		if err := log.Trim(time.Unix(1, 0).Add(offsets[position])); err != nil || disk.UsedBytes() != expected {
+			t.Fatalf("call %d left %d bytes with err=%v, expected %d", position, disk.UsedBytes(), err, expected)
+		}
+	}
+}
+
+func encodeFile(ids ...uint64) []byte {
+	const salt = 0x0123456789abcdef
+	file := appendFileHeader(nil, salt)
+	for _, id := range ids {
+		file = appendEntry(file, salt, &pb.JournalFact{Journal: id})
+	}
+	return file
+}
+
+func TestFlippedBitLosesOnlyItsOwnEntry(t *testing.T) {
+	file := encodeFile(1, 2, 3)
+	intact, _ := scanEntries(slices.Clone(file))
+	entryBytes := (len(file) - fileHeaderBytes) / len(intact)
+	for bit := range 8 * len(file) {
+		var expected [][]byte
+		if offset := bit/8 - fileHeaderBytes; offset >= 0 {
+			expected = slices.Delete(slices.Clone(intact), offset/entryBytes, offset/entryBytes+1)
+		}
+		damaged := slices.Clone(file)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if actual, err := scanEntries(damaged); err != nil || !slices.EqualFunc(actual, expected, bytes.Equal) {
+			t.Fatalf("bit=%d gives payloads=%x err=%v, expected %x", bit, actual, err, expected)
+		}
+	}
+}
+
+func TestOtherFormatVersionIsAnError(t *testing.T) {
+	file := encodeFile(1)
+	file[4]++
+	binary.LittleEndian.PutUint32(file[16:], crc32.Checksum(file[:16], castagnoli))
+	if payloads, err := scanEntries(file); err == nil {
+		t.Fatalf("payloads=%x, expected an error", payloads)
+	}
+}
+
+// FuzzScanEntries puts arbitrary bytes between two intact entries.
+func FuzzScanEntries(f *testing.F) {
+	f.Add([]byte{})
+	f.Add(encodeFile(9)[fileHeaderBytes:])
+	f.Add(encodeFile(9))
+	f.Fuzz(func(t *testing.T, damage []byte) {
+		_, _ = scanEntries(damage)
+		first, last := encodeFile(1), encodeFile(2)[fileHeaderBytes:]
+		payloads, err := scanEntries(slices.Concat(first, damage, make([]byte, entryHeaderBytes), last))
+		if err != nil || len(payloads) < 2 || !bytes.HasSuffix(first, payloads[0]) || !bytes.HasSuffix(last, payloads[len(payloads)-1]) {
+			t.Fatalf("payloads=%x err=%v, expected both intact entries", payloads, err)
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package store_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/vfs/memfs"
+	"github.com/phasordb/phasordb/series"
+)
+
+func (r *replica) requireSegments(expectedFirsts ...string) {
+	r.fixture.t.Helper()
+	var expected []string
+	for _, first := range expectedFirsts {
+		expected = append(expected, "segment-"+journalID.String()+"-"+first)
+	}
+	if r.maintain(); !slices.Equal(r.listFiles("segment-"), expected) {
+		r.fixture.t.Fatalf("files=%v, expected the segments %v", r.listFiles(""), expected)
+	}
+}
+
+func (r *replica) requireNoUsage() {
+	r.fixture.t.Helper()
+	if r.requireSegments(); r.GetStatus().Usage.UsedBytes != 0 || len(r.listFiles("log-")) != 0 {
+		r.fixture.t.Fatalf("status=%v files=%v, expected no usage and no log", r.GetStatus(), r.listFiles(""))
+	}
+}
+
+func TestSegmentsAreFreedInAnyOrderOnceEveryCoveredRangeReleasesThem(t *testing.T) {
+	f, replicas := newFixture(t, 1)
+	r := replicas[0]
+	r.appendCommitted(f.makeRecord(true, 0, 1), f.makeRecord(true, 0), f.makeRecord(true, 0), f.makeRecord(true))
+	r.requireSegments("1", "2", "3")
+	f.release(0, 2)
+	r.requireSegments("1", "3")
+	if pins := r.GetStatus().Journals[0].Pins; len(pins) != 2 || pins[0].Range != 1 || pins[1].Range != 0 {
+		t.Fatalf("pins=%v, expected range 1 and then range 0", pins)
+	}
+	r.restart()
+	r.requireTimes(1, 1, 4, 1)
+	r.requireTimes(0, 3, 4, 3)
+	f.release(0, 4)
+	f.release(1, 4)
+	r.requireNoUsage()
+}
+
+func TestUncommittedOrOpenSegmentIsNotFreed(t *testing.T) {
+	f, replicas := newFixture(t, 1)
+	r := replicas[0]
+	r.append(f.makeRecord(false), f.makeRecord(true))
+	r.maintain()
+	if reply := r.seal(); reply.Commit != 1 || len(reply.Tail) != 1 {
+		t.Fatalf("reply=%v, expected Commit=1 and record 2 as the tail", reply)
+	}
+}
+
+func TestSegmentThatIsFreedDuringItsRewriteLeavesNoFile(t *testing.T) {
+	f, replicas := newFixture(t, 1)
+	r := replicas[0]
+	r.appendCommitted(f.makeRecord(true, 0))
+	r.disk.InjectErrors(func(operation memfs.Operation) error {
+		if operation.Method == "Rename" && f.state.Journals[journalID] != nil {
+			f.changeState(func(state *cluster.State) { delete(state.Journals, journalID) })
+		}
+		return nil
+	})
+	r.requireNoUsage()
+}
+
+func TestFilesOfAJournalThatWasDeletedDuringDowntimeAreReclaimed(t *testing.T) {
+	f, replicas := newFixture(t, 1)
+	r := replicas[0]
+	r.appendCommitted(f.makeRecord(true, 0), f.makeRecord(false, 0))
+	r.requireSegments("1")
+	f.changeState(func(state *cluster.State) { delete(state.Journals, journalID) })
+	r.restart()
+	r.requireNoUsage()
+}
+
+func TestFullReplicaRefusesOnlyNewMutations(t *testing.T) {
+	f, replicas := newFixture(t, 1)
+	r := replicas[0]
+	r.append(f.makeRecord(false, 0))
+	r.disk.SetCapacity(1 << 20) // Less than the reserve.
+	if r.maintain(); r.GetStatus().Usage.QuotaBytes != 0 {
+		t.Fatalf("usage=%v, expected no quota", r.GetStatus().Usage)
+	}
+	r.append(f.makeRecord(true))
+	refused := f.makeRecord(false, 0)
+	if err := r.queue(refused); !series.HasCode(err, series.CodeJournalFull) {
+		t.Fatalf("err=%v, expected code %s", err, series.CodeJournalFull)
+	}
+	requireEnd(t, 2, r.seal())
+	requireNoError(t, r.StoreTail(&pb.StoreTailRequest{Journal: uint64(journalID), Revision: journalRevision, Records: []*pb.Record{refused}}))
+	f.setJournalState(cluster.Sealed, 3)
+	r.requireTimes(0, 1, 3, 1, 3)
+	f.release(0, 3)
+	r.requireNoUsage()
+}

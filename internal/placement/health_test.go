@@ -1,0 +1,97 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+const observationInterval = 500 * time.Millisecond
+
+// testMonitor observes three nodes with one range each.
+type testMonitor struct {
+	HealthMonitor
+	state    *cluster.State
+	statuses map[cluster.JournalID]*pb.NodeStatus
+	now      time.Time
+}
+
+func newTestMonitor() *testMonitor {
+	return &testMonitor{state: makeState(3, 1), statuses: map[cluster.JournalID]*pb.NodeStatus{1: {}, 2: {}, 3: {}}, now: time.Unix(1, 0)}
+}
+
+// observeFor returns at the first diagnosis that calls for an action.
+func (m *testMonitor) observeFor(duration time.Duration) (diagnosis Diagnosis, elapsed time.Duration) {
+	for ; elapsed < duration; elapsed += observationInterval {
+		m.now = m.now.Add(observationInterval)
+		if diagnosis = m.Observe(m.now, m.state, m.statuses); len(diagnosis.Failed)+len(diagnosis.SlowReplays) > 0 {
+			break
+		}
+	}
+	return diagnosis, elapsed
+}
+
+func (m *testMonitor) startReplay(rangeIndexes ...int) {
+	for _, index := range rangeIndexes {
+		m.state.Ranges[index] = m.state.Ranges[index].Transfer(m.state.Ranges[index].Owner, 9)
+		m.state.Ranges[index].Revision, m.statuses[m.state.Ranges[index].Owner].Revision = 1, 1
+	}
+}
+
+func TestOutlierIsSealedAfterItsTimeout(t *testing.T) {
+	for name, test := range map[string]struct {
+		breakNode func(*testMonitor)
+		timeout   time.Duration
+	}{
+		"unreachable":             {func(m *testMonitor) { delete(m.statuses, 1) }, unresponsiveTimeout},
+		"behind the config store": {func(m *testMonitor) { m.state.Ranges[0].Revision = 5 }, unresponsiveTimeout},
+		"cannot flush":            {func(m *testMonitor) { m.statuses[1].FlushFailingMs, m.statuses[2].FlushCount = 1, 1 }, flushFailureTimeout},
+	} {
+		m := newTestMonitor()
+		test.breakNode(m)
+		if diagnosis, elapsed := m.observeFor(time.Minute); len(diagnosis.Failed) != 1 || diagnosis.Failed[1] == "" || elapsed != test.timeout+observationInterval {
+			t.Errorf("%s: diagnosis=%+v after %v, expected journal 1 to fail after %v", name, diagnosis, elapsed, test.timeout)
+		}
+	}
+}
+
+func TestCommonFailureIsBlamedOnNoNode(t *testing.T) {
+	for name, breakCluster := range map[string]func(*testMonitor){
+		"the observer is cut off": func(m *testMonitor) { m.statuses = map[cluster.JournalID]*pb.NodeStatus{1: {}} },
+		"the object store is down": func(m *testMonitor) {
+			m.startReplay(0, 1)
+			m.statuses[1].FlushFailingMs, m.statuses[2].FlushFailingMs = 1, 1
+		},
+	} {
+		m := newTestMonitor()
+		breakCluster(m)
+		if diagnosis, elapsed := m.observeFor(time.Minute); elapsed < time.Minute {
+			t.Errorf("%s: diagnosis=%+v after %v, expected no action", name, diagnosis, elapsed)
+		}
+	}
+}
+
+func TestReplayThatIsSlowerThanAPeersIsMoved(t *testing.T) {
+	m := newTestMonitor()
+	m.startReplay(0, 1)
+	m.observeFor(time.Second)
+	m.state.Ranges[1] = m.state.Ranges[1].Advance(nil, 9)
+	if diagnosis, elapsed := m.observeFor(time.Minute); len(diagnosis.SlowReplays[1]) != 1 || !diagnosis.Unhealthy[1] || elapsed > minSlowReplay {
+		t.Fatalf("diagnosis=%+v after %v, expected a slow replay of journal 1 within %v", diagnosis, elapsed, minSlowReplay)
+	}
+}
+
+func TestStalledReplayIsMovedWithBackoff(t *testing.T) {
+	for sliceCount := range 3 {
+		m := newTestMonitor()
+		for range sliceCount + 1 {
+			m.startReplay(0)
+		}
+		expected := stalledReplayTimeout*time.Duration(sliceCount+1) + observationInterval
+		if diagnosis, elapsed := m.observeFor(time.Hour); len(diagnosis.SlowReplays[1]) != 1 || elapsed != expected {
+			t.Errorf("diagnosis=%+v after %v, expected a slow replay after %v", diagnosis, elapsed, expected)
+		}
+	}
+}
