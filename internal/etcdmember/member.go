@@ -126,31 +126,26 @@ func newSettings(config Config, policy access.Policy) (*embed.Config, error) {
 	return settings, settings.PeerSelfCert()
 }
 
-// promote returns when the member is a voter and serves clients. It does not
-// wait for the latter first, because a member that receives its own announcement
-// inside a snapshot repeats it only after 5 s.
+// promote returns when the member is a voter and serves clients.
 func promote(ctx context.Context, server *etcdserver.EtcdServer) error {
-	for attempt, isReady := 1, false; ; attempt++ {
-		// A new member does not know that it is a learner until it has applied that entry.
-		if self := server.Cluster().Member(server.MemberID()); self != nil && self.IsLearner {
-			requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
-			_, err := server.PromoteMember(requestContext, uint64(self.ID))
-			if cancel(); attempt%32 == 0 {
-				slog.Warn("the etcd learner is not yet promoted", "error", err)
-			}
-		} else if isReady {
-			slog.Info("the etcd member is a voter", "member", server.MemberID().String())
-			return nil
+	// A new member does not know that it is a learner until it is ready.
+	select {
+	case <-server.ReadyNotify():
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	for attempt := 1; server.IsLearner(); attempt++ {
+		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		_, err := server.PromoteMember(requestContext, uint64(server.MemberID()))
+		if cancel(); attempt%32 == 0 {
+			slog.Warn("the etcd learner is not yet promoted", "error", err)
 		}
 		if !clock.Sleep(ctx, retryDelay) {
 			return context.Cause(ctx)
 		}
-		select {
-		case <-server.ReadyNotify():
-			isReady = true
-		default:
-		}
 	}
+	slog.Info("the etcd member is a voter", "member", server.MemberID().String())
+	return nil
 }
 
 func closeEtcd(member *embed.Etcd) {

@@ -17,6 +17,7 @@ import (
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.uber.org/zap"
 
 	"github.com/phasordb/phasordb/internal/clock"
@@ -35,10 +36,40 @@ func (s *starter) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 			return nil, err
 		}
 		member, err := embed.StartEtcd(settings)
-		if listenError, ok := errors.AsType[*net.OpError](err); err == nil || settings.IsNewCluster() || (ok && listenError.Op == "listen") {
+		if listenError, ok := errors.AsType[*net.OpError](err); settings.IsNewCluster() || (ok && listenError.Op == "listen") {
 			return member, err
 		}
+		if err == nil {
+			if !hasMissedAnnouncement(ctx, member.Server) {
+				return member, nil
+			}
+			member.Server.HardStop() // Close alone would first wait until the member is ready.
+			member.Close()
+			return embed.StartEtcd(settings)
+		}
 		slog.Warn("the etcd member could not join; retrying", "error", err)
+	}
+}
+
+// hasMissedAnnouncement reports whether a joining member received its own
+// announcement inside a snapshot. It would serve no client until it repeats that
+// 5 s later, so a restart is faster, and is safe within one process.
+func hasMissedAnnouncement(ctx context.Context, server *etcdserver.EtcdServer) bool {
+	for isApplied := false; ; {
+		select {
+		case <-server.ReadyNotify():
+			return false
+		case <-server.StopNotify():
+			return false
+		case <-ctx.Done():
+			return false
+		case <-time.After(retryDelay):
+		}
+		if isApplied {
+			return true
+		}
+		self := server.Cluster().Member(server.MemberID())
+		isApplied = self != nil && len(self.ClientURLs) > 0
 	}
 }
 
