@@ -165,7 +165,8 @@ func (r *run) preload(ctx context.Context, node client.Owner, victim workload.Vi
 	if err := r.flushNode(ctx, node); err != nil {
 		return err
 	}
-	r.flushCounts.Store(node.Node, monitor.GetNodeStatus(ctx, r.dialer, node.Address).GetFlushCount())
+	flushCount := monitor.GetNodeStatus(ctx, r.dialer, node.Address).GetFlushCount()
+	r.flushCounts.Store(node.Node, flushCount)
 	return r.load.Preload(ctx, node.Node, victim.Preload, func() bool {
 		if victim.PreloadJournalBytes == 0 {
 			return false
@@ -175,7 +176,8 @@ func (r *run) preload(ctx context.Context, node client.Owner, victim workload.Vi
 		if r.monitor != nil {
 			journalBytes = r.monitor.GetJournalBytes(ctx, cluster.JournalID(status.GetJournal()))
 		}
-		return journalBytes >= int64(victim.PreloadJournalBytes)
+		// A node that has flushed once would do so again before its journal has that size.
+		return journalBytes >= int64(victim.PreloadJournalBytes) || status.GetFlushCount() > flushCount
 	})
 }
 

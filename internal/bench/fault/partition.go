@@ -103,7 +103,7 @@ func listFlows(pid int) (flows []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	sockets, err := fileSystem.NetTCP()
+	sockets, err := fileSystem.NetTCP() //nolint:staticcheck // Netlink is faster, and this runs once for each fault.
 	for _, socket := range sockets {
 		if socket.RemPort != 0 && slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.Inode)) {
 			flows = append(flows, fmt.Sprintf("%d . %d", socket.LocalPort, socket.RemPort))
