@@ -13,19 +13,25 @@ import (
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/history"
 	"github.com/phasordb/phasordb/internal/history/recorder"
+	"github.com/phasordb/phasordb/internal/security"
 )
 
 type historyCommand struct {
 	URL      string        `required:"" help:"The comma-separated URLs of some nodes of a running cluster."`
-	Token    string        `env:"PHASORDB_TOKEN" help:"The bearer token."`
 	Duration time.Duration `default:"1m" help:"The time for which the clients run. Apply the faults during it."`
 	Seed     uint64        `default:"1" help:"The seed of the clients' choices."`
 	MaxStall time.Duration `default:"30s" help:"The longest allowed delay of an operation. Use 0 if the faults include the loss of a majority."`
 	Timeout  time.Duration `default:"2m" help:"The time allowed for the pending operations at the end, and again for the final reads."`
+
+	Credentials security.ClientFlags `embed:""`
 }
 
 func (c *historyCommand) Run(ctx context.Context) error {
-	clients, err := recorder.Start(ctx, recorder.Config{URL: c.URL, Client: client.Options{Token: c.Token}, Seed: c.Seed})
+	tlsConfig, token, err := c.Credentials.Load()
+	if err != nil {
+		return err
+	}
+	clients, err := recorder.Start(ctx, recorder.Config{URL: c.URL, Client: client.Options{TLS: tlsConfig, Token: token}, Seed: c.Seed})
 	if err != nil {
 		return err
 	}
