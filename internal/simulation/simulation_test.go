@@ -16,14 +16,24 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCount = flag.Uint64("seeds", defaultSeedCount, "the number of seeds of TestSeeds")
+	seedCount = flag.Uint64("seeds", getDefaultSeedCount(), "the number of seeds of TestSeeds")
 	isTraced  = flag.Bool("print-trace", false, "print the faults and the changes of the config store")
 )
 
 const (
-	defaultSeedCount = 500
-	maxReportedSeeds = 5
+	// This many seeds reach every kind of event in checkCoverage.
+	coveringSeedCount = 150
+	maxReportedSeeds  = 5
 )
+
+// getDefaultSeedCount is lower under the race detector, which is slow and has
+// little to find in a run without parallelism.
+func getDefaultSeedCount() uint64 {
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return coveringSeedCount
+	}
+	return 1500
+}
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
@@ -62,7 +72,7 @@ func TestSeeds(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%12d %s", totals[name], name)
 	}
-	if *seedCount >= defaultSeedCount {
+	if *seedCount >= coveringSeedCount {
 		checkCoverage(t, totals)
 	}
 }
