@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/phasordb/phasordb/internal/access"
 	"github.com/phasordb/phasordb/internal/acquisition"
 	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/internal/vfs"
@@ -28,6 +29,8 @@ type collectCommand struct {
 	BatchInterval  time.Duration `default:"50ms" help:"The time between two writes of a device."`
 	SilenceTimeout time.Duration `default:"5s" help:"The time without data after which a device is connected again."`
 	MetricsListen  string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at this address."`
+	TokensFile     string        `placeholder:"FILE" help:"Serve the metrics with the certificate of --tls-dir, to the read tokens in this file."`
+	Insecure       bool          `help:"Permit a --metrics-listen other than loopback without TLS and tokens."`
 }
 
 func (c *collectCommand) Run(ctx context.Context) error {
@@ -58,7 +61,7 @@ func (c *collectCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.MetricsListen != "" {
-		listener, err := net.Listen("tcp", c.MetricsListen)
+		listener, policy, err := c.listenForMetrics()
 		if err != nil {
 			return fmt.Errorf("--metrics-listen: %w", err)
 		}
@@ -66,12 +69,26 @@ func (c *collectCommand) Run(ctx context.Context) error {
 		mux := http.NewServeMux()
 		mux.Handle("GET /metrics", promhttp.Handler())
 		go func() {
-			if err := transport.Serve(ctx, listener, mux); err != nil {
+			if err := transport.Serve(ctx, policy.WrapListener(listener), policy.Guard(mux, c.MetricsListen)); err != nil {
 				logger.Error("cannot serve metrics", "error", err)
 			}
 		}()
 	}
 	return collector.Run(ctx)
+}
+
+func (c *collectCommand) listenForMetrics() (listener net.Listener, policy access.Policy, err error) {
+	policy.Insecure = c.Insecure
+	if c.TokensFile != "" {
+		policy, err = access.LoadPolicy(c.Credentials.TLSDir, c.TokensFile, c.Insecure)
+	}
+	if err == nil {
+		err = policy.CheckListenAddress("address", c.MetricsListen)
+	}
+	if err == nil {
+		listener, err = net.Listen("tcp", c.MetricsListen)
+	}
+	return listener, policy, err
 }
 
 // validateURL rejects malformed connection flags without waiting for the

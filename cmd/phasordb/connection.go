@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"strings"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/security"
+	"github.com/phasordb/phasordb/series"
 )
 
 // connectionFlags are the flags of every client command.
@@ -16,9 +19,13 @@ type connectionFlags struct {
 func (f *connectionFlags) connect(ctx context.Context) (*client.Client, error) {
 	tlsConfig, token, err := f.Credentials.Load()
 	if err != nil {
-		return nil, err
+		return nil, series.Errorf(series.CodeInvalid, "%v", err)
 	}
-	return client.Connect(ctx, f.URL, client.Options{TLS: tlsConfig, Token: token})
+	connection, err := client.Connect(ctx, f.URL, client.Options{TLS: tlsConfig, Token: token})
+	if err != nil && strings.HasPrefix(f.URL, "http://") && strings.Contains(err.Error(), "400 Bad Request") {
+		err = fmt.Errorf("%w; a server with TLS needs an https URL", err)
+	}
+	return connection, err
 }
 
 // withClient calls use with a client of the cluster, and closes it afterwards.

@@ -85,6 +85,14 @@ func TestServersRefuseUnsafeSettings(t *testing.T) {
 	checkRefusal(t, "must be used together", append(journal, "--tls-dir", identity.Directory)...)
 	checkRefusal(t, "must be used together", append(journal, "--tokens-file", tokensFile)...)
 	checkRefusal(t, "not db2", append(journal, "--tls-dir", identity.Directory, "--tokens-file", tokensFile, "--advertise", "db2:1")...)
+
+	devicesFile := filepath.Join(directory, "devices.toml")
+	if err := os.WriteFile(devicesFile, []byte("[[device]]\nname = \"pmu\"\nid_code = 1\nlisten = \"127.0.0.1:0\"\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	collect := []string{"collect", devicesFile, "--url", "http://127.0.0.1:0"}
+	checkRefusal(t, "0.0.0.0:0 is not a loopback", append(collect, "--metrics-listen", "0.0.0.0:0")...)
+	checkRefusal(t, "read --token-file", append(collect, "--token-file", filepath.Join(directory, "absent"))...)
 }
 
 func TestSecureCluster(t *testing.T) {
@@ -184,6 +192,7 @@ func TestSecureCluster(t *testing.T) {
 			}
 		}
 		checkRefusal(t, "needs admin", "attest", replica, authorityFlag, "--token", secrets["write"])
+		checkRefusal(t, "needs an https URL", "status", strings.Replace(urlFlag, "https", "http", 1))
 		checkRefusal(t, "has no token", "status", urlFlag, authorityFlag)
 		checkRefusal(t, "unknown authority", "status", urlFlag, "--token", secrets["read"])
 	})

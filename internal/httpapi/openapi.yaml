@@ -8,6 +8,9 @@ info:
     Every query also accepts POST, with its parameters as a form in the body.
 servers:
   - url: /
+security:
+  - {}
+  - token: []
 paths:
   /v1/write:
     post:
@@ -315,9 +318,11 @@ paths:
         '204': {description: Every point is durable.}
         default: {$ref: '#/components/responses/Error'}
 components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: Required by a cluster that uses TLS.}
   responses:
     Error:
-      description: 429 and 503 are retryable. 400, 404, 413 and 500 are not.
+      description: 429 and 503 are retryable. 400, 401, 403, 404, 413 and 500 are not.
       content:
         application/json: {schema: {$ref: '#/components/schemas/Error'}}
   parameters:

@@ -55,7 +55,7 @@ type Authority struct {
 // OpenAuthority loads the authority in directory, or creates one if there is none.
 func OpenAuthority(directory string) (*Authority, error) {
 	certificatePath, keyPath := filepath.Join(directory, AuthorityFileName), filepath.Join(directory, AuthorityKeyFileName)
-	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
+	if isAbsent(certificatePath) && isAbsent(keyPath) {
 		template := newTemplate("PhasorDB cluster authority "+rand.Text()[:8], authorityValidity)
 		template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
 		if err := writePair(template, nil, certificatePath, keyPath); err != nil {
@@ -97,6 +97,11 @@ func (a *Authority) Issue(hosts []string, validity time.Duration) (directory str
 		return "", fmt.Errorf("issue certificate in %s: %w", directory, err)
 	}
 	return directory, nil
+}
+
+func isAbsent(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 func newTemplate(name string, validity time.Duration) *x509.Certificate {

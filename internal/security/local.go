@@ -1,9 +1,6 @@
 package security
 
 import (
-	"errors"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 )
@@ -35,7 +32,7 @@ func OpenLocalCredentials(directory string) (local LocalCredentials, err error) 
 		return local, err
 	}
 	local.TokensFile, local.AdminTokenFile = filepath.Join(directory, "tokens.json"), filepath.Join(directory, "admin.token")
-	if _, err = os.Stat(local.TokensFile); errors.Is(err, fs.ErrNotExist) {
+	if isAbsent(local.TokensFile) {
 		var secret string
 		if secret, err = CreateToken(local.TokensFile, "admin", []Scope{ScopeAdmin}); err == nil {
 			err = replaceFile(local.AdminTokenFile, []byte(secret+"\n"), 0o600)

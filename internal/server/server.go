@@ -12,6 +12,8 @@ import (
 	"net/http/pprof"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/phasordb/phasordb/internal/access"
@@ -106,6 +108,10 @@ func (e *Environment) route(writer http.ResponseWriter, request *http.Request) {
 func (e *Environment) registerOperationalHandlers() {
 	e.Mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
 	e.Mux.Handle("GET /metrics", promhttp.Handler())
+	if identity := e.Policy.Identity; identity != nil {
+		promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "phasordb_certificate_expiry_timestamp_seconds", Help: "The time at which this server's certificate expires."},
+			func() float64 { return float64(identity.Leaf().NotAfter.Unix()) })
+	}
 	e.Mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	e.Mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	e.Mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

@@ -83,9 +83,13 @@ func TestPageOfANode(t *testing.T) {
 		values[2] = math.NaN()
 		writePoints(t, connection, stream, times, values)
 		writePoints(t, connection, series.Named("site/other"), times[:1], values[:1])
+		// This stream has samples within the gaps of the first, in the same plot.
+		neighbor := series.Named("site/neighbor")
+		neighbor.Tags = stream.Tags
+		writePoints(t, connection, neighbor, []int64{firstTime + 13_000*int64(time.Hour), firstTime + 17_000*int64(time.Hour)}, []float64{1, 2})
 
 		page := openTab(t, pageURL)
-		page.waitForText("#search-summary", "^2 streams$")
+		page.waitForText("#search-summary", "^3 streams$")
 		page.enterText("#search", "IMG tag:unit=<b>V</b>")
 		page.waitForText("#search-summary", "^1 stream$")
 		page.click("#search-results input")
@@ -95,6 +99,12 @@ func TestPageOfANode(t *testing.T) {
 		page.waitForText(".readout", `min 0\.25 .* max 99\.25 .* 23,999 points`)
 		page.waitForLine(0.25, true)
 		page.waitForLine(0.5, false)
+		page.enterText("#search", "neighbor")
+		page.waitForText("#search-results .name", "^neighbor$")
+		page.click("#search-results input")
+		page.waitForText(".readout", `\n.* 2 points$`)
+		page.waitForLine(0.47, false)
+		page.click(".legend + .legend button")
 
 		fromX, y := page.locateInPlot(0.45)
 		toX, _ := page.locateInPlot(0.55)
@@ -129,11 +139,12 @@ func TestPageOfANode(t *testing.T) {
 	})
 
 	t.Run("ShowsTheWholeTimeDomainAndUnknownStreams", func(t *testing.T) {
-		writePoints(t, connection, series.Named("limits"), []int64{series.MinTime, -1, series.EndOfTime - 1}, []float64{-math.MaxFloat64, 5e-324, math.MaxFloat64})
+		writePoints(t, connection, series.Named("limits"), []int64{series.MinTime, -1, 0, series.EndOfTime - 1}, []float64{-math.MaxFloat64, 5e-324, 0, math.MaxFloat64})
 		page := openTab(t, pageURL+"/#explorer?stream=limits&stream=absent")
 		page.waitForText("#explorer-error", "do not exist: absent$")
 		page.click("#show-all")
-		page.waitForText(".readout", "3 points$")
+		page.waitForText(".readout", "4 points$")
+		page.waitForLine(0.5, true)
 		page.waitForValue(`document.querySelector("#start").value`, `^1677-09-21 00:12:43\.145224192$`)
 	})
 

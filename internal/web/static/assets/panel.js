@@ -17,6 +17,8 @@ const RIGHT_PADDING_PIXELS = 24;
 const HOVER_PIXELS = 30;
 const MIN_SELECTION_PIXELS = 4;
 const MIN_MARKER_SPACING_PIXELS = 8;
+// In this mode of uPlot.join, a gap extends over the rows that other streams have within it.
+const JOIN_EXPANDS_NULLS = 2;
 const EMPTY_TRACE = createPointTrace({ times: [], values: [] });
 
 /** @typedef {{stream: Stream, color: string}} Line */
@@ -73,7 +75,8 @@ export class Panel {
     this.#traces = this.#lines.map(({ stream }) => traces.get(stream.id) ?? EMPTY_TRACE);
     this.#columns = this.#traces.map((trace) => createPlotColumns(trace, view));
     // The library draws no axes without rows, so one table has the bounds of the view.
-    this.#plot.setData(uPlot.join([[[0, Number(getSpan(view))]], ...this.#columns]));
+    const nullModes = [[], ...this.#columns.map(() => Array(4).fill(JOIN_EXPANDS_NULLS))];
+    this.#plot.setData(uPlot.join([[[0, Number(getSpan(view))]], ...this.#columns], nullModes));
     this.#updateReadouts();
   }
 
@@ -122,7 +125,7 @@ export class Panel {
   }
 
   /**
-   * Marks points that are far apart, and any sample that no line reaches.
+   * Marks points that are far apart, and any line that is too short to see.
    * @param {uPlot} plot
    */
   #drawMarkers(plot) {
@@ -132,10 +135,12 @@ export class Panel {
       const marksAll = !this.#traces[lineIndex].width && offsets.length * MIN_MARKER_SPACING_PIXELS * uPlot.pxRatio < box.width;
       const radius = (marksAll ? 2.5 : 1.5) * uPlot.pxRatio;
       context.fillStyle = this.#lines[lineIndex].color;
+      let lineStart = 0;
       offsets.forEach((offset, row) => {
         const x = plot.valToPos(offset, "x", true);
-        const isConnected = (means[row - 1] ?? means[row + 1] ?? null) !== null;
-        if (means[row] === null || (isConnected && !marksAll) || x < box.left || x > box.left + box.width) return;
+        if ((means[row - 1] ?? null) === null) lineStart = x;
+        const endsShortLine = (means[row + 1] ?? null) === null && x - lineStart < 2 * radius;
+        if (means[row] === null || !(marksAll || endsShortLine) || x < box.left || x > box.left + box.width) return;
         const [bottom, y, top] = [minima, means, maxima].map((values) => plot.valToPos(Number(values[row]), "y", true));
         context.fillRect(x - radius / 2, top, radius, bottom - top);
         context.beginPath();

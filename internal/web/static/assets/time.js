@@ -43,13 +43,17 @@ export function createInterval(start, end) {
 
 /**
  * Returns the part of interval between two fractions, which may be outside [0, 1].
+ * The bounds lose the digits that are far below a pixel.
  * @param {Interval} interval
  * @param {number} from
  * @param {number} to
  */
 export function selectFraction(interval, from, to) {
   const span = Number(getSpan(interval));
-  return createInterval(interval.start + BigInt(Math.round(span * from)), interval.end + BigInt(Math.round(span * (to - 1))));
+  const step = 10n ** BigInt(Math.max(0, Math.floor(Math.log10(span * (to - from) + 1)) - 5));
+  /** @param {number} fraction */
+  const getTime = (fraction) => roundDown(interval.start + BigInt(Math.round(span * fraction)) + step / 2n, step);
+  return createInterval(getTime(from), getTime(to));
 }
 
 /**
