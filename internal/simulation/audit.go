@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/segment"
@@ -11,8 +12,12 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
-// An audit recovers every disk, so it follows only a sample of the acknowledgements.
-const auditProbability = 0.01
+// An audit recovers every disk, so it follows only a sample of the
+// acknowledgements, and half of the slow ones, which a fault has affected.
+const (
+	auditProbability = 0.01
+	slowCommitTime   = 100 * time.Millisecond
+)
 
 // checkFreedSpans compares what a replica has freed with the writes that no root holds.
 func (s *simulation) checkFreedSpans(r *replica) {

@@ -24,11 +24,13 @@ var faults = []fault{
 	{"node crash", func(p *process) *host { return p.crashHost(pick(p, p.nodeHosts), p.drawChance(0.3)) }},
 	{"node pause", func(p *process) *host { return p.pauseHost(pick(p, p.nodeHosts)) }},
 	{"node isolation", (*process).isolateNode},
+	{"fenced node with late responses", (*process).fenceNodeSilently},
 	{"node drain", (*process).drainNode},
 	{"handoff", (*process).handOffRange},
 	{"false suspicion", (*process).suspectNode},
 	{"replica crash", func(p *process) *host { return p.crashHost(pick(p, p.replicaHosts).host, p.drawChance(0.5)) }},
 	{"replica pause", func(p *process) *host { return p.pauseHost(pick(p, p.replicaHosts).host) }},
+	{"slow disks", (*process).slowDisks},
 	{"fault in a disk operation", (*process).armDiskFault},
 	{"empty disk", func(p *process) *host {
 		return p.damageDisk(func(m *replicaHost) { m.disk = memfs.New() })
@@ -154,6 +156,36 @@ func (p *process) isolateNode() *host {
 		}
 	}
 	return h
+}
+
+// fenceNodeSilently seals a node while the responses of its replicas are in
+// flight. They arrive after the takeover, and before the news of the seal.
+func (p *process) fenceNodeSilently() *host {
+	id := pick(p, p.mirror.Ranges).Owner
+	if !p.mirror.IsOpen(id) {
+		return nil
+	}
+	h, duration := p.journals[id].writer, p.drawDowntime()
+	p.blockRoute(route{p.configHost.index, h.index}, duration)
+	for _, machine := range p.replicaHosts {
+		p.blockRoute(route{machine.index, h.index}, duration*3/4)
+	}
+	p.spawn(func() {
+		p.sleep(p.drawDuration(0, duration/4))
+		p.requireNoError(p.update(cluster.BeginSeal(id)))
+	})
+	return h
+}
+
+// slowDisks keeps records on a minority for a long time, while heartbeats continue.
+func (p *process) slowDisks() *host {
+	until := p.now + p.drawDowntime()
+	for _, machine := range p.replicaHosts {
+		if p.drawChance(0.7) {
+			machine.slowUntil = max(machine.slowUntil, until)
+		}
+	}
+	return p.host
 }
 
 func (p *process) drainNode() *host {

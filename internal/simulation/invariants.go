@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 )
@@ -32,6 +33,7 @@ type journaledWrite struct {
 	stream         *stream
 	operation      *operation
 	position       cluster.Position
+	appendedAt     time.Duration
 	isAcknowledged bool
 }
 
@@ -83,7 +85,7 @@ func (s *simulation) checkAcknowledgement(write *journaledWrite) {
 	if !s.isReplayed(write) {
 		s.fail(checkEnd, "journal %v acknowledged position %v of range %d past its end", write.journal, write.position, write.stream.rangeIndex)
 	}
-	if s.drawChance(auditProbability) {
+	if s.drawChance(auditProbability) || (s.now-write.appendedAt > slowCommitTime && s.drawChance(0.5)) {
 		s.auditDisks()
 	}
 }

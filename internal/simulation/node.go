@@ -141,7 +141,7 @@ func (n *node) write(target *stream, op *operation, epoch uint64, generation int
 		return
 	}
 	layout.generation = generation
-	write := &journaledWrite{journal: n.journal.ID, stream: target, operation: op, position: cluster.Position{Epoch: epoch}}
+	write := &journaledWrite{journal: n.journal.ID, stream: target, operation: op, position: cluster.Position{Epoch: epoch}, appendedAt: n.now}
 	n.uncut = append(n.uncut, write)
 	n.appender.Append([]protocol.Entry{{Layout: layout.journaled, Mutation: mutation}}, func() {
 		n.buffers.Apply([]writebuffer.Mutation{{Mutation: mutation, Columns: layout.columns}}, size)

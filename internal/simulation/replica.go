@@ -29,6 +29,7 @@ type replicaHost struct {
 	oldDisk *memfs.Disk
 	// isDamaged is set from a loss of synced data until the replica has caught up.
 	isDamaged bool
+	slowUntil time.Duration
 	// diskFault runs before the disk operation that brings diskFaultCountdown to zero.
 	diskFault          func() error
 	diskFaultCountdown int
@@ -86,6 +87,9 @@ func (r *replica) delayDiskOperation(operation memfs.Operation) error {
 		return nil
 	}
 	r.sleep(r.drawLatency(20*time.Microsecond, 2*time.Millisecond))
+	if operation.Method == "Sync" && r.now < r.machine.slowUntil {
+		r.sleep(r.drawDuration(0, r.machine.slowUntil-r.now))
+	}
 	if r.machine.diskFaultCountdown--; r.machine.diskFaultCountdown == 0 && r.isFaulty {
 		return r.machine.diskFault()
 	}
