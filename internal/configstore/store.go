@@ -30,14 +30,17 @@ const (
 	maxRequestTimeout = 5 * time.Second
 	retryDelay        = 10 * time.Millisecond
 	maxRetryDelay     = 250 * time.Millisecond
+	// A request is blocked after this many failures, which take about 2 s if they are timeouts.
+	blockedAttemptCount = 6
 )
 
 // Store is a connection to the config store, with its mirror.
 type Store struct {
 	// members has one client for each endpoint, so that a paused member can be bypassed.
-	members   []*clientv3.Client
-	preferred atomic.Int32
-	cancel    context.CancelFunc
+	members      []*clientv3.Client
+	preferred    atomic.Int32
+	cancel       context.CancelFunc
+	blockedCount atomic.Int32
 
 	mirrorMutex sync.Mutex
 	current     atomic.Pointer[snapshot]
@@ -96,6 +99,9 @@ func (s *Store) pickMember() int {
 	return preferred
 }
 
+// IsBlocked reports whether a running request has failed repeatedly.
+func (s *Store) IsBlocked() bool { return s.blockedCount.Load() > 0 }
+
 // retry runs an idempotent request until it succeeds or ctx ends.
 func (s *Store) retry(ctx context.Context, operation string, timeout time.Duration, request func(context.Context, *clientv3.Client) error) error {
 	for attempt := 1; ; attempt++ {
@@ -110,6 +116,10 @@ func (s *Store) retry(ctx context.Context, operation string, timeout time.Durati
 			return nil
 		}
 		s.preferred.Store(int32((index + 1) % len(s.members)))
+		if attempt == blockedAttemptCount {
+			s.blockedCount.Add(1)
+			defer s.blockedCount.Add(-1)
+		}
 		if attempt%16 == 0 {
 			slog.Warn("config store request keeps failing", "operation", operation, "attempts", attempt, "error", err)
 		}

@@ -32,6 +32,12 @@ func (c *controller) runMonitor(ctx context.Context) {
 	clock.Repeat(ctx, monitorInterval, func() {
 		state := c.Config.Snapshot()
 		statuses := c.pollNodes(ctx, state)
+		if !c.isLeader.Load() {
+			// Only the leader's lease shows that the config store works, and so that a blocked node is at fault.
+			for _, status := range statuses {
+				status.ConfigStoreBlocked = false
+			}
+		}
 		diagnosis := health.Observe(time.Now(), state, statuses)
 		c.updatePlanner(state, statuses, diagnosis.Unhealthy)
 		for _, journal := range state.Journals {
@@ -100,6 +106,11 @@ func (c *controller) act(ctx context.Context, diagnosis placement.Diagnosis, may
 		handoffs = planner.Rebalance(state)
 	}
 	var group sync.WaitGroup
+	if witness := state.Journals[diagnosis.Witness]; witness != nil {
+		group.Go(func() { // The next status of the node has the outcome.
+			_, _ = transport.NewClient(c.Dialer, witness.Address, pbconnect.NewNodeServiceClient).Flush(ctx, &pb.FlushRequest{})
+		})
+	}
 	for source, moves := range handoffs {
 		if state.IsOpen(source) && len(moves) > 0 {
 			group.Go(func() { c.requestHandOff(ctx, state.Journals[source], moves) })

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,11 +61,34 @@ func startProxy(t *testing.T, storeURL, prefix string) (*faultyProxy, string) {
 	return proxy, store.JoinPath(prefix).String()
 }
 
+// No flush is due, so the controller must find out by itself that the other nodes can reach the store.
+func testSurvivorWithoutObjectStore(t *testing.T, storeURL string) {
+	config := makeConfig(noFlushes)
+	var proxy *faultyProxy
+	proxy, config.ObjectStoreURL = startProxy(t, storeURL, "one-survivor")
+	s := startScenario(t, config)
+	survivor := s.getJournal(node1)
+	// An object's name contains the journal of its writer.
+	proxy.fault.Store(new(requestFault(func(server http.Handler, response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut && strings.Contains(request.URL.Path, survivor.String()) {
+			time.Sleep(2 * time.Second) // The other survivors finish their replay before the first failure.
+			response.WriteHeader(http.StatusForbidden)
+			return
+		}
+		server.ServeHTTP(response, request)
+	})))
+	s.killOwner(node0)
+	s.waitForService()
+	s.waitForTakeover(survivor)
+	s.finish()
+}
+
 func TestTakeoverLosesNothingWhileTheObjectStoreFails(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the test starts server processes")
 	}
 	storeURL := s3test.StartServer(t)
+	t.Run("down-for-one-survivor", func(t *testing.T) { testSurvivorWithoutObjectStore(t, storeURL) })
 	for name, fault := range map[string]requestFault{
 		"down": func(http.Handler, http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
 		"slow": func(server http.Handler, response http.ResponseWriter, request *http.Request) {

@@ -114,7 +114,9 @@ func (s *scenario) describeStatus() string {
 func (s *scenario) runCommand(arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), recoveryTimeout)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, clustertest.Binary(s.t), arguments...).CombinedOutput()
+	command := exec.CommandContext(ctx, clustertest.Binary(s.t), arguments...)
+	command.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0") // The default delays each exit by 1 s.
+	output, err := command.CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("run phasordb %q: %w: %s", arguments, err, output)
 	}

@@ -18,6 +18,7 @@ func (s controlService) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest)
 	}
 	status := &pb.NodeStatus{Journal: uint64(inc.journal.ID), BufferedBytes: inc.buffers.SizeBytes(),
 		UnflushedJournalBytes: inc.flusher.unflushedBytes.Load(), ReplayedBytes: inc.replay.replayedBytes.Load(), FlushCount: inc.flushCount.Load()}
+	status.ConfigStoreBlocked = s.Config.IsBlocked()
 	if duration, err := inc.flushHealth.getFailure(); err != nil {
 		status.FlushFailingMs, status.FlushError = max(duration.Milliseconds(), 1), err.Error()
 	}

@@ -239,8 +239,10 @@ type NodeStatus struct {
 	// recently, which is negative until it has been measured.
 	Ranges          []uint32  `protobuf:"varint,10,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
 	PointsPerSecond []float32 `protobuf:"fixed32,11,rep,packed,name=points_per_second,json=pointsPerSecond,proto3" json:"points_per_second,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A request of the node to the config store has failed repeatedly, and is still being retried.
+	ConfigStoreBlocked bool `protobuf:"varint,12,opt,name=config_store_blocked,json=configStoreBlocked,proto3" json:"config_store_blocked,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -348,6 +350,13 @@ func (x *NodeStatus) GetPointsPerSecond() []float32 {
 		return x.PointsPerSecond
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetConfigStoreBlocked() bool {
+	if x != nil {
+		return x.ConfigStoreBlocked
+	}
+	return false
 }
 
 type FlushRequest struct {
@@ -587,7 +596,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xaa\x03\n" +
+	"\x14GetNodeStatusRequest\"\xdc\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -603,7 +612,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"flushError\x12\x16\n" +
 	"\x06ranges\x18\n" +
 	" \x03(\rR\x06ranges\x12*\n" +
-	"\x11points_per_second\x18\v \x03(\x02R\x0fpointsPerSecond\"\x0e\n" +
+	"\x11points_per_second\x18\v \x03(\x02R\x0fpointsPerSecond\x120\n" +
+	"\x14config_store_blocked\x18\f \x01(\bR\x12configStoreBlocked\"\x0e\n" +
 	"\fFlushRequest\"\x0f\n" +
 	"\rFlushResponse\"\xac\x01\n" +
 	"\x0eHandOffRequest\x12\x16\n" +

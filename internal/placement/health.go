@@ -2,6 +2,7 @@ package placement
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -10,8 +11,8 @@ import (
 )
 
 const (
-	// A node that is unreachable, or behind the config store, for this long while
-	// most nodes are not, is sealed.
+	// A node that is unreachable, or behind or cut off from the config store, for
+	// this long while most nodes are not, is sealed.
 	unresponsiveTimeout = 3 * time.Second
 	// So is a node that fails to flush for this long after a peer has succeeded.
 	flushFailureTimeout = 10 * time.Second
@@ -52,6 +53,9 @@ type Diagnosis struct {
 	SlowReplays map[cluster.JournalID][]*cluster.Range
 	// Unhealthy nodes should receive no ranges.
 	Unhealthy map[cluster.JournalID]bool
+	// Witness, if not zero, is to flush now. Its success shows that a node whose
+	// replay fails is at fault, and not the object store.
+	Witness cluster.JournalID
 }
 
 // FindExcluded returns the nodes that placement avoids: those that their replicas
@@ -88,7 +92,7 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 	var responsiveCount int
 	var didFlush, isAnyFailing bool
 	isResponsive := func(id cluster.JournalID) bool {
-		return statuses[id] != nil && statuses[id].Revision >= m.nodes[id].revision
+		return statuses[id] != nil && statuses[id].Revision >= m.nodes[id].revision && !statuses[id].ConfigStoreBlocked
 	}
 	for id, node := range m.nodes {
 		if status := statuses[id]; isResponsive(id) {
@@ -98,15 +102,18 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 			node.flushCount = status.FlushCount
 		}
 	}
-	diagnosis := Diagnosis{map[cluster.JournalID]string{}, map[cluster.JournalID][]*cluster.Range{}, map[cluster.JournalID]bool{}}
+	diagnosis := Diagnosis{Failed: map[cluster.JournalID]string{}, SlowReplays: map[cluster.JournalID][]*cluster.Range{}, Unhealthy: map[cluster.JournalID]bool{}}
 	for id, node := range m.nodes {
 		isOutlier := !isResponsive(id) && 2*responsiveCount >= len(m.nodes)
 		if updateSince(&node.unresponsiveSince, isOutlier, now) > unresponsiveTimeout {
-			diagnosis.Failed[id] = "it is unreachable or behind the config store"
+			diagnosis.Failed[id] = "it is unreachable, or does not keep up with the config store"
 		}
 		isFailing := statuses[id].GetFlushFailingMs() > 0 && (didFlush || !node.flushFailingSince.IsZero())
 		if updateSince(&node.flushFailingSince, isFailing, now) > flushFailureTimeout {
 			diagnosis.Failed[id] = "it cannot flush: " + statuses[id].FlushError
+		}
+		if statuses[id].GetFlushFailingMs() > 0 && !isFailing && len(node.pending) > 0 {
+			diagnosis.Witness = m.chooseWitness(statuses)
 		}
 		if node.isReplaySlow(now, isAnyFailing) {
 			diagnosis.SlowReplays[id] = node.pending
@@ -116,6 +123,18 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 		diagnosis.Unhealthy[id] = isFailing || now.Before(node.slowUntil) || (isOutlier && statuses[id] == nil)
 	}
 	return diagnosis
+}
+
+// chooseWitness returns the node with the smallest flush that is not empty, or zero.
+func (m *HealthMonitor) chooseWitness(statuses map[cluster.JournalID]*pb.NodeStatus) (witness cluster.JournalID) {
+	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
+		status := statuses[id]
+		if status.GetUnflushedJournalBytes() > 0 && status.FlushFailingMs == 0 && len(m.nodes[id].pending) == 0 &&
+			(witness == 0 || status.UnflushedJournalBytes < statuses[witness].UnflushedJournalBytes) {
+			witness = id
+		}
+	}
+	return witness
 }
 
 // trackRanges updates the set of nodes, and the progress of their replays.
