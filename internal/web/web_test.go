@@ -121,6 +121,17 @@ func TestPageOfANode(t *testing.T) {
 			page.waitForLine(fraction, expected)
 		}
 
+		// A pan changes the time axis, even if the span and the values stay the same.
+		page.click("#pan-left")
+		page.click("#pan-left")
+		page.click("#pan-left")
+		page.waitForText("#no-points", "No points")
+		const readAxis = `canvas = document.querySelector("canvas"), canvas.getContext("2d").getImageData(0, canvas.height - 16, canvas.width, 1).data.join()`
+		page.waitForValue("previousAxis = ("+readAxis+")", "[1-9]")
+		page.click("#pan-left")
+		page.waitForValue("previousAxis !== ("+readAxis+")", "true")
+		page.enterText("#start", "2020-09-13 12:26:40")
+
 		// A permalink restores a view of 10 ns in another tab.
 		page.enterText("#end", "2020-09-13 12:26:40.000000010")
 		page = openTab(t, page.waitForValue("location.href", "start=1600000000000000000&end=1600000000000000010$"))

@@ -77,6 +77,7 @@ export class Panel {
     // The library draws no axes without rows, so one table has the bounds of the view.
     const nullModes = [[], ...this.#columns.map(() => Array(4).fill(JOIN_EXPANDS_NULLS))];
     this.#plot.setData(uPlot.join([[[0, Number(getSpan(view))]], ...this.#columns], nullModes));
+    this.#plot.redraw(false, true); // A pan leaves the x scale unchanged, so the library would keep the old time labels.
     this.#updateReadouts();
   }
 
