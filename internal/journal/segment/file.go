@@ -49,6 +49,9 @@ func ReadIndex(file io.ReaderAt, fileSize int64) (*Index, error) {
 	}
 	for position, size := range header.BlockSizes {
 		index.Coverage = append(index.Coverage, cluster.RangeEpoch{Range: header.Ranges[position], Epoch: header.Epochs[position]})
+		if position > 0 && compareCoverage(index.Coverage[position-1], index.Coverage[position]) >= 0 {
+			return nil, series.Errorf(series.CodeDataLoss, "segment index has block %v out of order", index.Coverage[position])
+		}
 		offset += int64(size)
 		index.offsets = append(index.offsets, offset)
 	}

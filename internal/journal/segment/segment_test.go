@@ -172,6 +172,14 @@ func TestOtherFormatVersionIsNotReportedAsDamage(t *testing.T) {
 	}
 }
 
+func TestUnorderedIndexIsRefused(t *testing.T) {
+	file := EncodeEnvelope(magic, &pb.SegmentIndex{Span: &pb.Span{First: 1, Last: 1},
+		Ranges: []uint32{2, 1}, Epochs: []uint64{1, 1}, BlockSizes: []uint32{0, 0}, BlockChecksums: []uint32{0, 0}})
+	if _, err := Verify(file); !series.HasCode(err, series.CodeDataLoss) {
+		t.Fatalf("err=%v, expected code %s", err, series.CodeDataLoss)
+	}
+}
+
 func FuzzDecodeEnvelope(f *testing.F) {
 	f.Add(EncodeEnvelope("TEST", &pb.FreedSpans{Journals: []*pb.JournalFact{{Journal: 1, Freed: []*pb.Span{{First: 1, Last: 2}}}}}))
 	f.Fuzz(func(t *testing.T, file []byte) {
