@@ -106,10 +106,19 @@ func newSettings(config Config, policy access.Policy) (*embed.Config, error) {
 	if clientHost == "" || net.ParseIP(clientHost).IsUnspecified() {
 		clientHost = peerHost
 	}
+	// etcd binds only to IP addresses, unlike the other listeners.
+	clientListen, err := net.ResolveTCPAddr("tcp", config.ClientListen)
+	if err != nil {
+		return nil, fmt.Errorf("resolve --etcd-listen: %w", err)
+	}
+	peerListen, err := net.ResolveTCPAddr("tcp", config.PeerListen)
+	if err != nil {
+		return nil, fmt.Errorf("resolve --peer-listen: %w", err)
+	}
 	settings := embed.NewConfig()
 	settings.Name, settings.Dir = config.Name, config.DataDirectory
-	settings.ListenClientUrls, settings.AdvertiseClientUrls = toURLs(config.ClientListen), toURLs(net.JoinHostPort(clientHost, clientPort))
-	settings.ListenPeerUrls, settings.AdvertisePeerUrls = toURLs(config.PeerListen), toURLs(config.Peers[config.Name])
+	settings.ListenClientUrls, settings.AdvertiseClientUrls = toURLs(clientListen.String()), toURLs(net.JoinHostPort(clientHost, clientPort))
+	settings.ListenPeerUrls, settings.AdvertisePeerUrls = toURLs(peerListen.String()), toURLs(config.Peers[config.Name])
 	settings.InitialCluster = config.Name + "=" + toPeerURL(config.Peers[config.Name])
 	settings.ElectionMs = uint(config.ElectionTimeout.Milliseconds())
 	settings.TickMs = settings.ElectionMs / 10
