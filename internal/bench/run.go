@@ -28,6 +28,7 @@ import (
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/internal/pb"
 )
 
 const (
@@ -167,18 +168,24 @@ func (r *run) preload(ctx context.Context, node client.Owner, victim workload.Vi
 	}
 	flushCount := monitor.GetNodeStatus(ctx, r.dialer, node.Address).GetFlushCount()
 	r.flushCounts.Store(node.Node, flushCount)
-	return r.load.Preload(ctx, node.Node, victim.Preload, func() bool {
+	inspect := func() (status *pb.NodeStatus, journalBytes int64) {
+		status = monitor.GetNodeStatus(ctx, r.dialer, node.Address)
+		if r.monitor == nil {
+			return status, status.GetUnflushedJournalBytes()
+		}
+		return status, r.monitor.GetJournalBytes(ctx, cluster.JournalID(status.GetJournal()))
+	}
+	err := r.load.Preload(ctx, node.Node, victim.Preload, func() bool {
 		if victim.PreloadJournalBytes == 0 {
 			return false
 		}
-		status := monitor.GetNodeStatus(ctx, r.dialer, node.Address)
-		journalBytes := status.GetUnflushedJournalBytes()
-		if r.monitor != nil {
-			journalBytes = r.monitor.GetJournalBytes(ctx, cluster.JournalID(status.GetJournal()))
-		}
+		status, journalBytes := inspect()
 		// A node that has flushed once would do so again before its journal has that size.
 		return journalBytes >= int64(victim.PreloadJournalBytes) || status.GetFlushCount() > flushCount
 	})
+	status, journalBytes := inspect()
+	slog.Info("preloaded", "node", node.Node, "points", status.GetAcceptedPointCount(), "journal_bytes", journalBytes, "buffered_bytes", status.GetBufferedBytes())
+	return err
 }
 
 // measure runs the load, the faults and the final flush, and meters the resources that they use.
