@@ -22,6 +22,7 @@ type coordinatorCommand struct {
 	ElectionTimeout time.Duration     `default:"300ms" help:"The silence after which the embedded members replace their leader."`
 	EtcdHistory     time.Duration     `default:"5m" help:"The age at which the embedded member compacts superseded revisions."`
 	EtcdQuota       byteSize          `default:"2GiB" help:"The database size at which the embedded member compacts all history and defragments."`
+	IgnoreLoad      bool              `help:"Balance the number of ranges on each node, and not their write rates, so that a long backfill moves no ranges."`
 	Ranges          int               `default:"16384" help:"The number of hash ranges, fixed when the cluster is created. Use 256 for each node of the largest planned size."`
 }
 
@@ -32,7 +33,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	if c.EtcdHistory < time.Second {
 		return fmt.Errorf("--etcd-history is %v, expected at least 1s", c.EtcdHistory)
 	}
-	config := coordinator.Config{RangeCount: c.Ranges}
+	config := coordinator.Config{RangeCount: c.Ranges, IgnoreLoad: c.IgnoreLoad}
 	switch {
 	case c.DataDir != "":
 		if len(c.Peers) == 0 {

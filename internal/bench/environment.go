@@ -88,7 +88,9 @@ func (e *environment) startCluster(ctx context.Context, w workload.Workload, opt
 		Binary: options.Binary, DataDirectory: directory, ObjectStoreURL: e.objectStore.URL(),
 		NodeCount: w.Cluster.Nodes, RangeCount: w.Cluster.Ranges,
 		JournalGroupCount: w.Cluster.JournalGroups, JournalGroupSize: w.Cluster.JournalGroupSize,
-		ExtraArgs:          map[localcluster.Role][]string{localcluster.RoleNode: w.Cluster.NodeArgs, localcluster.RoleJournal: journalArgs},
+		ExtraArgs: map[localcluster.Role][]string{
+			localcluster.RoleNode: w.Cluster.NodeArgs, localcluster.RoleJournal: journalArgs, localcluster.RoleCoordinator: w.Cluster.CoordinatorArgs,
+		},
 		SeparateUnixGroups: w.FiltersPackets(), Secure: options.Secure,
 	}
 	if w.Cluster.ServerCores > 0 {

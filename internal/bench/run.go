@@ -258,12 +258,9 @@ func (r *run) runFaults(ctx context.Context) {
 // flushAll flushes every node. On a local cluster, which now has no other
 // writer, that releases every segment.
 func (r *run) flushAll(ctx context.Context) {
+	r.recordError(r.waitUntilStable(ctx))
 	ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
 	defer cancel()
-	if r.local != nil {
-		// A handoff to a restarted node would keep segments of flushed nodes unreleased.
-		r.recordError(r.waitUntilStable(ctx))
-	}
 	startedAt := time.Now()
 	var flushing errgroup.Group
 	for _, node := range r.client.Owners() {
@@ -289,10 +286,14 @@ func (r *run) flushAll(ctx context.Context) {
 	}
 }
 
+// waitUntilStable waits for the handoffs to restarted nodes, which would keep
+// segments of flushed nodes unreleased.
 func (r *run) waitUntilStable(ctx context.Context) error {
-	if len(r.monitor.Takeovers()) == 0 {
+	if r.local == nil || len(r.monitor.Takeovers()) == 0 {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
+	defer cancel()
 	return r.local.WaitUntilReady(ctx)
 }
 

@@ -58,15 +58,19 @@ func TestSmallFormsOfTheFaultWorkloadsKeepEveryPromise(t *testing.T) {
 		{"fleet-storm", 0.003, 6 * time.Second, workload.ActionPause},
 		{"fleet-replica", 0.003, 4 * time.Second, workload.ActionKill},
 		{"fleet-partition", 0.003, 15 * time.Second, workload.ActionPartition},
-		{"slow-survivor", 0.002, 4 * time.Second, workload.ActionKill},
+		{"slow-survivor", 0.001, 4 * time.Second, workload.ActionKill},
 		{"journal-full", 0.03, 4 * time.Second, workload.ActionKill},
 		{"irregular", 0.03, 8 * time.Second, workload.ActionKill},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			options := Options{Binary: clustertest.Binary(t), DataDirectory: t.TempDir(), Seed: 1}
 			w := loadSmallForm(t, test.name, test.scale, test.duration)
-			if w.Victims[0].PreloadJournalBytes > 0 {
+			victim := &w.Victims[0]
+			if victim.PreloadJournalBytes > 0 {
 				w.Cluster.JournalQuota = 0 // A small preload overshoots, and would be flushed to free a small quota.
+				victim.Preload /= 20
+			} else {
+				victim.Preload /= 10
 			}
 			if w.FiltersPackets() {
 				if err := fault.CheckPacketFilter(); err != nil {

@@ -22,11 +22,16 @@ type Config struct {
 	Etcd *etcdmember.Config
 	// RangeCount applies when the cluster is created.
 	RangeCount int
+	// IgnoreLoad places ranges by count. It is off because hot ranges then stay
+	// together. Turn it on so that a backfill of more than a minute moves no
+	// ranges (journal/benchmark-design.md).
+	IgnoreLoad bool
 }
 
 type controller struct {
 	*server.Environment
-	detector *detector
+	detector    *detector
+	ignoresLoad bool
 	// planner holds the latest measurements of the nodes.
 	planner  atomic.Pointer[placement.Planner]
 	isLeader atomic.Bool
@@ -49,7 +54,7 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	if actual := len(env.Config.Snapshot().Ranges); actual != config.RangeCount {
 		slog.Info("the cluster keeps the range count of its creation", "ranges", actual)
 	}
-	c := &controller{Environment: env, detector: newDetector(env)}
+	c := &controller{Environment: env, detector: newDetector(env), ignoresLoad: config.IgnoreLoad}
 	c.planner.Store(&placement.Planner{})
 	go c.detector.run(ctx)
 	go c.runSeals(ctx)

@@ -80,7 +80,7 @@ func (c *controller) updatePlanner(state *cluster.State, statuses map[cluster.Jo
 	copy(rates, c.planner.Load().PointsPerSecond)
 	for _, status := range statuses {
 		for position, rate := range status.PointsPerSecond {
-			if rate >= 0 {
+			if rate >= 0 && !c.ignoresLoad {
 				rates[status.Ranges[position]] = rate
 			}
 		}

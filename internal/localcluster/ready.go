@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/clock"
@@ -21,8 +22,9 @@ const (
 )
 
 // WaitUntilReady returns when every range is served and has no pending slice,
-// every running coordinator votes, every running node serves at least half of
-// an equal share of the ranges, and no range has moved for stablePeriod. It
+// every running coordinator votes, every running node serves a share of the
+// ranges, and no range has moved for stablePeriod. The share is half of an equal
+// one, or one range once placement has measured rates to follow. It
 // fails if a process exits by itself, unless the cluster has started and
 // restarts processes.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
@@ -86,6 +88,7 @@ func (c *Cluster) checkReady(ctx context.Context, dialer *transport.Dialer, stat
 		}
 	}
 	nodes, servedCount := c.Processes(RoleNode), 0
+	rangeCounts, minimum := map[string]int{}, len(state.Ranges)/len(nodes)/2
 	for _, node := range nodes {
 		if node.PID == 0 {
 			continue
@@ -94,10 +97,16 @@ func (c *Cluster) checkReady(ctx context.Context, dialer *transport.Dialer, stat
 		if err != nil {
 			return fmt.Errorf("get status of %s: %w", node.Name, err)
 		}
-		if minimum := len(state.Ranges) / len(nodes) / 2; len(status.Ranges) < minimum {
-			return fmt.Errorf("%s serves %d ranges, expected at least %d", node.Name, len(status.Ranges), minimum)
+		if slices.ContainsFunc(status.PointsPerSecond, func(rate float32) bool { return rate >= 0 }) {
+			minimum = min(minimum, 1)
 		}
-		servedCount += len(status.Ranges)
+		rangeCounts[node.Name] = len(status.Ranges)
+	}
+	for name, count := range rangeCounts {
+		if count < minimum {
+			return fmt.Errorf("%s serves %d ranges, expected at least %d", name, count, minimum)
+		}
+		servedCount += count
 	}
 	if servedCount != len(state.Ranges) {
 		return fmt.Errorf("the nodes serve %d ranges, expected %d", servedCount, len(state.Ranges))

@@ -39,9 +39,10 @@ type Cluster struct {
 	// ServerCores confines the servers to that many cores, and the load to the others.
 	ServerCores int `json:"server_cores"`
 	// JournalQuota applies to each replica.
-	JournalQuota Size     `json:"journal_quota"`
-	NodeArgs     []string `json:"node_args"`
-	JournalArgs  []string `json:"journal_args"`
+	JournalQuota    Size     `json:"journal_quota"`
+	NodeArgs        []string `json:"node_args"`
+	JournalArgs     []string `json:"journal_args"`
+	CoordinatorArgs []string `json:"coordinator_args"`
 }
 
 // Interface is the API through which a group writes.
