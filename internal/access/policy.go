@@ -1,12 +1,12 @@
 package access
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 
 	"github.com/phasordb/phasordb/internal/security"
+	"github.com/phasordb/phasordb/internal/transport"
 )
 
 // Policy says how a server protects its listeners. The zero Policy accepts any
@@ -64,5 +64,5 @@ func (p Policy) WrapListener(listener net.Listener) net.Listener {
 	if p.Identity == nil {
 		return listener
 	}
-	return tls.NewListener(listener, p.Identity.NewServerConfig())
+	return transport.NewTLSListener(listener, p.Identity.NewServerConfig())
 }

@@ -30,7 +30,9 @@ const (
 type Conn struct {
 	conn   net.Conn
 	socket *socket // Nil if the connection has no fast path.
-	reader *bufio.Reader
+	// records sends the output of conn, if that is TLS and has the fast path.
+	records *Conn
+	reader  *bufio.Reader
 
 	mutex        sync.Mutex
 	backlog      net.Buffers
@@ -41,7 +43,7 @@ type Conn struct {
 
 // newConn wraps conn. buffered holds bytes that were already read from it.
 func newConn(conn net.Conn, buffered *bufio.Reader) *Conn {
-	c := &Conn{conn: conn}
+	c := &Conn{conn: conn, records: attachRecordConn(conn)}
 	var source io.Reader = conn
 	if c.socket = newSocket(conn); c.socket != nil {
 		source = c.socket
@@ -71,8 +73,8 @@ func (c *Conn) SendFrame(frame []byte) {
 	if c.isClosing {
 		return
 	}
-	if !c.isWriting && c.socket != nil && len(frame) <= maxInlineWriteBytes {
-		if frame = frame[c.socket.tryWrite(frame):]; len(frame) == 0 {
+	if !c.isWriting && len(frame) <= maxInlineWriteBytes {
+		if frame = frame[c.tryWrite(frame):]; len(frame) == 0 {
 			return
 		}
 	}
@@ -82,6 +84,16 @@ func (c *Conn) SendFrame(frame []byte) {
 		c.isWriting = true
 		go c.writeBacklog()
 	}
+}
+
+// tryWrite returns the number of bytes that it sent without blocking.
+func (c *Conn) tryWrite(frame []byte) (count int) {
+	if c.socket != nil {
+		count = c.socket.tryWrite(frame)
+	} else if c.records != nil {
+		count, _ = c.conn.Write(frame) // writeBacklog encounters the error again.
+	}
+	return count
 }
 
 func (c *Conn) writeBacklog() {
@@ -106,6 +118,9 @@ func (c *Conn) writeBacklog() {
 func (c *Conn) BacklogBytes() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.records != nil {
+		return c.backlogBytes + c.records.BacklogBytes()
+	}
 	return c.backlogBytes
 }
 

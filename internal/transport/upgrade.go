@@ -52,7 +52,7 @@ func (d *Dialer) upgrade(conn net.Conn, address, path string) (*Conn, error) {
 		if config.ServerName == "" {
 			config.ServerName = request.URL.Hostname()
 		}
-		conn = tls.Client(conn, config)
+		conn = tls.Client(&recordConn{Conn: conn}, config)
 	}
 	_ = conn.SetDeadline(time.Now().Add(upgradeTimeout))
 	if err := request.Write(conn); err != nil {

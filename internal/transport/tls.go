@@ -1,0 +1,66 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"net"
+	"sync/atomic"
+)
+
+// recordConn is the connection below TLS. Once it carries a framed stream, its
+// writes never block, so that a sender can encrypt and send a small frame
+// without a goroutine. See journal/security.md.
+type recordConn struct {
+	net.Conn
+	// framed reads and writes the TLS records. It is nil until the upgrade.
+	framed atomic.Pointer[Conn]
+}
+
+func (r *recordConn) Read(data []byte) (int, error) {
+	if framed := r.framed.Load(); framed != nil {
+		return framed.socket.Read(data)
+	}
+	return r.Conn.Read(data)
+}
+
+func (r *recordConn) Write(data []byte) (int, error) {
+	if framed := r.framed.Load(); framed != nil {
+		framed.SendFrame(bytes.Clone(data))
+		return len(data), nil
+	}
+	return r.Conn.Write(data)
+}
+
+// attachRecordConn gives conn the fast path, and returns the Conn that sends
+// its records. It returns nil if conn is not TLS or has no fast path.
+func attachRecordConn(conn net.Conn) *Conn {
+	secured, ok := conn.(*tls.Conn)
+	if !ok {
+		return nil
+	}
+	records, ok := secured.NetConn().(*recordConn)
+	if !ok {
+		return nil
+	}
+	framed := &Conn{conn: records.Conn, socket: newSocket(records.Conn)}
+	if framed.socket == nil {
+		return nil
+	}
+	records.framed.Store(framed)
+	return framed
+}
+
+type recordListener struct{ net.Listener }
+
+func (l recordListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &recordConn{Conn: conn}, nil
+}
+
+// NewTLSListener is tls.NewListener with the fast path for framed streams.
+func NewTLSListener(listener net.Listener, config *tls.Config) net.Listener {
+	return tls.NewListener(recordListener{listener}, config)
+}
