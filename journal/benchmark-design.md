@@ -15,7 +15,7 @@ The main figure is the worst write stall, and it counts only if the same run los
 
 One core generates a float32 signal in 7.9 ns a point and a random walk in 3.2 ns (`go test ./internal/bench/synth -bench .`,
 with other work on the machine). The walk has no random access, so a check replays it from its start. The final check read
-and compared 150 million points in about 6 s.
+and compared 190 million points in about 6 s.
 
 A batch's record holds when each of its two versions (provisional and corrected) was sent and acknowledged. That decides, for
 any query, which points are required, allowed or forbidden.

@@ -28,7 +28,10 @@ func (i *Injector) apply(action workload.Action, process localcluster.Process) (
 	restart := func() error { return i.Cluster.Restart(name) }
 	switch action {
 	case workload.ActionKill:
-		return restart, i.Cluster.Kill(name)
+		// The kernel needs seconds to end a process with gigabytes of memory, which must not delay the next fault.
+		exited := make(chan error, 1)
+		go func() { exited <- i.Cluster.Kill(name) }()
+		return func() error { return errors.Join(<-exited, restart()) }, nil
 	case workload.ActionTerminate:
 		return restart, i.Cluster.Terminate(name)
 	case workload.ActionWipe:
