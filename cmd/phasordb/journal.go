@@ -3,11 +3,15 @@ package main
 import (
 	"context"
 	"fmt"
+	"regexp"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/replica"
 	"github.com/phasordb/phasordb/internal/server"
 )
+
+// A group name is part of config store keys, of GROUP/MEMBER and of metric labels.
+var groupNamePattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
 
 type journalCommand struct {
 	Server    serverFlags `embed:"" set:"listen=127.0.0.1:8440"`
@@ -19,8 +23,11 @@ type journalCommand struct {
 }
 
 func (c *journalCommand) Run(ctx context.Context) error {
-	if c.Member < 0 || c.Member >= c.GroupSize || c.Group == "" {
-		return fmt.Errorf("--member is %d and --group is %q, expected 0 to %d and a name", c.Member, c.Group, c.GroupSize-1)
+	if c.Member < 0 || c.Member >= c.GroupSize {
+		return fmt.Errorf("--member is %d, expected 0 to %d", c.Member, c.GroupSize-1)
+	}
+	if !groupNamePattern.MatchString(c.Group) {
+		return fmt.Errorf("--group is %q, expected 1 to 64 letters, digits, dots, hyphens or underscores", c.Group)
 	}
 	config := replica.Config{ID: cluster.ReplicaID{Group: c.Group, Member: c.Member}, GroupSize: c.GroupSize,
 		DataDirectory: c.DataDir, QuotaBytes: int64(c.Quota)}

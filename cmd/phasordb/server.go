@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -21,6 +22,8 @@ type serverFlags struct {
 	Advertise string     `placeholder:"HOST:PORT" help:"The address at which other processes reach this one. The default is --listen."`
 	Etcd      []string   `placeholder:"HOST:PORT" help:"The client addresses of the config store's members (default: 127.0.0.1:8379)."`
 	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
+
+	ShutdownDelay time.Duration `default:"0s" help:"After SIGTERM, fail /healthz for this long before stopping, so that a load balancer notices."`
 
 	TLSDir     string `name:"tls-dir" env:"PHASORDB_TLS_DIR" placeholder:"DIR" help:"This machine's directory from 'phasordb certs'. It turns on TLS, and requires --tokens-file."`
 	TokensFile string `env:"PHASORDB_TOKENS_FILE" placeholder:"FILE" help:"The file from 'phasordb token create'."`
@@ -40,7 +43,8 @@ func (f *serverFlags) run(ctx context.Context, role func(context.Context, *serve
 	if err != nil {
 		return err
 	}
-	options := server.Options{Listen: f.Listen, Advertise: f.Advertise, EtcdEndpoints: f.Etcd, EtcdTLS: etcdIdentity.NewMutualConfig(), Policy: policy}
+	options := server.Options{Listen: f.Listen, Advertise: f.Advertise, EtcdEndpoints: f.Etcd, EtcdTLS: etcdIdentity.NewMutualConfig(), Policy: policy,
+		ShutdownDelay: f.ShutdownDelay}
 	if len(f.Etcd) == 0 {
 		options.EtcdEndpoints = []string{defaultEtcdAddress}
 	}

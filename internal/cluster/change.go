@@ -62,6 +62,11 @@ func BeginDrain(id JournalID) Decision {
 	return updateJournals([]JournalID{id}, func(journal *Journal) { journal.Draining = true })
 }
 
+// CancelDrain lets a node receive ranges again.
+func CancelDrain(id JournalID) Decision {
+	return updateJournals([]JournalID{id}, func(journal *Journal) { journal.Draining = false })
+}
+
 // DeleteReleasedJournals removes the sealed journals that no range refers to.
 // No range can come to refer to them, because a transfer requires an open target.
 func DeleteReleasedJournals(state *State) (steps []Step, _ error) {

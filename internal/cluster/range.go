@@ -26,7 +26,7 @@ type Slice struct {
 // Range is the record of one hash range.
 //
 // Invariant: Root holds every mutation at or below Flushed. The later ones are
-// in the Pending slices, which have consecutive epochs starting at
+// in the Pending slices, which have ascending epochs starting at
 // Flushed.Epoch, and then in the owner's journal.
 type Range struct {
 	Index    uint32
@@ -57,12 +57,20 @@ func (r Range) Transfer(owner JournalID, end uint64) *Range {
 func (r Range) Advance(root []byte, sequence uint64) *Range {
 	r.Root = root
 	if len(r.Pending) > 0 && sequence >= r.Pending[0].End {
-		r.Flushed = Position{Epoch: r.Pending[0].Epoch + 1}
 		r.Pending = r.Pending[1:]
+		r.Flushed = Position{Epoch: r.GetOldestEpoch()}
 	} else {
 		r.Flushed.Sequence = max(r.Flushed.Sequence, sequence)
 	}
 	return &r
+}
+
+// GetOldestEpoch returns the epoch of the first pending slice, or else the owner's.
+func (r Range) GetOldestEpoch() uint64 {
+	if len(r.Pending) > 0 {
+		return r.Pending[0].Epoch
+	}
+	return r.Epoch
 }
 
 // RangeEpoch names one period of ownership of a range.

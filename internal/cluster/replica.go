@@ -44,3 +44,42 @@ func (s *State) IsGroupAvailable(group string) bool {
 	members := s.ListMembers(group)
 	return members != nil && !slices.ContainsFunc(members, func(member *Replica) bool { return member.Draining })
 }
+
+// IsGroupDrained reports whether a group is draining and holds no journal, so
+// that its replicas are no longer needed.
+func (s *State) IsGroupDrained(group string) bool {
+	for _, journal := range s.Journals {
+		if journal.Group == group {
+			return false
+		}
+	}
+	return s.ListMembers(group) != nil && !s.IsGroupAvailable(group)
+}
+
+// SetGroupDraining starts or cancels the drain of a journal group.
+func SetGroupDraining(group string, isDraining bool) Decision {
+	return func(state *State) (steps []Step, _ error) {
+		members := state.ListMembers(group)
+		if members == nil {
+			return nil, fmt.Errorf("journal group %q does not exist, or some of its members have never started", group)
+		}
+		for _, member := range members {
+			if next := *member; next.Draining != isDraining {
+				next.Draining = isDraining
+				steps = append(steps, Step{Replica: &next})
+			}
+		}
+		return steps, nil
+	}
+}
+
+// ListAvailableGroups returns the groups that accept new journals, in ascending order.
+func (s *State) ListAvailableGroups() (groups []string) {
+	for id := range s.Replicas {
+		if id.Member == 0 && s.IsGroupAvailable(id.Group) {
+			groups = append(groups, id.Group)
+		}
+	}
+	slices.Sort(groups)
+	return groups
+}

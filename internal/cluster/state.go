@@ -65,9 +65,11 @@ type Replica struct {
 type State struct {
 	Revision  int64
 	ClusterID uint64
-	Ranges    []*Range
-	Journals  map[JournalID]*Journal
-	Replicas  map[ReplicaID]*Replica
+	// Generation counts the restores. Revisions compare only within a generation.
+	Generation uint64
+	Ranges     []*Range
+	Journals   map[JournalID]*Journal
+	Replicas   map[ReplicaID]*Replica
 }
 
 // NewState returns the state of a new cluster.
@@ -82,7 +84,7 @@ func NewState(clusterID uint64, rangeCount int) *State {
 
 // Clone returns a copy whose records can be replaced.
 func (s *State) Clone() *State {
-	return &State{s.Revision, s.ClusterID, slices.Clone(s.Ranges), maps.Clone(s.Journals), maps.Clone(s.Replicas)}
+	return &State{s.Revision, s.ClusterID, s.Generation, slices.Clone(s.Ranges), maps.Clone(s.Journals), maps.Clone(s.Replicas)}
 }
 
 // IsOpen reports whether the journal is open. An absent journal is sealed.

@@ -119,6 +119,9 @@ func findJournal(report *pb.ReplicaStatus, id cluster.JournalID) *pb.ReplicaJour
 func (o *observation) listReplicas() (replicas []series.ReplicaStatus) {
 	for id, record := range o.state.Replicas {
 		report := o.replicas[id]
+		if report == nil && o.state.IsGroupDrained(id.Group) {
+			continue // It was stopped on purpose.
+		}
 		replica := series.ReplicaStatus{
 			Group: id.Group, Member: id.Member, Address: record.Address, Rebuilding: record.Rebuilding, Draining: record.Draining,
 			Reachable: report != nil, UsedBytes: report.GetUsage().GetUsedBytes(), QuotaBytes: report.GetUsage().GetQuotaBytes(),

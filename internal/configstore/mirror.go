@@ -31,6 +31,7 @@ func (s *Store) Load(ctx context.Context) error {
 	for index := range s.members {
 		go s.follow(index)
 	}
+	go s.monitorIdentity()
 	return nil
 }
 
@@ -82,7 +83,12 @@ func (s *Store) readState(ctx context.Context) (state *cluster.State, err error)
 		if err != nil {
 			return err
 		}
-		state, err = decodeState(response.Kvs, response.Header.Revision)
+		if err := s.checkIdentity(response); err != nil {
+			return err
+		}
+		if state, err = decodeState(response.Kvs, response.Header.Revision); err == nil {
+			s.identity.CompareAndSwap(nil, &identity{response.Header.ClusterId, string(response.Kvs[0].Value)})
+		}
 		return err
 	})
 	return state, err
@@ -130,6 +136,10 @@ func (s *Store) watchMember(ctx context.Context, index int) (isCompacted bool) {
 	for response := range s.members[index].Watch(ctx, statePrefix, clientv3.WithPrefix(), clientv3.WithRev(s.Snapshot().Revision+1)) {
 		if response.Err() != nil {
 			return response.CompactRevision != 0
+		}
+		if s.isForeign(response) {
+			s.markReplaced()
+			return false
 		}
 		if err := s.applyEvents(index, response.Events); err != nil {
 			slog.Error("config store mirror cannot advance", "error", err)

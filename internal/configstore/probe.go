@@ -22,3 +22,11 @@ func (s *Store) ProbeMembers(ctx context.Context) map[string]error {
 	}
 	return result
 }
+
+// WaitForQuorum returns once a linearizable read succeeds, whether or not a cluster exists.
+func (s *Store) WaitForQuorum(ctx context.Context) error {
+	return s.retry(ctx, "read from the config store", minRequestTimeout, func(ctx context.Context, member *clientv3.Client) error {
+		_, err := member.Get(ctx, clusterKey)
+		return err
+	})
+}

@@ -1,6 +1,7 @@
 package configstore
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -65,8 +66,11 @@ func decodeState(entries []*mvccpb.KeyValue, revision int64) (*cluster.State, er
 	if config.FormatVersion != formatVersion {
 		return nil, fmt.Errorf("config store has format version %d, this program supports %d", config.FormatVersion, formatVersion)
 	}
+	if config.RestoreId != 0 {
+		return nil, errors.New("a restore has begun; if it has failed, run 'phasordb restore' again")
+	}
 	state := cluster.NewState(config.Id, int(config.RangeCount))
-	state.Revision = revision
+	state.Revision, state.Generation = revision, config.Generation
 	for _, entry := range entries[1:] {
 		if err := applyEntry(state, entry, false); err != nil {
 			return nil, err

@@ -44,6 +44,13 @@ type Store struct {
 
 	mirrorMutex sync.Mutex
 	current     atomic.Pointer[snapshot]
+
+	// identity is set by the first read of the state.
+	identity     atomic.Pointer[identity]
+	replaced     chan struct{}
+	markReplaced func()
+	// Redial returns a new Store for the same endpoints.
+	Redial func() (*Store, error)
 }
 
 // Dial prepares connections to the etcd endpoints (host:port). It does not wait for them.
@@ -52,7 +59,8 @@ func Dial(endpoints []string, tlsConfig *tls.Config) (*Store, error) {
 		return nil, fmt.Errorf("no etcd endpoint is configured")
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Store{cancel: cancel}
+	s := &Store{cancel: cancel, replaced: make(chan struct{}), Redial: func() (*Store, error) { return Dial(endpoints, tlsConfig) }}
+	s.markReplaced = sync.OnceFunc(func() { close(s.replaced) })
 	reconnect := grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: 2 * time.Second,
 		Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second}})
 	for _, endpoint := range endpoints {

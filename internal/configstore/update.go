@@ -11,8 +11,8 @@ import (
 
 const (
 	// A stock etcd allows 128 comparisons, 128 operations and 1.5 MiB in a transaction.
-	// One of each is reserved for journalDeletionKey.
-	maxTransactionComparisons = 127
+	// One of each is reserved for journalDeletionKey, and a comparison for clusterKey.
+	maxTransactionComparisons = 126
 	maxTransactionBytes       = 1 << 20
 	maxConcurrentTransactions = 8
 )
@@ -53,7 +53,7 @@ func (s *Store) Commit(ctx context.Context, state *cluster.State, steps []cluste
 }
 
 func (s *Store) commitTransaction(ctx context.Context, state *cluster.State, batch *transaction) error {
-	var comparisons []clientv3.Cmp
+	comparisons := []clientv3.Cmp{compareClusterKey(s.identity.Load().clusterValue)}
 	for key, revision := range batch.revisions {
 		comparisons = append(comparisons, clientv3.Compare(clientv3.ModRevision(key), "=", revision))
 	}

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/etcdmember"
 	"github.com/phasordb/phasordb/internal/placement"
 	"github.com/phasordb/phasordb/internal/server"
@@ -48,14 +49,42 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 		}
 		defer stopEtcd()
 	}
-	if env.Config.CreateCluster(ctx, config.RangeCount) != nil || env.Config.Load(ctx) != nil {
-		return context.Cause(ctx)
+	var current atomic.Pointer[controller]
+	env.ExportMetrics(func(samples server.Samples) {
+		if c := current.Load(); c != nil {
+			c.collectMetrics(samples)
+		}
+	})
+	for ctx.Err() == nil {
+		if err := runController(ctx, env, config, &current); err != nil {
+			return err
+		}
 	}
-	if actual := len(env.Config.Snapshot().Ranges); actual != config.RangeCount {
+	return context.Cause(ctx)
+}
+
+// runController returns when ctx ends or a restore replaces the state. It has its
+// own connection, because the process must outlive that to keep its member running.
+func runController(ctx context.Context, parent *server.Environment, config Config, current *atomic.Pointer[controller]) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	store, err := parent.Config.Redial()
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	if store.CreateCluster(ctx, config.RangeCount) != nil || store.Load(ctx) != nil {
+		return nil // They fail only when ctx ends.
+	}
+	if actual := len(store.Snapshot().Ranges); actual != config.RangeCount {
 		slog.Info("the cluster keeps the range count of its creation", "ranges", actual)
 	}
+	env := &server.Environment{Dialer: parent.Dialer, Config: store}
 	c := &controller{Environment: env, detector: newDetector(env), ignoresLoad: config.IgnoreLoad}
 	c.planner.Store(&placement.Planner{})
+	current.Store(c)
+	defer current.Store(nil)
+	go c.measureTakeovers(ctx)
 	go c.detector.run(ctx)
 	go c.runSeals(ctx)
 	go c.runReassignment(ctx)
@@ -65,7 +94,11 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 		defer c.isLeader.Store(false)
 		<-ctx.Done()
 	})
-	env.SetReady()
-	<-ctx.Done()
-	return context.Cause(ctx)
+	parent.SetReady()
+	select {
+	case <-ctx.Done():
+	case <-store.Replaced():
+		slog.Warn("restarting the controller", "reason", configstore.ErrReplaced)
+	}
+	return nil
 }

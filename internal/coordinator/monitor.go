@@ -46,7 +46,7 @@ func (c *controller) runMonitor(ctx context.Context) {
 			}
 		}
 		if c.isLeader.Load() {
-			c.act(ctx, diagnosis, time.Since(joinedAt) >= joinSettleTime)
+			c.act(ctx, diagnosis, statuses, time.Since(joinedAt) >= joinSettleTime)
 		}
 	})
 }
@@ -88,7 +88,7 @@ func (c *controller) updatePlanner(state *cluster.State, statuses map[cluster.Jo
 	c.planner.Store(&placement.Planner{PointsPerSecond: rates, Excluded: unhealthy})
 }
 
-func (c *controller) act(ctx context.Context, diagnosis placement.Diagnosis, mayRebalance bool) {
+func (c *controller) act(ctx context.Context, diagnosis placement.Diagnosis, statuses map[cluster.JournalID]*pb.NodeStatus, mayRebalance bool) {
 	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
 	defer cancel()
 	beginSeals(ctx, c.Environment, diagnosis.Failed)
@@ -97,13 +97,15 @@ func (c *controller) act(ctx context.Context, diagnosis placement.Diagnosis, may
 		return
 	}
 	planner := c.getPlanner()
-	handoffs := map[cluster.JournalID][]cluster.Move{}
+	handoffs := planner.PlanDrains(state)
 	for source, ranges := range diagnosis.SlowReplays {
 		handoffs[source] = planner.Evacuate(state, source, ranges)
 	}
 	// A takeover has priority, and changes the weights.
 	if len(handoffs) == 0 && mayRebalance && state.IsReady() {
-		handoffs = planner.Rebalance(state)
+		if handoffs = planner.Rebalance(state); len(handoffs) == 0 {
+			c.changeGroup(ctx, state, statuses)
+		}
 	}
 	var group sync.WaitGroup
 	if witness := state.Journals[diagnosis.Witness]; witness != nil {

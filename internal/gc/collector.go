@@ -43,12 +43,15 @@ var (
 		Help: "Garbage collection cycles that failed or were suspended."})
 )
 
-// Config holds the periods of a collector. They affect only its promptness.
+// Config configures a collector. The periods affect only its promptness.
 type Config struct {
 	Interval time.Duration
 	// CompactionDelay is how long a sparse object is left, because ordinary
 	// flushes may yet make all of it unreachable.
 	CompactionDelay time.Duration
+	// BeforeDelete, if set, receives the state that justifies a cycle's deletions.
+	// Its error cancels them.
+	BeforeDelete func(context.Context, *cluster.State) error
 }
 
 // Collector is not safe for concurrent use. It has no state that must survive it.
@@ -124,6 +127,11 @@ func (c *Collector) RunCycle(ctx context.Context, now time.Time) (hasMore bool, 
 		return v.state, nil
 	}); err != nil {
 		return false, err
+	}
+	if c.config.BeforeDelete != nil {
+		if err := c.config.BeforeDelete(ctx, v.state); err != nil {
+			return false, err
+		}
 	}
 	if err := c.loadHints(ctx, v); err != nil {
 		return false, err

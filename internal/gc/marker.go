@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/wire"
 )
 
@@ -24,11 +25,26 @@ const (
 // object store, so that nothing can be proven unreachable.
 var ErrSuspended = errors.New("garbage collection is suspended")
 
+func formatMarkerName(clusterID uint64) string {
+	return fmt.Sprintf("%s%016x", markerPrefix, clusterID)
+}
+
+// RecordRestore prepares the markers for a restored config store, whose revisions
+// start again. If the restored state may lack data, it suspends collection.
+func RecordRestore(ctx context.Context, objects objectstore.Store, clusterID uint64, mayLackData bool) error {
+	if mayLackData {
+		if err := objects.Put(ctx, restoredMarker, []byte{markerVersion}); err != nil {
+			return err
+		}
+	}
+	return objects.Delete(ctx, []string{formatMarkerName(clusterID)})
+}
+
 // claimStore fails if another cluster uses the object store, or if the config
 // store is older than an earlier collection. It updates the marker with the
 // result of readState, which must be linearizable.
 func (c *Collector) claimStore(ctx context.Context, readState func(context.Context) (*cluster.State, error)) error {
-	ownName := fmt.Sprintf("%s%016x", markerPrefix, c.cluster.Snapshot().ClusterID)
+	ownName := formatMarkerName(c.cluster.Snapshot().ClusterID)
 	var foreignName string
 	var revision uint64
 	for info, err := range c.objects.List(ctx, markerPrefix) {

@@ -65,6 +65,9 @@ func (h *health) record(err error) {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if err != nil {
+		failedFlushes.Inc()
+	}
 	if h.lastError == nil && err != nil {
 		slog.Error("cannot flush; retrying", "error", err)
 		h.failingSince = time.Now()

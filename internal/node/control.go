@@ -5,7 +5,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/series"
 )
 
 // controlService implements pbconnect.NodeServiceHandler.
@@ -19,6 +18,7 @@ func (s controlService) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest)
 	status := &pb.NodeStatus{Journal: uint64(inc.journal.ID), BufferedBytes: inc.buffers.SizeBytes(),
 		UnflushedJournalBytes: inc.flusher.unflushedBytes.Load(), ReplayedBytes: inc.replay.replayedBytes.Load(), FlushCount: inc.flushCount.Load()}
 	status.ConfigStoreBlocked = s.Config.IsBlocked()
+	status.IsGroupFixed = s.config.JournalGroup != ""
 	if duration, err := inc.flushHealth.getFailure(); err != nil {
 		status.FlushFailingMs, status.FlushError = max(duration.Milliseconds(), 1), err.Error()
 	}
@@ -40,12 +40,9 @@ func (s controlService) Flush(ctx context.Context, _ *pb.FlushRequest) (*pb.Flus
 }
 
 func (s controlService) HandOff(_ context.Context, request *pb.HandOffRequest) (*pb.HandOffResponse, error) {
-	inc, err := s.getIncarnation()
+	inc, err := s.getWriterOf(cluster.JournalID(request.Source))
 	if err != nil {
 		return nil, err
-	}
-	if source := cluster.JournalID(request.Source); source != inc.journal.ID {
-		return nil, series.Errorf(series.CodeNotOwner, "node %s writes journal %v, not %v", s.config.Name, inc.journal.ID, source)
 	}
 	moves := make([]cluster.Move, len(request.Moves))
 	for position, move := range request.Moves {

@@ -38,7 +38,7 @@ func (inc *incarnation) handOff(moves []cluster.Move) error {
 func (inc *incarnation) drain() {
 	ctx, cancel := context.WithTimeout(inc.ctx, drainTimeout)
 	defer cancel()
-	context.AfterFunc(ctx, inc.stop)
+	defer context.AfterFunc(ctx, inc.stop)()
 	// No range can be assigned to the node after this, because that compares its journal's revision.
 	state, err := inc.Config.Update(ctx, cluster.BeginDrain(inc.journal.ID))
 	for err == nil {

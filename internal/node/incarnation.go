@@ -23,6 +23,8 @@ type incarnation struct {
 	buffers *writebuffer.Set
 	flusher *flusher
 	replay  *replayer
+	// nextGroup receives the journal group to which the node is asked to move.
+	nextGroup chan string
 
 	flushCount  atomic.Int64
 	flushHealth health
@@ -54,7 +56,7 @@ type ownedRange struct {
 
 func startIncarnation(n *node, journal *cluster.Journal) *incarnation {
 	inc := &incarnation{node: n, journal: journal, buffers: writebuffer.NewSet(n.config.BufferLimitBytes),
-		ranges: map[uint32]*ownedRange{}, version: 1, producers: map[uint64]*writeSession{}}
+		ranges: map[uint32]*ownedRange{}, version: 1, nextGroup: make(chan string, 1), producers: map[uint64]*writeSession{}}
 	inc.ctx, inc.stop = context.WithCancel(context.Background())
 	inc.writer = writer.Start(inc.ctx, writer.Config{Journal: journal, Dialer: n.Dialer, GetState: n.Config.Snapshot, OnSealed: inc.stop})
 	inc.flusher, inc.replay = newFlusher(inc), newReplayer(inc)

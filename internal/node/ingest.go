@@ -218,6 +218,7 @@ func (s *writeSession) refuse(cause error) {
 		time.Sleep(200 * time.Microsecond)
 	}
 	response := &pb.WriteResponse{DurableCount: s.durableCount.Load(), Refusal: pb.NewError(cause)}
+	refusedWrites.WithLabelValues(response.Refusal.Code).Inc()
 	response.Refusal.MayBeStored = response.DurableCount < s.acceptedCount
 	if notOwner, ok := errors.AsType[*notOwnerError](cause); ok {
 		response.RefusedRanges = notOwner.ranges

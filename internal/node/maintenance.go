@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/checkpoint"
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/gc"
 	"github.com/phasordb/phasordb/internal/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -23,6 +25,15 @@ const (
 func (n *node) runGarbageCollector(ctx context.Context) {
 	config := gc.Config{CompactionDelay: n.config.FlushInterval,
 		Interval: max(min(n.config.FlushInterval, maxCollectionInterval), minMaintenanceInterval)}
+	var savedRevision int64
+	config.BeforeDelete = func(ctx context.Context, state *cluster.State) (err error) {
+		if state.Revision != savedRevision {
+			if err = checkpoint.Save(ctx, n.config.Objects, state); err == nil {
+				savedRevision = state.Revision
+			}
+		}
+		return err
+	}
 	n.Config.Lead(ctx, "gc", func(ctx context.Context) {
 		current := gc.New(config, gc.RemoteCluster{Store: n.Config, Dialer: n.Dialer}, n.config.Objects)
 		defer current.Close()

@@ -4,6 +4,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -52,11 +53,16 @@ type node struct {
 	relocations chan []string // The objects that the collector asks to compact.
 	sliceReader *group.SliceReader
 	current     atomic.Pointer[incarnation]
+	// next holds the group and the drain flag that a change of group gives the next journal.
+	next cluster.Journal
 }
 
 // Run runs a node. When ctx ends, it hands its ranges to other nodes and returns.
 func Run(ctx context.Context, env *server.Environment, config Config) error {
 	if err := env.Config.Load(ctx); err != nil {
+		return err
+	}
+	if err := claimObjectStore(ctx, env.Config, config.Objects); err != nil {
 		return err
 	}
 	pins := gc.NewTracker(env.Config.Snapshot)
@@ -77,6 +83,7 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	defer self.Close()
 	httpapi.Register(env.Mux, self)
 	web.Register(env.Mux)
+	env.ExportMetrics(n.collectMetrics)
 	env.SetReady()
 	go n.runGarbageCollector(ctx)
 	go n.runMaintenance(ctx)
@@ -116,6 +123,11 @@ func (n *node) runIncarnation(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		current.drain()
+		n.FinishRequests() // The last node of a cluster still serves its ranges.
+	case group := <-current.nextGroup:
+		record := n.Config.Snapshot().Journals[journal.ID]
+		n.next = cluster.Journal{Group: group, Draining: record != nil && record.Draining}
+		current.drain()
 	case <-current.ctx.Done():
 		slog.Warn("the journal was sealed; rejoining without ranges", "journal", journal.ID)
 		if _, err := current.flushHealth.getFailure(); err != nil {
@@ -126,10 +138,11 @@ func (n *node) runIncarnation(ctx context.Context) error {
 }
 
 func (n *node) createJournal(ctx context.Context) (*cluster.Journal, error) {
+	defer func() { n.next = cluster.Journal{} }()
 	for ctx.Err() == nil {
-		journal := cluster.Journal{ID: cluster.JournalID(max(rand.Uint64(), 1)), Node: n.config.Name, Address: n.Address}
+		journal := cluster.Journal{ID: cluster.JournalID(max(rand.Uint64(), 1)), Node: n.config.Name, Address: n.Address, Draining: n.next.Draining}
 		state, err := n.Config.WaitUntil(ctx, func(state *cluster.State) bool {
-			if journal.Group = n.config.JournalGroup; journal.Group == "" {
+			if journal.Group = cmp.Or(n.config.JournalGroup, n.next.Group); n.config.JournalGroup == "" && !state.IsGroupAvailable(journal.Group) {
 				journal.Group = placement.ChooseGroup(state, rand.Int())
 			}
 			return state.IsGroupAvailable(journal.Group)

@@ -23,12 +23,8 @@ func (s storageService) GetPins(ctx context.Context, request *pb.GetPinsRequest)
 	}
 	pins := s.pins.GetPins()
 	// This check comes last: the end of an incarnation settles flushes whose outcome is unknown.
-	inc, err := s.getIncarnation()
-	if err != nil {
+	if _, err := s.getWriterOf(cluster.JournalID(request.Journal)); err != nil {
 		return nil, err
-	}
-	if expected := cluster.JournalID(request.Journal); expected != inc.journal.ID {
-		return nil, series.Errorf(series.CodeNotOwner, "node %s writes journal %v, not %v", s.config.Name, inc.journal.ID, expected)
 	}
 	response := &pb.GetPinsResponse{SettledFlushes: pins.SettledFlushes}
 	for index, roots := range pins.Roots {

@@ -35,6 +35,7 @@ type testCluster struct {
 
 func startCluster(t *testing.T, config localcluster.Config) *testCluster {
 	t.Helper()
+	t.Parallel()
 	config.DataDirectory = t.TempDir()
 	return &testCluster{clustertest.Start(t, config), t, config.DataDirectory}
 }

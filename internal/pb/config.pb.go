@@ -70,12 +70,15 @@ func (JournalState) EnumDescriptor() ([]byte, []int) {
 	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{0}
 }
 
-// Key "cluster". Written once.
+// Key "cluster". Only a restore changes it.
 type ClusterConfig struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	RangeCount    uint32                 `protobuf:"varint,3,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // Each restore raises it.
+	// If not zero, the random ID of the restore that is replacing all other keys.
+	RestoreId     uint64 `protobuf:"fixed64,5,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +130,20 @@ func (x *ClusterConfig) GetId() uint64 {
 func (x *ClusterConfig) GetRangeCount() uint32 {
 	if x != nil {
 		return x.RangeCount
+	}
+	return 0
+}
+
+func (x *ClusterConfig) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ClusterConfig) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
 	}
 	return 0
 }
@@ -461,12 +478,17 @@ var File_phasordb_v1_config_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\n" +
-	"\x18phasordb/v1/config.proto\x12\vphasordb.v1\"g\n" +
+	"\x18phasordb/v1/config.proto\x12\vphasordb.v1\"\xa6\x01\n" +
 	"\rClusterConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vrange_count\x18\x03 \x01(\rR\n" +
-	"rangeCount\"\xcb\x01\n" +
+	"rangeCount\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x05 \x01(\x06R\trestoreId\"\xcb\x01\n" +
 	"\vRangeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +

@@ -411,6 +411,7 @@ type JournalFact struct {
 	Record        *Record                `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	Freed         []*Span                `protobuf:"bytes,3,rep,name=freed,proto3" json:"freed,omitempty"`
 	SegmentFile   []byte                 `protobuf:"bytes,4,opt,name=segment_file,json=segmentFile,proto3" json:"segment_file,omitempty"` // Never in the log.
+	Revision      int64                  `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`                         // A config store revision at which `freed` was released.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +472,13 @@ func (x *JournalFact) GetSegmentFile() []byte {
 		return x.SegmentFile
 	}
 	return nil
+}
+
+func (x *JournalFact) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type SealRequest struct {
@@ -1409,12 +1417,13 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\fwriter_count\x18\x03 \x01(\x03R\vwriterCount\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xa0\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xbc\x01\n" +
 	"\vJournalFact\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12+\n" +
 	"\x06record\x18\x02 \x01(\v2\x13.phasordb.v1.RecordR\x06record\x12'\n" +
 	"\x05freed\x18\x03 \x03(\v2\x11.phasordb.v1.SpanR\x05freed\x12!\n" +
-	"\fsegment_file\x18\x04 \x01(\fR\vsegmentFile\"C\n" +
+	"\fsegment_file\x18\x04 \x01(\fR\vsegmentFile\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x03R\brevision\"C\n" +
 	"\vSealRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"\x88\x01\n" +

@@ -241,6 +241,7 @@ type NodeStatus struct {
 	PointsPerSecond []float32 `protobuf:"fixed32,11,rep,packed,name=points_per_second,json=pointsPerSecond,proto3" json:"points_per_second,omitempty"`
 	// A request of the node to the config store has failed repeatedly, and is still being retried.
 	ConfigStoreBlocked bool `protobuf:"varint,12,opt,name=config_store_blocked,json=configStoreBlocked,proto3" json:"config_store_blocked,omitempty"`
+	IsGroupFixed       bool `protobuf:"varint,13,opt,name=is_group_fixed,json=isGroupFixed,proto3" json:"is_group_fixed,omitempty"` // The node's command line names its journal group.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -355,6 +356,13 @@ func (x *NodeStatus) GetPointsPerSecond() []float32 {
 func (x *NodeStatus) GetConfigStoreBlocked() bool {
 	if x != nil {
 		return x.ConfigStoreBlocked
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsGroupFixed() bool {
+	if x != nil {
+		return x.IsGroupFixed
 	}
 	return false
 }
@@ -519,6 +527,94 @@ func (*HandOffResponse) Descriptor() ([]byte, []int) {
 	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
+type ChangeGroupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        uint64                 `protobuf:"fixed64,1,opt,name=source,proto3" json:"source,omitempty"` // The journal that the receiving node is expected to write.
+	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeGroupRequest) Reset() {
+	*x = ChangeGroupRequest{}
+	mi := &file_phasordb_v1_node_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeGroupRequest) ProtoMessage() {}
+
+func (x *ChangeGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_node_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeGroupRequest.ProtoReflect.Descriptor instead.
+func (*ChangeGroupRequest) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ChangeGroupRequest) GetSource() uint64 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *ChangeGroupRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+type ChangeGroupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeGroupResponse) Reset() {
+	*x = ChangeGroupResponse{}
+	mi := &file_phasordb_v1_node_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeGroupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeGroupResponse) ProtoMessage() {}
+
+func (x *ChangeGroupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_node_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeGroupResponse.ProtoReflect.Descriptor instead.
+func (*ChangeGroupResponse) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{10}
+}
+
 type HandOffRequest_Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Range         uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -530,7 +626,7 @@ type HandOffRequest_Move struct {
 
 func (x *HandOffRequest_Move) Reset() {
 	*x = HandOffRequest_Move{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[9]
+	mi := &file_phasordb_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +638,7 @@ func (x *HandOffRequest_Move) String() string {
 func (*HandOffRequest_Move) ProtoMessage() {}
 
 func (x *HandOffRequest_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[9]
+	mi := &file_phasordb_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +692,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xdc\x03\n" +
+	"\x14GetNodeStatusRequest\"\x82\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -613,7 +709,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x06ranges\x18\n" +
 	" \x03(\rR\x06ranges\x12*\n" +
 	"\x11points_per_second\x18\v \x03(\x02R\x0fpointsPerSecond\x120\n" +
-	"\x14config_store_blocked\x18\f \x01(\bR\x12configStoreBlocked\"\x0e\n" +
+	"\x14config_store_blocked\x18\f \x01(\bR\x12configStoreBlocked\x12$\n" +
+	"\x0eis_group_fixed\x18\r \x01(\bR\fisGroupFixed\"\x0e\n" +
 	"\fFlushRequest\"\x0f\n" +
 	"\rFlushResponse\"\xac\x01\n" +
 	"\x0eHandOffRequest\x12\x16\n" +
@@ -623,13 +720,18 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06target\x18\x03 \x01(\x06R\x06target\"\x11\n" +
-	"\x0fHandOffResponse2\\\n" +
+	"\x0fHandOffResponse\"B\n" +
+	"\x12ChangeGroupRequest\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\x06R\x06source\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\"\x15\n" +
+	"\x13ChangeGroupResponse2\\\n" +
 	"\x0eRoutingService\x12J\n" +
-	"\vWatchRoutes\x12\x1f.phasordb.v1.WatchRoutesRequest\x1a\x18.phasordb.v1.RouteUpdate0\x012\xe0\x01\n" +
+	"\vWatchRoutes\x12\x1f.phasordb.v1.WatchRoutesRequest\x1a\x18.phasordb.v1.RouteUpdate0\x012\xb2\x02\n" +
 	"\vNodeService\x12K\n" +
 	"\rGetNodeStatus\x12!.phasordb.v1.GetNodeStatusRequest\x1a\x17.phasordb.v1.NodeStatus\x12>\n" +
 	"\x05Flush\x12\x19.phasordb.v1.FlushRequest\x1a\x1a.phasordb.v1.FlushResponse\x12D\n" +
-	"\aHandOff\x12\x1b.phasordb.v1.HandOffRequest\x1a\x1c.phasordb.v1.HandOffResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
+	"\aHandOff\x12\x1b.phasordb.v1.HandOffRequest\x1a\x1c.phasordb.v1.HandOffResponse\x12P\n" +
+	"\vChangeGroup\x12\x1f.phasordb.v1.ChangeGroupRequest\x1a .phasordb.v1.ChangeGroupResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
 var (
 	file_phasordb_v1_node_proto_rawDescOnce sync.Once
@@ -643,7 +745,7 @@ func file_phasordb_v1_node_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_node_proto_rawDescData
 }
 
-var file_phasordb_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_phasordb_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_phasordb_v1_node_proto_goTypes = []any{
 	(*WatchRoutesRequest)(nil),   // 0: phasordb.v1.WatchRoutesRequest
 	(*RouteUpdate)(nil),          // 1: phasordb.v1.RouteUpdate
@@ -654,24 +756,28 @@ var file_phasordb_v1_node_proto_goTypes = []any{
 	(*FlushResponse)(nil),        // 6: phasordb.v1.FlushResponse
 	(*HandOffRequest)(nil),       // 7: phasordb.v1.HandOffRequest
 	(*HandOffResponse)(nil),      // 8: phasordb.v1.HandOffResponse
-	(*HandOffRequest_Move)(nil),  // 9: phasordb.v1.HandOffRequest.Move
+	(*ChangeGroupRequest)(nil),   // 9: phasordb.v1.ChangeGroupRequest
+	(*ChangeGroupResponse)(nil),  // 10: phasordb.v1.ChangeGroupResponse
+	(*HandOffRequest_Move)(nil),  // 11: phasordb.v1.HandOffRequest.Move
 }
 var file_phasordb_v1_node_proto_depIdxs = []int32{
-	2, // 0: phasordb.v1.RouteUpdate.owners:type_name -> phasordb.v1.OwnerRoutes
-	9, // 1: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
-	0, // 2: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
-	3, // 3: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
-	5, // 4: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
-	7, // 5: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
-	1, // 6: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
-	4, // 7: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
-	6, // 8: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
-	8, // 9: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2,  // 0: phasordb.v1.RouteUpdate.owners:type_name -> phasordb.v1.OwnerRoutes
+	11, // 1: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
+	0,  // 2: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
+	3,  // 3: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
+	5,  // 4: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
+	7,  // 5: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
+	9,  // 6: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
+	1,  // 7: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
+	4,  // 8: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
+	6,  // 9: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
+	8,  // 10: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
+	10, // 11: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
+	7,  // [7:12] is the sub-list for method output_type
+	2,  // [2:7] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_node_proto_init() }
@@ -685,7 +791,7 @@ func file_phasordb_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_node_proto_rawDesc), len(file_phasordb_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -163,16 +163,10 @@ func ChooseGroup(state *cluster.State, tieBreaker int) string {
 			counts[journal.Group]++
 		}
 	}
-	var groups []string
-	for id := range state.Replicas {
-		if id.Member == 0 && state.IsGroupAvailable(id.Group) {
-			groups = append(groups, id.Group)
-		}
-	}
+	groups := state.ListAvailableGroups()
 	if len(groups) == 0 {
 		return ""
 	}
-	slices.Sort(groups)
 	offset := tieBreaker % len(groups)
 	return slices.MinFunc(slices.Concat(groups[offset:], groups[:offset]), func(a, b string) int { return cmp.Compare(counts[a], counts[b]) })
 }

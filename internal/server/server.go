@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -30,6 +31,8 @@ type Options struct {
 	// EtcdTLS is nil for a config store without TLS.
 	EtcdTLS *tls.Config
 	Policy  access.Policy
+	// ShutdownDelay is the time for which /healthz fails before the role is asked to stop.
+	ShutdownDelay time.Duration
 }
 
 // Environment is what a role runs in.
@@ -39,8 +42,13 @@ type Environment struct {
 	Dialer  *transport.Dialer
 	Policy  access.Policy
 	// Config is connected but not loaded.
-	Config  *configstore.Store
-	isReady atomic.Bool
+	Config *configstore.Store
+
+	listener     net.Listener
+	metrics      *prometheus.Registry
+	isReady      atomic.Bool
+	isStopping   atomic.Bool
+	requestCount atomic.Int64 // The running requests of the HTTP API.
 }
 
 // SetReady declares that the role has registered all of its handlers. Until
@@ -61,7 +69,7 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 		return err
 	}
 	defer listener.Close()
-	env := &Environment{Address: options.Advertise, Mux: http.NewServeMux(), Policy: options.Policy,
+	env := &Environment{Address: options.Advertise, Mux: http.NewServeMux(), Policy: options.Policy, listener: listener, metrics: prometheus.NewRegistry(),
 		Dialer: transport.NewDialer(options.Policy.Identity.NewMutualConfig(), "")}
 	if env.Address == "" {
 		if listener.Addr().(*net.TCPAddr).IP.IsUnspecified() {
@@ -80,10 +88,17 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 
 	serveContext, stopServing := context.WithCancel(context.Background())
 	defer stopServing()
-	roleContext, stopRole := context.WithCancelCause(ctx)
+	roleContext, stopRole := env.delayStop(ctx, options.ShutdownDelay)
 	defer stopRole(nil)
 	handler := options.Policy.Guard(http.HandlerFunc(env.route), options.Listen, env.Address)
 	go func() { stopRole(transport.Serve(serveContext, options.Policy.WrapListener(listener), handler)) }()
+	go func() {
+		select {
+		case <-env.Config.Replaced():
+			stopRole(configstore.ErrReplaced)
+		case <-roleContext.Done():
+		}
+	}()
 	err = role(roleContext, env)
 	switch {
 	case ctx.Err() != nil:
@@ -102,16 +117,29 @@ func (e *Environment) route(writer http.ResponseWriter, request *http.Request) {
 			return
 		}
 	}
+	if isAPIRequest(request) {
+		e.requestCount.Add(1)
+		defer e.requestCount.Add(-1)
+		if e.isStopping.Load() {
+			if writer.Header().Set("Connection", "close"); request.URL.Path == "/healthz" {
+				http.Error(writer, "the server is stopping", http.StatusServiceUnavailable)
+				return
+			}
+		}
+	}
 	e.Mux.ServeHTTP(writer, request)
 }
 
 func (e *Environment) registerOperationalHandlers() {
 	e.Mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
-	e.Mux.Handle("GET /metrics", promhttp.Handler())
 	if identity := e.Policy.Identity; identity != nil {
 		promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "phasordb_certificate_expiry_timestamp_seconds", Help: "The time at which this server's certificate expires."},
 			func() float64 { return float64(identity.Leaf().NotAfter.Unix()) })
 	}
+	e.Mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, e.metrics}, promhttp.HandlerOpts{}))
+	e.ExportMetrics(func(samples Samples) {
+		samples.AddFlag("ready", "1 once the server has started its role.", e.isReady.Load())
+	})
 	e.Mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	e.Mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	e.Mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

@@ -57,11 +57,11 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 		return err
 	}
 	defer directory.Close()
-	if err := env.Config.Load(ctx); err != nil {
-		return err
-	}
 	storeConfig := store.Config{ID: config.ID, QuotaBytes: config.QuotaBytes, LogFileBytes: logFileBytes,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	if err := loadConfigStore(ctx, env, directory, storeConfig); err != nil {
+		return fmt.Errorf("open %s: %w", config.DataDirectory, err)
+	}
 	diskID, err := store.LoadDiskID(directory, storeConfig, env.Config.Snapshot().ClusterID)
 	if err != nil {
 		return fmt.Errorf("open %s: %w", config.DataDirectory, err)
@@ -72,11 +72,17 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 		return err
 	}
 	r := &replica{Environment: env, id: config.ID, detector: newDetector(), hasQueued: clock.NewSignal()}
+	checkpoints := &checkpointWriter{directory: directory}
+	if err := checkpoints.save(state); err != nil {
+		return err
+	}
+	storeConfig.BeforeDelete = checkpoints.save
 	if r.store, err = store.Open(directory, storeConfig, state); err != nil {
 		return err
 	}
 	ctx, r.stop = context.WithCancelCause(ctx)
 	r.start(ctx)
+	go clock.Repeat(ctx, checkpointInterval, func() { r.logFailure("save a checkpoint", checkpoints.save(r.Config.Snapshot())) })
 	<-ctx.Done()
 	return context.Cause(ctx)
 }
@@ -93,6 +99,7 @@ func (r *replica) start(ctx context.Context) {
 	go r.runDetector(ctx)
 	r.Mux.Handle(transport.AppendPath, transport.FramedHandler(r.serveAppends))
 	r.Mux.Handle(pbconnect.NewJournalServiceHandler(service{r}, transport.HandlerOptions()))
+	r.ExportMetrics(r.collectMetrics)
 	r.SetReady()
 }
 

@@ -23,6 +23,14 @@ const (
 func (s *Store) Maintain(now time.Time) error {
 	coverageError := s.computeCoverage()
 	freed, removed, version := s.freeReleased()
+	if s.config.BeforeDelete != nil && (freed != nil || len(removed) > 0) {
+		s.mutex.Lock()
+		state := s.state
+		s.mutex.Unlock()
+		if err := s.config.BeforeDelete(state); err != nil {
+			return err
+		}
+	}
 	if freed != nil {
 		if err := publishDurably(s.directory, freedName, freed); err != nil {
 			return err

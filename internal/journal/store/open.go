@@ -60,7 +60,8 @@ func LoadDiskID(directory vfs.FS, config Config, clusterID uint64) (uint64, erro
 		return 0, fmt.Errorf("read the file %q: %w; if this is the replica's own directory, delete that file and start again", identityName, err)
 	}
 	if stored := (cluster.ReplicaID{Group: identity.Group, Member: int(identity.Member)}); stored != config.ID || identity.ClusterId != clusterID {
-		return 0, fmt.Errorf("data directory belongs to replica %v of cluster %016x, expected replica %v of cluster %016x",
+		return 0, fmt.Errorf("data directory belongs to replica %v of cluster %016x, expected replica %v of cluster %016x; "+
+			"if the coordinators lost their disks, run 'phasordb restore'",
 			stored, identity.ClusterId, config.ID, clusterID)
 	}
 	return identity.DiskId, nil
@@ -70,7 +71,12 @@ func LoadDiskID(directory vfs.FS, config Config, clusterID uint64) (uint64, erro
 // after the previous process on this disk ended. Damaged data is skipped, and
 // is then missing until repair.
 func Open(directory vfs.FS, config Config, state *cluster.State) (*Store, error) {
-	s := &Store{directory: directory, config: config, startRevision: state.Revision, journals: map[cluster.JournalID]*journal{}}
+	return recoverStore(&Store{directory: directory, config: config}, state)
+}
+
+func recoverStore(s *Store, state *cluster.State) (*Store, error) {
+	directory, config := s.directory, s.config
+	s.startRevision, s.journals = state.Revision, map[cluster.JournalID]*journal{}
 	s.ApplyState(state)
 	// After a process crash, a rename may be only in the page cache.
 	err := directory.SyncDirectory()
@@ -83,7 +89,7 @@ func Open(directory vfs.FS, config Config, state *cluster.State) (*Store, error)
 	if err == nil {
 		logConfig := sharedlog.Config{FileBytes: config.LogFileBytes, MaxSpareBytes: min(maxSpareLogBytes, config.QuotaBytes/8), Random: config.Random}
 		s.log, err = sharedlog.Open(directory, logConfig, func(fact *pb.JournalFact, file *sharedlog.File) bool {
-			j := s.journals[cluster.JournalID(fact.Journal)]
+			j := s.findRecovered(cluster.JournalID(fact.Journal))
 			return j != nil && validateRecord(fact.Record) == nil && s.addRecord(j, fact.Record, file)
 		})
 	}
@@ -105,7 +111,7 @@ func (s *Store) restoreFreed() error {
 		return err
 	}
 	for _, fact := range freed.Journals {
-		if j := s.journals[cluster.JournalID(fact.Journal)]; j != nil {
+		if j := s.findRecovered(cluster.JournalID(fact.Journal)); j != nil {
 			for _, message := range fact.Freed {
 				s.addFreed(j, span.FromMessage(message))
 			}
@@ -128,7 +134,7 @@ func (s *Store) restoreSegments() error {
 			} else if err != nil {
 				return err
 			}
-			isObsolete = err != nil || s.journals[index.Journal] == nil || s.journals[index.Journal].freed.Contains(index.Span.First)
+			isObsolete = err != nil || s.findRecovered(index.Journal) == nil || s.journals[index.Journal].freed.Contains(index.Span.First)
 			if !isObsolete {
 				s.addFile(s.journals[index.Journal].getSegment(index.Span.First), index)
 			}

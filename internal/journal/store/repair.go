@@ -71,7 +71,7 @@ func (s *Store) collectFacts(request *pb.FetchRequest) (facts []*pb.JournalFact,
 		return slices.ContainsFunc(request.Spans, func(message *pb.Span) bool { return span.FromMessage(message).Overlaps(held) })
 	}
 	if len(j.freed) > 0 {
-		facts = append(facts, &pb.JournalFact{Journal: request.Journal, Freed: j.freed.ToMessages()})
+		facts = append(facts, &pb.JournalFact{Journal: request.Journal, Freed: j.freed.ToMessages(), Revision: s.state.Revision})
 	}
 	for _, stored := range j.segments {
 		if !isRequested(stored.getSpan()) {
@@ -102,7 +102,7 @@ func (s *Store) ApplyRepair(id cluster.JournalID, facts []*pb.JournalFact) error
 		if fact.Record != nil {
 			records = append(records, fact.Record)
 		}
-		s.repairFreed(j, fact.Freed)
+		s.repairFreed(j, fact)
 		if fact.SegmentFile != nil {
 			if err := s.repairFile(j, fact.SegmentFile); err != nil {
 				return err
@@ -112,10 +112,13 @@ func (s *Store) ApplyRepair(id cluster.JournalID, facts []*pb.JournalFact) error
 	return s.storeRecords(j, records)
 }
 
-func (s *Store) repairFreed(j *journal, spans []*pb.Span) {
+func (s *Store) repairFreed(j *journal, fact *pb.JournalFact) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, message := range spans {
+	if fact.Revision > s.state.Revision {
+		return // Config.BeforeDelete needs a state that shows the release.
+	}
+	for _, message := range fact.Freed {
 		if held, ok := j.freed.Find(message.First); !ok || held.Last < message.Last {
 			s.addFreed(j, span.FromMessage(message))
 		}

@@ -32,6 +32,9 @@ type Config struct {
 	// LogFileBytes is the size of one file of the shared log.
 	LogFileBytes int64
 	Random       *rand.Rand
+	// BeforeDelete, if set, receives a state that justifies the frees and deletions
+	// that Maintain is about to make durable. Its error is a disk failure.
+	BeforeDelete func(*cluster.State) error
 }
 
 // Store is safe for concurrent use. An error from Sync, Rewrite, Maintain or
@@ -44,6 +47,8 @@ type Store struct {
 	// startRevision is the config store revision at Open. The replica cannot
 	// have forgotten anything about a later journal.
 	startRevision int64
+	// isInspecting makes recovery keep the journals that the state does not list.
+	isInspecting bool
 
 	syncMutex  sync.Mutex // Precedes mutex.
 	logFailure error

@@ -42,6 +42,7 @@ type Writer struct {
 	completions  []func()
 	isCompleting bool
 	segmentTicks int
+	stall        stallMeter
 	progressed   clock.Broadcast
 }
 
@@ -119,6 +120,7 @@ func (w *Writer) tick() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.appender.SendHeartbeat()
+	w.stall.sample(w.appender)
 	if !w.appender.HasOpenSegment() {
 		w.segmentTicks = 0
 	} else if w.segmentTicks++; w.segmentTicks >= maxSegmentTicks {

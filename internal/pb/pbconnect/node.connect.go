@@ -45,6 +45,8 @@ const (
 	NodeServiceFlushProcedure = "/phasordb.v1.NodeService/Flush"
 	// NodeServiceHandOffProcedure is the fully-qualified name of the NodeService's HandOff RPC.
 	NodeServiceHandOffProcedure = "/phasordb.v1.NodeService/HandOff"
+	// NodeServiceChangeGroupProcedure is the fully-qualified name of the NodeService's ChangeGroup RPC.
+	NodeServiceChangeGroupProcedure = "/phasordb.v1.NodeService/ChangeGroup"
 )
 
 // RoutingServiceClient is a client for the phasordb.v1.RoutingService service.
@@ -128,6 +130,8 @@ type NodeServiceClient interface {
 	Flush(context.Context, *pb.FlushRequest) (*pb.FlushResponse, error)
 	// HandOff transfers ranges to other nodes.
 	HandOff(context.Context, *pb.HandOffRequest) (*pb.HandOffResponse, error)
+	// ChangeGroup makes the node hand off its ranges, and open a journal in another group.
+	ChangeGroup(context.Context, *pb.ChangeGroupRequest) (*pb.ChangeGroupResponse, error)
 }
 
 // NewNodeServiceClient constructs a client for the phasordb.v1.NodeService service. By default, it
@@ -159,6 +163,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("HandOff")),
 			connect.WithClientOptions(opts...),
 		),
+		changeGroup: connect.NewClient[pb.ChangeGroupRequest, pb.ChangeGroupResponse](
+			httpClient,
+			baseURL+NodeServiceChangeGroupProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ChangeGroup")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -167,6 +177,7 @@ type nodeServiceClient struct {
 	getNodeStatus *connect.Client[pb.GetNodeStatusRequest, pb.NodeStatus]
 	flush         *connect.Client[pb.FlushRequest, pb.FlushResponse]
 	handOff       *connect.Client[pb.HandOffRequest, pb.HandOffResponse]
+	changeGroup   *connect.Client[pb.ChangeGroupRequest, pb.ChangeGroupResponse]
 }
 
 // GetNodeStatus calls phasordb.v1.NodeService.GetNodeStatus.
@@ -196,6 +207,15 @@ func (c *nodeServiceClient) HandOff(ctx context.Context, req *pb.HandOffRequest)
 	return nil, err
 }
 
+// ChangeGroup calls phasordb.v1.NodeService.ChangeGroup.
+func (c *nodeServiceClient) ChangeGroup(ctx context.Context, req *pb.ChangeGroupRequest) (*pb.ChangeGroupResponse, error) {
+	response, err := c.changeGroup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // NodeServiceHandler is an implementation of the phasordb.v1.NodeService service.
 type NodeServiceHandler interface {
 	GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.NodeStatus, error)
@@ -203,6 +223,8 @@ type NodeServiceHandler interface {
 	Flush(context.Context, *pb.FlushRequest) (*pb.FlushResponse, error)
 	// HandOff transfers ranges to other nodes.
 	HandOff(context.Context, *pb.HandOffRequest) (*pb.HandOffResponse, error)
+	// ChangeGroup makes the node hand off its ranges, and open a journal in another group.
+	ChangeGroup(context.Context, *pb.ChangeGroupRequest) (*pb.ChangeGroupResponse, error)
 }
 
 // NewNodeServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -230,6 +252,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("HandOff")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceChangeGroupHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceChangeGroupProcedure,
+		svc.ChangeGroup,
+		connect.WithSchema(nodeServiceMethods.ByName("ChangeGroup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/phasordb.v1.NodeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case NodeServiceGetNodeStatusProcedure:
@@ -238,6 +266,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceFlushHandler.ServeHTTP(w, r)
 		case NodeServiceHandOffProcedure:
 			nodeServiceHandOffHandler.ServeHTTP(w, r)
+		case NodeServiceChangeGroupProcedure:
+			nodeServiceChangeGroupHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -257,4 +287,8 @@ func (UnimplementedNodeServiceHandler) Flush(context.Context, *pb.FlushRequest) 
 
 func (UnimplementedNodeServiceHandler) HandOff(context.Context, *pb.HandOffRequest) (*pb.HandOffResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.NodeService.HandOff is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ChangeGroup(context.Context, *pb.ChangeGroupRequest) (*pb.ChangeGroupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.NodeService.ChangeGroup is not implemented"))
 }

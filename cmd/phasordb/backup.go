@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/restore"
+	"github.com/phasordb/phasordb/internal/security"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
+	"github.com/phasordb/phasordb/internal/transport"
+)
+
+type backupCommand struct {
+	configStoreFlags
+	File string `arg:"" help:"The file to create or replace."`
+}
+
+func (c *backupCommand) Run(ctx context.Context) error {
+	return c.withStore(ctx, func(store *configstore.Store) error {
+		state, err := store.ReadState(ctx)
+		if err != nil {
+			return err
+		}
+		if !state.IsUsed() {
+			return errors.New("the config store holds an empty cluster, whose backup would only replace a useful one")
+		}
+		if err := renameio.WriteFile(c.File, configstore.EncodeCheckpoint(state), 0o600); err != nil {
+			return err
+		}
+		fmt.Printf("Saved cluster %016x, generation %d, revision %d, to %s.\n", state.ClusterID, state.Generation, state.Revision, c.File)
+		return nil
+	})
+}
+
+type restoreCommand struct {
+	configStoreFlags
+	ObjectStore    string        `required:"" env:"PHASORDB_OBJECT_STORE" placeholder:"URL" help:"The nodes' --object-store."`
+	Backup         string        `placeholder:"FILE" help:"A file from 'phasordb backup'. It is used only if no newer checkpoint exists."`
+	Replica        []string      `placeholder:"HOST:PORT" help:"Journal replicas whose addresses no checkpoint knows."`
+	ReplicaTimeout time.Duration `default:"30s" help:"How long to wait for each journal replica."`
+	Replace        bool          `help:"Proceed although the config store holds a state of this cluster. This stops the cluster."`
+	AcceptDataLoss bool          `help:"Finish although the result cannot be proven to contain every acknowledged write."`
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	identity, err := security.LoadIdentity(c.TLSDir)
+	if err != nil {
+		return err
+	}
+	config := restore.Config{Dialer: transport.NewDialer(identity.NewMutualConfig(), ""), ReplicaAddresses: c.Replica,
+		ReplicaTimeout: c.ReplicaTimeout, MayReplace: c.Replace, AcceptsDataLoss: c.AcceptDataLoss}
+	if c.Backup != "" {
+		data, err := os.ReadFile(c.Backup)
+		if err == nil {
+			config.Backup, err = configstore.DecodeCheckpoint(data)
+		}
+		if err != nil {
+			return fmt.Errorf("read --backup %s: %w", c.Backup, err)
+		}
+	}
+	if config.Objects, err = backends.Open(ctx, c.ObjectStore); err != nil {
+		return err
+	}
+	return c.withStore(ctx, func(store *configstore.Store) error {
+		config.Store = store
+		result, err := restore.Run(ctx, config)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("Restored cluster %016x as generation %d, from revision %d in %s and from the journals.\n",
+			result.Base.ClusterID, result.Generation, result.Base.Revision, result.Source)
+		for _, risk := range result.Risks {
+			fmt.Println("Acknowledged writes may be missing:", risk)
+		}
+		if len(result.Risks) == 0 {
+			fmt.Println("Every acknowledged write is accounted for.")
+		} else {
+			fmt.Println("Garbage collection is suspended until you delete the object clusters/config-restored. Run 'phasordb verify'.")
+		}
+		return nil
+	})
+}

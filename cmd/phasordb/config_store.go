@@ -1,0 +1,39 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/security"
+)
+
+const configStoreTimeout = 10 * time.Second
+
+// configStoreFlags are the flags of the commands that work on the config store itself.
+type configStoreFlags struct {
+	Etcd       []string `env:"PHASORDB_ETCD" default:"127.0.0.1:8379" placeholder:"HOST:PORT" help:"The client addresses of the config store's members (default: ${default})."`
+	TLSDir     string   `name:"tls-dir" env:"PHASORDB_TLS_DIR" placeholder:"DIR" help:"A server's TLS directory, if the cluster uses TLS."`
+	EtcdTLSDir string   `name:"etcd-tls-dir" placeholder:"DIR" help:"The ca.crt, tls.crt and tls.key for an external etcd. The default is --tls-dir."`
+}
+
+// withStore calls use with a connection through which a read has succeeded.
+func (f *configStoreFlags) withStore(ctx context.Context, use func(*configstore.Store) error) error {
+	identity, err := security.LoadIdentity(cmp.Or(f.EtcdTLSDir, f.TLSDir))
+	if err != nil {
+		return err
+	}
+	store, err := configstore.Dial(f.Etcd, identity.NewMutualConfig())
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	probeContext, cancel := context.WithTimeout(ctx, configStoreTimeout)
+	defer cancel()
+	if err := store.WaitForQuorum(probeContext); err != nil {
+		return fmt.Errorf("reach the config store at %v (check --etcd and --tls-dir): %w", f.Etcd, err)
+	}
+	return use(store)
+}

@@ -1,0 +1,102 @@
+# docs/runbook.md has the response to each alert.
+groups:
+  - name: phasordb
+    rules:
+      - alert: PhasorDBWriteStall
+        expr: phasordb_node_write_stall_seconds > 2
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has committed no write for {{ $value }} s"
+      - alert: PhasorDBRangesUnowned
+        expr: min(phasordb_ranges{state="unowned"}) > 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} ranges have no owner, so their writes wait"
+      - alert: PhasorDBWritesRefused
+        expr: rate(phasordb_node_refused_writes_total{code=~"journal_full|overloaded|unavailable"}[1m]) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes with {{ $labels.code }}"
+      - alert: PhasorDBJournalMajorityLost
+        expr: 2 * max by (group) (phasordb_group_healthy_members) <= max by (group) (phasordb_group_members)
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "Journal group {{ $labels.group }} has no healthy majority"
+      - alert: PhasorDBConfigStoreUnavailable
+        expr: max(etcd_server_has_leader{job="phasordb"}) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The config store has no leader, so takeovers and flushes wait"
+      - alert: PhasorDBJournalFull
+        expr: phasordb_journal_used_bytes / phasordb_journal_quota_bytes > 0.95
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its journal quota"
+      - alert: PhasorDBServerDown
+        expr: up{job="phasordb"} == 0 or phasordb_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or has not finished starting"
+      - alert: PhasorDBJournalUsageHigh
+        expr: phasordb_journal_used_bytes / phasordb_journal_quota_bytes > 0.8
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its journal quota"
+      - alert: PhasorDBSegmentsPinned
+        expr: phasordb_journal_pinned_segments > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} holds {{ $value }} segments that wait for a replay"
+      - alert: PhasorDBUnderReplicated
+        expr: max by (group) (phasordb_group_healthy_members) < max by (group) (phasordb_group_members)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Journal group {{ $labels.group }} has only {{ $value }} healthy members"
+      - alert: PhasorDBReplicaBehind
+        expr: phasordb_journal_missing_records > 0 or phasordb_journal_abstaining_journals > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up with its peers"
+      - alert: PhasorDBFlushFailing
+        expr: phasordb_node_flush_failing_seconds > 30
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has failed to flush for {{ $value | humanizeDuration }}"
+      - alert: PhasorDBBufferHigh
+        expr: phasordb_node_buffered_bytes / phasordb_node_buffer_limit_bytes > 0.9
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its write buffer"
+      - alert: PhasorDBFrequentTakeovers
+        expr: max(increase(phasordb_takeover_duration_seconds_count[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} takeovers in 15 minutes"
+      - alert: PhasorDBConfigStoreLarge
+        expr: etcd_mvcc_db_total_size_in_bytes / (etcd_server_quota_backend_bytes > 0) > 0.5
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The database of {{ $labels.instance }} is at {{ $value | humanizePercentage }} of its quota"
+      - alert: PhasorDBGarbageCollectionFailing
+        expr: sum(increase(phasordb_gc_failed_cycles_total[10m])) > 5
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Garbage collection fails or is suspended"
+      - alert: PhasorDBCertificateExpiring
+        expr: phasordb_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"

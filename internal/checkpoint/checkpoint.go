@@ -1,0 +1,92 @@
+// Package checkpoint keeps a copy of the cluster state in the object store.
+//
+// Invariant: the garbage collector saves the state that justifies a deletion
+// before it deletes, so every object that the newest checkpoint, or any later
+// state, refers to exists.
+package checkpoint
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+)
+
+const (
+	prefix     = "checkpoints/"
+	nameFormat = prefix + "%016x-%016x-%016x"
+)
+
+// Entry describes a checkpoint object. One with the revision 0 is a fence: it
+// holds no state, and stops the collectors of earlier generations.
+type Entry struct {
+	objectstore.ObjectInfo
+	// Version has only the cluster ID, the generation and the revision.
+	Version *cluster.State
+}
+
+// IsFence reports whether the object holds no state.
+func (e Entry) IsFence() bool { return e.Version.Revision == 0 }
+
+func formatName(state *cluster.State) string {
+	return fmt.Sprintf(nameFormat, state.ClusterID, state.Generation, state.Revision)
+}
+
+// List returns the checkpoints and fences of every cluster.
+func List(ctx context.Context, objects objectstore.Store) (entries []Entry, _ error) {
+	for info, err := range objects.List(ctx, prefix) {
+		if err != nil {
+			return nil, fmt.Errorf("list the checkpoints: %w", err)
+		}
+		version := new(cluster.State)
+		_, err := fmt.Sscanf(strings.TrimPrefix(info.Name, prefix), "%x-%x-%x", &version.ClusterID, &version.Generation, &version.Revision)
+		if err == nil && formatName(version) == info.Name { // Not an unfinished upload.
+			entries = append(entries, Entry{info, version})
+		}
+	}
+	return entries, nil
+}
+
+// Read returns the state in a checkpoint.
+func Read(ctx context.Context, objects objectstore.Store, entry Entry) (*cluster.State, error) {
+	data, err := objects.ReadAt(ctx, entry.Name, 0, int(entry.Size))
+	if err != nil {
+		return nil, err
+	}
+	return configstore.DecodeCheckpoint(data)
+}
+
+// Save stores state, and deletes the older checkpoints. It fails if a restore
+// has begun a later generation, which may not have seen this checkpoint.
+func Save(ctx context.Context, objects objectstore.Store, state *cluster.State) error {
+	if err := objects.Put(ctx, formatName(state), configstore.EncodeCheckpoint(state)); err != nil {
+		return fmt.Errorf("save a checkpoint: %w", err)
+	}
+	entries, err := List(ctx, objects)
+	if err != nil {
+		return err
+	}
+	var obsolete []string
+	for _, entry := range entries {
+		switch {
+		case entry.Version.ClusterID != state.ClusterID:
+		case entry.Version.Generation > state.Generation:
+			return fmt.Errorf("object %q shows that a restore has superseded generation %d", entry.Name, state.Generation)
+		case cluster.CompareVersions(entry.Version, state) < 0:
+			obsolete = append(obsolete, entry.Name)
+		}
+	}
+	if len(obsolete) == 0 {
+		return nil
+	}
+	return objects.Delete(ctx, obsolete)
+}
+
+// Fence makes every later Save of an earlier generation fail. A List that
+// follows it shows each checkpoint whose Save succeeded, or a newer one.
+func Fence(ctx context.Context, objects objectstore.Store, clusterID, generation uint64) error {
+	return objects.Put(ctx, formatName(&cluster.State{ClusterID: clusterID, Generation: generation}), []byte{0})
+}

@@ -1,0 +1,74 @@
+package configstore
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+var errRestoreConflict = errors.New("the config store changed during the restore; run it again")
+
+// Restore is a replacement of the whole state.
+type Restore struct {
+	store  *Store
+	marker string // The value of clusterKey until Finish.
+}
+
+// BeginRestore passes the current state to accept, or nil if there is none. If
+// accept returns nil, it deletes that state. Nodes and replicas then exit, and
+// every starting server waits until a restore finishes.
+func (s *Store) BeginRestore(ctx context.Context, accept func(*cluster.State) error) (*Restore, error) {
+	var listing *clientv3.GetResponse
+	if err := s.retry(ctx, "list the cluster state", listTimeout, func(ctx context.Context, member *clientv3.Client) (err error) {
+		listing, err = member.Get(ctx, statePrefix, clientv3.WithPrefix())
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	current, _ := decodeState(listing.Kvs, listing.Header.Revision) // An unfinished restore or a damaged key leaves no state.
+	if err := accept(current); err != nil {
+		return nil, err
+	}
+	r := &Restore{s, marshal(&pb.ClusterConfig{FormatVersion: formatVersion, RestoreId: max(rand.Uint64(), 1)})}
+	operations := []clientv3.Op{clientv3.OpPut(clusterKey, r.marker)}
+	for _, prefix := range []string{journalPrefix, rangePrefix, replicaPrefix} {
+		operations = append(operations, clientv3.OpDelete(prefix, clientv3.WithPrefix()))
+	}
+	// A live cluster keeps changing. The replicas' and the object store's checkpoints cover that.
+	return r, s.retry(ctx, "begin the restore", listTimeout, func(ctx context.Context, member *clientv3.Client) error {
+		_, err := member.Txn(ctx).If(compareClusterKey(r.marker)).Else(operations...).Commit()
+		return err
+	})
+}
+
+// Finish stores state. The servers see none of it until all of it is stored.
+func (r *Restore) Finish(ctx context.Context, state *cluster.State) error {
+	entries := listEntries(state)
+	var operations []clientv3.Op
+	for _, entry := range slices.Concat(entries[1:], entries[:1]) {
+		operations = append(operations, clientv3.OpPut(string(entry.Key), string(entry.Value)))
+	}
+	for batch := range slices.Chunk(operations, maxTransactionComparisons) {
+		var response *clientv3.TxnResponse
+		if err := r.store.retry(ctx, "store the restored state", listTimeout, func(ctx context.Context, member *clientv3.Client) (err error) {
+			response, err = member.Txn(ctx).If(compareClusterKey(r.marker)).Then(batch...).Else(clientv3.OpGet(clusterKey)).Commit()
+			return err
+		}); err != nil {
+			return err
+		}
+		if response.Succeeded {
+			continue
+		}
+		// A retry of the last batch finds that its first attempt has committed.
+		if found := response.Responses[0].GetResponseRange().Kvs; len(found) == 0 || string(found[0].Value) != string(entries[0].Value) {
+			return errRestoreConflict
+		}
+	}
+	return nil
+}

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/server"
+)
+
+func (r *replica) collectMetrics(samples server.Samples) {
+	status, state := r.store.GetStatus(), r.Config.Snapshot()
+	var segmentCount, missingCount, abstainingCount, pinnedCount, pinnedBytes float64
+	for _, journal := range status.Journals {
+		segmentCount += float64(journal.SegmentCount)
+		missingCount += float64(journal.MissingRecordCount)
+		if journal.Abstains {
+			abstainingCount++
+		}
+		// A live journal's segments wait for its next flush, which is normal.
+		if !state.IsOpen(cluster.JournalID(journal.Journal)) {
+			pinnedCount += float64(journal.SegmentCount)
+			pinnedBytes += float64(journal.Bytes)
+		}
+	}
+	samples.AddGauge("journal_used_bytes", "The bytes that count against the quota.", float64(status.Usage.UsedBytes))
+	samples.AddGauge("journal_quota_bytes", "The quota, or less on a small disk.", float64(status.Usage.QuotaBytes))
+	samples.AddGauge("journal_log_bytes", "The size of the shared log, with its spare files.", float64(status.LogBytes))
+	samples.AddGauge("journal_writers", "The open journals of the group.", float64(status.Usage.WriterCount))
+	samples.AddGauge("journal_segments", "The stored segments.", segmentCount)
+	samples.AddGauge("journal_pinned_segments", "The segments of sealed journals that wait for a replay.", pinnedCount)
+	samples.AddGauge("journal_pinned_bytes", "The bytes of those segments.", pinnedBytes)
+	samples.AddGauge("journal_missing_records", "The committed records that this replica has yet to copy from its peers.", missingCount)
+	samples.AddGauge("journal_abstaining_journals", "The journals in whose seal this replica would not vote, because it restarted.", abstainingCount)
+	samples.AddFlag("journal_rebuilding", "1 if the replica has a new disk and has not caught up.", state.Replicas[r.id].Rebuilding)
+}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/segment"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/vfs"
+)
+
+// Inspect lists every journal on a disk that no Store has open, whether or not
+// any state of the config store knows it.
+func Inspect(directory vfs.FS, config Config) ([]*pb.JournalInventory, error) {
+	s, err := recoverStore(&Store{directory: directory, config: config, isInspecting: true}, cluster.NewState(0, 0))
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	var inventories []*pb.JournalInventory
+	for _, j := range s.listJournals() {
+		inventory := &pb.JournalInventory{Journal: uint64(j.id), Known: j.known.ToMessages(), Commit: j.commit}
+		isListed := map[cluster.RangeEpoch]bool{}
+		for _, stored := range j.segments {
+			coverage := stored.unreleased
+			if stored.index == nil {
+				if coverage, err = segment.ComputeCoverage(stored.records); err != nil {
+					return nil, err
+				}
+			}
+			for _, key := range coverage {
+				if !isListed[key] {
+					isListed[key] = true
+					inventory.Ranges, inventory.Epochs = append(inventory.Ranges, key.Range), append(inventory.Epochs, key.Epoch)
+				}
+			}
+		}
+		inventories = append(inventories, inventory)
+	}
+	return inventories, nil
+}
+
+// findRecovered returns the journal to which recovery adds data, or nil to discard that.
+func (s *Store) findRecovered(id cluster.JournalID) *journal {
+	if s.isInspecting {
+		return s.getJournal(id, 0)
+	}
+	return s.journals[id]
+}
+
+// RemoveDiskID lets a disk without data join another cluster.
+func RemoveDiskID(directory vfs.FS) error {
+	if err := directory.Remove(identityName); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

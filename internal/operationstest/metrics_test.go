@@ -1,0 +1,65 @@
+package operationstest
+
+import (
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/localcluster"
+)
+
+// getMetric returns -1 if the process does not export the series.
+func (c *testCluster) getMetric(name, series string) float64 {
+	_, after, _ := strings.Cut(getPage(c.getProcess(name).HTTPURL+"/metrics"), "\n"+series+" ")
+	text, _, _ := strings.Cut(after, "\n")
+	value, err := strconv.ParseFloat(text, 64)
+	if err != nil {
+		return -1
+	}
+	return value
+}
+
+func (c *testCluster) waitForMetric(name, series string, isExpected func(float64) bool) {
+	c.t.Helper()
+	waitUntil(c.t, name+" reports the expected "+series, func() bool { return isExpected(c.getMetric(name, series)) })
+}
+
+func TestMetricsFollowFaultsAndCoverTheAlertRules(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2})
+	writes := startLoad(t, c.URL())
+	isPositive, isZero := func(value float64) bool { return value > 0 }, func(value float64) bool { return value == 0 }
+	node, replicas := localcluster.NodeName(1), c.listNames(localcluster.RoleJournal)
+	c.waitForMetric(node, "phasordb_node_buffered_bytes", isPositive)
+	c.waitForMetric(replicas[0], "phasordb_journal_used_bytes", isPositive)
+
+	obstacle := c.blockFlushes()
+	c.apply(c.Kill, localcluster.NodeName(0))
+	c.waitForMetric(coordinators[0], "phasordb_takeover_duration_seconds_count", isPositive)
+	c.waitForMetric(coordinators[0], `phasordb_ranges{state="replaying"}`, isPositive)
+	c.waitForMetric(replicas[0], "phasordb_journal_pinned_segments", isPositive)
+	c.waitForMetric(node, "phasordb_node_failed_flushes_total", isPositive)
+	requireNoError(t, os.Remove(obstacle))
+	c.waitForMetric(replicas[0], "phasordb_journal_pinned_segments", isZero)
+
+	c.apply(c.Kill, replicas[1:]...)
+	c.waitForMetric(coordinators[0], `phasordb_group_healthy_members{group="group-0"}`, func(value float64) bool { return value == 1 })
+	c.waitForMetric(node, "phasordb_node_write_stall_seconds", isPositive)
+	c.apply(c.Restart, replicas[1:]...)
+	c.waitForMetric(node, "phasordb_node_write_stall_seconds", isZero)
+	writes.verify()
+
+	var exported strings.Builder
+	for _, process := range c.Processes() {
+		exported.WriteString(getPage(process.HTTPURL + "/metrics"))
+	}
+	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
+	requireNoError(t, err)
+	for _, name := range regexp.MustCompile(`\b(phasordb|etcd)_\w+`).FindAllString(string(rules), -1) {
+		// Only a server with TLS has a certificate.
+		if !regexp.MustCompile(`\n`+name+`[ {]`).MatchString(exported.String()) && !strings.Contains(name, "certificate") {
+			t.Errorf("an alert rule uses %s, which no server exports", name)
+		}
+	}
+}
