@@ -62,7 +62,7 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	if err := env.Config.Load(ctx); err != nil {
 		return err
 	}
-	if err := claimObjectStore(ctx, env.Config, config.Objects); err != nil {
+	if err := checkObjectStore(ctx, env.Config, config.Objects); err != nil {
 		return err
 	}
 	pins := gc.NewTracker(env.Config.Snapshot)
@@ -147,6 +147,9 @@ func (n *node) createJournal(ctx context.Context) (*cluster.Journal, error) {
 			}
 			return state.IsGroupAvailable(journal.Group)
 		})
+		if err == nil {
+			err = n.announceGroup(ctx, state, journal.Group)
+		}
 		if err == nil {
 			err = n.Config.Commit(ctx, state, []cluster.Step{{Journal: &journal}})
 		}

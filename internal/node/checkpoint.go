@@ -5,28 +5,30 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/checkpoint"
 	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
-const claimTimeout = 3 * time.Second
+const checkpointTimeout = 3 * time.Second
 
-// claimObjectStore fails if the object store holds data that the config store
-// does not know, which queries would silently omit. It stores the first checkpoint.
-func claimObjectStore(ctx context.Context, config *configstore.Store, objects objectstore.Store) error {
+// checkObjectStore fails if the object store holds data that the config store
+// does not know, which queries would silently omit.
+func checkObjectStore(ctx context.Context, config *configstore.Store, objects objectstore.Store) error {
 	for {
-		conflict, err := tryClaim(ctx, config, objects)
+		conflict, err := findConflict(ctx, config, objects)
 		if conflict != nil {
 			return fmt.Errorf("%w; run 'phasordb restore', or give a new cluster an empty --object-store", conflict)
 		}
 		if err == nil {
 			return nil
 		}
-		// A used cluster has made its claim, and accepts writes while the object store is down.
+		// A used cluster has passed this check before, and accepts writes while the object store is down.
 		if slog.Error("cannot check that the object store belongs to this cluster", "error", err); config.Snapshot().IsUsed() {
 			return nil
 		}
@@ -36,17 +38,14 @@ func claimObjectStore(ctx context.Context, config *configstore.Store, objects ob
 	}
 }
 
-func tryClaim(ctx context.Context, config *configstore.Store, objects objectstore.Store) (conflict, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+func findConflict(ctx context.Context, config *configstore.Store, objects objectstore.Store) (conflict, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
 	entries, err := checkpoint.List(ctx, objects)
 	if err != nil {
 		return nil, err
 	}
 	state := config.Snapshot()
-	if len(entries) == 0 {
-		return nil, checkpoint.Save(ctx, objects, state)
-	}
 	for _, entry := range entries {
 		if entry.Version.ClusterID != state.ClusterID {
 			return fmt.Errorf("object %q belongs to another cluster than %016x", entry.Name, state.ClusterID), nil
@@ -56,7 +55,7 @@ func tryClaim(ctx context.Context, config *configstore.Store, objects objectstor
 		}
 		saved, err := checkpoint.Read(ctx, objects, entry)
 		if errors.Is(err, objectstore.ErrNotFound) {
-			return tryClaim(ctx, config, objects) // A newer one has replaced it.
+			return findConflict(ctx, config, objects) // A newer one has replaced it.
 		}
 		if err == nil && state.CheckSucceeds(saved) != nil { // The mirror may be behind.
 			state, err = config.ReadState(ctx)
@@ -69,4 +68,20 @@ func tryClaim(ctx context.Context, config *configstore.Store, objects objectstor
 		}
 	}
 	return nil, nil
+}
+
+// announceGroup saves a checkpoint before the first journal of a group opens, so
+// that a restore knows every replica that can hold a write.
+func (n *node) announceGroup(ctx context.Context, state *cluster.State, group string) error {
+	if slices.ContainsFunc(state.ListJournals(), func(journal *cluster.Journal) bool { return journal.Group == group }) {
+		return nil
+	}
+	saveContext, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	defer cancel()
+	err := checkpoint.Save(saveContext, n.config.Objects, state)
+	if err != nil {
+		slog.Error("waiting for the object store before opening a journal", "group", group, "error", err)
+		clock.Sleep(ctx, time.Second)
+	}
+	return err
 }

@@ -1,0 +1,90 @@
+package restore
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+const placeholder = cluster.JournalID(99)
+
+func getReplicaID(member int) cluster.ReplicaID { return cluster.ReplicaID{Group: "a", Member: member} }
+
+// newTestCluster returns a state in which journal 2 owns range 0 at epoch 2, with
+// a slice of journal 1 pending. The disks also hold journal 3, which the state
+// does not know, with epoch 4 of range 0 and the first epoch of range 1.
+func newTestCluster() (*cluster.State, map[cluster.ReplicaID]*disk) {
+	base := cluster.NewState(7, 3)
+	base.Journals[1] = &cluster.Journal{ID: 1, Group: "a", State: cluster.Sealed, End: 10}
+	base.Journals[2] = &cluster.Journal{ID: 2, Group: "a"}
+	base.Ranges[0] = base.Ranges[0].Transfer(1, 0).Advance([]byte("root"), 4).Transfer(2, 10)
+	disks := map[cluster.ReplicaID]*disk{}
+	for member := range 3 {
+		id := getReplicaID(member)
+		base.Replicas[id] = &cluster.Replica{ID: id, GroupSize: 3, DiskID: uint64(member)}
+		disks[id] = &disk{checkpoint: base, journals: []*pb.JournalInventory{
+			{Journal: 1, Known: []*pb.Span{{First: 1, Last: 12}}, Commit: 10, Ranges: []uint32{0}, Epochs: []uint64{1}},
+			{Journal: 2, Known: []*pb.Span{{First: 1, Last: uint64(20 + member)}, {First: 25, Last: 25}}, Commit: 20},
+			{Journal: 3, Known: []*pb.Span{{First: 1, Last: 30}}, Commit: 29, Ranges: []uint32{0, 1}, Epochs: []uint64{4, 1}},
+		}}
+	}
+	return base, disks
+}
+
+func TestPlanAppendsLaterEpochsAndStartsAboveThem(t *testing.T) {
+	base, disks := newTestCluster()
+	planned, risks := planState(base, disks, 1, placeholder)
+	state, err := configstore.DecodeCheckpoint(configstore.EncodeCheckpoint(planned))
+	if err != nil || len(risks) > 0 || state.Generation != 1 {
+		t.Fatalf("state=%+v error=%v risks=%v, expected generation 1 without risks", state, err, risks)
+	}
+	for index, expected := range []struct {
+		flushed cluster.Position
+		pending []cluster.Slice
+	}{
+		{cluster.Position{Epoch: 1, Sequence: 4}, []cluster.Slice{{Journal: 1, Epoch: 1, End: 10}, {Journal: 2, Epoch: 2, End: 22}, {Journal: 3, Epoch: 4, End: 30}}},
+		{cluster.Position{Epoch: 1}, []cluster.Slice{{Journal: 3, Epoch: 1, End: 30}}},
+		{cluster.Position{Epoch: 1 << epochBits}, nil},
+	} {
+		actual := state.Ranges[index]
+		if actual.Flushed != expected.flushed || !slices.Equal(actual.Pending, expected.pending) || !slices.Equal(actual.Root, base.Ranges[index].Root) {
+			t.Errorf("range %d is %+v, expected %+v", index, actual, expected)
+		}
+		for actual = actual.Transfer(100, 0); len(actual.Pending) > 0; actual = actual.Advance(nil, actual.Pending[0].End) {
+			if actual.Flushed.Epoch != actual.Pending[0].Epoch {
+				t.Fatalf("range %d is flushed to %v while epoch %d is pending", index, actual.Flushed, actual.Pending[0].Epoch)
+			}
+		}
+		if expected := (cluster.Position{Epoch: 1<<epochBits + 1}); actual.Flushed != expected {
+			t.Errorf("after its replay, range %d is flushed to %v, expected %v", index, actual.Flushed, expected)
+		}
+	}
+}
+
+func TestPlanReportsWhatItCannotProve(t *testing.T) {
+	for expected, damage := range map[string]func(map[cluster.ReplicaID]*disk){
+		"":               func(disks map[cluster.ReplicaID]*disk) { disks[getReplicaID(2)] = &disk{} },
+		"did not answer": func(disks map[cluster.ReplicaID]*disk) { delete(disks, getReplicaID(0)) },
+		"lost its disks": func(disks map[cluster.ReplicaID]*disk) {
+			disks[getReplicaID(0)], disks[getReplicaID(1)] = &disk{}, &disk{}
+		},
+		"no valid checkpoint": func(disks map[cluster.ReplicaID]*disk) { disks[getReplicaID(0)].checkpoint = nil },
+		"record 23 of":        func(disks map[cluster.ReplicaID]*disk) { disks[getReplicaID(0)].journals[1].Commit = 24 },
+		"record 1 of": func(disks map[cluster.ReplicaID]*disk) {
+			for _, current := range disks {
+				current.journals = current.journals[1:]
+			}
+		},
+	} {
+		base, disks := newTestCluster()
+		damage(disks)
+		_, risks := planState(base, disks, 1, placeholder)
+		if actual := strings.Join(risks, "\n"); !strings.Contains(actual, expected) || (expected == "") != (actual == "") {
+			t.Errorf("risks are %q, expected %q", actual, expected)
+		}
+	}
+}
