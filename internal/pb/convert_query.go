@@ -17,11 +17,11 @@ const (
 	MaxReportedGaps = 1_000_000
 )
 
-// AppendPoints adds points to the columns of the chunk.
-func (x *Chunk) AppendPoints(points series.Points) {
-	x.Count += uint32(len(points.Times))
-	x.Times, _ = binary.Append(x.Times, binary.LittleEndian, points.Times) // It fails only for other types.
-	x.Values, _ = binary.Append(x.Values, binary.LittleEndian, points.Values)
+// NewColumnChunk returns an uncompressed copy of points.
+func NewColumnChunk(points series.Points) *Chunk {
+	times, _ := binary.Append(nil, binary.LittleEndian, points.Times) // It fails only for other types.
+	values, _ := binary.Append(nil, binary.LittleEndian, points.Values)
+	return &Chunk{Count: uint32(len(points.Times)), Times: times, Values: values}
 }
 
 // CopyColumns fills points, which has Count elements. It reports false if the

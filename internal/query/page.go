@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/codec"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
@@ -14,6 +16,8 @@ import (
 const (
 	// A page ends at most pageDuration after its first element.
 	pageDuration = 2 * time.Second
+	// minBlockPoints is the number of merged points at which they are compressed.
+	minBlockPoints = 1024
 	// The memory of each kind of element, by which pages are limited.
 	chunkOverheadBytes = 160
 	pointBytes         = 16
@@ -21,7 +25,10 @@ const (
 	excursionBytes     = 96
 )
 
-var errPageFull = errors.New("the page is full")
+var (
+	errPageFull  = errors.New("the page is full")
+	pointBuffers = sync.Pool{New: func() any { return new(series.Points) }}
+)
 
 // pageBuilder computes the page of one target.
 type pageBuilder struct {
@@ -43,7 +50,11 @@ func newPageBuilder(reader *tree.Reader, request *pb.QueryRequest, targetIndex i
 func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, streamExists bool) (err error) {
 	switch kind := request.Kind.(type) {
 	case *pb.QueryRequest_Raw_:
-		err = b.addPoints(ctx, kind.Raw.GetAcceptsBlocks())
+		if kind.Raw.GetAcceptsBlocks() {
+			err = b.addBlocks(ctx)
+		} else {
+			err = b.addColumns(ctx)
+		}
 	case *pb.QueryRequest_Windows_:
 		err = b.addWindows(ctx, kind.Windows.GetWidth())
 	case *pb.QueryRequest_Excursions_:
@@ -80,30 +91,55 @@ func (b *pageBuilder) reserve(start int64, sizeBytes int) error {
 	return nil
 }
 
-func (b *pageBuilder) addPoints(ctx context.Context, acceptsBlocks bool) error {
-	const maxChunkPoints = 8192
-	var open *pb.Chunk // The last chunk, if it has columns.
-	emitPoints := func(points series.Points) error {
-		if err := b.reserve(points.Times[0], pointBytes*len(points.Times)); err != nil {
-			return err
-		}
-		if open == nil || open.Count >= maxChunkPoints {
-			open = new(pb.Chunk)
-			b.page.Chunks = append(b.page.Chunks, open)
-		}
-		open.AppendPoints(points)
-		return nil
-	}
-	if !acceptsBlocks {
-		return b.reader.Raw(ctx, b.interval, emitPoints)
-	}
-	return b.reader.RawBlocks(ctx, b.interval, emitPoints, func(first int64, count int, block []byte) error {
-		err := b.reserve(first, chunkOverheadBytes+len(block))
+// addColumns sends uncompressed points.
+func (b *pageBuilder) addColumns(ctx context.Context) error {
+	return b.reader.Raw(ctx, b.interval, func(points series.Points) error {
+		err := b.reserve(points.Times[0], chunkOverheadBytes+pointBytes*len(points.Times))
 		if err == nil {
-			b.page.Chunks, open = append(b.page.Chunks, &pb.Chunk{Count: uint32(count), Block: block}), nil
+			b.page.Chunks = append(b.page.Chunks, pb.NewColumnChunk(points))
 		}
 		return err
 	})
+}
+
+// addBlocks sends intact leaves as they are stored. It compresses the other
+// points, which costs less than copying 16 bytes for each through the RPC.
+func (b *pageBuilder) addBlocks(ctx context.Context) error {
+	addBlock := func(first int64, count int, block []byte) error {
+		err := b.reserve(first, chunkOverheadBytes+len(block))
+		if err == nil {
+			b.page.Chunks = append(b.page.Chunks, &pb.Chunk{Count: uint32(count), Block: block})
+		}
+		return err
+	}
+	pending := pointBuffers.Get().(*series.Points)
+	defer pointBuffers.Put(pending)
+	*pending = pending.Slice(0, 0)
+	flushPending := func() (err error) {
+		for rest := *pending; len(rest.Times) > 0 && err == nil; {
+			chunk := rest.Slice(0, min(len(rest.Times), codec.MaxPoints))
+			rest = rest.Slice(len(chunk.Times), len(rest.Times))
+			err = addBlock(chunk.Times[0], len(chunk.Times), codec.Append(make([]byte, 0, 3*len(chunk.Times)), chunk.Times, chunk.Values))
+		}
+		*pending = pending.Slice(0, 0)
+		return err
+	}
+	err := b.reader.RawBlocks(ctx, b.interval, func(points series.Points) error {
+		pending.Times, pending.Values = append(pending.Times, points.Times...), append(pending.Values, points.Values...)
+		if len(pending.Times) < minBlockPoints {
+			return nil
+		}
+		return flushPending()
+	}, func(first int64, count int, block []byte) error {
+		if err := flushPending(); err != nil {
+			return err
+		}
+		return addBlock(first, count, block)
+	})
+	if err != nil {
+		return err
+	}
+	return flushPending()
 }
 
 func (b *pageBuilder) addWindows(ctx context.Context, width int64) error {
@@ -146,7 +182,6 @@ func (b *pageBuilder) addNearest(ctx context.Context, timestamp int64, direction
 	if series.HasCode(err, series.CodeNotFound) {
 		return nil
 	}
-	b.page.Chunks = []*pb.Chunk{{}}
-	b.page.Chunks[0].AppendPoints(series.Points{Times: []int64{point.Time}, Values: []float64{point.Value}})
+	b.page.Chunks = []*pb.Chunk{pb.NewColumnChunk(series.Points{Times: []int64{point.Time}, Values: []float64{point.Value}})}
 	return err
 }

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -90,6 +92,27 @@ func TestRawOfManyPagesIsExactWhileRepliesBreakAndTheRangeMoves(t *testing.T) {
 		t.Fatal(err)
 	}
 	checkPoints(t, inner, expected[0].Slice(2, 7000))
+}
+
+func TestCallerWithoutTheCodecGetsColumns(t *testing.T) {
+	f := newFixture(t)
+	expected := generatePoints(1, 20_000, 10)
+	id := f.write(series.Named("a"), expected)
+	f.flush(t)
+	service := pbconnect.NewQueryServiceClient(http.DefaultClient, "http://"+f.addresses[0])
+	target := &pb.QueryRequest_Target{Stream: id[:], Interval: pb.NewInterval(series.AllTime)}
+	for target.Interval != nil {
+		response, err := service.Query(t.Context(), &pb.QueryRequest{Targets: []*pb.QueryRequest_Target{target}, PageBytes: 1, Kind: &pb.QueryRequest_Raw_{Raw: &pb.QueryRequest_Raw{}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		chunk := response.Pages[0].Chunks[0]
+		actual := series.Points{Times: make([]int64, chunk.Count), Values: make([]float64, chunk.Count)}
+		chunk.CopyColumns(actual)
+		checkPoints(t, actual, expected.Slice(0, int(chunk.Count)))
+		expected, target.Interval = expected.Slice(int(chunk.Count), len(expected.Times)), response.Pages[0].Remainder
+	}
+	checkPoints(t, series.Points{}, expected)
 }
 
 func TestWindowsAndExcursionsContinueAcrossPages(t *testing.T) {

@@ -2,12 +2,16 @@ package table
 
 import (
 	"context"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/timeslice"
 )
 
-// taskCellCount is the work for which a task is started.
-const taskCellCount = 16 << 10
+const (
+	// taskCellCount is the work for which a task is started.
+	taskCellCount    = 16 << 10
+	typicalCellBytes = 20
+)
 
 // runTasks calls task with each index below taskCount. Unless the tasks cover
 // few cells, it does so in parallel and within the processor share of queries.
@@ -32,7 +36,7 @@ func (f *pieceFormatter) format(ctx context.Context, cellCount, pieceCount int, 
 		f.buffers = append(f.buffers, nil)
 	}
 	err := runTasks(ctx, cellCount, pieceCount, func(index int) error {
-		f.buffers[index] = appendPiece(f.buffers[index][:0], index)
+		f.buffers[index] = appendPiece(slices.Grow(f.buffers[index][:0], typicalCellBytes*cellCount/pieceCount), index)
 		return nil
 	})
 	return f.buffers[:pieceCount], err
