@@ -28,6 +28,8 @@ const (
 	maxConcurrentRewrites = 4
 	scrubInterval         = time.Second
 	scrubBytesPerInterval = 4 << 20
+	scrubBatchBytes       = scrubBytesPerInterval / 4
+	scrubBatchFiles       = 16
 )
 
 // Config describes a replica.
@@ -138,6 +140,10 @@ func (r *replica) rewriteSegments() {
 
 func (r *replica) runScrub(ctx context.Context) {
 	for delay := scrubInterval; clock.Sleep(ctx, delay); {
-		delay = scrubInterval / 4 * time.Duration(1+4*r.store.Scrub()/scrubBytesPerInterval)
+		var size int64
+		for count := 0; count < scrubBatchFiles && size < scrubBatchBytes; count++ {
+			size += r.store.Scrub()
+		}
+		delay = scrubInterval / 4 * time.Duration(1+size/scrubBatchBytes)
 	}
 }
