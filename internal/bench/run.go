@@ -37,6 +37,8 @@ const (
 	// recoveredPeriod is the time for which the load continues after the recovery from the last fault.
 	recoveredPeriod   = time.Second
 	usagePollInterval = 500 * time.Millisecond
+	maxFlushAttempts  = 3
+	flushRetryDelay   = time.Second
 	phaseTimeout      = 3 * time.Minute
 )
 
@@ -255,13 +257,36 @@ func (r *run) runFaults(ctx context.Context) {
 	clock.Sleep(ctx, time.Until(deadline))
 }
 
-// flushAll flushes every node. On a local cluster, which now has no other
-// writer, that releases every segment.
+// flushAll flushes every node, again if one fails over meanwhile, and waits for the reclaims.
 func (r *run) flushAll(ctx context.Context) {
-	r.recordError(r.waitUntilStable(ctx))
+	var err error
+	for range maxFlushAttempts {
+		if err = r.waitUntilStable(ctx); err != nil {
+			break
+		}
+		startedAt := time.Now()
+		err = r.flushOwners(ctx)
+		r.report.FinalFlushMs += toMilliseconds(time.Since(startedAt))
+		if err == nil || !clock.Sleep(ctx, flushRetryDelay) {
+			break
+		}
+	}
+	if r.local != nil {
+		r.recordError(err)
+	} else if err != nil {
+		slog.Warn("the final flush failed", "error", err)
+	}
+	if r.monitor != nil {
+		ctx, cancel := context.WithTimeout(ctx, maxReclaimDelay+time.Second)
+		defer cancel()
+		r.monitor.WaitForReclaims(ctx)
+	}
+}
+
+// flushOwners releases every segment of a local cluster, which now has no writer.
+func (r *run) flushOwners(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
 	defer cancel()
-	startedAt := time.Now()
 	var flushing errgroup.Group
 	for _, node := range r.client.Owners() {
 		flushing.Go(func() error {
@@ -273,17 +298,7 @@ func (r *run) flushAll(ctx context.Context) {
 			return err
 		})
 	}
-	if err := flushing.Wait(); r.local != nil {
-		r.recordError(err)
-	} else if err != nil {
-		slog.Warn("the final flush failed", "error", err)
-	}
-	r.report.FinalFlushMs = toMilliseconds(time.Since(startedAt))
-	if r.monitor != nil {
-		ctx, cancel := context.WithTimeout(ctx, maxReclaimDelay+time.Second)
-		defer cancel()
-		r.monitor.WaitForReclaims(ctx)
-	}
+	return flushing.Wait()
 }
 
 // waitUntilStable waits for the handoffs to restarted nodes, which would keep
