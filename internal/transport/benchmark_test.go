@@ -19,24 +19,8 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
-// serverVariable names the protocol for which the test binary acts as a server.
+// serverVariable makes the test binary act as a server.
 const serverVariable = "PHASORDB_BENCHMARK_SERVER"
-
-// recordStream is one end of a connection.
-type recordStream struct {
-	send    func(*pb.Record)
-	receive func(*pb.Record) error
-}
-
-type streamProtocol struct {
-	serve func(net.Listener) error
-	dial  func(ctx context.Context, address string) (recordStream, error)
-}
-
-var streamProtocols = map[string]streamProtocol{
-	"framed": {serve: serveFramed, dial: dialFramed},
-	"grpc":   {serve: serveGRPC, dial: dialGRPC},
-}
 
 type trafficPattern struct {
 	name            string
@@ -53,46 +37,30 @@ var trafficPatterns = []trafficPattern{
 }
 
 func TestMain(m *testing.M) {
-	if name := os.Getenv(serverVariable); name != "" {
+	if os.Getenv(serverVariable) != "" {
 		listener, err := net.FileListener(os.NewFile(3, "listener"))
 		if err != nil {
 			log.Fatal(err)
 		}
-		go func() { log.Fatal(streamProtocols[name].serve(listener)) }()
+		go func() { log.Fatal(Serve(context.Background(), listener, FramedHandler(acknowledgeRecords))) }()
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		return
 	}
 	m.Run()
 }
 
-func wrapConn(conn *Conn) recordStream {
-	return recordStream{
-		send:    func(record *pb.Record) { conn.Send(record) },
-		receive: func(record *pb.Record) error { return conn.Receive(record) },
-	}
-}
-
-func serveFramed(listener net.Listener) error {
-	return Serve(context.Background(), listener, FramedHandler(func(_ context.Context, conn *Conn) { acknowledgeRecords(wrapConn(conn)) }))
-}
-
-func dialFramed(ctx context.Context, address string) (recordStream, error) {
-	conn, err := NewDialer(nil, "").DialFramed(ctx, address, AppendPath)
-	return wrapConn(conn), err
-}
-
-func acknowledgeRecords(stream recordStream) {
+func acknowledgeRecords(_ context.Context, stream *Conn) {
 	for {
 		var record pb.Record
-		if stream.receive(&record) != nil {
+		if stream.Receive(&record) != nil {
 			return
 		}
-		stream.send(&pb.Record{Sequence: record.Sequence})
+		stream.Send(&pb.Record{Sequence: record.Sequence})
 	}
 }
 
 // startServer starts a server process. stop ends it and returns its CPU time.
-func startServer(b *testing.B, protocol string) (address string, stop func() time.Duration) {
+func startServer(b *testing.B) (address string, stop func() time.Duration) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		b.Fatal(err)
@@ -104,7 +72,7 @@ func startServer(b *testing.B, protocol string) (address string, stop func() tim
 	}
 	defer file.Close()
 	command := exec.CommandContext(b.Context(), os.Args[0])
-	command.Env = append(os.Environ(), serverVariable+"="+protocol)
+	command.Env = append(os.Environ(), serverVariable+"=1")
 	command.ExtraFiles, command.Stderr = []*os.File{file}, os.Stderr
 	input, err := command.StdinPipe()
 	if err == nil {
@@ -129,7 +97,7 @@ func getCPUTime() time.Duration {
 }
 
 // exchangeRecords sends recordCount records and returns their round-trip times.
-func exchangeRecords(b *testing.B, stream recordStream, pattern trafficPattern, recordCount int) (latencies []time.Duration) {
+func exchangeRecords(b *testing.B, stream *Conn, pattern trafficPattern, recordCount int) (latencies []time.Duration) {
 	sendTimes := make(chan time.Time, pattern.maxInFlight-1) // The receiver holds one more.
 	go func() {
 		defer close(sendTimes)
@@ -139,12 +107,12 @@ func exchangeRecords(b *testing.B, stream recordStream, pattern trafficPattern, 
 			dueAt = dueAt.Add(pattern.interval)
 			time.Sleep(time.Until(dueAt))
 			sendTimes <- time.Now()
-			stream.send(&pb.Record{Sequence: sequence, Body: body})
+			stream.Send(&pb.Record{Sequence: sequence, Body: body})
 		}
 	}()
 	for sentAt := range sendTimes {
 		var actual pb.Record
-		if err := stream.receive(&actual); err != nil || actual.Sequence != uint64(len(latencies)) {
+		if err := stream.Receive(&actual); err != nil || actual.Sequence != uint64(len(latencies)) {
 			b.Errorf("sequence=%d err=%v, expected sequence=%d", actual.Sequence, err, len(latencies))
 			break
 		}
@@ -153,12 +121,12 @@ func exchangeRecords(b *testing.B, stream recordStream, pattern trafficPattern, 
 	return latencies
 }
 
-func benchmarkStreams(b *testing.B, protocol string, pattern trafficPattern) {
-	address, stopServer := startServer(b, protocol)
-	streams := make([]recordStream, pattern.connectionCount)
+func benchmarkStreams(b *testing.B, pattern trafficPattern) {
+	address, stopServer := startServer(b)
+	streams := make([]*Conn, pattern.connectionCount)
 	for index := range streams {
 		var err error
-		if streams[index], err = streamProtocols[protocol].dial(b.Context(), address); err != nil {
+		if streams[index], err = NewDialer(nil, "").DialFramed(b.Context(), address, AppendPath); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -189,8 +157,6 @@ func benchmarkStreams(b *testing.B, protocol string, pattern trafficPattern) {
 // One iteration is one request on every connection.
 func BenchmarkStreams(b *testing.B) {
 	for _, pattern := range trafficPatterns {
-		for _, protocol := range []string{"framed", "grpc"} {
-			b.Run(pattern.name+"/"+protocol, func(b *testing.B) { benchmarkStreams(b, protocol, pattern) })
-		}
+		b.Run(pattern.name, func(b *testing.B) { benchmarkStreams(b, pattern) })
 	}
 }
