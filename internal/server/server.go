@@ -90,6 +90,7 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 	defer stopServing()
 	roleContext, stopRole := env.delayStop(ctx, options.ShutdownDelay)
 	defer stopRole(nil)
+	go holdHeapGoal(roleContext)
 	handler := options.Policy.Guard(http.HandlerFunc(env.route), options.Listen, env.Address)
 	go func() { stopRole(transport.Serve(serveContext, options.Policy.WrapListener(listener), handler)) }()
 	go func() {
