@@ -16,7 +16,9 @@ import (
 
 const (
 	monitorInterval = 500 * time.Millisecond
-	statusTimeout   = time.Second
+	// The other coordinators need the measurements only to choose survivors.
+	followerPollTicks = 6
+	statusTimeout     = time.Second
 	// The leader's actions of one round share this timeout.
 	actionTimeout = 3 * time.Second
 	// Rebalancing waits until no node has joined for this long, so that nodes
@@ -29,7 +31,11 @@ func (c *controller) runMonitor(ctx context.Context) {
 	var health placement.HealthMonitor
 	var newestJoin int64
 	var joinedAt time.Time
+	var tick int
 	clock.Repeat(ctx, monitorInterval, func() {
+		if tick++; !c.isLeader.Load() && tick%followerPollTicks != 0 {
+			return
+		}
 		state := c.Config.Snapshot()
 		statuses := c.pollNodes(ctx, state)
 		if !c.isLeader.Load() {
@@ -78,14 +84,17 @@ func (c *controller) pollNodes(ctx context.Context, state *cluster.State) map[cl
 func (c *controller) updatePlanner(state *cluster.State, statuses map[cluster.JournalID]*pb.NodeStatus, unhealthy map[cluster.JournalID]bool) {
 	rates := make([]float32, len(state.Ranges))
 	copy(rates, c.planner.Load().PointsPerSecond)
+	hasStaleRates := false
 	for _, status := range statuses {
 		for position, rate := range status.PointsPerSecond {
 			if rate >= 0 && !c.ignoresLoad {
 				rates[status.Ranges[position]] = rate
+			} else if rates[status.Ranges[position]] > 0 {
+				hasStaleRates = true
 			}
 		}
 	}
-	c.planner.Store(&placement.Planner{PointsPerSecond: rates, Excluded: unhealthy})
+	c.planner.Store(&placement.Planner{PointsPerSecond: rates, HasStaleRates: hasStaleRates, Excluded: unhealthy})
 }
 
 func (c *controller) act(ctx context.Context, diagnosis placement.Diagnosis, statuses map[cluster.JournalID]*pb.NodeStatus, mayRebalance bool) {

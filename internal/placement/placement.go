@@ -25,6 +25,8 @@ const (
 type Planner struct {
 	// PointsPerSecond is indexed by range, and may be nil.
 	PointsPerSecond []float32
+	// HasStaleRates means that a range has moved, and its new owner has not measured it yet.
+	HasStaleRates bool
 	// Excluded nodes receive no ranges.
 	Excluded map[cluster.JournalID]bool
 }

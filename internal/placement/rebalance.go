@@ -21,6 +21,11 @@ func (p Planner) Rebalance(state *cluster.State) map[cluster.JournalID][]cluster
 	if len(plan.candidates) < 2 {
 		return nil
 	}
+	// Moving by stale rates would make more rates stale, and never settle. Only a
+	// node that has just joined cannot wait for the measurement.
+	if p.HasStaleRates && !slices.ContainsFunc(plan.candidates, func(c *candidate) bool { return len(c.ranges) == 0 }) {
+		return nil
+	}
 	var mean float64
 	for _, c := range plan.candidates {
 		mean += c.weight / float64(len(plan.candidates))
