@@ -19,6 +19,10 @@ const (
 	staleRouteTimeout = 300 * time.Millisecond
 	sessionTimeout    = 5 * time.Second
 	partOverheadBytes = 192
+	// The caller of a write sends to a node with this few unacknowledged parts
+	// itself, which is cheaper than waking a goroutine. Behind a longer queue, the
+	// goroutine combines parts into fewer requests.
+	maxInlineQueueLength = 3
 )
 
 // operation is a mutation before it is split and encoded.
@@ -60,7 +64,11 @@ func (w *Writer) enqueue(p *part) {
 		destination.progressAt = p.ack.submittedAt
 	}
 	destination.queue = append(destination.queue, p)
-	destination.hasWork.Notify()
+	if w.isSubmitting && destination.conn != nil && len(destination.queue) <= maxInlineQueueLength {
+		w.idleLinks = append(w.idleLinks, destination)
+	} else {
+		destination.hasWork.Notify()
+	}
 }
 
 // retire removes the accounting of a part that has left its queue.

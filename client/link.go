@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/clock"
@@ -25,11 +26,15 @@ const (
 // link is the queue of a Writer for one node, and its connection. The Writer's
 // mutex guards it.
 type link struct {
-	address     string
+	address string
+	// sendMutex keeps requests in the order of their encoding. It precedes the Writer's mutex.
+	sendMutex   sync.Mutex
 	hasWork     clock.Signal
 	queue       []*part
 	sentCount   int // queue[:sentCount] was sent in the current session.
 	endSession  context.CancelFunc
+	conn        *transport.Conn // Nil unless the current session has been greeted.
+	defined     dictionary
 	connectedAt time.Time
 	progressAt  time.Time
 	lastFailure *series.Error
@@ -63,7 +68,7 @@ func (l *link) abort() {
 	for _, p := range l.queue[:l.sentCount] {
 		p.ack.mayBeStored = true
 	}
-	l.sentCount = 0
+	l.sentCount, l.conn = 0, nil
 	if l.endSession != nil {
 		l.endSession()
 	}
@@ -188,23 +193,40 @@ func (w *Writer) handleResponse(ctx context.Context, l *link, response *pb.Write
 
 func (w *Writer) sendRequests(ctx context.Context, l *link, conn *transport.Conn) {
 	defer l.hasWork.Notify() // This goroutine may have consumed a notification for the next session.
-	var defined dictionary
+	w.mutex.Lock()
+	if ctx.Err() == nil {
+		l.conn, l.defined = conn, dictionary{}
+	}
+	w.mutex.Unlock()
 	for {
-		if frame := w.encodeRequest(ctx, l, &defined); frame != nil {
-			conn.SendFrame(frame)
-		} else if ctx.Err() != nil || !l.hasWork.Wait(ctx) {
+		if w.trySend(ctx, l) {
+			continue
+		}
+		if ctx.Err() != nil || !l.hasWork.Wait(ctx) {
 			return
 		}
 	}
 }
 
+// trySend sends one request, and returns false if nothing is unsent.
+func (w *Writer) trySend(ctx context.Context, l *link) bool {
+	l.sendMutex.Lock()
+	defer l.sendMutex.Unlock()
+	conn, frame := w.encodeRequest(ctx, l)
+	if frame != nil {
+		conn.SendFrame(frame)
+	}
+	return frame != nil
+}
+
 // encodeRequest returns the frame for the next unsent parts, or nil.
-func (w *Writer) encodeRequest(ctx context.Context, l *link, defined *dictionary) []byte {
+func (w *Writer) encodeRequest(ctx context.Context, l *link) (*transport.Conn, []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if ctx.Err() != nil || l.sentCount == len(l.queue) {
-		return nil
+	if ctx.Err() != nil || l.conn == nil || l.sentCount == len(l.queue) {
+		return nil, nil
 	}
+	defined := &l.defined
 	var request pb.WriteRequest
 	if defined.number == 0 || defined.columnCount > maxDictionaryColumns || defined.size > maxDictionaryBytes {
 		w.generation++
@@ -224,5 +246,5 @@ func (w *Writer) encodeRequest(ctx context.Context, l *link, defined *dictionary
 		request.Mutations = append(request.Mutations, &p.mutation)
 		size += len(p.mutation.Points) + 16
 	}
-	return transport.EncodeFrame(&request)
+	return l.conn, transport.EncodeFrame(&request)
 }

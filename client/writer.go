@@ -62,6 +62,9 @@ type Writer struct {
 	layouts       map[series.StreamID]*layout
 	bufferedBytes int64
 	bufferShrank  clock.Broadcast
+	// While isSubmitting is set, idleLinks collects the links that the caller is to send on.
+	isSubmitting bool
+	idleLinks    []*link
 }
 
 // NewWriter returns a new producer. Close it to release its connections.
@@ -199,6 +202,12 @@ func errClosed() *series.Error {
 
 // submit waits for buffer space, and calls enqueue with the mutex held.
 func (w *Writer) submit(ctx context.Context, enqueue func(*Ack)) (*Ack, error) {
+	var idleLinks []*link
+	defer func() {
+		for _, l := range idleLinks {
+			w.trySend(w.ctx, l)
+		}
+	}()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for w.bufferedBytes >= w.options.MaxBufferedBytes && ctx.Err() == nil {
@@ -217,7 +226,9 @@ func (w *Writer) submit(ctx context.Context, enqueue func(*Ack)) (*Ack, error) {
 		return nil, series.Errorf(series.CodeOverloaded, "write not queued, with %d of %d bytes buffered: %v", w.bufferedBytes, w.options.MaxBufferedBytes, err)
 	}
 	ack := &Ack{done: make(chan struct{}), submittedAt: time.Now(), pendingCount: 1}
+	w.isSubmitting = true
 	enqueue(ack)
+	idleLinks, w.idleLinks, w.isSubmitting = w.idleLinks, nil, false
 	ack.release()
 	return ack, nil
 }
