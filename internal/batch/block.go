@@ -2,9 +2,9 @@
 // mutation writes to the streams of a layout. A block travels unchanged from
 // the client to the journal.
 //
-// A block is a flags byte, the frame count as a uvarint, the first timestamp
+// A block is a format byte, the frame count as a uvarint, the first timestamp
 // (8 bytes), the delta of deltas of each later timestamp as a varint, and then
-// the values, frame by frame. Integers are little-endian.
+// the values in that format. Integers are little-endian.
 package batch
 
 import (
@@ -18,9 +18,13 @@ import (
 // MaxPoints is the limit on frames times columns in one block.
 const MaxPoints = 1 << 18
 
-// flagFloat32 marks a block whose values all convert to float32 and back bit
-// for bit, and take 4 bytes each.
-const flagFloat32 = 1
+// The formats of values. The last two require that all values convert to
+// float32 and back bit for bit.
+const (
+	formatFloat64 = iota // Frame by frame, 8 bytes each.
+	formatFloat32        // Frame by frame, 4 bytes each.
+	formatPacked         // Column by column, as differences.
+)
 
 // Frames is a matrix of values with one timestamp for each row.
 type Frames struct {
@@ -39,7 +43,11 @@ func (f Frames) Slice(start, end int) Frames {
 // not be empty.
 func Encode(frames Frames, columns []int32) []byte {
 	pointCount := len(frames.Times) * len(columns)
-	block := make([]byte, 1, 16+2*len(frames.Times)+4*pointCount)
+	isPacked, valueBytes := len(frames.Times) >= minPackedFrames, 4*pointCount
+	if isPacked {
+		valueBytes = 3*len(columns) + 2*pointCount + packedPadding
+	}
+	block := make([]byte, 1, 16+2*len(frames.Times)+valueBytes)
 	block = binary.AppendUvarint(block, uint64(len(frames.Times)))
 	block = binary.LittleEndian.AppendUint64(block, uint64(frames.Times[0]))
 	var previousDelta int64
@@ -49,11 +57,19 @@ func Encode(frames Frames, columns []int32) []byte {
 		previousDelta = delta
 	}
 	header := len(block)
-	block = slices.Grow(block, 4*pointCount)[:header+4*pointCount]
-	if putFloat32s(block[header:], frames, columns) {
-		block[0] = flagFloat32
+	var isExact bool
+	if isPacked {
+		block[0] = formatPacked
+		block, isExact = appendPacked(block, frames, columns)
+	} else {
+		block[0] = formatFloat32
+		block = slices.Grow(block, valueBytes)[:header+valueBytes]
+		isExact = putFloat32s(block[header:], frames, columns)
+	}
+	if isExact {
 		return block
 	}
+	block[0] = formatFloat64
 	block = slices.Grow(block[:header], 8*pointCount)
 	for row := range slices.Chunk(frames.Values, frames.ColumnCount) {
 		for _, column := range columns {
@@ -87,15 +103,16 @@ type Block struct {
 	Times       []int64
 	values      []byte
 	columnCount int
-	isFloat32   bool
+	format      byte
+	offsets     []uint32 // Of each packed column in values.
 }
 
 // Parse validates encoded as a block of columnCount columns, and aliases it.
 func (b *Block) Parse(encoded []byte, columnCount int) error {
-	if len(encoded) == 0 || encoded[0] > flagFloat32 {
-		return series.Errorf(series.CodeInvalid, "point block is empty or has unknown flags")
+	if len(encoded) == 0 || encoded[0] > formatPacked {
+		return series.Errorf(series.CodeInvalid, "point block is empty or has an unknown format")
 	}
-	b.isFloat32, b.columnCount = encoded[0] == flagFloat32, columnCount
+	b.format, b.columnCount = encoded[0], columnCount
 	frameCount, size := binary.Uvarint(encoded[1:])
 	if size <= 0 || frameCount == 0 || len(encoded) < 1+size+8 {
 		return series.Errorf(series.CodeInvalid, "point block of %d bytes has no complete frame", len(encoded))
@@ -114,14 +131,20 @@ func (b *Block) Parse(encoded []byte, columnCount int) error {
 		time += delta
 		b.Times, rest = append(b.Times, time), rest[size:]
 	}
+	b.values, b.offsets = rest, b.offsets[:0]
 	expected := 8 * b.PointCount()
-	if b.isFloat32 {
+	switch b.format {
+	case formatFloat32:
 		expected /= 2
+	case formatPacked:
+		var err error
+		if expected, err = b.locateColumns(); err != nil {
+			return err
+		}
 	}
 	if len(rest) != expected {
 		return series.Errorf(series.CodeInvalid, "point block has %d value bytes, expected %d for %d frames of %d columns", len(rest), expected, frameCount, columnCount)
 	}
-	b.values = rest
 	return ValidateTimes(b.Times)
 }
 
@@ -136,26 +159,56 @@ func ValidateTimes(times []int64) error {
 // PointCount returns frames times columns.
 func (b *Block) PointCount() int { return len(b.Times) * b.columnCount }
 
-// Gather fills values with the values at start, start+stride and so on. The
-// index of a value is frame*columnCount + column.
-func (b *Block) Gather(values []float64, start, stride int) {
-	encoded := b.values
-	if b.isFloat32 {
-		for index := range values {
-			offset := 4 * (start + index*stride)
-			values[index] = float64(math.Float32frombits(binary.LittleEndian.Uint32(encoded[offset : offset+4])))
-		}
-		return
+// Arena supplies the memory of cloned blocks. The zero value is ready.
+type Arena struct {
+	times   []int64
+	offsets []uint32
+}
+
+// Reset invalidates the blocks that were cloned so far, and reuses their memory.
+func (a *Arena) Reset() { a.times, a.offsets = a.times[:0], a.offsets[:0] }
+
+// Clone returns a block that the next Parse of b does not overwrite.
+func (b *Block) Clone(arena *Arena) Block {
+	clone := *b
+	arena.times, arena.offsets = append(arena.times, b.Times...), append(arena.offsets, b.offsets...)
+	clone.Times = slices.Clip(arena.times[len(arena.times)-len(b.Times):])
+	clone.offsets = slices.Clip(arena.offsets[len(arena.offsets)-len(b.offsets):])
+	return clone
+}
+
+// getValue returns the value with the index frame*columnCount + column of a block that is not packed.
+func (b *Block) getValue(index int) float64 {
+	if b.format == formatFloat32 {
+		return float64(math.Float32frombits(binary.LittleEndian.Uint32(b.values[4*index : 4*index+4])))
 	}
-	for index := range values {
-		offset := 8 * (start + index*stride)
-		values[index] = math.Float64frombits(binary.LittleEndian.Uint64(encoded[offset : offset+8]))
+	return math.Float64frombits(binary.LittleEndian.Uint64(b.values[8*index : 8*index+8]))
+}
+
+// AppendColumn appends the points of one column.
+func (b *Block) AppendColumn(times []int64, values []float64, column int) ([]int64, []float64) {
+	if b.format == formatPacked {
+		start := len(values)
+		values = slices.Grow(values, len(b.Times))[:start+len(b.Times)]
+		b.unpackColumn(values[start:], column)
+		return append(times, b.Times...), values
 	}
+	for frame, time := range b.Times {
+		times, values = append(times, time), append(values, b.getValue(frame*b.columnCount+column))
+	}
+	return times, values
 }
 
 // Frames decodes the values. The result aliases b.Times.
 func (b *Block) Frames() Frames {
-	values := make([]float64, b.PointCount())
-	b.Gather(values, 0, 1)
-	return Frames{Times: b.Times, Values: values, ColumnCount: b.columnCount}
+	frames := Frames{Times: b.Times, Values: make([]float64, b.PointCount()), ColumnCount: b.columnCount}
+	var times []int64
+	var values []float64
+	for column := range b.columnCount {
+		times, values = b.AppendColumn(times[:0], values[:0], column)
+		for frame, value := range values {
+			frames.Values[frame*b.columnCount+column] = value
+		}
+	}
+	return frames
 }

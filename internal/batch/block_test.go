@@ -3,6 +3,7 @@ package batch
 import (
 	"encoding/binary"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -26,8 +27,33 @@ func TestBlockKeepsTimesAndValueBits(t *testing.T) {
 			t.Fatal(err)
 		}
 		actual, expected := block.Frames(), []float64{2, 1, 4, 3, 6, 5, test.value, 7}
-		if !slices.Equal(actual.Times, times) || !slices.EqualFunc(actual.Values, expected, hasEqualBits) || block.isFloat32 != test.isFloat32 {
-			t.Errorf("frames=%v isFloat32=%t, expected values %v and %t", actual, block.isFloat32, expected, test.isFloat32)
+		if !slices.Equal(actual.Times, times) || !slices.EqualFunc(actual.Values, expected, hasEqualBits) || (block.format != formatFloat64) != test.isFloat32 {
+			t.Errorf("frames=%v format=%d, expected values %v and isFloat32=%t", actual, block.format, expected, test.isFloat32)
+		}
+	}
+}
+
+func TestFloat32BlockRoundTripsAtEveryWidthAndFrameCount(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for width := range 33 {
+		for frameCount := 1; frameCount <= 20; frameCount++ {
+			frames := Frames{Times: make([]int64, frameCount), ColumnCount: 2}
+			for range 2 * frameCount {
+				frames.Values = append(frames.Values, float64(math.Float32frombits(0x42c80000^uint32(random.Uint64N(1<<width)))))
+			}
+			encoded := Encode(frames, []int32{0, 1})
+			var block Block
+			if err := block.Parse(encoded, 2); err != nil || !slices.EqualFunc(block.Frames().Values, frames.Values, hasEqualBits) {
+				t.Fatalf("width=%d frameCount=%d: error %v, or values differ from %v", width, frameCount, err, frames.Values)
+			}
+			if (block.format == formatPacked) != (frameCount >= minPackedFrames) {
+				t.Fatalf("frameCount=%d has format %d", frameCount, block.format)
+			}
+			for length := range encoded {
+				if block.Parse(encoded[:length], 2) == nil {
+					t.Fatalf("width=%d frameCount=%d: a prefix of %d bytes was accepted", width, frameCount, length)
+				}
+			}
 		}
 	}
 }
@@ -53,6 +79,7 @@ func TestMalformedBlockIsRefused(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(Encode(Frames{Times: []int64{1, 5}, Values: []float64{1, 2, 3, 4}, ColumnCount: 2}, []int32{0, 1}), uint8(1))
 	f.Add(Encode(Frames{Times: []int64{-1}, Values: []float64{0.1}, ColumnCount: 1}, []int32{0}), uint8(0))
+	f.Add(Encode(Frames{Times: []int64{1, 2, 3, 4}, Values: []float64{1, 2, 3, 4}, ColumnCount: 1}, []int32{0}), uint8(0))
 	f.Fuzz(func(t *testing.T, encoded []byte, lastColumn uint8) {
 		var first, second Block
 		columns := make([]int32, int(lastColumn)+1)

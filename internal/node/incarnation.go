@@ -25,6 +25,8 @@ type incarnation struct {
 	replay  *replayer
 	// nextGroup receives the journal group to which the node is asked to move.
 	nextGroup chan string
+	// isDrainDue wakes the goroutine that drains the queue of buffers.
+	isDrainDue clock.Signal
 
 	flushCount  atomic.Int64
 	flushHealth health
@@ -61,6 +63,12 @@ func startIncarnation(n *node, journal *cluster.Journal) *incarnation {
 	inc.writer = writer.Start(inc.ctx, writer.Config{Journal: journal, Dialer: n.Dialer, GetState: n.Config.Snapshot, OnSealed: inc.stop})
 	inc.flusher, inc.replay = newFlusher(inc), newReplayer(inc)
 	go n.Config.Follow(inc.ctx, inc.applyState)
+	inc.isDrainDue = clock.NewSignal()
+	go func() {
+		for inc.isDrainDue.Wait(inc.ctx) {
+			inc.buffers.Drain()
+		}
+	}()
 	go inc.flusher.run()
 	go inc.replay.run()
 	go clock.Repeat(inc.ctx, loadTickInterval, inc.advanceLoad)

@@ -38,7 +38,7 @@ type writeSession struct {
 	layouts     map[uint64]*boundLayout
 	columnCount int
 	layoutBytes int
-	validator   record.Applier
+	validator   record.Validator
 
 	acceptedCount uint64
 	durableCount  atomic.Uint64
@@ -204,7 +204,9 @@ func (s *writeSession) tryAppend(mutations []pendingMutation, size int64) (<-cha
 	durableCount := s.acceptedCount
 	inc.writer.Append(entries, func() {
 		// The mutations are visible before they are acknowledged.
-		inc.buffers.Apply(bound, size)
+		if inc.buffers.Apply(bound, size) {
+			inc.isDrainDue.Notify()
+		}
 		inc.flusher.countWrite(size)
 		s.conn.Send(&pb.WriteResponse{DurableCount: durableCount})
 		s.durableCount.Store(durableCount)

@@ -91,8 +91,6 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 
 func (r *replica) start(ctx context.Context) {
 	go r.Config.Follow(ctx, r.store.ApplyState)
-	// One goroutine waits for the disk while the other sends acknowledgements.
-	go r.runSync(ctx)
 	go r.runSync(ctx)
 	go clock.Repeat(ctx, maintainInterval, func() { r.logFailure("free segments", r.store.Maintain(time.Now())) })
 	go clock.Repeat(ctx, maintainInterval, r.rewriteSegments)

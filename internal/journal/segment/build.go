@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -49,61 +50,90 @@ func ComputeCoverage(records []*pb.Record) ([]cluster.RangeEpoch, error) {
 	return slices.SortedFunc(maps.Keys(covered), compareCoverage), err
 }
 
-// streamBuffers holds the mutations of one range and epoch.
-type streamBuffers map[series.StreamID]*memtable.Buffer
-
-// Build returns the segment file for the records of a whole segment.
-func Build(journal cluster.JournalID, records []*pb.Record) ([]byte, error) {
-	ranges, err := sortByRange(records)
-	if err != nil {
-		return nil, err
-	}
-	header := &pb.SegmentIndex{Journal: uint64(journal),
-		Span: span.Span{First: records[0].Sequence, Last: records[len(records)-1].Sequence}.ToMessage()}
-	parts := [][]byte{nil}
-	var scratch []byte
-	for _, key := range slices.SortedFunc(maps.Keys(ranges), compareCoverage) {
-		var message pb.RangeBlock
-		scratch = scratch[:0]
-		for _, id := range slices.SortedFunc(maps.Keys(ranges[key]), func(a, b series.StreamID) int { return bytes.Compare(a[:], b[:]) }) {
-			start := len(scratch)
-			scratch = ranges[key][id].Take().AppendBinary(scratch)
-			message.StreamIds, message.Deltas = append(message.StreamIds, id[:]), append(message.Deltas, scratch[start:])
-		}
-		block, _ := message.MarshalVT() // The generated code has no failure path for this message.
-		parts = append(parts, block)
-		header.Ranges, header.Epochs = append(header.Ranges, key.Range), append(header.Epochs, key.Epoch)
-		header.BlockSizes = append(header.BlockSizes, uint32(len(block)))
-		header.BlockChecksums = append(header.BlockChecksums, crc32.Checksum(block, castagnoli))
-	}
-	parts[0] = EncodeEnvelope(magic, header)
-	return bytes.Join(parts, nil), nil
+type streamKey struct {
+	cluster.RangeEpoch
+	id series.StreamID
 }
 
-func sortByRange(records []*pb.Record) (map[cluster.RangeEpoch]streamBuffers, error) {
-	ranges := map[cluster.RangeEpoch]streamBuffers{}
-	layouts := map[uint64][]*memtable.Buffer{}
-	var applier record.Applier
-	return ranges, visitBodies(records, func(body *pb.RecordBody) error {
+type streamEntry struct {
+	streamKey
+	delta []byte
+}
+
+// encodeStreams returns the stored delta of each stream of a segment.
+func encodeStreams(records []*pb.Record) ([]*streamEntry, error) {
+	var transposer record.Transposer[streamKey]
+	layouts := map[uint64]*record.Steps{}
+	err := visitBodies(records, func(body *pb.RecordBody) error {
 		for _, layout := range body.Layouts {
-			buffers := make([]*memtable.Buffer, len(layout.Columns))
-			for position, column := range layout.Columns {
-				key, id := getKey(column), column.Stream.ToSeries().ID
-				if ranges[key] == nil {
-					ranges[key] = streamBuffers{}
-				}
-				if ranges[key][id] == nil {
-					ranges[key][id] = new(memtable.Buffer)
-				}
-				buffers[position] = ranges[key][id]
+			keys := make([]streamKey, len(layout.Columns))
+			for index, column := range layout.Columns {
+				keys[index] = streamKey{getKey(column), column.Stream.ToSeries().ID}
 			}
-			layouts[layout.Id] = buffers
+			layouts[layout.Id] = transposer.Define(keys)
 		}
 		for _, mutation := range body.Mutations {
-			if err := applier.Apply(mutation, layouts[mutation.Layout]); err != nil {
+			if err := transposer.Add(layouts[mutation.Layout], mutation); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	streams := make([]*streamEntry, len(transposer.Streams))
+	applier := record.Applier{AppendRun: (*memtable.Buffer).AppendChunks}
+	var buffer memtable.Buffer
+	var scratch []byte
+	for position, stream := range transposer.Streams {
+		applier.Apply(stream.Sources, &buffer)
+		scratch = buffer.Take().AppendBinary(scratch[:0])
+		streams[position] = &streamEntry{stream.Key, slices.Clone(scratch)}
+	}
+	return streams, nil
+}
+
+// Build returns the segment file for the records of a whole segment.
+func Build(journal cluster.JournalID, records []*pb.Record) ([]byte, error) {
+	streams, err := encodeStreams(records)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(streams, func(a, b *streamEntry) int {
+		return cmp.Or(compareCoverage(a.RangeEpoch, b.RangeEpoch), bytes.Compare(a.id[:], b.id[:]))
+	})
+
+	header := &pb.SegmentIndex{Journal: uint64(journal),
+		Span: span.Span{First: records[0].Sequence, Last: records[len(records)-1].Sequence}.ToMessage()}
+	var blocks []*pb.RangeBlock
+	for position, stream := range streams {
+		if position == 0 || stream.RangeEpoch != streams[position-1].RangeEpoch {
+			blocks = append(blocks, &pb.RangeBlock{})
+			header.Ranges, header.Epochs = append(header.Ranges, stream.Range), append(header.Epochs, stream.Epoch)
+		}
+		block := blocks[len(blocks)-1]
+		block.StreamIds, block.Deltas = append(block.StreamIds, stream.id[:]), append(block.Deltas, stream.delta)
+	}
+	return encodeFile(header, blocks), nil
+}
+
+// encodeFile completes header with the sizes and checksums of blocks.
+func encodeFile(header *pb.SegmentIndex, blocks []*pb.RangeBlock) []byte {
+	size := 0
+	for _, block := range blocks {
+		header.BlockSizes = append(header.BlockSizes, uint32(block.SizeVT()))
+		size += block.SizeVT()
+	}
+	header.BlockChecksums = make([]uint32, len(blocks)) // They have a fixed width.
+	offset := envelopeHeaderBytes + header.SizeVT()
+	file := make([]byte, offset+size)
+	for position, block := range blocks {
+		encoded := file[offset:][:header.BlockSizes[position]]
+		_, _ = block.MarshalToSizedBufferVT(encoded) // The buffer has the right size.
+		header.BlockChecksums[position] = crc32.Checksum(encoded, castagnoli)
+		offset += len(encoded)
+	}
+	copy(file, EncodeEnvelope(magic, header))
+	return file
 }

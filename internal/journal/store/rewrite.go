@@ -11,10 +11,14 @@ import (
 )
 
 const (
-	// A segment that is released within rewriteDelay is never written a second
-	// time, which halves the disk traffic of a node that flushes that often.
-	rewriteDelay = 5 * time.Second
-	// maxRecordBytes bounds the records that wait in memory for that delay.
+	// A segment that is released before its delay is never written a second time.
+	// That saves most of a replica's work for a node that fills large segments,
+	// because such a node also flushes within seconds. The delay bounds how long
+	// released records share a log file with live ones.
+	smallSegmentDelay = 4 * time.Second
+	largeSegmentDelay = 20 * time.Second
+	largeSegmentBytes = 8 << 20
+	// maxRecordBytes bounds the records that wait in memory for their delay.
 	maxRecordBytes = 2 << 30
 )
 
@@ -42,9 +46,13 @@ func (s *Store) ListRewrites(now time.Time) []func() error {
 	var urgent, due []func() error
 	for _, stored := range waiting {
 		rewrite := func() error { return s.rewrite(stored) }
+		delay := smallSegmentDelay
+		if stored.size >= largeSegmentBytes {
+			delay = largeSegmentDelay
+		}
 		if stored.journal.hasEnd {
 			urgent = append(urgent, rewrite) // Survivors are about to read it.
-		} else if now.Sub(stored.firstSeenAt) >= rewriteDelay || recordBytes > min(maxRecordBytes, s.quotaBytes/2) {
+		} else if now.Sub(stored.firstSeenAt) >= delay || recordBytes > min(maxRecordBytes, s.quotaBytes/2) {
 			due = append(due, rewrite)
 			recordBytes -= stored.size
 		}

@@ -4,6 +4,7 @@ package writer
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 )
 
 // A segment is closed after at most this many heartbeats, 3 s, so that it can
-// leave the replicas' shared logs.
+// leave the replicas' shared logs. The count starts at a random value, so that
+// the replicas do not rewrite the segments of all nodes at the same moment.
 const maxSegmentTicks = 30
 
 // Config describes a journal.
@@ -122,10 +124,10 @@ func (w *Writer) tick() {
 	w.appender.SendHeartbeat()
 	w.stall.sample(w.appender)
 	if !w.appender.HasOpenSegment() {
-		w.segmentTicks = 0
+		w.segmentTicks = rand.IntN(maxSegmentTicks)
 	} else if w.segmentTicks++; w.segmentTicks >= maxSegmentTicks {
 		w.appender.CloseSegment(func(uint64) {})
-		w.segmentTicks = 0
+		w.segmentTicks = rand.IntN(maxSegmentTicks / 4)
 	}
 	for index := range w.members {
 		// Counting ticks discounts a pause of this process.

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/journal/record"
-	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
 )
@@ -26,10 +24,11 @@ type Set struct {
 	// activeBytes accept mutations; frozenBytes are being flushed.
 	activeBytes atomic.Int64
 	frozenBytes atomic.Int64
+	queue       queue
 
 	mutex           sync.Mutex
 	ranges          map[*Range]bool
-	applier         record.Applier
+	drainer         drainer
 	unmeasuredBytes int64
 }
 
@@ -54,12 +53,6 @@ func (r *Range) StopServing() bool { return !r.isStopped.Swap(true) }
 type Columns struct {
 	ranges  []*Range
 	buffers []*memtable.Buffer
-}
-
-// Mutation is a validated mutation and its destination.
-type Mutation struct {
-	*pb.Mutation
-	Columns *Columns
 }
 
 // NewSet returns a set without ranges.
@@ -87,7 +80,7 @@ func (b *Set) Add(key cluster.RangeEpoch) *Range {
 
 // Remove discards a range that has a new epoch.
 func (b *Set) Remove(removed *Range) {
-	b.mutex.Lock()
+	b.lock()
 	defer b.mutex.Unlock()
 	removed.StopServing()
 	delete(b.ranges, removed)
@@ -111,26 +104,6 @@ func (b *Set) Bind(ranges []*Range, ids []series.StreamID) *Columns {
 		buffers[column] = streams[id]
 	}
 	return &Columns{ranges, buffers}
-}
-
-// Apply applies committed mutations, which have journalBytes.
-func (b *Set) Apply(mutations []Mutation, journalBytes int64) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for _, bound := range mutations {
-		if err := b.applier.Apply(bound.Mutation, bound.Columns.buffers); err != nil {
-			panic("a validated mutation cannot be applied: " + err.Error())
-		}
-		if bound.Kind == pb.Mutation_KIND_DELETE_INTERVAL {
-			for _, r := range bound.Columns.ranges {
-				r.hasDeletion = true
-			}
-		}
-	}
-	b.activeBytes.Add(journalBytes)
-	if b.unmeasuredBytes += journalBytes; b.unmeasuredBytes > b.limitBytes/measureDivisor {
-		b.measure()
-	}
 }
 
 func (b *Set) measure() {

@@ -30,7 +30,7 @@ type Frozen struct {
 // slices, which must be flushed first. The mutations stay visible to snapshots
 // until Drop.
 func (b *Set) Freeze(state *cluster.State, sequence uint64) *Frozen {
-	b.mutex.Lock()
+	b.lock()
 	defer b.mutex.Unlock()
 	frozen := &Frozen{IsComplete: true, set: b, sequence: sequence}
 	for r := range b.ranges {

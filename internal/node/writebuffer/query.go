@@ -59,7 +59,7 @@ func (b *Set) Read(query Query) (map[uint32]tree.RangeState, error) {
 // takeSnapshot returns the mutations of a range, and the record with the root
 // that they apply to. That root may already hold the frozen mutations, which is harmless.
 func (b *Set) takeSnapshot(r *Range, query Query) (*cluster.Range, Deltas) {
-	b.mutex.Lock()
+	b.lock()
 	defer b.mutex.Unlock()
 	ids := query.Streams[r.Range]
 	if ids == nil {

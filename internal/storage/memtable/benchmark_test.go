@@ -26,11 +26,6 @@ func BenchmarkAppend(b *testing.B) {
 				}
 			}
 		}},
-		{"AppendFrame", func(buffers []*Buffer, times []int64, values []float64) {
-			for frame, time := range times {
-				AppendFrame(buffers, time, values[frame:])
-			}
-		}},
 		{"Append", func(buffers []*Buffer, times []int64, values []float64) {
 			for column, buffer := range buffers {
 				buffer.Append(times, values[column:][:len(times)])

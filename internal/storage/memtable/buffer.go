@@ -63,32 +63,6 @@ func (b *Buffer) hasRoom() bool {
 	return b.tailCount != b.tailLimit && b.stagedBytes <= stagingBytes-maxPointBytes
 }
 
-// AppendFrame writes the point (time, values[i]) to each buffers[i]. It is
-// faster than calls of AppendPoint.
-func AppendFrame(buffers []*Buffer, time int64, values []float64) {
-	for index := 0; index < len(buffers); index++ {
-		if index += appendShortPoints(buffers[index:], time, values[index:]); index < len(buffers) {
-			buffers[index].AppendPoint(time, values[index])
-		}
-	}
-}
-
-// appendShortPoints is AppendFrame without calls. It stops at the first buffer
-// that needs one, and returns its index.
-func appendShortPoints(buffers []*Buffer, time int64, values []float64) int {
-	values = values[:len(buffers)]
-	for index, b := range buffers {
-		difference, offset := time-b.lastTime, b.stagedBytes
-		head, isShort := encodeShortPoint(difference-b.lastDifference, values[index])
-		if !isShort || !b.hasRoom() {
-			return index
-		}
-		b.lastTime, b.lastDifference, b.tailCount, b.stagedBytes = time, difference, b.tailCount+1, offset+minPointBytes
-		binary.LittleEndian.PutUint64(b.staging[offset:], head)
-	}
-	return len(buffers)
-}
-
 // appendShortRun is Append without calls. It stops at the first point that
 // needs one, and returns its index.
 func (b *Buffer) appendShortRun(times []int64, values []float64) int {
@@ -153,6 +127,17 @@ func (b *Buffer) Append(times []int64, values []float64) {
 			count = 1
 		}
 		index += count
+	}
+}
+
+// AppendChunks is Append for a caller that has a stream's points at hand: it
+// compresses all of them at once, and leaves no tail. It overwrites both slices.
+func (b *Buffer) AppendChunks(times []int64, values []float64) {
+	b.sealTail()
+	sorted := sortPoints(times, values)
+	for start := 0; start < len(sorted.Times); start += ChunkPoints {
+		end := min(start+ChunkPoints, len(sorted.Times))
+		b.setChunks(appendChunks(b.getSealed().chunks, series.Points{Times: sorted.Times[start:end], Values: sorted.Values[start:end]}))
 	}
 }
 

@@ -47,7 +47,7 @@ func deleteInterval(points map[int64]uint64, interval series.Interval) {
 func TestSnapshotsMatchAMapAfterLaterWritesAndSerialization(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		var buffer, other Buffer
+		var buffer Buffer
 		var snapshots []Delta
 		var states []map[int64]uint64
 		state, time := map[int64]uint64{}, int64(0)
@@ -72,12 +72,12 @@ func TestSnapshotsMatchAMapAfterLaterWritesAndSerialization(t *testing.T) {
 					run.Times, run.Values = append(run.Times, pointTime), append(run.Values, value)
 					state[pointTime] = math.Float64bits(value)
 				}
-				if random.IntN(2) == 0 {
-					buffer.Append(run.Times, run.Values)
+				if method := random.IntN(3); method < 2 {
+					[]func([]int64, []float64){buffer.Append, buffer.AppendChunks}[method](run.Times, run.Values)
 					break
 				}
 				for index, pointTime := range run.Times {
-					AppendFrame([]*Buffer{&other, &buffer}, pointTime, []float64{float64(index), run.Values[index]})
+					buffer.AppendPoint(pointTime, run.Values[index])
 				}
 			}
 			snapshots, states = append(snapshots, buffer.Snapshot()), append(states, maps.Clone(state))

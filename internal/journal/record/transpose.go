@@ -1,0 +1,154 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/batch"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+)
+
+// Transposer regroups mutations, each of which touches many streams, by stream.
+// A stream's buffer then receives one long run, where frames would cost a cache
+// miss for each point. Key identifies a stream. The zero value is ready.
+type Transposer[Key comparable] struct {
+	// Streams is in the order of first occurrence, in which neighbors read the same cache lines.
+	Streams   []Stream[Key]
+	positions map[Key]int
+	validator Validator
+	arena     batch.Arena
+	stepCount int
+}
+
+// Stream is a stream and its mutations.
+type Stream[Key comparable] struct {
+	Key Key
+	Sources
+}
+
+// Sources is the columns in which a stream occurs.
+type Sources struct {
+	first  column
+	others []column
+}
+
+// Steps is the mutations of one layout.
+type Steps struct {
+	columnCount int
+	steps       []step
+}
+
+type column struct {
+	layout *Steps
+	index  int
+}
+
+type step struct {
+	order int
+	block batch.Block
+	other *pb.Mutation // Nil for points.
+}
+
+// Reset empties the Transposer, and keeps its memory.
+func (t *Transposer[Key]) Reset() {
+	clear(t.Streams)
+	clear(t.positions)
+	t.Streams = t.Streams[:0]
+	t.arena.Reset()
+}
+
+// Define adds a layout whose columns are the streams keys.
+func (t *Transposer[Key]) Define(keys []Key) *Steps {
+	if t.positions == nil {
+		t.positions = make(map[Key]int, len(keys))
+	}
+	layout := &Steps{columnCount: len(keys)}
+	for index, key := range keys {
+		if position, ok := t.positions[key]; ok {
+			t.Streams[position].others = append(t.Streams[position].others, column{layout, index})
+			continue
+		}
+		t.positions[key] = len(t.Streams)
+		t.Streams = append(t.Streams, Stream[Key]{key, Sources{first: column{layout, index}}})
+	}
+	return layout
+}
+
+// Add adds the next mutation, without decoding its values. It rejects a nil layout.
+func (t *Transposer[Key]) Add(layout *Steps, mutation *pb.Mutation) error {
+	if layout == nil {
+		layout = &Steps{}
+	}
+	if _, err := t.validator.Validate(mutation, layout.columnCount); err != nil {
+		return err
+	}
+	next := step{order: t.stepCount, other: mutation}
+	if t.stepCount++; mutation.Kind == pb.Mutation_KIND_POINTS {
+		next.other, next.block = nil, t.validator.block.Clone(&t.arena)
+	}
+	layout.steps = append(layout.steps, next)
+	return nil
+}
+
+// Applier applies the mutations of one stream after another. Several Appliers
+// may work on different streams of one Transposer at the same time.
+type Applier struct {
+	// AppendRun is Buffer.Append or Buffer.AppendChunks.
+	AppendRun func(buffer *memtable.Buffer, times []int64, values []float64)
+	times     []int64
+	values    []float64
+}
+
+// Apply applies the mutations of a stream to buffer, in journal order.
+func (a *Applier) Apply(sources Sources, buffer *memtable.Buffer) {
+	if first := sources.first; sources.others == nil {
+		for index := range first.layout.steps {
+			a.applyStep(first, &first.layout.steps[index], buffer)
+		}
+	} else {
+		a.applyInterleaved(slices.Concat([]column{first}, sources.others), buffer)
+	}
+	a.endRun(buffer)
+}
+
+func (a *Applier) applyInterleaved(columns []column, buffer *memtable.Buffer) {
+	type columnStep struct {
+		column
+		*step
+	}
+	var steps []columnStep
+	for _, source := range columns {
+		for index := range source.layout.steps {
+			steps = append(steps, columnStep{source, &source.layout.steps[index]})
+		}
+	}
+	slices.SortStableFunc(steps, func(a, b columnStep) int { return cmp.Compare(a.order, b.order) })
+	for _, next := range steps {
+		a.applyStep(next.column, next.step, buffer)
+	}
+}
+
+func (a *Applier) applyStep(source column, next *step, buffer *memtable.Buffer) {
+	if next.other == nil {
+		a.times, a.values = next.block.AppendColumn(a.times, a.values, source.index)
+		return
+	}
+	a.endRun(buffer)
+	switch next.other.Kind {
+	case pb.Mutation_KIND_DELETE_INTERVAL:
+		buffer.DeleteInterval(next.other.Interval.ToSeries())
+	case pb.Mutation_KIND_DELETE_STREAM:
+		buffer.DeleteStream()
+	default:
+		// A copy, so that the buffer does not retain the frame that the message aliases.
+		buffer.Describe(next.other.Streams[source.index].Copy().ToSeries())
+	}
+}
+
+func (a *Applier) endRun(buffer *memtable.Buffer) {
+	if len(a.times) > 0 {
+		a.AppendRun(buffer, a.times, a.values)
+		a.times, a.values = a.times[:0], a.values[:0]
+	}
+}
