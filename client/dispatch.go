@@ -36,10 +36,18 @@ type operation struct {
 type part struct {
 	mutation pb.Mutation
 	shard    *shard
-	ack      *Ack
+	// ack is nil once the part has expired. Such a part was sent, and stays in its
+	// queue only until the session counts it or ends.
+	ack *Ack
 }
 
 func (p *part) sizeBytes() int64 { return int64(len(p.mutation.Points) + partOverheadBytes) }
+
+func (p *part) markMayBeStored() {
+	if p.ack != nil {
+		p.ack.mayBeStored = true
+	}
+}
 
 // dispatch splits op by destination and queues the parts.
 func (w *Writer) dispatch(target *layout, op operation, ack *Ack) {
@@ -75,26 +83,25 @@ func (w *Writer) enqueue(p *part) {
 func (w *Writer) retire(p *part) {
 	w.bufferedBytes -= p.sizeBytes()
 	w.bufferShrank.Notify()
-	p.ack.release()
+	if p.ack != nil {
+		p.ack.release()
+	}
 }
 
 func (w *Writer) failQueue(l *link, failure *series.Error) {
-	for _, p := range l.takeQueue() {
+	for _, p := range w.takeQueue(l) {
 		p.ack.failure = failure
 		w.retire(p)
 	}
 }
 
-// requeue dispatches the parts of l again, in order, except those that have expired.
+// requeue dispatches the parts of l again, in order.
 func (w *Writer) requeue(l *link) {
 	var block batch.Block
-	for _, p := range l.takeQueue() {
-		switch {
-		case w.hasExpired(p):
-			p.ack.failure = l.describeTimeout(w.options.RetryTimeout)
-		case w.isCurrent(p.shard):
+	for _, p := range w.takeQueue(l) {
+		if w.isCurrent(p.shard) {
 			w.enqueue(p)
-		default:
+		} else {
 			op := operation{kind: p.mutation.Kind, interval: p.mutation.Interval}
 			if op.kind == pb.Mutation_KIND_POINTS {
 				_ = block.Parse(p.mutation.Points, len(p.shard.columns)) // dispatch encoded it.
@@ -106,8 +113,26 @@ func (w *Writer) requeue(l *link) {
 	}
 }
 
-func (w *Writer) hasExpired(p *part) bool {
-	return w.options.RetryTimeout > 0 && time.Since(p.ack.submittedAt) > w.options.RetryTimeout
+// expire fails the parts of l that are older than RetryTimeout. It keeps the
+// session: under continuous writes, some part expires at every call, and a new
+// session each time might never get as far as an acknowledgement.
+func (w *Writer) expire(l *link, now time.Time) {
+	kept := l.queue[:0]
+	for index, p := range l.queue {
+		if p.ack != nil && now.Sub(p.ack.submittedAt) > w.options.RetryTimeout {
+			p.ack.failure = l.describeTimeout(w.options.RetryTimeout)
+			if index >= l.sentCount {
+				w.retire(p)
+				continue
+			}
+			p.ack.mayBeStored = true
+			p.ack.release()
+			p.ack = nil
+		}
+		kept = append(kept, p)
+	}
+	clear(l.queue[len(kept):])
+	l.queue = kept
 }
 
 // reroute follows a change of table or parkedUntil. A queue with a part whose
@@ -177,11 +202,13 @@ func (w *Writer) applyTimeouts(now time.Time) {
 		if len(l.queue) == 0 {
 			continue
 		}
+		if w.options.RetryTimeout > 0 {
+			w.expire(l, now)
+		}
 		if now.Sub(l.progressAt) > staleRouteTimeout {
 			w.client.routes.suspect()
 		}
-		isStuck := l.sentCount > 0 && now.Sub(l.progressAt) > sessionTimeout && now.Sub(l.connectedAt) > sessionTimeout
-		if isStuck || slices.ContainsFunc(l.queue, w.hasExpired) {
+		if l.sentCount > 0 && now.Sub(l.progressAt) > sessionTimeout && now.Sub(l.connectedAt) > sessionTimeout {
 			w.requeue(l)
 		}
 	}

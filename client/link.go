@@ -63,19 +63,25 @@ func (w *Writer) getLink(address string) *link {
 
 func (w *Writer) listLinks() []*link { return append(slices.Collect(maps.Values(w.links)), w.parked) }
 
-// abort ends the session. The outcome of the parts that it sent is unknown.
-func (l *link) abort() {
+// abort ends the session of l. The outcome of the parts that it sent is unknown.
+func (w *Writer) abort(l *link) {
 	for _, p := range l.queue[:l.sentCount] {
-		p.ack.mayBeStored = true
+		p.markMayBeStored()
 	}
+	l.queue = slices.DeleteFunc(l.queue, func(p *part) bool {
+		if p.ack == nil {
+			w.retire(p)
+		}
+		return p.ack == nil
+	})
 	l.sentCount, l.conn = 0, nil
 	if l.endSession != nil {
 		l.endSession()
 	}
 }
 
-func (l *link) takeQueue() []*part {
-	l.abort()
+func (w *Writer) takeQueue(l *link) []*part {
+	w.abort(l)
 	queue := l.queue
 	l.queue = nil
 	return queue
@@ -124,7 +130,7 @@ func (w *Writer) runLink(l *link) {
 }
 
 func (w *Writer) handleFailure(l *link, failure *series.Error) {
-	l.abort()
+	w.abort(l)
 	l.lastFailure = failure
 	if !failure.Retryable() || (failure.Code == series.CodeJournalFull && w.options.FailWhenFull) {
 		w.failQueue(l, failure)
@@ -170,7 +176,7 @@ func (w *Writer) handleResponse(ctx context.Context, l *link, response *pb.Write
 	}
 	if newlyDurable > 0 {
 		for _, p := range l.queue[:newlyDurable] {
-			p.ack.mayBeStored = true
+			p.markMayBeStored()
 			w.retire(p)
 		}
 		clear(l.queue[:newlyDurable])

@@ -173,7 +173,9 @@ func (w *Writer) Flush(ctx context.Context) error {
 	w.mutex.Lock()
 	for _, link := range w.listLinks() {
 		for _, part := range link.queue {
-			pending[part.ack] = true
+			if part.ack != nil {
+				pending[part.ack] = true
+			}
 		}
 	}
 	w.mutex.Unlock()

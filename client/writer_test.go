@@ -173,12 +173,31 @@ func TestExpiredWriteThatWasSentMayBeStoredAndIsNotResent(t *testing.T) {
 	c := startScriptedCluster(t)
 	writer := c.client.NewWriter(client.WriterOptions{RetryTimeout: 2 * time.Second})
 	ack := c.writePoint(writer, 0, 1)
-	c.acceptSession(0).requireMutations("0@1=1")
+	session := c.acceptSession(0)
+	session.requireMutations("0@1=1")
 	c.requireFailure(ack, series.CodeUnavailable, true)
-
-	// A new connection fences the expired write, which the node may not have read yet.
+	session.conn.Close()
 	c.writePoint(writer, 0, 2)
 	c.acceptSession(0).requireMutations("0@1=2")
+}
+
+// A new connection after each expiry would starve a producer that writes continuously.
+func TestExpiryKeepsTheConnectionForLaterWrites(t *testing.T) {
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{RetryTimeout: 2 * time.Second})
+	expired := c.writePoint(writer, 0, 1)
+	session := c.acceptSession(0)
+	session.requireMutations("0@1=1")
+	c.requireFailure(expired, series.CodeUnavailable, true)
+
+	later := c.writePoint(writer, 0, 2)
+	session.requireMutations("0@1=2")
+	session.acknowledge(2)
+	if err := writer.Flush(c.ctx); err != nil {
+		t.Fatal(err)
+	}
+	c.requireDurable(later)
+	c.requireFailure(expired, series.CodeUnavailable, true)
 }
 
 func TestFullBufferBlocksUntilAnAcknowledgement(t *testing.T) {
