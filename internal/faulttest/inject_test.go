@@ -97,7 +97,7 @@ func (s *scenario) partition(name string, dropped direction) (undo func()) {
 // disconnect drops what a process sends to addresses, and nothing else.
 func (s *scenario) disconnect(name string, addresses ...string) (undo func()) {
 	s.t.Helper()
-	return s.registerFilter(fault.FilterDestinations(s.cluster.UnixGroupID(name), addresses))
+	return s.registerFilter(fault.FilterDestinations(s.getProcess(name), s.cluster.UnixGroupID(name), addresses, false))
 }
 
 func (s *scenario) registerFilter(release func() error, err error) (undo func()) {
@@ -182,9 +182,9 @@ func (s *scenario) replaceReplica(name, diskFault string, random *rand.Rand) tim
 	case "torn":
 		checkRepaired = s.damageFiles(name, func(content []byte) []byte {
 			return slices.Concat(content[:random.IntN(len(content))], make([]byte, random.IntN(512)))
-		}, "log-*", "segment-*", "freed")
+		}, "log-*", "segment-*", "freed", "checkpoint")
 	case "bit-flipped":
-		checkRepaired = s.damageFiles(name, makeBitFlipper(random), "log-*", "segment-*", "freed")
+		checkRepaired = s.damageFiles(name, makeBitFlipper(random), "log-*", "segment-*", "freed", "checkpoint")
 	}
 	time.Sleep(300 * time.Millisecond)
 	s.restart(name)

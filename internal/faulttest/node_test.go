@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/bench/fault"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/localcluster"
 )
@@ -155,5 +156,19 @@ func TestNodeThatStartsDuringAPartitionJoinsAfterIt(t *testing.T) {
 	time.Sleep(blockedDuration)
 	heal()
 	s.getJournal(node0)
+	s.finish()
+}
+
+// The node never learns of its seal from the config store, so only the replicas can fence it.
+func TestReplicasAloneFenceAResumedNode(t *testing.T) {
+	s := startScenario(t, enablePartitions(t, makeConfig(noFlushes)))
+	id := s.getJournal(node0)
+	heal := s.registerFilter(fault.FilterDestinations(s.getProcess(node0), s.cluster.UnixGroupID(node0), s.cluster.EtcdEndpoints(), true))
+	s.pause(node0)
+	s.waitForTakeover(id)
+	s.waitForProgress()
+	s.resume(node0)
+	time.Sleep(time.Second)
+	heal()
 	s.finish()
 }

@@ -2,7 +2,7 @@ package faulttest
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/s3/s3test"
 )
 
@@ -113,9 +115,13 @@ func TestTakeoverLosesNothingWhileTheObjectStoreFails(t *testing.T) {
 
 			endOutage := s.clients.BeginOutage() // Only reads may stall: waitForProgress bounds the writes.
 			proxy.fault.Store(&fault)
-			s.waitUntil(recoveryTimeout, func(context.Context) error {
-				if proxy.uploadCount.Load() < 8 {
-					return errors.New("fewer than 8 uploads have met the fault")
+			s.waitUntil(recoveryTimeout, func(ctx context.Context) error {
+				// A flush can fail at a read, before it uploads.
+				for _, node := range s.listRunning(localcluster.RoleNode) {
+					status, _ := s.getNodeService(node).GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
+					if status.GetFlushFailingMs() == 0 && proxy.uploadCount.Load() < 8 {
+						return fmt.Errorf("fewer than 8 uploads have met the fault, and no flush of %s has failed", node.Name)
+					}
 				}
 				return nil
 			})

@@ -123,7 +123,8 @@ func (s *scenario) checkReclaimed(ctx context.Context) error {
 		var totalBytes int64
 		files := listFiles(replica.DataDirectory, "*")
 		for _, path := range files {
-			if info, err := os.Stat(path); err == nil {
+			// The checkpoint is a copy of the cluster state, whose size does not depend on the writes.
+			if info, err := os.Stat(path); err == nil && info.Name() != "checkpoint" {
 				totalBytes += info.Size()
 			}
 		}

@@ -135,13 +135,17 @@ func (s *scenario) waitUntil(timeout time.Duration, check func(context.Context) 
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(s.t.Context(), timeout)
 	defer cancel()
+	var failure error
 	for startedAt := time.Now(); ; {
 		err := check(ctx)
 		if err == nil {
 			return time.Since(startedAt)
 		}
+		if ctx.Err() == nil || failure == nil { // The cause is more useful than the timeout.
+			failure = err
+		}
 		if !clock.Sleep(ctx, pollInterval) {
-			s.require(fmt.Errorf("after %v: %w", timeout, err))
+			s.require(fmt.Errorf("after %v: %w", timeout, failure))
 		}
 	}
 }

@@ -40,13 +40,9 @@ func FilterPackets(process localcluster.Process, groupID uint32, dropsSent, drop
 		return nil, err
 	}
 	table := "inet phasorbench_" + port
-	commands := listTableCommands(table, groupID)
-	flows, err := listFlows(process.PID)
+	commands, err := listTableCommands(table, process, groupID)
 	if err != nil {
-		return nil, fmt.Errorf("list the connections of %s: %w", process.Name, err)
-	}
-	if len(flows) > 0 {
-		commands = append(commands, fmt.Sprintf("add element %s flows { %s }", table, strings.Join(flows, ", ")))
+		return nil, err
 	}
 	drop := func(matches ...string) {
 		for _, match := range matches {
@@ -62,31 +58,48 @@ func FilterPackets(process localcluster.Process, groupID uint32, dropsSent, drop
 	return holdTable(table, commands)
 }
 
-// FilterDestinations silently drops the loopback TCP packets that the process
-// with the Unix group groupID sends to the ports of addresses.
-func FilterDestinations(groupID uint32, addresses []string) (undo func() error, err error) {
+// FilterDestinations silently drops the loopback TCP packets that process sends
+// to the ports of addresses, and with dropsReplies those in the other direction.
+func FilterDestinations(process localcluster.Process, groupID uint32, addresses []string, dropsReplies bool) (undo func() error, err error) {
 	table := fmt.Sprintf("inet phasorbench_group_%d", groupID)
-	commands := listTableCommands(table, groupID)
+	commands, err := listTableCommands(table, process, groupID)
+	if err != nil {
+		return nil, err
+	}
 	for _, address := range addresses {
 		_, port, err := net.SplitHostPort(address)
 		if err != nil {
 			return nil, err
 		}
 		commands = append(commands, fmt.Sprintf("add rule %s input iifname lo tcp dport %s tcp sport . tcp dport @flows drop", table, port))
+		if dropsReplies {
+			commands = append(commands, fmt.Sprintf("add rule %s input iifname lo tcp sport %s tcp dport . tcp sport @flows drop", table, port))
+		}
 	}
 	return holdTable(table, commands)
 }
 
 // listTableCommands creates a table whose set "flows" collects the connections of a Unix group.
-func listTableCommands(table string, groupID uint32) []string {
+func listTableCommands(table string, process localcluster.Process, groupID uint32) ([]string, error) {
 	// Packets are dropped on input. A drop on output would return an error to the sender.
-	return []string{
+	commands := []string{
 		fmt.Sprintf("add table %s { flags owner; }", table),
 		fmt.Sprintf("add set %s flows { type inet_service . inet_service; flags dynamic; }", table),
 		fmt.Sprintf("add chain %s output { type filter hook output priority 0; }", table),
 		fmt.Sprintf("add chain %s input { type filter hook input priority 0; }", table),
 		fmt.Sprintf("add rule %s output oifname lo meta skgid %d add @flows { tcp sport . tcp dport }", table, groupID),
 	}
+	if process.PID == 0 {
+		return commands, nil
+	}
+	flows, err := listFlows(process.PID)
+	if err != nil {
+		return nil, fmt.Errorf("list the connections of %s: %w", process.Name, err)
+	}
+	if len(flows) > 0 {
+		commands = append(commands, fmt.Sprintf("add element %s flows { %s }", table, strings.Join(flows, ", ")))
+	}
+	return commands, nil
 }
 
 // listFlows returns "LOCAL_PORT . REMOTE_PORT" for each IPv4 TCP connection of process pid.

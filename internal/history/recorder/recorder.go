@@ -50,6 +50,7 @@ type Recorder struct {
 	streams    []series.Stream
 	// contended are the streams whose points are overwritten.
 	contended []series.Stream
+	expiring  []series.Stream
 	lastValue atomic.Int64
 
 	// No operation starts after running ends. The pending ones are abandoned when lifetime ends.
@@ -85,7 +86,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	frames, runs, posted := r.addStreams("frames", frameStreamCount), r.addStreams("runs", streamsPerClient), r.addStreams("http", streamsPerClient)
 	expiring, pipelined := r.addStreams("expiring", streamsPerClient), r.addStreams("pipelined", streamsPerClient)
 	shared := r.addStreams("shared", streamsPerClient)
-	r.contended = slices.Concat(pipelined, shared)
+	r.contended, r.expiring = slices.Concat(pipelined, shared), expiring
 	stale := r.addStreamForEachOwner("stale", owners)
 
 	if err := r.startFrameWriter(frames); err != nil {
@@ -181,15 +182,20 @@ func (r *Recorder) ListProgressing(since time.Time) []series.Stream {
 	})
 }
 
-// WaitForProgress returns once every stream has acknowledged a write that was called after this call.
+// WaitForProgress returns once every stream has acknowledged a write that was
+// called after this call. It ignores the streams whose writes expire, because
+// no latency below the stall limit is guaranteed.
 func (r *Recorder) WaitForProgress(ctx context.Context) error {
 	for since := time.Now(); ; {
-		count := len(r.ListProgressing(since))
-		if count == len(r.streams) {
+		progressing := r.ListProgressing(since)
+		index := slices.IndexFunc(r.streams, func(stream series.Stream) bool {
+			return !containsStream(progressing, stream) && !containsStream(r.expiring, stream)
+		})
+		if index < 0 {
 			return nil
 		}
 		if !clock.Sleep(ctx, 20*time.Millisecond) {
-			return fmt.Errorf("only %d of %d streams acknowledged a write in %v: %w", count, len(r.streams), time.Since(since), ctx.Err())
+			return fmt.Errorf("only %d of %d streams, and not %s, acknowledged a write in %v: %w", len(progressing), len(r.streams), r.streams[index].Name, time.Since(since), ctx.Err())
 		}
 	}
 }
@@ -213,7 +219,7 @@ func (r *Recorder) ReadAll(ctx context.Context) error {
 			if err := errors.Join(r.readWithClient(ctx, raw), r.readWithClient(ctx, windows)); err != nil {
 				return fmt.Errorf("read %s: %w", stream.Name, err)
 			}
-			if len(raw.Points.Times) == 0 || slices.ContainsFunc(r.contended, func(other series.Stream) bool { return other.ID == stream.ID }) {
+			if len(raw.Points.Times) == 0 || containsStream(r.contended, stream) {
 				return nil
 			}
 			described, err := r.connection.Describe(ctx, []series.StreamID{stream.ID})
@@ -235,6 +241,10 @@ func (r *Recorder) Close() {
 	r.tasks.Wait()
 	r.connection.Close()
 	r.dialer.Close()
+}
+
+func containsStream(streams []series.Stream, stream series.Stream) bool {
+	return slices.ContainsFunc(streams, func(other series.Stream) bool { return other.ID == stream.ID })
 }
 
 func pick[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }

@@ -11,10 +11,13 @@ import (
 )
 
 const (
-	runPointCount = 200
-	maxLateness   = 10 * time.Second
-	// The overwritten timestamps change this often, which bounds the history of each.
-	keyLifetime = 2 * time.Second
+	runPointCount        = 200
+	maxOverwriteLateness = 2 * time.Second
+	maxLateness          = 10 * time.Second
+	// The overwritten timestamps change this often, so that later writes do not hide a wrong order.
+	keyLifetime = 100 * time.Millisecond
+	// Whole streams are deleted only for this long, because each deletion is an operation on every key.
+	streamDeletionPeriod = time.Minute
 	// A write of the expiring producer fails after this time, which is shorter than failure detection.
 	expiryTimeout       = 150 * time.Millisecond
 	sharedProducerCount = 3
@@ -67,9 +70,14 @@ func makeRun(random *rand.Rand, stream series.Stream, start time.Duration, point
 	return run
 }
 
-// makeOverwrite returns a unique value for one of the two current timestamps of stream.
+// makeOverwrite returns a unique value for one of the two current timestamps
+// of stream, or sometimes for an earlier one, which may be flushed.
 func (r *Recorder) makeOverwrite(random *rand.Rand, stream series.Stream) client.Run {
-	timestamp := int64(r.getElapsed().Truncate(keyLifetime)) + random.Int64N(2)
+	slot := r.getElapsed()
+	if random.IntN(4) == 0 {
+		slot -= time.Duration(random.Int64N(int64(maxOverwriteLateness)))
+	}
+	timestamp := int64(slot.Truncate(keyLifetime)) + random.Int64N(2)
 	return client.Run{Stream: stream, Points: series.Points{Times: []int64{timestamp}, Values: []float64{float64(r.lastValue.Add(1))}}}
 }
 
@@ -81,7 +89,7 @@ func (p *producer) mutateContended(random *rand.Rand, streams []series.Stream, s
 		interval := series.Interval{Start: run.Points.Times[0], End: run.Points.Times[0] + 1 + random.Int64N(2)}
 		p.submit(func() (*client.Ack, error) { return p.writer.DeleteInterval(p.lifetime, stream, interval) },
 			&history.Write{Stream: stream.Name, Deleted: &interval})
-	case choice < 13 && stream.ID == streams[0].ID: // The other streams keep their old points.
+	case choice < 13 && stream.ID == streams[0].ID && p.getElapsed() < streamDeletionPeriod: // The other streams keep their old points.
 		p.submit(func() (*client.Ack, error) { return p.writer.DeleteStream(p.lifetime, stream) },
 			&history.Write{Stream: stream.Name, Deleted: &series.AllTime})
 	default:
