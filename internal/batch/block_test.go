@@ -2,9 +2,11 @@ package batch
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/phasordb/phasordb/series"
@@ -58,6 +60,28 @@ func TestFloat32BlockRoundTripsAtEveryWidthAndFrameCount(t *testing.T) {
 	}
 }
 
+// The blocks follow docs/formats/journal.md, and stand for the logs of running replicas.
+func TestStoredBlockOfEachFormatDecodes(t *testing.T) {
+	const header = " 03 0a00000000000000 04 01 " // The times 10, 12 and 13.
+	for text, expected := range map[string][]float64{
+		"00" + header + "000000000000f03f 0000000000000040 9a9999999999b93f": {1, 2, 0.1},
+		"01" + header + "0000803f 00000040 000000bf":                         {1, 2, -0.5},
+		"02" + header + "03 0000803f 0c 0000000000000000":                    {1, 1 + 0x1p-22, 1 + 0x1p-23},
+	} {
+		var block Block
+		encoded, err := hex.DecodeString(strings.ReplaceAll(text, " ", ""))
+		if err == nil {
+			err = block.Parse(encoded, 1)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := block.Frames(); !slices.Equal(actual.Times, []int64{10, 12, 13}) || !slices.Equal(actual.Values, expected) {
+			t.Errorf("block %s has frames=%v, expected values %v", text, actual, expected)
+		}
+	}
+}
+
 func TestMalformedBlockIsRefused(t *testing.T) {
 	valid := Encode(Frames{Times: []int64{1, 1000}, Values: []float64{1, 2}, ColumnCount: 1}, []int32{0})
 	malformed := [][]byte{append(slices.Clone(valid), 0), append([]byte{0xff}, valid[1:]...),
@@ -77,6 +101,7 @@ func TestMalformedBlockIsRefused(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
+	f.Add(Encode(Frames{Times: []int64{1, 2, 3, 4}, Values: []float64{1, 7, 2, 7, -3, 7, 4, 7}, ColumnCount: 2}, []int32{0, 1}), uint8(1))
 	f.Add(Encode(Frames{Times: []int64{1, 5}, Values: []float64{1, 2, 3, 4}, ColumnCount: 2}, []int32{0, 1}), uint8(1))
 	f.Add(Encode(Frames{Times: []int64{-1}, Values: []float64{0.1}, ColumnCount: 1}, []int32{0}), uint8(0))
 	f.Add(Encode(Frames{Times: []int64{1, 2, 3, 4}, Values: []float64{1, 2, 3, 4}, ColumnCount: 1}, []int32{0}), uint8(0))
