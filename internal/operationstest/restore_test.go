@@ -3,6 +3,7 @@ package operationstest
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -163,5 +164,22 @@ func TestServersRefuseConfigStoreThatWentBackward(t *testing.T) {
 	c.apply(c.Restart, coordinators...)
 	c.waitForLogEntry(localcluster.JournalName(0, 0), "went backward")
 	c.requireCompleteRestore("--replace")
+	writes.verify()
+}
+
+// The remaining replica happens to have every record, but nothing can prove that.
+func TestRestoreUnblocksGroupWhoseMajorityLostItsDisks(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2, Restart: true})
+	writes := startLoad(t, c.URL())
+	replicas, nodes := c.listNames(localcluster.RoleJournal), c.listNames(localcluster.RoleNode)
+	c.apply(c.Kill, replicas[0])
+	writes.waitForFrames(20) // Each of these needs the last replica.
+	c.apply(c.Kill, nodes...)
+	c.apply(c.Wipe, replicas[:2]...)
+	c.apply(c.Restart, slices.Concat(replicas[:2], nodes)...)
+	c.waitForLogEntry(coordinators[0], "a seal is blocked")
+	c.requireRefusedRestore("lost its disks", "--replace")
+	_, err := c.runRestore("--accept-data-loss")
+	requireNoError(t, err)
 	writes.verify()
 }
