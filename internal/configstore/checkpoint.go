@@ -3,6 +3,7 @@ package configstore
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -14,33 +15,40 @@ import (
 // A checkpoint is a copy of the keys of one state: see docs/formats/checkpoint.md.
 const checkpointVersion = 1
 
-// listEntries returns the keys of state, with clusterKey first.
-func listEntries(state *cluster.State) []*mvccpb.KeyValue {
-	var entries []*mvccpb.KeyValue
-	add := func(key, value string) {
-		entries = append(entries, &mvccpb.KeyValue{Key: []byte(key), Value: []byte(value)})
-	}
-	add(clusterKey, marshal(&pb.ClusterConfig{FormatVersion: formatVersion, Id: state.ClusterID, RangeCount: uint32(len(state.Ranges)), Generation: state.Generation}))
-	for _, journal := range state.ListJournals() {
-		add(journalKey(journal.ID), encodeJournal(journal))
-	}
-	for id, replica := range state.Replicas {
-		add(replicaKey(id), encodeReplica(replica))
-	}
-	for _, r := range state.Ranges {
-		if r.Epoch > 0 {
-			add(rangeKey(r.Index), encodeRange(r))
+const typicalEntryBytes = 128
+
+// listEntries yields the keys and values of state, with clusterKey first. It
+// reuses both slices, because a replica encodes every range before each free.
+func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		config := &pb.ClusterConfig{FormatVersion: formatVersion, Id: state.ClusterID, RangeCount: uint32(len(state.Ranges)), Generation: state.Generation}
+		ok := yield([]byte(clusterKey), []byte(marshal(config)))
+		for id, journal := range state.Journals {
+			ok = ok && yield([]byte(journalKey(id)), []byte(encodeJournal(journal)))
+		}
+		for id, replica := range state.Replicas {
+			ok = ok && yield([]byte(replicaKey(id)), []byte(encodeReplica(replica)))
+		}
+		var key, value []byte
+		for _, r := range state.Ranges {
+			if ok && r.Epoch > 0 {
+				key, value = appendRangeKey(key[:0], r.Index), appendRange(value[:0], r)
+				ok = yield(key, value)
+			}
 		}
 	}
-	return entries
 }
 
 // EncodeCheckpoint encodes state without the revisions of its records.
 func EncodeCheckpoint(state *cluster.State) []byte {
-	entries := listEntries(state)
-	buffer := binary.AppendUvarint(binary.AppendUvarint([]byte{checkpointVersion}, uint64(state.Revision)), uint64(len(entries)))
-	for _, entry := range entries {
-		buffer = wire.AppendBytes(wire.AppendBytes(buffer, entry.Key[len(statePrefix):]), entry.Value)
+	entryCount := 1 + len(state.Journals) + len(state.Replicas)
+	for _, r := range state.Ranges {
+		entryCount += int(min(r.Epoch, 1))
+	}
+	buffer := append(make([]byte, 0, entryCount*typicalEntryBytes), checkpointVersion)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(state.Revision)), uint64(entryCount))
+	for key, value := range listEntries(state) {
+		buffer = wire.AppendBytes(wire.AppendBytes(buffer, key[len(statePrefix):]), value)
 	}
 	return wire.AppendChecksum(buffer, 0)
 }

@@ -26,7 +26,11 @@ const (
 	leaderPrefix       = "/phasordb/leader/"
 )
 
-func rangeKey(index uint32) string           { return fmt.Sprintf("%s%d", rangePrefix, index) }
+func appendRangeKey(buffer []byte, index uint32) []byte {
+	return strconv.AppendUint(append(buffer, rangePrefix...), uint64(index), 10)
+}
+
+func rangeKey(index uint32) string           { return string(appendRangeKey(nil, index)) }
 func journalKey(id cluster.JournalID) string { return journalPrefix + id.String() }
 func replicaKey(id cluster.ReplicaID) string { return replicaPrefix + id.String() }
 
@@ -35,13 +39,18 @@ func marshal(message interface{ MarshalVT() ([]byte, error) }) string {
 	return string(encoded)
 }
 
-func encodeRange(r *cluster.Range) string {
-	record := &pb.RangeRecord{Epoch: r.Epoch, Owner: uint64(r.Owner), Root: r.Root,
+func encodeRange(r *cluster.Range) string { return string(appendRange(nil, r)) }
+
+func appendRange(buffer []byte, r *cluster.Range) []byte {
+	record := pb.RangeRecord{Epoch: r.Epoch, Owner: uint64(r.Owner), Root: r.Root,
 		FlushedEpoch: r.Flushed.Epoch, FlushedSequence: r.Flushed.Sequence}
 	for _, slice := range r.Pending {
 		record.Pending = append(record.Pending, &pb.Slice{Journal: uint64(slice.Journal), Epoch: slice.Epoch, End: slice.End})
 	}
-	return marshal(record)
+	start := len(buffer)
+	buffer = append(buffer, make([]byte, record.SizeVT())...)
+	_, _ = record.MarshalToSizedBufferVT(buffer[start:]) // The buffer has the right size.
+	return buffer
 }
 
 func encodeJournal(j *cluster.Journal) string {

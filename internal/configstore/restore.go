@@ -49,11 +49,12 @@ func (s *Store) BeginRestore(ctx context.Context, accept func(*cluster.State) er
 
 // Finish stores state. The servers see none of it until all of it is stored.
 func (r *Restore) Finish(ctx context.Context, state *cluster.State) error {
-	entries := listEntries(state)
 	var operations []clientv3.Op
-	for _, entry := range slices.Concat(entries[1:], entries[:1]) {
-		operations = append(operations, clientv3.OpPut(string(entry.Key), string(entry.Value)))
+	for key, value := range listEntries(state) {
+		operations = append(operations, clientv3.OpPut(string(key), string(value)))
 	}
+	clusterValue := operations[0].ValueBytes()
+	slices.Reverse(operations) // clusterKey comes last.
 	for batch := range slices.Chunk(operations, maxTransactionComparisons) {
 		var response *clientv3.TxnResponse
 		if err := r.store.retry(ctx, "store the restored state", listTimeout, func(ctx context.Context, member *clientv3.Client) (err error) {
@@ -66,7 +67,7 @@ func (r *Restore) Finish(ctx context.Context, state *cluster.State) error {
 			continue
 		}
 		// A retry of the last batch finds that its first attempt has committed.
-		if found := response.Responses[0].GetResponseRange().Kvs; len(found) == 0 || string(found[0].Value) != string(entries[0].Value) {
+		if found := response.Responses[0].GetResponseRange().Kvs; len(found) == 0 || !slices.Equal(found[0].Value, clusterValue) {
 			return errRestoreConflict
 		}
 	}

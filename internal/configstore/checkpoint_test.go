@@ -1,0 +1,50 @@
+package configstore
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+)
+
+// The creation of a journal compares only an absent key, which a restore leaves absent.
+func TestStoreOfEarlierGenerationNeitherReadsNorCommits(t *testing.T) {
+	stale := startTestStore(t, 200)
+	before := stale.Snapshot()
+	fresh, err := stale.Redial()
+	requireNoError(t, err)
+	defer fresh.Close()
+	restore, err := fresh.BeginRestore(t.Context(), func(*cluster.State) error { return nil })
+	requireNoError(t, err)
+	restored := before.Clone()
+	restored.Generation = 1
+	requireNoError(t, restore.Finish(t.Context(), restored))
+
+	<-stale.Replaced()
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	_ = stale.Commit(ctx, before, []cluster.Step{{Journal: &cluster.Journal{ID: 3}}}) // It waits for a mirror that has stopped.
+	actual, err := fresh.ReadState(t.Context())
+	requireNoError(t, err)
+	if actual.Generation != 1 || actual.Journals[3] != nil || actual.CheckSucceeds(before) != nil {
+		t.Fatalf("state has generation %d and journals %v, expected generation 1 with the ranges and journals from before", actual.Generation, actual.Journals)
+	}
+	ctx, cancel = context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := stale.ReadState(ctx); !errors.Is(err, ErrReplaced) && !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("ReadState of the earlier generation returned %v, expected a failure", err)
+	}
+}
+
+func BenchmarkEncodeCheckpoint(b *testing.B) {
+	state := cluster.NewState(1, 16384)
+	for index, r := range state.Ranges {
+		state.Ranges[index] = r.Transfer(5, 0).Advance(make([]byte, 60), 99999)
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		b.SetBytes(int64(len(EncodeCheckpoint(state))))
+	}
+}

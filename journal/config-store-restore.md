@@ -1,0 +1,53 @@
+# Restoring the config store
+
+## Problem
+
+etcd holds the only copy of the tree roots, and everything that deletes data trusts it. With a state from an hour ago:
+
+- the roots refer to objects that were collected, and the newer objects look like garbage;
+- a replica deletes every journal that the state does not list;
+- a replay reads a freed span as empty, so flushed points vanish with no error.
+
+## Options
+
+| Option | Objection |
+| --- | --- |
+| Restore the backup, and mark every range as suspect | Honest, but each restore loses everything since the backup |
+| Free and collect nothing that the last backup needs | The journal quota then depends on the backup schedule |
+| Find the newest roots in the object store | Roots are only in etcd. A manifest for each flush adds a request to every flush and replay step, and an uncommitted one refers to objects that may be collected. |
+| Take the mirror of a running server | Fails when the servers restarted too, as after a power loss |
+| Whoever deletes first saves the state that justifies it | Chosen |
+
+Only the last was built. States are totally ordered, so the newest saved one is at least as new as every deletion. All that it refers to exists, and every later write
+is still in a journal. The backup file is one more candidate, and is almost never the newest.
+
+That state may miss the last takeovers. But records name their range and epoch, so the replicas' disks show which later epochs wrote to which journal. The restore
+seals every journal at the end of the gap-free union of the disks, appends those epochs as pending slices, and leaves the rest to the ordinary takeover. New epochs
+start at `generation << 32`, above any that the lost store can have issued. The cluster ID stays, so connected clients keep their buffered writes and continue.
+
+## What each part contributes
+
+| Part removed | Result of the test on real processes |
+| --- | --- |
+| The replicas' checkpoints after their start | 728 of 821 points remain, with no error |
+| The search for later epochs | 11 of 143 points remain, with no error |
+
+## Details that the proof needs
+
+- A replica learns freed spans from its peers too. It accepts them only once its own state has reached the peer's revision, or its checkpoint would not justify them.
+- A paused collector could save and delete after the restore has read the object store. The restore writes a fence and then lists; the collector saves and then lists.
+  One of them sees the other.
+- A process that outlives the old etcd would create keys in the new one, so every transaction compares the cluster key. A watch from a future revision is silent, so
+  each mirror also polls that key once a second, and the process exits if it has changed.
+- After a restore of etcd's own snapshot, the revision soon passes its old value. Starting servers therefore compare the epoch and the flushed position of every range
+  with their checkpoint. A *running* server notices only by the revision or by etcd's cluster ID, within a second.
+
+## A wrong guess
+
+I took a journal group that no checkpoint knows for a remote corner case, and documented it as a limit. The first test that blocked flushes hit it: the only checkpoint in the
+object store predated every replica, so the restore asked none and reported a complete, empty cluster. Now a node saves a checkpoint before it opens a group's first journal.
+
+## Cost
+
+A checkpoint of 16,384 ranges has 1.5 MB, and a replica writes at most ten a second, only while it frees segments. Encoding it took 16 to 20 ms and 114,000
+allocations at first, and takes 2.1 to 2.5 ms and 5 with reused buffers (`BenchmarkEncodeCheckpoint`).
