@@ -39,6 +39,8 @@ A cluster of 4 nodes needs 13, 19, 29 and 44 ms. With a paused node among four k
 
 - A killed process does not close its sockets at once. The kernel first unmaps its memory: detection took 226 to 509 ms for
   nodes of 1.4 to 11 GiB. The 500 ms timeout bounds it. Huge pages or a watchdog process could shorten it; neither was built.
+- A fixed timeout is unstable under overload. `headroom` on a shared host fenced 25 live nodes, each takeover adding the load
+  that caused the next. The timeout now rises with the delays that at least two writers have recovered from in the last 10 s.
 - A journal without any verdict counted as a healthy target. A half-partitioned node reopened a journal within milliseconds and
   got its own ranges back, a stall of 2.8 s. Only nodes that a majority hears receive ranges now.
 - "An absent key compares equal" let a delayed duplicate of a creation reopen a deleted journal. The

@@ -154,3 +154,18 @@ func TestUnhealthyNodeIsExcludedUnlessNoOtherIsAlive(t *testing.T) {
 		}
 	}
 }
+
+func TestStaleRatesPostponeRebalancingUnlessANodeIsEmpty(t *testing.T) {
+	state := makeState(2, 8)
+	planner := Planner{PointsPerSecond: slices.Concat(slices.Repeat([]float32{1000}, 8), make([]float32, 8))}
+	if len(planner.Rebalance(state)) == 0 {
+		t.Fatal("no range moves away from the node that has all the load")
+	}
+	planner.HasStaleRates = true
+	if moves := planner.Rebalance(state); len(moves) > 0 {
+		t.Fatalf("moves=%v with stale rates, expected none", moves)
+	}
+	if addNode(state); len(planner.Rebalance(state)) == 0 {
+		t.Fatal("no range moves to an empty node")
+	}
+}

@@ -18,7 +18,11 @@ const (
 	ReplicaTimeout = 2 * time.Second
 
 	silenceTimeout = 500 * time.Millisecond
-	connectTimeout = 2 * time.Second
+	// While writers are late but alive, the timeout rises, up to maxSilenceTimeout.
+	// A takeover adds load, so on an overloaded host a false one causes the next.
+	maxSilenceTimeout = 4 * time.Second
+	delayLifetime     = 10 * time.Second
+	connectTimeout    = 2 * time.Second
 	// A longer time between two reports is a pause of the replica itself.
 	maxTickGap = 4 * LivenessTickInterval
 )
@@ -38,6 +42,8 @@ type writerLiveness struct {
 	heardAt     time.Duration // Or when the journal was first seen.
 	wasHeard    bool
 	isConnected bool
+	// delay is the longest recent silence that a message ended, at delayedAt.
+	delay, delayedAt time.Duration
 }
 
 // NewLiveness returns the view of a replica that starts at now.
@@ -54,7 +60,24 @@ func (l *Liveness) getWriter(id cluster.JournalID) *writerLiveness {
 
 // Hear records a message of a writer.
 func (l *Liveness) Hear(id cluster.JournalID) {
-	*l.getWriter(id) = writerLiveness{heardAt: l.runTime, wasHeard: true, isConnected: true}
+	writer := l.getWriter(id)
+	if silence := l.runTime - writer.heardAt; writer.isConnected && (silence >= writer.delay || l.runTime-writer.delayedAt > delayLifetime) {
+		writer.delay, writer.delayedAt = silence, l.runTime
+	}
+	writer.heardAt, writer.wasHeard, writer.isConnected = l.runTime, true, true
+}
+
+// getSilenceTimeout follows the second longest recent delay, so that one slow
+// writer does not postpone the detection of another.
+func (l *Liveness) getSilenceTimeout() time.Duration {
+	var longest, second time.Duration
+	for _, writer := range l.writers {
+		if l.runTime-writer.delayedAt <= delayLifetime {
+			longest, second = max(longest, writer.delay), max(second, min(longest, writer.delay))
+		}
+	}
+	// A writer may be silent for one heartbeat interval without being late.
+	return min(max(silenceTimeout, 3*(second-HeartbeatInterval)), maxSilenceTimeout)
 }
 
 // Disconnect records that the writer's current connection has closed.
@@ -69,14 +92,14 @@ func (l *Liveness) Report(now time.Time, open []cluster.JournalID) *pb.WatchWrit
 	if gap > ReplicaTimeout/2 {
 		l.graceUntil = l.runTime + connectTimeout
 	}
-	report := &pb.WatchWritersResponse{}
+	report, timeout := &pb.WatchWritersResponse{}, l.getSilenceTimeout()
 	writers := make(map[cluster.JournalID]*writerLiveness, len(open))
 	for _, id := range open {
 		writer := l.getWriter(id)
 		writers[id] = writer
 		silence := l.runTime - writer.heardAt
 		switch {
-		case writer.isConnected && silence <= silenceTimeout:
+		case writer.isConnected && silence <= timeout:
 			report.Alive = append(report.Alive, uint64(id))
 		case l.runTime >= l.graceUntil && (writer.wasHeard || silence > connectTimeout):
 			report.Failed = append(report.Failed, uint64(id))
