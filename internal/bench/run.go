@@ -36,6 +36,7 @@ const (
 	startDelay = 200 * time.Millisecond
 	// recoveredPeriod is the time for which the load continues after the recovery from the last fault.
 	recoveredPeriod   = time.Second
+	progressInterval  = 5 * time.Second
 	usagePollInterval = 500 * time.Millisecond
 	maxFlushAttempts  = 3
 	flushRetryDelay   = time.Second
@@ -198,6 +199,7 @@ func (r *run) measure(ctx context.Context) {
 	sampling, stopSampling := context.WithCancel(ctx)
 	var samplers sync.WaitGroup
 	samplers.Go(func() { clock.Repeat(sampling, usagePollInterval, func() { meter.Sample() }) })
+	samplers.Go(func() { r.logProgress(sampling) })
 	if period := time.Duration(r.workload.ResourcePeriod); period > 0 && r.local != nil {
 		samplers.Go(func() { clock.Repeat(sampling, period, func() { r.sampleResources(ctx) }) })
 	}
@@ -232,6 +234,20 @@ func (r *run) measure(ctx context.Context) {
 	}
 	if r.local != nil {
 		r.recordError(r.measureDisk(ctx))
+	}
+}
+
+// logProgress shows an overloaded cluster long before the report does.
+func (r *run) logProgress(ctx context.Context) {
+	var previousCount int64
+	for previousTime := r.start; clock.Sleep(ctx, progressInterval); previousTime = time.Now() {
+		count := r.load.CountLivePoints()
+		attributes := []any{"points_per_second", int64(float64(count-previousCount) / time.Since(previousTime).Seconds())}
+		if r.monitor != nil {
+			attributes = append(attributes, "takeovers", len(r.monitor.Takeovers()))
+		}
+		slog.Info("progress", attributes...)
+		previousCount = count
 	}
 }
 

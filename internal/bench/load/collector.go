@@ -210,7 +210,6 @@ func (c *collector) run(ctx, sending context.Context) {
 
 func (c *collector) collectAcks(ctx context.Context, pending <-chan sentBatch, inFlight <-chan struct{}) {
 	var samples []Sample
-	var pointCount int64
 	for sent := range pending {
 		var batchEnd, callEnd, unaffectedEnd time.Time
 		var failure error
@@ -237,12 +236,10 @@ func (c *collector) collectAcks(ctx context.Context, pending <-chan sentBatch, i
 		if failure != nil {
 			c.load.recordFailure(&c.load.results.FailedWrites, fmt.Errorf("write batch %d of group %q: %w", sent.batch, c.group.Name, failure))
 		} else if c.ledger.RecordAck(sent.batch, sent.version, batchEnd) {
-			pointCount += int64(len(c.streams)) * c.group.FramesPerCall
+			c.load.livePoints.Add(int64(len(c.streams)) * c.group.FramesPerCall)
 		}
 	}
-	c.load.updateResults(func(results *Results) {
-		results.Writes, results.LivePoints = append(results.Writes, samples...), results.LivePoints+pointCount
-	})
+	c.load.updateResults(func(results *Results) { results.Writes = append(results.Writes, samples...) })
 }
 
 func getLater(a, b time.Time) time.Time {

@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -71,8 +72,9 @@ type Load struct {
 	collectors []*collector
 	streams    []*check.Stream
 	// affected holds the streams that victims owned at the start.
-	affected map[series.StreamID]bool
-	start    time.Time
+	affected   map[series.StreamID]bool
+	start      time.Time
+	livePoints atomic.Int64
 
 	mutex   sync.Mutex
 	results Results
@@ -179,7 +181,13 @@ func (l *Load) Run(ctx context.Context, start time.Time, stop <-chan struct{}) {
 func (l *Load) getTimeout() time.Duration { return 2 * time.Duration(l.workload.MaxStall) }
 
 // Results returns the observations. No other method may be running.
-func (l *Load) Results() Results { return l.results }
+func (l *Load) Results() Results {
+	l.results.LivePoints = l.CountLivePoints()
+	return l.results
+}
+
+// CountLivePoints returns the distinct points that Run has got acknowledged so far.
+func (l *Load) CountLivePoints() int64 { return l.livePoints.Load() }
 
 // Close closes the collectors' connections.
 func (l *Load) Close() {
