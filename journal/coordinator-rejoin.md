@@ -50,6 +50,7 @@ tell a peer that had just bootstrapped from one that had data.
 | 4 of 10 rejoins took 5.9 to 6.5 s, and the others under 1 s | A learner serves no client until it applies its own announcement. If that arrives inside a snapshot, it waits out a fixed 5.6 s timeout. | Detect this, and restart the member inside the process |
 | A first attempt, to promote without waiting for the announcement, left members as learners for good | A joining member lists itself as a voter until it applies the entry that added it. The tests passed until the local cluster's readiness check included the coordinators. | Wait for the announcement again |
 | With the restart, the slow rejoins took 7.4 to 7.7 s | `Close` waits until the member is ready | `HardStop` first. 20 of 20 then took 0.3 to 1.6 s, on 4 busy cores. |
+| 1 of 16 runs with overlapping random crashes never recovered | The same wrong self-description: a restarted voter counted a learner that had no log yet, and waited for their quorum | A member counts as a voter only once it lists its client URLs |
 | One member of a new cluster joined 1 s late | A concurrent join failed its validation, and etcd derives a new member ID from the current second | Reuse a learner that this process added and never started |
 
 ## Database size

@@ -44,3 +44,13 @@ func TestChooseAction(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberThatHasJustJoinedIsNoVoter(t *testing.T) {
+	urls := []string{"https://a"}
+	announced, joining := memberRecord{PeerURLs: urls, ClientURLs: urls}, memberRecord{PeerURLs: urls}
+	for index, members := range [][]memberRecord{{announced}, {joining}, {announced, joining}, {{PeerURLs: urls, ClientURLs: urls, IsLearner: true}}, nil} {
+		if actual, expected := isVoter(members, urls[0]), index == 0; actual != expected {
+			t.Errorf("isVoter(%+v) is %t, expected %t", members, actual, expected)
+		}
+	}
+}

@@ -81,12 +81,17 @@ func probePeer(ctx context.Context, client *http.Client, peerURL string) *peerSt
 	if json.NewDecoder(response.Body).Decode(document) != nil {
 		return nil
 	}
-	state.IsVoter = slices.ContainsFunc(state.Members, func(member memberRecord) bool {
-		return !member.IsLearner && slices.Contains(member.PeerURLs, peerURL)
-	})
+	state.IsVoter = isVoter(state.Members, peerURL)
 	// A member that crashed before it stored the membership learns it from its log.
 	if state.Disk == nil && len(state.Members) == 0 {
 		return nil
 	}
 	return &state
+}
+
+// isVoter judges a member by its own membership list. One that has just joined
+// lists itself as a voter without client URLs, perhaps beside its earlier IDs.
+func isVoter(members []memberRecord, peerURL string) bool {
+	own := slices.DeleteFunc(slices.Clone(members), func(member memberRecord) bool { return !slices.Contains(member.PeerURLs, peerURL) })
+	return len(own) == 1 && !own[0].IsLearner && len(own[0].ClientURLs) > 0
 }

@@ -3,12 +3,15 @@ package operationstest
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/phasordb/phasordb/internal/etcdmember"
 	"github.com/phasordb/phasordb/internal/localcluster"
@@ -166,4 +169,30 @@ func TestConfigStoreCompactsItsHistory(t *testing.T) {
 		status, err := etcd.Status(t.Context(), c.EtcdEndpoints()[0])
 		return err == nil && status.DbSizeInUse < valueCount*valueBytes/4
 	})
+}
+
+// The crashes interrupt rejoins and resumptions at random steps.
+func TestCoordinatorsRecoverFromOverlappingCrashes(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	const roundCount, crashCount = 3, 6
+	for round := range roundCount {
+		c.putKey(fmt.Sprint("round/", round), "")
+		for range crashCount {
+			var victims []string
+			for _, index := range rand.Perm(len(coordinators))[:1+rand.N(len(coordinators))] {
+				victims = append(victims, coordinators[index])
+			}
+			delay := rand.N(700 * time.Millisecond)
+			t.Logf("round %d: kill %v, restart, and wait %v", round, victims, delay)
+			c.apply(c.Kill, victims...)
+			c.apply(c.Restart, victims...)
+			time.Sleep(delay)
+		}
+		c.waitUntilHealthy(coordinators...)
+		response, err := c.dialEtcd().Get(t.Context(), "round/", clientv3.WithPrefix())
+		requireNoError(t, err)
+		if voters := c.listVoters(); len(response.Kvs) != round+1 || len(voters) != 3 {
+			t.Fatalf("round %d: the store has %d keys and the voters %x, expected %d and three", round, len(response.Kvs), voters, round+1)
+		}
+	}
 }
