@@ -65,6 +65,27 @@ func Save(ctx context.Context, objects objectstore.Store, state *cluster.State) 
 	if err := objects.Put(ctx, formatName(state), configstore.EncodeCheckpoint(state)); err != nil {
 		return fmt.Errorf("save a checkpoint: %w", err)
 	}
+	return deleteObsolete(ctx, objects, state)
+}
+
+// NewSaver returns a Save that does not upload the same revision twice in a row,
+// but checks for a later generation on every call. It is not safe for concurrent use.
+func NewSaver(objects objectstore.Store) func(context.Context, *cluster.State) error {
+	var savedRevision int64
+	return func(ctx context.Context, state *cluster.State) error {
+		if state.Revision == savedRevision {
+			return deleteObsolete(ctx, objects, state)
+		}
+		err := Save(ctx, objects, state)
+		if err == nil {
+			savedRevision = state.Revision
+		}
+		return err
+	}
+}
+
+// deleteObsolete deletes the checkpoints before state, or fails if a later generation exists.
+func deleteObsolete(ctx context.Context, objects objectstore.Store, state *cluster.State) error {
 	entries, err := List(ctx, objects)
 	if err != nil {
 		return err

@@ -56,3 +56,19 @@ func TestVersion1IsReadAndEveryDamagedByteIsDetected(t *testing.T) {
 		fixture[offset] ^= 1
 	}
 }
+
+func TestSaverFailsAfterAFenceAlthoughTheRevisionIsUnchanged(t *testing.T) {
+	objects := memory.New()
+	save := NewSaver(objects)
+	for range 2 {
+		if err := save(t.Context(), newTestState(10)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := Fence(t.Context(), objects, 7, 2); err != nil {
+		t.Fatal(err)
+	}
+	if err := save(t.Context(), newTestState(10)); err == nil {
+		t.Fatal("save of generation 1 succeeded after the fence of generation 2")
+	}
+}
