@@ -138,6 +138,9 @@ func (o *observation) diagnoseNode(problems *problemList, journal *cluster.Journ
 	if report := o.nodes[journal.ID]; report == nil {
 		problems.add(warning, "node_unreachable", "Check the node's process and network. If it has failed, other nodes take its ranges over.",
 			"node %s at %s did not answer within %v", journal.Node, journal.Address, probeTimeout)
+	} else if report.FlushError != "" && report.FlushFailingMs == 0 {
+		problems.add(warning, "flush_failing", "Run `phasordb verify`, and restore the object or delete the interval that it prints. Writes are refused once the journal or the buffer is full.",
+			"node %s cannot flush one or more ranges: %s", journal.Node, report.FlushError)
 	} else if report.FlushError != "" {
 		problems.add(warning, "flush_failing", "Check the object store and the config store. Writes are refused once the journal or the buffer is full.",
 			"node %s has failed to flush for %v: %s", journal.Node, time.Duration(report.FlushFailingMs)*time.Millisecond, report.FlushError)

@@ -15,18 +15,36 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
-const checkpointTimeout = 3 * time.Second
+const (
+	checkpointTimeout = 3 * time.Second
+	// A listing can miss both the old and the new checkpoint during a replacement.
+	checkpointListAttempts = 3
+)
+
+var errNoCheckpoint = errors.New("the object store has no checkpoint, so it is not the store of this cluster: check --object-store and its mount")
+
+// requireCheckpoint returns errNoCheckpoint unless objects has a checkpoint. A
+// cluster saves one before any range has an owner.
+func requireCheckpoint(ctx context.Context, objects objectstore.Store) error {
+	for range checkpointListAttempts {
+		if entries, err := checkpoint.List(ctx, objects); err != nil || len(entries) > 0 {
+			return err
+		}
+	}
+	return errNoCheckpoint
+}
 
 // checkObjectStore fails if the object store holds data that the config store
-// does not know, which queries would silently omit.
+// does not know, which queries would silently omit, or if it is not the store
+// that the other nodes read, in which flushed writes would be lost.
 func checkObjectStore(ctx context.Context, config *configstore.Store, objects objectstore.Store) error {
 	for {
 		conflict, err := findConflict(ctx, config, objects)
 		if conflict != nil {
 			return fmt.Errorf("%w; run 'phasordb restore', or give a new cluster an empty --object-store", conflict)
 		}
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, errNoCheckpoint) {
+			return err
 		}
 		// A used cluster has passed this check before, and accepts writes while the object store is down.
 		if slog.Error("cannot check that the object store belongs to this cluster", "error", err); config.Snapshot().IsUsed() {
@@ -41,6 +59,11 @@ func checkObjectStore(ctx context.Context, config *configstore.Store, objects ob
 func findConflict(ctx context.Context, config *configstore.Store, objects objectstore.Store) (conflict, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
 	defer cancel()
+	if config.Snapshot().IsUsed() {
+		if err := requireCheckpoint(ctx, objects); err != nil {
+			return nil, err
+		}
+	}
 	entries, err := checkpoint.List(ctx, objects)
 	if err != nil {
 		return nil, err

@@ -16,18 +16,41 @@ import (
 
 // commitUpdates writes the new trees, and then commits their roots, which
 // releases the journal records. It skips a range that has changed since its base.
-func (inc *incarnation) commitUpdates(updates []writebuffer.Update) error {
-	err := inc.flushTrees(updates, tree.Maintenance{})
-	inc.flushHealth.record(err)
-	if err == nil && slices.ContainsFunc(updates, func(update writebuffer.Update) bool { return len(update.Deltas) > 0 }) {
+// The ranges in damage are not committed. They do not count against the node's
+// health, because any other owner would fail on them too.
+func (inc *incarnation) commitUpdates(updates []writebuffer.Update) (damage tree.DamageError, err error) {
+	damage, err = inc.flushTrees(updates, tree.Maintenance{})
+	if inc.flushHealth.record(err); err != nil {
+		return nil, err
+	}
+	inc.recordDamage(updates, damage)
+	if slices.ContainsFunc(updates, func(update writebuffer.Update) bool {
+		return len(update.Deltas) > 0 && damage[update.Base.Index] == nil
+	}) {
 		inc.flushCount.Add(1) // The controller takes this as proof that the object store works.
 	}
-	return err
+	return damage, nil
+}
+
+func (inc *incarnation) recordDamage(updates []writebuffer.Update, damage tree.DamageError) {
+	if damage != nil {
+		failedFlushes.Inc()
+	}
+	inc.mutex.Lock()
+	defer inc.mutex.Unlock()
+	for _, update := range updates {
+		if owned := inc.ranges[update.Base.Index]; owned != nil {
+			if owned.damage == nil && damage[owned.Range] != nil {
+				slog.Error("cannot flush a damaged range; run phasordb verify", "range", owned.Range, "error", damage[owned.Range])
+			}
+			owned.damage = damage[owned.Range]
+		}
+	}
 }
 
 // flushTrees is commitUpdates with maintenance. Unless the incarnation has
 // ended, no transaction of it can commit after it returns.
-func (inc *incarnation) flushTrees(updates []writebuffer.Update, work tree.Maintenance) error {
+func (inc *incarnation) flushTrees(updates []writebuffer.Update, work tree.Maintenance) (tree.DamageError, error) {
 	objectPrefix, settle := inc.pins.BeginFlush(inc.journal.ID)
 	defer settle()
 	hold := inc.pins.NewHold(inc.journal.ID)
@@ -39,17 +62,22 @@ func (inc *incarnation) flushTrees(updates []writebuffer.Update, work tree.Maint
 			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Maintenance: work}
 	}
 	roots, err := inc.trees.Flush(inc.ctx, objectPrefix, inputs)
+	damage, isDamaged := errors.AsType[tree.DamageError](err)
+	if isDamaged {
+		// An unmounted store also lacks the old objects, and must not receive the other ranges.
+		err = requireCheckpoint(inc.ctx, inc.config.Objects)
+	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var flushes []cluster.Flush
 	for position, update := range updates {
-		if work == (tree.Maintenance{}) || !bytes.Equal(roots[position], update.Base.Root) {
+		if damage[update.Base.Index] == nil && (work == (tree.Maintenance{}) || !bytes.Equal(roots[position], update.Base.Root)) {
 			flushes = append(flushes, cluster.Flush{Base: update.Base, Root: roots[position], Sequence: update.Sequence})
 		}
 	}
 	_, err = inc.Config.Update(inc.ctx, cluster.CommitFlushes(inc.journal.ID, flushes))
-	return err
+	return damage, err
 }
 
 // health records for how long flushes have been failing.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -27,6 +28,9 @@ func (s controlService) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest)
 	status.Revision, status.AcceptedPointCount = inc.revision, inc.pointCount
 	for index, owned := range inc.ranges {
 		status.Ranges, status.PointsPerSecond = append(status.Ranges, index), append(status.PointsPerSecond, owned.load.getRate())
+		if owned.damage != nil && status.FlushError == "" {
+			status.FlushError = fmt.Sprintf("range %d is damaged: %v", index, owned.damage)
+		}
 	}
 	return status, nil
 }

@@ -56,7 +56,7 @@ func (f *flusher) run() {
 		}
 		f.flushMutex.Lock()
 		if f.isDue(time.Now()) {
-			_ = f.flush() // It fails only when the incarnation ends.
+			_ = f.flush() // The incarnation has ended, or the damage is recorded.
 		}
 		f.flushMutex.Unlock()
 	}
@@ -83,8 +83,9 @@ func (f *flusher) flushAll(ctx context.Context) error {
 	return f.flush()
 }
 
-// flush retries until the buffered mutations are committed. It requires flushMutex.
-func (f *flusher) flush() error {
+// flush retries until the buffered mutations are committed. It leaves damaged
+// ranges to the next flush, and returns their error. It requires flushMutex.
+func (f *flusher) flush() (failure error) {
 	var frozen *writebuffer.Frozen
 	var flushedBytes int64
 	if err := f.closeSegment(func(last uint64) {
@@ -98,14 +99,19 @@ func (f *flusher) flush() error {
 		if len(updates) == 0 {
 			break
 		}
-		if f.commitUpdates(updates) != nil && !clock.Sleep(f.ctx, flushRetryDelay) {
+		damage, err := f.commitUpdates(updates)
+		if err != nil && !clock.Sleep(f.ctx, flushRetryDelay) {
 			return cluster.ErrFenced
+		}
+		for index := range damage {
+			frozen.Postpone(index)
+			failure = damage
 		}
 	}
 	frozen.Drop()
 	if !frozen.IsComplete {
 		f.notBefore = time.Now().Add(minFlushGap)
-		return nil
+		return failure
 	}
 	if f.unflushedBytes.Add(-flushedBytes) == 0 {
 		f.dueAt = time.Time{}

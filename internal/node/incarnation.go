@@ -54,6 +54,7 @@ type ownedRange struct {
 	// The incarnation's mutex guards these fields.
 	isDescribed map[series.StreamID]bool
 	load        loadMeter
+	damage      error // The reason for which the last flush or replay step left the range out.
 }
 
 func startIncarnation(n *node, journal *cluster.Journal) *incarnation {

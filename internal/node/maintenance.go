@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/checkpoint"
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/gc"
 	"github.com/phasordb/phasordb/internal/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -25,15 +24,7 @@ const (
 func (n *node) runGarbageCollector(ctx context.Context) {
 	config := gc.Config{CompactionDelay: n.config.FlushInterval,
 		Interval: max(min(n.config.FlushInterval, maxCollectionInterval), minMaintenanceInterval)}
-	var savedRevision int64
-	config.BeforeDelete = func(ctx context.Context, state *cluster.State) (err error) {
-		if state.Revision != savedRevision {
-			if err = checkpoint.Save(ctx, n.config.Objects, state); err == nil {
-				savedRevision = state.Revision
-			}
-		}
-		return err
-	}
+	config.BeforeDelete = checkpoint.NewSaver(n.config.Objects)
 	n.Config.Lead(ctx, "gc", func(ctx context.Context) {
 		current := gc.New(config, gc.RemoteCluster{Store: n.Config, Dialer: n.Dialer}, n.config.Objects)
 		defer current.Close()
@@ -84,5 +75,9 @@ func (f *flusher) maintainTrees(work tree.Maintenance) error {
 			updates = append(updates, writebuffer.Update{Base: record, Sequence: record.Flushed.Sequence})
 		}
 	}
-	return f.flushTrees(updates, work)
+	damage, err := f.flushTrees(updates, work)
+	if err == nil && damage != nil {
+		return damage
+	}
+	return err
 }

@@ -75,11 +75,22 @@ func (r *replayer) run() {
 			if len(pending) == 0 {
 				break
 			}
-			if updates := r.readStep(state, pending); len(updates) == 0 || r.commitUpdates(updates) != nil {
+			if updates := r.readStep(state, pending); len(updates) == 0 || !r.commitStep(updates) {
 				clock.Sleep(r.ctx, replayRetryDelay)
 			}
 		}
 	}
+}
+
+// commitStep reports whether any range advanced.
+func (r *replayer) commitStep(updates []writebuffer.Update) bool {
+	damage, err := r.commitUpdates(updates)
+	r.queueMutex.Lock()
+	defer r.queueMutex.Unlock()
+	for index := range damage {
+		r.hasFailed[index] = true
+	}
+	return err == nil && len(damage) < len(updates)
 }
 
 // readStep reads from the first pending slice of as many ranges as fit in a step.

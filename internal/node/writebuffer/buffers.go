@@ -37,6 +37,8 @@ type Range struct {
 	cluster.RangeEpoch
 	streams map[series.StreamID]*memtable.Buffer
 	frozen  Deltas
+	// frozenBytes is the range's part of the frozenBytes of its Set.
+	frozenBytes int64
 	// hasDeletion makes a flush include the range even if its buffers are empty:
 	// the deletion of an empty interval changes no buffer, but pins its segment.
 	hasDeletion bool
@@ -84,6 +86,7 @@ func (b *Set) Remove(removed *Range) {
 	defer b.mutex.Unlock()
 	removed.StopServing()
 	delete(b.ranges, removed)
+	b.releaseFrozenBytes(removed)
 	// A layout of an idle connection may still refer to the buffers.
 	for _, buffer := range removed.streams {
 		b.activeBytes.Add(-int64(buffer.SizeBytes()))

@@ -106,3 +106,27 @@ func TestFlushOmitsTransferredRange(t *testing.T) {
 		t.Fatalf("updates=%v, expected none", updates)
 	}
 }
+
+func TestPostponedRangeStaysVisibleAndJoinsTheNextFlush(t *testing.T) {
+	f := newFixture()
+	for count := 1; count <= 2; count++ {
+		f.writePoint(int64(count))
+		frozen := f.set.Freeze(f.state, uint64(count))
+		frozen.Postpone(0)
+		if updates := frozen.ListUpdates(f.state); frozen.IsComplete || len(updates) != 0 {
+			t.Fatalf("IsComplete=%t updates=%v, expected an incomplete flush without updates", frozen.IsComplete, updates)
+		}
+		frozen.Drop()
+		if actual := f.countVisibleDeltas(); actual != count || f.set.SizeBytes() == 0 {
+			t.Fatalf("snapshot has %d deltas and SizeBytes=%d, expected %d deltas and their size", actual, f.set.SizeBytes(), count)
+		}
+	}
+	frozen := f.set.Freeze(f.state, 3)
+	updates := frozen.ListUpdates(f.state)
+	if len(updates) != 1 || len(updates[0].Deltas[streamID]) != 2 || updates[0].Deltas[streamID][0].DecodeTail().Times[0] != 1 {
+		t.Fatalf("updates=%v, expected both deltas, oldest first", updates)
+	}
+	if frozen.Drop(); f.set.SizeBytes() != 0 {
+		t.Fatalf("SizeBytes=%d after the flush, expected 0", f.set.SizeBytes())
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/storage/memtable"
 )
 
 // Update is the mutations of a range's flushed epoch up to Sequence, to be
@@ -41,12 +40,15 @@ func (b *Set) Freeze(state *cluster.State, sequence uint64) *Frozen {
 			frozen.IsComplete = false
 			continue
 		}
-		r.frozen, r.hasDeletion = make(Deltas, len(r.streams)), false
+		if r.hasDeletion = false; r.frozen == nil {
+			r.frozen = make(Deltas, len(r.streams))
+		}
 		frozen.ranges = append(frozen.ranges, r)
 		for id, buffer := range r.streams {
 			if !buffer.IsEmpty() {
 				b.frozenBytes.Add(int64(buffer.SizeBytes()))
-				r.frozen[id] = []memtable.Delta{buffer.Take()}
+				r.frozenBytes += int64(buffer.SizeBytes())
+				r.frozen[id] = append(slices.Clip(r.frozen[id]), buffer.Take())
 			}
 		}
 	}
@@ -60,7 +62,7 @@ func (r *Range) needsFlush() bool {
 			return true
 		}
 	}
-	return r.hasDeletion
+	return r.hasDeletion || r.frozen != nil
 }
 
 // ListUpdates returns, in range order, the updates that state does not show as
@@ -76,12 +78,24 @@ func (f *Frozen) ListUpdates(state *cluster.State) []Update {
 	return updates
 }
 
+// Postpone removes a range from this flush. Its mutations stay visible to
+// snapshots, and the next Freeze includes them before the later ones.
+func (f *Frozen) Postpone(rangeIndex uint32) {
+	f.IsComplete = false
+	f.ranges = slices.DeleteFunc(f.ranges, func(r *Range) bool { return r.Range == rangeIndex })
+}
+
 // Drop discards the mutations, once the node's mirror has no updates left.
 func (f *Frozen) Drop() {
 	f.set.mutex.Lock()
 	defer f.set.mutex.Unlock()
 	for _, r := range f.ranges {
 		r.frozen = nil
+		f.set.releaseFrozenBytes(r)
 	}
-	f.set.frozenBytes.Store(0)
+}
+
+func (b *Set) releaseFrozenBytes(r *Range) {
+	b.frozenBytes.Add(-r.frozenBytes)
+	r.frozenBytes = 0
 }

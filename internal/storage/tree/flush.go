@@ -2,10 +2,15 @@ package tree
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/series"
 )
 
 // A flush waits for many reads at once, but computes on few cores, because it
@@ -34,6 +39,17 @@ type Maintenance struct {
 	Relocation   *Relocation
 }
 
+// DamageError holds, by range index, the series.CodeDataLoss error of each
+// range that a flush left out. It is not empty.
+type DamageError map[uint32]error
+
+func (e DamageError) Error() string {
+	return fmt.Sprintf("flush of %d ranges needs damaged data: %v", len(e), e.Unwrap())
+}
+
+// Unwrap returns the error of the lowest range index.
+func (e DamageError) Unwrap() error { return e[slices.Min(slices.Collect(maps.Keys(e)))] }
+
 // flush is the state that the ranges of one Flush call share.
 type flush struct {
 	store        *Store
@@ -50,6 +66,8 @@ type flush struct {
 // It writes the objects objectPrefix-0, objectPrefix-1, ... and
 // HintPrefix+objectPrefix, or none if nothing changes. An objectPrefix must
 // never be used twice, even after an error.
+//
+// With a DamageError, the roots of the ranges that it does not name are valid.
 func (s *Store) Flush(ctx context.Context, objectPrefix string, updates []RangeUpdate) (roots [][]byte, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -66,17 +84,25 @@ func (s *Store) Flush(ctx context.Context, objectPrefix string, updates []RangeU
 	f := &flush{store: s, ctx: ctx, uploader: output, streamTokens: make(chan struct{}, maxConcurrentStreams),
 		cpuTokens: make(chan struct{}, min(maxFlushCores, (runtime.GOMAXPROCS(0)+1)/2))}
 	roots = make([][]byte, len(updates))
+	failures := make([]error, len(updates))
 	var ranges errgroup.Group
 	ranges.SetLimit(maxConcurrentRanges)
 	for index := 0; index < len(updates) && ctx.Err() == nil; index++ {
 		ranges.Go(func() (err error) {
 			if roots[index], err = f.flushRange(&updates[index]); err != nil {
-				cancel(err)
+				if failures[index] = err; !series.HasCode(err, series.CodeDataLoss) {
+					cancel(err)
+				}
 			}
 			return nil
 		})
 	}
-	_ = ranges.Wait() // Errors cancel ctx.
+	_ = ranges.Wait() // Errors are in failures.
+	if damage := collectDamage(updates, failures); len(damage) > 0 {
+		if err = damage; len(damage) == len(updates) {
+			cancel(err)
+		}
+	}
 	if ctx.Err() == nil {
 		f.uploadRemainder()
 	}
@@ -87,7 +113,17 @@ func (s *Store) Flush(ctx context.Context, objectPrefix string, updates []RangeU
 		}
 		return nil, context.Cause(ctx)
 	}
-	return roots, nil
+	return roots, err
+}
+
+func collectDamage(updates []RangeUpdate, failures []error) DamageError {
+	damage := DamageError{}
+	for index, err := range failures {
+		if series.HasCode(err, series.CodeDataLoss) {
+			damage[updates[index].Range] = err
+		}
+	}
+	return damage
 }
 
 // announceOrphans writes the empty hints of a failed flush again. If the node
