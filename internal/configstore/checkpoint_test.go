@@ -38,6 +38,30 @@ func TestStoreOfEarlierGenerationNeitherReadsNorCommits(t *testing.T) {
 	}
 }
 
+func TestDelayedBeginRestoreKeepsAStateThatWasRestoredSince(t *testing.T) {
+	original := startTestStore(t, 2)
+	restored := original.Snapshot().Clone()
+	restored.Generation = 1
+	store, err := original.Redial()
+	requireNoError(t, err)
+	defer store.Close()
+	errRefused := errors.New("the state has generation 1")
+	_, err = store.BeginRestore(t.Context(), func(current *cluster.State) error {
+		if current.Generation == 1 {
+			return errRefused
+		}
+		overtaking, err := store.BeginRestore(t.Context(), func(*cluster.State) error { return nil })
+		requireNoError(t, err)
+		return overtaking.Finish(t.Context(), restored)
+	})
+	if !errors.Is(err, errRefused) {
+		t.Fatalf("BeginRestore returned %v, expected %v", err, errRefused)
+	}
+	if actual, err := store.ReadState(t.Context()); err != nil || actual.Generation != 1 {
+		t.Fatalf("ReadState returned %+v and %v, expected generation 1", actual, err)
+	}
+}
+
 func BenchmarkEncodeCheckpoint(b *testing.B) {
 	state := cluster.NewState(1, 16384)
 	for index, r := range state.Ranges {

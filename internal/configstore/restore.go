@@ -41,10 +41,29 @@ func (s *Store) BeginRestore(ctx context.Context, accept func(*cluster.State) er
 		operations = append(operations, clientv3.OpDelete(prefix, clientv3.WithPrefix()))
 	}
 	// A live cluster keeps changing. The replicas' and the object store's checkpoints cover that.
-	return r, s.retry(ctx, "begin the restore", listTimeout, func(ctx context.Context, member *clientv3.Client) error {
-		_, err := member.Txn(ctx).If(compareClusterKey(r.marker)).Else(operations...).Commit()
+	// The comparison keeps a delayed duplicate from deleting the restored state.
+	isUnchanged := clientv3.Compare(clientv3.ModRevision(clusterKey), "<", listing.Header.Revision+1)
+	err := r.commit(ctx, "begin the restore", isUnchanged, operations, []byte(r.marker))
+	if errors.Is(err, errRestoreConflict) {
+		return s.BeginRestore(ctx, accept) // A coordinator or another restore has written clusterKey.
+	}
+	return r, err
+}
+
+// commit returns errRestoreConflict if condition is false, unless clusterKey has
+// committedValue, which shows that an earlier attempt has committed.
+func (r *Restore) commit(ctx context.Context, operation string, condition clientv3.Cmp, operations []clientv3.Op, committedValue []byte) error {
+	var response *clientv3.TxnResponse
+	if err := r.store.retry(ctx, operation, listTimeout, func(ctx context.Context, member *clientv3.Client) (err error) {
+		response, err = member.Txn(ctx).If(condition).Then(operations...).Else(clientv3.OpGet(clusterKey)).Commit()
 		return err
-	})
+	}); err != nil || response.Succeeded {
+		return err
+	}
+	if found := response.Responses[0].GetResponseRange().Kvs; len(found) == 0 || !slices.Equal(found[0].Value, committedValue) {
+		return errRestoreConflict
+	}
+	return nil
 }
 
 // Finish stores state. The servers see none of it until all of it is stored.
@@ -56,19 +75,8 @@ func (r *Restore) Finish(ctx context.Context, state *cluster.State) error {
 	clusterValue := operations[0].ValueBytes()
 	slices.Reverse(operations) // clusterKey comes last.
 	for batch := range slices.Chunk(operations, maxTransactionComparisons) {
-		var response *clientv3.TxnResponse
-		if err := r.store.retry(ctx, "store the restored state", listTimeout, func(ctx context.Context, member *clientv3.Client) (err error) {
-			response, err = member.Txn(ctx).If(compareClusterKey(r.marker)).Then(batch...).Else(clientv3.OpGet(clusterKey)).Commit()
+		if err := r.commit(ctx, "store the restored state", compareClusterKey(r.marker), batch, clusterValue); err != nil {
 			return err
-		}); err != nil {
-			return err
-		}
-		if response.Succeeded {
-			continue
-		}
-		// A retry of the last batch finds that its first attempt has committed.
-		if found := response.Responses[0].GetResponseRange().Kvs; len(found) == 0 || !slices.Equal(found[0].Value, clusterValue) {
-			return errRestoreConflict
 		}
 	}
 	return nil
