@@ -82,7 +82,10 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 		cancel(nil)
 		closeEtcd(member)
 	}
-	if err := promote(ctx, member.Server); err != nil {
+	if err = promote(ctx, member.Server); err == nil {
+		err = startCompactor(ctx, member.Server, config.HistoryRetention)
+	}
+	if err != nil {
 		stop()
 		return nil, err
 	}
@@ -122,7 +125,6 @@ func newSettings(config Config, policy access.Policy) (*embed.Config, error) {
 	settings.InitialCluster = config.Name + "=" + toPeerURL(config.Peers[config.Name])
 	settings.ElectionMs = uint(config.ElectionTimeout.Milliseconds())
 	settings.TickMs = settings.ElectionMs / 10
-	settings.AutoCompactionMode, settings.AutoCompactionRetention = embed.CompactorModePeriodic, config.HistoryRetention.String()
 	settings.QuotaBackendBytes = config.QuotaBytes
 	// The strict check refuses a change for 5 s after any reconnect. Every change
 	// here is safe without it: a member removes only itself, and is promoted while it runs.

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
@@ -15,6 +16,21 @@ const (
 	quotaCheckInterval = time.Second
 	reclaimTimeout     = time.Minute
 )
+
+// startCompactor compacts the revisions older than retention until ctx ends; 0
+// keeps all. It replaces etcd's automatic compaction, which begins before the
+// server has started, and panics if a compaction is due before that.
+func startCompactor(ctx context.Context, server *etcdserver.EtcdServer, retention time.Duration) error {
+	if retention <= 0 {
+		return nil
+	}
+	compactor, err := v3compactor.New(server.Logger(), v3compactor.ModePeriodic, retention, server.KV(), server)
+	if err == nil {
+		compactor.Run()
+		context.AfterFunc(ctx, compactor.Stop)
+	}
+	return err
+}
 
 // reclaimSpace clears this member's NOSPACE alarm, under which etcd refuses
 // every write. Only a burst of history within the retention period can raise it.
