@@ -92,8 +92,12 @@ func startScenario(t *testing.T, config localcluster.Config) *scenario {
 
 func (s *scenario) startLoad() {
 	s.t.Helper()
+	config := recorder.Config{URL: s.cluster.URL(), Seed: getSeed(s.t)}
+	if runtime.GOMAXPROCS(0) < cpusPerCluster {
+		config.RateDivisor = 3 // The full rate saturates 2 processors under the race detector.
+	}
 	var err error
-	s.clients, err = recorder.Start(s.t.Context(), recorder.Config{URL: s.cluster.URL(), Seed: getSeed(s.t)})
+	s.clients, err = recorder.Start(s.t.Context(), config)
 	s.require(err)
 	s.t.Cleanup(s.clients.Close)
 	s.waitForProgress()

@@ -38,16 +38,19 @@ type Config struct {
 	Client client.Options
 	// Seed determines the choices of each client, but not their interleaving.
 	Seed uint64
+	// RateDivisor, if above 1, divides the rate of every client.
+	RateDivisor int
 }
 
 // Recorder is a set of running clients. It is safe for concurrent use.
 type Recorder struct {
-	connection *client.Client
-	dialer     *transport.Dialer
-	random     *rand.Rand // Used only by Start.
-	prefix     string
-	startedAt  time.Time
-	streams    []series.Stream
+	connection  *client.Client
+	dialer      *transport.Dialer
+	random      *rand.Rand // Used only by Start.
+	rateDivisor time.Duration
+	prefix      string
+	startedAt   time.Time
+	streams     []series.Stream
 	// contended are the streams whose points are overwritten.
 	contended []series.Stream
 	expiring  []series.Stream
@@ -79,7 +82,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	r := &Recorder{
 		connection: connection, dialer: transport.NewDialer(config.Client.TLS, config.Client.Token),
 		random: rand.New(rand.NewPCG(config.Seed, 0)), prefix: fmt.Sprintf("history/%08x/", rand.Uint32()),
-		startedAt: time.Now(), lastAcknowledged: map[string]time.Duration{},
+		rateDivisor: time.Duration(max(config.RateDivisor, 1)), startedAt: time.Now(), lastAcknowledged: map[string]time.Duration{},
 	}
 	r.lifetime, r.abandon = context.WithCancel(context.Background())
 	r.running, r.stop = context.WithCancel(r.lifetime)
@@ -129,7 +132,7 @@ func (r *Recorder) getElapsed() time.Duration { return time.Since(r.startedAt) }
 // startLoop calls step at most once for each interval, with a generator of its own.
 func (r *Recorder) startLoop(interval time.Duration, step func(*rand.Rand)) {
 	random := rand.New(rand.NewPCG(r.random.Uint64(), r.random.Uint64()))
-	r.tasks.Go(func() { clock.Repeat(r.running, interval, func() { step(random) }) })
+	r.tasks.Go(func() { clock.Repeat(r.running, interval*r.rateDivisor, func() { step(random) }) })
 }
 
 // beginWrites records the call of writes. The result records their return.

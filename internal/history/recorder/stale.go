@@ -77,7 +77,7 @@ func (s *staleSession) sendRequests(ctx context.Context, cancel context.CancelFu
 	defer close(s.pending)
 	defer cancel()
 	layouts := []*pb.Layout{{Id: layoutID, Columns: []*pb.Column{s.column}}}
-	for count := 0; len(s.pending) < cap(s.pending) && clock.Sleep(ctx, staleWriteInterval); count++ {
+	for count := 0; len(s.pending) < cap(s.pending) && clock.Sleep(ctx, staleWriteInterval*s.rateDivisor); count++ {
 		points := series.Points{Times: []int64{int64(s.getElapsed())}, Values: []float64{float64(s.lastValue.Add(1))}}
 		s.pending <- s.beginWrites(&history.Write{Span: pinned, Stream: s.stream.Name, Producer: s.name, Points: points, Epoch: s.column.Epoch})
 		block := batch.Encode(batch.Frames{Times: points.Times, Values: points.Values, ColumnCount: 1}, []int32{0})
