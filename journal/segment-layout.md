@@ -55,8 +55,10 @@ whole machine under `peer`.
 - A first version of the gathering compressed a stream's whole run as one block. The 7,680 Hz streams exceed the codec's limit
   in one segment, and `fleet` hung. The simulation had passed, because its runs are short.
 
+- The 20 s delay doubled the read stall of `fleet-crash`, from 480 to 610 ms to 1,174 to 1,369 ms: the victim's backfill was
+  still unsorted 15 s later. The long delay now holds only while the journal keeps producing large segments.
+
 ## Left
 
-The delay of large segments works against recovery: a node that dies just after a backfill leaves segments that survivors
-must wait for. With 75 MB unsorted, the read stall was 1.0 to 1.3 s, against 0.65 to 0.7 s with sorted files. Nothing slows a
+A node that dies in the middle of a backfill still leaves segments that survivors must wait for. Nothing slows a
 writer down when rewrites fall behind, so a replica's memory is bounded only by its quota: 11 GiB was seen in a long backfill.

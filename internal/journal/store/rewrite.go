@@ -12,11 +12,15 @@ import (
 
 const (
 	// A segment that is released before its delay is never written a second time.
-	// That saves most of a replica's work for a node that fills large segments,
-	// because such a node also flushes within seconds. The delay bounds how long
-	// released records share a log file with live ones.
-	smallSegmentDelay = 4 * time.Second
-	largeSegmentDelay = 20 * time.Second
+	// That saves most of a replica's work for a node that keeps filling large
+	// segments, because such a node also flushes within seconds. Once it stops, as
+	// after a backfill, its segments are rewritten, so that a takeover need not
+	// wait for that. The delay bounds how long released records share a log file
+	// with live ones.
+	rewriteDelay     = 4 * time.Second
+	busyRewriteDelay = 20 * time.Second
+	// A journal is busy while it has a large segment younger than busyDuration.
+	busyDuration      = 6 * time.Second
 	largeSegmentBytes = 8 << 20
 	// maxRecordBytes bounds the records that wait in memory for their delay.
 	maxRecordBytes = 2 << 30
@@ -29,6 +33,7 @@ func (s *Store) ListRewrites(now time.Time) []func() error {
 	defer s.mutex.Unlock()
 	var waiting []*storedSegment
 	var recordBytes int64
+	isBusy := map[*journal]bool{}
 	for _, j := range s.listJournals() {
 		for _, stored := range j.segments {
 			if stored.index != nil {
@@ -36,6 +41,9 @@ func (s *Store) ListRewrites(now time.Time) []func() error {
 			}
 			if stored.firstSeenAt.IsZero() {
 				stored.firstSeenAt = now
+			}
+			if stored.size >= largeSegmentBytes && now.Sub(stored.firstSeenAt) < busyDuration {
+				isBusy[j] = true
 			}
 			if recordBytes += stored.size; stored.isComplete() {
 				waiting = append(waiting, stored)
@@ -46,9 +54,9 @@ func (s *Store) ListRewrites(now time.Time) []func() error {
 	var urgent, due []func() error
 	for _, stored := range waiting {
 		rewrite := func() error { return s.rewrite(stored) }
-		delay := smallSegmentDelay
-		if stored.size >= largeSegmentBytes {
-			delay = largeSegmentDelay
+		delay := rewriteDelay
+		if isBusy[stored.journal] {
+			delay = busyRewriteDelay
 		}
 		if stored.journal.hasEnd {
 			urgent = append(urgent, rewrite) // Survivors are about to read it.
