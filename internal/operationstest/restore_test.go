@@ -174,8 +174,8 @@ func TestRestoreUnblocksGroupWhoseMajorityLostItsDisks(t *testing.T) {
 	replicas, nodes := c.listNames(localcluster.RoleJournal), c.listNames(localcluster.RoleNode)
 	c.apply(c.Kill, replicas[0])
 	writes.waitForFrames(20) // Each of these needs the last replica.
+	c.apply(c.Wipe, replicas[:2]...) // Before the nodes die, or their seals could finish.
 	c.apply(c.Kill, nodes...)
-	c.apply(c.Wipe, replicas[:2]...)
 	c.apply(c.Restart, slices.Concat(replicas[:2], nodes)...)
 	c.waitForLogEntry(coordinators[0], "a seal is blocked")
 	c.requireRefusedRestore("lost its disks", "--replace")
