@@ -52,13 +52,20 @@ type Prober struct {
 	results  Results
 }
 
+const maxStartAttempts = 5
+
 // Start returns when each node has a stale client. The names of the probes'
 // streams start with prefix. ctx bounds only the start.
 func Start(ctx context.Context, c *client.Client, dialer *transport.Dialer, prefix string) (*Prober, error) {
 	p := &Prober{client: c, dialer: dialer, prefix: prefix, sessions: map[client.Owner]*session{}, refused: map[series.StreamID][]int64{}}
 	ctx, p.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for _, owner := range c.Owners() {
-		if err := p.addSession(ctx, owner); err != nil {
+		// A rebalancing handoff can move the range that an attempt has chosen.
+		err := p.addSession(ctx, owner)
+		for attempt := 1; err != nil && attempt < maxStartAttempts && clock.Sleep(ctx, ownerPollInterval); attempt++ {
+			err = p.addSession(ctx, owner)
+		}
+		if err != nil {
 			p.Stop()
 			return nil, fmt.Errorf("open a stale client of %s: %w", owner.Node, err)
 		}
