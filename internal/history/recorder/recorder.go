@@ -88,7 +88,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	r.running, r.stop = context.WithCancel(r.lifetime)
 	frames, runs, posted := r.addStreams("frames", frameStreamCount), r.addStreams("runs", streamsPerClient), r.addStreams("http", streamsPerClient)
 	expiring, pipelined := r.addStreams("expiring", streamsPerClient), r.addStreams("pipelined", streamsPerClient)
-	shared := r.addStreams("shared", streamsPerClient)
+	shared, bounded := r.addStreams("shared", streamsPerClient), r.addStreams("bounded", streamsPerClient)
 	r.contended, r.expiring = slices.Concat(pipelined, shared), expiring
 	stale := r.addStreamForEachOwner("stale", owners)
 
@@ -97,7 +97,8 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 		return nil, err
 	}
 	r.startRunWriter(runs)
-	r.startExpiringWriter(expiring)
+	r.startExpiringWriter("expiring", expiring, shortRetryTimeout)
+	r.startExpiringWriter("bounded", bounded, longRetryTimeout)
 	r.startPipelinedOverwriter(pipelined)
 	r.startSharedOverwriters(shared)
 	r.startHTTPWriters(posted, shared)
@@ -186,7 +187,7 @@ func (r *Recorder) ListProgressing(since time.Time) []series.Stream {
 }
 
 // WaitForProgress returns once every stream has acknowledged a write that was
-// called after this call. It ignores the streams whose writes expire, because
+// called after this call. It ignores the streams with shortRetryTimeout, because
 // no latency below the stall limit is guaranteed.
 func (r *Recorder) WaitForProgress(ctx context.Context) error {
 	for since := time.Now(); ; {

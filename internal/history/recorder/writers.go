@@ -18,8 +18,10 @@ const (
 	keyLifetime = 100 * time.Millisecond
 	// Whole streams are deleted only for this long, because each deletion is an operation on every key.
 	streamDeletionPeriod = time.Minute
-	// A write of the expiring producer fails after this time, which is shorter than failure detection.
-	expiryTimeout       = 150 * time.Millisecond
+	// Writes expire in any takeover with the short timeout, and in an outage with
+	// the long one. The producer with the long one must recover.
+	longRetryTimeout    = 3 * time.Second
+	shortRetryTimeout   = 150 * time.Millisecond
 	sharedProducerCount = 3
 	maxBurstLength      = 3
 )
@@ -128,8 +130,8 @@ func (r *Recorder) startRunWriter(streams []series.Stream) {
 }
 
 // startExpiringWriter produces failed writes, both indeterminate and known not to be stored.
-func (r *Recorder) startExpiringWriter(streams []series.Stream) {
-	p := r.newProducer("expiring", 64, client.WriterOptions{RetryTimeout: expiryTimeout, FailWhenFull: true})
+func (r *Recorder) startExpiringWriter(name string, streams []series.Stream, retryTimeout time.Duration) {
+	p := r.newProducer(name, 256, client.WriterOptions{RetryTimeout: retryTimeout, FailWhenFull: true})
 	next := makeCycle(streams)
 	r.startLoop(20*time.Millisecond, func(random *rand.Rand) {
 		p.writeRuns(makeRun(random, next(), r.getElapsed(), 3), makeRun(random, next(), r.getElapsed(), 1))
