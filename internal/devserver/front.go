@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -16,26 +15,26 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/httpapi"
+	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/internal/web"
 )
 
-const dialTimeout = time.Second
+const probeTimeout = 10 * time.Second
 
 // newFront returns the handler of the cluster's URL. It serves the HTTP API
 // itself, so that no request fails with a node, and forwards every other path to a node.
 // proxyTLS is nil for a cluster without TLS. Nodes check the caller's own token.
 func newFront(c *client.Client, proxyTLS *tls.Config) http.Handler {
+	dialer := transport.NewDialer(proxyTLS, "")
 	mux := http.NewServeMux()
 	httpapi.Register(mux, c)
 	web.Register(mux)
 	mux.Handle("GET /metrics", promhttp.Handler())
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {
-		connection, err := dialOwner(request.Context(), c)
-		if err != nil {
+		if _, err := findLiveOwner(request.Context(), c, dialer); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		connection.Close()
 		fmt.Fprintln(writer, "ok")
 	})
 	proxy := &httputil.ReverseProxy{
@@ -47,7 +46,13 @@ func newFront(c *client.Client, proxyTLS *tls.Config) http.Handler {
 		},
 		// Each request has its own connection, to a node that is an owner at that time.
 		Transport: &http.Transport{
-			DialContext:       func(ctx context.Context, _, _ string) (net.Conn, error) { return dialOwner(ctx, c) },
+			DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+				address, err := findLiveOwner(ctx, c, dialer)
+				if err != nil {
+					return nil, err
+				}
+				return new(net.Dialer).DialContext(ctx, network, address)
+			},
 			DisableKeepAlives: true, DisableCompression: true, TLSClientConfig: proxyTLS,
 		},
 		FlushInterval: -1,
@@ -65,14 +70,37 @@ func newFront(c *client.Client, proxyTLS *tls.Config) http.Handler {
 	})
 }
 
-// dialOwner connects to a random node that owns ranges and accepts the connection.
-func dialOwner(ctx context.Context, c *client.Client) (connection net.Conn, err error) {
+// findLiveOwner returns the address of the first owner of ranges that answers a
+// request. A connection is no proof: a paused or dying process accepts one too.
+func findLiveOwner(ctx context.Context, c *client.Client, dialer *transport.Dialer) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	type probeResult struct {
+		address string
+		err     error
+	}
 	owners := c.Owners()
-	err = errors.New("no range has an owner")
-	for _, index := range rand.Perm(len(owners)) {
-		if connection, err = (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", owners[index].Address); err == nil {
-			return connection, nil
+	results := make(chan probeResult, len(owners))
+	for _, owner := range owners {
+		go func() { results <- probeResult{owner.Address, probeNode(ctx, dialer, owner.Address)} }()
+	}
+	last := probeResult{err: errors.New("no range has an owner")}
+	for range owners {
+		if last = <-results; last.err == nil {
+			return last.address, nil
 		}
 	}
-	return nil, fmt.Errorf("no node is reachable: %w", err)
+	return "", fmt.Errorf("no node is reachable: %w", last.err)
+}
+
+func probeNode(ctx context.Context, dialer *transport.Dialer, address string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, dialer.URL(address)+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := dialer.Do(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
 }
