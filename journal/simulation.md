@@ -88,22 +88,22 @@ an open journal.
 
 ## Long run
 
-Seeds 1 to 100,000 passed, in about 11 minutes on 4 cores of a shared machine. They simulate 226 hours.
+Seeds 1 to 100,000 passed, in about 10 minutes on 4 cores of a shared machine. They simulate 226 hours.
 
 | Covered | Count |
 | --- | ---: |
 | Runs with groups of 3, and of 5 | 66,468 and 33,532 |
-| Faults | 2,988,524 |
-| Empty, old or bit-flipped disks among them | 212,149 |
-| Disk operations that failed or were interrupted by a crash | 86,325 |
-| Sealed journals | 415,447 |
-| Competing sealers that proposed different ends | 4,272 |
-| Range takeovers, and handoffs | 637,284 and 234,200 |
-| Those during a replay | 196,026 |
-| Config store requests with an unknown outcome | 1,778,747 |
-| Writes refused for quota | 997,211 |
-| Acknowledged writes, and checked query answers | 10,930,206 and 12,480,284 |
-| Audits | 639,685 |
+| Faults | 2,988,424 |
+| Empty, old or bit-flipped disks among them | 212,128 |
+| Disk operations that failed or were interrupted by a crash | 86,310 |
+| Sealed journals | 415,250 |
+| Competing sealers that proposed different ends | 4,261 |
+| Range takeovers, and handoffs | 637,164 and 234,116 |
+| Those during a replay | 195,988 |
+| Config store requests with an unknown outcome | 1,778,409 |
+| Writes refused for quota | 997,699 |
+| Acknowledged writes, and checked query answers | 10,930,969 and 12,482,638 |
+| Audits | 639,775 |
 
 ## Not simulated
 
@@ -113,4 +113,5 @@ Seeds 1 to 100,000 passed, in about 11 minutes on 4 cores of a shared machine. T
   without room for its reserve.
 - Overlap among freeing, rewriting, repair and slice reads on one replica, because a suspended task would hold a real mutex.
   Each of them does overlap with appends, seals, state changes and crashes.
-- Loss on a majority of a group, the operator's attestation, and draining or restoring a group.
+- Loss on a majority of a group, the operator's attestation, draining a group, restoring the config store, and postponing the
+  flush of a damaged range.
