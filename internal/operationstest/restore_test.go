@@ -173,7 +173,7 @@ func TestRestoreUnblocksGroupWhoseMajorityLostItsDisks(t *testing.T) {
 	writes := startLoad(t, c.URL())
 	replicas, nodes := c.listNames(localcluster.RoleJournal), c.listNames(localcluster.RoleNode)
 	c.apply(c.Kill, replicas[0])
-	writes.waitForFrames(20) // Each of these needs the last replica.
+	writes.waitForFrames(20)         // Each of these needs the last replica.
 	c.apply(c.Wipe, replicas[:2]...) // Before the nodes die, or their seals could finish.
 	c.apply(c.Kill, nodes...)
 	c.apply(c.Restart, slices.Concat(replicas[:2], nodes)...)
