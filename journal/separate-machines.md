@@ -92,7 +92,7 @@ The rate scales, and the latency does not. A 250 ms stall is met up to 16 nodes 
 | `phasorbench history` could not connect | It had no TLS flags | It has those of the other clients |
 | The guide said that no clock matters except for certificates and retention | S3 signatures contain the time | The guide is corrected |
 | Nodes waited for ever on a new SeaweedFS server | They list the bucket before their first write, which used to create it | The recipe creates the bucket |
-| 10 of 16 load machines exited at their start | A range moved while a stale client was opened, during the first rebalancing | The load started later. The prober now retries |
+| 9 of 16 load machines exited at their start | A range moved while a stale client was opened, during the first rebalancing | The load started later. The prober now retries |
 | The first 64-node run could not flush, and was abandoned | All SeaweedFS volumes were on one server: `weed server` created them locally when another volume server had the same gRPC port | Distinct ports |
 | 25,000 streams for each node at 120 Hz: the read-back had not finished after 2 minutes | It needs several S3 requests for each stream, and SeaweedFS was the busiest process | Fewer, faster streams. That shape is cheaper for a node, so the table does not cover many slow streams |
 
