@@ -20,28 +20,28 @@ their connections, and drops unsynced writes. The object store never failed.
 
 `phasorbench run --url` wrote 5,000 streams at 120 Hz, with late, resent and overwritten batches and 100 queries/s, and
 checked every point. `phasorbench history --url` ran beside it. Without a fault, the median acknowledgement took about 11 ms,
-and flushes or handoffs caused peaks of up to 190 ms. The flush interval was 30 s, except at `a763a0d`, where it was the default.
+and flushes or handoffs caused peaks of up to 190 ms. The flush interval was 30 s, except at `65ccd0c`, where it was the default.
 
 **Neither checker found a lost, doubled or stale point**, in 550 M checked points and 2.1 M recorded writes.
 
 | Fault | Worst write stall, ms | Commit |
 | --- | --- | --- |
-| Power loss of a node | 538 | `3b19a80` |
-| The same after a partition, so that no reset is ever sent | 785; 749 | `3b19a80`; `f4a67d9` |
-| Power loss of a replica; of a coordinator | Under 60, and up to 186 after the restart | `3b19a80` |
-| A node is cut off: both ways; cannot send; cannot receive | 613; 628; 787 | `3b19a80` |
-| A node is cut off from the coordinators only | 125 | `3b19a80` |
-| A replica is cut off | 109 | `3b19a80` |
-| A coordinator, a replica and two nodes are cut off together | 630 and 929; 641 | `3b19a80`; `f4a67d9` |
-| One replica's disk does 20 operations/s; a node loses power meanwhile | Under 60; 538 | `3b19a80` |
-| Two clocks of each role step by +1 h and -1 h; a node loses power meanwhile | 166; 545 | `3b19a80` |
-| A replica, then a coordinator, then a node is destroyed | Under 100; under 100; 646 | `a763a0d` |
-| They are replaced by empty machines, as the [runbook](../docs/runbook.md) says | 128 | `a763a0d` |
-| Then another replica, another coordinator and another node lose power | 532 | `a763a0d` |
-| All coordinators are without power for 5 s | Under 200 | `3b19a80` |
-| Two replicas are without power for 5 s; all three | 5,561; 5,724 | `3b19a80` |
-| All servers are without power for 5 s | 10,385; 9,758 | `3b19a80`; `f4a67d9` |
-| All servers are partitioned and lose power, for 5 s in all | 11,122; 10,477 | `3b19a80`; `f4a67d9` |
+| Power loss of a node | 538 | `6958844` |
+| The same after a partition, so that no reset is ever sent | 785; 749 | `6958844`; `d74ede6` |
+| Power loss of a replica; of a coordinator | Under 60, and up to 186 after the restart | `6958844` |
+| A node is cut off: both ways; cannot send; cannot receive | 613; 628; 787 | `6958844` |
+| A node is cut off from the coordinators only | 125 | `6958844` |
+| A replica is cut off | 109 | `6958844` |
+| A coordinator, a replica and two nodes are cut off together | 630 and 929; 641 | `6958844`; `d74ede6` |
+| One replica's disk does 20 operations/s; a node loses power meanwhile | Under 60; 538 | `6958844` |
+| Two clocks of each role step by +1 h and -1 h; a node loses power meanwhile | 166; 545 | `6958844` |
+| A replica, then a coordinator, then a node is destroyed | Under 100; under 100; 646 | `65ccd0c` |
+| They are replaced by empty machines, as the [runbook](../docs/runbook.md) says | 128 | `65ccd0c` |
+| Then another replica, another coordinator and another node lose power | 532 | `65ccd0c` |
+| All coordinators are without power for 5 s | Under 200 | `6958844` |
+| Two replicas are without power for 5 s; all three | 5,561; 5,724 | `6958844` |
+| All servers are without power for 5 s | 10,385; 9,758 | `6958844`; `d74ede6` |
+| All servers are partitioned and lose power, for 5 s in all | 11,122; 10,477 | `6958844`; `d74ede6` |
 
 A power loss costs the 500 ms silence timeout even though the machine is back at once. After a total outage, the config store
 was ready 0.7 s after the first member resumed, and the ranges were reassigned 2.1 s later. That is the time that a restarted
@@ -64,11 +64,11 @@ none was lost or doubled.
 
 | Nodes | M points/s | Of linear | p50 / p99, ms | Stall at the crash, ms | Worst stall, ms | Reassigned, ms | Worst read, ms | Commit |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 8 | 19.2 | 100% | 21 / 102 | 158 | 178 | 52 | 1,282 | `fc80daf` |
-| 16 | 38.4 | 99.9% | 24 / 150 | 203 | 215 | 69 | 376 | `fc80daf` |
-| 32 | 76.7 | 99.9% | 58 / 255 | 358 | 358 | 98 | 762 | `fc80daf` |
-| 64 | 153.4 | 99.9% | 151 / 1,385 | 358 | 1,473 | 110 | 1,769 | `fc80daf` |
-| 64 | 153.3 | 99.8% | 164 / 1,215 | 323 | 1,292 | 142 | 2,389 | `a29e65f` |
+| 8 | 19.2 | 100% | 21 / 102 | 158 | 178 | 52 | 1,282 | `186e686` |
+| 16 | 38.4 | 99.9% | 24 / 150 | 203 | 215 | 69 | 376 | `186e686` |
+| 32 | 76.7 | 99.9% | 58 / 255 | 358 | 358 | 98 | 762 | `186e686` |
+| 64 | 153.4 | 99.9% | 151 / 1,385 | 358 | 1,473 | 110 | 1,769 | `186e686` |
+| 64 | 153.3 | 99.8% | 164 / 1,215 | 323 | 1,292 | 142 | 2,389 | `44028bd` |
 
 Latencies are those of the worst load machine. Reassignment counts from detection. There were only about 10 queries/s in all, so the
 read figures understate the stall. No healthy node was taken over.
