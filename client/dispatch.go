@@ -16,9 +16,10 @@ const (
 	parkDuration = 100 * time.Millisecond
 	// After staleRouteTimeout without progress, the routes are fetched from
 	// another node. After sessionTimeout, the connection is replaced.
-	staleRouteTimeout = 300 * time.Millisecond
-	sessionTimeout    = 5 * time.Second
-	partOverheadBytes = 192
+	staleRouteTimeout   = 300 * time.Millisecond
+	sessionTimeout      = 5 * time.Second
+	maxTimeoutDoublings = 2
+	partOverheadBytes   = 192
 	// The caller of a write sends to a node with this few unacknowledged parts
 	// itself, which is cheaper than waking a goroutine. Behind a longer queue, the
 	// goroutine combines parts into fewer requests.
@@ -208,7 +209,10 @@ func (w *Writer) applyTimeouts(now time.Time) {
 		if now.Sub(l.progressAt) > staleRouteTimeout {
 			w.client.routes.suspect()
 		}
-		if l.sentCount > 0 && now.Sub(l.progressAt) > sessionTimeout && now.Sub(l.connectedAt) > sessionTimeout {
+		// The timeout grows, so that a node which is only slow can acknowledge in the end.
+		timeout := sessionTimeout << min(l.timeoutCount, maxTimeoutDoublings)
+		if l.sentCount > 0 && now.Sub(l.progressAt) > timeout && now.Sub(l.connectedAt) > timeout {
+			l.timeoutCount++
 			w.requeue(l)
 		}
 	}

@@ -18,6 +18,7 @@ const (
 	maxReconnectDelay = 200 * time.Millisecond
 	// A request is closed once it has this size.
 	targetRequestBytes = 512 << 10
+	backlogPollDelay   = time.Millisecond
 	// A node keeps at most 2^20 columns and 256 MiB of layouts for a connection.
 	maxDictionaryColumns = 1 << 19
 	maxDictionaryBytes   = 128 << 20
@@ -28,16 +29,17 @@ const (
 type link struct {
 	address string
 	// sendMutex keeps requests in the order of their encoding. It precedes the Writer's mutex.
-	sendMutex   sync.Mutex
-	hasWork     clock.Signal
-	queue       []*part
-	sentCount   int // queue[:sentCount] was sent in the current session.
-	endSession  context.CancelFunc
-	conn        *transport.Conn // Nil unless the current session has been greeted.
-	defined     dictionary
-	connectedAt time.Time
-	progressAt  time.Time
-	lastFailure *series.Error
+	sendMutex    sync.Mutex
+	hasWork      clock.Signal
+	queue        []*part
+	sentCount    int // queue[:sentCount] was sent in the current session.
+	endSession   context.CancelFunc
+	conn         *transport.Conn // Nil unless the current session has been greeted.
+	defined      dictionary
+	connectedAt  time.Time
+	progressAt   time.Time
+	lastFailure  *series.Error
+	timeoutCount int // Sessions that timed out since the queue was last empty.
 }
 
 // dictionary is the set of layouts that a session has defined.
@@ -182,6 +184,9 @@ func (w *Writer) handleResponse(ctx context.Context, l *link, response *pb.Write
 		clear(l.queue[:newlyDurable])
 		l.queue, l.sentCount = l.queue[newlyDurable:], l.sentCount-int(newlyDurable)
 		l.progressAt, l.lastFailure = time.Now(), nil
+		if len(l.queue) == 0 {
+			l.timeoutCount = 0
+		}
 	}
 	if response.Refusal == nil {
 		return nil
@@ -205,6 +210,12 @@ func (w *Writer) sendRequests(ctx context.Context, l *link, conn *transport.Conn
 	}
 	w.mutex.Unlock()
 	for {
+		for conn.BacklogBytes() > targetRequestBytes {
+			// What is encoded ahead of the socket is wasted if the node refuses.
+			if !clock.Sleep(ctx, backlogPollDelay) {
+				return
+			}
+		}
 		if w.trySend(ctx, l) {
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/node/writebuffer"
@@ -21,8 +22,11 @@ const (
 	// shortage is backpressure and not a reconnect.
 	admissionTimeout = time.Second
 	memoryPollDelay  = 2 * time.Millisecond
-	// refusalTimeout bounds the wait for earlier mutations before a refusal, and
-	// the wait for the client to read it.
+	// A refusal follows the acknowledgements of the accepted mutations, unless
+	// they take outcomeTimeout. A shorter wait would make the clients of a slow
+	// journal resend what it has accepted, and never make progress.
+	outcomeTimeout = 30 * time.Second
+	// refusalTimeout bounds the wait for the client to read a refusal.
 	refusalTimeout = time.Second
 )
 
@@ -216,8 +220,10 @@ func (s *writeSession) tryAppend(mutations []pendingMutation, size int64) (<-cha
 
 // refuse sends the last response, after the acknowledgements of the accepted mutations.
 func (s *writeSession) refuse(cause error) {
-	for deadline := time.Now().Add(refusalTimeout); s.durableCount.Load() < s.acceptedCount && time.Now().Before(deadline); {
-		time.Sleep(200 * time.Microsecond)
+	for startedAt := time.Now(); s.durableCount.Load() < s.acceptedCount && time.Since(startedAt) < outcomeTimeout; {
+		if !clock.Sleep(s.inc.ctx, 200*time.Microsecond+time.Since(startedAt)/32) {
+			break
+		}
 	}
 	response := &pb.WriteResponse{DurableCount: s.durableCount.Load(), Refusal: pb.NewError(cause)}
 	refusedWrites.WithLabelValues(response.Refusal.Code).Inc()
