@@ -23,7 +23,8 @@ const maxCreateAttempts = 100
 
 // Store implements objectstore.Store.
 type Store struct {
-	root string
+	root     string
+	identity fs.FileInfo // Of root, at Open.
 }
 
 // Open returns the store at the directory root, and creates it if it is missing.
@@ -31,15 +32,22 @@ func Open(root string) (*Store, error) {
 	if err := vfs.CreateDirectory(root); err != nil {
 		return nil, err
 	}
-	return &Store{root: root}, nil
+	identity, err := os.Stat(root)
+	if err != nil {
+		return nil, err
+	}
+	return &Store{root: root, identity: identity}, nil
 }
 
 func (s *Store) resolvePath(name string) string { return filepath.Join(s.root, name) }
 
 // checkRoot distinguishes an unavailable store, such as an unmounted one, from
-// a missing object.
+// a missing object. Unmounting can leave an empty directory at the same path.
 func (s *Store) checkRoot() error {
-	_, err := os.Stat(s.root)
+	current, err := os.Stat(s.root)
+	if err == nil && !os.SameFile(current, s.identity) {
+		return fmt.Errorf("%s is no longer the directory that was opened: mount its volume again, or restart the process", s.root)
+	}
 	return err
 }
 
@@ -77,7 +85,7 @@ func (s *Store) publishFile(name string, data []byte) error {
 			return err
 		}
 	}
-	return nil
+	return s.checkRoot()
 }
 
 func (s *Store) createTemporaryFile(name string) (*os.File, error) {
