@@ -1,8 +1,9 @@
 // Package acquisition receives IEEE C37.118 data streams and writes them to a cluster.
 //
 // Devices do not resend, so reception never waits for the cluster. Invariant: a
-// received frame is acknowledged by the cluster, or is in the queue (in memory,
-// and after about a second in a spool file), or is counted and logged as lost.
+// received frame is acknowledged by the cluster, or is in the queue (in memory and
+// a mirror file, and after about a second in a synced spool file), or is counted
+// and logged as lost.
 package acquisition
 
 import (
@@ -43,6 +44,8 @@ type Collector struct {
 	queue     *queue
 	// Batches are made at multiples of BatchInterval after createdAt.
 	createdAt time.Time
+	// uncleanStopCount is 1 if the previous collector of the spool was killed or failed.
+	uncleanStopCount int64
 }
 
 // New recovers the spool and opens the UDP sockets, which Run closes.
@@ -55,6 +58,13 @@ func New(options Options) (*Collector, error) {
 		return nil, fmt.Errorf("recover spool: %w", err)
 	}
 	c := &Collector{options: options, listeners: map[string]*listener{}, queue: q, createdAt: time.Now()}
+	if lastUpdate, exists, err := readMarker(options.Spool); err != nil {
+		return nil, fmt.Errorf("recover spool: %w", err)
+	} else if exists {
+		c.uncleanStopCount = 1
+		options.Logger.Error("the previous collector did not stop cleanly: frames are lost from about last_batch until now, "+
+			"unless another collector received them; 'phasordb query completeness' lists the gaps", "last_batch", lastUpdate)
+	}
 	for _, device := range options.Devices {
 		r := newReceiver(device, options.Logger.With("device", device.Name), &deviceCounters{})
 		c.receivers = append(c.receivers, r)
@@ -92,6 +102,8 @@ func (c *Collector) Run(ctx context.Context) error {
 	delivery.Go(func() { s.sendEntries(deliveryCtx) })
 	delivery.Go(func() { c.removeAcknowledged(deliveryCtx) })
 	delivery.Go(func() { c.spoolBacklog(deliveryCtx) })
+	m, hasBatch := &mirror{queue: c.queue}, clock.NewSignal()
+	delivery.Go(func() { c.mirrorBatches(deliveryCtx, m, hasBatch) })
 	delivery.Go(func() { clock.Repeat(deliveryCtx, time.Second, func() { c.logCounters(reportInterval) }) })
 	for _, l := range c.listeners {
 		listeners.Go(l.receiveDatagrams)
@@ -101,18 +113,20 @@ func (c *Collector) Run(ctx context.Context) error {
 	}
 	for clock.Sleep(ctx, c.computeDelayUntilBatch(0)) {
 		c.enqueueBatches(false)
+		hasBatch.Notify()
 	}
 
 	sessions.Wait()
 	c.closeListeners()
 	listeners.Wait()
 	c.enqueueBatches(true)
+	hasBatch.Notify()
 	for deadline := time.Now().Add(c.options.DrainTimeout); !c.isDrained() && time.Now().Before(deadline); {
 		time.Sleep(c.options.BatchInterval)
 	}
 	stopDelivery()
 	delivery.Wait()
-	err := errors.Join(c.queue.spoolEntries(time.Now()), c.options.Spool.SyncDirectory())
+	err := errors.Join(c.queue.spoolEntries(time.Now()), m.close(), c.options.Spool.SyncDirectory())
 	c.logCounters(0)
 	usage := c.queue.getUsage()
 	logger.Info("stopped", "acknowledged_points", usage.acknowledgedPoints, "spool_bytes", usage.spoolBytes)
@@ -159,6 +173,15 @@ func (c *Collector) removeAcknowledged(ctx context.Context) {
 			clock.Sleep(ctx, retryDelay)
 		}
 	})
+}
+
+func (c *Collector) mirrorBatches(ctx context.Context, m *mirror, hasBatch clock.Signal) {
+	var failures throttledLog
+	for hasBatch.Wait(ctx) {
+		if err := m.update(time.Now()); err != nil {
+			failures.logError(c.options.Logger, "cannot write to the spool: a kill would lose the frames in memory", err)
+		}
+	}
 }
 
 func (c *Collector) spoolBacklog(ctx context.Context) {

@@ -111,8 +111,9 @@ func (c *Collector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, nil, nil), valueType, float64(value))
 	}
 	usage := c.queue.getUsage()
-	addMetric("memory_bytes", "Unacknowledged frames that are only in memory.", prometheus.GaugeValue, usage.memoryBytes)
+	addMetric("memory_bytes", "Unacknowledged frames that are not yet in a spool file.", prometheus.GaugeValue, usage.memoryBytes)
 	addMetric("spool_bytes", "Size of the spool files.", prometheus.GaugeValue, usage.spoolBytes)
 	addMetric("corrupt_spool_files_total", "Spool files that failed their checksum.", prometheus.CounterValue, usage.corruptFileCount)
+	addMetric("unclean_stops_total", "1 if the previous collector was killed or failed.", prometheus.CounterValue, c.uncleanStopCount)
 	addMetric("acknowledged_points_total", "Points that the cluster has made durable.", prometheus.CounterValue, usage.acknowledgedPoints)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/c37118"
 	"github.com/phasordb/phasordb/internal/c37118/c37118test"
+	"github.com/phasordb/phasordb/internal/textformat"
 	"github.com/phasordb/phasordb/internal/vfs/memfs"
 )
 
@@ -46,7 +47,29 @@ func TestOutageLargerThanMemoryLosesNothingAcrossRestart(t *testing.T) {
 
 	restarted := startCollector(t, disk, nil, device)
 	restarted.destination.requireFrames(t, testStream, 0, frameCount, 1)
-	waitUntil(t, "the spool files are removed", func() bool { return disk.UsedBytes() == 0 })
+	waitUntil(t, "the spool files are removed", func() bool { return restarted.isDrained() })
+	if requireNoError(t, restarted.stop()); disk.UsedBytes() != 0 || restarted.uncleanStopCount != 0 {
+		t.Fatalf("the spool has %d bytes and uncleanStopCount=%d, expected 0 and 0", disk.UsedBytes(), restarted.uncleanStopCount)
+	}
+}
+
+func TestKillLosesNoQueuedFrameAndIsReported(t *testing.T) {
+	const frameCount = 1000
+	server, device := listenTCP(t)
+	disk := memfs.New()
+	h := startCollector(t, disk, func(options *Options) { options.SpoolDelay = time.Hour }, device)
+	sendDuringOutage(t, h, server, frameCount, func() bool { return true })
+	queuedAt := string(textformat.AppendTime(nil, time.Now().UnixNano()))
+	waitUntil(t, "the mirror is updated", func() bool {
+		lastUpdate, _, _ := readMarker(h.options.Spool)
+		return lastUpdate > queuedAt
+	})
+
+	restarted := startCollector(t, disk.Clone(), nil, device)
+	restarted.destination.requireFrames(t, testStream, 0, frameCount, 1)
+	if requireNoError(t, restarted.stop()); restarted.uncleanStopCount != 1 || !strings.Contains(restarted.log.String(), "did not stop cleanly") {
+		t.Fatalf("uncleanStopCount=%d, expected 1 and a message in the log:\n%s", restarted.uncleanStopCount, &restarted.log)
+	}
 }
 
 func TestFullBufferCountsAndLogsEveryDroppedFrame(t *testing.T) {
@@ -101,20 +124,34 @@ func TestQueueKeepsOrderUnderRandomInterleavingAndFaults(t *testing.T) {
 		q, err := openQueue(spool, 1<<20, 1<<20)
 		requireNoError(t, err)
 		s := &sender{queue: q, destination: destination, logger: slog.New(slog.DiscardHandler), sources: map[string]openSource{}}
+		m := &mirror{queue: q}
 		destination.setPaused(true, nil)
-		disk.InjectErrors(func(operation memfs.Operation) error {
+		injectError := func(operation memfs.Operation) error {
 			if operation.Method != "Remove" && random.IntN(20) == 0 {
 				return syscall.EIO
 			}
 			return nil
-		})
+		}
+		disk.InjectErrors(injectError)
 
 		// The sender and the spooler each take two steps, between which the others run.
 		var sending *entry
 		var spooling []*entry
 		expected := map[int64]float64{}
+		killStep := 100 + random.IntN(200)
 		for step := 0; step < 300 || len(q.entries) > 0; step++ {
-			switch random.IntN(6) {
+			if step == killStep {
+				for m.update(time.Time{}) != nil { // Retries after an injected failure.
+				}
+				disk = disk.Clone()
+				spool, err = disk.Open()
+				requireNoError(t, err)
+				q, err = openQueue(spool, 1<<20, 1<<20)
+				requireNoError(t, err)
+				disk.InjectErrors(injectError)
+				s.queue, m, sending, spooling = q, &mirror{queue: q}, nil, nil
+			}
+			switch random.IntN(7) {
 			case 0:
 				if step < 300 {
 					next, frameTime := batch{source: source}, int64(step/10+random.IntN(3))
@@ -143,8 +180,11 @@ func TestQueueKeepsOrderUnderRandomInterleavingAndFaults(t *testing.T) {
 				destination.setPaused(true, []error{nil, nil, errors.New("write failed")}[random.IntN(3)])
 			case 5:
 				_ = q.removeAcknowledged() // The injected failures rewind the queue.
+			case 6:
+				_ = m.update(time.Time{}) // The next update repeats what an injected failure stopped.
 			}
 		}
+		requireNoError(t, m.close())
 		actual := destination.getPoints(testStream)
 		for frameTime, value := range expected {
 			if actual[frameTime] != value {

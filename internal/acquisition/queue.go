@@ -60,12 +60,26 @@ type queue struct {
 	mutex          sync.Mutex
 	entries        []*entry
 	submittedCount int
+	// addedCount numbers the entries that are added to memory, from 0.
+	addedCount uint64
 	// isSpooling suspends the removal of entries that are in memory.
 	isSpooling bool
 	usage      queueUsage
 }
 
-// openQueue returns a queue that starts with the spool files in directory.
+func formatFileName(number uint64, suffix string) string {
+	return fmt.Sprintf("%016d%s", number, suffix)
+}
+
+func removeIfExists(directory vfs.FS, name string) error {
+	if err := directory.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// openQueue returns a queue that starts with the spool files in directory,
+// followed by its mirror files, which become spool files.
 func openQueue(directory vfs.FS, maxMemoryBytes, maxSpoolBytes int64) (*queue, error) {
 	q := &queue{directory: directory, maxMemoryBytes: maxMemoryBytes, maxSpoolBytes: maxSpoolBytes, hasUnsent: clock.NewSignal()}
 	names, err := directory.List()
@@ -88,6 +102,19 @@ func openQueue(directory vfs.FS, maxMemoryBytes, maxSpoolBytes int64) (*queue, e
 		if err != nil {
 			return nil, err
 		}
+	}
+	for _, name := range names {
+		if !strings.HasSuffix(name, mirrorSuffix) {
+			continue
+		}
+		spoolName := formatFileName(q.nextFileNumber, spoolSuffix)
+		if err := directory.Rename(name, spoolName); err != nil {
+			return nil, err
+		}
+		if err := q.recoverFile(spoolName); err != nil {
+			return nil, err
+		}
+		q.nextFileNumber++
 	}
 	return q, nil
 }
@@ -121,9 +148,22 @@ func (q *queue) add(batches []batch, now time.Time) (isAdded bool) {
 	if q.usage.memoryBytes > 0 && q.usage.memoryBytes+added.size > q.maxMemoryBytes {
 		return false
 	}
-	q.entries, q.usage.memoryBytes = append(q.entries, added), q.usage.memoryBytes+added.size
+	q.entries, q.usage.memoryBytes, q.addedCount = append(q.entries, added), q.usage.memoryBytes+added.size, q.addedCount+1
 	q.hasUnsent.Notify()
 	return true
+}
+
+// listUnmirrored returns the lowest number that is still in memory or unused, and
+// the entries in memory from nextNumber on, unless the spool has no space for them.
+func (q *queue) listUnmirrored(nextNumber uint64) (firstInMemory uint64, added []*entry) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	inMemory := q.entries[q.findFirstInMemory():]
+	firstInMemory = q.addedCount - uint64(len(inMemory))
+	if q.usage.spoolBytes+q.usage.memoryBytes > q.maxSpoolBytes {
+		return firstInMemory, nil
+	}
+	return firstInMemory, slices.Clone(inMemory[max(nextNumber, firstInMemory)-firstInMemory:])
 }
 
 // peekUnsent returns the first entry that is not submitted, or nil.
@@ -177,9 +217,7 @@ func (q *queue) removeAcknowledged() error {
 	for {
 		fileName, isRemoved, err := q.removeHead()
 		if fileName != "" {
-			if err = q.directory.Remove(fileName); errors.Is(err, fs.ErrNotExist) {
-				err = nil
-			}
+			err = removeIfExists(q.directory, fileName)
 		}
 		if !isRemoved || err != nil {
 			return err
@@ -268,7 +306,7 @@ func (q *queue) writeFile(selected []*entry, freeBytes int64) (*entry, error) {
 	if int64(len(content)) > freeBytes {
 		return nil, fmt.Errorf("the spool has reached its limit of %d bytes", q.maxSpoolBytes)
 	}
-	name := fmt.Sprintf("%016d%s", q.nextFileNumber, spoolSuffix)
+	name := formatFileName(q.nextFileNumber, spoolSuffix)
 	if err := vfs.Publish(q.directory, name, content); err != nil {
 		return nil, err
 	}
