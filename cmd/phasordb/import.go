@@ -27,11 +27,12 @@ type importCommand struct {
 	Exclude     []string `sep:"none" placeholder:"COLUMN" help:"Ignore a column. Repeatable."`
 	SkipInvalid bool     `help:"Skip and count malformed cells and rows instead of stopping."`
 
-	Separator   string `group:"Detected by default:" placeholder:"CHARACTER" help:"The field separator, or 'tab'."`
-	DecimalMark string `group:"Detected by default:" placeholder:"CHARACTER" help:"A point or a comma."`
-	TimeColumn  string `group:"Detected by default:" placeholder:"COLUMN" help:"The name of the time column, or its number from 1."`
-	TimeUnit    string `group:"Detected by default:" enum:",ns,us,ms,s,m,h,d" default:"" placeholder:"UNIT" help:"The unit of numeric times: ns, us, ms, s, m, h or d."`
-	DateOrder   string `group:"Detected by default:" enum:",day-first,month-first" default:"" placeholder:"ORDER" help:"How to read 01/02/2024: day-first or month-first."`
+	Separator   string         `group:"Detected by default:" placeholder:"CHARACTER" help:"The field separator, or 'tab'."`
+	DecimalMark string         `group:"Detected by default:" placeholder:"CHARACTER" help:"A point or a comma."`
+	TimeColumn  string         `group:"Detected by default:" placeholder:"COLUMN" help:"The name of the time column, or its number from 1."`
+	TimeUnit    string         `group:"Detected by default:" enum:",ns,us,ms,s,m,h,d" default:"" placeholder:"UNIT" help:"The unit of numeric times: ns, us, ms, s, m, h or d."`
+	DateOrder   string         `group:"Detected by default:" enum:",day-first,month-first" default:"" placeholder:"ORDER" help:"How to read 01/02/2024: day-first or month-first."`
+	Radix       map[string]int `group:"Detected by default:" mapsep:"none" placeholder:"COLUMN=16" help:"Read a column as hexadecimal words (16) or as decimal numbers (10). Repeatable."`
 
 	TimeOrigin string `placeholder:"TIME" help:"The instant from which numeric times count. The default is 1970-01-01."`
 	TimeZone   string `default:"UTC" help:"The zone of dates without an offset, such as America/Los_Angeles."`
@@ -41,7 +42,7 @@ type importCommand struct {
 func (c *importCommand) parseOptions() (options csvimport.Options, err error) {
 	options = csvimport.Options{
 		DecimalMark: c.DecimalMark, Encoding: c.Encoding, TimeColumn: c.TimeColumn, TimeUnit: textformat.Units[c.TimeUnit],
-		DateOrder: textformat.DateOrder(c.DateOrder), Exclude: c.Exclude, SkipInvalid: c.SkipInvalid,
+		DateOrder: textformat.DateOrder(c.DateOrder), Exclude: c.Exclude, Radixes: c.Radix, SkipInvalid: c.SkipInvalid,
 	}
 	if separator := strings.NewReplacer("tab", "\t", `\t`, "\t").Replace(c.Separator); separator != "" {
 		if utf8.RuneCountInString(separator) != 1 {
@@ -51,6 +52,11 @@ func (c *importCommand) parseOptions() (options csvimport.Options, err error) {
 	}
 	if c.DecimalMark != "" && c.DecimalMark != "." && c.DecimalMark != "," {
 		return options, fmt.Errorf("--decimal-mark %q: expected a point or a comma", c.DecimalMark)
+	}
+	for name, radix := range c.Radix {
+		if radix != 10 && radix != 16 {
+			return options, fmt.Errorf("--radix %s=%d: expected 10 or 16", name, radix)
+		}
 	}
 	if c.TimeOrigin != "" {
 		origin, err := textformat.ParseTime(c.TimeOrigin, time.Now())

@@ -5,7 +5,6 @@ import (
 	"math"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/textformat"
@@ -34,8 +33,7 @@ func parseValue(cell, decimalMark string) (float64, bool) {
 	case strings.EqualFold(cell, "true"):
 		return 1, true
 	case strings.HasPrefix(cell, "0x"), strings.HasPrefix(cell, "0X"):
-		word, err := strconv.ParseUint(cell[2:], 16, 53)
-		return float64(word), err == nil
+		return parseHexadecimal(cell)
 	}
 	cell = strings.Replace(cell, "\u2212", "-", 1) // The typographic minus sign.
 	if match := groupedPatterns[decimalMark].FindStringSubmatch(cell); match != nil {

@@ -24,6 +24,7 @@ type Column struct {
 	Unit string
 
 	index int
+	radix int // 10, 16 or ambiguousRadix.
 }
 
 // layout is the structure of a file.
@@ -53,7 +54,7 @@ func detectLayout(rows []row, options Options) (result layout, err error) {
 	if result.times, err = newTimeParser(header, data, timeIndex, options); err != nil {
 		return result, err
 	}
-	if err := result.classifyColumns(header, data, options.Exclude); err != nil {
+	if err := result.classifyColumns(header, data, options); err != nil {
 		return result, err
 	}
 	if result.decimalMark = options.DecimalMark; result.decimalMark == "" {
@@ -104,17 +105,20 @@ func splitHeader(rows []row, timeIndex int) (header row, data []row, err error) 
 	return rows[headerIndex], rows[firstData:], nil
 }
 
-func (l *layout) classifyColumns(header row, data []row, excluded []string) error {
+func (l *layout) classifyColumns(header row, data []row, options Options) error {
 	indexes := map[string]int{}
-	unmatched := slices.Clone(excluded)
+	unmatched := slices.Clone(options.Exclude)
 	for index := range header.cells {
 		column := Column{Name: textformat.UnescapeCell(strings.Join(strings.FieldsFunc(header.cell(index), isLineBreak), " ")), index: index}
-		if slices.Contains(excluded, column.Name) {
+		if slices.Contains(options.Exclude, column.Name) {
 			unmatched = slices.DeleteFunc(unmatched, func(name string) bool { return name == column.Name })
 			continue
 		}
 		if index == l.times.index || index == l.times.clockIndex {
 			continue
+		}
+		if column.radix = options.Radixes[column.Name]; column.radix == 0 {
+			column.radix = detectRadix(column, data)
 		}
 		var valueCount, textCount int
 		for _, row := range data {
@@ -125,7 +129,7 @@ func (l *layout) classifyColumns(header row, data []row, excluded []string) erro
 			}
 		}
 		switch earlier, isRepeated := indexes[column.Name]; {
-		case textCount > 0 && valueCount == 0:
+		case textCount > 0 && valueCount == 0 && column.radix != 16:
 			l.texts = append(l.texts, column)
 			continue
 		case column.Name == "" && index == 0 && valueCount > 0 && isRowNumbers(data):
@@ -147,6 +151,11 @@ func (l *layout) classifyColumns(header row, data []row, excluded []string) erro
 	}
 	if len(unmatched) > 0 {
 		return fmt.Errorf("--exclude %q: the header on line %d has no such column", unmatched[0], header.line)
+	}
+	for name := range options.Radixes {
+		if _, exists := indexes[name]; !exists {
+			return fmt.Errorf("--radix %q: the header on line %d has no such column of values", name, header.line)
+		}
 	}
 	if len(l.values) == 0 {
 		return fmt.Errorf("line %d: no column other than the time contains numbers", header.line)

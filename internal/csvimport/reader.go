@@ -4,18 +4,18 @@
 package csvimport
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"io"
-	"slices"
+	"runtime"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/textformat"
 	"github.com/phasordb/phasordb/series"
 )
 
-// batchCellCount is the approximate size of the result of Reader.Read.
-const batchCellCount = 1 << 18
+// maxPendingChunks bounds the memory and the processors of a Reader.
+const maxPendingChunks = 12
 
 // Options overrides detection. The zero value detects everything.
 type Options struct {
@@ -30,6 +30,8 @@ type Options struct {
 	DateOrder textformat.DateOrder
 	Location  *time.Location
 	Exclude   []string // Names of columns to ignore.
+	// Radixes maps the name of a column to 10 or 16.
+	Radixes map[string]int
 	// SkipInvalid counts malformed cells and rows instead of failing.
 	SkipInvalid bool
 }
@@ -46,21 +48,45 @@ type Counts struct {
 	First, Last int64
 }
 
-// Reader reads the points of a CSV file in bounded memory.
+var emptyCounts = Counts{First: series.EndOfTime, Last: series.MinTime}
+
+func (c *Counts) add(other Counts) {
+	c.Rows, c.Points = c.Rows+other.Rows, c.Points+other.Points
+	c.RepeatedTimes, c.Invalid = c.RepeatedTimes+other.RepeatedTimes, c.Invalid+other.Invalid
+	c.First, c.Last = min(c.First, other.First), max(c.Last, other.Last)
+}
+
+// checkRepetition counts a row that has the time of the preceding one, and
+// returns an error if they differ in one of textColumns.
+func (c *Counts) checkRepetition(previous, next rowKey, textColumns []Column) error {
+	if previous.line == 0 || next.line == 0 || previous.time != next.time {
+		return nil
+	}
+	c.RepeatedTimes++
+	for index, column := range textColumns {
+		if next.texts[index] != previous.texts[index] {
+			return fmt.Errorf("line %d: the row has the time of the preceding row, but %q instead of %q in column %q, so it would overwrite "+
+				"that row; use one file for each value of the column, or pass --exclude %[4]q", next.line, next.texts[index], previous.texts[index], column.Name)
+		}
+	}
+	return nil
+}
+
+// Reader reads the points of a CSV file in bounded memory. It parses several chunks at once.
 type Reader struct {
-	rows        *rowReader
+	source      *chunkSource
+	sourceError error
 	layout      layout
 	skipInvalid bool
 	counts      Counts
-	batch       []series.Points
-
-	previousTime  int64
-	previousTexts []string
+	lastRow     rowKey
+	pending     []*chunk // In file order.
+	spare       *chunk   // The last result of Read.
 }
 
 // NewReader detects the layout of input.
 func NewReader(input io.Reader, options Options) (*Reader, error) {
-	rows, sample, err := openRows(input, options)
+	source, sample, err := openRows(input, options)
 	if err != nil {
 		return nil, err
 	}
@@ -68,11 +94,7 @@ func NewReader(input io.Reader, options Options) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{
-		rows: rows, layout: layout, skipInvalid: options.SkipInvalid, batch: make([]series.Points, len(layout.values)),
-		counts:        Counts{First: series.EndOfTime, Last: series.MinTime},
-		previousTexts: make([]string, len(layout.texts)),
-	}, nil
+	return &Reader{source: source, layout: layout, skipInvalid: options.SkipInvalid, counts: emptyCounts}, nil
 }
 
 // Columns returns the columns of values.
@@ -87,75 +109,34 @@ func (r *Reader) Counts() Counts { return r.counts }
 // Read returns the next points of each element of Columns, in file order, or
 // io.EOF. They are valid until the next call. A blank cell yields no point.
 func (r *Reader) Read() ([]series.Points, error) {
-	batch, rowCount := r.batch, 0
-	for index := range batch {
-		batch[index] = batch[index].Slice(0, 0)
+	for r.sourceError == nil && len(r.pending) < min(2*runtime.GOMAXPROCS(0), maxPendingChunks) {
+		r.sourceError = r.startChunk()
 	}
-	for rowCount*len(batch) < batchCellCount {
-		next, err := r.rows.read()
-		if errors.Is(err, io.EOF) && rowCount > 0 {
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		if next.line < r.layout.firstDataLine {
-			continue
-		}
-		if err := r.appendRow(batch, next); err != nil {
-			return nil, fmt.Errorf("line %d%w", next.line, err)
-		}
-		rowCount++
+	if len(r.pending) == 0 {
+		return nil, r.sourceError
 	}
-	return batch, nil
+	next := r.pending[0]
+	r.pending, r.spare = r.pending[1:], next
+	<-next.done
+	if err := cmp.Or(r.counts.checkRepetition(r.lastRow, next.first, r.layout.texts), next.err); err != nil {
+		return nil, err
+	}
+	if r.counts.add(next.counts); next.last.line > 0 {
+		r.lastRow = next.last
+	}
+	return next.points, nil
 }
 
-// appendRow returns errors that continue the text "line N".
-func (r *Reader) appendRow(batch []series.Points, row row) error {
-	if len(row.cells) > r.layout.width && slices.ContainsFunc(row.cells[r.layout.width:], isNonBlank) {
-		return r.rejectOrSkip(fmt.Errorf(": the row has %d cells, the header has %d", len(row.cells), r.layout.width))
+func (r *Reader) startChunk() (err error) {
+	next := r.spare
+	if r.spare = nil; next == nil {
+		next = &chunk{layout: &r.layout, skipInvalid: r.skipInvalid, points: make([]series.Points, len(r.layout.values))}
 	}
-	timestamp, err := r.layout.times.parse(row)
-	if err != nil {
-		return r.rejectOrSkip(fmt.Errorf(": %w", err))
+	if next.text, next.lineOffset, err = r.source.appendChunk(next.text[:0]); err != nil {
+		return err
 	}
-	isRepeated := r.counts.Rows > 0 && timestamp == r.previousTime
-	if isRepeated {
-		r.counts.RepeatedTimes++
-	}
-	for index, column := range r.layout.texts {
-		cell := row.cell(column.index)
-		if isRepeated && cell != r.previousTexts[index] {
-			return fmt.Errorf(": the row has the time of the preceding row, but %q instead of %q in column %q, so it would overwrite "+
-				"that row; use one file for each value of the column, or pass --exclude %[3]q", cell, r.previousTexts[index], column.Name)
-		}
-		r.previousTexts[index] = cell
-	}
-	r.previousTime = timestamp
-	r.counts.Rows++
-	r.counts.First, r.counts.Last = min(r.counts.First, timestamp), max(r.counts.Last, timestamp)
-	for index, column := range r.layout.values {
-		cell := row.cell(column.index)
-		if cell == "" {
-			continue
-		}
-		if value, ok := parseValue(cell, r.layout.decimalMark); ok {
-			batch[index].Times = append(batch[index].Times, timestamp)
-			batch[index].Values = append(batch[index].Values, value)
-			r.counts.Points++
-		} else if !isMissing(cell) {
-			err := fmt.Errorf(", column %q: %.64q is not a number with the decimal mark %q", column.Name, cell, r.layout.decimalMark)
-			if err := r.rejectOrSkip(err); err != nil {
-				return err
-			}
-		}
-	}
+	next.done = make(chan struct{})
+	r.pending = append(r.pending, next)
+	go next.parse(r.source.separator)
 	return nil
-}
-
-func (r *Reader) rejectOrSkip(err error) error {
-	if r.skipInvalid {
-		r.counts.Invalid++
-		return nil
-	}
-	return fmt.Errorf("%w (--skip-invalid ignores such input)", err)
 }

@@ -122,6 +122,66 @@ func TestAmbiguousFilesGetAnErrorThatNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestStatusWordsAreReadInTheirRadixOrRefused(t *testing.T) {
+	for _, test := range []struct {
+		name, first, second string
+		radix               int
+		expected            string
+	}{
+		{"Status", "0800", "C0E1", 0, "500:2048 1000:49377"},
+		{"Status", "A000", "FFFF", 0, "500:40960 1000:65535"},
+		{"b (hex)", "800", "10", 0, "500:2048 1000:16"},
+		{"Status", "0000", "0001", 0, "500:0 1000:1"},
+		{"Status", "0", "2048", 0, "500:0 1000:2048"},
+		{"north/PMU/status", "2048", "2048", 0, "500:2048 1000:2048"},
+		{"Voltage", "7200", "7201", 0, "500:7200 1000:7201"},
+		{"Status", "0800", "0x10", 16, "500:2048 1000:16"},
+		{"Status", "0800", "0010", 10, "500:800 1000:10"},
+		{"Status", "0000", "0800", 0, `line 3, column "Status": "0800" may be a hexadecimal word; pass --radix "Status=16"`},
+		{"PMU1:STAT", "8000", "8000", 0, "--radix"},
+		{"b", "0000", "00E1", 0, "--radix"},
+		{"b", "0800", "C000", 0, "--radix"},
+		{"Status", "800", "C000", 0, "--radix"},
+	} {
+		options := Options{}
+		if test.radix != 0 {
+			options.Radixes = map[string]int{test.name: test.radix}
+		}
+		actual, err := readAll(editCleanFile(",b", ","+test.name, "-2\n", test.first+"\n", ",1\n", ","+test.second+"\n"), options)
+		if !strings.Contains(fmt.Sprint(actual, err), test.expected) {
+			t.Errorf("%+v: got %q, %v", test, actual, err)
+		}
+	}
+}
+
+// Rows have a padded cell, so that few of them fill several chunks.
+func TestRowsKeepTheirOrderAndLineNumbersAcrossChunks(t *testing.T) {
+	const rowCount = 100
+	padding := strings.Repeat("x", 3*chunkBytes/rowCount)
+	for _, note := range []string{padding, `"` + padding + `"`, "\"a\"\",\n1,2\n" + padding + "\n\""} {
+		text, expected := "time,a,note\n", "a "
+		for index := range rowCount {
+			text += fmt.Sprintf("%d,%d,%s\n", noon+int64(index)*1e6, index, note)
+			expected += fmt.Sprintf("%d:%[1]d ", index)
+		}
+		if actual, err := readAll(text, Options{}); err != nil || actual != expected {
+			t.Errorf("note %.20q: got %q, %v, expected %q", note, actual, err, expected)
+		}
+		expected = fmt.Sprintf("line %d:", strings.Count(text, "\n")+1)
+		if _, err := readAll(text+"Total,1\n", Options{}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("note %.20q: got %v, expected an error with %q", note, err, expected)
+		}
+	}
+}
+
+func TestRowThatOverwritesTheLastOfThePrecedingChunkIsRefused(t *testing.T) {
+	padding := strings.Repeat("x", chunkBytes*2/5)
+	text := fmt.Sprintf("t,pmu,a\n2024-01-30,%s,1\n2024-01-31,%[1]s,2\n2024-01-31,y%[1]s,3\n", padding)
+	if _, err := readAll(text, Options{}); err == nil || !strings.Contains(err.Error(), "line 4: the row has the time") {
+		t.Errorf("got %.200v, expected an error about line 4", err)
+	}
+}
+
 func FuzzReader(f *testing.F) {
 	f.Add(cleanFile)
 	f.Add("sep=;\nDate;Time;a\n1/31/2024;12:00;1,5\n")

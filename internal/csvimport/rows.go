@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
@@ -28,6 +29,7 @@ const (
 	// The separator is detected in fewer rows, because each candidate parses them.
 	separatorSampleRowCount = 100
 	maxRowBytes             = sampleBytes / 4
+	chunkBytes              = 2 * maxRowBytes
 )
 
 var separatorHintPattern = regexp.MustCompile(`^"?sep=(.)"?\r?\n`)
@@ -50,6 +52,8 @@ func (r row) cell(index int) string {
 type rowReader struct {
 	records *csv.Reader
 	input   *io.LimitedReader
+	// lineOffset is the number of lines of the file that precede input.
+	lineOffset int
 }
 
 func newRowReader(input io.Reader, separator rune) *rowReader {
@@ -69,7 +73,7 @@ func (r *rowReader) read() (row, error) {
 			return row{}, err
 		}
 		line, _ := r.records.FieldPos(0)
-		if r.input.N == 0 {
+		if line += r.lineOffset; r.input.N == 0 {
 			return row{}, fmt.Errorf("line %d is longer than %d bytes, or has an unclosed quote", line, maxRowBytes)
 		}
 		// A header may start with "#", as may a spreadsheet error such as #REF!.
@@ -82,9 +86,55 @@ func (r *rowReader) read() (row, error) {
 
 func isNonBlank(cell string) bool { return strings.TrimSpace(cell) != "" }
 
-// openRows decodes input and detects its separator. It returns a reader of all
+// chunkSource cuts text into runs of whole rows.
+type chunkSource struct {
+	text      *bufio.Reader
+	separator rune
+	lineCount int
+}
+
+// appendChunk appends the next rows to buffer, and also returns the number of
+// lines that precede them. After the last rows it returns io.EOF.
+func (s *chunkSource) appendChunk(buffer []byte) (result []byte, lineOffset int, err error) {
+	text, err := s.text.Peek(chunkBytes)
+	if err == nil {
+		text = text[:cmp.Or(s.findRowStart(text), len(text))] // rowReader rejects a row of this size.
+	} else if !errors.Is(err, io.EOF) || len(text) == 0 {
+		return buffer, 0, err
+	}
+	buffer, lineOffset = append(buffer, text...), s.lineCount
+	s.lineCount += bytes.Count(text, []byte("\n"))
+	_, err = s.text.Discard(len(text))
+	return buffer, lineOffset, err
+}
+
+// findRowStart returns the offset of the last row of text, which may be incomplete.
+func (s *chunkSource) findRowStart(text []byte) (offset int) {
+	lineStart := bytes.LastIndexByte(text, '\n') + 1
+	if quote := bytes.LastIndexByte(text[:lineStart], '"'); quote < 0 || s.isClosingQuote(text, quote) {
+		return lineStart
+	}
+	reader := newRowReader(bytes.NewReader(text), s.separator)
+	for end := 0; end < len(text); end = int(reader.records.InputOffset()) {
+		offset = end
+		if _, err := reader.read(); err != nil {
+			break
+		}
+	}
+	return offset
+}
+
+// isClosingQuote reports whether the quote at index cannot open a cell, and ends any that is open.
+func (s *chunkSource) isClosingQuote(text []byte, index int) bool {
+	previous, _ := utf8.DecodeLastRune(text[:index])
+	next, _ := utf8.DecodeRune(text[index+1:])
+	isCellEnd := next == s.separator || next == '\n' || bytes.HasPrefix(text[index+1:], []byte("\r\n"))
+	return isCellEnd && previous != s.separator && '0' <= previous && previous <= 'z' // No space, quote or line end.
+}
+
+// openRows decodes input and detects its separator. It returns the source of all
 // rows, and a copy of the first rows.
-func openRows(input io.Reader, options Options) (*rowReader, []row, error) {
+func openRows(input io.Reader, options Options) (*chunkSource, []row, error) {
 	charset := encoding.Nop
 	if options.Encoding != "" {
 		var err error
@@ -121,7 +171,7 @@ func openRows(input io.Reader, options Options) (*rowReader, []row, error) {
 		separator = detectSeparator(sample)
 	}
 	rows, err := readSample(sample, separator)
-	return newRowReader(text, separator), rows, err
+	return &chunkSource{text: bufio.NewReaderSize(text, chunkBytes), separator: separator}, rows, err
 }
 
 func readSample(sample []byte, separator rune) (rows []row, err error) {

@@ -1,0 +1,80 @@
+package csvimport
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// ambiguousRadix marks a column whose sample is valid in both radixes. Its
+// cells are accepted only while both give the same value.
+const ambiguousRadix = -1
+
+var (
+	// Exporters print status and digital words with 4 or 8 hexadecimal digits.
+	wordPattern     = regexp.MustCompile(`^(?:[[:xdigit:]]{4}){1,2}$`)
+	digitsPattern   = regexp.MustCompile(`^[[:xdigit:]]{1,8}$`)
+	wordNamePattern = regexp.MustCompile(`(?i)(?:^|\PL)(?:stat|dig)(?:$|\PL)|status|digital|flag|quality|word`)
+	hexNamePattern  = regexp.MustCompile(`(?i)(?:^|\PL)hex(?:adecimal)?(?:$|\PL)`)
+)
+
+// detectRadix returns 10, 16 or ambiguousRadix for the cells of column that lack the prefix 0x.
+func detectRadix(column Column, rows []row) int {
+	isPadded, hasLeadingZero, hasLetter, cellCount := true, false, false, 0
+	for _, row := range rows {
+		cell := row.cell(column.index)
+		if isMissing(cell) {
+			continue
+		}
+		if !digitsPattern.MatchString(cell) {
+			return 10
+		}
+		cellCount++
+		isPadded = isPadded && wordPattern.MatchString(cell)
+		hasLeadingZero = hasLeadingZero || cell[0] == '0'
+		hasLetter = hasLetter || strings.ContainsAny(cell, "abcdfABCDF") // E is also an exponent.
+	}
+	isNamed := wordNamePattern.MatchString(column.Name)
+	isExported := strings.Contains(column.Name, "/") // A stream name: export writes a STAT of 0x0800 as 2048.
+	switch {
+	case hexNamePattern.MatchString(column.Name) || isPadded && isNamed && hasLetter:
+		return 16
+	case isPadded && cellCount > 0 && !hasLetter && (isNamed && !isExported || hasLeadingZero):
+		return ambiguousRadix
+	default:
+		return 10
+	}
+}
+
+func parseHexadecimal(cell string) (float64, bool) {
+	word, err := strconv.ParseUint(strings.TrimPrefix(strings.ToLower(cell), "0x"), 16, 53)
+	return float64(word), err == nil
+}
+
+// parseCell is parseValue in the radix of the column. It returns an error if the value depends on an unknown radix.
+func (c *Column) parseCell(cell, decimalMark string) (value float64, ok bool, err error) {
+	if c.radix == 16 {
+		value, ok = parseHexadecimal(cell)
+		return value, ok, nil
+	}
+	value, ok = parseValue(cell, decimalMark)
+	if c.radix == ambiguousRadix {
+		if word, isWord := parseHexadecimal(cell); isWord && (!ok || word != value) {
+			return 0, false, fmt.Errorf("%q may be a hexadecimal word; pass --radix %q or --radix %q", cell, c.Name+"=16", c.Name+"=10")
+		}
+	}
+	return value, ok, nil
+}
+
+// describeInvalidCell returns the error for a cell that parseCell does not accept.
+func (c *Column) describeInvalidCell(cell, decimalMark string) error {
+	switch {
+	case c.radix == 16:
+		return fmt.Errorf("%.64q is not a hexadecimal word", cell)
+	case digitsPattern.MatchString(cell):
+		return fmt.Errorf("%q is not a decimal number; if the column is hexadecimal, pass --radix %q", cell, c.Name+"=16")
+	default:
+		return fmt.Errorf("%.64q is not a number with the decimal mark %q", cell, decimalMark)
+	}
+}
