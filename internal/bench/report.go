@@ -99,6 +99,7 @@ type TakeoverReport struct {
 type ResourceSample struct {
 	AtMs float64 `json:"at_ms"`
 	monitor.Resources
+	ObjectBytes *int64 `json:"object_bytes"`
 }
 
 // TimelineBucket summarizes the write calls that were due in 100 ms.

@@ -7,6 +7,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -329,9 +330,13 @@ func (r *run) waitUntilStable(ctx context.Context) error {
 }
 
 func (r *run) sampleResources(ctx context.Context) {
-	r.report.Resources = append(r.report.Resources, ResourceSample{
-		AtMs: toMilliseconds(time.Since(r.start)), Resources: r.monitor.GetResources(ctx, r.local.Processes()),
-	})
+	sample := ResourceSample{AtMs: toMilliseconds(time.Since(r.start)), Resources: r.monitor.GetResources(ctx, r.local.Processes())}
+	if size, err := host.SumFileSizes(r.objectStore.Directory, ""); err == nil { // A fault can make the directory inaccessible.
+		sample.ObjectBytes = &size
+	}
+	r.report.Resources = append(r.report.Resources, sample)
+	encoded, _ := json.Marshal(sample)
+	slog.Info("resources " + string(encoded))
 }
 
 func (r *run) measureDisk(ctx context.Context) error {

@@ -169,3 +169,16 @@ func TestPreloadedFramesAreRequiredAndTheGapAfterThemIsEmpty(t *testing.T) {
 	assertCounts(t, expected.CompareRaw(series.Points{}), counts{lost: 20 + framesPerBatch})
 	assertCounts(t, expected.CompareRaw(generatePoints(stream, stream.Extent())), counts{wrong: liveIndex - 30})
 }
+
+func TestOnlyPointsBeforeTheExpiryCutoffMayBeMissing(t *testing.T) {
+	stream, frames := newStream(6, false), Frames{liveIndex, liveIndex + 6*framesPerBatch}
+	var expected Expected
+	expected.Load(stream, frames, queryStart)
+	expected.AllowExpiry(stream.Ledger.Clock.Time(liveIndex + 10))
+	for missingCount, expectedLostCount := range map[int64]int64{0: 0, 10: 0, 12: 2} {
+		actual := expected.CompareRaw(generatePoints(stream, Frames{frames.Start + missingCount, frames.End}))
+		if actual.LostPoints != expectedLostCount || actual.WrongAnswers != 0 {
+			t.Errorf("missing_count=%d: findings=%+v, expected %d lost points", missingCount, actual, expectedLostCount)
+		}
+	}
+}

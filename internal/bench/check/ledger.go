@@ -149,6 +149,13 @@ type Expected struct {
 	rules  []rule
 }
 
+// AllowExpiry accepts the absence of the points before cutoffNs. Call it after Load.
+func (e *Expected) AllowExpiry(cutoffNs int64) {
+	for index := 0; index < len(e.times) && e.times[index] < cutoffNs; index++ {
+		e.rules[index] &^= isRequired
+	}
+}
+
 // Load sets e for a query of the given frames of stream that started at
 // queryStart and has ended. It reuses the memory of e.
 func (e *Expected) Load(stream *Stream, frames Frames, queryStart time.Time) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -115,6 +116,7 @@ func (l *Load) checkQuery(ctx context.Context, stream *check.Stream, frames chec
 	expected := expectedPool.Get().(*check.Expected)
 	defer expectedPool.Put(expected)
 	expected.Load(stream, frames, startedAt)
+	expected.AllowExpiry(l.getExpiryCutoff())
 	var findings check.Findings
 	if width == 0 {
 		findings = expected.CompareRaw(points)
@@ -125,8 +127,16 @@ func (l *Load) checkQuery(ctx context.Context, stream *check.Stream, frames chec
 	return completedAt
 }
 
-// Verify reads every stream over all time, raw and in windows, and checks the
-// answers. It gives up after the first failed query.
+// getExpiryCutoff returns the timestamp before which the nodes may have deleted points by now.
+func (l *Load) getExpiryCutoff() int64 {
+	if retention := time.Duration(l.workload.Cluster.Retention); retention > 0 {
+		return time.Now().Add(-retention).UnixNano()
+	}
+	return series.MinTime
+}
+
+// Verify reads every stream over all time within the retention, raw and in
+// windows, and checks the answers. It gives up after the first failed query.
 func (l *Load) Verify(ctx context.Context) {
 	var failedBefore int64
 	l.updateResults(func(results *Results) { failedBefore = results.FailedQueries })
@@ -137,8 +147,11 @@ func (l *Load) Verify(ctx context.Context) {
 	var running errgroup.Group
 	running.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for _, stream := range l.streams {
-		extent := stream.Extent()
-		for start := extent.Start; start < extent.End && !hasFailed(); start += verifyChunkFrames {
+		extent, cutoff := stream.Extent(), l.getExpiryCutoff()
+		expiredCount := sort.Search(int(extent.End-extent.Start), func(offset int) bool {
+			return stream.Ledger.Clock.Time(extent.Start+int64(offset)) >= cutoff
+		})
+		for start := extent.Start + int64(expiredCount); start < extent.End && !hasFailed(); start += verifyChunkFrames {
 			running.Go(func() error {
 				frames := check.Frames{Start: start, End: min(start+verifyChunkFrames, extent.End)}
 				interval := stream.Interval(frames)

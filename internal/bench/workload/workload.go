@@ -38,6 +38,8 @@ type Cluster struct {
 	JournalGroupSize int `json:"journal_group_size"`
 	// ServerCores confines the servers to that many cores, and the load to the others.
 	ServerCores int `json:"server_cores"`
+	// Retention, if positive, is the nodes' --retention. Older points need not be readable.
+	Retention Duration `json:"retention"`
 	// JournalQuota applies to each replica.
 	JournalQuota    Size     `json:"journal_quota"`
 	NodeArgs        []string `json:"node_args"`
