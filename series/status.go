@@ -3,14 +3,16 @@ package series
 // ClusterStatus is the state of a cluster, as one node observes it.
 type ClusterStatus struct {
 	// Ready is true if every range has an owner and has finished its replay.
-	Ready      bool             `json:"ready"`
-	ClusterID  string           `json:"cluster_id"`
-	Revision   int64            `json:"revision"` // The config store revision that the status reflects.
-	ReportedBy string           `json:"reported_by"`
-	Ranges     RangeCounts      `json:"ranges"`
-	Nodes      []NodeStatus     `json:"nodes"`
-	Takeovers  []TakeoverStatus `json:"takeovers"`
-	Replicas   []ReplicaStatus  `json:"replicas"`
+	Ready      bool   `json:"ready"`
+	ClusterID  string `json:"cluster_id"`
+	Revision   int64  `json:"revision"` // The config store revision that the status reflects.
+	ReportedBy string `json:"reported_by"`
+	// Retention is the age in nanoseconds at which points are deleted, or 0 if they are kept.
+	Retention int64            `json:"retention"`
+	Ranges    RangeCounts      `json:"ranges"`
+	Nodes     []NodeStatus     `json:"nodes"`
+	Takeovers []TakeoverStatus `json:"takeovers"`
+	Replicas  []ReplicaStatus  `json:"replicas"`
 	// Pins lists the largest groups of closed journal segments that await a release.
 	Pins     []SegmentPin `json:"pins"`
 	Problems []Problem    `json:"problems"`

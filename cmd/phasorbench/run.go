@@ -35,17 +35,18 @@ type runCommand struct {
 	CPUProfile string        `placeholder:"FILE" help:"Write a CPU profile of the generator and its clients to this file."`
 	Scale      float64       `default:"1" help:"Multiply the numbers of nodes, ranges, streams, collectors and queries, and the journal sizes."`
 
-	Binary     string   `group:"New cluster" type:"existingfile" help:"The phasordb executable. The default is to build it, or else to use the one beside phasorbench or on PATH."`
-	DataDir    string   `group:"New cluster" type:"path" placeholder:"DIR" help:"Create the cluster's directory here. The default is the temporary directory."`
-	Keep       bool     `group:"New cluster" help:"Keep the cluster's data and logs. After a failure the logs are always kept."`
-	Secure     bool     `group:"New cluster" help:"Use TLS and tokens."`
-	Nodes      int      `group:"New cluster" help:"Replace the workload's node count, with 256 ranges for each."`
-	NodeArg    []string `group:"New cluster" sep:"none" placeholder:"ARG" help:"Append an argument to each node's command line. Repeatable."`
-	JournalArg []string `group:"New cluster" sep:"none" placeholder:"ARG" help:"Append an argument to each journal replica's command line. Repeatable."`
-	URL        string   `group:"Existing cluster" help:"Drive the cluster at these comma-separated URLs, and apply no faults."`
-	Etcd       []string `group:"Existing cluster" placeholder:"HOST:PORT" help:"Its etcd endpoints, to measure takeovers."`
-	Victim     []string `group:"Existing cluster" placeholder:"NODE" help:"The nodes that will fail. They become the workload's victims, in place of the busiest nodes."`
-	Shard      string   `group:"Existing cluster" default:"0/1" placeholder:"INDEX/COUNT" help:"Drive and check one of COUNT shares of the streams."`
+	Binary     string         `group:"New cluster" type:"existingfile" help:"The phasordb executable. The default is to build it, or else to use the one beside phasorbench or on PATH."`
+	DataDir    string         `group:"New cluster" type:"path" placeholder:"DIR" help:"Create the cluster's directory here. The default is the temporary directory."`
+	Keep       bool           `group:"New cluster" help:"Keep the cluster's data and logs. After a failure the logs are always kept."`
+	Secure     bool           `group:"New cluster" help:"Use TLS and tokens."`
+	Nodes      int            `group:"New cluster" help:"Replace the workload's node count, with 256 ranges for each."`
+	Retention  *time.Duration `group:"New cluster" help:"Replace the workload's retention. 0 keeps all points."`
+	NodeArg    []string       `group:"New cluster" sep:"none" placeholder:"ARG" help:"Append an argument to each node's command line. Repeatable."`
+	JournalArg []string       `group:"New cluster" sep:"none" placeholder:"ARG" help:"Append an argument to each journal replica's command line. Repeatable."`
+	URL        string         `group:"Existing cluster" help:"Drive the cluster at these comma-separated URLs, and apply no faults."`
+	Etcd       []string       `group:"Existing cluster" placeholder:"HOST:PORT" help:"Its etcd endpoints, to measure takeovers."`
+	Victim     []string       `group:"Existing cluster" placeholder:"NODE" help:"The nodes that will fail. They become the workload's victims, in place of the busiest nodes."`
+	Shard      string         `group:"Existing cluster" default:"0/1" placeholder:"INDEX/COUNT" help:"Drive and check one of COUNT shares of the streams."`
 
 	Credentials security.ClientFlags `embed:"" group:"Existing cluster"`
 }
@@ -113,6 +114,11 @@ func (c *runCommand) loadWorkload() (workload.Workload, error) {
 	}
 	if c.Nodes > 0 {
 		w.Cluster.Nodes, w.Cluster.Ranges = c.Nodes, 0
+	}
+	if c.Retention != nil {
+		w.Cluster.Retention = workload.Duration(*c.Retention)
+	} else if c.URL != "" {
+		w.Cluster.Retention = 0 // A run never changes the retention of an existing cluster.
 	}
 	w.Cluster.NodeArgs, w.Cluster.JournalArgs = append(w.Cluster.NodeArgs, c.NodeArg...), append(w.Cluster.JournalArgs, c.JournalArg...)
 	return w, nil

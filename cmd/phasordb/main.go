@@ -24,13 +24,14 @@ type commands struct {
 
 	Collect collectCommand `cmd:"" group:"Client commands" help:"Receive IEEE C37.118 data from PMUs and store it."`
 
-	Verify  verifyCommand  `cmd:"" group:"Operations" help:"Check the checksums and summaries of all stored data."`
-	Certs   certsCommand   `cmd:"" group:"Operations" help:"Create the certificates for TLS."`
-	Token   tokenCommand   `cmd:"" group:"Operations" help:"Create, list and revoke tokens."`
-	Drain   drainCommand   `cmd:"" group:"Operations" help:"Move all work off a node or a journal group."`
-	Backup  backupCommand  `cmd:"" group:"Operations" help:"Save the config store to a file."`
-	Restore restoreCommand `cmd:"" group:"Operations" help:"Rebuild a lost config store from the object store, the journals and a backup."`
-	Attest  attestCommand  `cmd:"" group:"Operations" help:"Declare that a restarted journal replica's disk is intact, to unblock a takeover."`
+	Verify    verifyCommand    `cmd:"" group:"Operations" help:"Check the checksums and summaries of all stored data."`
+	Retention retentionCommand `cmd:"" group:"Operations" help:"Print or set the age at which the cluster deletes points."`
+	Certs     certsCommand     `cmd:"" group:"Operations" help:"Create the certificates for TLS."`
+	Token     tokenCommand     `cmd:"" group:"Operations" help:"Create, list and revoke tokens."`
+	Drain     drainCommand     `cmd:"" group:"Operations" help:"Move all work off a node or a journal group."`
+	Backup    backupCommand    `cmd:"" group:"Operations" help:"Save the config store to a file."`
+	Restore   restoreCommand   `cmd:"" group:"Operations" help:"Rebuild a lost config store from the object store, the journals and a backup."`
+	Attest    attestCommand    `cmd:"" group:"Operations" help:"Declare that a restarted journal replica's disk is intact, to unblock a takeover."`
 }
 
 func main() {

@@ -18,7 +18,6 @@ type nodeCommand struct {
 	JournalGroup  string        `placeholder:"NAME" help:"The journal group to use. The default is the one with the fewest nodes."`
 	FlushInterval time.Duration `default:"5m" help:"The longest time for which a write stays only in the journal."`
 	BufferLimit   byteSize      `default:"512MiB" help:"The memory for unflushed writes. A flush starts at half of it, and writes are refused at the limit."`
-	Retention     time.Duration `placeholder:"DURATION" help:"Delete points that are older than this, such as 17520h. Use the same value on every node. The default is to keep all points."`
 	CacheSize     byteSize      `default:"64MiB" help:"The memory for cached tree nodes."`
 }
 
@@ -26,15 +25,12 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if c.FlushInterval <= 0 {
 		return fmt.Errorf("--flush-interval is %v, expected a positive duration", c.FlushInterval)
 	}
-	if c.Retention < 0 {
-		return fmt.Errorf("--retention is %v, expected a positive duration, or 0 to keep all points", c.Retention)
-	}
 	objects, err := backends.Open(ctx, c.ObjectStore)
 	if err != nil {
 		return err
 	}
 	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error {
 		return node.Run(ctx, env, node.Config{Name: cmp.Or(c.Name, env.Address), Objects: objects, JournalGroup: c.JournalGroup,
-			FlushInterval: c.FlushInterval, Retention: c.Retention, BufferLimitBytes: int64(c.BufferLimit), CacheBytes: int64(c.CacheSize)})
+			FlushInterval: c.FlushInterval, BufferLimitBytes: int64(c.BufferLimit), CacheBytes: int64(c.CacheSize)})
 	})
 }

@@ -60,6 +60,11 @@ func (e *environment) open(ctx context.Context, w workload.Workload, options Opt
 	if e.client, err = client.Connect(ctx, e.url, e.clientOptions); err != nil {
 		return err
 	}
+	if e.local != nil && w.Cluster.Retention > 0 {
+		if err := e.client.SetRetention(ctx, time.Duration(w.Cluster.Retention)); err != nil {
+			return err
+		}
+	}
 	if len(etcdEndpoints) > 0 {
 		e.monitor, err = monitor.Start(ctx, e.dialer, etcdEndpoints, replicaDirectories)
 	}
@@ -80,10 +85,6 @@ func (e *environment) startCluster(ctx context.Context, w workload.Workload, opt
 	if err := e.objectStore.Start(); err != nil {
 		return fmt.Errorf("create the object store: %w", err)
 	}
-	nodeArgs := w.Cluster.NodeArgs
-	if w.Cluster.Retention > 0 {
-		nodeArgs = append([]string{"--retention", time.Duration(w.Cluster.Retention).String()}, nodeArgs...)
-	}
 	journalArgs := w.Cluster.JournalArgs
 	if w.Cluster.JournalQuota > 0 {
 		journalArgs = slices.Concat([]string{"--quota", strconv.FormatInt(int64(w.Cluster.JournalQuota), 10)}, journalArgs)
@@ -93,7 +94,7 @@ func (e *environment) startCluster(ctx context.Context, w workload.Workload, opt
 		NodeCount: w.Cluster.Nodes, RangeCount: w.Cluster.Ranges,
 		JournalGroupCount: w.Cluster.JournalGroups, JournalGroupSize: w.Cluster.JournalGroupSize,
 		ExtraArgs: map[localcluster.Role][]string{
-			localcluster.RoleNode: nodeArgs, localcluster.RoleJournal: journalArgs, localcluster.RoleCoordinator: w.Cluster.CoordinatorArgs,
+			localcluster.RoleNode: w.Cluster.NodeArgs, localcluster.RoleJournal: journalArgs, localcluster.RoleCoordinator: w.Cluster.CoordinatorArgs,
 		},
 		SeparateUnixGroups: w.FiltersPackets(), Secure: options.Secure,
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
@@ -12,7 +13,7 @@ import (
 
 func newTestState(revision int64) *cluster.State {
 	state, replica := cluster.NewState(7, 2), cluster.ReplicaID{Group: "a"}
-	state.Revision, state.Generation = revision, 1
+	state.Revision, state.Generation, state.Settings.Retention = revision, 1, time.Hour
 	state.Journals[5] = &cluster.Journal{ID: 5, Node: "n", Group: "a"}
 	state.Replicas[replica] = &cluster.Replica{ID: replica, GroupSize: 1, DiskID: 3}
 	state.Ranges[1] = state.Ranges[1].Transfer(5, 0).Advance([]byte("root"), 4).Transfer(5, 9)
@@ -43,8 +44,8 @@ func TestSaveKeepsTheNewestAndFailsAfterAFence(t *testing.T) {
 }
 
 func TestVersion1IsReadAndEveryDamagedByteIsDetected(t *testing.T) {
-	fixture, _ := hex.DecodeString("011e0407636c75737465720f080111070000000000000018022001186a6f75726e616c2f30303030303030303030303030303035060a016e1a01610b" +
-		"7265706c6963612f612f300e0a016118012903000000000000000772616e67652f312408021105000000000000001a04726f6f7420012804320d090500000000000000100118096c04f691")
+	fixture, _ := hex.DecodeString("011e0507636c75737465720f0801110700000000000000180220010873657474696e6773070880c0e285e368186a6f75726e616c2f3030303030303030303030303030303506" +
+		"0a016e1a01610b7265706c6963612f612f300e0a016118012903000000000000000772616e67652f312408021105000000000000001a04726f6f7420012804320d09050000000000000010011809eccb3d97")
 	if actual, err := configstore.DecodeCheckpoint(fixture); err != nil || !reflect.DeepEqual(actual, newTestState(30)) {
 		t.Fatalf("DecodeCheckpoint returned %+v and %v, expected the state that encodes as %x", actual, err, configstore.EncodeCheckpoint(newTestState(30)))
 	}

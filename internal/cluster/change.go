@@ -13,13 +13,15 @@ var ErrFenced = errors.New("the node's journal is sealed")
 // creates a journal also requires that none was deleted after the state on which
 // it was decided, so that a delayed duplicate cannot reopen a deleted journal.
 type Step struct {
-	// Guards are compared and not written.
-	Guards []*Journal
+	// Guards and SettingsGuard are compared and not written.
+	Guards        []*Journal
+	SettingsGuard *Settings
 	// Exactly one of the following is set.
 	Range         *Range
 	Journal       *Journal
 	DeleteJournal *Journal
 	Replica       *Replica
+	Settings      *Settings
 }
 
 // A Decision computes the steps that remain to reach a goal, and none once it

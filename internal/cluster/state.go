@@ -67,6 +67,7 @@ type State struct {
 	ClusterID uint64
 	// Generation counts the restores. Revisions compare only within a generation.
 	Generation uint64
+	Settings   Settings
 	Ranges     []*Range
 	Journals   map[JournalID]*Journal
 	Replicas   map[ReplicaID]*Replica
@@ -84,7 +85,7 @@ func NewState(clusterID uint64, rangeCount int) *State {
 
 // Clone returns a copy whose records can be replaced.
 func (s *State) Clone() *State {
-	return &State{s.Revision, s.ClusterID, s.Generation, slices.Clone(s.Ranges), maps.Clone(s.Journals), maps.Clone(s.Replicas)}
+	return &State{s.Revision, s.ClusterID, s.Generation, s.Settings, slices.Clone(s.Ranges), maps.Clone(s.Journals), maps.Clone(s.Replicas)}
 }
 
 // IsOpen reports whether the journal is open. An absent journal is sealed.

@@ -15,7 +15,7 @@ const maxPinCount = 256
 
 func (o *observation) summarize() series.ClusterStatus {
 	status := series.ClusterStatus{
-		Ready: o.state.IsReady(), ClusterID: fmt.Sprintf("%016x", o.state.ClusterID), Revision: o.state.Revision,
+		Ready: o.state.IsReady(), ClusterID: fmt.Sprintf("%016x", o.state.ClusterID), Revision: o.state.Revision, Retention: int64(o.state.Settings.Retention),
 		Ranges: o.countRanges(), Nodes: o.listNodes(), Takeovers: o.listTakeovers(), Replicas: o.listReplicas(), Pins: o.listPins(),
 	}
 	status.Problems = o.diagnose(status)

@@ -23,6 +23,7 @@ func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		config := &pb.ClusterConfig{FormatVersion: formatVersion, Id: state.ClusterID, RangeCount: uint32(len(state.Ranges)), Generation: state.Generation}
 		ok := yield([]byte(clusterKey), []byte(marshal(config)))
+		ok = ok && yield([]byte(settingsKey), []byte(encodeSettings(&state.Settings)))
 		for id, journal := range state.Journals {
 			ok = ok && yield([]byte(journalKey(id)), []byte(encodeJournal(journal)))
 		}
@@ -41,7 +42,7 @@ func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 
 // EncodeCheckpoint encodes state without the revisions of its records.
 func EncodeCheckpoint(state *cluster.State) []byte {
-	entryCount := 1 + len(state.Journals) + len(state.Replicas)
+	entryCount := 2 + len(state.Journals) + len(state.Replicas)
 	for _, r := range state.Ranges {
 		entryCount += int(min(r.Epoch, 1))
 	}

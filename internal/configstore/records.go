@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -18,6 +19,7 @@ const (
 	// statePrefix contains the keys that make up a cluster.State.
 	statePrefix   = "/phasordb/state/"
 	clusterKey    = statePrefix + "cluster"
+	settingsKey   = statePrefix + "settings"
 	rangePrefix   = statePrefix + "range/"
 	journalPrefix = statePrefix + "journal/"
 	replicaPrefix = statePrefix + "replica/"
@@ -63,6 +65,10 @@ func encodeReplica(r *cluster.Replica) string {
 		Address: r.Address, DiskId: r.DiskID, Rebuilding: r.Rebuilding, Draining: r.Draining})
 }
 
+func encodeSettings(s *cluster.Settings) string {
+	return marshal(&pb.SettingsRecord{Retention: int64(s.Retention)})
+}
+
 // decodeState decodes a listing of statePrefix, in which clusterKey sorts first.
 func decodeState(entries []*mvccpb.KeyValue, revision int64) (*cluster.State, error) {
 	if len(entries) == 0 || string(entries[0].Key) != clusterKey {
@@ -99,6 +105,10 @@ func applyEntry(state *cluster.State, entry *mvccpb.KeyValue, isDeleted bool) (e
 		err = applyRange(state, suffix, entry)
 	} else if strings.HasPrefix(key, replicaPrefix) {
 		err = applyReplica(state, entry)
+	} else if key == settingsKey {
+		var record pb.SettingsRecord
+		err = record.UnmarshalVT(entry.Value)
+		state.Settings = cluster.Settings{Revision: entry.ModRevision, Retention: time.Duration(record.Retention)}
 	}
 	if err != nil {
 		return fmt.Errorf("apply key %s at revision %d: %w", key, entry.ModRevision, err)

@@ -11,8 +11,8 @@ import (
 
 const (
 	// A stock etcd allows 128 comparisons, 128 operations and 1.5 MiB in a transaction.
-	// One of each is reserved for journalDeletionKey, and a comparison for clusterKey.
-	maxTransactionComparisons = 126
+	// One of each is reserved for journalDeletionKey, and comparisons for clusterKey and settingsKey.
+	maxTransactionComparisons = 125
 	maxTransactionBytes       = 1 << 20
 	maxConcurrentTransactions = 8
 )
@@ -90,6 +90,9 @@ func batchSteps(steps []cluster.Step) []*transaction {
 		for _, guard := range step.Guards {
 			current.revisions[journalKey(guard.ID)] = guard.Revision
 		}
+		if step.SettingsGuard != nil {
+			current.revisions[settingsKey] = step.SettingsGuard.Revision
+		}
 		operation, revision := encodeStep(step)
 		current.revisions[string(operation.KeyBytes())] = revision
 		current.operations = append(current.operations, operation)
@@ -108,6 +111,8 @@ func encodeStep(step cluster.Step) (operation clientv3.Op, expectedRevision int6
 		return clientv3.OpPut(journalKey(step.Journal.ID), encodeJournal(step.Journal)), step.Journal.Revision
 	case step.DeleteJournal != nil:
 		return clientv3.OpDelete(journalKey(step.DeleteJournal.ID)), step.DeleteJournal.Revision
+	case step.Settings != nil:
+		return clientv3.OpPut(settingsKey, encodeSettings(step.Settings)), step.Settings.Revision
 	default:
 		return clientv3.OpPut(replicaKey(step.Replica.ID), encodeReplica(step.Replica)), step.Replica.Revision
 	}

@@ -1,9 +1,11 @@
 package configstore
 
 import (
+	"errors"
 	"net/url"
 	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/embed"
 
@@ -123,5 +125,15 @@ func TestStepsBeyondOneTransactionAreSplitAndMirroredAsStored(t *testing.T) {
 		if r.Owner != 2 || !slices.Equal(r.Pending, []cluster.Slice{{Journal: 1, Epoch: 1, End: 9}}) || r.Revision != s.Snapshot().Ranges[index].Revision {
 			t.Fatalf("range=%+v with the mirror %+v, expected the same range of owner 2", r, s.Snapshot().Ranges[index])
 		}
+	}
+}
+
+func TestExpiryIsRefusedAfterTheRetentionChanges(t *testing.T) {
+	s := startTestStore(t, 1)
+	s.update(cluster.SetRetention(time.Hour))
+	expiry := cluster.RequireSettings(s.Snapshot().Settings, s.makeFlush(1))
+	s.requireRefusedAfter(expiry, cluster.SetRetention(0))
+	if _, err := s.Update(t.Context(), expiry); !errors.Is(err, cluster.ErrSettingsChanged) {
+		t.Fatalf("Update returned %v, expected ErrSettingsChanged", err)
 	}
 }

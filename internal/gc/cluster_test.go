@@ -41,10 +41,10 @@ type testCluster struct {
 	ids             []series.StreamID
 }
 
-func startCluster(t *testing.T, nodeArgs ...string) *testCluster {
+func startCluster(t *testing.T) *testCluster {
 	c := &testCluster{t: t, objectDirectory: t.TempDir()}
 	c.Cluster = clustertest.Start(t, localcluster.Config{NodeCount: 3, RangeCount: 6, ObjectStoreURL: localcluster.FileURL(c.objectDirectory),
-		ExtraArgs: map[localcluster.Role][]string{localcluster.RoleNode: append(nodeArgs, "--flush-interval=150ms", "--cache-size=1")}})
+		ExtraArgs: map[localcluster.Role][]string{localcluster.RoleNode: {"--flush-interval=150ms", "--cache-size=1"}}})
 	var err error
 	c.client, err = client.Connect(t.Context(), c.URL(), client.Options{})
 	c.check(err)
@@ -61,6 +61,18 @@ func (c *testCluster) check(err error) {
 	c.t.Helper()
 	if err != nil {
 		c.t.Fatal(err)
+	}
+}
+
+func (c *testCluster) runCommand(name string, arguments ...string) (string, error) {
+	output, err := exec.CommandContext(c.t.Context(), clustertest.Binary(c.t), append([]string{name, "--url", c.URL()}, arguments...)...).CombinedOutput()
+	return string(output), err
+}
+
+func (c *testCluster) requireOutput(expected, name string, arguments ...string) {
+	c.t.Helper()
+	if actual, err := c.runCommand(name, arguments...); err != nil || !strings.Contains(actual, expected) {
+		c.t.Fatalf("%s %v printed %q and returned %v, expected %q", name, arguments, actual, err, expected)
 	}
 }
 
@@ -182,33 +194,42 @@ func TestSpaceIsFreedAndQueriesAreRightWhileNodesCrashAndPause(t *testing.T) {
 }
 
 func TestRetentionFreesTheSpaceOfIdleStreamsWithPointsDated2099(t *testing.T) {
-	c := startCluster(t, "--retention=1h")
+	c := startCluster(t)
 	expired := makeRun(time.Now().Add(-2*time.Hour).UnixNano(), 20*runPoints)
 	recent, future := makeRun(time.Now().Add(-50*time.Minute).UnixNano(), 5), makeRun(time.Date(2099, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(), 1)
 	all := series.Points{Times: slices.Concat(expired.Times, recent.Times, future.Times), Values: slices.Concat(expired.Values, recent.Values, future.Values)}
 	c.check(c.writeRun(t.Context(), c.streams, all))
+	for _, refused := range [][]string{{"1h"}, {"30", "--yes"}, {"soon", "--yes"}} {
+		if output, err := c.runCommand("retention", refused...); err == nil {
+			t.Fatalf("retention %v printed %q, expected a failure", refused, output)
+		}
+	}
+	c.waitUntilCompact(uint64(streamCount * len(all.Times)))
+	c.requireOutput("Retention is off", "retention")
+
+	c.requireOutput("Retention is 1h0m0s", "retention", "1h", "--yes")
+	c.check(c.Kill(localcluster.NodeName(1)))
 	c.waitUntilCompact(streamCount * 6)
 	c.check(c.checkPoints(t.Context(), c.ids, series.AllTime, all.Slice(len(expired.Times), len(all.Times))))
+	c.requireOutput("Retention is 1h0m0s", "retention")
+
+	c.requireOutput("Retention is off", "retention", "off")
+	c.check(c.writeRun(t.Context(), c.streams, expired))
+	c.waitUntilCompact(uint64(streamCount * len(all.Times)))
 }
 
 func TestVerifyCommandNamesTheStreamOfACorruptLeaf(t *testing.T) {
 	c := startCluster(t)
 	c.check(c.writeRun(t.Context(), c.streams[:1], makeRun(0, 4*runPoints)))
 	c.waitUntilCompact(4 * runPoints)
-	runVerify := func() (string, error) {
-		output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), "verify", "--url", c.URL()).CombinedOutput()
-		return string(output), err
-	}
-	if output, err := runVerify(); err != nil || !strings.Contains(output, "1 streams and 8000 flushed points") {
-		t.Fatalf("verify printed %q and returned %v, expected the counts", output, err)
-	}
+	c.requireOutput("1 streams and 8000 flushed points", "verify")
 	paths, err := filepath.Glob(filepath.Join(c.objectDirectory, "*", "*-0"))
 	c.check(err)
 	data, err := os.ReadFile(paths[0])
 	c.check(err)
 	data[len(data)/2] ^= 1
 	c.check(os.WriteFile(paths[0], data, 0o600))
-	if output, err := runVerify(); err == nil || !strings.Contains(output, `damaged: stream "stream0"`) {
+	if output, err := c.runCommand("verify"); err == nil || !strings.Contains(output, `damaged: stream "stream0"`) {
 		t.Fatalf("verify printed %q and returned %v, expected the damaged stream and a failure", output, err)
 	}
 	if _, err := c.client.Raw(t.Context(), c.ids[0], series.AllTime); !series.HasCode(err, series.CodeDataLoss) {

@@ -603,12 +603,13 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [ready, cluster_id, revision, reported_by, ranges, nodes, takeovers, replicas, pins, problems]
+      required: [ready, cluster_id, revision, reported_by, retention, ranges, nodes, takeovers, replicas, pins, problems]
       properties:
         ready: {type: boolean}
         cluster_id: {type: string}
         revision: {type: integer, format: int64}
         reported_by: {type: string}
+        retention: {type: integer, format: int64, description: 'The age in nanoseconds at which points are deleted, or 0 if they are kept.'}
         ranges: {$ref: '#/components/schemas/RangeCounts'}
         nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
         takeovers: {type: array, items: {$ref: '#/components/schemas/Takeover'}}

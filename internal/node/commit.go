@@ -19,7 +19,7 @@ import (
 // The ranges in damage are not committed. They do not count against the node's
 // health, because any other owner would fail on them too.
 func (inc *incarnation) commitUpdates(updates []writebuffer.Update) (damage tree.DamageError, err error) {
-	damage, err = inc.flushTrees(updates, tree.Maintenance{})
+	damage, err = inc.flushTrees(updates, maintenance{})
 	if inc.flushHealth.record(err); err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func (inc *incarnation) recordDamage(updates []writebuffer.Update, damage tree.D
 
 // flushTrees is commitUpdates with maintenance. Unless the incarnation has
 // ended, no transaction of it can commit after it returns.
-func (inc *incarnation) flushTrees(updates []writebuffer.Update, work tree.Maintenance) (tree.DamageError, error) {
+func (inc *incarnation) flushTrees(updates []writebuffer.Update, work maintenance) (tree.DamageError, error) {
 	objectPrefix, settle := inc.pins.BeginFlush(inc.journal.ID)
 	defer settle()
 	hold := inc.pins.NewHold(inc.journal.ID)
@@ -59,7 +59,7 @@ func (inc *incarnation) flushTrees(updates []writebuffer.Update, work tree.Maint
 	for position, update := range updates {
 		hold.PinRange(update.Base.Index)
 		inputs[position] = tree.RangeUpdate{RangeState: tree.RangeState{Root: update.Base.Root, Deltas: update.Deltas},
-			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Maintenance: work}
+			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Maintenance: work.Maintenance}
 	}
 	roots, err := inc.trees.Flush(inc.ctx, objectPrefix, inputs)
 	damage, isDamaged := errors.AsType[tree.DamageError](err)
@@ -72,11 +72,15 @@ func (inc *incarnation) flushTrees(updates []writebuffer.Update, work tree.Maint
 	}
 	var flushes []cluster.Flush
 	for position, update := range updates {
-		if damage[update.Base.Index] == nil && (work == (tree.Maintenance{}) || !bytes.Equal(roots[position], update.Base.Root)) {
+		if damage[update.Base.Index] == nil && (work == (maintenance{}) || !bytes.Equal(roots[position], update.Base.Root)) {
 			flushes = append(flushes, cluster.Flush{Base: update.Base, Root: roots[position], Sequence: update.Sequence})
 		}
 	}
-	_, err = inc.Config.Update(inc.ctx, cluster.CommitFlushes(inc.journal.ID, flushes))
+	decide := cluster.CommitFlushes(inc.journal.ID, flushes)
+	if work.ExpireBefore != nil {
+		decide = cluster.RequireSettings(work.settings, decide)
+	}
+	_, err = inc.Config.Update(inc.ctx, decide)
 	return damage, err
 }
 

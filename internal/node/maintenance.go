@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/checkpoint"
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/gc"
+	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 )
@@ -14,11 +16,16 @@ import (
 const (
 	minMaintenanceInterval = 100 * time.Millisecond
 	maxCollectionInterval  = 10 * time.Second
-	// Points expire in steps of 1/expirySteps of the retention, and at most
-	// maxExpiryStep, because each step rewrites the left edge of every tree.
-	expirySteps   = 64
-	maxExpiryStep = 24 * time.Hour
+	// minExpiriesPerRetention bounds the expired points of a retention that is near the flush interval.
+	minExpiriesPerRetention = 4
 )
+
+// maintenance is work on trees apart from writes. The zero value is none.
+type maintenance struct {
+	tree.Maintenance
+	// settings are those from which ExpireBefore was computed.
+	settings cluster.Settings
+}
 
 // runGarbageCollector runs the cluster's garbage collector whenever this node is elected to.
 func (n *node) runGarbageCollector(ctx context.Context) {
@@ -32,32 +39,53 @@ func (n *node) runGarbageCollector(ctx context.Context) {
 	})
 }
 
-// runMaintenance applies the retention and the collector's relocations to the
-// node's ranges, idle ones included, until ctx ends.
-func (n *node) runMaintenance(ctx context.Context) {
-	var expiryTicks <-chan time.Time
-	expiryStep := min(n.config.Retention/expirySteps, maxExpiryStep)
-	if n.config.Retention > 0 {
-		expiryTicks = time.Tick(max(min(expiryStep, n.config.FlushInterval), minMaintenanceInterval))
-	}
-	startTime := time.Now()
+// runRelocations applies the collector's relocations to the node's ranges until ctx ends.
+func (n *node) runRelocations(ctx context.Context) {
 	for {
-		var work tree.Maintenance
-		var err error
 		select {
 		case <-ctx.Done():
 			return
 		case names := <-n.relocations:
-			work.Relocation, err = n.trees.PlanRelocation(ctx, names)
-		case <-expiryTicks:
-			// The monotonic clock keeps a forward step of the wall clock from deleting points.
-			now := time.Unix(0, min(time.Now().UnixNano(), startTime.Add(time.Since(startTime)).UnixNano()))
-			work.ExpireBefore = new(now.Add(-n.config.Retention).Truncate(expiryStep).UnixNano())
+			n.runMaintenance(ctx, func(inc *incarnation) error {
+				relocation, err := n.trees.PlanRelocation(ctx, names)
+				if err != nil {
+					return err
+				}
+				return inc.flusher.maintainTrees(maintenance{Maintenance: tree.Maintenance{Relocation: relocation}})
+			})
 		}
-		if inc, incarnationErr := n.getIncarnation(); err == nil && incarnationErr == nil {
-			err = inc.flusher.maintainTrees(work)
+	}
+}
+
+// runRetention deletes the expired points of the node's ranges, idle ones
+// included, periodically and after each change of the settings, until ctx ends.
+func (n *node) runRetention(ctx context.Context) {
+	startTime := time.Now()
+	for ctx.Err() == nil {
+		settings, interval := n.Config.Snapshot().Settings, n.config.FlushInterval
+		if settings.Retention > 0 {
+			interval = min(interval, settings.Retention/minExpiriesPerRetention)
+			n.runMaintenance(ctx, func(inc *incarnation) error {
+				clocks, err := group.ReadClocks(ctx, n.Dialer, n.Config.Snapshot().ListMembers(inc.journal.Group))
+				if err != nil {
+					return err
+				}
+				// The monotonic clock keeps a forward step of all wall clocks from deleting points.
+				clocks = append(clocks, time.Now().UnixNano(), startTime.Add(time.Since(startTime)).UnixNano())
+				cutoff := cluster.ComputeExpiryCutoff(settings.Retention, clocks)
+				return inc.flusher.maintainTrees(maintenance{tree.Maintenance{ExpireBefore: &cutoff}, settings})
+			})
 		}
-		if err != nil && ctx.Err() == nil {
+		waitContext, cancel := context.WithTimeout(ctx, max(interval, minMaintenanceInterval))
+		_, _ = n.Config.WaitUntil(waitContext, func(state *cluster.State) bool { return state.Settings != settings })
+		cancel()
+	}
+}
+
+// runMaintenance calls maintain if the node has an open journal, and logs its failure.
+func (n *node) runMaintenance(ctx context.Context, maintain func(*incarnation) error) {
+	if inc, err := n.getIncarnation(); err == nil {
+		if err := maintain(inc); err != nil && ctx.Err() == nil {
 			slog.Warn("tree maintenance failed and will be retried", "error", err)
 		}
 	}
@@ -65,7 +93,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 
 // maintainTrees commits new roots at unchanged positions. A failure does not
 // count against the node's health: damage in old data must not get it sealed.
-func (f *flusher) maintainTrees(work tree.Maintenance) error {
+func (f *flusher) maintainTrees(work maintenance) error {
 	f.flushMutex.Lock()
 	defer f.flushMutex.Unlock()
 	var updates []writebuffer.Update

@@ -37,8 +37,6 @@ type Config struct {
 	// JournalGroup is empty to choose the least used group.
 	JournalGroup  string
 	FlushInterval time.Duration
-	// Retention is the age at which points are deleted, or 0 to keep them.
-	Retention time.Duration
 	// A flush starts at half of BufferLimitBytes, and writes are refused at the limit.
 	BufferLimitBytes int64
 	CacheBytes       int64
@@ -86,7 +84,8 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	env.ExportMetrics(n.collectMetrics)
 	env.SetReady()
 	go n.runGarbageCollector(ctx)
-	go n.runMaintenance(ctx)
+	go n.runRelocations(ctx)
+	go n.runRetention(ctx)
 
 	for ctx.Err() == nil {
 		if err := n.runIncarnation(ctx); err != nil {

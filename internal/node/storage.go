@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"log/slog"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -85,4 +87,24 @@ func (s storageService) MeasureStore(ctx context.Context, _ *pb.MeasureStoreRequ
 		response.SizeBytes += uint64(info.Size)
 	}
 	return response, nil
+}
+
+func (s storageService) SetRetention(ctx context.Context, request *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error) {
+	retention := time.Duration(request.Retention)
+	if retention != 0 && retention < cluster.MinRetention {
+		return nil, series.Errorf(series.CodeInvalid, "retention is %v, expected at least %v", retention, cluster.MinRetention)
+	}
+	// A stale mirror could show the requested value after another change replaced it.
+	current, err := s.Config.ReadState(ctx)
+	if err == nil {
+		_, err = s.Config.WaitUntil(ctx, func(state *cluster.State) bool { return state.Settings.Revision >= current.Settings.Revision })
+	}
+	if err == nil {
+		_, err = s.Config.Update(ctx, cluster.SetRetention(retention))
+	}
+	if err != nil {
+		return nil, series.Errorf(series.CodeUnavailable, "set the retention to %v: %v", retention, err)
+	}
+	slog.Info("set the retention", "retention", retention, "previous", current.Settings.Retention)
+	return &pb.SetRetentionResponse{}, nil
 }

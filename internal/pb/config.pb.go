@@ -148,6 +148,51 @@ func (x *ClusterConfig) GetRestoreId() uint64 {
 	return 0
 }
 
+// Key "settings". An absent key has the zero values.
+type SettingsRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Retention     int64                  `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"` // In nanoseconds, or 0 to keep all points.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingsRecord) Reset() {
+	*x = SettingsRecord{}
+	mi := &file_phasordb_v1_config_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingsRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingsRecord) ProtoMessage() {}
+
+func (x *SettingsRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_config_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingsRecord.ProtoReflect.Descriptor instead.
+func (*SettingsRecord) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SettingsRecord) GetRetention() int64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
+}
+
 // Key "range/INDEX". An absent key is a range that never had an owner.
 type RangeRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -163,7 +208,7 @@ type RangeRecord struct {
 
 func (x *RangeRecord) Reset() {
 	*x = RangeRecord{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[1]
+	mi := &file_phasordb_v1_config_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +220,7 @@ func (x *RangeRecord) String() string {
 func (*RangeRecord) ProtoMessage() {}
 
 func (x *RangeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[1]
+	mi := &file_phasordb_v1_config_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +233,7 @@ func (x *RangeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRecord.ProtoReflect.Descriptor instead.
 func (*RangeRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{1}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RangeRecord) GetEpoch() uint64 {
@@ -245,7 +290,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[2]
+	mi := &file_phasordb_v1_config_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +302,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[2]
+	mi := &file_phasordb_v1_config_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +315,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{2}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Slice) GetJournal() uint64 {
@@ -309,7 +354,7 @@ type JournalRecord struct {
 
 func (x *JournalRecord) Reset() {
 	*x = JournalRecord{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[3]
+	mi := &file_phasordb_v1_config_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +366,7 @@ func (x *JournalRecord) String() string {
 func (*JournalRecord) ProtoMessage() {}
 
 func (x *JournalRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[3]
+	mi := &file_phasordb_v1_config_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +379,7 @@ func (x *JournalRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalRecord.ProtoReflect.Descriptor instead.
 func (*JournalRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{3}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JournalRecord) GetNode() string {
@@ -397,7 +442,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[4]
+	mi := &file_phasordb_v1_config_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +454,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[4]
+	mi := &file_phasordb_v1_config_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +467,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{4}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaRecord) GetGroup() string {
@@ -488,7 +533,9 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x05 \x01(\x06R\trestoreId\"\xcb\x01\n" +
+	"restore_id\x18\x05 \x01(\x06R\trestoreId\".\n" +
+	"\x0eSettingsRecord\x12\x1c\n" +
+	"\tretention\x18\x01 \x01(\x03R\tretention\"\xcb\x01\n" +
 	"\vRangeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
@@ -536,17 +583,18 @@ func file_phasordb_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_phasordb_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_phasordb_v1_config_proto_goTypes = []any{
-	(JournalState)(0),     // 0: phasordb.v1.JournalState
-	(*ClusterConfig)(nil), // 1: phasordb.v1.ClusterConfig
-	(*RangeRecord)(nil),   // 2: phasordb.v1.RangeRecord
-	(*Slice)(nil),         // 3: phasordb.v1.Slice
-	(*JournalRecord)(nil), // 4: phasordb.v1.JournalRecord
-	(*ReplicaRecord)(nil), // 5: phasordb.v1.ReplicaRecord
+	(JournalState)(0),      // 0: phasordb.v1.JournalState
+	(*ClusterConfig)(nil),  // 1: phasordb.v1.ClusterConfig
+	(*SettingsRecord)(nil), // 2: phasordb.v1.SettingsRecord
+	(*RangeRecord)(nil),    // 3: phasordb.v1.RangeRecord
+	(*Slice)(nil),          // 4: phasordb.v1.Slice
+	(*JournalRecord)(nil),  // 5: phasordb.v1.JournalRecord
+	(*ReplicaRecord)(nil),  // 6: phasordb.v1.ReplicaRecord
 }
 var file_phasordb_v1_config_proto_depIdxs = []int32{
-	3, // 0: phasordb.v1.RangeRecord.pending:type_name -> phasordb.v1.Slice
+	4, // 0: phasordb.v1.RangeRecord.pending:type_name -> phasordb.v1.Slice
 	0, // 1: phasordb.v1.JournalRecord.state:type_name -> phasordb.v1.JournalState
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
@@ -566,7 +614,7 @@ func file_phasordb_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_config_proto_rawDesc), len(file_phasordb_v1_config_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1086,6 +1086,7 @@ type ReplicaStatus struct {
 	Usage         *JournalUsage           `protobuf:"bytes,1,opt,name=usage,proto3" json:"usage,omitempty"`
 	LogBytes      int64                   `protobuf:"varint,2,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"` // The size of the shared log's files, spare files included.
 	Journals      []*ReplicaJournalStatus `protobuf:"bytes,3,rep,name=journals,proto3" json:"journals,omitempty"`
+	Time          int64                   `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"` // The replica's wall clock, in Unix nanoseconds.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1139,6 +1140,13 @@ func (x *ReplicaStatus) GetJournals() []*ReplicaJournalStatus {
 		return x.Journals
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 type ReplicaJournalStatus struct {
@@ -1456,11 +1464,12 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\rAttestRequest\"5\n" +
 	"\x0eAttestResponse\x12#\n" +
 	"\rjournal_count\x18\x01 \x01(\rR\fjournalCount\"\x19\n" +
-	"\x17GetReplicaStatusRequest\"\x9c\x01\n" +
+	"\x17GetReplicaStatusRequest\"\xb0\x01\n" +
 	"\rReplicaStatus\x12/\n" +
 	"\x05usage\x18\x01 \x01(\v2\x19.phasordb.v1.JournalUsageR\x05usage\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x03R\blogBytes\x12=\n" +
-	"\bjournals\x18\x03 \x03(\v2!.phasordb.v1.ReplicaJournalStatusR\bjournals\"\xfe\x01\n" +
+	"\bjournals\x18\x03 \x03(\v2!.phasordb.v1.ReplicaJournalStatusR\bjournals\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\"\xfe\x01\n" +
 	"\x14ReplicaJournalStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12#\n" +

@@ -490,6 +490,86 @@ func (x *MeasureStoreResponse) GetSizeBytes() uint64 {
 	return 0
 }
 
+type SetRetentionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Retention     int64                  `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"` // In nanoseconds, or 0 to keep all points.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRetentionRequest) Reset() {
+	*x = SetRetentionRequest{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRetentionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRetentionRequest) ProtoMessage() {}
+
+func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
+func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SetRetentionRequest) GetRetention() int64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
+}
+
+type SetRetentionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRetentionResponse) Reset() {
+	*x = SetRetentionResponse{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRetentionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRetentionResponse) ProtoMessage() {}
+
+func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
+func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{10}
+}
+
 var File_phasordb_v1_storage_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_storage_proto_rawDesc = "" +
@@ -524,12 +604,16 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\x14MeasureStoreResponse\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes2\xc6\x02\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"3\n" +
+	"\x13SetRetentionRequest\x12\x1c\n" +
+	"\tretention\x18\x01 \x01(\x03R\tretention\"\x16\n" +
+	"\x14SetRetentionResponse2\x9b\x03\n" +
 	"\x0eStorageService\x12D\n" +
 	"\aGetPins\x12\x1b.phasordb.v1.GetPinsRequest\x1a\x1c.phasordb.v1.GetPinsResponse\x12G\n" +
 	"\bRelocate\x12\x1c.phasordb.v1.RelocateRequest\x1a\x1d.phasordb.v1.RelocateResponse\x12P\n" +
 	"\vVerifyRange\x12\x1f.phasordb.v1.VerifyRangeRequest\x1a .phasordb.v1.VerifyRangeResponse\x12S\n" +
-	"\fMeasureStore\x12 .phasordb.v1.MeasureStoreRequest\x1a!.phasordb.v1.MeasureStoreResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
+	"\fMeasureStore\x12 .phasordb.v1.MeasureStoreRequest\x1a!.phasordb.v1.MeasureStoreResponse\x12S\n" +
+	"\fSetRetention\x12 .phasordb.v1.SetRetentionRequest\x1a!.phasordb.v1.SetRetentionResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
 var (
 	file_phasordb_v1_storage_proto_rawDescOnce sync.Once
@@ -543,7 +627,7 @@ func file_phasordb_v1_storage_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_storage_proto_rawDescData
 }
 
-var file_phasordb_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_phasordb_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_phasordb_v1_storage_proto_goTypes = []any{
 	(*GetPinsRequest)(nil),       // 0: phasordb.v1.GetPinsRequest
 	(*GetPinsResponse)(nil),      // 1: phasordb.v1.GetPinsResponse
@@ -554,23 +638,27 @@ var file_phasordb_v1_storage_proto_goTypes = []any{
 	(*Damage)(nil),               // 6: phasordb.v1.Damage
 	(*MeasureStoreRequest)(nil),  // 7: phasordb.v1.MeasureStoreRequest
 	(*MeasureStoreResponse)(nil), // 8: phasordb.v1.MeasureStoreResponse
-	(*Stream)(nil),               // 9: phasordb.v1.Stream
-	(*Interval)(nil),             // 10: phasordb.v1.Interval
+	(*SetRetentionRequest)(nil),  // 9: phasordb.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil), // 10: phasordb.v1.SetRetentionResponse
+	(*Stream)(nil),               // 11: phasordb.v1.Stream
+	(*Interval)(nil),             // 12: phasordb.v1.Interval
 }
 var file_phasordb_v1_storage_proto_depIdxs = []int32{
 	6,  // 0: phasordb.v1.VerifyRangeResponse.damages:type_name -> phasordb.v1.Damage
-	9,  // 1: phasordb.v1.Damage.stream:type_name -> phasordb.v1.Stream
-	10, // 2: phasordb.v1.Damage.interval:type_name -> phasordb.v1.Interval
+	11, // 1: phasordb.v1.Damage.stream:type_name -> phasordb.v1.Stream
+	12, // 2: phasordb.v1.Damage.interval:type_name -> phasordb.v1.Interval
 	0,  // 3: phasordb.v1.StorageService.GetPins:input_type -> phasordb.v1.GetPinsRequest
 	2,  // 4: phasordb.v1.StorageService.Relocate:input_type -> phasordb.v1.RelocateRequest
 	4,  // 5: phasordb.v1.StorageService.VerifyRange:input_type -> phasordb.v1.VerifyRangeRequest
 	7,  // 6: phasordb.v1.StorageService.MeasureStore:input_type -> phasordb.v1.MeasureStoreRequest
-	1,  // 7: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
-	3,  // 8: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
-	5,  // 9: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
-	8,  // 10: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
+	9,  // 7: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
+	1,  // 8: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
+	3,  // 9: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
+	5,  // 10: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
+	8,  // 11: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
+	10, // 12: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
+	8,  // [8:13] is the sub-list for method output_type
+	3,  // [3:8] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -588,7 +676,7 @@ func file_phasordb_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_storage_proto_rawDesc), len(file_phasordb_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

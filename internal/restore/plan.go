@@ -45,7 +45,7 @@ type planner struct {
 // placeholder, so the controller assigns it as in any takeover.
 func planState(base *cluster.State, disks map[cluster.ReplicaID]*disk, generation uint64, placeholder cluster.JournalID) (_ *cluster.State, risks []string) {
 	p := &planner{base: base, disks: disks, journals: map[cluster.JournalID]*journalData{}, next: cluster.NewState(base.ClusterID, len(base.Ranges))}
-	p.next.Generation, p.next.Replicas = generation, base.Replicas
+	p.next.Generation, p.next.Settings, p.next.Replicas = generation, base.Settings, base.Replicas
 	p.next.Journals[placeholder] = &cluster.Journal{ID: placeholder, Node: "(restore)", State: cluster.Sealed}
 	p.mergeDisks()
 	p.checkGroups()

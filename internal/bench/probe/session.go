@@ -12,9 +12,9 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// The timestamps of a session's stream.
+// The timestamps of a session's stream. They are in the year 2096, so that no retention deletes them.
 const (
-	currentRouteTime int64 = iota + 1
+	currentRouteTime int64 = 4e18 + iota
 	openConnectionTime
 	newConnectionTime
 	successorTime

@@ -38,7 +38,7 @@ type Cluster struct {
 	JournalGroupSize int `json:"journal_group_size"`
 	// ServerCores confines the servers to that many cores, and the load to the others.
 	ServerCores int `json:"server_cores"`
-	// Retention, if positive, is the nodes' --retention. Older points need not be readable.
+	// Retention, if positive, is the age at which the cluster deletes points. Older points need not be readable.
 	Retention Duration `json:"retention"`
 	// JournalQuota applies to each replica.
 	JournalQuota    Size     `json:"journal_quota"`

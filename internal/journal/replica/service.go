@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -56,5 +57,7 @@ func (s service) Attest(context.Context, *pb.AttestRequest) (*pb.AttestResponse,
 }
 
 func (s service) GetReplicaStatus(context.Context, *pb.GetReplicaStatusRequest) (*pb.ReplicaStatus, error) {
-	return s.store.GetStatus(), nil
+	status := s.store.GetStatus()
+	status.Time = time.Now().UnixNano()
+	return status, nil
 }

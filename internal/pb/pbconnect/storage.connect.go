@@ -43,6 +43,9 @@ const (
 	// StorageServiceMeasureStoreProcedure is the fully-qualified name of the StorageService's
 	// MeasureStore RPC.
 	StorageServiceMeasureStoreProcedure = "/phasordb.v1.StorageService/MeasureStore"
+	// StorageServiceSetRetentionProcedure is the fully-qualified name of the StorageService's
+	// SetRetention RPC.
+	StorageServiceSetRetentionProcedure = "/phasordb.v1.StorageService/SetRetention"
 )
 
 // StorageServiceClient is a client for the phasordb.v1.StorageService service.
@@ -55,6 +58,8 @@ type StorageServiceClient interface {
 	VerifyRange(context.Context, *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error)
 	// MeasureStore lists the whole object store.
 	MeasureStore(context.Context, *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error)
+	// SetRetention changes the retention of the whole cluster.
+	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
 }
 
 // NewStorageServiceClient constructs a client for the phasordb.v1.StorageService service. By
@@ -92,6 +97,12 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("MeasureStore")),
 			connect.WithClientOptions(opts...),
 		),
+		setRetention: connect.NewClient[pb.SetRetentionRequest, pb.SetRetentionResponse](
+			httpClient,
+			baseURL+StorageServiceSetRetentionProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("SetRetention")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -101,6 +112,7 @@ type storageServiceClient struct {
 	relocate     *connect.Client[pb.RelocateRequest, pb.RelocateResponse]
 	verifyRange  *connect.Client[pb.VerifyRangeRequest, pb.VerifyRangeResponse]
 	measureStore *connect.Client[pb.MeasureStoreRequest, pb.MeasureStoreResponse]
+	setRetention *connect.Client[pb.SetRetentionRequest, pb.SetRetentionResponse]
 }
 
 // GetPins calls phasordb.v1.StorageService.GetPins.
@@ -139,6 +151,15 @@ func (c *storageServiceClient) MeasureStore(ctx context.Context, req *pb.Measure
 	return nil, err
 }
 
+// SetRetention calls phasordb.v1.StorageService.SetRetention.
+func (c *storageServiceClient) SetRetention(ctx context.Context, req *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error) {
+	response, err := c.setRetention.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StorageServiceHandler is an implementation of the phasordb.v1.StorageService service.
 type StorageServiceHandler interface {
 	// GetPins tells the garbage collector what the node may still read or commit.
@@ -149,6 +170,8 @@ type StorageServiceHandler interface {
 	VerifyRange(context.Context, *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error)
 	// MeasureStore lists the whole object store.
 	MeasureStore(context.Context, *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error)
+	// SetRetention changes the retention of the whole cluster.
+	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
 }
 
 // NewStorageServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -182,6 +205,12 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("MeasureStore")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceSetRetentionHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceSetRetentionProcedure,
+		svc.SetRetention,
+		connect.WithSchema(storageServiceMethods.ByName("SetRetention")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/phasordb.v1.StorageService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StorageServiceGetPinsProcedure:
@@ -192,6 +221,8 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceVerifyRangeHandler.ServeHTTP(w, r)
 		case StorageServiceMeasureStoreProcedure:
 			storageServiceMeasureStoreHandler.ServeHTTP(w, r)
+		case StorageServiceSetRetentionProcedure:
+			storageServiceSetRetentionHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -215,4 +246,8 @@ func (UnimplementedStorageServiceHandler) VerifyRange(context.Context, *pb.Verif
 
 func (UnimplementedStorageServiceHandler) MeasureStore(context.Context, *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.MeasureStore is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.SetRetention is not implemented"))
 }

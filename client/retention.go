@@ -1,0 +1,22 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+)
+
+const setRetentionTimeout = 30 * time.Second
+
+// SetRetention makes the cluster permanently delete the points of all streams
+// that are older than retention, which is at least one minute. A retention of 0
+// keeps all points. Once it returns nil, the previous value deletes nothing more.
+// Status reports the present value.
+func (c *Client) SetRetention(ctx context.Context, retention time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, setRetentionTimeout)
+	defer cancel()
+	_, err := callAnyNode(ctx, c, 0, pbconnect.StorageServiceClient.SetRetention, &pb.SetRetentionRequest{Retention: int64(retention)})
+	return err
+}
