@@ -22,8 +22,10 @@ They were applied together, and measured in one run.
 - The client's 5 s timeout of a silent connection doubles, up to 20 s.
 - The client encodes at most one request ahead of its socket.
 
-The run then acknowledged up to 58 M points/s in each 5 s, with almost none in two of them, and caught up after 80 s. No test
-covers this case yet.
+The run then acknowledged up to 58 M points/s in each 5 s, with almost none in two of them, and caught up after 80 s.
+
+`TestWritesAreAcknowledgedWhileCommitsAreSlow` delays a replica's acknowledgements in a proxy. With a refusal that waits 1 s,
+a write of 20 MiB is not acknowledged in 30 s at a delay of 3 s. With a fixed timeout, neither is a single point at 6 s.
 
 ## The remaining bottleneck
 
