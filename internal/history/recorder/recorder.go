@@ -7,6 +7,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,7 @@ const (
 	frameStreamCount       = 32
 	streamsPerClient       = 8
 	maxConcurrentFullReads = 8
+	progressPollInterval   = 20 * time.Millisecond
 )
 
 // Config describes a recording.
@@ -198,10 +200,28 @@ func (r *Recorder) WaitForProgress(ctx context.Context) error {
 		if index < 0 {
 			return nil
 		}
-		if !clock.Sleep(ctx, 20*time.Millisecond) {
+		if !clock.Sleep(ctx, progressPollInterval) {
 			return fmt.Errorf("only %d of %d streams, and not %s, acknowledged a write in %v: %w", len(progressing), len(r.streams), r.streams[index].Name, time.Since(since), ctx.Err())
 		}
 	}
+}
+
+// WaitForStoredWrites covers the streams that WaitForProgress ignores. It returns
+// once each has a point that was written after this call, even if that write expired.
+func (r *Recorder) WaitForStoredWrites(ctx context.Context) error {
+	interval := series.Interval{Start: int64(r.getElapsed()), End: series.EndOfTime}
+	for _, stream := range r.expiring {
+		for {
+			points, err := r.connection.Raw(ctx, stream.ID, interval)
+			if err == nil && len(points.Times) > 0 {
+				break
+			}
+			if !clock.Sleep(ctx, progressPollInterval) {
+				return fmt.Errorf("%s stored no write in %v: %w", stream.Name, r.getElapsed()-time.Duration(interval.Start), cmp.Or(err, ctx.Err()))
+			}
+		}
+	}
+	return nil
 }
 
 // Stop waits for the pending operations, and abandons them when ctx ends.
