@@ -73,10 +73,6 @@ func newClient(parameters url.Values, timeout time.Duration) (*minio.Client, err
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("the endpoint is invalid, expected http://HOST[:PORT] or https://HOST[:PORT]")
 	}
-	region := cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
-	if endpointText != defaultEndpoint { // Otherwise the library asks Amazon S3 for the bucket's region.
-		region = cmp.Or(region, defaultRegion)
-	}
 	keys, err := loadCredentials(parameters.Get("credentials"))
 	if err != nil {
 		return nil, err
@@ -89,7 +85,19 @@ func newClient(parameters url.Values, timeout time.Duration) (*minio.Client, err
 	transport.DialContext = (&net.Dialer{Timeout: timeout}).DialContext
 	transport.TLSHandshakeTimeout, transport.ResponseHeaderTimeout = timeout, timeout
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
+	region := chooseRegion(parameters.Get("region"), *endpoint)
 	return minio.New(endpoint.Host, &minio.Options{Creds: keys, Secure: isSecure, Region: region, Transport: transport, MaxRetries: maxAttempts})
+}
+
+// chooseRegion returns the empty string if the library is to ask Amazon S3 for the
+// bucket's region. The region in an Amazon host name precedes the environment,
+// because the library replaces such a host by that of the signing region.
+func chooseRegion(parameter string, endpoint url.URL) string {
+	region := cmp.Or(parameter, s3utils.GetRegionFromURL(endpoint), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
+	if s3utils.IsAmazonEndpoint(endpoint) {
+		return region
+	}
+	return cmp.Or(region, defaultRegion)
 }
 
 // loadCredentials returns the credentials that source selects. Only the source

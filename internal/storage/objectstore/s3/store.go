@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// maxAttempts bounds the library's retries of network errors, 429 and 5xx.
+	// maxAttempts bounds the library's retries of network errors, throttling and server errors.
 	maxAttempts = 4
 	// maxBackoff bounds the library's pause after each attempt.
 	maxBackoff = time.Second
@@ -95,6 +95,9 @@ func (s *Store) readRange(ctx context.Context, key string, offset int64, length 
 	}
 	body, info, header, err := s.client.GetObject(ctx, s.bucket, key, options)
 	switch response := minio.ToErrorResponse(err); {
+	case response.StatusCode == http.StatusNotFound && response.XMLName.Local == "":
+		// The library reports NoSuchKey for any such response, also that of a proxy.
+		return nil, errors.New("status 404 without an S3 error document: check the endpoint and its proxies")
 	case response.Code == minio.NoSuchKey:
 		return nil, objectstore.ErrNotFound
 	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:

@@ -118,3 +118,29 @@ func TestStalledBodyTimesOut(t *testing.T) {
 		t.Fatalf("List returned %v and ReadAt returned %v, expected context.DeadlineExceeded", listErr, readErr)
 	}
 }
+
+// A load balancer without a route to the server answers in this way.
+func TestStatus404WithoutAnErrorDocumentIsNotMissingObject(t *testing.T) {
+	store := openMockStore(t, "10s", func(response http.ResponseWriter, request *http.Request, _ int32) { http.NotFound(response, request) })
+	if _, err := store.ReadAt(t.Context(), "a/b", 0, 1); err == nil || errors.Is(err, objectstore.ErrNotFound) {
+		t.Fatalf("ReadAt returned %v, expected an error other than ErrNotFound", err)
+	}
+}
+
+func TestRegionFollowsAnAmazonEndpoint(t *testing.T) {
+	t.Setenv("AWS_DEFAULT_REGION", "")
+	for _, test := range []struct{ host, parameter, variable, expected string }{
+		{"s3.eu-west-1.amazonaws.com", "", "", "eu-west-1"},
+		{"s3.eu-west-1.amazonaws.com", "", "us-west-2", "eu-west-1"},
+		{"bucket.vpce-1a2b-3c4d.s3.eu-central-1.vpce.amazonaws.com", "", "", "eu-central-1"},
+		{"s3.amazonaws.com", "", "", ""},
+		{"s3.amazonaws.com", "", "us-west-2", "us-west-2"},
+		{"127.0.0.1:8333", "", "", defaultRegion},
+		{"127.0.0.1:8333", "site-a", "us-west-2", "site-a"},
+	} {
+		t.Setenv("AWS_REGION", test.variable)
+		if actual := chooseRegion(test.parameter, url.URL{Scheme: "https", Host: test.host}); actual != test.expected {
+			t.Errorf("the region for %+v is %q", test, actual)
+		}
+	}
+}
