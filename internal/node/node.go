@@ -66,13 +66,13 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	pins := gc.NewTracker(env.Config.Snapshot)
 	n := &node{Environment: env, config: config, pins: pins, relocations: make(chan []string, 1),
 		trees: tree.NewStore(pins.GuardReads(config.Objects, env.Config.ReadState), config.CacheBytes), sliceReader: group.NewSliceReader(env.Dialer)}
-	options := transport.HandlerOptions()
+	options, publicOptions := transport.HandlerOptions(), transport.PublicHandlerOptions()
 	env.Mux.Handle(transport.WritePath, transport.FramedHandler(n.serveWrites))
-	env.Mux.Handle(pbconnect.NewRoutingServiceHandler(routingService{env.Config}, options))
+	env.Mux.Handle(pbconnect.NewRoutingServiceHandler(routingService{env.Config}, publicOptions))
 	env.Mux.Handle(pbconnect.NewNodeServiceHandler(controlService{n}, options))
 	env.Mux.Handle(pbconnect.NewStorageServiceHandler(storageService{n}, options))
-	env.Mux.Handle(pbconnect.NewQueryServiceHandler(query.NewService(snapshotSource{n}, n.trees), options))
-	env.Mux.Handle(pbconnect.NewStatusServiceHandler(clusterstatus.NewService(config.Name, env.Config, env.Dialer), options))
+	env.Mux.Handle(pbconnect.NewQueryServiceHandler(query.NewService(snapshotSource{n}, n.trees), publicOptions))
+	env.Mux.Handle(pbconnect.NewStatusServiceHandler(clusterstatus.NewService(config.Name, env.Config, env.Dialer), publicOptions))
 
 	self, err := n.connectToSelf(ctx)
 	if err != nil {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -28,6 +29,9 @@ func (s snapshotSource) SnapshotStreams(ctx context.Context, ids []series.Stream
 }
 
 func (s snapshotSource) SnapshotRanges(ctx context.Context, indexes []uint32) ([]tree.RangeState, func(), error) {
+	if rangeCount := len(s.Config.Snapshot().Ranges); int(slices.Max(indexes)) >= rangeCount {
+		return nil, nil, series.Errorf(series.CodeInvalid, "range %d does not exist: the cluster has %d ranges", slices.Max(indexes), rangeCount)
+	}
 	return s.snapshot(ctx, indexes, nil)
 }
 

@@ -74,6 +74,7 @@ type QueryRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Targets []*QueryRequest_Target `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"` // At most 128.
 	// The size at which the page of each target ends. The node may use a smaller one.
+	// With 0, the targets share 3 MiB.
 	PageBytes uint32 `protobuf:"varint,2,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
@@ -670,7 +671,7 @@ func (x *CompletenessReport) GetGaps() []*CompletenessReport_Gap {
 
 type ListStreamsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
-	Ranges   []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"` // At most 128.
+	Ranges   []uint32               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"` // At most 128, all distinct.
 	Prefix   string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Contains string                 `protobuf:"bytes,3,opt,name=contains,proto3" json:"contains,omitempty"` // A part of the name, in any letter case.
 	Tags     map[string]string      `protobuf:"bytes,4,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`

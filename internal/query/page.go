@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// defaultResponseBytes is below the 4 MiB that a gRPC client accepts by default.
+	defaultResponseBytes = 3 << 20
 	// A page ends at most pageDuration after its first element.
 	pageDuration = 2 * time.Second
 	// minBlockPoints is the number of merged points at which they are compressed.
@@ -40,10 +42,10 @@ type pageBuilder struct {
 }
 
 func newPageBuilder(reader *tree.Reader, request *pb.QueryRequest, targetIndex int) *pageBuilder {
-	maxBytes := pb.MaxResponseBytes / len(request.Targets)
+	defaultBytes, maxBytes := defaultResponseBytes/len(request.Targets), pb.MaxResponseBytes/len(request.Targets)
 	return &pageBuilder{
 		reader: reader, interval: request.Targets[targetIndex].Interval.ToSeries(), page: new(pb.Page),
-		remainingBytes: min(cmp.Or(int(request.PageBytes), maxBytes), maxBytes),
+		remainingBytes: min(cmp.Or(int(request.PageBytes), defaultBytes), maxBytes),
 	}
 }
 
@@ -94,11 +96,16 @@ func (b *pageBuilder) reserve(start int64, sizeBytes int) error {
 // addColumns sends uncompressed points.
 func (b *pageBuilder) addColumns(ctx context.Context) error {
 	return b.reader.Raw(ctx, b.interval, func(points series.Points) error {
-		err := b.reserve(points.Times[0], chunkOverheadBytes+pointBytes*len(points.Times))
-		if err == nil {
-			b.page.Chunks = append(b.page.Chunks, pb.NewColumnChunk(points))
+		// One leaf can be many times the size of a page.
+		for len(points.Times) > 0 {
+			count := min(len(points.Times), max(b.remainingBytes/pointBytes, 1))
+			if err := b.reserve(points.Times[0], chunkOverheadBytes+pointBytes*count); err != nil {
+				return err
+			}
+			b.page.Chunks = append(b.page.Chunks, pb.NewColumnChunk(points.Slice(0, count)))
+			points = points.Slice(count, len(points.Times))
 		}
-		return err
+		return nil
 	})
 }
 

@@ -101,6 +101,9 @@ func (s *service) ListStreams(ctx context.Context, request *pb.ListStreamsReques
 	if err := validateTargetCount(len(request.Ranges)); err != nil {
 		return nil, err
 	}
+	if len(slices.Compact(slices.Sorted(slices.Values(request.Ranges)))) < len(request.Ranges) {
+		return nil, series.Errorf(series.CodeInvalid, "ranges=%v has a duplicate", request.Ranges)
+	}
 	if !s.pendingCalls.TryAcquire(1) {
 		return nil, errOverloaded
 	}

@@ -102,7 +102,7 @@ func TestCallerWithoutTheCodecGetsColumns(t *testing.T) {
 	service := pbconnect.NewQueryServiceClient(http.DefaultClient, "http://"+f.addresses[0])
 	target := &pb.QueryRequest_Target{Stream: id[:], Interval: pb.NewInterval(series.AllTime)}
 	for target.Interval != nil {
-		response, err := service.Query(t.Context(), &pb.QueryRequest{Targets: []*pb.QueryRequest_Target{target}, PageBytes: 1, Kind: &pb.QueryRequest_Raw_{Raw: &pb.QueryRequest_Raw{}}})
+		response, err := service.Query(t.Context(), &pb.QueryRequest{Targets: []*pb.QueryRequest_Target{target}, PageBytes: 10_000, Kind: &pb.QueryRequest_Raw_{Raw: &pb.QueryRequest_Raw{}}})
 		if err != nil {
 			t.Fatal(err)
 		}

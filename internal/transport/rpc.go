@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -12,8 +13,12 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// maxRPCRequestBytes bounds a request, the largest of which is a journal tail.
-const maxRPCRequestBytes = 256 << 20
+const (
+	// maxRPCRequestBytes bounds a request of a server, the largest of which is a journal tail.
+	maxRPCRequestBytes = 256 << 20
+	// maxPublicRequestBytes bounds a request of a client. Decoded, it can take 40 times its size.
+	maxPublicRequestBytes = 1 << 20
+)
 
 // Message is a protobuf message with generated marshaling code.
 type Message interface {
@@ -57,8 +62,15 @@ func NewClient[T any](dialer *Dialer, address string, construct func(connect.HTT
 // HandlerOptions returns the options of every RPC handler. A *series.Error that
 // a handler returns reaches the caller through FromRPCError.
 func HandlerOptions() connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithCodec(generatedCodec{}),
+	// Most gRPC clients accept gzip by default, which would cost more than the query.
+	neverCompress := connect.WithCompressMinBytes(math.MaxInt)
+	return connect.WithHandlerOptions(connect.WithCodec(generatedCodec{}), neverCompress,
 		connect.WithReadMaxBytes(maxRPCRequestBytes), connect.WithInterceptors(errorInterceptor{}))
+}
+
+// PublicHandlerOptions is HandlerOptions for a service that clients call.
+func PublicHandlerOptions() connect.HandlerOption {
+	return connect.WithHandlerOptions(HandlerOptions(), connect.WithReadMaxBytes(maxPublicRequestBytes))
 }
 
 type errorInterceptor struct{}
@@ -66,7 +78,7 @@ type errorInterceptor struct{}
 func (errorInterceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
-		return response, toRPCError(err)
+		return response, toRPCError(ctx, err)
 	}
 }
 
@@ -76,7 +88,7 @@ func (errorInterceptor) WrapStreamingClient(next connect.StreamingClientFunc) co
 
 func (errorInterceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return toRPCError(next(ctx, conn))
+		return toRPCError(ctx, next(ctx, conn))
 	}
 }
 
@@ -93,15 +105,26 @@ var rpcCodes = map[series.Code]connect.Code{
 	series.CodeDataLoss:     connect.CodeDataLoss,
 }
 
-func toRPCError(err error) error {
+func toRPCError(ctx context.Context, err error) error {
 	if err == nil {
 		return nil
 	}
-	rpcError := connect.NewError(rpcCodes[series.AsError(err).Code], err)
+	code := rpcCodes[series.AsError(err).Code]
+	if code == connect.CodeUnavailable && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		code = connect.CodeDeadlineExceeded // The caller's deadline, which gRPC clients do not retry.
+	}
+	rpcError := connect.NewError(code, err)
 	if detail, detailError := connect.NewErrorDetail(pb.NewError(err)); detailError == nil {
 		rpcError.AddDetail(detail)
 	}
 	return rpcError
+}
+
+// refusalCodes translates the errors that precede a handler, and so have no detail.
+var refusalCodes = map[connect.Code]series.Code{
+	connect.CodeUnauthenticated:   series.CodeUnauthorized,
+	connect.CodePermissionDenied:  series.CodeForbidden,
+	connect.CodeResourceExhausted: series.CodeTooLarge,
 }
 
 // FromRPCError converts the error of an RPC to the *series.Error that its
@@ -117,10 +140,8 @@ func FromRPCError(err error) error {
 				return message.ToSeries()
 			}
 		}
-		for _, code := range []series.Code{series.CodeUnauthorized, series.CodeForbidden} {
-			if rpcError.Code() == rpcCodes[code] {
-				return series.Errorf(code, "%s", rpcError.Message())
-			}
+		if code, ok := refusalCodes[rpcError.Code()]; ok {
+			return series.Errorf(code, "%s", rpcError.Message())
 		}
 	}
 	return series.AsError(err)
