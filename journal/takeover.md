@@ -45,5 +45,7 @@ A cluster of 4 nodes needs 13, 19, 29 and 44 ms. With a paused node among four k
   got its own ranges back, a stall of 2.8 s. Only nodes that a majority hears receive ranges now.
 - "An absent key compares equal" let a delayed duplicate of a creation reopen a deleted journal. The
   [simulation](simulation.md) found it.
+- An address identified a replica in a seal. A replica that returned with an old disk at the address of a dead one answered for
+  both, which counted as replies from all, and acknowledged points were lost. Each request now names its replica.
 - Load-based placement did not settle. A moved range has no measured rate for 70 s, so it kept its old one while the others
   fell to zero: 105 handoffs in 3 minutes on an idle cluster. Rebalancing now waits for the measurements, unless a node is empty.

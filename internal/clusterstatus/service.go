@@ -83,7 +83,7 @@ func (s *service) observe(ctx context.Context) *observation {
 	}
 	for id, replica := range result.state.Replicas {
 		probes.Go(func() {
-			report, err := transport.NewClient(s.dialer, replica.Address, pbconnect.NewJournalServiceClient).GetReplicaStatus(ctx, &pb.GetReplicaStatusRequest{})
+			report, err := transport.NewClient(s.dialer, replica.Address, pbconnect.NewJournalServiceClient).GetReplicaStatus(ctx, &pb.GetReplicaStatusRequest{Replica: id.String()})
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err == nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/bench/fault"
 	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/localcluster"
 )
 
@@ -106,6 +107,17 @@ func (s *scenario) registerFilter(release func() error, err error) (undo func())
 	release = sync.OnceValue(release)
 	s.t.Cleanup(func() { _ = release() })
 	return func() { s.require(release()) }
+}
+
+// registerAddress changes the address of a replica in the config store, until that replica starts again.
+func (s *scenario) registerAddress(replica *cluster.Replica, address string) {
+	s.t.Helper()
+	moved := *replica
+	moved.Address = address
+	s.runWithTimeout(func(ctx context.Context) error {
+		_, err := s.config.Update(ctx, cluster.RegisterReplica(moved))
+		return err
+	})
 }
 
 // hideObjects makes the default object store fail every request, as an unmounted one does.

@@ -146,6 +146,27 @@ func TestSealWaitsForTheOnlyReplicaThatRemembers(t *testing.T) {
 	s.finish()
 }
 
+// As above, but replica 1 returns at the address of replica 0, so all three addresses answer.
+func TestSealCountsAReplicaOnceAtAReusedAddress(t *testing.T) {
+	s := startScenario(t, makeConfig(noFlushes))
+	restore, isAffected := s.copyDisk(replica1), s.selectOwnedBy(node0)
+	s.kill(replica2)
+	s.waitForProgress()
+
+	endOutage := s.clients.BeginOutage()
+	s.kill(replica0, replica1)
+	s.kill(node0)
+	restore()
+	state := s.config.Snapshot()
+	s.registerAddress(state.ListMembers(state.ListAvailableGroups()[0])[0], s.getProcess(replica1).Address())
+	s.restart(replica1, replica2)
+	s.waitForProblem("seal_blocked")
+	s.requireNoProgress(isAffected)
+	s.restart(replica0)
+	endOutage()
+	s.finish()
+}
+
 func TestAttestUnblocksASeal(t *testing.T) {
 	s := startScenario(t, makeConfig(noFlushes))
 	isAffected := s.selectOwnedBy(node0)

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -55,12 +54,7 @@ func (s *scenario) delayCommits(commitDelay time.Duration) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		s.require(err)
 		go func() { _ = transport.Serve(s.t.Context(), listener, mux) }()
-		proxied := *replica
-		proxied.Address = listener.Addr().String()
-		s.runWithTimeout(func(ctx context.Context) error {
-			_, err := s.config.Update(ctx, cluster.RegisterReplica(proxied))
-			return err
-		})
+		s.registerAddress(replica, listener.Addr().String())
 	}
 	nodes := s.listNames(localcluster.RoleNode)
 	s.kill(nodes...)

@@ -482,9 +482,12 @@ func (x *JournalFact) GetRevision() int64 {
 }
 
 type SealRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Journal       uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
-	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // The config store revision that created the journal.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Journal  uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
+	Revision int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // The config store revision that created the journal.
+	// The intended receiver, as GROUP/MEMBER. Any other replica refuses: it may
+	// have the address of a dead one, and must not count twice in a quorum.
+	Replica       string `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +534,13 @@ func (x *SealRequest) GetRevision() int64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *SealRequest) GetReplica() string {
+	if x != nil {
+		return x.Replica
+	}
+	return ""
 }
 
 type SealResponse struct {
@@ -606,6 +616,7 @@ type StoreTailRequest struct {
 	Journal       uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
 	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	Records       []*Record              `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	Replica       string                 `protobuf:"bytes,4,opt,name=replica,proto3" json:"replica,omitempty"` // As in SealRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +670,13 @@ func (x *StoreTailRequest) GetRecords() []*Record {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *StoreTailRequest) GetReplica() string {
+	if x != nil {
+		return x.Replica
+	}
+	return ""
 }
 
 type StoreTailResponse struct {
@@ -1047,6 +1065,7 @@ func (x *AttestResponse) GetJournalCount() uint32 {
 
 type GetReplicaStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       string                 `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"` // As in SealRequest, or empty for any replica.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1098,13 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
 	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetReplicaStatusRequest) GetReplica() string {
+	if x != nil {
+		return x.Replica
+	}
+	return ""
 }
 
 type ReplicaStatus struct {
@@ -1431,19 +1457,21 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x13.phasordb.v1.RecordR\x06record\x12'\n" +
 	"\x05freed\x18\x03 \x03(\v2\x11.phasordb.v1.SpanR\x05freed\x12!\n" +
 	"\fsegment_file\x18\x04 \x01(\fR\vsegmentFile\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x03R\brevision\"C\n" +
+	"\brevision\x18\x05 \x01(\x03R\brevision\"]\n" +
 	"\vSealRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"\x88\x01\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x18\n" +
+	"\areplica\x18\x03 \x01(\tR\areplica\"\x88\x01\n" +
 	"\fSealResponse\x12\x1a\n" +
 	"\babstains\x18\x01 \x01(\bR\babstains\x12\x1b\n" +
 	"\tlost_disk\x18\x02 \x01(\bR\blostDisk\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12'\n" +
-	"\x04tail\x18\x04 \x03(\v2\x13.phasordb.v1.RecordR\x04tail\"w\n" +
+	"\x04tail\x18\x04 \x03(\v2\x13.phasordb.v1.RecordR\x04tail\"\x91\x01\n" +
 	"\x10StoreTailRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12-\n" +
-	"\arecords\x18\x03 \x03(\v2\x13.phasordb.v1.RecordR\arecords\"\x13\n" +
+	"\arecords\x18\x03 \x03(\v2\x13.phasordb.v1.RecordR\arecords\x12\x18\n" +
+	"\areplica\x18\x04 \x01(\tR\areplica\"\x13\n" +
 	"\x11StoreTailResponse\"\x9b\x01\n" +
 	"\x10ReadSliceRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x14\n" +
@@ -1463,8 +1491,9 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x06failed\x18\x02 \x03(\x06R\x06failed\"\x0f\n" +
 	"\rAttestRequest\"5\n" +
 	"\x0eAttestResponse\x12#\n" +
-	"\rjournal_count\x18\x01 \x01(\rR\fjournalCount\"\x19\n" +
-	"\x17GetReplicaStatusRequest\"\xb0\x01\n" +
+	"\rjournal_count\x18\x01 \x01(\rR\fjournalCount\"3\n" +
+	"\x17GetReplicaStatusRequest\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\tR\areplica\"\xb0\x01\n" +
 	"\rReplicaStatus\x12/\n" +
 	"\x05usage\x18\x01 \x01(\v2\x19.phasordb.v1.JournalUsageR\x05usage\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x03R\blogBytes\x12=\n" +

@@ -22,23 +22,27 @@ const sealStepTimeout = 3 * time.Second
 // as sealing.
 func Seal(ctx context.Context, dialer *transport.Dialer, journal *cluster.Journal, members []*cluster.Replica) (uint64, error) {
 	var seal protocol.Seal
-	sealRequest := &pb.SealRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision}
-	err := callMembers(ctx, dialer, members, pbconnect.JournalServiceClient.Seal, sealRequest, func(replies []*pb.SealResponse) (err error) {
+	makeSealRequest := func(replica string) *pb.SealRequest {
+		return &pb.SealRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision, Replica: replica}
+	}
+	err := callMembers(ctx, dialer, members, pbconnect.JournalServiceClient.Seal, makeSealRequest, func(replies []*pb.SealResponse) (err error) {
 		seal, err = protocol.DecideSeal(replies)
 		return err
 	})
 	if err != nil || len(seal.Tail) == 0 {
 		return seal.End, err
 	}
-	tailRequest := &pb.StoreTailRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision, Records: seal.Tail}
-	return seal.End, callMembers(ctx, dialer, members, pbconnect.JournalServiceClient.StoreTail, tailRequest, protocol.CheckTailStored)
+	makeTailRequest := func(replica string) *pb.StoreTailRequest {
+		return &pb.StoreTailRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision, Records: seal.Tail, Replica: replica}
+	}
+	return seal.End, callMembers(ctx, dialer, members, pbconnect.JournalServiceClient.StoreTail, makeTailRequest, protocol.CheckTailStored)
 }
 
 // callMembers calls all members at once, and returns as soon as check accepts
 // the replies so far, which are indexed by member.
 func callMembers[Request, Response any](ctx context.Context, dialer *transport.Dialer, members []*cluster.Replica,
 	method func(pbconnect.JournalServiceClient, context.Context, *Request) (*Response, error),
-	request *Request, check func([]*Response) error,
+	makeRequest func(replica string) *Request, check func([]*Response) error,
 ) error {
 	type result struct {
 		member int
@@ -51,7 +55,7 @@ func callMembers[Request, Response any](ctx context.Context, dialer *transport.D
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, sealStepTimeout)
 			defer cancel()
-			reply, err := method(transport.NewClient(dialer, member.Address, pbconnect.NewJournalServiceClient), ctx, request)
+			reply, err := method(transport.NewClient(dialer, member.Address, pbconnect.NewJournalServiceClient), ctx, makeRequest(member.ID.String()))
 			results <- result{index, reply, err}
 		}()
 	}

@@ -9,16 +9,31 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
 )
 
 // service implements pbconnect.JournalServiceHandler.
 type service struct{ *replica }
 
+// checkReceiver refuses a request for the replica that had this one's address before.
+func (s service) checkReceiver(expected string) error {
+	if s.id.String() != expected {
+		return series.Errorf(series.CodeUnavailable, "this is replica %v, expected %s", s.id, expected)
+	}
+	return nil
+}
+
 func (s service) Seal(_ context.Context, request *pb.SealRequest) (*pb.SealResponse, error) {
+	if err := s.checkReceiver(request.Replica); err != nil {
+		return nil, err
+	}
 	return s.store.Seal(request)
 }
 
 func (s service) StoreTail(_ context.Context, request *pb.StoreTailRequest) (*pb.StoreTailResponse, error) {
+	if err := s.checkReceiver(request.Replica); err != nil {
+		return nil, err
+	}
 	return &pb.StoreTailResponse{}, s.checkDisk(s.store.StoreTail(request))
 }
 
@@ -56,7 +71,10 @@ func (s service) Attest(context.Context, *pb.AttestRequest) (*pb.AttestResponse,
 	return &pb.AttestResponse{JournalCount: uint32(count)}, nil
 }
 
-func (s service) GetReplicaStatus(context.Context, *pb.GetReplicaStatusRequest) (*pb.ReplicaStatus, error) {
+func (s service) GetReplicaStatus(_ context.Context, request *pb.GetReplicaStatusRequest) (*pb.ReplicaStatus, error) {
+	if err := s.checkReceiver(request.Replica); err != nil && request.Replica != "" {
+		return nil, err
+	}
 	status := s.store.GetStatus()
 	status.Time = time.Now().UnixNano()
 	return status, nil
