@@ -35,7 +35,10 @@ type benchmarkCluster struct {
 }
 
 func startBenchmarkCluster(b *testing.B, nodeCount int) benchmarkCluster {
-	cluster := clustertest.Start(b, localcluster.Config{NodeCount: nodeCount, RangeCount: 256 * nodeCount})
+	return connectToCluster(b, clustertest.Start(b, localcluster.Config{NodeCount: nodeCount, RangeCount: 256 * nodeCount}))
+}
+
+func connectToCluster(b *testing.B, cluster *localcluster.Cluster) benchmarkCluster {
 	connection, err := client.Connect(b.Context(), cluster.URL(), client.Options{})
 	check(b, err)
 	b.Cleanup(connection.Close)
@@ -219,6 +222,8 @@ func BenchmarkLookup(b *testing.B) {
 			c.measureGet(b, "tag", 0, "streams?tag=device=1234")
 			c.measureGet(b, "contains", 0, "streams?contains=T/123")
 			c.measureGet(b, "first-1000", 0, "streams")
+			c.load(b, "fleet", 800_000, 120)
+			c.measureGet(b, "prefix/unflushed", 0, "streams?prefix=fleet/1234/")
 		})
 	}
 }

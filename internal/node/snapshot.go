@@ -36,7 +36,7 @@ func (s snapshotSource) SnapshotRanges(ctx context.Context, indexes []uint32) ([
 }
 
 // snapshot returns one state for each element of indexes. It has the streams
-// that selection lists for the range, or all of them if there is no list.
+// that selection lists for the range, or the identities of all if selection is nil.
 func (s snapshotSource) snapshot(ctx context.Context, indexes []uint32, selection map[uint32][]series.StreamID) ([]tree.RangeState, func(), error) {
 	inc, err := s.getIncarnation()
 	if err != nil {
@@ -49,7 +49,7 @@ func (s snapshotSource) snapshot(ctx context.Context, indexes []uint32, selectio
 		return nil, nil, err
 	}
 	hold := s.pins.NewHold(inc.journal.ID)
-	snapshots, err := inc.buffers.Read(writebuffer.Query{Ranges: ranges, Streams: selection, GetState: hold.PinRange,
+	snapshots, err := inc.buffers.Read(writebuffer.Query{Ranges: ranges, Streams: selection, OmitsPoints: selection == nil, GetState: hold.PinRange,
 		WaitForReplay: func(listReplaying func(*cluster.State) []uint32) error { return inc.waitForReplay(ctx, listReplaying) },
 		ConfirmOpen:   func() error { return inc.writer.ConfirmOpen(ctx) }})
 	if err != nil {

@@ -20,6 +20,8 @@ const (
 	pageDuration = 2 * time.Second
 	// minBlockPoints is the number of merged points at which they are compressed.
 	minBlockPoints = 1024
+	// typicalStoredPointBytes estimates how many points fill a page of blocks.
+	typicalStoredPointBytes = 2
 	// The memory of each kind of element, by which pages are limited.
 	chunkOverheadBytes = 160
 	pointBytes         = 16
@@ -95,7 +97,7 @@ func (b *pageBuilder) reserve(start int64, sizeBytes int) error {
 
 // addColumns sends uncompressed points.
 func (b *pageBuilder) addColumns(ctx context.Context) error {
-	return b.reader.Raw(ctx, b.interval, func(points series.Points) error {
+	return b.reader.WithReadAhead(b.remainingBytes/pointBytes).Raw(ctx, b.interval, func(points series.Points) error {
 		// One leaf can be many times the size of a page.
 		for len(points.Times) > 0 {
 			count := min(len(points.Times), max(b.remainingBytes/pointBytes, 1))
@@ -131,7 +133,7 @@ func (b *pageBuilder) addBlocks(ctx context.Context) error {
 		*pending = pending.Slice(0, 0)
 		return err
 	}
-	err := b.reader.RawBlocks(ctx, b.interval, func(points series.Points) error {
+	err := b.reader.WithReadAhead(b.remainingBytes/typicalStoredPointBytes).RawBlocks(ctx, b.interval, func(points series.Points) error {
 		pending.Times, pending.Values = append(pending.Times, points.Times...), append(pending.Values, points.Values...)
 		if len(pending.Times) < minBlockPoints {
 			return nil

@@ -28,7 +28,7 @@ var errOverloaded = series.Errorf(series.CodeOverloaded, "the node has reached i
 type Source interface {
 	// SnapshotStreams returns one state for each element of ids.
 	SnapshotStreams(ctx context.Context, ids []series.StreamID) (states []tree.RangeState, release func(), err error)
-	// SnapshotRanges returns one state, with all of its streams, for each element of ranges.
+	// SnapshotRanges returns one state for each element of ranges, for listing its streams. It may omit points.
 	SnapshotRanges(ctx context.Context, ranges []uint32) (states []tree.RangeState, release func(), err error)
 }
 
@@ -115,13 +115,8 @@ func (s *service) ListStreams(ctx context.Context, request *pb.ListStreamsReques
 	defer release()
 	filter := series.StreamFilter{Prefix: request.Prefix, Contains: request.Contains, Tags: request.Tags, After: request.After.ToSeries()}
 	byRange := make([][]series.Stream, len(states))
-	err = timeslice.Run(ctx, len(states), func(ctx context.Context, index int) error {
-		streams, err := s.store.ListStreams(ctx, states[index])
-		for _, stream := range streams {
-			if filter.Matches(stream) {
-				byRange[index] = append(byRange[index], stream)
-			}
-		}
+	err = timeslice.Run(ctx, len(states), func(ctx context.Context, index int) (err error) {
+		byRange[index], err = s.store.ListStreams(ctx, states[index], filter.Matches)
 		return err
 	})
 	if err != nil {

@@ -20,8 +20,11 @@ import (
 
 const (
 	quantum = 10 * time.Millisecond
-	// maxWorkers bounds the slots that one call holds or waits for.
-	maxWorkers = 8
+	// A call starts with initialWorkers goroutines, and adds one up to maxWorkers
+	// whenever one of them has waited for I/O for slowWait.
+	initialWorkers = 8
+	maxWorkers     = 64
+	slowWait       = time.Millisecond
 )
 
 // Task is one of the independent parts of a job.
@@ -69,6 +72,26 @@ func Release(ctx context.Context) {
 	}
 }
 
+// WaitForIO calls wait. In a task, a slow wait gives up its slot and lets
+// another task of the job start, so that the round trips of many tasks overlap.
+func WaitForIO(ctx context.Context, wait func()) {
+	current, ok := ctx.Value(workerKey{}).(*worker)
+	if !ok || current.lease == nil {
+		wait()
+		return
+	}
+	handedOver := make(chan struct{})
+	timer := time.AfterFunc(slowWait, func() {
+		defer close(handedOver)
+		current.lease.release()
+		current.addWorker()
+	})
+	if wait(); !timer.Stop() {
+		<-handedOver
+		current.acquire(ctx)
+	}
+}
+
 type workerKey struct{}
 
 // worker is a goroutine that runs tasks.
@@ -77,6 +100,8 @@ type worker struct {
 	isBulk bool
 	lease  *lease
 	expiry *time.Timer
+	// addWorker starts another worker of the job, if tasks remain.
+	addWorker func()
 }
 
 // lease is one use of a slot.
@@ -129,8 +154,9 @@ func (p *pool) run(ctx context.Context, isBulk bool, taskCount int, task Task) e
 		Release(ctx)
 	}
 	var startedCount atomic.Int64
+	addWorker := func() {}
 	work := func(ctx context.Context) (err error) {
-		ctx = context.WithValue(ctx, workerKey{}, &worker{pool: p, isBulk: isBulk})
+		ctx = context.WithValue(ctx, workerKey{}, &worker{pool: p, isBulk: isBulk, addWorker: addWorker})
 		defer Release(ctx)
 		for index := int(startedCount.Add(1)) - 1; index < taskCount && err == nil; index = int(startedCount.Add(1)) - 1 {
 			if err = Yield(ctx); err == nil {
@@ -143,8 +169,14 @@ func (p *pool) run(ctx context.Context, isBulk bool, taskCount int, task Task) e
 		return work(ctx)
 	}
 	workers, ctx := errgroup.WithContext(ctx)
-	for range min(taskCount, maxWorkers) {
-		workers.Go(func() error { return work(ctx) })
+	workers.SetLimit(maxWorkers)
+	addWorker = func() {
+		if int(startedCount.Load()) < taskCount {
+			workers.TryGo(func() error { return work(ctx) })
+		}
+	}
+	for range min(taskCount, initialWorkers) {
+		addWorker()
 	}
 	return workers.Wait()
 }

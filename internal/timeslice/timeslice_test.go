@@ -70,3 +70,17 @@ func TestNestedRunUsesTheSlotOfItsCallerAndReturnsTheError(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowWaitsOfManyTasksOverlap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 20 * time.Millisecond
+		shared, startedAt := newPool(4), time.Now()
+		_ = shared.run(t.Context(), false, 4*maxWorkers, func(ctx context.Context, _ int) error {
+			WaitForIO(ctx, func() { time.Sleep(roundTrip) })
+			return nil
+		})
+		if actual := time.Since(startedAt); actual < 4*roundTrip || actual > 6*roundTrip || len(shared.slots)+len(shared.bulkGate) != 0 {
+			t.Errorf("the tasks took %v and hold %d slots, expected 4 to 6 round trips and none", actual, len(shared.slots))
+		}
+	})
+}

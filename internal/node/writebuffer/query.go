@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
@@ -14,6 +15,8 @@ type Query struct {
 	Ranges []*Range
 	// Streams lists the streams to read by range index. No list means all streams.
 	Streams map[uint32][]series.StreamID
+	// OmitsPoints selects memtable.Buffer.SnapshotIdentity, which suffices to list streams.
+	OmitsPoints bool
 	// WaitForReplay returns nil once listReplaying returns no range index for the node's mirror.
 	WaitForReplay func(listReplaying func(*cluster.State) []uint32) error
 	// ConfirmOpen is the read barrier.
@@ -61,9 +64,12 @@ func (b *Set) Read(query Query) (map[uint32]tree.RangeState, error) {
 func (b *Set) takeSnapshot(r *Range, query Query) (*cluster.Range, Deltas) {
 	b.lock()
 	defer b.mutex.Unlock()
-	ids := query.Streams[r.Range]
+	ids, snapshotBuffer := query.Streams[r.Range], (*memtable.Buffer).Snapshot
 	if ids == nil {
 		ids = slices.Collect(maps.Keys(r.streams))
+	}
+	if query.OmitsPoints {
+		snapshotBuffer = (*memtable.Buffer).SnapshotIdentity
 	}
 	deltas := make(Deltas, len(ids))
 	for _, id := range ids {
@@ -71,7 +77,7 @@ func (b *Set) takeSnapshot(r *Range, query Query) (*cluster.Range, Deltas) {
 			deltas[id] = frozen
 		}
 		if buffer := r.streams[id]; buffer != nil && !buffer.IsEmpty() {
-			deltas[id] = append(slices.Clip(r.frozen[id]), buffer.Snapshot())
+			deltas[id] = append(slices.Clip(r.frozen[id]), snapshotBuffer(buffer))
 		}
 	}
 	return query.GetState(r.Range).Ranges[r.Range], deltas

@@ -214,6 +214,10 @@ func (b *Buffer) Take() Delta {
 	return delta
 }
 
+// SnapshotIdentity is a Snapshot that copies no points. Only DeletesStream,
+// Stream and HasPoints of the result are valid.
+func (b *Buffer) SnapshotIdentity() Delta { return b.buildDelta(nil) }
+
 func (b *Buffer) buildDelta(tail []byte) Delta {
 	delta := Delta{tail: tail, tailCount: int(b.tailCount), sizeBytes: b.sealedBytes + cap(tail)}
 	if b.sealed != nil {

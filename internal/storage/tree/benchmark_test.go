@@ -234,8 +234,8 @@ func BenchmarkQueries(b *testing.B) {
 		{"exact", func(r *Reader) error {
 			return r.Windows(ctx, interval, (interval.End-interval.Start)/2000+1, countWindow)
 		}},
-		{"aligned38", func(r *Reader) error { return r.AlignedWindows(ctx, interval, 38, countWindow) }},
-		{"aligned39", func(r *Reader) error { return r.AlignedWindows(ctx, interval, 39, countWindow) }},
+		{"aligned38", func(r *Reader) error { return emitAlignedWindows(ctx, r, interval, 38, countWindow) }},
+		{"aligned39", func(r *Reader) error { return emitAlignedWindows(ctx, r, interval, 39, countWindow) }},
 		{"latest", func(r *Reader) error { _, err := r.Latest(ctx); resultCount++; return err }},
 		{"raw", func(r *Reader) error {
 			return r.Raw(ctx, interval, func(points series.Points) error { resultCount += len(points.Times); return nil })
@@ -255,4 +255,10 @@ func BenchmarkQueries(b *testing.B) {
 			b.ReportMetric(float64(resultCount), "results")
 		})
 	}
+}
+
+// emitAlignedWindows widens a non-empty interval to multiples of 2^exponent ns, and emits the windows of that width.
+func emitAlignedWindows(ctx context.Context, r *Reader, interval series.Interval, exponent int, emit func(series.Window) error) error {
+	mask := int64(1)<<exponent - 1
+	return r.Windows(ctx, series.Interval{Start: interval.Start &^ mask, End: min((interval.End-1)|mask, series.EndOfTime-1) + 1}, mask+1, emit)
 }

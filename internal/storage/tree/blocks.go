@@ -18,8 +18,8 @@ func (r *Reader) RawBlocks(ctx context.Context, interval series.Interval,
 	if err := interval.Validate(); err != nil {
 		return err
 	}
-	c := r.newCursor(ctx, interval, acceptNone)
-	c.isScan, c.acceptsBlocks = true, true
+	c := r.newScanCursor(ctx, interval)
+	c.acceptsBlocks = true
 	return c.visitPieces(interval.End, func(next *piece) error {
 		if next.entry != nil {
 			return emitBlock(next.First, int(next.Count), next.block)

@@ -101,6 +101,7 @@ type cursor struct {
 	acceptsIntact func(*entry) bool
 	isScan        bool // The leaves of large reads stay out of the cache.
 	acceptsBlocks bool // A leaf in memory is yielded intact, whatever acceptsIntact says.
+	readAhead     readAhead
 	sources       sourceHeap
 	freeBuffers   []series.Points
 }

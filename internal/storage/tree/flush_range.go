@@ -199,7 +199,7 @@ func (f *flush) writeCatalog(update *RangeUpdate, root *rangeRoot, stored, updat
 	}
 	keepsIdentities := slices.EqualFunc(stored, updated, hasSameIdentity)
 	if !keepsIdentities || update.Relocation.movesBlob(&root.metadata) {
-		streams, err := f.store.ListStreams(f.ctx, update.RangeState)
+		streams, err := f.store.ListStreams(f.ctx, update.RangeState, acceptAllStreams)
 		if err != nil {
 			return err
 		}

@@ -154,7 +154,7 @@ func BenchmarkHistory(b *testing.B) {
 					}
 					start, count := time.Now(), uint64(0)
 					objects.storeUsage = storeUsage{}
-					err := openFleetStream(b, store, root).AlignedWindows(b.Context(), interval, exponent, func(window series.Window) error {
+					err := emitAlignedWindows(b.Context(), openFleetStream(b, store, root), interval, exponent, func(window series.Window) error {
 						count += window.Count
 						return nil
 					})

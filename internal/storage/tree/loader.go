@@ -12,13 +12,14 @@ import (
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/wire"
+	"github.com/phasordb/phasordb/internal/timeslice"
 	"github.com/phasordb/phasordb/series"
 )
 
 // Blobs of one object are read in one request if at most maxReadGapBytes lie
 // between them.
 const (
-	maxReadGapBytes    = 16 << 10
+	maxReadGapBytes    = 32 << 10
 	maxReadBytes       = 1 << 20
 	maxConcurrentReads = 64
 )
@@ -58,7 +59,7 @@ func (s *Store) readRange(ctx context.Context, blob *pointer) ([]byte, error) {
 
 // readBlobs returns the checked bytes of each pointer, which can share memory.
 // It coalesces nearby blobs and sends the requests concurrently.
-func (l *loader) readBlobs(pointers []*pointer) ([][]byte, error) {
+func (l *loader) readBlobs(pointers []*pointer) (blobs [][]byte, err error) {
 	if len(pointers) == 0 {
 		return nil, nil
 	}
@@ -66,6 +67,11 @@ func (l *loader) readBlobs(pointers []*pointer) ([][]byte, error) {
 		<-l.cpuTokens
 		defer func() { l.cpuTokens <- struct{}{} }()
 	}
+	timeslice.WaitForIO(l.ctx, func() { blobs, err = l.readCoalesced(pointers) })
+	return blobs, err
+}
+
+func (l *loader) readCoalesced(pointers []*pointer) ([][]byte, error) {
 	order := make([]int, len(pointers))
 	for index := range order {
 		order[index] = index

@@ -5,9 +5,20 @@ const (
 	maxBatchNodes     = 256
 	maxBatchBytes     = 4 << 20
 	maxBatchLeaves    = 4096
-	readAheadBytes    = 32 << 10
+	adjacentLeafBytes = 32 << 10
 	maxCachedScanSize = 16 // Entries. A scan caches the leaves of smaller batches.
 )
+
+// readAhead bounds a batch by what the caller will consume before it stops. A zero field is no bound.
+type readAhead struct {
+	pointCount uint64
+	span       uint64 // In nanoseconds.
+}
+
+// allows reports whether a batch with pointCount points after its first part can extend over span.
+func (r readAhead) allows(pointCount, span uint64) bool {
+	return (r.pointCount == 0 || pointCount < r.pointCount) && (r.span == 0 || span < r.span)
+}
 
 // needsContent predicts whether the cursor will descend into target. It ignores
 // the writes of the overlay, for which loadBatch is called on demand.
@@ -19,13 +30,18 @@ func (c *cursor) needsContent(target *entry) bool {
 // selectBatch returns the indexes of the parts to load together with the first.
 func (c *cursor) selectBatch(parts []part) []int {
 	indexes := []int{0}
-	nodeCount, sizeBytes := 0, int(parts[0].length)
+	nodeCount, sizeBytes, pointCount := 0, int(parts[0].length), uint64(0)
+	start := max(parts[0].First, c.interval.Start)
 	// Writes that overlap one leaf tend to overlap the next ones too.
-	readsAhead := parts[0].height == 0 && !c.needsContent(parts[0].entry)
+	readsAdjacent := parts[0].height == 0 && !c.needsContent(parts[0].entry)
 	for index := 1; index < len(parts) && nodeCount < maxBatchNodes && sizeBytes < maxBatchBytes && len(indexes) < maxBatchLeaves; index++ {
 		candidate := parts[index]
-		readsAhead = readsAhead && sizeBytes < readAheadBytes && candidate.height == 0 && candidate.follows(&parts[index-1].pointer)
-		if candidate.block == nil && (readsAhead || c.needsContent(candidate.entry)) {
+		if !c.readAhead.allows(pointCount, uint64(candidate.First-start)) {
+			break
+		}
+		pointCount += candidate.Count
+		readsAdjacent = readsAdjacent && sizeBytes < adjacentLeafBytes && candidate.height == 0 && candidate.follows(&parts[index-1].pointer)
+		if candidate.block == nil && (readsAdjacent || c.needsContent(candidate.entry)) {
 			indexes = append(indexes, index)
 			sizeBytes += int(candidate.length)
 			if candidate.height > 0 {

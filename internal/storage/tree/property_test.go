@@ -18,7 +18,7 @@ import (
 var seedCount = flag.Int("seeds", 12, "number of random operation sequences")
 
 // tinyShape makes tall trees and many objects from few points.
-var tinyShape = shape{leafPoints: 8, minChunkPoints: 4, minLeafPoints: 3, maxChildren: [3]int{4, 3, 5}, alignedPoints: 24, objectBytes: 4096}
+var tinyShape = shape{leafPoints: 8, minChunkPoints: 4, minLeafPoints: 3, maxChildren: [3]int{4, 3, 5}, maxEdgeChildren: 7, alignedPoints: 24, objectBytes: 4096}
 
 // testRange is one range with its buffers, as a node holds it, and its model.
 type testRange struct {
@@ -138,7 +138,7 @@ func (r *testRange) openStream(id series.StreamID) *Reader {
 // checkContent compares the list of streams and all their points with the model.
 func (r *testRange) checkContent() {
 	r.Helper()
-	streams, err := r.store.ListStreams(r.Context(), r.getSnapshot())
+	streams, err := r.store.ListStreams(r.Context(), r.getSnapshot(), acceptAllStreams)
 	if err != nil || len(streams) != len(r.models) {
 		r.Fatalf("ListStreams returned %v, %v, expected %d streams", streams, err, len(r.models))
 	}
@@ -236,9 +236,9 @@ func (r *testRange) checkRandomQueries(g *generator, id series.StreamID) {
 		checkNearest(r, reader, all, interval.Start)
 		checkNearest(r, reader, all, interval.End)
 	}
-	exponent := g.IntN(MaxWidthExponent + 1)
+	exponent := g.IntN(63)
 	windows := collect(r, func(emit func(series.Window) error) error {
-		return reader.AlignedWindows(ctx, series.AllTime, exponent, emit)
+		return emitAlignedWindows(ctx, reader, series.AllTime, exponent, emit)
 	})
 	checkSlices(r, fmt.Sprintf("AlignedWindows(%d)", exponent), windows, computeWindows(all, 0, 1<<exponent), isSameWindow)
 }

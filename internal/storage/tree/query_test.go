@@ -89,8 +89,6 @@ func TestInvalidQueriesAreRefused(t *testing.T) {
 		reader.Raw(ctx, inverted, nil),
 		reader.Windows(ctx, inverted, 1, nil),
 		reader.Windows(ctx, series.AllTime, 0, nil),
-		reader.AlignedWindows(ctx, inverted, 8, nil),
-		reader.AlignedWindows(ctx, series.AllTime, 63, nil),
 		reader.Excursions(ctx, series.AllTime, series.Threshold{Value: math.NaN()}, nil),
 	} {
 		if !series.HasCode(err, series.CodeInvalid) {

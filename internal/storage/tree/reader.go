@@ -23,6 +23,8 @@ type Reader struct {
 	root    rangeRoot
 	tops    []entry
 	changes *overlay
+	// scanPoints is the read-ahead of Raw and RawBlocks, or 0 for the largest.
+	scanPoints uint64
 }
 
 // OpenStream returns a reader of the stream id in state, or an error with
@@ -49,9 +51,9 @@ func (s *Store) OpenStream(ctx context.Context, state RangeState, id series.Stre
 	return reader, nil
 }
 
-// ListStreams returns the streams of state in the order of their IDs. The
-// caller must not modify their tags.
-func (s *Store) ListStreams(ctx context.Context, state RangeState) ([]series.Stream, error) {
+// ListStreams returns the streams of state that accept selects, in the order of
+// their IDs. The caller must not modify their tags.
+func (s *Store) ListStreams(ctx context.Context, state RangeState, accept func(series.Stream) bool) (streams []series.Stream, err error) {
 	root, err := parseRoot(state.Root)
 	if err != nil {
 		return nil, err
@@ -60,24 +62,22 @@ func (s *Store) ListStreams(ctx context.Context, state RangeState) ([]series.Str
 	if err != nil {
 		return nil, err
 	}
-	streams := make([]series.Stream, 0, max(len(stored), len(state.Deltas)))
 	for index := range stored {
-		change, _ := resolveIdentity(state.Deltas[stored[index].ID])
-		if stream, exists := change.applyToMetadata(stored[index].ID, &stored[index]); exists {
-			streams = append(streams, stream)
+		if accept(stored[index]) && state.Deltas[stored[index].ID] == nil {
+			streams = append(streams, stored[index])
 		}
 	}
 	for id, deltas := range state.Deltas {
-		if findMetadata(stored, id) == nil {
-			change, _ := resolveIdentity(deltas)
-			if stream, exists := change.applyToMetadata(id, nil); exists {
-				streams = append(streams, stream)
-			}
+		change, _ := resolveIdentity(deltas)
+		if stream, exists := change.applyToMetadata(id, findMetadata(stored, id)); deltas != nil && exists && accept(stream) {
+			streams = append(streams, stream)
 		}
 	}
 	slices.SortFunc(streams, func(a, b series.Stream) int { return compareIDs(a.ID, b.ID) })
 	return streams, nil
 }
+
+func acceptAllStreams(series.Stream) bool { return true }
 
 func findMetadata(streams []series.Stream, id series.StreamID) *series.Stream {
 	index, found := slices.BinarySearchFunc(streams, id, func(stream series.Stream, id series.StreamID) int { return compareIDs(stream.ID, id) })
@@ -103,6 +103,20 @@ func (r *Reader) newCursor(ctx context.Context, interval series.Interval, accept
 	return c
 }
 
+// WithReadAhead returns a reader whose Raw and RawBlocks read about pointCount
+// points at a time, for a caller that stops after that many.
+func (r *Reader) WithReadAhead(pointCount int) *Reader {
+	limited := *r
+	limited.scanPoints = uint64(max(pointCount, 1))
+	return &limited
+}
+
+func (r *Reader) newScanCursor(ctx context.Context, interval series.Interval) *cursor {
+	c := r.newCursor(ctx, interval, acceptNone)
+	c.isScan, c.readAhead.pointCount = true, r.scanPoints
+	return c
+}
+
 func acceptAll(*entry) bool  { return true }
 func acceptNone(*entry) bool { return false }
 
@@ -112,8 +126,7 @@ func (r *Reader) Raw(ctx context.Context, interval series.Interval, emit func(se
 	if err := interval.Validate(); err != nil {
 		return err
 	}
-	c := r.newCursor(ctx, interval, acceptNone)
-	c.isScan = true
+	c := r.newScanCursor(ctx, interval)
 	batch := getPointBuffer()
 	defer pointBuffers.Put(batch)
 	err := c.visitPieces(interval.End, func(next *piece) error {

@@ -18,19 +18,25 @@ type shape struct {
 	// nodes are narrow because every flush rewrites them; the tall ones are wide
 	// because each level costs a query one round trip.
 	maxChildren [3]int
+	// maxEdgeChildren replaces that limit for the top subtree of height
+	// maxEdgeHeight. The nodes that it splits into are adjacent in one object, so
+	// a query reads them in one request.
+	maxEdgeChildren int
 	// A leaf is cut where it crosses a multiple of the largest power of two that
-	// spans at most alignedPoints points, so that nodes can split exactly there.
+	// spans at most alignedPoints points, so that nodes can split exactly there
+	// and aligned windows of that width need no leaves.
 	alignedPoints uint64
 	objectBytes   int // The size at which an object is uploaded.
 }
 
 var defaultShape = shape{
-	leafPoints:     memtable.ChunkPoints,
-	minChunkPoints: memtable.ChunkPoints * 7 / 16,
-	minLeafPoints:  64,
-	maxChildren:    [3]int{44, 20, 160},
-	alignedPoints:  36 * memtable.ChunkPoints,
-	objectBytes:    24 << 20,
+	leafPoints:      memtable.ChunkPoints,
+	minChunkPoints:  memtable.ChunkPoints * 7 / 16,
+	minLeafPoints:   64,
+	maxChildren:     [3]int{44, 20, 160},
+	maxEdgeChildren: 128,
+	alignedPoints:   18 * memtable.ChunkPoints,
+	objectBytes:     24 << 20,
 }
 
 // getAlignment returns n such that (earlier, later] holds a multiple of 2^(n-1) but none of 2^n.
@@ -68,4 +74,12 @@ func (s *shape) appendNodes(nodes, children []draft) []draft {
 		}
 	}
 	return s.appendNodes(s.appendNodes(nodes, children[:splitIndex]), children[splitIndex:])
+}
+
+// buildTops returns the new top subtrees that hold children.
+func (s *shape) buildTops(children []draft) []draft {
+	if children[0].height+1 == maxEdgeHeight && len(children) <= s.maxEdgeChildren {
+		return []draft{newNodeDraft(children)}
+	}
+	return s.appendNodes(nil, children)
 }

@@ -192,20 +192,49 @@ func TestFlushFailsWithARetryableErrorIfAnyUploadFails(t *testing.T) {
 	}
 }
 
-func TestFlushCostAndQueryRoundTripsDoNotGrowWithHistory(t *testing.T) {
+func TestFlushCostDoesNotGrowWithHistory(t *testing.T) {
 	objects := &meteredStore{Store: memory.New()}
 	f := newFleet(t, objects, 1)
 	var usages []storeUsage
-	for range 4 {
+	// The right edge grows and splits with this period.
+	flushCount := defaultShape.maxEdgeChildren
+	for range 3 {
 		objects.storeUsage = storeUsage{}
-		for range 32 {
+		for range flushCount {
 			f.writeFrames(framesPerFlush)
 			f.flush()
 		}
 		usages = append(usages, objects.storeUsage)
 	}
-	if first, last := usages[0], usages[3]; last.putBytes > first.putBytes*105/100 || last.readCount > 3*32 {
+	if first, last := usages[0], usages[2]; last.putBytes > first.putBytes*105/100 || last.readCount > 3*flushCount {
 		t.Errorf("the last flushes cost %+v, expected about as much as the first: %+v", last, first)
+	}
+}
+
+func TestAlignedWindowsOfHalfANodeNeedFewReads(t *testing.T) {
+	objects := &meteredStore{Store: memory.New()}
+	f := newFleet(t, objects, 1)
+	const flushCount = 3 * 128
+	for range flushCount {
+		f.writeFrames(framesPerFlush)
+		f.flush()
+	}
+	// A node of height 1 spans 2^38 ns, or about one flush, and one of height 2 spans 2^42 ns.
+	for exponent, maxReadCount := range map[int]int{37: flushCount * 5 / 4, 41: flushCount / 32} {
+		objects.storeUsage = storeUsage{}
+		err := emitAlignedWindows(t.Context(), openFleetStream(t, NewStore(objects, 64<<20), f.updates[0].Root), series.AllTime, exponent, func(series.Window) error { return nil })
+		if err != nil || objects.readCount > maxReadCount {
+			t.Errorf("exponent=%d: %d reads and error %v, expected at most %d", exponent, objects.readCount, err, maxReadCount)
+		}
+	}
+}
+
+func TestQueriesMakeFewRoundTrips(t *testing.T) {
+	objects := &meteredStore{Store: memory.New()}
+	f := newFleet(t, objects, 1)
+	for range 128 {
+		f.writeFrames(framesPerFlush)
+		f.flush()
 	}
 	synctest.Test(t, func(t *testing.T) {
 		ctx, all := t.Context(), series.Interval{Start: baseTime, End: getFrameTime(f.frame)}
@@ -214,7 +243,7 @@ func TestFlushCostAndQueryRoundTripsDoNotGrowWithHistory(t *testing.T) {
 			run                         func(*Reader) error
 			maxRoundTrips, maxReadBytes int
 		}{
-			"aligned": {func(r *Reader) error { return r.AlignedWindows(ctx, all, 38, ignoreWindow) }, 3, 50_000},
+			"aligned": {func(r *Reader) error { return emitAlignedWindows(ctx, r, all, 38, ignoreWindow) }, 3, 50_000},
 			"exact":   {func(r *Reader) error { return r.Windows(ctx, all, 1e12, ignoreWindow) }, 5, 250_000},
 			"threshold": {func(r *Reader) error {
 				return r.Excursions(ctx, all, series.Threshold{Value: -1e6}, func(series.Excursion) error { return nil })
@@ -261,6 +290,28 @@ func TestTreeStaysLowUnderDescendingBackfillAndAFuturePoint(t *testing.T) {
 		r.checkContent()
 		if actual := r.openStream(testIDs[0]).tops[0].height; actual > 9 {
 			t.Errorf("step=%d: 1,000 leaves have height %d, expected at most 9", step, actual)
+		}
+	}
+}
+
+func TestFirstPageOfALongQueryReadsLittle(t *testing.T) {
+	objects := &meteredStore{Store: memory.New()}
+	f := newFleet(t, objects, 1)
+	for range 64 {
+		f.writeFrames(framesPerFlush)
+		f.flush()
+	}
+	for name, query := range map[string]func(*Reader) error{
+		"blocks": func(r *Reader) error {
+			return r.WithReadAhead(16_000).RawBlocks(t.Context(), series.AllTime, func(series.Points) error { return errStopped }, func(int64, int, []byte) error { return errStopped })
+		},
+		"windows": func(r *Reader) error {
+			return r.FirstWindows(t.Context(), series.AllTime, 1e9, 100, func(series.Window) error { return errStopped })
+		},
+	} {
+		objects.storeUsage = storeUsage{}
+		if err := query(openFleetStream(t, NewStore(objects, 64<<20), f.updates[0].Root)); !errors.Is(err, errStopped) || objects.readBytes > 64<<10 {
+			t.Errorf("%s: read %d bytes and returned %v, expected at most 64 KiB", name, objects.readBytes, err)
 		}
 	}
 }

@@ -74,7 +74,7 @@ func (u *treeUpdate) updateTops(stored []entry) (tops []draft, err error) {
 			siblings, err = u.reopenNode(&tops[start])
 			moved = append(siblings, moved...)
 		}
-		parents := u.shape.appendNodes(nil, moved)
+		parents := u.shape.buildTops(moved)
 		tops, last = slices.Replace(tops, start, last, parents...), start+len(parents)-1
 	}
 	return tops, err

@@ -3,15 +3,13 @@ package tree
 import (
 	"context"
 	"math"
+	"math/bits"
 	"runtime"
 
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/internal/timeslice"
 	"github.com/phasordb/phasordb/series"
 )
-
-// MaxWidthExponent is the largest exponent that AlignedWindows accepts.
-const MaxWidthExponent = 62
 
 // The limits of partitionWindows.
 const (
@@ -28,7 +26,7 @@ func (r *Reader) Windows(ctx context.Context, interval series.Interval, width in
 }
 
 // FirstWindows is Windows for a caller that stops after about expectedCount
-// windows. It computes no more than that in advance.
+// windows. It reads and computes no more than that in advance.
 func (r *Reader) FirstWindows(ctx context.Context, interval series.Interval, width int64, expectedCount int, emit func(series.Window) error) error {
 	if err := interval.Validate(); err != nil {
 		return err
@@ -38,11 +36,11 @@ func (r *Reader) FirstWindows(ctx context.Context, interval series.Interval, wid
 	}
 	partitions := r.partitionWindows(interval, uint64(width), uint64(min(expectedCount, maxPartitionedWindows)))
 	if len(partitions) == 0 {
-		return r.scanWindows(ctx, interval, uint64(width), emit)
+		return r.scanWindows(ctx, interval, uint64(width), expectedCount, emit)
 	}
 	results := make([][]series.Window, len(partitions))
 	err := timeslice.Run(ctx, len(partitions), func(ctx context.Context, index int) error {
-		return r.scanWindows(ctx, partitions[index], uint64(width), func(window series.Window) error {
+		return r.scanWindows(ctx, partitions[index], uint64(width), expectedCount, func(window series.Window) error {
 			results[index] = append(results[index], window)
 			return nil
 		})
@@ -83,22 +81,7 @@ func (r *Reader) partitionWindows(interval series.Interval, width, maxWindowCoun
 	return append(partitions, series.Interval{Start: start, End: interval.End})
 }
 
-// AlignedWindows is Windows with the width 2^exponent nanoseconds, after
-// interval is widened to multiples of that width. Nodes are split at such
-// multiples, so wide windows need no leaves.
-func (r *Reader) AlignedWindows(ctx context.Context, interval series.Interval, exponent int, emit func(series.Window) error) error {
-	if exponent < 0 || exponent > MaxWidthExponent {
-		return series.Errorf(series.CodeInvalid, "compute aligned windows: exponent=%d, expected 0 to %d", exponent, MaxWidthExponent)
-	}
-	if interval.End <= interval.Start {
-		return interval.Validate()
-	}
-	mask := int64(1)<<exponent - 1
-	widened := series.Interval{Start: interval.Start &^ mask, End: min((interval.End-1)|mask, series.EndOfTime-1) + 1}
-	return r.Windows(ctx, widened, mask+1, emit)
-}
-
-func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, width uint64, emit func(series.Window) error) error {
+func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, width uint64, expectedCount int, emit func(series.Window) error) error {
 	// Differences between times are unsigned, because they can exceed MaxInt64.
 	getWindowStart := func(time int64) int64 { return time - int64(uint64(time-interval.Start)%width) }
 	var total summary.Summary
@@ -123,7 +106,11 @@ func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, widt
 		return err
 	}
 	fitsInWindow := func(target *entry) bool { return uint64(target.Last-getWindowStart(target.First)) < width }
-	err := r.newCursor(ctx, interval, fitsInWindow).visitPieces(interval.End, func(next *piece) error {
+	c := r.newCursor(ctx, interval, fitsInWindow)
+	if overflow, span := bits.Mul64(width, uint64(expectedCount)+1); overflow == 0 {
+		c.readAhead.span = span
+	}
+	err := c.visitPieces(interval.End, func(next *piece) error {
 		if next.entry != nil {
 			err := advanceTo(next.First)
 			total.Extend(&next.Summary)
