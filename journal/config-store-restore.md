@@ -40,7 +40,10 @@ start at `generation << 32`, above any that the lost store can have issued. The 
 - A process that outlives the old etcd would create keys in the new one, so every transaction compares the cluster key. A watch from a future revision is silent, so
   each mirror also polls that key once a second, and the process exits if it has changed.
 - After a restore of etcd's own snapshot, the revision soon passes its old value. Starting servers therefore compare the epoch and the flushed position of every range
-  with their checkpoint. A *running* server notices only by the revision or by etcd's cluster ID, within a second.
+  with their checkpoint. A *running* server notices by the revision or by etcd's cluster ID, within a second.
+- `etcdutl snapshot restore --bump-revision --mark-compacted` with the same members lowers no revision and keeps the cluster ID. Running servers took it for a
+  compacted watch, listed the old roots and overwrote their checkpoints with them, after which no restore could find the data. Now each list must agree with
+  the mirror on every record that claims to be unchanged since.
 
 ## A wrong guess
 

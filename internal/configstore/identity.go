@@ -1,6 +1,7 @@
 package configstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/cluster"
 )
 
 const identityCheckInterval = time.Second
@@ -38,6 +40,29 @@ func (s *Store) checkIdentity(response *clientv3.GetResponse) error {
 	}
 	s.markReplaced()
 	return ErrReplaced
+}
+
+// continuesHistory reports whether state, which was read after earlier, has all of its
+// changes. A snapshot that etcdutl restores with --bump-revision has the same identity
+// and a higher revision, but its records are older than they were in earlier.
+func continuesHistory(state, earlier *cluster.State) bool {
+	isReverted := func(revision, earlierRevision int64) bool {
+		return revision <= earlier.Revision && revision != earlierRevision
+	}
+	if state.CheckSucceeds(earlier) != nil || isReverted(state.Settings.Revision, earlier.Settings.Revision) {
+		return false
+	}
+	for index, r := range state.Ranges {
+		if isReverted(r.Revision, earlier.Ranges[index].Revision) {
+			return false
+		}
+	}
+	for id, journal := range state.Journals {
+		if isReverted(journal.Revision, cmp.Or(earlier.Journals[id], &cluster.Journal{}).Revision) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *Store) isForeign(response clientv3.WatchResponse) bool {

@@ -79,6 +79,7 @@ func (s *Store) ReadState(ctx context.Context) (*cluster.State, error) {
 
 func (s *Store) readState(ctx context.Context) (state *cluster.State, err error) {
 	err = s.retry(ctx, "list the cluster state", listTimeout, func(ctx context.Context, member *clientv3.Client) error {
+		earlier := s.current.Load()
 		response, err := member.Get(ctx, statePrefix, clientv3.WithPrefix())
 		if err != nil {
 			return err
@@ -86,10 +87,15 @@ func (s *Store) readState(ctx context.Context) (state *cluster.State, err error)
 		if err := s.checkIdentity(response); err != nil {
 			return err
 		}
-		if state, err = decodeState(response.Kvs, response.Header.Revision); err == nil {
-			s.identity.CompareAndSwap(nil, &identity{response.Header.ClusterId, string(response.Kvs[0].Value)})
+		if state, err = decodeState(response.Kvs, response.Header.Revision); err != nil {
+			return err
 		}
-		return err
+		if earlier != nil && !continuesHistory(state, earlier.state) {
+			s.markReplaced()
+			return ErrReplaced
+		}
+		s.identity.CompareAndSwap(nil, &identity{response.Header.ClusterId, string(response.Kvs[0].Value)})
+		return nil
 	})
 	return state, err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/url"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,16 +25,28 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// startTestStore returns a real etcd with the journals 1 and 2. Journal 1 owns every range.
-func startTestStore(t *testing.T, rangeCount int) testStore {
+// startEtcd starts a member that serves clients at address.
+func startEtcd(t *testing.T, dataDirectory, address string) (_ *embed.Etcd, stop func()) {
 	settings, loopback := embed.NewConfig(), []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
-	settings.Dir, settings.LogLevel, settings.UnsafeNoFsync = t.TempDir(), "fatal", true
-	settings.ListenClientUrls, settings.AdvertiseClientUrls, settings.ListenPeerUrls, settings.AdvertisePeerUrls = loopback, loopback, loopback, loopback
+	settings.Dir, settings.LogLevel, settings.UnsafeNoFsync = dataDirectory, "fatal", true
+	settings.ListenClientUrls = []url.URL{{Scheme: "http", Host: address}}
+	settings.AdvertiseClientUrls, settings.ListenPeerUrls, settings.AdvertisePeerUrls = loopback, loopback, loopback
 	settings.InitialCluster, settings.EnableGRPCGateway = settings.InitialClusterFromName(settings.Name), false
 	settings.TickMs, settings.ElectionMs = 10, 100
 	member, err := embed.StartEtcd(settings)
 	requireNoError(t, err)
-	t.Cleanup(member.Close)
+	stop = sync.OnceFunc(member.Close)
+	t.Cleanup(stop)
+	return member, stop
+}
+
+// startTestStore returns a real etcd with the journals 1 and 2. Journal 1 owns every range.
+func startTestStore(t *testing.T, rangeCount int) testStore {
+	member, _ := startEtcd(t, t.TempDir(), "127.0.0.1:0")
+	return createTestCluster(t, member, rangeCount)
+}
+
+func createTestCluster(t *testing.T, member *embed.Etcd, rangeCount int) testStore {
 	store, err := Dial([]string{member.Clients[0].Addr().String()}, nil)
 	requireNoError(t, err)
 	t.Cleanup(store.Close)
