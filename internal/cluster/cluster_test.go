@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -146,5 +149,13 @@ func TestNewDiskIsRebuildingUntilThatDiskFinishes(t *testing.T) {
 	}
 	if _, err := RegisterReplica(Replica{ID: ReplicaID{"a", 1}, GroupSize: 3})(state); err == nil {
 		t.Fatal("a member with another group size was accepted")
+	}
+}
+
+func TestJSONLogShowsAJournalIDInHexadecimal(t *testing.T) {
+	var output bytes.Buffer
+	slog.New(slog.NewJSONHandler(&output, nil)).Info("opened", "journal", JournalID(0xb7db6a1c00000001))
+	if expected := `"journal":"b7db6a1c00000001"`; !strings.Contains(output.String(), expected) {
+		t.Fatalf("the log has %s, expected %s", &output, expected)
 	}
 }

@@ -1,11 +1,12 @@
 // Package cluster defines the state that the config store holds, and the
-// decisions about it: range transitions, the release rule, failure detection
-// and placement. It performs no I/O and reads no clock.
+// decisions about it: the transitions of ranges, journals and replicas, and the
+// release rule. It performs no I/O and reads no clock.
 package cluster
 
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 )
@@ -15,6 +16,9 @@ import (
 type JournalID uint64
 
 func (id JournalID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// LogValue makes JSON logs show the ID as the status and the file names do.
+func (id JournalID) LogValue() slog.Value { return slog.StringValue(id.String()) }
 
 // JournalState is a stage in the life of a journal. It only advances.
 type JournalState int
