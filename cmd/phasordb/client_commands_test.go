@@ -105,12 +105,17 @@ func TestClientCommands(t *testing.T) {
 	t.Run("RecordedEvents", func(t *testing.T) { testRecordedEvents(t, runner) })
 }
 
-// testPythonExample needs $PHASORDB_TEST_PYTHON, an interpreter with pyarrow and pandas.
-func testPythonExample(t *testing.T, runner commandRunner) {
+// findPython returns $PHASORDB_TEST_PYTHON, an interpreter with pyarrow and pandas, or skips the test.
+func findPython(t *testing.T) string {
 	interpreter := os.Getenv("PHASORDB_TEST_PYTHON")
 	if interpreter == "" {
 		t.Skip("PHASORDB_TEST_PYTHON is not set")
 	}
+	return interpreter
+}
+
+func testPythonExample(t *testing.T, runner commandRunner) {
+	interpreter := findPython(t)
 	runner.runCommand(t, "export", "--prefix", "p/", "-o", "exported.parquet")
 	node, err := runner.cluster.Process(localcluster.NodeName(1))
 	if err != nil {

@@ -25,6 +25,9 @@ func (f *connectionFlags) connect(ctx context.Context) (*client.Client, error) {
 	if err != nil && strings.HasPrefix(f.URL, "http://") && strings.Contains(err.Error(), "400 Bad Request") {
 		err = fmt.Errorf("%w; a server with TLS needs an https URL", err)
 	}
+	if err != nil && strings.Contains(err.Error(), "unknown authority") {
+		err = fmt.Errorf("%w; pass the cluster's ca.crt as --tls-ca", err)
+	}
 	return connection, err
 }
 

@@ -194,7 +194,17 @@ func TestSecureCluster(t *testing.T) {
 		checkRefusal(t, "needs admin", "attest", replica, authorityFlag, "--token", secrets["write"])
 		checkRefusal(t, "needs an https URL", "status", strings.Replace(urlFlag, "https", "http", 1))
 		checkRefusal(t, "has no token", "status", urlFlag, authorityFlag)
-		checkRefusal(t, "unknown authority", "status", urlFlag, "--token", secrets["read"])
+		checkRefusal(t, "ca.crt as --tls-ca", "status", urlFlag, "--token", secrets["read"])
+	})
+
+	t.Run("PythonExampleTakesCredentials", func(t *testing.T) {
+		command := exec.CommandContext(t.Context(), findPython(t), "-B", "../../examples/python/read_pandas.py",
+			"https://"+reader.OwnerOf(stream.ID).Address, "secure/")
+		command.Env = append(os.Environ(), "PHASORDB_TOKEN_FILE="+credentials.AdminTokenFile,
+			"PHASORDB_TLS_CA="+strings.TrimPrefix(authorityFlag, "--tls-ca="))
+		if output, err := command.CombinedOutput(); err != nil || !strings.Contains(string(output), "2 rows") {
+			t.Errorf("Python returned %v and %q, expected 2 rows", err, output)
+		}
 	})
 
 	t.Run("RevocationEndsAnOpenWriteStream", func(t *testing.T) {
