@@ -19,3 +19,5 @@ scrape_configs:
         labels: {role: journal}
       - targets: [db1.example:8420, db2.example:8420, db3.example:8420]
         labels: {role: node}
+      - targets: [substation1.example:8450] # phasordb collect --metrics-listen
+        labels: {role: collector}

@@ -57,6 +57,9 @@ func TestMetricsFollowFaultsAndCoverTheAlertRules(t *testing.T) {
 	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
 	requireNoError(t, err)
 	for _, name := range regexp.MustCompile(`\b(phasordb|etcd)_\w+`).FindAllString(string(rules), -1) {
+		if strings.HasPrefix(name, "phasordb_collect_") {
+			continue // Package acquisition checks these.
+		}
 		// Only a server with TLS has a certificate.
 		if !regexp.MustCompile(`\n`+name+`[ {]`).MatchString(exported.String()) && !strings.Contains(name, "certificate") {
 			t.Errorf("an alert rule uses %s, which no server exports", name)
