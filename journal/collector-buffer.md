@@ -15,6 +15,20 @@ Only the last was built; the others were rejected by arithmetic.
 | Write every frame to a local log, and send from the log | One path, and a kill loses least. But it writes 200 GB a day to a substation computer's disk, and a disk fault stops a healthy system |
 | Keep frames in memory, and spool those that stay unacknowledged for a second | No disk writes in normal operation. A disk fault matters only together with an outage. A kill during an outage loses about a second |
 
+## A kill during an outage
+
+The third option lost up to 1.3 s on SIGKILL, and the next start said nothing. A shorter spool delay would cost ten synced files a second
+throughout an outage, and still lose that delay. Each batch is now also written to a file that is not synced, and removed when the batch is acknowledged or spooled.
+
+| One 50 Hz device, cluster unreachable, five alternating kills on a loaded host | Frames that were sent and not stored |
+| --- | --- |
+| Before | 380 to 1,180 ms, with no message |
+| With mirror files | 40 to 100 ms, and an error at the next start |
+
+The objection to the second option does not apply: in 17 s of healthy operation, the kernel canceled 2.32 of the 2.37 MB that were written (`/proc/PID/io`; file system metadata is not
+counted), and a disk fault is only logged. What remains is the batch interval, which is shorter than a restart. One kill left an empty mirror file, which was
+reported as a corrupt spool file; such a file is now removed.
+
 ## Details that mattered
 
 - Frames are buffered in the device's encoding with their configuration: 4 bytes for a float and not 8, and a spool file needs

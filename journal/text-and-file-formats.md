@@ -11,7 +11,18 @@ A profile of a CSV import showed `strconv.ParseFloat` at 43%, and part of it in 
 | JSON write body of 625 streams x 12 points (with the like change for integers) | 522 ns a point | 337 ns a point |
 | CSV of 418 MB and 23 M points (with reused batches) | 5.6 s | 3.4 s |
 
-The CSV reader is still one thread, at about 140 MB/s. Several files can be imported by several processes.
+## Parallel import
+
+One thread read about 130 MB/s. The file is now cut into chunks of 2 MiB, which are parsed at once and written in order. Three alternating runs on 388 MB and 23 M points, on 14 shared cores,
+took 2.86 to 2.99 s before and 0.96 to 1.11 s after.
+
+A quoted cell can contain a line feed, and counting quotes is wrong for files with a stray one. So a chunk ends at its last line feed only if its last quote certainly closes a cell. Otherwise the CSV
+library finds the boundary, serially.
+
+## Hexadecimal words
+
+A status of `0800` was stored as 800, and `00E1` as 0. A sample cannot decide the radix, because a healthy device sends `0000` for hours. Such a column therefore stays undecided, and the import
+stops at the first cell whose two readings differ. Refusing every status column of four digits would also refuse this project's own exports, so a name with a `/` is exempt unless a cell has a leading zero.
 
 ## JSON replies in bounded memory
 

@@ -21,7 +21,7 @@ const (
 // usually discards it unwritten when it is removed a moment later.
 //
 // Invariant: the files are those of the entries [firstNumber, nextNumber), so
-// sending them again after the spool files leaves the same final values.
+// sending them again after the spool files leaves the final values of the last update.
 type mirror struct {
 	queue                   *queue
 	marker                  vfs.File // Nil until it is created.

@@ -47,7 +47,7 @@ func TestOutageLargerThanMemoryLosesNothingAcrossRestart(t *testing.T) {
 
 	restarted := startCollector(t, disk, nil, device)
 	restarted.destination.requireFrames(t, testStream, 0, frameCount, 1)
-	waitUntil(t, "the spool files are removed", func() bool { return restarted.isDrained() })
+	waitUntil(t, "the spool files are removed", restarted.isDrained)
 	if requireNoError(t, restarted.stop()); disk.UsedBytes() != 0 || restarted.uncleanStopCount != 0 {
 		t.Fatalf("the spool has %d bytes and uncleanStopCount=%d, expected 0 and 0", disk.UsedBytes(), restarted.uncleanStopCount)
 	}
@@ -64,9 +64,15 @@ func TestKillLosesNoQueuedFrameAndIsReported(t *testing.T) {
 		lastUpdate, _, _ := readMarker(h.options.Spool)
 		return lastUpdate > queuedAt
 	})
+	_, err := h.options.Spool.Create(formatFileName(frameCount, mirrorSuffix)) // The kill interrupts this file.
+	requireNoError(t, err)
 
 	restarted := startCollector(t, disk.Clone(), nil, device)
 	restarted.destination.requireFrames(t, testStream, 0, frameCount, 1)
+	waitUntil(t, "the spool is empty", restarted.isDrained)
+	if actual := restarted.queue.getUsage().corruptFileCount; actual != 0 {
+		t.Errorf("corruptFileCount=%d, expected 0", actual)
+	}
 	if requireNoError(t, restarted.stop()); restarted.uncleanStopCount != 1 || !strings.Contains(restarted.log.String(), "did not stop cleanly") {
 		t.Fatalf("uncleanStopCount=%d, expected 1 and a message in the log:\n%s", restarted.uncleanStopCount, &restarted.log)
 	}

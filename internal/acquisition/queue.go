@@ -79,7 +79,7 @@ func removeIfExists(directory vfs.FS, name string) error {
 }
 
 // openQueue returns a queue that starts with the spool files in directory,
-// followed by its mirror files, which become spool files.
+// followed by its mirror files.
 func openQueue(directory vfs.FS, maxMemoryBytes, maxSpoolBytes int64) (*queue, error) {
 	q := &queue{directory: directory, maxMemoryBytes: maxMemoryBytes, maxSpoolBytes: maxSpoolBytes, hasUnsent: clock.NewSignal()}
 	names, err := directory.List()
@@ -104,19 +104,31 @@ func openQueue(directory vfs.FS, maxMemoryBytes, maxSpoolBytes int64) (*queue, e
 		}
 	}
 	for _, name := range names {
-		if !strings.HasSuffix(name, mirrorSuffix) {
-			continue
+		if strings.HasSuffix(name, mirrorSuffix) {
+			if err := q.recoverMirrorFile(name); err != nil {
+				return nil, err
+			}
 		}
-		spoolName := formatFileName(q.nextFileNumber, spoolSuffix)
-		if err := directory.Rename(name, spoolName); err != nil {
-			return nil, err
-		}
-		if err := q.recoverFile(spoolName); err != nil {
-			return nil, err
-		}
-		q.nextFileNumber++
 	}
 	return q, nil
+}
+
+// recoverMirrorFile turns a mirror file into the last spool file. It removes an
+// incomplete one, whose loss the report of the unclean stop covers.
+func (q *queue) recoverMirrorFile(name string) error {
+	content, err := vfs.ReadFile(q.directory, name)
+	if err != nil {
+		return err
+	}
+	if _, err := decodeSpoolFile(content); err != nil {
+		return q.directory.Remove(name)
+	}
+	spoolName := formatFileName(q.nextFileNumber, spoolSuffix)
+	if err := q.directory.Rename(name, spoolName); err != nil {
+		return err
+	}
+	q.nextFileNumber++
+	return q.recoverFile(spoolName)
 }
 
 func (q *queue) recoverFile(name string) error {
