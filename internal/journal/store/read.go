@@ -69,7 +69,7 @@ func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining
 	case stored == nil:
 		return nil, 0, false, series.Errorf(series.CodeUnavailable, "replica %v lacks the segment of record %d of journal %v", s.config.ID, remaining.First, id)
 	case index == nil:
-		if err := s.rewrite(stored); err != nil {
+		if err := s.rewriteForRead(stored, remaining.Last); err != nil {
 			return nil, 0, false, err
 		}
 		block, last, _, err = s.readNext(id, key, remaining)

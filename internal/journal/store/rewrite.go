@@ -24,6 +24,8 @@ const (
 	largeSegmentBytes = 8 << 20
 	// maxRecordBytes bounds the records that wait in memory for their delay.
 	maxRecordBytes = 2 << 30
+	// readAheadSegments is the number of segments of one journal that its readers rewrite at once.
+	readAheadSegments = 4
 )
 
 // ListRewrites returns a function for each segment that is due to move from the
@@ -68,10 +70,36 @@ func (s *Store) ListRewrites(now time.Time) []func() error {
 	return append(urgent, due...)
 }
 
+// rewriteForRead is rewrite for a reader that needs the records up to last. All
+// readers reach a segment together, so those that find it busy first rewrite one of the next.
+func (s *Store) rewriteForRead(stored *storedSegment, last uint64) error {
+	s.mutex.Lock()
+	segments := stored.journal.segments
+	position, _ := stored.journal.searchSegments(stored.first)
+	candidates := slices.DeleteFunc(slices.Clone(segments[position:min(position+readAheadSegments, len(segments))]),
+		func(next *storedSegment) bool { return next.first > last || next.index != nil || !next.isComplete() })
+	s.mutex.Unlock()
+	for _, next := range candidates {
+		if next.fileMutex.TryLock() {
+			err := s.rewriteLocked(next)
+			if next.fileMutex.Unlock(); err != nil {
+				return err
+			}
+			break
+		}
+	}
+	return s.rewrite(stored)
+}
+
 // rewrite gives a complete segment its file, unless it has one or was freed.
 func (s *Store) rewrite(stored *storedSegment) error {
 	stored.fileMutex.Lock()
 	defer stored.fileMutex.Unlock()
+	return s.rewriteLocked(stored)
+}
+
+// rewriteLocked requires stored.fileMutex.
+func (s *Store) rewriteLocked(stored *storedSegment) error {
 	s.mutex.Lock()
 	records, isDone := stored.records, stored.index != nil || stored.isRemoved
 	s.mutex.Unlock()
