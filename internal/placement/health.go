@@ -16,6 +16,8 @@ const (
 	unresponsiveTimeout = 3 * time.Second
 	// So is a node that fails to flush for this long after a peer has succeeded.
 	flushFailureTimeout = 10 * time.Second
+	// Its pending ranges move earlier, because their queries wait.
+	replayFailureTimeout = time.Second
 	// A replay is slow if it takes minSlowReplay and slowReplayFactor times as
 	// long as that of a peer. Without a peer to compare with, it is slow once it
 	// has made no progress for stalledReplayTimeout.
@@ -109,13 +111,14 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 			diagnosis.Failed[id] = "it is unreachable, or does not keep up with the config store"
 		}
 		isFailing := statuses[id].GetFlushFailingMs() > 0 && (didFlush || !node.flushFailingSince.IsZero())
-		if updateSince(&node.flushFailingSince, isFailing, now) > flushFailureTimeout {
+		failureTime := updateSince(&node.flushFailingSince, isFailing, now)
+		if failureTime > flushFailureTimeout {
 			diagnosis.Failed[id] = "it cannot flush: " + statuses[id].FlushError
 		}
 		if statuses[id].GetFlushFailingMs() > 0 && !isFailing && len(node.pending) > 0 {
 			diagnosis.Witness = m.chooseWitness(statuses)
 		}
-		if node.isReplaySlow(now, isAnyFailing) {
+		if node.isReplaySlow(now, isAnyFailing) || (len(node.pending) > 0 && failureTime >= replayFailureTimeout) {
 			diagnosis.SlowReplays[id] = node.pending
 			node.replayingSince, node.replayProgressAt, node.slowUntil = now, now, now.Add(2*stalledReplayTimeout)
 			node.peerReplayTime = 0

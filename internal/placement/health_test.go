@@ -95,3 +95,13 @@ func TestStalledReplayIsMovedWithBackoff(t *testing.T) {
 		}
 	}
 }
+
+func TestPendingRangesLeaveANodeThatCannotFlushBeforeItIsSealed(t *testing.T) {
+	m := newTestMonitor()
+	m.startReplay(0)
+	m.statuses[1].FlushFailingMs, m.statuses[2].FlushFailingMs, m.statuses[3].FlushCount = 1, 1, 1
+	diagnosis, elapsed := m.observeFor(time.Minute)
+	if len(diagnosis.SlowReplays[1]) != 1 || !diagnosis.Unhealthy[2] || diagnosis.Unhealthy[3] || elapsed != replayFailureTimeout {
+		t.Fatalf("diagnosis=%+v after %v, expected the range of journal 1 to move after %v, with only journal 3 healthy", diagnosis, elapsed, replayFailureTimeout)
+	}
+}
