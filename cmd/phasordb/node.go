@@ -12,18 +12,22 @@ import (
 )
 
 type nodeCommand struct {
-	Server        serverFlags   `embed:"" set:"listen=127.0.0.1:8420"`
-	Name          string        `help:"The name of the node in status reports. The default is its address."`
-	ObjectStore   string        `required:"" placeholder:"URL" help:"The tree storage that all nodes share: a file:// or s3:// URL."`
-	JournalGroup  string        `placeholder:"NAME" help:"The journal group to use. The default is the one with the fewest nodes."`
-	FlushInterval time.Duration `default:"5m" help:"The longest time for which a write stays only in the journal."`
-	BufferLimit   byteSize      `default:"512MiB" help:"The memory for unflushed writes. A flush starts at half of it, and writes are refused at the limit."`
-	CacheSize     byteSize      `default:"64MiB" help:"The memory for cached tree nodes."`
+	Server            serverFlags   `embed:"" set:"listen=127.0.0.1:8420"`
+	Name              string        `help:"The name of the node in status reports. The default is its address."`
+	ObjectStore       string        `required:"" placeholder:"URL" help:"The tree storage that all nodes share: a file:// or s3:// URL."`
+	JournalGroup      string        `placeholder:"NAME" help:"The journal group to use. The default is the one with the fewest nodes."`
+	FlushInterval     time.Duration `default:"5m" help:"The longest time for which a write stays only in the journal."`
+	BufferLimit       byteSize      `default:"512MiB" help:"The memory for unflushed writes. A flush starts at half of it, and writes are refused at the limit."`
+	FlushQuotaPercent int           `default:"50" help:"The use of the journal quota, from 50 to 100 percent, below which it causes no flush."`
+	CacheSize         byteSize      `default:"64MiB" help:"The memory for cached tree nodes."`
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
 	if c.FlushInterval <= 0 {
 		return fmt.Errorf("--flush-interval is %v, expected a positive duration", c.FlushInterval)
+	}
+	if c.FlushQuotaPercent < 50 || c.FlushQuotaPercent > 100 {
+		return fmt.Errorf("--flush-quota-percent is %d, expected 50 to 100", c.FlushQuotaPercent)
 	}
 	objects, err := backends.Open(ctx, c.ObjectStore)
 	if err != nil {
@@ -31,6 +35,6 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	}
 	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error {
 		return node.Run(ctx, env, node.Config{Name: cmp.Or(c.Name, env.Address), Objects: objects, JournalGroup: c.JournalGroup,
-			FlushInterval: c.FlushInterval, BufferLimitBytes: int64(c.BufferLimit), CacheBytes: int64(c.CacheSize)})
+			FlushInterval: c.FlushInterval, FlushQuotaPercent: c.FlushQuotaPercent, BufferLimitBytes: int64(c.BufferLimit), CacheBytes: int64(c.CacheSize)})
 	})
 }

@@ -159,3 +159,13 @@ func TestJSONLogShowsAJournalIDInHexadecimal(t *testing.T) {
 		t.Fatalf("the log has %s, expected %s", &output, expected)
 	}
 }
+
+func TestOnlyTheOldestOpenJournalIsSelected(t *testing.T) {
+	state := NewState(1, 1)
+	state.Journals = map[JournalID]*Journal{1: {ID: 1, CreateRevision: 7}, 2: {ID: 2, CreateRevision: 6}, 3: {ID: 3, CreateRevision: 5, State: Sealing}}
+	for id := range JournalID(5) {
+		if actual, expected := state.IsOldestOpen(id), id == 2; actual != expected {
+			t.Errorf("IsOldestOpen(%v) returned %t, expected %t", id, actual, expected)
+		}
+	}
+}

@@ -98,11 +98,40 @@ func (s *State) IsOpen(id JournalID) bool {
 	return journal != nil && journal.State == Open
 }
 
+func compareCreation(a, b *Journal) int {
+	return cmp.Or(cmp.Compare(a.CreateRevision, b.CreateRevision), cmp.Compare(a.ID, b.ID))
+}
+
+// IsOldestOpen reports whether the journal is open, and no open one was created before it.
+func (s *State) IsOldestOpen(id JournalID) bool {
+	if !s.IsOpen(id) {
+		return false
+	}
+	for _, other := range s.Journals {
+		if other.State == Open && compareCreation(other, s.Journals[id]) < 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // ListJournals returns the journals in the order of their creation.
 func (s *State) ListJournals() []*Journal {
-	return slices.SortedFunc(maps.Values(s.Journals), func(a, b *Journal) int {
-		return cmp.Or(cmp.Compare(a.CreateRevision, b.CreateRevision), cmp.Compare(a.ID, b.ID))
-	})
+	return slices.SortedFunc(maps.Values(s.Journals), compareCreation)
+}
+
+// ListChangedRanges returns the records that s does not share with previous, or
+// all of them if that is nil. It reads no record, so it is much faster than a scan.
+func (s *State) ListChangedRanges(previous *State) (changed []*Range) {
+	if previous == nil {
+		return s.Ranges
+	}
+	for index, r := range s.Ranges {
+		if r != previous.Ranges[index] {
+			changed = append(changed, r)
+		}
+	}
+	return changed
 }
 
 // ListMembers returns the members of a group by index. It returns nil until

@@ -71,15 +71,27 @@ func (s *Store) isForeign(response clientv3.WatchResponse) bool {
 }
 
 // monitorIdentity polls, because a watch of a younger etcd waits silently for its start revision.
+// A late answer, or a revision that the mirror lacks, also reveals a silent source.
 func (s *Store) monitorIdentity() {
 	ctx := s.members[0].Ctx()
+	var polledRevision int64
 	clock.Repeat(ctx, identityCheckInterval, func() {
 		ctx, cancel := context.WithTimeout(ctx, identityCheckInterval)
 		defer cancel()
 		knownRevision := s.Snapshot().Revision
+		lagTimer := time.AfterFunc(identityCheckInterval/2, s.reportSilence)
 		response, err := s.members[s.pickMember()].Get(ctx, clusterKey)
-		if err == nil && s.checkIdentity(response) == nil && response.Header.Revision < knownRevision {
+		if err != nil || s.checkIdentity(response) != nil {
+			return
+		}
+		lagTimer.Stop()
+		if response.Header.Revision < knownRevision {
 			s.markReplaced()
+		}
+		// Once only, because the mirror never reaches a revision that changed no key of the state.
+		if response.Header.Revision > polledRevision {
+			polledRevision = response.Header.Revision
+			s.expectRevision(polledRevision)
 		}
 	})
 }

@@ -2,10 +2,13 @@ package configstore
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/time/rate"
 
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -14,7 +17,13 @@ import (
 const (
 	listTimeout  = 3 * time.Second
 	rewatchDelay = 200 * time.Millisecond
+	// A snapshot costs time in proportion to the range count, on every server. After
+	// snapshotBurst of them, which cover a takeover, revisions therefore share snapshots.
+	snapshotBurst            = 8
+	snapshotIntervalPerRange = 2 * time.Microsecond
 )
+
+var errRedundantWatch = errors.New("another member delivers the revisions earlier")
 
 type snapshot struct {
 	state      *cluster.State
@@ -22,14 +31,17 @@ type snapshot struct {
 }
 
 // Load waits until the cluster exists, reads it linearizably, and starts the
-// mirror. The mirror watches every member and takes each revision from the
-// first that delivers it, so a slow or dead member delays nothing.
+// mirror. The mirror watches every member, and then only the one that delivers a
+// revision first, until that one is late or disconnects.
 func (s *Store) Load(ctx context.Context) error {
 	if err := s.list(ctx); err != nil {
 		return err
 	}
+	s.snapshotLimiter = rate.NewLimiter(rate.Every(snapshotIntervalPerRange*time.Duration(len(s.Snapshot().Ranges))), snapshotBurst)
 	for index := range s.members {
 		go s.follow(index)
+		go s.monitorJournals(index)
+		go s.monitorConnection(index)
 	}
 	go s.monitorIdentity()
 	return nil
@@ -107,18 +119,17 @@ func (s *Store) list(ctx context.Context) error {
 	}
 	s.mirrorMutex.Lock()
 	defer s.mirrorMutex.Unlock()
-	s.publish(state)
+	if previous := s.current.Load(); previous == nil || (state.Revision > s.receivedRevision.Load() && state.ClusterID == previous.state.ClusterID) {
+		s.publish(state)
+	}
 	return nil
 }
 
-// publish replaces the snapshot, if state is a newer state of the same cluster.
+// publish replaces the snapshot and the unpublished state. It requires mirrorMutex.
 func (s *Store) publish(state *cluster.State) {
-	previous := s.current.Load()
-	if previous != nil && (state.Revision <= previous.state.Revision || state.ClusterID != previous.state.ClusterID) {
-		return
-	}
-	s.current.Store(&snapshot{state, make(chan struct{})})
-	if previous != nil {
+	s.unpublished = nil
+	s.receivedRevision.Store(state.Revision)
+	if previous := s.current.Swap(&snapshot{state, make(chan struct{})}); previous != nil {
 		close(previous.superseded)
 	}
 }
@@ -126,33 +137,37 @@ func (s *Store) publish(state *cluster.State) {
 func (s *Store) follow(index int) {
 	ctx := s.members[index].Ctx()
 	for {
-		if s.watchMember(ctx, index) {
+		err := s.watchMember(ctx, index)
+		isRedundant := errors.Is(err, errRedundantWatch)
+		if !isRedundant {
+			s.resumeWatches()
+		}
+		if errors.Is(err, rpctypes.ErrCompacted) {
 			_ = s.list(ctx) // It fails only when ctx ends.
 		}
-		if !clock.Sleep(ctx, rewatchDelay) {
+		if !clock.Sleep(ctx, rewatchDelay) || (isRedundant && !s.resumeSignals[index].Wait(ctx)) {
 			return
 		}
 	}
 }
 
 // watchMember applies the events of one member until its watch ends.
-func (s *Store) watchMember(ctx context.Context, index int) (isCompacted bool) {
+func (s *Store) watchMember(ctx context.Context, index int) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for response := range s.members[index].Watch(ctx, statePrefix, clientv3.WithPrefix(), clientv3.WithRev(s.Snapshot().Revision+1)) {
-		if response.Err() != nil {
-			return response.CompactRevision != 0
+	for response := range s.members[index].Watch(ctx, statePrefix, clientv3.WithPrefix(), clientv3.WithRev(s.receivedRevision.Load()+1)) {
+		if err := response.Err(); err != nil {
+			return err
 		}
 		if s.isForeign(response) {
 			s.markReplaced()
-			return false
+			return ErrReplaced
 		}
 		if err := s.applyEvents(index, response.Events); err != nil {
-			slog.Error("config store mirror cannot advance", "error", err)
-			return false
+			return err
 		}
 	}
-	return false
+	return nil
 }
 
 // applyEvents relies on two guarantees of etcd: a watch has no gaps, and the
@@ -160,20 +175,48 @@ func (s *Store) watchMember(ctx context.Context, index int) (isCompacted bool) {
 func (s *Store) applyEvents(member int, events []*clientv3.Event) error {
 	s.mirrorMutex.Lock()
 	defer s.mirrorMutex.Unlock()
-	previous := s.Snapshot()
-	if len(events) == 0 || events[len(events)-1].Kv.ModRevision <= previous.Revision {
-		return nil
+	known := s.receivedRevision.Load()
+	if len(events) == 0 || events[len(events)-1].Kv.ModRevision <= known {
+		if s.MinimizesLag || member == s.sourceMember {
+			return nil
+		}
+		return errRedundantWatch
 	}
-	state := previous.Clone()
+	isScheduled := s.unpublished != nil
+	if !isScheduled {
+		s.unpublished = s.Snapshot().Clone()
+	}
 	for _, event := range events {
-		if event.Kv.ModRevision > previous.Revision {
-			if err := applyEntry(state, event.Kv, event.Type == clientv3.EventTypeDelete); err != nil {
+		if event.Kv.ModRevision > known {
+			if err := applyEntry(s.unpublished, event.Kv, event.Type == clientv3.EventTypeDelete); err != nil {
+				slog.Error("config store mirror cannot advance", "error", err)
+				s.publish(s.Snapshot()) // Every watch fails at this event, and restarts from the snapshot.
 				return err
 			}
-			state.Revision = event.Kv.ModRevision
+			s.unpublished.Revision = event.Kv.ModRevision
 		}
 	}
+	s.receivedRevision.Store(s.unpublished.Revision)
+	s.sourceMember = member
 	s.preferred.Store(int32(member))
-	s.publish(state)
+	if !isScheduled {
+		s.schedulePublication()
+	}
 	return nil
+}
+
+// schedulePublication requires mirrorMutex.
+func (s *Store) schedulePublication() {
+	delay := s.snapshotLimiter.Reserve().Delay()
+	if delay == 0 || s.MinimizesLag {
+		s.publish(s.unpublished)
+		return
+	}
+	time.AfterFunc(delay, func() {
+		s.mirrorMutex.Lock()
+		defer s.mirrorMutex.Unlock()
+		if s.unpublished != nil {
+			s.publish(s.unpublished)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -21,6 +22,11 @@ func (s *Store) ProbeMembers(ctx context.Context) map[string]error {
 		result[member.Endpoints()[0]] = failures[index]
 	}
 	return result
+}
+
+// GetMemberStatus returns the status of the member with the given index into the endpoints.
+func (s *Store) GetMemberStatus(ctx context.Context, index int) (*etcdserverpb.StatusResponse, error) {
+	return etcdserverpb.NewMaintenanceClient(s.members[index].ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
 }
 
 // WaitForQuorum returns once a linearizable read succeeds, whether or not a cluster exists.

@@ -6,6 +6,7 @@ package configstore
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -15,11 +16,13 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
@@ -41,9 +44,21 @@ type Store struct {
 	preferred    atomic.Int32
 	cancel       context.CancelFunc
 	blockedCount atomic.Int32
+	attempts     sync.Map // The keys are the *context.CancelFunc of the running requests.
 
-	mirrorMutex sync.Mutex
-	current     atomic.Pointer[snapshot]
+	// MinimizesLag, if set before Load, makes the mirror receive each revision from
+	// every member, and publish it at once. It is too costly to set on every server.
+	MinimizesLag bool
+	// resumeSignals has one signal for each member, which restarts a watch that was redundant.
+	resumeSignals  []clock.Signal
+	silenceLimiter *rate.Limiter
+	mirrorMutex    sync.Mutex
+	sourceMember   int // The member that delivered the latest revision.
+	current        atomic.Pointer[snapshot]
+	// unpublished, unless nil, is the state at receivedRevision. It waits for snapshotLimiter.
+	unpublished      *cluster.State
+	receivedRevision atomic.Int64
+	snapshotLimiter  *rate.Limiter
 
 	// identity is set by the first read of the state.
 	identity     atomic.Pointer[identity]
@@ -60,6 +75,7 @@ func Dial(endpoints []string, tlsConfig *tls.Config) (*Store, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Store{cancel: cancel, replaced: make(chan struct{}), Redial: func() (*Store, error) { return Dial(endpoints, tlsConfig) }}
+	s.silenceLimiter = rate.NewLimiter(rate.Every(silenceReportInterval), silenceReportBurst)
 	s.markReplaced = sync.OnceFunc(func() { close(s.replaced) })
 	reconnect := grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: 2 * time.Second,
 		Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second}})
@@ -72,7 +88,7 @@ func Dial(endpoints []string, tlsConfig *tls.Config) (*Store, error) {
 			s.Close()
 			return nil, fmt.Errorf("configure etcd endpoint %s: %w", endpoint, err)
 		}
-		s.members = append(s.members, member)
+		s.members, s.resumeSignals = append(s.members, member), append(s.resumeSignals, clock.NewSignal())
 	}
 	return s, nil
 }
@@ -110,13 +126,23 @@ func (s *Store) pickMember() int {
 // IsBlocked reports whether a running request has failed repeatedly.
 func (s *Store) IsBlocked() bool { return s.blockedCount.Load() > 0 }
 
+// RetryRequests ends the running attempt of each request. Call it when etcd has a
+// new leader, because an attempt that went to the previous one gets no answer.
+func (s *Store) RetryRequests() {
+	for cancel := range s.attempts.Range {
+		(*cancel.(*context.CancelFunc))()
+	}
+}
+
 // retry runs an idempotent request until it succeeds or ctx ends.
 func (s *Store) retry(ctx context.Context, operation string, timeout time.Duration, request func(context.Context, *clientv3.Client) error) error {
 	for attempt := 1; ; attempt++ {
 		index := s.pickMember()
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		s.attempts.Store(&cancel, nil)
 		err := request(attemptContext, s.members[index])
-		if attemptContext.Err() != nil {
+		s.attempts.Delete(&cancel)
+		if errors.Is(attemptContext.Err(), context.DeadlineExceeded) {
 			timeout = max(timeout, min(timeout*5/4, maxRequestTimeout))
 		}
 		cancel()

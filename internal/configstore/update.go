@@ -74,6 +74,7 @@ func (s *Store) commitTransaction(ctx context.Context, state *cluster.State, bat
 		return err
 	})
 	if err == nil {
+		s.expectRevision(revision)
 		_, err = s.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= revision })
 	}
 	return err

@@ -42,14 +42,19 @@ type controller struct {
 func Run(ctx context.Context, env *server.Environment, config Config) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	var current atomic.Pointer[controller]
 	if config.Etcd != nil {
+		config.Etcd.OnLeaderChange = func() {
+			if c := current.Load(); c != nil {
+				c.Config.RetryRequests()
+			}
+		}
 		stopEtcd, err := etcdmember.Start(ctx, *config.Etcd, env.Policy, stop)
 		if err != nil {
 			return err
 		}
 		defer stopEtcd()
 	}
-	var current atomic.Pointer[controller]
 	env.ExportMetrics(func(samples server.Samples) {
 		if c := current.Load(); c != nil {
 			c.collectMetrics(samples)
@@ -73,6 +78,7 @@ func runController(ctx context.Context, parent *server.Environment, config Confi
 		return err
 	}
 	defer store.Close()
+	store.MinimizesLag = true
 	if store.CreateCluster(ctx, config.RangeCount) != nil || store.Load(ctx) != nil {
 		return nil // They fail only when ctx ends.
 	}

@@ -61,7 +61,11 @@ func (d *detector) watchReplica(ctx context.Context, id cluster.ReplicaID) {
 		return nil
 	}
 	for ok := true; ok; ok = clock.Sleep(ctx, rewatchDelay) {
-		service := transport.NewClient(d.Dialer, d.Config.Snapshot().Replicas[id].Address, pbconnect.NewJournalServiceClient)
+		state, err := d.Config.WaitUntil(ctx, func(state *cluster.State) bool { return !state.IsGroupDrained(id.Group) })
+		if err != nil {
+			return
+		}
+		service := transport.NewClient(d.Dialer, state.Replicas[id].Address, pbconnect.NewJournalServiceClient)
 		_ = transport.ReceiveStream(ctx, reportTimeout, service.WatchWriters, &pb.WatchWritersRequest{}, setReport)
 		_ = setReport(nil)
 	}

@@ -38,6 +38,8 @@ type Config struct {
 	HistoryRetention time.Duration
 	// QuotaBytes is the database size at which etcd refuses writes.
 	QuotaBytes int64
+	// OnLeaderChange is called whenever the member learns of a new leader.
+	OnLeaderChange func()
 }
 
 const (
@@ -90,6 +92,7 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 		return nil, err
 	}
 	go clock.Repeat(ctx, quotaCheckInterval, func() { reclaimSpace(ctx, member.Server) })
+	go monitorLeader(ctx, member.Server, config.OnLeaderChange)
 	return stop, nil
 }
 

@@ -70,7 +70,9 @@ func (f *flusher) isDue(now time.Time) bool {
 	if f.dueAt.IsZero() {
 		f.dueAt = now.Add(f.nextDelay)
 	}
-	return now.After(f.dueAt) || f.buffers.IsLarge() || protocol.IsFlushNeeded(f.writer.GetUsage(), unflushed)
+	usage := f.writer.GetUsage()
+	return now.After(f.dueAt) || f.buffers.IsLarge() ||
+		(protocol.IsFlushNeeded(usage, unflushed) && usage.UsedBytes >= usage.QuotaBytes/100*int64(f.config.FlushQuotaPercent))
 }
 
 // flushAll returns when every earlier acknowledged write is in tree storage.

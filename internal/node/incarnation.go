@@ -28,6 +28,9 @@ type incarnation struct {
 	// isDrainDue wakes the goroutine that drains the queue of buffers.
 	isDrainDue clock.Signal
 
+	// appliedState is the last argument of applyState, which alone uses it.
+	appliedState *cluster.State
+
 	flushCount  atomic.Int64
 	flushHealth health
 
@@ -72,6 +75,10 @@ func startIncarnation(n *node, journal *cluster.Journal) *incarnation {
 	}()
 	go inc.flusher.run()
 	go inc.replay.run()
+	for member := range n.Config.Snapshot().ListMembers(journal.Group) {
+		go inc.holdPresence(member)
+	}
+	go inc.runGarbageCollector()
 	go clock.Repeat(inc.ctx, loadTickInterval, inc.advanceLoad)
 	return inc
 }
@@ -83,22 +90,19 @@ func (inc *incarnation) applyState(state *cluster.State) {
 		inc.stop()
 		return
 	}
-	var assigned []*cluster.Range
-	for _, record := range state.Ranges {
-		if record.Owner == inc.journal.ID {
-			assigned = append(assigned, record)
-		}
-	}
+	changed := state.ListChangedRanges(inc.appliedState)
+	inc.appliedState = state
 	inc.mutex.Lock()
 	defer inc.mutex.Unlock()
-	for index, owned := range inc.ranges {
-		if state.Ranges[index].Epoch != owned.Epoch {
+	for _, record := range changed {
+		if owned := inc.ranges[record.Index]; owned != nil && owned.Epoch != record.Epoch {
 			inc.version++
 			inc.buffers.Remove(owned.buffer)
-			delete(inc.ranges, index)
+			delete(inc.ranges, record.Index)
 		}
-	}
-	for _, record := range assigned {
+		if record.Owner != inc.journal.ID {
+			continue
+		}
 		if inc.ranges[record.Index] == nil {
 			key := cluster.RangeEpoch{Range: record.Index, Epoch: record.Epoch}
 			owned := &ownedRange{RangeEpoch: key, buffer: inc.buffers.Add(key), isDescribed: map[series.StreamID]bool{}}

@@ -27,16 +27,17 @@ type maintenance struct {
 	settings cluster.Settings
 }
 
-// runGarbageCollector runs the cluster's garbage collector whenever this node is elected to.
-func (n *node) runGarbageCollector(ctx context.Context) {
-	config := gc.Config{CompactionDelay: n.config.FlushInterval,
-		Interval: max(min(n.config.FlushInterval, maxCollectionInterval), minMaintenanceInterval)}
-	config.BeforeDelete = checkpoint.NewSaver(n.config.Objects)
-	n.Config.Lead(ctx, "gc", func(ctx context.Context) {
-		current := gc.New(config, gc.RemoteCluster{Store: n.Config, Dialer: n.Dialer}, n.config.Objects)
-		defer current.Close()
-		current.Run(ctx)
-	})
+// runGarbageCollector runs the cluster's garbage collector once this node has the
+// oldest open journal, which it then has until the incarnation ends.
+func (inc *incarnation) runGarbageCollector() {
+	if _, err := inc.Config.WaitUntil(inc.ctx, func(state *cluster.State) bool { return state.IsOldestOpen(inc.journal.ID) }); err != nil {
+		return
+	}
+	config := gc.Config{CompactionDelay: inc.config.FlushInterval, BeforeDelete: checkpoint.NewSaver(inc.config.Objects),
+		Interval: max(min(inc.config.FlushInterval, maxCollectionInterval), minMaintenanceInterval)}
+	collector := gc.New(config, gc.RemoteCluster{Store: inc.Config, Dialer: inc.Dialer}, inc.config.Objects)
+	defer collector.Close()
+	collector.Run(inc.ctx)
 }
 
 // runRelocations applies the collector's relocations to the node's ranges until ctx ends.

@@ -17,7 +17,6 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/clusterstatus"
 	"github.com/phasordb/phasordb/internal/gc"
-	"github.com/phasordb/phasordb/internal/httpapi"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/placement"
@@ -37,6 +36,8 @@ type Config struct {
 	// JournalGroup is empty to choose the least used group.
 	JournalGroup  string
 	FlushInterval time.Duration
+	// The journal quota causes no flush while less than FlushQuotaPercent of it is used.
+	FlushQuotaPercent int
 	// A flush starts at half of BufferLimitBytes, and writes are refused at the limit.
 	BufferLimitBytes int64
 	CacheBytes       int64
@@ -74,16 +75,15 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	env.Mux.Handle(pbconnect.NewQueryServiceHandler(query.NewService(snapshotSource{n}, n.trees), publicOptions))
 	env.Mux.Handle(pbconnect.NewStatusServiceHandler(clusterstatus.NewService(config.Name, env.Config, env.Dialer), publicOptions))
 
-	self, err := n.connectToSelf(ctx)
-	if err != nil {
+	if err := n.checkAdvertisedAddress(ctx); err != nil {
 		return fmt.Errorf("reach this node at its advertised address: %w", err)
 	}
-	defer self.Close()
-	httpapi.Register(env.Mux, self)
+	api := &lazyAPI{connect: n.connectToSelf}
+	defer api.close()
+	env.Mux.Handle("/", api)
 	web.Register(env.Mux)
 	env.ExportMetrics(n.collectMetrics)
 	env.SetReady()
-	go n.runGarbageCollector(ctx)
 	go n.runRelocations(ctx)
 	go n.runRetention(ctx)
 
@@ -95,16 +95,23 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	return nil
 }
 
-// connectToSelf returns the HTTP API's client of the cluster. It waits for a
-// network that is not up yet, as the connections to the other servers do.
+// connectToSelf returns a client of the cluster.
 func (n *node) connectToSelf(ctx context.Context) (*client.Client, error) {
+	return client.Connect(ctx, n.Dialer.URL(n.Address), client.Options{TLS: n.Dialer.TLSConfig()})
+}
+
+// checkAdvertisedAddress waits for a network that is not up yet, as the connections to the other servers do.
+func (n *node) checkAdvertisedAddress(ctx context.Context) error {
 	for {
-		self, err := client.Connect(ctx, n.Dialer.URL(n.Address), client.Options{TLS: n.Dialer.TLSConfig()})
+		self, err := n.connectToSelf(ctx)
+		if err == nil {
+			self.Close()
+		}
 		if !series.HasCode(err, series.CodeUnavailable) {
-			return self, err
+			return err
 		}
 		if slog.Error("cannot reach this node at its advertised address; retrying", "error", err); !clock.Sleep(ctx, time.Second) {
-			return nil, err
+			return err
 		}
 	}
 }

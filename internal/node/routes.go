@@ -46,8 +46,8 @@ func diffRoutes(previous, state *cluster.State) *pb.RouteUpdate {
 		return update
 	}
 	owners := map[cluster.JournalID]*pb.OwnerRoutes{}
-	for index, r := range state.Ranges {
-		if (previous != nil && (previous.Ranges[index] == r || previous.Ranges[index].Epoch == r.Epoch)) || r.Owner == 0 {
+	for _, r := range state.ListChangedRanges(previous) {
+		if r.Owner == 0 || (previous != nil && previous.Ranges[r.Index].Epoch == r.Epoch) {
 			continue
 		}
 		routes := owners[r.Owner]

@@ -108,9 +108,15 @@ func (p Planner) Evacuate(state *cluster.State, source cluster.JournalID, ranges
 // ListOrphans returns the ranges that can be reassigned: their owner's journal
 // has a decided end, or they never had an owner.
 func ListOrphans(state *cluster.State) []*cluster.Range {
+	isSealed := map[cluster.JournalID]bool{} // Usually empty, which makes the scan fast.
+	for id, journal := range state.Journals {
+		if journal.State == cluster.Sealed {
+			isSealed[id] = true
+		}
+	}
 	var orphans []*cluster.Range
 	for _, r := range state.Ranges {
-		if r.Owner == 0 || state.Journals[r.Owner].State == cluster.Sealed {
+		if r.Owner == 0 || isSealed[r.Owner] {
 			orphans = append(orphans, r)
 		}
 	}

@@ -30,9 +30,11 @@ const (
 // Liveness is a replica's view of which writers are alive. It measures silence
 // on a clock that stops while the replica itself is paused.
 type Liveness struct {
-	writers    map[cluster.JournalID]*writerLiveness
-	runTime    time.Duration
-	lastReport time.Time
+	writers map[cluster.JournalID]*writerLiveness
+	// presenceCounts also has the journals that the replica does not yet know as open.
+	presenceCounts map[cluster.JournalID]int
+	runTime        time.Duration
+	lastReport     time.Time
 	// Until this run time, a closed connection is no evidence: writers close
 	// their connections to a replica that was paused.
 	graceUntil time.Duration
@@ -44,11 +46,13 @@ type writerLiveness struct {
 	isConnected bool
 	// delay is the longest recent silence that a message ended, at delayedAt.
 	delay, delayedAt time.Duration
+	// Until exitedUntil, a message may be one that the process sent before it ended.
+	exitedUntil time.Duration
 }
 
 // NewLiveness returns the view of a replica that starts at now.
 func NewLiveness(now time.Time) *Liveness {
-	return &Liveness{writers: map[cluster.JournalID]*writerLiveness{}, lastReport: now}
+	return &Liveness{writers: map[cluster.JournalID]*writerLiveness{}, presenceCounts: map[cluster.JournalID]int{}, lastReport: now}
 }
 
 func (l *Liveness) getWriter(id cluster.JournalID) *writerLiveness {
@@ -83,6 +87,21 @@ func (l *Liveness) getSilenceTimeout() time.Duration {
 // Disconnect records that the writer's current connection has closed.
 func (l *Liveness) Disconnect(id cluster.JournalID) { l.getWriter(id).isConnected = false }
 
+// OpenPresence records that the writer has opened a presence connection.
+func (l *Liveness) OpenPresence(id cluster.JournalID) {
+	l.presenceCounts[id]++
+	l.getWriter(id).exitedUntil = 0
+}
+
+// ClosePresence records the end of a presence connection. That of the last one
+// counts as an exit of the writer's process, for silenceTimeout.
+func (l *Liveness) ClosePresence(id cluster.JournalID) {
+	if l.presenceCounts[id]--; l.presenceCounts[id] == 0 {
+		delete(l.presenceCounts, id)
+		l.getWriter(id).exitedUntil = l.runTime + silenceTimeout
+	}
+}
+
 // Report classifies the writers of the open journals. A writer that is in
 // neither list has not had the time to connect.
 func (l *Liveness) Report(now time.Time, open []cluster.JournalID) *pb.WatchWritersResponse {
@@ -99,7 +118,7 @@ func (l *Liveness) Report(now time.Time, open []cluster.JournalID) *pb.WatchWrit
 		writers[id] = writer
 		silence := l.runTime - writer.heardAt
 		switch {
-		case writer.isConnected && silence <= timeout:
+		case writer.isConnected && silence <= timeout && l.runTime >= writer.exitedUntil:
 			report.Alive = append(report.Alive, uint64(id))
 		case l.runTime >= l.graceUntil && (writer.wasHeard || silence > connectTimeout):
 			report.Failed = append(report.Failed, uint64(id))

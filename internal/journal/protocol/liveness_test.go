@@ -115,3 +115,22 @@ func TestSilenceTimeoutRisesOnlyWhileSeveralWritersAreLate(t *testing.T) {
 		}
 	}
 }
+
+func TestCloseOfTheLastPresenceConnectionOutweighsBufferedMessages(t *testing.T) {
+	l := newTestLiveness(t)
+	l.OpenPresence(1)
+	l.Report(l.now, nil) // The replica does not know the journal yet.
+	l.OpenPresence(1)
+	l.Hear(1)
+	l.ClosePresence(1)
+	l.requireAfter(0, "alive")
+	l.ClosePresence(1)
+	l.Hear(1)
+	l.requireAfter(0, "failed")
+	l.OpenPresence(1)
+	l.requireAfter(0, "alive")
+	l.ClosePresence(1)
+	l.requireAfter(silenceTimeout-LivenessTickInterval, "failed")
+	l.Hear(1)
+	l.requireAfter(LivenessTickInterval, "alive")
+}

@@ -40,6 +40,18 @@ func (d *detector) disconnect(id cluster.JournalID) {
 	d.hasDisconnect.Notify()
 }
 
+func (d *detector) openPresence(id cluster.JournalID) (onClose func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.liveness.OpenPresence(id)
+	return func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.liveness.ClosePresence(id)
+		d.hasDisconnect.Notify()
+	}
+}
+
 // watch returns the current report, and a channel that is closed at the next one.
 func (d *detector) watch() (*pb.WatchWritersResponse, <-chan struct{}) {
 	d.mutex.Lock()

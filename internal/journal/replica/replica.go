@@ -14,6 +14,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/presence"
 	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/server"
@@ -98,6 +99,7 @@ func (r *replica) start(ctx context.Context) {
 	go r.runScrub(ctx)
 	go r.runDetector(ctx)
 	r.Mux.Handle(transport.AppendPath, transport.FramedHandler(r.serveAppends))
+	r.Mux.Handle(presence.Pattern, presence.NewHandler(r.detector.openPresence))
 	r.Mux.Handle(pbconnect.NewJournalServiceHandler(service{r}, transport.HandlerOptions()))
 	r.ExportMetrics(r.collectMetrics)
 	r.SetReady()
