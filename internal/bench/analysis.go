@@ -46,6 +46,7 @@ func (r *run) completeReport() {
 		report.Faults = append(report.Faults, FaultReport{
 			Action: event.Action, Process: event.Process.Name, AtMs: toMilliseconds(event.StartedAt.Sub(r.start)), EndedAtMs: findOffset(r.start, event.EndedAt),
 			UnflushedJournalBytes: event.NodeStatus.GetUnflushedJournalBytes(), PendingRangeCount: event.PendingRangeCount,
+			ElectionMs: findOffset(event.StartedAt, event.ElectedAt),
 		})
 	}
 	if r.monitor != nil {

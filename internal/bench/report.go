@@ -76,6 +76,8 @@ type FaultReport struct {
 	Process   string          `json:"process,omitempty"`
 	AtMs      float64         `json:"at_ms"`
 	EndedAtMs *float64        `json:"ended_at_ms"`
+	// ElectionMs is the time from a fault of the etcd leader until another member leads.
+	ElectionMs *float64 `json:"election_ms,omitempty"`
 	// The state of a node just before the fault.
 	UnflushedJournalBytes int64 `json:"unflushed_journal_bytes,omitempty"`
 	PendingRangeCount     int   `json:"pending_range_count,omitempty"`

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -25,6 +26,10 @@ func (r *Report) WriteSummary(output io.Writer) {
 		printLine("takeover", "%s (%s at %.1f s, %s): detected %.0f, sealed %s, reassigned %s, released %s ms",
 			takeover.Node, cmp.Or(takeover.Cause, "no fault"), takeover.AtMs/1000, formatBytes(takeover.JournalBytes),
 			takeover.DetectedMs, formatOptional(takeover.SealedMs, 0), formatOptional(takeover.ReassignedMs, 0), formatOptional(takeover.ReleasedMs, 0))
+	}
+	elections := slices.DeleteFunc(slices.Clone(r.Faults), func(fault FaultReport) bool { return fault.ElectionMs == nil })
+	for _, fault := range elections[:min(len(elections), maxSummaryLines)] {
+		printLine("election", "%s (%s at %.1f s): election_ms=%.0f", fault.Process, fault.Action, fault.AtMs/1000, *fault.ElectionMs)
 	}
 	if r.UnexpectedTakeovers != nil {
 		printLine("recovery", "%d faults, %d takeovers, unexpected_takeovers=%d max_recovery_ms=%s, %s replayed",

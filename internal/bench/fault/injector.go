@@ -24,6 +24,9 @@ import (
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
+// electionTimeout ends the wait for an election that a fault did not cause.
+const electionTimeout = 5 * time.Second
+
 // Event is one action on one process, or on the object store or the page cache.
 type Event struct {
 	Action  workload.Action
@@ -36,6 +39,8 @@ type Event struct {
 	PendingRangeCount int
 	// ExpectsReplay is true if the fault was meant for a node that is replaying.
 	ExpectsReplay bool
+	// ElectedAt is when another etcd member had replaced the process as the leader, or zero.
+	ElectedAt time.Time
 
 	undo        func() error
 	hasDuration bool
@@ -119,6 +124,11 @@ func (i *Injector) runStep(ctx context.Context, fault workload.Fault) error {
 	if err != nil {
 		return err
 	}
+	if slices.Contains(fault.Targets, workload.TargetEtcdLeader) {
+		if err := i.measureElection(ctx, events); err != nil {
+			return err
+		}
+	}
 	var applying errgroup.Group
 	for _, event := range events {
 		applying.Go(func() (err error) {
@@ -142,6 +152,30 @@ func (i *Injector) runStep(ctx context.Context, fault workload.Fault) error {
 		clock.Sleep(ctx, time.Duration(fault.Duration))
 		return i.undoAll(func(event *Event) bool { return slices.Contains(events, event) })
 	})
+	return nil
+}
+
+// measureElection starts to wait for the successor of the etcd leader, which is the process of one of events.
+func (i *Injector) measureElection(ctx context.Context, events []*Event) error {
+	status, err := i.Monitor.GetEtcdStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for _, event := range events {
+		if event.Process.Name != localcluster.CoordinatorName(status.LeaderIndex) {
+			continue
+		}
+		i.timers.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, electionTimeout)
+			defer cancel()
+			if i.Monitor.WaitForEtcdElection(ctx, status.LeaderIndex) {
+				i.mutex.Lock()
+				defer i.mutex.Unlock()
+				event.ElectedAt = time.Now()
+			}
+			return nil
+		})
+	}
 	return nil
 }
 

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
+	"github.com/phasordb/phasordb/internal/clock"
 )
+
+const electionPollInterval = 2 * time.Millisecond
 
 // EtcdStatus describes the config store, as its leader reports it.
 type EtcdStatus struct {
@@ -18,15 +20,27 @@ type EtcdStatus struct {
 
 // GetEtcdStatus fails if no member is the leader.
 func (m *Monitor) GetEtcdStatus(ctx context.Context) (EtcdStatus, error) {
-	etcd, err := clientv3.New(clientv3.Config{Endpoints: m.etcdEndpoints, TLS: m.dialer.TLSConfig(), Logger: zap.NewNop()})
-	if err != nil {
-		return EtcdStatus{}, fmt.Errorf("connect to etcd at %s: %w", m.etcdEndpoints, err)
+	return m.findEtcdLeader(ctx, -1)
+}
+
+// WaitForEtcdElection returns true when a member other than formerIndex is the leader, and false if ctx ends first.
+func (m *Monitor) WaitForEtcdElection(ctx context.Context, formerIndex int) bool {
+	for ok := true; ok; ok = clock.Sleep(ctx, electionPollInterval) {
+		if _, err := m.findEtcdLeader(ctx, formerIndex); err == nil {
+			return true
+		}
 	}
-	defer etcd.Close()
+	return false
+}
+
+func (m *Monitor) findEtcdLeader(ctx context.Context, skippedIndex int) (EtcdStatus, error) {
 	var failures error
-	for index, endpoint := range m.etcdEndpoints {
+	for index := range m.etcdEndpoints {
+		if index == skippedIndex {
+			continue
+		}
 		callContext, cancel := context.WithTimeout(ctx, statusTimeout)
-		status, err := etcd.Status(callContext, endpoint)
+		status, err := m.GetMemberStatus(callContext, index)
 		cancel()
 		if err == nil && status.Leader == status.Header.MemberId {
 			return EtcdStatus{LeaderIndex: index, DatabaseBytes: status.DbSize}, nil
