@@ -149,22 +149,29 @@ func (w *Writer) runSession(ctx context.Context, l *link, hello *pb.WriteHello) 
 	greetingTimer := time.AfterFunc(sessionTimeout, conn.Close)
 	defer greetingTimer.Stop()
 	var durableCount uint64
-	for isGreeted := false; ; isGreeted = true {
-		var response pb.WriteResponse
-		if err := conn.Receive(&response); err != nil {
-			return series.Errorf(series.CodeUnavailable, "connection to %s: %v", l.address, err)
+	var failure error
+	isGreeted := false
+	err = transport.ReceiveEach(conn, func(response *pb.WriteResponse, mayBlock bool) error {
+		if !mayBlock && response.Refusal != nil {
+			return transport.ErrWouldBlock
 		}
 		// A refusal can pass the acknowledgement of a mutation that it counts as undecided.
 		response.DurableCount = max(response.DurableCount, durableCount)
-		if err := w.handleResponse(ctx, l, &response, response.DurableCount-durableCount); err != nil {
-			return err
+		if failure = w.handleResponse(ctx, l, response, response.DurableCount-durableCount); failure != nil {
+			return failure
 		}
 		durableCount = response.DurableCount
 		if !isGreeted {
+			isGreeted = true
 			greetingTimer.Stop()
 			go w.sendRequests(ctx, l, conn)
 		}
+		return nil
+	})
+	if failure != nil {
+		return failure
 	}
+	return series.Errorf(series.CodeUnavailable, "connection to %s: %v", l.address, err)
 }
 
 func (w *Writer) handleResponse(ctx context.Context, l *link, response *pb.WriteResponse, newlyDurable uint64) error {

@@ -68,12 +68,7 @@ func (n *node) serveWrites(ctx context.Context, conn *transport.Conn) {
 	}
 	defer inc.unregisterSession(hello.Producer, session)
 	conn.Send(&pb.WriteResponse{})
-	for err == nil {
-		var request pb.WriteRequest
-		if err = conn.Receive(&request); err == nil {
-			err = session.handle(ctx, &request)
-		}
-	}
+	err = transport.ReceiveEach(conn, func(request *pb.WriteRequest, mayBlock bool) error { return session.handle(ctx, request, mayBlock) })
 	if _, isRefusal := errors.AsType[*series.Error](err); isRefusal {
 		session.refuse(err)
 	}
@@ -104,7 +99,10 @@ func (inc *incarnation) unregisterSession(producer uint64, session *writeSession
 }
 
 // handle journals all mutations of a request, or none.
-func (s *writeSession) handle(ctx context.Context, request *pb.WriteRequest) error {
+func (s *writeSession) handle(ctx context.Context, request *pb.WriteRequest, mayBlock bool) error {
+	if !mayBlock && (request.ResetLayouts || len(request.Layouts) > 0) {
+		return transport.ErrWouldBlock
+	}
 	if err := s.defineLayouts(ctx, request); err != nil || len(request.Mutations) == 0 {
 		return err
 	}
@@ -130,6 +128,9 @@ func (s *writeSession) handle(ctx context.Context, request *pb.WriteRequest) err
 		progressed, err := s.tryAppend(mutations, size)
 		if err == nil || series.HasCode(err, series.CodeNotOwner) {
 			return err
+		}
+		if !mayBlock {
+			return transport.ErrWouldBlock
 		}
 		if timeout == nil {
 			timeout = time.After(admissionTimeout)
@@ -232,5 +233,5 @@ func (s *writeSession) refuse(cause error) {
 		response.RefusedRanges = notOwner.ranges
 	}
 	s.conn.Send(response)
-	s.conn.Drain(refusalTimeout)
+	s.conn.DiscardInput(refusalTimeout)
 }

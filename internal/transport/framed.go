@@ -2,14 +2,11 @@ package transport
 
 import (
 	"bufio"
+	"crypto/tls"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"net"
 	"sync"
-	"time"
-
-	"github.com/phasordb/phasordb/series"
 )
 
 const (
@@ -28,11 +25,13 @@ const (
 // and whatever the socket does not accept is queued. Any number of goroutines
 // may send; one may receive.
 type Conn struct {
-	conn   net.Conn
-	socket *socket // Nil if the connection has no fast path.
-	// records sends the output of conn, if that is TLS and has the fast path.
+	stream io.ReadWriteCloser
+	socket *socket // Nil if the connection has no fast path. It is stream, or is below it.
+	// records sends the output of stream, if that is TLS and has the fast path.
 	records *Conn
-	reader  *bufio.Reader
+
+	reader       *bufio.Reader
+	partialFrame []byte // Its capacity is the size of the frame.
 
 	mutex        sync.Mutex
 	backlog      net.Buffers
@@ -41,16 +40,24 @@ type Conn struct {
 	isClosing    bool
 }
 
-// newConn wraps conn. buffered holds bytes that were already read from it.
-func newConn(conn net.Conn, buffered *bufio.Reader) *Conn {
-	c := &Conn{conn: conn, records: attachRecordConn(conn)}
-	var source io.Reader = conn
-	if c.socket = newSocket(conn); c.socket != nil {
-		source = c.socket
+// newConn takes over conn. buffered holds bytes that were already read from it.
+func newConn(conn net.Conn, buffered *bufio.Reader) (c *Conn, err error) {
+	c = &Conn{stream: conn}
+	if c.records, err = attachRecordConn(conn); err != nil {
+		return nil, err
+	} else if c.records != nil {
+		c.socket = c.records.socket
+	} else if c.socket, err = newSocket(conn); err != nil {
+		return nil, err
+	} else if c.socket != nil {
+		c.stream = c.socket
 	}
-	source = io.MultiReader(io.LimitReader(buffered, int64(buffered.Buffered())), source)
+	var source io.Reader = c.stream
+	if buffered.Buffered() > 0 {
+		source = io.MultiReader(io.LimitReader(buffered, int64(buffered.Buffered())), source)
+	}
 	c.reader = bufio.NewReaderSize(source, readBufferBytes)
-	return c
+	return c, nil
 }
 
 // EncodeFrame returns message with its length prefix, for SendFrame.
@@ -88,10 +95,10 @@ func (c *Conn) SendFrame(frame []byte) {
 
 // tryWrite returns the number of bytes that it sent without blocking.
 func (c *Conn) tryWrite(frame []byte) (count int) {
-	if c.socket != nil {
+	if c.records != nil {
+		count, _ = c.stream.Write(frame) // writeBacklog encounters the error again.
+	} else if c.socket != nil {
 		count = c.socket.tryWrite(frame)
-	} else if c.records != nil {
-		count, _ = c.conn.Write(frame) // writeBacklog encounters the error again.
 	}
 	return count
 }
@@ -103,7 +110,7 @@ func (c *Conn) writeBacklog() {
 		frames, size := c.backlog, c.backlogBytes
 		c.backlog = nil
 		c.mutex.Unlock()
-		_, err := frames.WriteTo(c.conn)
+		_, err := frames.WriteTo(c.stream)
 		c.mutex.Lock()
 		c.backlogBytes -= size
 		if err != nil {
@@ -124,40 +131,13 @@ func (c *Conn) BacklogBytes() int {
 	return c.backlogBytes
 }
 
-// Receive reads the next frame into message, which must be empty. The strings
-// and bytes of message alias a new buffer.
-func (c *Conn) Receive(message Message) error {
-	prefix, err := c.reader.Peek(lengthPrefixBytes)
-	if err != nil {
-		return err
-	}
-	size := binary.LittleEndian.Uint32(prefix)
-	if size > MaxFrameBytes {
-		return series.Errorf(series.CodeTooLarge, "frame has %d bytes, limit is %d", size, MaxFrameBytes)
-	}
-	_, _ = c.reader.Discard(lengthPrefixBytes)
-	frame := make([]byte, size)
-	if _, err := io.ReadFull(c.reader, frame); err != nil {
-		return fmt.Errorf("read frame of %d bytes: %w", size, err)
-	}
-	if err := message.UnmarshalVTUnsafe(frame); err != nil {
-		return series.Errorf(series.CodeInvalid, "decode %T of %d bytes: %v", message, size, err)
-	}
-	return nil
-}
-
 // Close closes the connection without blocking, and discards the backlog.
 func (c *Conn) Close() {
-	socket := c.conn
-	if wrapper, ok := socket.(interface{ NetConn() net.Conn }); ok {
-		socket = wrapper.NetConn() // Closing a TLS connection writes to it.
+	if c.socket != nil {
+		_ = c.socket.Close()
+	} else if secured, ok := c.stream.(*tls.Conn); ok {
+		_ = secured.NetConn().Close() // Closing a TLS connection writes to it.
+	} else {
+		_ = c.stream.Close()
 	}
-	_ = socket.Close()
-}
-
-// Drain discards input until the peer closes the connection or timeout passes.
-// Closing with unread input would reset the connection, and lose the last frames sent.
-func (c *Conn) Drain(timeout time.Duration) {
-	_ = c.conn.SetReadDeadline(time.Now().Add(timeout))
-	_, _ = io.Copy(io.Discard, c.reader)
 }

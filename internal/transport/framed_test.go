@@ -14,7 +14,8 @@ import (
 
 func newReceiver(input []byte) *Conn { return &Conn{reader: bufio.NewReader(bytes.NewReader(input))} }
 
-func TestFramesKeepTheirOrderThroughTheBacklog(t *testing.T) {
+func connectPair(t testing.TB) (sender, receiver *Conn) {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -24,13 +25,25 @@ func TestFramesKeepTheirOrderThroughTheBacklog(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer dialed.Close()
 	accepted, err := listener.Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer accepted.Close()
-	sender, receiver := newConn(dialed, bufio.NewReader(dialed)), newConn(accepted, bufio.NewReader(accepted))
+	return wrapConn(t, dialed), wrapConn(t, accepted)
+}
+
+func wrapConn(t testing.TB, raw net.Conn) *Conn {
+	t.Helper()
+	conn, err := newConn(raw, bufio.NewReader(raw))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(conn.Close)
+	return conn
+}
+
+func TestFramesKeepTheirOrderThroughTheBacklog(t *testing.T) {
+	sender, receiver := connectPair(t)
 	// Nothing reads yet, so the socket fills in the middle of a frame.
 	sizes := slices.Concat(slices.Repeat([]int{0, 1, maxInlineWriteBytes - 100}, 200), slices.Repeat([]int{4 * maxInlineWriteBytes, 1}, 20))
 	for index, size := range sizes {

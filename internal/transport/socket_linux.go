@@ -1,80 +1,202 @@
 package transport
 
 import (
+	"errors"
+	"fmt"
 	"io"
+	"math"
 	"net"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/phasordb/phasordb/internal/clock"
 )
 
-// socket reads and writes a non-blocking TCP socket without announcing the
-// system calls to the Go scheduler. An announcement wakes the runtime's monitor
-// thread, which costs more than the call in a process that sleeps between small
-// messages. See journal/write-path-wakeups.md.
+// After maxLoopReadBytes in one turn, a socket continues on its own goroutine,
+// so that it cannot starve the other sockets of its loop.
+const maxLoopReadBytes = 256 << 10
+
+// errNoInput is temporary, so crypto/tls keeps a partial record when it occurs.
+const errNoInput = syscall.EAGAIN
+
+// socket is a TCP socket that belongs to an eventLoop, and not to the runtime's
+// poller. One goroutine may read while another writes.
 type socket struct {
-	raw syscall.RawConn
-	// One goroutine may read while another writes.
-	reading, writing socketCall
+	loop                   *eventLoop
+	isReadable, isWritable clock.Signal
+	hasHangup              atomic.Bool
+	closed                 chan struct{}
+
+	// descriptorMutex keeps the descriptor from being reused during a system call.
+	descriptorMutex sync.RWMutex
+	descriptor      int // Negative once it is closed.
+
+	// The loop holds receiveMutex while it runs receive, which is nil unless serve waits.
+	receiveMutex sync.Mutex
+	receive      func(mayBlock bool) error
+	receiveError chan error
+
+	// These fields belong to whichever goroutine reads.
+	isServing  bool
+	isDrained  bool
+	readBudget int
 }
 
-// socketCall keeps its arguments and its closure, so that a call does not allocate.
-type socketCall struct {
-	data    []byte
-	count   int
-	errno   syscall.Errno
-	perform func(descriptor uintptr) (isDone bool)
-}
-
-// newSocket returns nil unless conn is plain TCP.
-func newSocket(conn net.Conn) *socket {
+// newSocket takes over conn if that is plain TCP, and otherwise returns nil.
+func newSocket(conn net.Conn) (*socket, error) {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
-		return nil
+		return nil, nil
 	}
+	defer tcp.Close()
+	s := &socket{isReadable: clock.NewSignal(), isWritable: clock.NewSignal(), closed: make(chan struct{}), receiveError: make(chan error, 1)}
 	raw, err := tcp.SyscallConn()
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	s := &socket{raw: raw}
-	s.reading.perform = func(descriptor uintptr) bool {
-		s.reading.invoke(syscall.SYS_READ, descriptor)
-		return s.reading.errno != syscall.EAGAIN
+	controlError := raw.Control(func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	if err := errors.Join(controlError, err); err != nil {
+		return nil, fmt.Errorf("duplicate the socket to %v: %w", conn.RemoteAddr(), err)
 	}
-	s.writing.perform = func(descriptor uintptr) bool {
-		s.writing.invoke(syscall.SYS_WRITE, descriptor)
-		return true
+	if err := joinEventLoop(s); err != nil {
+		_ = unix.Close(s.descriptor)
+		return nil, err
 	}
-	return s
+	return s, nil
 }
 
-func (c *socketCall) invoke(number, descriptor uintptr) {
-	for c.errno = syscall.EINTR; c.errno == syscall.EINTR; {
-		count, _, errno := syscall.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(c.data))), uintptr(len(c.data)))
-		c.count, c.errno = max(int(count), 0), errno
+// invoke reads or writes without blocking. It does not announce the system call
+// to the scheduler, because that wakes the runtime's monitor thread.
+func (s *socket) invoke(number uintptr, data []byte) (int, error) {
+	s.descriptorMutex.RLock()
+	defer s.descriptorMutex.RUnlock()
+	for s.descriptor >= 0 {
+		count, _, errno := syscall.RawSyscall(number, uintptr(s.descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+		if errno == 0 {
+			return int(count), nil
+		} else if errno != syscall.EINTR {
+			return 0, errno
+		}
+	}
+	return 0, net.ErrClosed
+}
+
+func (s *socket) wait(isReady clock.Signal) {
+	select {
+	case <-isReady:
+	case <-s.closed:
 	}
 }
 
+// Read blocks, except during serve.
 func (s *socket) Read(data []byte) (int, error) {
-	s.reading.data = data
-	err := s.raw.Read(s.reading.perform)
-	s.reading.data = nil
-	switch {
-	case err != nil:
-		return 0, err
-	case s.reading.errno != 0:
-		return 0, s.reading.errno
-	case s.reading.count == 0 && len(data) > 0:
-		return 0, io.EOF
-	default:
-		return s.reading.count, nil
+	if s.isServing && (s.isDrained || s.readBudget <= 0) {
+		return 0, errNoInput
 	}
+	count, err := s.invoke(syscall.SYS_READ, data)
+	for !s.isServing && errors.Is(err, errNoInput) {
+		s.wait(s.isReadable)
+		count, err = s.invoke(syscall.SYS_READ, data)
+	}
+	if count == 0 && len(data) > 0 && err == nil {
+		return 0, io.EOF
+	}
+	// Later input causes another event, which saves the read that would find none.
+	s.isDrained = errors.Is(err, errNoInput) || (err == nil && count < len(data) && !s.hasHangup.Load())
+	s.readBudget -= count
+	return count, err
 }
 
 // tryWrite returns the number of bytes that the socket accepts at once. It
-// leaves an error for the next blocking write to report.
+// leaves an error for Write to report.
 func (s *socket) tryWrite(data []byte) int {
-	s.writing.data, s.writing.count = data, 0
-	_ = s.raw.Write(s.writing.perform)
-	s.writing.data = nil
-	return s.writing.count
+	count, _ := s.invoke(syscall.SYS_WRITE, data)
+	return count
+}
+
+func (s *socket) Write(data []byte) (written int, err error) {
+	for written < len(data) {
+		count, err := s.invoke(syscall.SYS_WRITE, data[written:])
+		if written += count; errors.Is(err, syscall.EAGAIN) {
+			s.wait(s.isWritable)
+		} else if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func (s *socket) Close() error {
+	s.descriptorMutex.Lock()
+	defer s.descriptorMutex.Unlock()
+	if s.descriptor < 0 {
+		return nil
+	}
+	leaveEventLoop(s)
+	err := unix.Close(s.descriptor)
+	s.descriptor = -1
+	close(s.closed)
+	return err
+}
+
+// serve calls receive whenever there is input, until it fails. receive reads
+// until errNoInput. It runs on the loop, and after ErrWouldBlock on the calling goroutine.
+func (s *socket) serve(receive func(mayBlock bool) error) error {
+	s.isServing = true
+	defer func() { s.isServing = false }()
+	for {
+		s.isDrained, s.readBudget = false, math.MaxInt
+		err := receive(true)
+		if errors.Is(err, errNoInput) {
+			err = s.delegateToLoop(receive)
+		}
+		if !errors.Is(err, ErrWouldBlock) {
+			return err
+		}
+	}
+}
+
+func (s *socket) delegateToLoop(receive func(mayBlock bool) error) error {
+	s.receiveMutex.Lock()
+	defer s.receiveMutex.Unlock()
+	select {
+	case <-s.isReadable:
+		return ErrWouldBlock // Input may have arrived since the last read.
+	default:
+	}
+	s.receive = receive
+	s.receiveMutex.Unlock()
+	var err error
+	select {
+	case err = <-s.receiveError:
+	case <-s.closed:
+		err = net.ErrClosed
+	}
+	s.receiveMutex.Lock()
+	s.receive = nil
+	return err
+}
+
+// handleInput runs on the loop.
+func (s *socket) handleInput() {
+	s.receiveMutex.Lock()
+	defer s.receiveMutex.Unlock()
+	if s.receive == nil {
+		s.isReadable.Notify()
+		return
+	}
+	s.isDrained, s.readBudget = false, maxLoopReadBytes
+	err := s.receive(false)
+	if errors.Is(err, errNoInput) {
+		if s.isDrained {
+			return
+		}
+		err = ErrWouldBlock
+	}
+	s.receive = nil
+	s.receiveError <- err
 }

@@ -8,8 +8,10 @@ import (
 )
 
 // socket is the fast path of a TCP connection, which only Linux has.
-type socket struct{ io.Reader }
+type socket struct{ io.ReadWriteCloser }
 
-func newSocket(net.Conn) *socket { return nil }
+func newSocket(net.Conn) (*socket, error) { return nil, nil }
 
 func (*socket) tryWrite([]byte) int { return 0 }
+
+func (*socket) serve(receive func(mayBlock bool) error) error { return receive(true) }

@@ -33,21 +33,22 @@ func (r *recordConn) Write(data []byte) (int, error) {
 
 // attachRecordConn gives conn the fast path, and returns the Conn that sends
 // its records. It returns nil if conn is not TLS or has no fast path.
-func attachRecordConn(conn net.Conn) *Conn {
+func attachRecordConn(conn net.Conn) (*Conn, error) {
 	secured, ok := conn.(*tls.Conn)
 	if !ok {
-		return nil
+		return nil, nil
 	}
 	records, ok := secured.NetConn().(*recordConn)
 	if !ok {
-		return nil
+		return nil, nil
 	}
-	framed := &Conn{conn: records.Conn, socket: newSocket(records.Conn)}
-	if framed.socket == nil {
-		return nil
+	socket, err := newSocket(records.Conn)
+	if socket == nil {
+		return nil, err
 	}
+	framed := &Conn{stream: socket, socket: socket}
 	records.framed.Store(framed)
-	return framed
+	return framed, nil
 }
 
 type recordListener struct{ net.Listener }

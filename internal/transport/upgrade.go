@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"time"
@@ -30,12 +31,13 @@ func (d *Dialer) DialFramed(ctx context.Context, address, path string) (*Conn, e
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 	conn, err := d.upgrade(socket, address, path)
 	if err != nil {
 		_ = socket.Close()
 		return nil, fmt.Errorf("open stream %s%s: %w", address, path, err)
 	}
+	context.AfterFunc(ctx, conn.Close)
 	return conn, nil
 }
 
@@ -75,7 +77,8 @@ func (d *Dialer) upgrade(conn net.Conn, address, path string) (*Conn, error) {
 		body, _ := io.ReadAll(io.LimitReader(response.Body, 512))
 		return nil, series.Errorf(code, "%s: %s", response.Status, body)
 	}
-	return newConn(conn, reader), conn.SetDeadline(time.Time{})
+	_ = conn.SetDeadline(time.Time{})
+	return newConn(conn, reader)
 }
 
 // FramedHandler returns the handler of a framed stream. The connection closes
@@ -91,7 +94,11 @@ func FramedHandler(serve func(context.Context, *Conn)) http.Handler {
 			http.Error(writer, "a framed stream requires HTTP/1.1: "+err.Error(), http.StatusBadRequest)
 			return
 		}
-		conn := newConn(socket, buffered.Reader)
+		conn, err := newConn(socket, buffered.Reader)
+		if err != nil {
+			slog.Warn("cannot accept a framed stream", "error", err)
+			return
+		}
 		defer conn.Close()
 		defer context.AfterFunc(request.Context(), conn.Close)()
 		conn.SendFrame([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + upgradeProtocol + "\r\n\r\n"))

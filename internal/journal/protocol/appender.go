@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// Small records are sent one at a time: whatever arrives during a round trip
-	// shares the next record. A record of fullRecordBytes does not wait.
+	// While maxSmallRecords are uncommitted, whatever arrives shares the next
+	// record. A record of fullRecordBytes does not wait.
+	maxSmallRecords = 2
 	fullRecordBytes = 256 << 10
 	// MaxSegmentBytes is the size at which a segment is closed.
 	MaxSegmentBytes = 32 << 20
@@ -77,7 +78,7 @@ func (a *Appender) UncommittedBytes() int64 { return a.uncommittedBytes }
 func (a *Appender) HasOpenSegment() bool { return a.builder.SegmentBytes() > 0 }
 
 func (a *Appender) cutIfDue() {
-	if pending := a.builder.PendingBytes(); pending >= fullRecordBytes || (pending > 0 && len(a.uncommitted) == 0) {
+	if pending := a.builder.PendingBytes(); pending >= fullRecordBytes || (pending > 0 && len(a.uncommitted) < maxSmallRecords) {
 		a.cut(false)
 	}
 }

@@ -66,12 +66,13 @@ func TestWritesDuringARoundTripShareARecordThatCarriesTheCommitIndex(t *testing.
 	a.write("first")
 	a.write("second")
 	a.write("third")
+	a.write("fourth")
 	a.respond(&pb.AppendResponse{Durable: 1}, 0, 1)
-	if len(a.records) != 2 || a.records[1].Commit != 1 {
-		t.Fatalf("records=%v, expected a second one with Commit=1", a.records)
+	if len(a.records) != 3 || a.records[2].Commit != 1 {
+		t.Fatalf("records=%v, expected a third one with Commit=1", a.records)
 	}
-	a.respond(&pb.AppendResponse{Durable: 2}, 1, 2)
-	a.requireCompleted("first", "second", "third")
+	a.respond(&pb.AppendResponse{Durable: 3}, 1, 2)
+	a.requireCompleted("first", "second", "third", "fourth")
 }
 
 func TestReconnectDiscardsAcknowledgementsNamesTheCommitIndexAndResendsTheRest(t *testing.T) {
@@ -93,16 +94,17 @@ func TestReconnectDiscardsAcknowledgementsNamesTheCommitIndexAndResendsTheRest(t
 // A flush and a handoff take their position from CloseSegment.
 func TestClosedSegmentIncludesExactlyTheEarlierWrites(t *testing.T) {
 	a := newTestAppender(t, 1)
-	a.write("in flight")
+	a.write("first")
+	a.write("second")
 	a.write("pending")
 	var end uint64
 	a.CloseSegment(func(last uint64) { end, a.completed = last, append(a.completed, "close") })
 	a.write("later")
-	a.respond(&pb.AppendResponse{Durable: 2}, 0)
-	a.requireCompleted("in flight", "pending", "close")
+	a.respond(&pb.AppendResponse{Durable: 3}, 0)
+	a.requireCompleted("first", "second", "pending", "close")
 	var body pb.RecordBody
-	if err := body.UnmarshalVT(a.records[2].Body); err != nil || end != 2 || !a.records[1].ClosesSegment || a.records[2].Segment != 3 || len(body.Layouts) != 1 {
-		t.Fatalf("end=%d records=%v err=%v, expected a new segment at record 3 that defines its layout again", end, a.records, err)
+	if err := body.UnmarshalVT(a.records[3].Body); err != nil || end != 3 || !a.records[2].ClosesSegment || a.records[3].Segment != 4 || len(body.Layouts) != 1 {
+		t.Fatalf("end=%d records=%v err=%v, expected a new segment at record 4 that defines its layout again", end, a.records, err)
 	}
 }
 

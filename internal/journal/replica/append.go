@@ -34,21 +34,20 @@ func (r *replica) serveAppends(_ context.Context, conn *transport.Conn) {
 }
 
 // receiveAppends returns nil when the connection ends.
-func (r *replica) receiveAppends(conn *transport.Conn, id cluster.JournalID, session *store.Session) error {
-	for {
-		r.detector.hear(id)
-		var request pb.AppendRequest
-		if conn.Receive(&request) != nil {
-			return nil
-		}
-		response, err := r.store.Handle(session, &request)
-		switch {
-		case err != nil:
-			return err
+func (r *replica) receiveAppends(conn *transport.Conn, id cluster.JournalID, session *store.Session) (refusal error) {
+	r.detector.hear(id)
+	_ = transport.ReceiveEach(conn, func(request *pb.AppendRequest, _ bool) error {
+		var response *pb.AppendResponse
+		switch response, refusal = r.store.Handle(session, request); {
+		case refusal != nil:
+			return refusal
 		case response != nil:
 			conn.Send(response)
 		default:
 			r.hasQueued.Notify()
 		}
-	}
+		r.detector.hear(id)
+		return nil
+	})
+	return refusal
 }

@@ -125,7 +125,7 @@ func (r *replica) runSync(ctx context.Context) {
 		if r.checkDisk(err) != nil {
 			return
 		}
-		acknowledge()
+		go acknowledge()
 	}
 }
 

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	maxBacklogBytes          = 4 * protocol.MaxWindowBytes
 	maxInlineCompletionBytes = 16 << 10
 )
+
+var errSealed = errors.New("the journal is sealed")
 
 // member is the connection to one replica.
 type member struct {
@@ -62,16 +65,15 @@ func (w *Writer) runSession(index int) {
 	}
 	w.mutex.Unlock()
 
-	for {
-		var response pb.AppendResponse
-		if err = conn.Receive(&response); err != nil {
-			break
-		}
+	err = transport.ReceiveEach(conn, func(response *pb.AppendResponse, _ bool) error {
 		if response.Sealed {
-			w.config.OnSealed()
-			break
+			return errSealed
 		}
-		w.receive(index, &response)
+		w.receive(index, response)
+		return nil
+	})
+	if errors.Is(err, errSealed) {
+		w.config.OnSealed()
 	}
 	if ctx.Err() == nil {
 		slog.Warn("lost the connection to a replica", "replica", replica.ID, "error", err)

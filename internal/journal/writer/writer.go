@@ -141,7 +141,7 @@ func (w *Writer) tick() {
 // runCompletions runs the due completions, and requires the mutex. A small
 // batch runs on the goroutine that received the acknowledgement, which saves
 // the wake-up of a thread. That goroutine never stays for a second batch,
-// because its connection would go unread.
+// because other connections would go unread.
 func (w *Writer) runCompletions(isSmall bool) {
 	if w.isCompleting || len(w.completions) == 0 {
 		return

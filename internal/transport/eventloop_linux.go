@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A loop takes socketsPerLoop sockets before another one starts, up to one
+	// loop for each processorsPerLoop.
+	socketsPerLoop    = 128
+	processorsPerLoop = 4
+	maxEventsPerPoll  = 128
+	hangupEvents      = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+)
+
+// eventLoop serves the sockets that are ready, one after another, on one
+// goroutine. The runtime's poller would wake a goroutine and a thread for each
+// of them, which costs more than a small message. See journal/write-path-wakeups.md.
+type eventLoop struct {
+	descriptor int      // Of an epoll instance.
+	file       *os.File // The runtime's poller watches descriptor through it.
+	// sockets is keyed by descriptor, and guarded by the mutex of eventLoops.
+	sockets map[int32]*socket
+}
+
+var eventLoops struct {
+	mutex   sync.RWMutex
+	running []*eventLoop
+}
+
+// joinEventLoop sets s.loop.
+func joinEventLoop(s *socket) (err error) {
+	eventLoops.mutex.Lock()
+	defer eventLoops.mutex.Unlock()
+	if s.loop, err = selectEventLoop(); err != nil {
+		return err
+	}
+	s.loop.sockets[int32(s.descriptor)] = s
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(s.descriptor)}
+	if err := unix.EpollCtl(s.loop.descriptor, unix.EPOLL_CTL_ADD, s.descriptor, &event); err != nil {
+		s.loop.remove(s)
+		return fmt.Errorf("epoll_ctl: %w", err)
+	}
+	return nil
+}
+
+func leaveEventLoop(s *socket) {
+	eventLoops.mutex.Lock()
+	defer eventLoops.mutex.Unlock()
+	_ = unix.EpollCtl(s.loop.descriptor, unix.EPOLL_CTL_DEL, s.descriptor, nil)
+	s.loop.remove(s)
+}
+
+// selectEventLoop requires the mutex of eventLoops.
+func selectEventLoop() (*eventLoop, error) {
+	if running := eventLoops.running; len(running) > 0 {
+		smallest := slices.MinFunc(running, func(a, b *eventLoop) int { return len(a.sockets) - len(b.sockets) })
+		if len(smallest.sockets) < socketsPerLoop || len(running) >= runtime.GOMAXPROCS(0)/processorsPerLoop {
+			return smallest, nil
+		}
+	}
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("epoll_create1: %w", err)
+	}
+	_ = unix.SetNonblock(descriptor, true) // It cannot fail, and makes NewFile use the runtime's poller.
+	loop := &eventLoop{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "epoll"), sockets: map[int32]*socket{}}
+	eventLoops.running = append(eventLoops.running, loop)
+	go loop.run()
+	return loop, nil
+}
+
+// remove ends the loop with its last socket. It requires the mutex of eventLoops.
+func (l *eventLoop) remove(s *socket) {
+	if delete(l.sockets, int32(s.descriptor)); len(l.sockets) == 0 {
+		eventLoops.running = slices.DeleteFunc(eventLoops.running, func(other *eventLoop) bool { return other == l })
+		go l.file.Close() // Close waits for run, which may be the caller.
+	}
+}
+
+func (l *eventLoop) run() {
+	raw, err := l.file.SyscallConn()
+	if err != nil {
+		return
+	}
+	events := make([]unix.EpollEvent, maxEventsPerPoll)
+	_ = raw.Read(func(uintptr) (isDone bool) {
+		for l.poll(events) {
+		}
+		return false
+	})
+}
+
+// poll serves sockets that are ready, and returns false if that was all of them.
+func (l *eventLoop) poll(events []unix.EpollEvent) (hasMore bool) {
+	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.descriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return errno == syscall.EINTR
+	}
+	for _, event := range events[:count] {
+		eventLoops.mutex.RLock()
+		s := l.sockets[event.Fd]
+		eventLoops.mutex.RUnlock()
+		if s == nil {
+			continue
+		}
+		if event.Events&hangupEvents != 0 {
+			s.hasHangup.Store(true)
+		}
+		if event.Events&(unix.EPOLLOUT|hangupEvents) != 0 {
+			s.isWritable.Notify()
+		}
+		if event.Events&(unix.EPOLLIN|hangupEvents) != 0 {
+			s.handleInput()
+		}
+	}
+	return int(count) == len(events)
+}
