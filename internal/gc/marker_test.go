@@ -1,0 +1,33 @@
+package gc
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+)
+
+// fixedCluster implements only the methods that read its state.
+type fixedCluster struct {
+	Cluster
+	state *cluster.State
+}
+
+func (f fixedCluster) Snapshot() *cluster.State                          { return f.state }
+func (f fixedCluster) ReadState(context.Context) (*cluster.State, error) { return f.state, nil }
+
+func TestMarkerOfVersion1SuspendsCollectionOnlyForAnOlderConfigStore(t *testing.T) {
+	fixture, _ := hex.DecodeString("011e00000000000000a6cbf33a") // Revision 30.
+	for revision, expected := range map[int64]error{29: ErrSuspended, 30: nil} {
+		objects, source := memory.New(), fixedCluster{state: &cluster.State{ClusterID: 7, Revision: revision}}
+		if err := objects.Put(t.Context(), "clusters/0000000000000007", fixture); err != nil {
+			t.Fatal(err)
+		}
+		if actual := New(Config{}, source, objects).claimStore(t.Context(), source.ReadState); !errors.Is(actual, expected) {
+			t.Errorf("revision=%d: claimStore returned %v, expected %v", revision, actual, expected)
+		}
+	}
+}
