@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -25,6 +26,11 @@ const (
 type VerifyOptions struct {
 	// SkipLeaves checks only catalogs and inner nodes, about 3% of the bytes.
 	SkipLeaves bool
+	// Ranges, if not empty, lists the only ranges to check. The object store is then not listed.
+	Ranges []uint32
+	// DropDamage permanently deletes the damaged data that the result reports. A
+	// damaged catalog holds all flushed points of its range.
+	DropDamage bool
 	// OnRange, if not nil, is called after each range, never concurrently.
 	OnRange func(*Verification)
 }
@@ -53,12 +59,18 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 	var mutex sync.Mutex
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(max(len(c.Owners()), 1))
-	for index := 0; index < c.RangeCount() && groupContext.Err() == nil; index++ {
+	for position := 0; position < cmp.Or(len(options.Ranges), c.RangeCount()) && groupContext.Err() == nil; position++ {
+		request := &pb.VerifyRangeRequest{Range: uint32(position), SkipLeaves: options.SkipLeaves}
+		if len(options.Ranges) > 0 {
+			request.Range = options.Ranges[position]
+		}
 		group.Go(func() error {
-			request := &pb.VerifyRangeRequest{Range: uint32(index), SkipLeaves: options.SkipLeaves}
-			response, err := callAnyNode(groupContext, c, index, pbconnect.StorageServiceClient.VerifyRange, request)
+			response, err := callAnyNode(groupContext, c, position, pbconnect.StorageServiceClient.VerifyRange, request)
+			if err == nil && options.DropDamage && response.DamageCount > 0 {
+				err = c.dropDamage(groupContext, request)
+			}
 			if err != nil {
-				return fmt.Errorf("verify range %d: %w", index, err)
+				return fmt.Errorf("verify range %d: %w", request.Range, err)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -71,12 +83,33 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	if len(options.Ranges) > 0 {
+		return result, nil
+	}
 	store, err := callAnyNode(ctx, c, 0, pbconnect.StorageServiceClient.MeasureStore, &pb.MeasureStoreRequest{})
 	if err != nil {
 		return nil, fmt.Errorf("list the object store: %w", err)
 	}
 	result.ObjectCount, result.StoredBytes = store.ObjectCount, store.SizeBytes
 	return result, nil
+}
+
+// dropDamage repeats until the range is undamaged, because a change of owner discards an attempt.
+func (c *Client) dropDamage(ctx context.Context, request *pb.VerifyRangeRequest) error {
+	var failure error
+	for attempt := 0; attempt < maxVerifyAttempts && (attempt == 0 || clock.Sleep(ctx, verifyRetryDelay)); attempt++ {
+		owner := transport.NewClient(c.dialer, c.routes.table().addressOf(request.Range), pbconnect.NewStorageServiceClient)
+		if _, failure = owner.DropDamage(ctx, &pb.DropDamageRequest{Range: request.Range}); failure != nil {
+			c.routes.suspect()
+			continue
+		}
+		response, err := callAnyNode(ctx, c, 0, pbconnect.StorageServiceClient.VerifyRange, request)
+		if err != nil || response.DamageCount == 0 {
+			return err
+		}
+		failure = fmt.Errorf("%d parts are still damaged", response.DamageCount)
+	}
+	return fmt.Errorf("drop the damaged data: %w", failure)
 }
 
 func (v *Verification) addRange(index uint32, response *pb.VerifyRangeResponse) {

@@ -46,3 +46,21 @@ is not fenced before it reports data loss.
   sparse again, in every interval. Catalogs always go to the short-lived object.
 - A dropped subtree is named by one pointer, and the collector may delete its nodes before it has read them all. Hints are
   therefore expanded to object names, and stored again, before any deletion.
+
+## Retention
+
+The retention was first a flag of each node. Ranges move, so the smallest value on any node eventually applied to all data, and one
+node that started with a fast clock deleted points for good. It is now a key in the config store, which an expiry's commit compares.
+
+For the clock, a cutoff that an elected process advances in the config store was rejected: it depends on one clock too. The node takes the
+earliest of its own and those of a majority of its journal group, which costs one round of RPCs in each flush interval.
+
+`soak --scale 0.125 --duration 420s --retention 1m --node-arg=--flush-interval=30s` wrote 268 M points through 72 faults. After the first
+100 s the object store held 112 to 207 MB, without a trend.
+
+## Damage that cannot be restored
+
+A range that cannot flush pins every later segment of its owner's journal. Deleting the damaged interval is a journaled write, so it helps
+neither with a full journal nor after a takeover, whose replay must flush first. One lost object could therefore stop a journal group for
+good. Dropping damage automatically was rejected, because a missing object is often a mount or a permission. `verify --drop-damaged`
+commits a new root at an unchanged position, outside the journal.

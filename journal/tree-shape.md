@@ -44,9 +44,34 @@ short-lived objects. A flush wrote 63,976 bytes in the first tenth and 64,007 in
 | 2^35 | 490 | 54 ms | 3.1 ms |
 | 2^29 to 2^13 | 6 to 15 | 12 to 18 ms | 0.04 to 1.8 ms |
 
-The host had a load average of 83. The slow rows are widths just below a level, where every node or every second one lies in a
-different object. Summaries of each half in an entry would halve those reads, at twice the size of a node; this was not tried.
-Amazon S3 has several times this server's latency, and the first row needs at least four rounds of requests there.
+The host had a load average of 83. Amazon S3 has several times this server's latency, and the first row needs at least four rounds
+of requests there.
+
+## Widths just below a level
+
+In the slow rows above, a window is half of a node, and every node lies in a different object. Two changes of policy reduce the requests. Three alternating runs on 60 days, at a load average above 100:
+
+| Change | Width | Reads | Cold, ms |
+| --- | --- | --- | --- |
+| The top subtree of height 2 grows to 128 entries, and then splits into 8 adjacent nodes | 2^41 | 1,011 to 140 | 571, 238, 198 to 76, 73, 56 |
+| | 2^39 | 256 to 38 | 130, 81, 45 to 23, 26, 23 |
+| Leaves are cut at 2^37 instead of 2^38, and reads up to 32 KiB apart are joined | 2^37 | 1,927 to 854 | 551, 307, 192 to 225, 187, 136 |
+| | 2^35 | 491 to 481 | 167, 74, 66 to 164, 95, 70 |
+
+A flush uploads 66.2 KB for a stream instead of 64.0, all of the increase in the short-lived object. The kept bytes fell from 1.721
+to 1.715 for each point. Not built:
+
+- Copying the children of a node together when it is complete. All streams cross that boundary in one flush, which would then make
+  80,000 reads on each node.
+- The same delayed split at height 1. It would add 2.5 KB of garbage to every flush of a stream, however small.
+- Summaries of each half in an entry, at twice the size of a node.
+
+At 2^37 and 2^36 a query still reads from each flush that it covers.
+
+## Read-ahead
+
+A cursor read up to 4 MiB of leaves and 256 nodes ahead, whatever the page size. A scan of 1,000 streams asks for 32 KiB of each in its
+first round. The read-ahead now follows the page: a number of points for raw reads, and a time span for windows.
 
 ## Exact windows
 

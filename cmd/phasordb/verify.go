@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,13 +15,18 @@ import (
 
 type verifyCommand struct {
 	connectionFlags
-	Quick bool `help:"Check only catalogs and inner nodes, about 3% of the bytes. This does not detect damaged leaves."`
+	Quick       bool     `help:"Check only catalogs and inner nodes, about 3% of the bytes. This does not detect damaged leaves."`
+	Range       []uint32 `placeholder:"INDEX" help:"Check only this range. Repeatable."`
+	DropDamaged bool     `help:"Permanently delete the damaged data of the selected ranges, so that they can flush again."`
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
+	if c.DropDamaged && (len(c.Range) == 0 || c.Quick) {
+		return errors.New("--drop-damaged requires --range, and excludes --quick")
+	}
 	return c.withClient(ctx, func(connection *client.Client) error {
 		progress := newProgressBar(-1, "verifying")
-		result, err := connection.Verify(ctx, client.VerifyOptions{SkipLeaves: c.Quick,
+		result, err := connection.Verify(ctx, client.VerifyOptions{SkipLeaves: c.Quick, Ranges: c.Range, DropDamage: c.DropDamaged,
 			OnRange: func(partial *client.Verification) { _ = progress.Set64(int64(partial.ReachableBytes)) }})
 		if _ = progress.Finish(); err != nil {
 			return err
@@ -27,12 +34,18 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 		for _, damage := range result.Damages {
 			fmt.Printf("damaged: %s: %s\n", describeDamagedData(damage), damage.Message)
 		}
-		fmt.Printf("%d streams and %d flushed points in %d ranges\n", result.StreamCount, result.PointCount, connection.RangeCount())
-		fmt.Printf("%d objects with %s, of which the trees reference %s\n", result.ObjectCount, humanize.IBytes(result.StoredBytes), humanize.IBytes(result.ReachableBytes))
-		if result.DamageCount > 0 {
-			return fmt.Errorf("found %d damaged parts; restore the named objects from a backup, or delete the intervals", result.DamageCount)
+		fmt.Printf("%d streams and %d flushed points in %d ranges\n", result.StreamCount, result.PointCount, cmp.Or(len(c.Range), connection.RangeCount()))
+		if len(c.Range) == 0 {
+			fmt.Printf("%d objects with %s, of which the trees reference %s\n", result.ObjectCount, humanize.IBytes(result.StoredBytes), humanize.IBytes(result.ReachableBytes))
 		}
-		fmt.Println("no damage found")
+		switch {
+		case result.DamageCount == 0:
+			fmt.Println("no damage found")
+		case c.DropDamaged:
+			fmt.Printf("dropped %d damaged parts\n", result.DamageCount)
+		default:
+			return fmt.Errorf("found %d damaged parts; restore the named objects from a backup, or give the data up with --range INDEX --drop-damaged", result.DamageCount)
+		}
 		return nil
 	})
 }
@@ -42,5 +55,5 @@ func describeDamagedData(damage client.Damage) string {
 		return fmt.Sprintf("range %d", damage.Range)
 	}
 	formatTime := func(timestamp int64) string { return time.Unix(0, timestamp).UTC().Format(time.RFC3339Nano) }
-	return fmt.Sprintf("stream %q (%s) from %s to %s", damage.Stream.Name, damage.Stream.ID, formatTime(damage.Interval.Start), formatTime(damage.Interval.End))
+	return fmt.Sprintf("stream %q (%s) in range %d, from %s to %s", damage.Stream.Name, damage.Stream.ID, damage.Range, formatTime(damage.Interval.Start), formatTime(damage.Interval.End))
 }

@@ -2,6 +2,7 @@ package gc_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,7 +16,12 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-func TestDamagedRangeDoesNotBlockTheFlushOrTheReplayOfOtherRanges(t *testing.T) {
+func TestDamagedRangeBlocksOnlyItselfUntilItIsRestoredOrDropped(t *testing.T) {
+	t.Run("restored", func(t *testing.T) { testDamagedRange(t, true) })
+	t.Run("dropped", func(t *testing.T) { testDamagedRange(t, false) })
+}
+
+func testDamagedRange(t *testing.T, isRestored bool) {
 	c := startCluster(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
 	defer cancel()
@@ -68,7 +74,14 @@ func TestDamagedRangeDoesNotBlockTheFlushOrTheReplayOfOtherRanges(t *testing.T) 
 	}
 	c.check(c.checkPoints(ctx, otherIDs, series.AllTime, makeRun(0, 20)))
 
-	toggleDamage()
+	if lost := damaged.Damages[0]; isRestored {
+		toggleDamage()
+	} else {
+		c.requireOutput("dropped 1 damaged parts", "verify", "--range", fmt.Sprint(lost.Range), "--drop-damaged")
+		// The late point was only in the journal, and survives.
+		stored.Times = slices.Replace(stored.Times, int(lost.Interval.Start), int(lost.Interval.End), lateTime)
+		stored.Values = slices.Replace(stored.Values, int(lost.Interval.Start), int(lost.Interval.End), 7)
+	}
 	c.check(c.checkPoints(ctx, c.ids[:1], series.AllTime, stored))
 }
 

@@ -30,7 +30,7 @@ func (s controlService) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest)
 	for index, owned := range inc.ranges {
 		status.Ranges, status.PointsPerSecond = append(status.Ranges, index), append(status.PointsPerSecond, owned.load.getRate())
 		if owned.damage != nil && status.FlushError == "" {
-			status.FlushError = fmt.Sprintf("range %d is damaged: %v", index, owned.damage)
+			status.FlushError = fmt.Sprintf("range %d is damaged (see 'phasordb verify --range %[1]d'): %v", index, owned.damage)
 		}
 	}
 	return status, nil

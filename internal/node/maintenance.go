@@ -110,3 +110,21 @@ func (f *flusher) maintainTrees(work maintenance) error {
 	}
 	return err
 }
+
+// dropDamage commits a root without the damaged data of a range, at an unchanged
+// position, so that its replay and its flushes can proceed.
+func (f *flusher) dropDamage(index uint32) error {
+	f.flushMutex.Lock()
+	defer f.flushMutex.Unlock()
+	ranges := f.Config.Snapshot().Ranges
+	if int(index) >= len(ranges) || ranges[index].Owner != f.journal.ID {
+		return writebuffer.NewNotServedError(index)
+	}
+	slog.Warn("dropping the damaged data of a range", "range", index)
+	update := writebuffer.Update{Base: ranges[index], Sequence: ranges[index].Flushed.Sequence}
+	damage, err := f.flushTrees([]writebuffer.Update{update}, maintenance{Maintenance: tree.Maintenance{DropsDamage: true}})
+	if damage != nil {
+		return damage
+	}
+	return err
+}

@@ -77,6 +77,18 @@ func (s storageService) VerifyRange(ctx context.Context, request *pb.VerifyRange
 	return response, nil
 }
 
+func (s storageService) DropDamage(ctx context.Context, request *pb.DropDamageRequest) (*pb.DropDamageResponse, error) {
+	inc, err := s.getIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	// All data looks damaged in an unmounted store.
+	if err := requireCheckpoint(ctx, s.config.Objects); err != nil {
+		return nil, err
+	}
+	return &pb.DropDamageResponse{}, inc.flusher.dropDamage(request.Range)
+}
+
 func (s storageService) MeasureStore(ctx context.Context, _ *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {
 	response := new(pb.MeasureStoreResponse)
 	for info, err := range s.config.Objects.List(ctx, "") {

@@ -402,6 +402,86 @@ func (x *Damage) GetMessage() string {
 	return ""
 }
 
+type DropDamageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropDamageRequest) Reset() {
+	*x = DropDamageRequest{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropDamageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropDamageRequest) ProtoMessage() {}
+
+func (x *DropDamageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropDamageRequest.ProtoReflect.Descriptor instead.
+func (*DropDamageRequest) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DropDamageRequest) GetRange() uint32 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+type DropDamageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropDamageResponse) Reset() {
+	*x = DropDamageResponse{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropDamageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropDamageResponse) ProtoMessage() {}
+
+func (x *DropDamageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropDamageResponse.ProtoReflect.Descriptor instead.
+func (*DropDamageResponse) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{8}
+}
+
 type MeasureStoreRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -410,7 +490,7 @@ type MeasureStoreRequest struct {
 
 func (x *MeasureStoreRequest) Reset() {
 	*x = MeasureStoreRequest{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[7]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +502,7 @@ func (x *MeasureStoreRequest) String() string {
 func (*MeasureStoreRequest) ProtoMessage() {}
 
 func (x *MeasureStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[7]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +515,7 @@ func (x *MeasureStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureStoreRequest.ProtoReflect.Descriptor instead.
 func (*MeasureStoreRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 type MeasureStoreResponse struct {
@@ -448,7 +528,7 @@ type MeasureStoreResponse struct {
 
 func (x *MeasureStoreResponse) Reset() {
 	*x = MeasureStoreResponse{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[8]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +540,7 @@ func (x *MeasureStoreResponse) String() string {
 func (*MeasureStoreResponse) ProtoMessage() {}
 
 func (x *MeasureStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[8]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +553,7 @@ func (x *MeasureStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureStoreResponse.ProtoReflect.Descriptor instead.
 func (*MeasureStoreResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MeasureStoreResponse) GetObjectCount() uint64 {
@@ -499,7 +579,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[9]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +591,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[9]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +604,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetRetentionRequest) GetRetention() int64 {
@@ -542,7 +622,7 @@ type SetRetentionResponse struct {
 
 func (x *SetRetentionResponse) Reset() {
 	*x = SetRetentionResponse{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[10]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +634,7 @@ func (x *SetRetentionResponse) String() string {
 func (*SetRetentionResponse) ProtoMessage() {}
 
 func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[10]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +647,7 @@ func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{12}
 }
 
 var File_phasordb_v1_storage_proto protoreflect.FileDescriptor
@@ -599,7 +679,10 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\x06Damage\x12+\n" +
 	"\x06stream\x18\x01 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\x121\n" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\x15\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\")\n" +
+	"\x11DropDamageRequest\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\rR\x05range\"\x14\n" +
+	"\x12DropDamageResponse\"\x15\n" +
 	"\x13MeasureStoreRequest\"X\n" +
 	"\x14MeasureStoreResponse\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12\x1d\n" +
@@ -607,11 +690,13 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"3\n" +
 	"\x13SetRetentionRequest\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\"\x16\n" +
-	"\x14SetRetentionResponse2\x9b\x03\n" +
+	"\x14SetRetentionResponse2\xea\x03\n" +
 	"\x0eStorageService\x12D\n" +
 	"\aGetPins\x12\x1b.phasordb.v1.GetPinsRequest\x1a\x1c.phasordb.v1.GetPinsResponse\x12G\n" +
 	"\bRelocate\x12\x1c.phasordb.v1.RelocateRequest\x1a\x1d.phasordb.v1.RelocateResponse\x12P\n" +
-	"\vVerifyRange\x12\x1f.phasordb.v1.VerifyRangeRequest\x1a .phasordb.v1.VerifyRangeResponse\x12S\n" +
+	"\vVerifyRange\x12\x1f.phasordb.v1.VerifyRangeRequest\x1a .phasordb.v1.VerifyRangeResponse\x12M\n" +
+	"\n" +
+	"DropDamage\x12\x1e.phasordb.v1.DropDamageRequest\x1a\x1f.phasordb.v1.DropDamageResponse\x12S\n" +
 	"\fMeasureStore\x12 .phasordb.v1.MeasureStoreRequest\x1a!.phasordb.v1.MeasureStoreResponse\x12S\n" +
 	"\fSetRetention\x12 .phasordb.v1.SetRetentionRequest\x1a!.phasordb.v1.SetRetentionResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
@@ -627,7 +712,7 @@ func file_phasordb_v1_storage_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_storage_proto_rawDescData
 }
 
-var file_phasordb_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_phasordb_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_phasordb_v1_storage_proto_goTypes = []any{
 	(*GetPinsRequest)(nil),       // 0: phasordb.v1.GetPinsRequest
 	(*GetPinsResponse)(nil),      // 1: phasordb.v1.GetPinsResponse
@@ -636,29 +721,33 @@ var file_phasordb_v1_storage_proto_goTypes = []any{
 	(*VerifyRangeRequest)(nil),   // 4: phasordb.v1.VerifyRangeRequest
 	(*VerifyRangeResponse)(nil),  // 5: phasordb.v1.VerifyRangeResponse
 	(*Damage)(nil),               // 6: phasordb.v1.Damage
-	(*MeasureStoreRequest)(nil),  // 7: phasordb.v1.MeasureStoreRequest
-	(*MeasureStoreResponse)(nil), // 8: phasordb.v1.MeasureStoreResponse
-	(*SetRetentionRequest)(nil),  // 9: phasordb.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil), // 10: phasordb.v1.SetRetentionResponse
-	(*Stream)(nil),               // 11: phasordb.v1.Stream
-	(*Interval)(nil),             // 12: phasordb.v1.Interval
+	(*DropDamageRequest)(nil),    // 7: phasordb.v1.DropDamageRequest
+	(*DropDamageResponse)(nil),   // 8: phasordb.v1.DropDamageResponse
+	(*MeasureStoreRequest)(nil),  // 9: phasordb.v1.MeasureStoreRequest
+	(*MeasureStoreResponse)(nil), // 10: phasordb.v1.MeasureStoreResponse
+	(*SetRetentionRequest)(nil),  // 11: phasordb.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil), // 12: phasordb.v1.SetRetentionResponse
+	(*Stream)(nil),               // 13: phasordb.v1.Stream
+	(*Interval)(nil),             // 14: phasordb.v1.Interval
 }
 var file_phasordb_v1_storage_proto_depIdxs = []int32{
 	6,  // 0: phasordb.v1.VerifyRangeResponse.damages:type_name -> phasordb.v1.Damage
-	11, // 1: phasordb.v1.Damage.stream:type_name -> phasordb.v1.Stream
-	12, // 2: phasordb.v1.Damage.interval:type_name -> phasordb.v1.Interval
+	13, // 1: phasordb.v1.Damage.stream:type_name -> phasordb.v1.Stream
+	14, // 2: phasordb.v1.Damage.interval:type_name -> phasordb.v1.Interval
 	0,  // 3: phasordb.v1.StorageService.GetPins:input_type -> phasordb.v1.GetPinsRequest
 	2,  // 4: phasordb.v1.StorageService.Relocate:input_type -> phasordb.v1.RelocateRequest
 	4,  // 5: phasordb.v1.StorageService.VerifyRange:input_type -> phasordb.v1.VerifyRangeRequest
-	7,  // 6: phasordb.v1.StorageService.MeasureStore:input_type -> phasordb.v1.MeasureStoreRequest
-	9,  // 7: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
-	1,  // 8: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
-	3,  // 9: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
-	5,  // 10: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
-	8,  // 11: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
-	10, // 12: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
-	8,  // [8:13] is the sub-list for method output_type
-	3,  // [3:8] is the sub-list for method input_type
+	7,  // 6: phasordb.v1.StorageService.DropDamage:input_type -> phasordb.v1.DropDamageRequest
+	9,  // 7: phasordb.v1.StorageService.MeasureStore:input_type -> phasordb.v1.MeasureStoreRequest
+	11, // 8: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
+	1,  // 9: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
+	3,  // 10: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
+	5,  // 11: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
+	8,  // 12: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
+	10, // 13: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
+	12, // 14: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
+	9,  // [9:15] is the sub-list for method output_type
+	3,  // [3:9] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -676,7 +765,7 @@ func file_phasordb_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_storage_proto_rawDesc), len(file_phasordb_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,9 @@ const (
 	// StorageServiceVerifyRangeProcedure is the fully-qualified name of the StorageService's
 	// VerifyRange RPC.
 	StorageServiceVerifyRangeProcedure = "/phasordb.v1.StorageService/VerifyRange"
+	// StorageServiceDropDamageProcedure is the fully-qualified name of the StorageService's DropDamage
+	// RPC.
+	StorageServiceDropDamageProcedure = "/phasordb.v1.StorageService/DropDamage"
 	// StorageServiceMeasureStoreProcedure is the fully-qualified name of the StorageService's
 	// MeasureStore RPC.
 	StorageServiceMeasureStoreProcedure = "/phasordb.v1.StorageService/MeasureStore"
@@ -56,6 +59,8 @@ type StorageServiceClient interface {
 	Relocate(context.Context, *pb.RelocateRequest) (*pb.RelocateResponse, error)
 	// VerifyRange checks the committed tree of any range, whoever owns it.
 	VerifyRange(context.Context, *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error)
+	// DropDamage makes the owner of a range give up what VerifyRange reports.
+	DropDamage(context.Context, *pb.DropDamageRequest) (*pb.DropDamageResponse, error)
 	// MeasureStore lists the whole object store.
 	MeasureStore(context.Context, *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error)
 	// SetRetention changes the retention of the whole cluster.
@@ -91,6 +96,12 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("VerifyRange")),
 			connect.WithClientOptions(opts...),
 		),
+		dropDamage: connect.NewClient[pb.DropDamageRequest, pb.DropDamageResponse](
+			httpClient,
+			baseURL+StorageServiceDropDamageProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("DropDamage")),
+			connect.WithClientOptions(opts...),
+		),
 		measureStore: connect.NewClient[pb.MeasureStoreRequest, pb.MeasureStoreResponse](
 			httpClient,
 			baseURL+StorageServiceMeasureStoreProcedure,
@@ -111,6 +122,7 @@ type storageServiceClient struct {
 	getPins      *connect.Client[pb.GetPinsRequest, pb.GetPinsResponse]
 	relocate     *connect.Client[pb.RelocateRequest, pb.RelocateResponse]
 	verifyRange  *connect.Client[pb.VerifyRangeRequest, pb.VerifyRangeResponse]
+	dropDamage   *connect.Client[pb.DropDamageRequest, pb.DropDamageResponse]
 	measureStore *connect.Client[pb.MeasureStoreRequest, pb.MeasureStoreResponse]
 	setRetention *connect.Client[pb.SetRetentionRequest, pb.SetRetentionResponse]
 }
@@ -136,6 +148,15 @@ func (c *storageServiceClient) Relocate(ctx context.Context, req *pb.RelocateReq
 // VerifyRange calls phasordb.v1.StorageService.VerifyRange.
 func (c *storageServiceClient) VerifyRange(ctx context.Context, req *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error) {
 	response, err := c.verifyRange.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DropDamage calls phasordb.v1.StorageService.DropDamage.
+func (c *storageServiceClient) DropDamage(ctx context.Context, req *pb.DropDamageRequest) (*pb.DropDamageResponse, error) {
+	response, err := c.dropDamage.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -168,6 +189,8 @@ type StorageServiceHandler interface {
 	Relocate(context.Context, *pb.RelocateRequest) (*pb.RelocateResponse, error)
 	// VerifyRange checks the committed tree of any range, whoever owns it.
 	VerifyRange(context.Context, *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error)
+	// DropDamage makes the owner of a range give up what VerifyRange reports.
+	DropDamage(context.Context, *pb.DropDamageRequest) (*pb.DropDamageResponse, error)
 	// MeasureStore lists the whole object store.
 	MeasureStore(context.Context, *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error)
 	// SetRetention changes the retention of the whole cluster.
@@ -199,6 +222,12 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("VerifyRange")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceDropDamageHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceDropDamageProcedure,
+		svc.DropDamage,
+		connect.WithSchema(storageServiceMethods.ByName("DropDamage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storageServiceMeasureStoreHandler := connect.NewUnaryHandlerSimple(
 		StorageServiceMeasureStoreProcedure,
 		svc.MeasureStore,
@@ -219,6 +248,8 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceRelocateHandler.ServeHTTP(w, r)
 		case StorageServiceVerifyRangeProcedure:
 			storageServiceVerifyRangeHandler.ServeHTTP(w, r)
+		case StorageServiceDropDamageProcedure:
+			storageServiceDropDamageHandler.ServeHTTP(w, r)
 		case StorageServiceMeasureStoreProcedure:
 			storageServiceMeasureStoreHandler.ServeHTTP(w, r)
 		case StorageServiceSetRetentionProcedure:
@@ -242,6 +273,10 @@ func (UnimplementedStorageServiceHandler) Relocate(context.Context, *pb.Relocate
 
 func (UnimplementedStorageServiceHandler) VerifyRange(context.Context, *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.VerifyRange is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) DropDamage(context.Context, *pb.DropDamageRequest) (*pb.DropDamageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.DropDamage is not implemented"))
 }
 
 func (UnimplementedStorageServiceHandler) MeasureStore(context.Context, *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {

@@ -37,6 +37,8 @@ type Maintenance struct {
 	// ExpireBefore, if not nil, deletes all earlier points after the deltas are applied.
 	ExpireBefore *int64
 	Relocation   *Relocation
+	// DropsDamage gives up everything that VerifyRange reports. The update must have no deltas.
+	DropsDamage bool
 }
 
 // DamageError holds, by range index, the series.CodeDataLoss error of each
@@ -89,7 +91,7 @@ func (s *Store) Flush(ctx context.Context, objectPrefix string, updates []RangeU
 	ranges.SetLimit(maxConcurrentRanges)
 	for index := 0; index < len(updates) && ctx.Err() == nil; index++ {
 		ranges.Go(func() (err error) {
-			if roots[index], err = f.flushRange(&updates[index]); err != nil {
+			if roots[index], err = f.flushRange(updates[index]); err != nil {
 				if failures[index] = err; !series.HasCode(err, series.CodeDataLoss) {
 					cancel(err)
 				}

@@ -28,13 +28,19 @@ type streamFlush struct {
 }
 
 // flushRange returns the new root.
-func (f *flush) flushRange(update *RangeUpdate) ([]byte, error) {
+func (f *flush) flushRange(update RangeUpdate) (_ []byte, err error) {
+	var losesNames bool
+	if update.DropsDamage {
+		if update.RangeState, losesNames, err = f.store.planRepair(f.ctx, update.Range, update.Root); err != nil {
+			return nil, err
+		}
+	}
 	root, err := parseRoot(update.Root)
 	if err != nil {
 		return nil, err
 	}
 	root.rangeIndex, root.epoch, root.sequence = update.Range, update.Epoch, update.Sequence
-	if len(update.Deltas) == 0 && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
+	if len(update.Deltas) == 0 && !losesNames && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
 		return root.encode(), nil
 	}
 	stored, err := f.store.newLoader(f.ctx).loadCatalog(&root)
@@ -48,11 +54,11 @@ func (f *flush) flushRange(update *RangeUpdate) ([]byte, error) {
 	slices.SortFunc(ids, compareIDs)
 	var updated catalog
 	for batch := range slices.Chunk(slices.Compact(ids), streamsPerBatch) {
-		if updated, err = f.appendFlushedStreams(updated, update, stored, batch); err != nil {
+		if updated, err = f.appendFlushedStreams(updated, &update, stored, batch); err != nil {
 			return nil, err
 		}
 	}
-	if err := f.writeCatalog(update, &root, stored, updated); err != nil {
+	if err := f.writeCatalog(&update, &root, stored, updated, losesNames); err != nil {
 		return nil, err
 	}
 	return root.encode(), nil
@@ -186,7 +192,7 @@ func unwrapDrafts(drafts []draft) []entry {
 }
 
 // writeCatalog writes the catalog and the metadata if they changed, and updates root.
-func (f *flush) writeCatalog(update *RangeUpdate, root *rangeRoot, stored, updated catalog) error {
+func (f *flush) writeCatalog(update *RangeUpdate, root *rangeRoot, stored, updated catalog, losesNames bool) error {
 	replaceBlob := func(kind lifetime, blob *pointer, data []byte) {
 		f.garbage.addBlob(blob)
 		if *blob = (pointer{}); len(updated) > 0 {
@@ -197,8 +203,10 @@ func (f *flush) writeCatalog(update *RangeUpdate, root *rangeRoot, stored, updat
 		change, _ := resolveIdentity(update.Deltas[old.id])
 		return old.id == current.id && old.described == current.described && !change.deletesStream
 	}
-	keepsIdentities := slices.EqualFunc(stored, updated, hasSameIdentity)
-	if !keepsIdentities || update.Relocation.movesBlob(&root.metadata) {
+	keepsIdentities := !losesNames && slices.EqualFunc(stored, updated, hasSameIdentity)
+	if losesNames {
+		replaceBlob(longLived, &root.metadata, encodeMetadata(updated.forgetNames()))
+	} else if !keepsIdentities || update.Relocation.movesBlob(&root.metadata) {
 		streams, err := f.store.ListStreams(f.ctx, update.RangeState, acceptAllStreams)
 		if err != nil {
 			return err

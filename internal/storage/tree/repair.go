@@ -1,0 +1,48 @@
+package tree
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/series"
+)
+
+// planRepair returns the state whose flush has no damage. A damaged root or
+// catalog loses all points of the range, and damaged metadata loses all names.
+func (s *Store) planRepair(ctx context.Context, rangeIndex uint32, encodedRoot []byte) (state RangeState, losesNames bool, err error) {
+	var result Verification
+	if err := s.VerifyRange(ctx, rangeIndex, encodedRoot, &result); err != nil {
+		return state, false, err
+	}
+	state = RangeState{Root: encodedRoot, Deltas: map[series.StreamID][]memtable.Delta{}}
+	var buffer memtable.Buffer
+	for _, damage := range result.Damages {
+		switch {
+		case damage.Stream.ID != series.StreamID{} || damage.Interval != series.AllTime:
+			buffer.DeleteInterval(damage.Interval)
+			state.Deltas[damage.Stream.ID] = append(state.Deltas[damage.Stream.ID], buffer.Take())
+		case result.StreamCount > 0: // The catalog was readable.
+			losesNames = true
+		default:
+			streams, err := s.ListStreams(ctx, RangeState{Root: encodedRoot}, acceptAllStreams)
+			if err != nil && !series.HasCode(err, series.CodeDataLoss) {
+				return state, false, err
+			}
+			for _, stream := range streams {
+				buffer.Describe(stream)
+				state.Deltas[stream.ID] = []memtable.Delta{buffer.Take()}
+			}
+			state.Root = nil
+		}
+	}
+	return state, losesNames, nil
+}
+
+// forgetNames marks the streams of c as unnamed, and returns their metadata.
+func (c catalog) forgetNames() []series.Stream {
+	streams := make([]series.Stream, len(c))
+	for index := range c {
+		c[index].described, streams[index].ID = false, c[index].id
+	}
+	return streams
+}

@@ -1,0 +1,67 @@
+package tree
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+	"github.com/phasordb/phasordb/series"
+)
+
+// damagedBlobStore inverts the first byte of one blob in every read.
+type damagedBlobStore struct {
+	objectstore.Store
+	blob pointer
+}
+
+func (d damagedBlobStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	data, err := d.Store.ReadAt(ctx, name, offset, length)
+	if index := int64(d.blob.offset) - offset; name == d.blob.object && index >= 0 && index < int64(len(data)) {
+		data = bytes.Clone(data)
+		data[index] ^= 0xff
+	}
+	return data, err
+}
+
+func TestDropsDamageKeepsEverythingThatIsReadable(t *testing.T) {
+	const pointCount = 2 * 4 * framesPerFlush
+	ctx, objects := t.Context(), memory.New()
+	f := newFleet(t, objects, 2)
+	f.updates = f.updates[:1]
+	for range 4 {
+		f.writeFrames(framesPerFlush)
+		f.flush()
+	}
+	root, _ := parseRoot(f.updates[0].Root)
+	top := openFleetStream(t, f.store, f.updates[0].Root).tops[0]
+	nodes, _ := f.store.newLoader(ctx).loadChildren(&top)
+	leaves, _ := f.store.newLoader(ctx).loadChildren(&nodes[0])
+	for name, test := range map[string]struct {
+		blob       pointer
+		lostPoints uint64
+		losesNames bool
+	}{
+		"nothing":  {},
+		"leaf":     {leaves[0].pointer, leaves[0].Count, false},
+		"node":     {nodes[1].pointer, nodes[1].Count, false},
+		"top":      {top.pointer, top.Count, false},
+		"catalog":  {root.catalog, pointCount, false},
+		"metadata": {root.metadata, 0, true},
+	} {
+		store := NewStore(damagedBlobStore{objects, test.blob}, 0)
+		roots, err := store.Flush(ctx, name, []RangeUpdate{{RangeState: f.updates[0].RangeState, Maintenance: Maintenance{DropsDamage: true}}})
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		var result Verification
+		if err := store.VerifyRange(ctx, 0, roots[0], &result); err != nil || len(result.Damages) > 0 || result.PointCount != pointCount-test.lostPoints {
+			t.Errorf("%s: verification is %+v with the error %v, expected %d points", name, result, err, pointCount-test.lostPoints)
+		}
+		streams, err := store.ListStreams(ctx, RangeState{Root: roots[0]}, func(stream series.Stream) bool { return (stream.Name == "") == test.losesNames })
+		if err != nil || len(streams) != 2 {
+			t.Errorf("%s: streams are %v with the error %v, expected 2 with losesNames=%t", name, streams, err, test.losesNames)
+		}
+	}
+}
