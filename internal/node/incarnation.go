@@ -25,8 +25,8 @@ type incarnation struct {
 	replay  *replayer
 	// nextGroup receives the journal group to which the node is asked to move.
 	nextGroup chan string
-	// isDrainDue wakes the goroutine that drains the queue of buffers.
-	isDrainDue clock.Signal
+	// isApplyDue wakes the goroutine that calls buffers.ApplyQueued.
+	isApplyDue clock.Signal
 
 	// appliedState is the last argument of applyState, which alone uses it.
 	appliedState *cluster.State
@@ -67,10 +67,10 @@ func startIncarnation(n *node, journal *cluster.Journal) *incarnation {
 	inc.writer = writer.Start(inc.ctx, writer.Config{Journal: journal, Dialer: n.Dialer, GetState: n.Config.Snapshot, OnSealed: inc.stop})
 	inc.flusher, inc.replay = newFlusher(inc), newReplayer(inc)
 	go n.Config.Follow(inc.ctx, inc.applyState)
-	inc.isDrainDue = clock.NewSignal()
+	inc.isApplyDue = clock.NewSignal()
 	go func() {
-		for inc.isDrainDue.Wait(inc.ctx) {
-			inc.buffers.Drain()
+		for inc.isApplyDue.Wait(inc.ctx) {
+			inc.buffers.ApplyQueued()
 		}
 	}()
 	go inc.flusher.run()

@@ -210,7 +210,7 @@ func (s *writeSession) tryAppend(mutations []pendingMutation, size int64) (<-cha
 	inc.writer.Append(entries, func() {
 		// The mutations are visible before they are acknowledged.
 		if inc.buffers.Apply(bound, size) {
-			inc.isDrainDue.Notify()
+			inc.isApplyDue.Notify()
 		}
 		inc.flusher.countWrite(size)
 		s.conn.Send(&pb.WriteResponse{DurableCount: durableCount})

@@ -28,7 +28,7 @@ type Set struct {
 
 	mutex           sync.Mutex
 	ranges          map[*Range]bool
-	drainer         drainer
+	queueApplier    queueApplier
 	unmeasuredBytes int64
 }
 

@@ -14,15 +14,15 @@ import (
 // until a reader needs them. That takes the buffers off the path of an
 // acknowledgement. See journal/deferred-apply.md.
 const (
-	minDrainBytes       = 256 << 10
-	drainBytesPerColumn = 256
-	// At maxQueuedBytes the writer itself drains the queue, which is backpressure.
+	minApplyBytes       = 256 << 10
+	applyBytesPerColumn = 256
+	// At maxQueuedBytes the writer itself applies the queue, which is backpressure.
 	maxQueuedBytes = 32 << 20
 	// queuedMutationBytes is what a queued mutation costs besides its encoding.
 	queuedMutationBytes = 256
-	// A drain uses one goroutine for each bytesPerWorker, up to maxDrainWorkers.
+	// ApplyQueued uses one goroutine for each bytesPerWorker, up to maxApplyWorkers.
 	bytesPerWorker  = 512 << 10
-	maxDrainWorkers = 4
+	maxApplyWorkers = 4
 )
 
 // Mutation is a validated mutation and its destination.
@@ -35,38 +35,38 @@ type queue struct {
 	mutex     sync.Mutex
 	mutations []Mutation
 	size      int64
-	// drainBytes follows the number of streams in the last drain.
-	drainBytes int64
+	// applyBytes follows the number of streams that ApplyQueued last saw.
+	applyBytes int64
 }
 
-// drainer is the memory of a drain. The mutex of its Set guards it.
-type drainer struct {
+// queueApplier is the reusable memory of ApplyQueued. The mutex of its Set guards it.
+type queueApplier struct {
 	spare      []Mutation
 	transposer record.Transposer[*memtable.Buffer]
-	appliers   [maxDrainWorkers]record.Applier
+	appliers   [maxApplyWorkers]record.Applier
 }
 
 // Apply makes committed mutations, which have journalBytes, visible to every
-// later read and flush. If it returns true, the caller should arrange for Drain
+// later read and flush. If it returns true, the caller should arrange for ApplyQueued
 // to run in the background.
-func (b *Set) Apply(mutations []Mutation, journalBytes int64) (isDrainDue bool) {
+func (b *Set) Apply(mutations []Mutation, journalBytes int64) (isApplyDue bool) {
 	b.activeBytes.Add(journalBytes)
 	q := &b.queue
 	q.mutex.Lock()
 	q.mutations = append(q.mutations, mutations...)
 	q.size += journalBytes + queuedMutationBytes*int64(len(mutations))
-	size, drainBytes := q.size, max(q.drainBytes, minDrainBytes)
+	size, applyBytes := q.size, max(q.applyBytes, minApplyBytes)
 	q.mutex.Unlock()
 	// The queue is a small part of the limit, because it is not yet compressed.
 	if size >= min(maxQueuedBytes, b.limitBytes/8) {
-		b.Drain()
+		b.ApplyQueued()
 		return false
 	}
-	return size >= drainBytes
+	return size >= applyBytes
 }
 
-// Drain moves the queued mutations into the buffers.
-func (b *Set) Drain() {
+// ApplyQueued moves the queued mutations into the buffers.
+func (b *Set) ApplyQueued() {
 	b.lock()
 	b.mutex.Unlock()
 }
@@ -74,32 +74,32 @@ func (b *Set) Drain() {
 // lock acquires the mutex, and brings the buffers up to date.
 func (b *Set) lock() {
 	b.mutex.Lock()
-	q, d := &b.queue, &b.drainer
+	q, a := &b.queue, &b.queueApplier
 	q.mutex.Lock()
 	mutations, size := q.mutations, q.size
-	q.mutations, q.size = d.spare, 0
+	q.mutations, q.size = a.spare, 0
 	q.mutex.Unlock()
 	if len(mutations) > 0 {
-		streamCount := d.applyAll(mutations, int(size/bytesPerWorker))
+		streamCount := a.applyAll(mutations, int(size/bytesPerWorker))
 		q.mutex.Lock()
-		q.drainBytes = min(drainBytesPerColumn*int64(streamCount), maxQueuedBytes/4)
+		q.applyBytes = min(applyBytesPerColumn*int64(streamCount), maxQueuedBytes/4)
 		q.mutex.Unlock()
 	}
 	clear(mutations)
-	d.spare = mutations[:0]
+	a.spare = mutations[:0]
 	if b.unmeasuredBytes += size; b.unmeasuredBytes > b.limitBytes/measureDivisor {
 		b.measure()
 	}
 }
 
-func (d *drainer) applyAll(mutations []Mutation, workerCount int) (streamCount int) {
-	defer d.transposer.Reset()
+func (a *queueApplier) applyAll(mutations []Mutation, workerCount int) (streamCount int) {
+	defer a.transposer.Reset()
 	layouts := map[*Columns]*record.Steps{}
 	for _, bound := range mutations {
 		if layouts[bound.Columns] == nil {
-			layouts[bound.Columns] = d.transposer.Define(bound.Columns.buffers)
+			layouts[bound.Columns] = a.transposer.Define(bound.Columns.buffers)
 		}
-		if err := d.transposer.Add(layouts[bound.Columns], bound.Mutation); err != nil {
+		if err := a.transposer.Add(layouts[bound.Columns], bound.Mutation); err != nil {
 			panic("a validated mutation cannot be applied: " + err.Error())
 		}
 		if bound.Kind == pb.Mutation_KIND_DELETE_INTERVAL {
@@ -108,13 +108,13 @@ func (d *drainer) applyAll(mutations []Mutation, workerCount int) (streamCount i
 			}
 		}
 	}
-	streams := d.transposer.Streams
-	workerCount = max(min(workerCount, maxDrainWorkers, runtime.GOMAXPROCS(0)/2), 1)
+	streams := a.transposer.Streams
+	workerCount = max(min(workerCount, maxApplyWorkers, runtime.GOMAXPROCS(0)/2), 1)
 	shares := slices.Collect(slices.Chunk(streams, (len(streams)+workerCount-1)/workerCount))
 	applyShare := func(worker int) {
-		d.appliers[worker].AppendRun = (*memtable.Buffer).Append
+		a.appliers[worker].AppendRun = (*memtable.Buffer).Append
 		for _, stream := range shares[worker] {
-			d.appliers[worker].Apply(stream.Sources, stream.Key)
+			a.appliers[worker].Apply(stream.Sources, stream.Key)
 		}
 	}
 	var workers sync.WaitGroup

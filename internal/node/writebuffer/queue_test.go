@@ -44,7 +44,7 @@ func TestQueuedMutationsOfOverlappingLayoutsApplyInOrder(t *testing.T) {
 			}
 			mutation = &pb.Mutation{Points: batch.Encode(frames, []int32{0, 1, 2, 3, 4, 5}[:frames.ColumnCount])}
 		}
-		// A large size makes Apply itself drain the queue, on several goroutines.
+		// A large size makes Apply itself call ApplyQueued, on several goroutines.
 		f.set.Apply([]writebuffer.Mutation{{Mutation: mutation, Columns: bound[index]}}, []int64{1, 4 << 20}[step%97/96])
 	}
 
