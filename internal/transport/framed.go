@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"sync"
+
+	"github.com/phasordb/phasordb/internal/pb"
 )
 
 const (
@@ -61,7 +63,7 @@ func newConn(conn net.Conn, buffered *bufio.Reader) (c *Conn, err error) {
 }
 
 // EncodeFrame returns message with its length prefix, for SendFrame.
-func EncodeFrame(message Message) []byte {
+func EncodeFrame(message pb.Message) []byte {
 	size := message.SizeVT()
 	frame := make([]byte, lengthPrefixBytes+size)
 	binary.LittleEndian.PutUint32(frame, uint32(size))
@@ -71,7 +73,7 @@ func EncodeFrame(message Message) []byte {
 }
 
 // Send sends message. A failure closes the connection, which Receive reports.
-func (c *Conn) Send(message Message) { c.SendFrame(EncodeFrame(message)) }
+func (c *Conn) Send(message pb.Message) { c.SendFrame(EncodeFrame(message)) }
 
 // SendFrame sends the result of EncodeFrame, which must not be modified later.
 func (c *Conn) SendFrame(frame []byte) {

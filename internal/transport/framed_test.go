@@ -69,7 +69,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(slices.Concat(write, EncodeFrame(&pb.AppendRequest{Record: &pb.Record{Sequence: 1, Body: []byte{1}}})))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		receiver := newReceiver(input)
-		for _, pair := range [][2]Message{{&pb.WriteRequest{}, &pb.WriteRequest{}}, {&pb.AppendRequest{}, &pb.AppendRequest{}}} {
+		for _, pair := range [][2]pb.Message{{&pb.WriteRequest{}, &pb.WriteRequest{}}, {&pb.AppendRequest{}, &pb.AppendRequest{}}} {
 			if receiver.Receive(pair[0]) != nil {
 				return
 			}

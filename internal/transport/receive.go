@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -15,7 +16,7 @@ var ErrWouldBlock = errors.New("the handler would block")
 
 // Receive reads the next frame into message, which must be empty. The strings
 // and bytes of message alias a new buffer.
-func (c *Conn) Receive(message Message) error {
+func (c *Conn) Receive(message pb.Message) error {
 	frame, err := c.readFrame()
 	if err != nil {
 		return err
@@ -28,7 +29,7 @@ func (c *Conn) Receive(message Message) error {
 // ErrWouldBlock, the next call has the same message and mayBlock true.
 func ReceiveEach[T any, M interface {
 	*T
-	Message
+	pb.Message
 }](c *Conn, handle func(message M, mayBlock bool) error) error {
 	var message M
 	receive := func(mayBlock bool) error {
@@ -78,7 +79,7 @@ func (c *Conn) readFrame() ([]byte, error) {
 	return frame, nil
 }
 
-func decodeFrame(frame []byte, message Message) error {
+func decodeFrame(frame []byte, message pb.Message) error {
 	if err := message.UnmarshalVTUnsafe(frame); err != nil {
 		return series.Errorf(series.CodeInvalid, "decode %T of %d bytes: %v", message, len(frame), err)
 	}

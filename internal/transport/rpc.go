@@ -20,22 +20,13 @@ const (
 	maxPublicRequestBytes = 1 << 20
 )
 
-// Message is a protobuf message with generated marshaling code.
-type Message interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-	// UnmarshalVTUnsafe makes the message's strings and bytes alias its argument.
-	UnmarshalVTUnsafe([]byte) error
-	UnmarshalVT([]byte) error
-}
-
 // generatedCodec replaces reflection by the generated marshaling code.
 type generatedCodec struct{}
 
 func (generatedCodec) Name() string { return "proto" }
 
 func (generatedCodec) Marshal(value any) ([]byte, error) {
-	message, ok := value.(Message)
+	message, ok := value.(pb.Message)
 	if !ok {
 		return marshalForeign(value)
 	}
@@ -45,7 +36,7 @@ func (generatedCodec) Marshal(value any) ([]byte, error) {
 }
 
 func (generatedCodec) Unmarshal(encoded []byte, value any) error {
-	message, ok := value.(Message)
+	message, ok := value.(pb.Message)
 	if !ok {
 		return unmarshalForeign(encoded, value)
 	}

@@ -5,7 +5,7 @@ import (
 	"hash/crc32"
 	"io"
 
-	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -20,7 +20,7 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // EncodeEnvelope returns message with a header. magic has 4 bytes.
-func EncodeEnvelope(magic string, message transport.Message) []byte {
+func EncodeEnvelope(magic string, message pb.Message) []byte {
 	size := message.SizeVT()
 	envelope := make([]byte, envelopeHeaderBytes+size)
 	_, _ = message.MarshalToSizedBufferVT(envelope[envelopeHeaderBytes:]) // The buffer has the right size.
@@ -34,7 +34,7 @@ func EncodeEnvelope(magic string, message transport.Message) []byte {
 // DecodeEnvelope decodes the envelope at the start of a file of fileSize bytes
 // into message, and returns the envelope's size. Damage is an error with
 // series.CodeDataLoss, and an intact file of another version is not.
-func DecodeEnvelope(magic string, file io.ReaderAt, fileSize int64, message transport.Message) (int64, error) {
+func DecodeEnvelope(magic string, file io.ReaderAt, fileSize int64, message pb.Message) (int64, error) {
 	var header [envelopeHeaderBytes]byte
 	if _, err := file.ReadAt(header[:], 0); err != nil {
 		return 0, series.Errorf(series.CodeDataLoss, "read header of %s file: %v", magic, err)

@@ -7,7 +7,7 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/pb"
 )
 
 // A file starts with the magic number, the format version (4 bytes each), a
@@ -29,7 +29,7 @@ func appendFileHeader(buffer []byte, salt uint64) []byte {
 	return binary.LittleEndian.AppendUint32(append(buffer, header...), crc32.Checksum(header, castagnoli))
 }
 
-func appendEntry(buffer []byte, salt uint64, message transport.Message) []byte {
+func appendEntry(buffer []byte, salt uint64, message pb.Message) []byte {
 	start, size := len(buffer), message.SizeVT()
 	buffer = slices.Grow(buffer, entryHeaderBytes+size)[:start+entryHeaderBytes+size]
 	payload := buffer[start+entryHeaderBytes:]

@@ -13,7 +13,6 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/journal/span"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/internal/vfs"
 	"github.com/phasordb/phasordb/series"
 )
@@ -32,7 +31,7 @@ func (s *storedSegment) getFileName() string {
 	return fmt.Sprintf("%s%v-%d", segmentPrefix, s.journal.id, s.first)
 }
 
-func readEnvelope(directory vfs.FS, name, magic string, message transport.Message) error {
+func readEnvelope(directory vfs.FS, name, magic string, message pb.Message) error {
 	data, err := vfs.ReadFile(directory, name)
 	if err == nil {
 		_, err = segment.DecodeEnvelope(magic, bytes.NewReader(data), int64(len(data)), message)

@@ -1,6 +1,6 @@
 // Package store is the state of a journal replica on its disk. It starts no
-// goroutine, reads no clock and uses no network: a driver calls Sync, Rewrite
-// and Maintain, and delivers the responses.
+// goroutine, reads no clock and uses no network: a driver calls Sync, Maintain
+// and the functions of ListRewrites, and delivers the responses.
 //
 // Invariants:
 //   - A record is acknowledged only after it is durable, and never after the
@@ -37,7 +37,7 @@ type Config struct {
 	BeforeDelete func(*cluster.State) error
 }
 
-// Store is safe for concurrent use. An error from Sync, Rewrite, Maintain or
+// Store is safe for concurrent use. An error from Sync, a rewrite, Maintain or
 // ApplyRepair that is not a *series.Error is a disk failure, after which the
 // process must stop: a failed fsync cannot be retried.
 type Store struct {
