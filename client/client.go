@@ -61,6 +61,7 @@ func Connect(ctx context.Context, urls string, options Options) (*Client, error)
 	c := &Client{dialer: transport.NewDialer(tlsConfig, options.Token)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.routes = newRouteWatcher(c.dialer, seeds)
+	c.dialer.BindCluster(c.routes.getClusterID)
 	if err := c.routes.start(ctx, c.ctx); err != nil {
 		c.Close()
 		return nil, err

@@ -93,6 +93,14 @@ func newRouteWatcher(dialer *transport.Dialer, seeds []string) *routeWatcher {
 	return &routeWatcher{dialer: dialer, seeds: seeds}
 }
 
+// getClusterID returns zero before the first table.
+func (w *routeWatcher) getClusterID() uint64 {
+	if table := w.table(); table != nil {
+		return table.clusterID
+	}
+	return 0
+}
+
 func (w *routeWatcher) table() *routeTable { return w.current.Load() }
 
 // suspect reports that the table may be stale. The watcher moves to another

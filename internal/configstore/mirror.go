@@ -50,6 +50,14 @@ func (s *Store) Load(ctx context.Context) error {
 // Snapshot returns the latest known state.
 func (s *Store) Snapshot() *cluster.State { return s.current.Load().state }
 
+// ClusterID returns the ID of the cluster, or zero until a state is loaded.
+func (s *Store) ClusterID() uint64 {
+	if current := s.current.Load(); current != nil {
+		return current.state.ClusterID
+	}
+	return 0
+}
+
 // Watch returns the latest known state, and a channel that is closed when a
 // newer one exists.
 func (s *Store) Watch() (*cluster.State, <-chan struct{}) {

@@ -58,10 +58,11 @@ func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
 }
 
 type RouteUpdate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	RangeCount    uint32                 `protobuf:"varint,2,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
-	Owners        []*OwnerRoutes         `protobuf:"bytes,3,rep,name=owners,proto3" json:"owners,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For the header Phasordb-Cluster of later requests, as 16 lowercase hexadecimal digits.
+	ClusterId     uint64         `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	RangeCount    uint32         `protobuf:"varint,2,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	Owners        []*OwnerRoutes `protobuf:"bytes,3,rep,name=owners,proto3" json:"owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -84,6 +84,7 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 		return err
 	}
 	defer env.Config.Close()
+	env.Dialer.BindCluster(env.Config.ClusterID)
 	env.registerOperationalHandlers()
 
 	serveContext, stopServing := context.WithCancel(context.Background())
@@ -91,7 +92,7 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 	roleContext, stopRole := env.delayStop(ctx, options.ShutdownDelay)
 	defer stopRole(nil)
 	go holdHeapGoal(roleContext)
-	handler := options.Policy.Guard(http.HandlerFunc(env.route), options.Listen, env.Address)
+	handler := options.Policy.Guard(transport.RequireCluster(env.Config.ClusterID, http.HandlerFunc(env.route)), options.Listen, env.Address)
 	go func() { stopRole(transport.Serve(serveContext, options.Policy.WrapListener(listener), handler)) }()
 	go func() {
 		select {

@@ -23,15 +23,16 @@ const (
 // Dialer holds the credentials with which a process reaches servers. An
 // address is host:port.
 type Dialer struct {
-	tlsConfig *tls.Config
-	token     string
-	pool      *http.Transport
+	tlsConfig    *tls.Config
+	token        string
+	pool         *http.Transport
+	getClusterID func() uint64
 }
 
 // NewDialer returns a Dialer that uses TLS if tlsConfig is not nil, and sends
 // token as a bearer token if it is not empty.
 func NewDialer(tlsConfig *tls.Config, token string) *Dialer {
-	return &Dialer{tlsConfig: tlsConfig, token: token, pool: &http.Transport{
+	return &Dialer{tlsConfig: tlsConfig, token: token, getClusterID: func() uint64 { return 0 }, pool: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: 2 * dialTimeout,
@@ -54,14 +55,17 @@ func (d *Dialer) TLSConfig() *tls.Config { return d.tlsConfig }
 
 // Do implements connect.HTTPClient.
 func (d *Dialer) Do(request *http.Request) (*http.Response, error) {
-	d.authorize(request)
+	d.setHeaders(request)
 	return d.pool.RoundTrip(request)
 }
 
 // Close closes the idle connections.
 func (d *Dialer) Close() { d.pool.CloseIdleConnections() }
 
-func (d *Dialer) authorize(request *http.Request) {
+func (d *Dialer) setHeaders(request *http.Request) {
+	if id := d.getClusterID(); id != 0 {
+		request.Header.Set(ClusterHeader, formatClusterID(id))
+	}
 	if d.token != "" {
 		request.Header.Set("Authorization", "Bearer "+d.token)
 	}

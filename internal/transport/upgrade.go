@@ -48,7 +48,7 @@ func (d *Dialer) upgrade(conn net.Conn, address, path string) (*Conn, error) {
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", upgradeProtocol)
-	d.authorize(request)
+	d.setHeaders(request)
 	if d.tlsConfig != nil {
 		config := d.tlsConfig.Clone()
 		if config.ServerName == "" {
