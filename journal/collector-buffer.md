@@ -27,7 +27,8 @@ throughout an outage, and still lose that delay. Each batch is now also written 
 
 The objection to the second option does not apply: in 17 s of healthy operation, the kernel canceled 2.32 of the 2.37 MB that were written (`/proc/PID/io`; file system metadata is not
 counted), and a disk fault is only logged. What remains is the batch interval, which is shorter than a restart. One kill left an empty mirror file, which was
-reported as a corrupt spool file; such a file is now removed.
+reported as a corrupt spool file; such a file is now removed. At 2,000 devices the first version took 12 ms for each batch, because it joined
+batches and allocated 10 MB; without the join and with a reused buffer it takes 0.7 ms (single runs on a loaded host).
 
 ## Details that mattered
 

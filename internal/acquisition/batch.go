@@ -55,10 +55,8 @@ func (b *batch) decodeFrames(config *c37118.Config, times []int64, values []floa
 	return times, values
 }
 
-// encodeSpoolFile returns the contents of a file that holds batches. It joins
-// those that have the same source.
-func encodeSpoolFile(batches []batch) []byte {
-	var joined []batch
+// joinBatches returns one batch for each source.
+func joinBatches(batches []batch) (joined []batch) {
 	indexes := map[string]int{}
 	for _, next := range batches {
 		index, exists := indexes[next.source]
@@ -69,8 +67,13 @@ func encodeSpoolFile(batches []batch) []byte {
 		joined[index].frameCount += next.frameCount
 		joined[index].frames = append(joined[index].frames, next.frames...)
 	}
-	content := binary.AppendUvarint([]byte{spoolVersion}, uint64(len(joined)))
-	for _, next := range joined {
+	return joined
+}
+
+// encodeSpoolFile returns the contents of a file that holds batches. It reuses the memory of buffer.
+func encodeSpoolFile(buffer []byte, batches []batch) []byte {
+	content := binary.AppendUvarint(append(buffer[:0], spoolVersion), uint64(len(batches)))
+	for _, next := range batches {
 		content = wire.AppendBytes(binary.AppendUvarint(wire.AppendBytes(content, next.source), uint64(next.frameCount)), next.frames)
 	}
 	return wire.AppendChecksum(content, 0)

@@ -26,6 +26,7 @@ type mirror struct {
 	queue                   *queue
 	marker                  vfs.File // Nil until it is created.
 	firstNumber, nextNumber uint64
+	buffer                  []byte
 }
 
 // readMarker reports whether the previous collector left its marker, and the time in it.
@@ -63,7 +64,8 @@ func (m *mirror) writeFile(name string, batches []batch) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(encodeSpoolFile(batches), 0)
+	m.buffer = encodeSpoolFile(m.buffer, batches)
+	_, err = file.WriteAt(m.buffer, 0)
 	if err = errors.Join(err, file.Close()); err != nil {
 		_ = m.queue.directory.Remove(name) // The write error is the one to report.
 	}

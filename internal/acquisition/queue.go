@@ -314,7 +314,7 @@ func (q *queue) writeFile(selected []*entry, freeBytes int64) (*entry, error) {
 	for _, e := range selected {
 		batches = append(batches, e.batches...)
 	}
-	content := encodeSpoolFile(batches)
+	content := encodeSpoolFile(nil, joinBatches(batches))
 	if int64(len(content)) > freeBytes {
 		return nil, fmt.Errorf("the spool has reached its limit of %d bytes", q.maxSpoolBytes)
 	}

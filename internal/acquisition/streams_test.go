@@ -64,7 +64,7 @@ func FuzzSpoolFile(f *testing.F) {
 	for _, frameType := range []c37118.FrameType{c37118.TypeConfig2, c37118.TypeConfig3} {
 		next := batch{source: encodeSource(Device{Name: "site"}, frameType, c37118test.EncodeConfig(frameType, buildConfig(1, "VA")))}
 		next.appendFrame(1, c37118.Frame{Body: make([]byte, 10)})
-		content := encodeSpoolFile([]batch{next})
+		content := encodeSpoolFile(nil, []batch{next})
 		f.Add(content[:len(content)-wire.ChecksumBytes])
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
