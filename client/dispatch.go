@@ -188,6 +188,7 @@ func (w *Writer) applyTable(table *routeTable) {
 	})
 	w.table = table
 	w.reroute()
+	w.removeObsoleteLinks()
 }
 
 func (w *Writer) applyTimeouts(now time.Time) {

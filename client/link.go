@@ -28,6 +28,7 @@ const (
 // mutex guards it.
 type link struct {
 	address string
+	stop    context.CancelFunc // Ends the goroutine of the link.
 	// sendMutex keeps requests in the order of their encoding. It precedes the Writer's mutex.
 	sendMutex    sync.Mutex
 	hasWork      clock.Signal
@@ -56,11 +57,27 @@ func (w *Writer) getLink(address string) *link {
 	}
 	l := w.links[address]
 	if l == nil {
-		l = &link{address: address, hasWork: clock.NewSignal()}
+		ctx, stop := context.WithCancel(w.ctx)
+		l = &link{address: address, stop: stop, hasWork: clock.NewSignal()}
 		w.links[address] = l
-		go w.runLink(l)
+		go w.runLink(ctx, l)
 	}
 	return l
+}
+
+// removeObsoleteLinks stops the links to the nodes that own no range. It follows
+// reroute, which has emptied their queues.
+func (w *Writer) removeObsoleteLinks() {
+	isOwner := map[string]bool{}
+	for _, owner := range w.table.listOwners() {
+		isOwner[owner.Address] = true
+	}
+	for address, l := range w.links {
+		if !isOwner[address] {
+			l.stop()
+			delete(w.links, address)
+		}
+	}
 }
 
 func (w *Writer) listLinks() []*link { return append(slices.Collect(maps.Values(w.links)), w.parked) }
@@ -101,15 +118,15 @@ func (l *link) describeTimeout(timeout time.Duration) *series.Error {
 }
 
 // runLink runs one session after another while the queue is not empty.
-func (w *Writer) runLink(l *link) {
+func (w *Writer) runLink(lifetime context.Context, l *link) {
 	var delay time.Duration
-	for l.hasWork.Wait(w.ctx) {
+	for l.hasWork.Wait(lifetime) {
 		w.mutex.Lock()
 		if len(l.queue) == 0 {
 			w.mutex.Unlock()
 			continue
 		}
-		ctx, cancel := context.WithCancel(w.ctx)
+		ctx, cancel := context.WithCancel(lifetime)
 		l.endSession, l.connectedAt = cancel, time.Now()
 		w.generation++
 		hello := &pb.WriteHello{Producer: w.producer, Generation: w.generation}
@@ -126,7 +143,7 @@ func (w *Writer) runLink(l *link) {
 		}
 		l.hasWork.Notify()
 		w.mutex.Unlock()
-		clock.Sleep(w.ctx, delay)
+		clock.Sleep(lifetime, delay)
 		delay = min(max(2*delay, minReconnectDelay), maxReconnectDelay)
 	}
 }

@@ -2,10 +2,13 @@ package client_test
 
 import (
 	"context"
+	"errors"
+	"io"
 	"testing"
 	"time"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -246,4 +249,23 @@ func TestInvalidWriteQueuesNothing(t *testing.T) {
 	}
 	c.writePoint(writer, 0, 2)
 	c.acceptSession(0).requireMutations("0@1=2")
+}
+
+func TestLinkToANodeWithoutRangesEndsAndCanStartAgain(t *testing.T) {
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{})
+	ack := c.writePoint(writer, 0, 1)
+	first := c.acceptSession(0)
+	first.requireMutations("0@1=1")
+	first.acknowledge(1)
+	c.requireDurable(ack)
+
+	c.assignRange(0, 1, 2)
+	c.assignRange(1, 1, 2)
+	if err := first.conn.Receive(&pb.WriteRequest{}); !errors.Is(err, io.EOF) || c.ctx.Err() != nil {
+		t.Fatalf("the idle connection returned %v, expected the Writer to close it", err)
+	}
+	c.assignRange(0, 0, 3)
+	c.writePoint(writer, 0, 2)
+	c.acceptSession(0).requireMutations("0@3=2")
 }
