@@ -95,6 +95,7 @@ func (f *flusher) flush() (failure error) {
 	}); err != nil {
 		return err
 	}
+	f.forgetEvicted(frozen.Evicted)
 	f.dueAt, f.nextDelay = time.Now().Add(f.config.FlushInterval), f.config.FlushInterval
 	for {
 		updates := frozen.ListUpdates(f.Config.Snapshot())

@@ -136,3 +136,17 @@ func (l *boundLayout) forgetDescriptions() {
 		delete(l.ranges[column].isDescribed, id)
 	}
 }
+
+// forgetEvicted bounds isDescribed by the streams that have a buffer. Describing
+// a stream again is harmless.
+func (inc *incarnation) forgetEvicted(evicted map[uint32][]series.StreamID) {
+	for index, ids := range evicted {
+		inc.mutex.Lock()
+		if owned := inc.ranges[index]; owned != nil {
+			for _, id := range ids {
+				delete(owned.isDescribed, id)
+			}
+		}
+		inc.mutex.Unlock()
+	}
+}

@@ -30,6 +30,7 @@ type Set struct {
 	ranges          map[*Range]bool
 	queueApplier    queueApplier
 	unmeasuredBytes int64
+	evictionCount   uint64
 }
 
 // Range holds the buffers of one epoch of a range. The mutex of its Set guards it.
@@ -53,8 +54,12 @@ func (r *Range) StopServing() bool { return !r.isStopped.Swap(true) }
 
 // Columns is the buffer and the range of each column of a layout.
 type Columns struct {
-	ranges  []*Range
-	buffers []*memtable.Buffer
+	set    *Set
+	ranges []*Range
+	ids    []series.StreamID
+	// buffers is valid while evictionCount equals that of the Set.
+	buffers       []*memtable.Buffer
+	evictionCount uint64
 }
 
 // NewSet returns a set without ranges.
@@ -94,19 +99,26 @@ func (b *Set) Remove(removed *Range) {
 	}
 }
 
-// Bind resolves each stream ids[i] of ranges[i], and creates the buffers that are missing.
+// Bind returns the columns whose element i is the stream ids[i] of ranges[i]. It retains both slices.
 func (b *Set) Bind(ranges []*Range, ids []series.StreamID) *Columns {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	buffers := make([]*memtable.Buffer, len(ids))
-	for column, id := range ids {
-		streams := ranges[column].streams
+	return &Columns{set: b, ranges: ranges, ids: ids}
+}
+
+// resolveBuffers returns the buffer of each column, and creates those that are
+// missing. It requires the mutex of the Set.
+func (c *Columns) resolveBuffers() []*memtable.Buffer {
+	if c.buffers != nil && c.evictionCount == c.set.evictionCount {
+		return c.buffers
+	}
+	c.buffers, c.evictionCount = make([]*memtable.Buffer, len(c.ids)), c.set.evictionCount
+	for column, id := range c.ids {
+		streams := c.ranges[column].streams
 		if streams[id] == nil {
 			streams[id] = new(memtable.Buffer)
 		}
-		buffers[column] = streams[id]
+		c.buffers[column] = streams[id]
 	}
-	return &Columns{ranges, buffers}
+	return c.buffers
 }
 
 func (b *Set) measure() {

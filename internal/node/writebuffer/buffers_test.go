@@ -1,6 +1,7 @@
 package writebuffer_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/phasordb/phasordb/internal/batch"
@@ -128,5 +129,34 @@ func TestPostponedRangeStaysVisibleAndJoinsTheNextFlush(t *testing.T) {
 	}
 	if frozen.Drop(); f.set.SizeBytes() != 0 {
 		t.Fatalf("SizeBytes=%d after the flush, expected 0", f.set.SizeBytes())
+	}
+}
+
+func TestIdleStreamIsEvictedAndItsLayoutStaysUsable(t *testing.T) {
+	f := newFixture()
+	columns := f.set.Bind([]*writebuffer.Range{f.owned}, []series.StreamID{streamID})
+	for round := range 2 {
+		f.set.Apply([]writebuffer.Mutation{{Mutation: &pb.Mutation{Kind: pb.Mutation_KIND_DELETE_STREAM}, Columns: columns}}, 1)
+		if actual := f.countVisibleDeltas(); actual != 1 {
+			t.Fatalf("round %d: snapshot has %d deltas, expected 1", round, actual)
+		}
+		for flush, expected := range [][]series.StreamID{nil, {streamID}, nil} {
+			frozen := f.set.Freeze(f.state, 1)
+			if frozen.Drop(); !slices.Equal(frozen.Evicted[0], expected) {
+				t.Fatalf("round %d: flush %d evicted %v, expected %v", round, flush, frozen.Evicted, expected)
+			}
+		}
+	}
+}
+
+func TestPostponedStreamIsNotEvicted(t *testing.T) {
+	f := newFixture()
+	f.writePoint(1)
+	for flush := range 2 {
+		frozen := f.set.Freeze(f.state, 1)
+		frozen.Postpone(0)
+		if frozen.Drop(); f.countVisibleDeltas() != 1 {
+			t.Fatalf("snapshot after flush %d has %d deltas, expected 1", flush, f.countVisibleDeltas())
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/series"
 )
 
 // Update is the mutations of a range's flushed epoch up to Sequence, to be
@@ -19,9 +20,12 @@ type Update struct {
 type Frozen struct {
 	// IsComplete reports that no range with a mutation was left out.
 	IsComplete bool
-	set        *Set
-	sequence   uint64
-	ranges     []*Range
+	// Evicted lists, by range index, the streams without a mutation since the
+	// previous flush. The Set has forgotten them.
+	Evicted  map[uint32][]series.StreamID
+	set      *Set
+	sequence uint64
+	ranges   []*Range
 }
 
 // Freeze moves the mutations out of the buffers, to which exactly the records
@@ -31,9 +35,16 @@ type Frozen struct {
 func (b *Set) Freeze(state *cluster.State, sequence uint64) *Frozen {
 	b.lock()
 	defer b.mutex.Unlock()
-	frozen := &Frozen{IsComplete: true, set: b, sequence: sequence}
+	frozen := &Frozen{IsComplete: true, Evicted: map[uint32][]series.StreamID{}, set: b, sequence: sequence}
 	for r := range b.ranges {
-		if !r.needsFlush() {
+		for id, buffer := range r.streams {
+			if buffer.IsEmpty() && r.frozen[id] == nil {
+				delete(r.streams, id)
+				b.evictionCount++
+				frozen.Evicted[r.Range] = append(frozen.Evicted[r.Range], id)
+			}
+		}
+		if len(r.streams) == 0 && !r.hasDeletion && r.frozen == nil {
 			continue
 		}
 		if state.Ranges[r.Range].Flushed.Epoch != r.Epoch {
@@ -54,15 +65,6 @@ func (b *Set) Freeze(state *cluster.State, sequence uint64) *Frozen {
 	}
 	b.measure()
 	return frozen
-}
-
-func (r *Range) needsFlush() bool {
-	for _, buffer := range r.streams {
-		if !buffer.IsEmpty() {
-			return true
-		}
-	}
-	return r.hasDeletion || r.frozen != nil
 }
 
 // ListUpdates returns, in range order, the updates that state does not show as

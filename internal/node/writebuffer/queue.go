@@ -97,7 +97,7 @@ func (a *queueApplier) applyAll(mutations []Mutation, workerCount int) (streamCo
 	layouts := map[*Columns]*record.Steps{}
 	for _, bound := range mutations {
 		if layouts[bound.Columns] == nil {
-			layouts[bound.Columns] = a.transposer.Define(bound.Columns.buffers)
+			layouts[bound.Columns] = a.transposer.Define(bound.Columns.resolveBuffers())
 		}
 		if err := a.transposer.Add(layouts[bound.Columns], bound.Mutation); err != nil {
 			panic("a validated mutation cannot be applied: " + err.Error())

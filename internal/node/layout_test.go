@@ -1,0 +1,23 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+func TestEvictedStreamIsForgottenAndDescribedAgain(t *testing.T) {
+	owned, id := &ownedRange{isDescribed: map[series.StreamID]bool{}}, series.IDFromName("a")
+	inc := &incarnation{ranges: map[uint32]*ownedRange{0: owned}}
+	isDescribing := func() bool {
+		layout := &boundLayout{ids: []series.StreamID{id}, ranges: []*ownedRange{owned}}
+		return layout.describe(1) != nil
+	}
+	if !isDescribing() || isDescribing() {
+		t.Fatal("expected only the first layout to describe the stream")
+	}
+	inc.forgetEvicted(map[uint32][]series.StreamID{0: {id}, 1: {id}}) // Range 1 has moved away.
+	if len(owned.isDescribed) != 0 || !isDescribing() {
+		t.Fatalf("isDescribed=%v, expected that the next layout describes the stream again", owned.isDescribed)
+	}
+}
