@@ -292,12 +292,14 @@ func (x *AppendResponse) GetUsage() *JournalUsage {
 }
 
 type JournalUsage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UsedBytes     int64                  `protobuf:"varint,1,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	QuotaBytes    int64                  `protobuf:"varint,2,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
-	WriterCount   int64                  `protobuf:"varint,3,opt,name=writer_count,json=writerCount,proto3" json:"writer_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	UsedBytes   int64                  `protobuf:"varint,1,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	QuotaBytes  int64                  `protobuf:"varint,2,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	WriterCount int64                  `protobuf:"varint,3,opt,name=writer_count,json=writerCount,proto3" json:"writer_count,omitempty"`
+	// The replica's memory limit, less the records that are in no segment file yet. It can be negative.
+	FreeMemoryBytes int64 `protobuf:"varint,4,opt,name=free_memory_bytes,json=freeMemoryBytes,proto3" json:"free_memory_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JournalUsage) Reset() {
@@ -347,6 +349,13 @@ func (x *JournalUsage) GetQuotaBytes() int64 {
 func (x *JournalUsage) GetWriterCount() int64 {
 	if x != nil {
 		return x.WriterCount
+	}
+	return 0
+}
+
+func (x *JournalUsage) GetFreeMemoryBytes() int64 {
+	if x != nil {
+		return x.FreeMemoryBytes
 	}
 	return 0
 }
@@ -1442,13 +1451,14 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\adurable\x18\x01 \x01(\x04R\adurable\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\bR\x06sealed\x12/\n" +
-	"\x05usage\x18\x04 \x01(\v2\x19.phasordb.v1.JournalUsageR\x05usage\"q\n" +
+	"\x05usage\x18\x04 \x01(\v2\x19.phasordb.v1.JournalUsageR\x05usage\"\x9d\x01\n" +
 	"\fJournalUsage\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x03R\tusedBytes\x12\x1f\n" +
 	"\vquota_bytes\x18\x02 \x01(\x03R\n" +
 	"quotaBytes\x12!\n" +
-	"\fwriter_count\x18\x03 \x01(\x03R\vwriterCount\"0\n" +
+	"\fwriter_count\x18\x03 \x01(\x03R\vwriterCount\x12*\n" +
+	"\x11free_memory_bytes\x18\x04 \x01(\x03R\x0ffreeMemoryBytes\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\xbc\x01\n" +

@@ -359,6 +359,11 @@ func (m *JournalUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FreeMemoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreeMemoryBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.WriterCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriterCount))
 		i--
@@ -1411,6 +1416,9 @@ func (m *JournalUsage) SizeVT() (n int) {
 	}
 	if m.WriterCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriterCount))
+	}
+	if m.FreeMemoryBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FreeMemoryBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2573,6 +2581,25 @@ func (m *JournalUsage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WriterCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreeMemoryBytes", wireType)
+			}
+			m.FreeMemoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FreeMemoryBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5417,6 +5444,25 @@ func (m *JournalUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WriterCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreeMemoryBytes", wireType)
+			}
+			m.FreeMemoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FreeMemoryBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -142,7 +142,7 @@ func TestReadBarrierNeedsAMajorityInARoundThatBeganAfterTheRequest(t *testing.T)
 func TestAdmissionFollowsTheEmptiestMajority(t *testing.T) {
 	a := newTestAppender(t, 3)
 	report := func(usedBytes int64, member int) {
-		a.respond(&pb.AppendResponse{Usage: &pb.JournalUsage{UsedBytes: usedBytes, QuotaBytes: 1000, WriterCount: 2}}, member)
+		a.respond(&pb.AppendResponse{Usage: &pb.JournalUsage{UsedBytes: usedBytes, QuotaBytes: 1000, WriterCount: 2, FreeMemoryBytes: 1 << 30}}, member)
 	}
 	requireAdmission := func(size int64, expected Admission) {
 		t.Helper()
@@ -159,6 +159,22 @@ func TestAdmissionFollowsTheEmptiestMajority(t *testing.T) {
 	a.write("first")
 	requireAdmission(100, Admit)
 	requireAdmission(500, WindowFull)
+}
+
+func TestAdmissionWaitsForTheMemoryOfAMajority(t *testing.T) {
+	a := newTestAppender(t, 3)
+	a.write("uncommitted")
+	for _, test := range []struct {
+		freeMemoryBytes []int64
+		expected        Admission
+	}{{[]int64{-5, 1000, 1000}, Admit}, {[]int64{-5, 0, 1000}, MemoryFull}, {[]int64{200, 0, 1000}, WindowFull}} {
+		for member, free := range test.freeMemoryBytes {
+			a.respond(&pb.AppendResponse{Usage: &pb.JournalUsage{QuotaBytes: 1 << 30, WriterCount: 2, FreeMemoryBytes: free}}, member)
+		}
+		if actual := a.Admit(100); actual != test.expected {
+			t.Errorf("Admit(100)=%d with freeMemoryBytes=%v, expected %d", actual, test.freeMemoryBytes, test.expected)
+		}
+	}
 }
 
 func TestFlushIsNeededAboveAFairShareOfHalfTheQuota(t *testing.T) {

@@ -103,20 +103,24 @@ const (
 	Admit      Admission = iota
 	WindowFull           // Wait for a commit.
 	QuotaFull            // Wait for a release.
+	MemoryFull           // Wait for a rewrite or a release.
 	NoMajority           // Wait for a replica.
 )
 
 // admit decides whether size more bytes may be journaled while uncommittedBytes
-// are in flight. The journal's credit is an equal share of the free quota. One
-// request may exceed it, so that a small remainder cannot block a large request.
+// are in flight. The journal's credit is an equal share of the free quota and
+// memory. One request may exceed it, so that a small remainder cannot block a large request.
 func (t *Tracker) admit(uncommittedBytes, size int64) Admission {
 	usage := t.Usage()
+	freeMemoryBytes := int64(t.reachedByMajority(func(m member) uint64 { return uint64(max(m.usage.GetFreeMemoryBytes(), 0)) }))
 	switch {
 	case usage == nil:
 		return NoMajority
 	case getFreeBytes(usage) <= 0:
 		return QuotaFull
-	case uncommittedBytes > 0 && uncommittedBytes+size > min(MaxWindowBytes, getFreeBytes(usage)/max(usage.WriterCount, 1)):
+	case freeMemoryBytes == 0:
+		return MemoryFull
+	case uncommittedBytes > 0 && uncommittedBytes+size > min(MaxWindowBytes, min(getFreeBytes(usage), freeMemoryBytes)/max(usage.WriterCount, 1)):
 		return WindowFull
 	default:
 		return Admit

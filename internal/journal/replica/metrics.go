@@ -22,6 +22,7 @@ func (r *replica) collectMetrics(samples server.Samples) {
 	}
 	samples.AddGauge("journal_used_bytes", "The bytes that count against the quota.", float64(status.Usage.UsedBytes))
 	samples.AddGauge("journal_quota_bytes", "The quota, or less on a small disk.", float64(status.Usage.QuotaBytes))
+	samples.AddGauge("journal_free_memory_bytes", "The memory that remains for records that are in no segment file yet.", float64(status.Usage.FreeMemoryBytes))
 	samples.AddGauge("journal_log_bytes", "The size of the shared log, with its spare files.", float64(status.LogBytes))
 	samples.AddGauge("journal_writers", "The open journals of the group.", float64(status.Usage.WriterCount))
 	samples.AddGauge("journal_segments", "The stored segments.", segmentCount)

@@ -78,14 +78,21 @@ func (s *Store) Handle(session *Session, request *pb.AppendRequest) (*pb.AppendR
 		return nil, series.Errorf(series.CodeOverloaded, "journal %v has %d bytes queued for the disk", j.id, session.queuedBytes)
 	case s.usedBytes > s.limitBytes && len(record.Body) > 0:
 		return nil, series.Errorf(series.CodeJournalFull, "replica uses %d bytes, limit is %d", s.usedBytes, s.limitBytes)
+	case s.isOutOfMemory() && len(record.Body) > 0:
+		return nil, series.Errorf(series.CodeOverloaded, "replica has %d bytes of records in memory, limit is %d", s.memoryBytes, s.config.MemoryLimitBytes)
 	}
 	if err := validateRecord(record); err != nil {
 		return nil, err
 	}
 	session.next++
 	session.queuedBytes += len(record.Body)
-	s.queue = append(s.queue, queuedRecord{j, record, session})
+	s.enqueue(queuedRecord{j, record, session})
 	return nil, nil
+}
+
+func (s *Store) enqueue(queued queuedRecord) {
+	s.queue = append(s.queue, queued)
+	s.memoryBytes += int64(len(queued.record.Body))
 }
 
 func validateRecord(record *pb.Record) error {
@@ -123,6 +130,7 @@ func (s *Store) Sync() (acknowledge func(), err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, queued := range queue {
+		s.memoryBytes -= int64(len(queued.record.Body))
 		if s.journals[queued.journal.id] != queued.journal || !s.addRecord(queued.journal, queued.record, file) {
 			s.log.Release(file)
 		}
@@ -153,7 +161,7 @@ func (s *Store) storeRecords(j *journal, records []*pb.Record) error {
 	s.mutex.Lock()
 	for _, record := range records {
 		if !j.known.Contains(record.Sequence) {
-			s.queue = append(s.queue, queuedRecord{journal: j, record: record})
+			s.enqueue(queuedRecord{journal: j, record: record})
 		}
 	}
 	s.mutex.Unlock()

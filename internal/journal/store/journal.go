@@ -121,7 +121,9 @@ func (s *Store) addRecord(j *journal, record *pb.Record, file *sharedlog.File) b
 	if record.ClosesSegment || (j.hasEnd && record.Sequence == j.end) {
 		stored.last = record.Sequence
 	}
-	s.resize(stored, stored.size+int64(record.SizeVT()))
+	size := int64(record.SizeVT())
+	s.memoryBytes += size
+	s.resize(stored, stored.size+size)
 	return true
 }
 
@@ -182,6 +184,7 @@ func (s *Store) releaseRecords(stored *storedSegment, position int) {
 	for _, record := range stored.records[position:] {
 		size -= int64(record.SizeVT())
 	}
+	s.memoryBytes -= stored.size - size
 	s.resize(stored, size)
 	// Copies, because a running rewrite may be reading the old list.
 	stored.records, stored.logFiles = slices.Clone(stored.records[:position]), slices.Clone(stored.logFiles[:position])

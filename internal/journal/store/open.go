@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -74,6 +75,7 @@ func Open(directory vfs.FS, config Config, state *cluster.State) (*Store, error)
 }
 
 func recoverStore(s *Store, state *cluster.State) (*Store, error) {
+	s.config.MemoryLimitBytes = cmp.Or(s.config.MemoryLimitBytes, defaultMemoryLimitBytes)
 	directory, config := s.directory, s.config
 	s.startRevision, s.journals = state.Revision, map[cluster.JournalID]*journal{}
 	s.ApplyState(state)

@@ -109,7 +109,10 @@ func (s *Store) ApplyRepair(id cluster.JournalID, facts []*pb.JournalFact) error
 			}
 		}
 	}
-	return s.storeRecords(j, records)
+	if err := s.storeRecords(j, records); err != nil {
+		return err
+	}
+	return s.rewriteExcess(j)
 }
 
 func (s *Store) repairFreed(j *journal, fact *pb.JournalFact) {

@@ -20,10 +20,9 @@ const (
 	rewriteDelay     = 4 * time.Second
 	busyRewriteDelay = 20 * time.Second
 	// A journal is busy while it has a large segment younger than busyDuration.
-	busyDuration      = 6 * time.Second
-	largeSegmentBytes = 8 << 20
-	// maxRecordBytes bounds the records that wait in memory for their delay.
-	maxRecordBytes = 2 << 30
+	busyDuration            = 6 * time.Second
+	largeSegmentBytes       = 8 << 20
+	defaultMemoryLimitBytes = 4 << 30
 	// readAheadSegments is the number of segments of one journal that its readers rewrite at once.
 	readAheadSegments = 4
 )
@@ -62,12 +61,33 @@ func (s *Store) ListRewrites(now time.Time) []func() error {
 		}
 		if stored.journal.hasEnd {
 			urgent = append(urgent, rewrite) // Survivors are about to read it.
-		} else if now.Sub(stored.firstSeenAt) >= delay || recordBytes > min(maxRecordBytes, s.quotaBytes/2) {
+		} else if now.Sub(stored.firstSeenAt) >= delay || recordBytes > min(s.config.MemoryLimitBytes, s.quotaBytes)/2 {
 			due = append(due, rewrite)
 			recordBytes -= stored.size
 		}
 	}
 	return append(urgent, due...)
+}
+
+// rewriteExcess rewrites complete segments of j while the replica is out of
+// memory. That slows the caller, and cannot block it: a repair may be what completes them.
+func (s *Store) rewriteExcess(j *journal) error {
+	for {
+		s.mutex.Lock()
+		var next *storedSegment
+		if s.isOutOfMemory() {
+			if index := slices.IndexFunc(j.segments, func(stored *storedSegment) bool { return stored.index == nil && stored.isComplete() }); index >= 0 {
+				next = j.segments[index]
+			}
+		}
+		s.mutex.Unlock()
+		if next == nil {
+			return nil
+		}
+		if err := s.rewrite(next); err != nil {
+			return err
+		}
+	}
 }
 
 // rewriteForRead is rewrite for a reader that needs the records up to last. All

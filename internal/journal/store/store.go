@@ -29,6 +29,10 @@ import (
 type Config struct {
 	ID         cluster.ReplicaID
 	QuotaBytes int64
+	// MemoryLimitBytes bounds the records that are in no segment file yet. Rewrites
+	// lose their delay at half of it, writers wait at it, and the replica refuses
+	// appends at 5/4 of it. Zero means 4 GiB.
+	MemoryLimitBytes int64
 	// LogFileBytes is the size of one file of the shared log.
 	LogFileBytes int64
 	Random       *rand.Rand
@@ -62,8 +66,9 @@ type Store struct {
 	// freedVersion counts the changes of the freed spans. The disk has durableFreedVersion.
 	freedVersion, durableFreedVersion int64
 
-	scrubCount int64
-	usedBytes  int64
+	scrubCount  int64
+	usedBytes   int64
+	memoryBytes int64 // The records in queue and in segments.
 	// quotaBytes is the configured quota, or less on a small disk.
 	quotaBytes  int64
 	limitBytes  int64 // The usage at which the replica itself refuses appends.
@@ -129,8 +134,13 @@ func (s *Store) listJournals() []*journal {
 }
 
 func (s *Store) getUsage() *pb.JournalUsage {
-	return &pb.JournalUsage{UsedBytes: s.usedBytes, QuotaBytes: s.quotaBytes, WriterCount: s.writerCount}
+	return &pb.JournalUsage{UsedBytes: s.usedBytes, QuotaBytes: s.quotaBytes, WriterCount: s.writerCount,
+		FreeMemoryBytes: s.config.MemoryLimitBytes - s.memoryBytes}
 }
+
+// isOutOfMemory is true only for a replica that is slower than its group,
+// because writers wait at the limit of a majority.
+func (s *Store) isOutOfMemory() bool { return s.memoryBytes > s.config.MemoryLimitBytes/4*5 }
 
 // IsCaughtUp reports whether the replica abstains for no journal, and its disk
 // accounts for every committed record.

@@ -80,6 +80,8 @@ func (w *Writer) Admit(size int64) (<-chan struct{}, error) {
 	refusal := series.Errorf(series.CodeUnavailable, "no majority of journal group %s acknowledges records", group)
 	if usage := w.appender.Usage(); admission == protocol.QuotaFull {
 		refusal = series.Errorf(series.CodeJournalFull, "journal group %s uses %d bytes of a quota of %d", group, usage.UsedBytes, usage.QuotaBytes)
+	} else if admission == protocol.MemoryFull {
+		refusal = series.Errorf(series.CodeOverloaded, "a majority of journal group %s is at its memory limit until it has written segment files", group)
 	}
 	return w.progressed.Next(), refusal
 }
