@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/coordinator"
@@ -40,7 +41,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 			c.Peers = map[string]string{c.Name: c.PeerListen}
 		}
 		if len(c.Server.Etcd) == 0 {
-			c.Server.Etcd = []string{c.EtcdListen}
+			c.Server.Etcd = []string{getDialAddress(c.EtcdListen)}
 		}
 		config.Etcd = &etcdmember.Config{Name: c.Name, DataDirectory: c.DataDir, ClientListen: c.EtcdListen,
 			PeerListen: c.PeerListen, Peers: c.Peers, ElectionTimeout: c.ElectionTimeout, HistoryRetention: c.EtcdHistory, QuotaBytes: int64(c.EtcdQuota)}
@@ -48,4 +49,12 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("pass --data-dir to run an embedded etcd member, or --etcd to use an external etcd")
 	}
 	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error { return coordinator.Run(ctx, env, config) })
+}
+
+// getDialAddress replaces an unspecified host, which no certificate names, with loopback.
+func getDialAddress(listenAddress string) string {
+	if host, port, err := net.SplitHostPort(listenAddress); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return net.JoinHostPort("127.0.0.1", port)
+	}
+	return listenAddress
 }

@@ -20,7 +20,7 @@ import (
 type serverFlags struct {
 	Listen    string     `default:"${listen}" placeholder:"HOST:PORT" help:"The address to listen on (default: ${default})."`
 	Advertise string     `placeholder:"HOST:PORT" help:"The address at which other processes reach this one. The default is --listen."`
-	Etcd      []string   `placeholder:"HOST:PORT" help:"The client addresses of the config store's members (default: 127.0.0.1:8379)."`
+	Etcd      []string   `env:"PHASORDB_ETCD" placeholder:"HOST:PORT" help:"The client addresses of the config store's members (default: 127.0.0.1:8379)."`
 	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
 
 	ShutdownDelay time.Duration `default:"0s" help:"After SIGTERM, fail /healthz for this long before stopping, so that a load balancer notices."`

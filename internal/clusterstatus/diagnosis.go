@@ -103,7 +103,7 @@ func (o *observation) diagnoseGroups(problems *problemList, replicas []series.Re
 			problems.add(critical, "journal_majority_unreachable", "Restart the group's replicas with their data directories.",
 				"only %d of %d replicas of journal group %s answer, so its nodes serve no writes or queries", reachable, size, group)
 		case rebuilding >= majority:
-			problems.add(critical, "possible_data_loss", "Restart those replicas with their original disks if these exist. If a takeover stays blocked, run `phasordb restore --replace --accept-data-loss`, and resend the data since the last flush.",
+			problems.add(critical, "possible_data_loss", "Restart those replicas with their original disks if these exist. If a takeover stays blocked, run `phasordb restore --object-store URL --replace --accept-data-loss`, and resend the data since the last flush.",
 				"%d of %d replicas of journal group %s lost their disks, so acknowledged writes that were not flushed may be lost", rebuilding, size, group)
 		}
 	}

@@ -129,7 +129,7 @@ func (n *node) runIncarnation(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		current.drain()
-		n.FinishRequests() // The last node of a cluster still serves its ranges.
+		n.FinishRequests(ctx) // The last node of a cluster still serves its ranges.
 	case group := <-current.nextGroup:
 		record := n.Config.Snapshot().Journals[journal.ID]
 		n.next = cluster.Journal{Group: group, Draining: record != nil && record.Draining}

@@ -2,12 +2,14 @@ package server
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/configstore"
 )
 
 const (
@@ -35,8 +37,13 @@ func (e *Environment) delayStop(ctx context.Context, delay time.Duration) (conte
 }
 
 // FinishRequests refuses new connections, and waits for the running requests of the HTTP API.
-func (e *Environment) FinishRequests() {
+// It does not wait if roleContext ended because the config store was replaced:
+// no request can complete then, and the restore needs this process to start again.
+func (e *Environment) FinishRequests(roleContext context.Context) {
 	_ = e.listener.Close()
+	if errors.Is(context.Cause(roleContext), configstore.ErrReplaced) {
+		return
+	}
 	for deadline := time.Now().Add(finishTimeout); time.Now().Before(deadline); {
 		if time.Sleep(finishPollInterval); e.requestCount.Load() == 0 {
 			return
