@@ -169,9 +169,13 @@ func (w *Writer) runSession(ctx context.Context, l *link, hello *pb.WriteHello) 
 	var failure error
 	isGreeted := false
 	err = transport.ReceiveEach(conn, func(response *pb.WriteResponse, mayBlock bool) error {
-		if !mayBlock && response.Refusal != nil {
+		// A call holds the mutex while it encodes, which can take seconds.
+		if mayBlock {
+			w.mutex.Lock()
+		} else if response.Refusal != nil || !w.mutex.TryLock() {
 			return transport.ErrWouldBlock
 		}
+		defer w.mutex.Unlock()
 		// A refusal can pass the acknowledgement of a mutation that it counts as undecided.
 		response.DurableCount = max(response.DurableCount, durableCount)
 		if failure = w.handleResponse(ctx, l, response, response.DurableCount-durableCount); failure != nil {
@@ -192,8 +196,6 @@ func (w *Writer) runSession(ctx context.Context, l *link, hello *pb.WriteHello) 
 }
 
 func (w *Writer) handleResponse(ctx context.Context, l *link, response *pb.WriteResponse, newlyDurable uint64) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

@@ -269,3 +269,22 @@ func TestLinkToANodeWithoutRangesEndsAndCanStartAgain(t *testing.T) {
 	c.writePoint(writer, 0, 2)
 	c.acceptSession(0).requireMutations("0@3=2")
 }
+
+// The connections of a process share event loops, in a node also with those of its journal.
+func TestBusyWriterDoesNotDelayTheAcknowledgementsOfAnother(t *testing.T) {
+	c := startScriptedCluster(t)
+	busy := c.client.NewWriter(client.WriterOptions{})
+	delayed, busySession := c.writePoint(busy, 0, 1), c.acceptSession(0)
+	busySession.requireMutations("0@1=1")
+	other, otherSession := c.writePoint(c.client.NewWriter(client.WriterOptions{}), 0, 2), c.acceptSession(0)
+	otherSession.requireMutations("0@1=2")
+
+	func() {
+		defer busy.HoldMutex()()
+		busySession.acknowledge(1)
+		time.Sleep(50 * time.Millisecond) // The first response reaches the loop first.
+		otherSession.acknowledge(1)
+		c.requireDurable(other)
+	}()
+	c.requireDurable(delayed)
+}
