@@ -16,6 +16,8 @@ import (
 
 	influxdb2 "github.com/influxdata/influxdb-client-go/v2"
 
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/batch"
 	"github.com/phasordb/phasordb/internal/export"
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/series"
@@ -27,6 +29,7 @@ func TestAPI(t *testing.T) {
 		"RoundTripIsExact": testRoundTripIsExact, "Queries": testQueries, "Deletes": testDeletes,
 		"InvalidWritesStoreNothing": testInvalidWritesStoreNothing, "InvalidQueriesNameTheCause": testInvalidQueriesNameTheCause,
 		"InfluxClient": testInfluxClient, "BatchOfShortAndLongStreams": testBatchOfShortAndLongStreams,
+		"LargestValidWritesAreNotRefused": testLargestValidWritesAreNotRefused,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}
@@ -40,6 +43,51 @@ func testRoundTripIsExact(t *testing.T, s *testServer) {
 	s.expectReply(t, "GET /v1/raw?stream=exact", "", "{"+points)
 	s.expectReply(t, "GET /v1/raw?stream=exact&start=2017-01-11T07:29:17.366666653Z&end=1484119757366666655&format=csv", "",
 		"time,value\n2017-01-11T07:29:17.366666653Z,0.30000000000000004\n2017-01-11T07:29:17.366666654Z,NaN\n")
+}
+
+// A permanent refusal would also fail the queued writes of other requests, which
+// share the Writer, so it must split every valid write within the limits of a node.
+func testLargestValidWritesAreNotRefused(t *testing.T, s *testServer) {
+	tags := map[string]string{}
+	for index := range series.MaxTagCount {
+		tags[fmt.Sprintf("%0*d", series.MaxTagKeyBytes, index)] = strings.Repeat("v", series.MaxTagValueBytes)
+	}
+	owner := s.client.Owners()[0]
+	listStreams := func(prefix string, count int, tags map[string]string) (streams []series.Stream) {
+		for index := 0; len(streams) < count; index++ {
+			stream := series.Named(fmt.Sprint("largest/", prefix, index))
+			if stream.Tags = tags; s.client.OwnerOf(stream.ID) == owner {
+				streams = append(streams, stream)
+			}
+		}
+		return streams
+	}
+	writer := s.client.NewWriter(client.WriterOptions{})
+	defer writer.Close()
+	for name, test := range map[string]struct {
+		streams    []series.Stream
+		frameCount int
+	}{
+		"layout bytes":   {listStreams("tagged", 120, tags), 1},
+		"layout columns": {listStreams("wide", 1<<14+1, nil), 1},
+		"block":          {listStreams("long", 1, nil), batch.MaxPoints + 1},
+	} {
+		times := make([]int64, test.frameCount)
+		for index := range times {
+			times[index] = int64(index) | int64(index%2)<<62 // The longest varints.
+		}
+		set, err := writer.NewStreamSet(test.streams)
+		if err != nil {
+			t.Fatal(err)
+		}
+		ack, err := set.Write(t.Context(), times, slices.Repeat([]float64{0.1}, len(times)*len(test.streams)))
+		if err == nil {
+			err = ack.Wait(t.Context())
+		}
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }
 
 func testQueries(t *testing.T, s *testServer) {
