@@ -43,8 +43,8 @@ type pageBuilder struct {
 	deadline       time.Time // Zero before the first element.
 }
 
-func newPageBuilder(reader *tree.Reader, request *pb.QueryRequest, targetIndex int) *pageBuilder {
-	defaultBytes, maxBytes := defaultResponseBytes/len(request.Targets), pb.MaxResponseBytes/len(request.Targets)
+func newPageBuilder(reader *tree.Reader, request *pb.QueryRequest, targetIndex, responseBytes int) *pageBuilder {
+	defaultBytes, maxBytes := defaultResponseBytes/len(request.Targets), responseBytes/len(request.Targets)
 	return &pageBuilder{
 		reader: reader, interval: request.Targets[targetIndex].Interval.ToSeries(), page: new(pb.Page),
 		remainingBytes: min(cmp.Or(int(request.PageBytes), defaultBytes), maxBytes),

@@ -6,6 +6,7 @@ package query
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/google/uuid"
 	"golang.org/x/sync/semaphore"
@@ -17,8 +18,16 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// maxPendingCalls bounds the calls that wait or run on a node.
-const maxPendingCalls = 4096
+const (
+	// maxPendingCalls bounds the calls that wait or run on a node.
+	maxPendingCalls = 4096
+	// At most maxLargeResponses calls fill more than smallResponseBytes, which
+	// bounds the memory of scans without making a short query wait for them.
+	maxLargeResponses  = 16
+	smallResponseBytes = 128 << 10
+	// A response counts as large until it is sent, or until a slow client has had sendTimeout.
+	sendTimeout = 2 * time.Second
+)
 
 var errOverloaded = series.Errorf(series.CodeOverloaded, "the node has reached its limit of %d pending queries", maxPendingCalls)
 
@@ -33,14 +42,15 @@ type Source interface {
 }
 
 type service struct {
-	source       Source
-	store        *tree.Store
-	pendingCalls *semaphore.Weighted
+	source         Source
+	store          *tree.Store
+	pendingCalls   *semaphore.Weighted
+	largeResponses *semaphore.Weighted
 }
 
 // NewService returns the query service of a node.
 func NewService(source Source, store *tree.Store) pbconnect.QueryServiceHandler {
-	return &service{source: source, store: store, pendingCalls: semaphore.NewWeighted(maxPendingCalls)}
+	return &service{source: source, store: store, pendingCalls: semaphore.NewWeighted(maxPendingCalls), largeResponses: semaphore.NewWeighted(maxLargeResponses)}
 }
 
 func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
@@ -57,6 +67,11 @@ func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.Quer
 		return nil, err
 	}
 	defer release()
+	responseBytes := smallResponseBytes
+	if s.largeResponses.TryAcquire(1) {
+		responseBytes = pb.MaxResponseBytes
+		defer s.releaseAfterSend(ctx)
+	}
 	response := &pb.QueryResponse{Pages: make([]*pb.Page, len(ids))}
 	return response, timeslice.Run(ctx, len(ids), func(ctx context.Context, index int) error {
 		reader, err := s.store.OpenStream(ctx, states[index], ids[index])
@@ -66,9 +81,18 @@ func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.Quer
 		} else if err != nil {
 			return err
 		}
-		builder := newPageBuilder(reader, request, index)
+		builder := newPageBuilder(reader, request, index, responseBytes)
 		response.Pages[index] = builder.page
 		return builder.build(ctx, request, exists)
+	})
+}
+
+// releaseAfterSend relies on the server, which ends ctx once it has written the response.
+func (s *service) releaseAfterSend(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+	context.AfterFunc(ctx, func() {
+		cancel()
+		s.largeResponses.Release(1)
 	})
 }
 

@@ -13,10 +13,12 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -266,4 +268,35 @@ func TestInvalidQueriesFailWithoutRetry(t *testing.T) {
 			t.Errorf("query %d returned %v, expected the code invalid", index, err)
 		}
 	}
+}
+
+func TestResponsesAreSmallWhileManyLargeOnesAreUnsent(t *testing.T) {
+	f := newFixture(t)
+	id := f.write(series.Named("a"), generatePoints(1, 50_000, 10))
+	request := &pb.QueryRequest{Kind: &pb.QueryRequest_Raw_{Raw: &pb.QueryRequest_Raw{}},
+		Targets: []*pb.QueryRequest_Target{{Stream: id[:], Interval: pb.NewInterval(series.AllTime)}}}
+	synctest.Test(t, func(t *testing.T) {
+		service := query.NewService(&fixtureNode{fixture: f}, f.store)
+		countCompleteResponses := func(ctx context.Context) (completeCount int) {
+			for range 20 {
+				response, err := service.Query(ctx, request)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if response.Pages[0].Remainder == nil {
+					completeCount++
+				}
+			}
+			return completeCount
+		}
+		sending, finishSending := context.WithCancel(t.Context())
+		first := countCompleteResponses(sending)
+		finishSending()
+		synctest.Wait()
+		afterSend := countCompleteResponses(t.Context())
+		time.Sleep(time.Minute)
+		if afterTimeout := countCompleteResponses(t.Context()); first != 16 || afterSend != 16 || afterTimeout != 16 {
+			t.Errorf("%d, %d and %d of 20 responses were complete, expected 16 each time", first, afterSend, afterTimeout)
+		}
+	})
 }
