@@ -187,6 +187,12 @@ func (r *run) preload(ctx context.Context, node client.Owner, victim workload.Vi
 		// A node that has flushed once would do so again before its journal has that size.
 		return journalBytes >= int64(victim.PreloadJournalBytes) || status.GetFlushCount() > flushCount
 	})
+	if status, _ := inspect(); err == nil && r.monitor != nil {
+		// The preload stands for history that arrived at the live rate, which the replicas would have rewritten by now.
+		ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
+		defer cancel()
+		r.monitor.WaitForRewrites(ctx, cluster.JournalID(status.GetJournal()))
+	}
 	status, journalBytes := inspect()
 	slog.Info("preloaded", "node", node.Node, "points", status.GetAcceptedPointCount(), "journal_bytes", journalBytes, "buffered_bytes", status.GetBufferedBytes())
 	return err
