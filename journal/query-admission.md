@@ -31,3 +31,20 @@ The same change made it safe to encode in parallel. One reply of 10 M points wen
 Parquet (one run each).
 
 The limit is for each process. Several nodes on one host can still use all of its processors, and the kernel then decides.
+
+## Queries starved the heartbeats
+
+Slots bound computation, but not what a call holds. Each page is built in memory, and encoded and sent outside any slot. With `GOMAXPROCS=2`, 500 concurrent raw
+scans through the Go client took a node to 6.7 GB. It fell silent and was sealed, in both of two runs. 4,000 concurrent short queries did not do that, and the HTTP API
+admits only 64 queries.
+
+A semaphore on response bytes was rejected: the size is unknown at the start, so short queries would queue behind scans. Instead a call that finds 16 large responses in
+progress gets a small page. The same node then kept its journal under 500 and 2,000 scans, at a peak of 1.6 GB, which includes a run with 32 exports. The write p99 under 500
+scans was 21 and 41 ms, against 26 ms before them. The host was less loaded in that run, so only the memory compares directly.
+
+Whether this caused the one false takeover on [separate machines](separate-machines.md) is unknown: those queries were short.
+
+## Waiting for the object store
+
+A call had 8 goroutines, each of which read for one stream or range at a time. A cold lookup of a node's 256 ranges therefore took 32 round trips. A read that lasts 1 ms now
+gives up its slot and starts another goroutine, up to 64. Reads from the page cache start none.

@@ -35,7 +35,7 @@ func BenchmarkColdLookup(b *testing.B) {
 }
 
 func BenchmarkColdThousandStreams(b *testing.B) {
-	const streamCount, frameCount = 1000, 200_000
+	const streamCount, frameCount = 1000, 100_000
 	c, ctx := startColdCluster(b, 4), b.Context()
 	ids := c.load(b, "fleet", streamCount, frameCount)
 	c.flush(b)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
@@ -37,10 +38,11 @@ func newTestCluster() (*cluster.State, map[cluster.ReplicaID]*disk) {
 
 func TestPlanAppendsLaterEpochsAndStartsAboveThem(t *testing.T) {
 	base, disks := newTestCluster()
+	base.Settings.Retention = time.Hour
 	planned, risks := planState(base, disks, 1, placeholder)
 	state, err := configstore.DecodeCheckpoint(configstore.EncodeCheckpoint(planned))
-	if err != nil || len(risks) > 0 || state.Generation != 1 {
-		t.Fatalf("state=%+v error=%v risks=%v, expected generation 1 without risks", state, err, risks)
+	if err != nil || len(risks) > 0 || state.Generation != 1 || state.Settings != base.Settings {
+		t.Fatalf("state=%+v error=%v risks=%v, expected generation 1 and the same settings, without risks", state, err, risks)
 	}
 	for index, expected := range []struct {
 		flushed cluster.Position
