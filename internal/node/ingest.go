@@ -143,7 +143,11 @@ func (s *writeSession) handle(ctx context.Context, request *pb.WriteRequest, may
 		case <-progressed:
 		case <-poll:
 		case <-timeout:
-			return err
+			// A journal that commits is only slow, and a refusal would add resends to its load.
+			if stall, _ := s.inc.writer.GetStall(); stall >= admissionTimeout/2 || !series.HasCode(err, series.CodeUnavailable) || s.inc.ctx.Err() != nil {
+				return err
+			}
+			timeout = nil
 		}
 	}
 }

@@ -42,6 +42,9 @@ type File interface {
 	io.WriterAt
 	// Sync makes the contents and the size durable (fdatasync).
 	Sync() error
+	// BypassCache makes later reads and writes skip the page cache, if that is
+	// supported. Their offsets, lengths and addresses must then be multiples of alignment.
+	BypassCache() (alignment int)
 	// Size returns the current length in bytes.
 	Size() (int64, error)
 	Close() error

@@ -126,6 +126,9 @@ func (r *replica) runSync(ctx context.Context) {
 			return
 		}
 		go acknowledge()
+		if r.store.CountQueued() > 0 {
+			r.hasQueued.Notify()
+		}
 	}
 }
 

@@ -4,7 +4,8 @@
 //
 // Entries are idempotent facts, so their order is irrelevant. A file whose
 // entries are all released is overwritten in place, because an fdatasync that
-// changes no file size needs no file system transaction.
+// changes no file size needs no file system transaction. Writes bypass the page
+// cache, which would take new memory for data that is never read.
 package sharedlog
 
 import (
@@ -16,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/vfs"
@@ -53,6 +55,7 @@ type Log struct {
 	buffer    []byte
 	salt      uint64
 	offset    int64
+	alignment int // Of the active file.
 
 	mutex      sync.Mutex
 	files      []*File
@@ -117,14 +120,10 @@ func (l *Log) Append(facts []*pb.JournalFact) (*File, error) {
 		}
 		file.handle = handle
 	}
-	l.buffer = l.buffer[:0]
 	if isFresh {
-		l.salt, l.offset = l.config.Random.Uint64(), 0
-		l.buffer = appendFileHeader(l.buffer, l.salt)
+		l.salt, l.offset, l.alignment = l.config.Random.Uint64(), 0, file.handle.BypassCache()
 	}
-	for _, fact := range facts {
-		l.buffer = appendEntry(l.buffer, l.salt, fact)
-	}
+	l.encode(facts)
 	_, err := file.handle.WriteAt(l.buffer, l.offset)
 	if err == nil {
 		err = file.handle.Sync()
@@ -141,6 +140,28 @@ func (l *Log) Append(facts []*pb.JournalFact) (*File, error) {
 	file.size = max(file.size, l.offset)
 	return file, nil
 }
+
+// encode sets the buffer to the next write, with zeros up to the alignment.
+func (l *Log) encode(facts []*pb.JournalFact) {
+	capacity := fileHeaderBytes + 2*l.alignment
+	for _, fact := range facts {
+		capacity += entryHeaderBytes + fact.SizeVT()
+	}
+	if cap(l.buffer) < capacity {
+		l.buffer = make([]byte, 0, 2*capacity)
+	}
+	start := getPadding(int(uintptr(unsafe.Pointer(unsafe.SliceData(l.buffer)))%uintptr(l.alignment)), l.alignment)
+	l.buffer = l.buffer[start:start]
+	if l.offset == 0 {
+		l.buffer = appendFileHeader(l.buffer, l.salt)
+	}
+	for _, fact := range facts {
+		l.buffer = appendEntry(l.buffer, l.salt, fact)
+	}
+	l.buffer = append(l.buffer, make([]byte, getPadding(len(l.buffer), l.alignment))...)
+}
+
+func getPadding(size, alignment int) int { return (alignment - size%alignment) % alignment }
 
 // acquireFile returns the file for entryCount entries, and whether they start it.
 func (l *Log) acquireFile(entryCount int) (file *File, isFresh bool) {

@@ -10,9 +10,13 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// A replica that falls this far behind a writer ends the session, and catches
-// up by repair.
-const maxQueuedSessionBytes = 8 * protocol.MaxWindowBytes
+const (
+	// A replica that falls this far behind a writer ends the session, and catches
+	// up by repair.
+	maxQueuedSessionBytes = 8 * protocol.MaxWindowBytes
+	// maxSyncBytes keeps acknowledgements flowing while the disk is behind.
+	maxSyncBytes = 8 << 20
+)
 
 // ErrSealed is the answer to every request of a sealed journal's writer.
 var ErrSealed = errors.New("the journal is sealed")
@@ -102,19 +106,36 @@ func validateRecord(record *pb.Record) error {
 	return nil
 }
 
-// Sync makes the queued records durable with one write and one fdatasync. It
-// returns a function that sends the acknowledgements, so that the driver can
-// overlap that with the next Sync.
+// CountQueued returns the number of records that no Sync has taken.
+func (s *Store) CountQueued() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.queue)
+}
+
+func (s *Store) takeQueued() []queuedRecord {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count := 0
+	for size := 0; count < len(s.queue) && size < maxSyncBytes; count++ {
+		size += len(s.queue[count].record.Body)
+	}
+	taken := s.queue[:count]
+	s.queue = append(make([]queuedRecord, 0, len(s.queue)), s.queue[count:]...)
+	s.takenCount += uint64(count)
+	return taken
+}
+
+// Sync makes the oldest maxSyncBytes of queued records durable, with one write
+// and one fdatasync. It returns a function that sends the acknowledgements, so
+// that the driver can overlap that with the next Sync.
 func (s *Store) Sync() (acknowledge func(), err error) {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	if s.logFailure != nil {
 		return nil, s.logFailure
 	}
-	s.mutex.Lock()
-	queue := s.queue
-	s.queue = make([]queuedRecord, 0, len(queue))
-	s.mutex.Unlock()
+	queue := s.takeQueued()
 	if len(queue) == 0 {
 		return func() {}, nil
 	}
@@ -164,11 +185,17 @@ func (s *Store) storeRecords(j *journal, records []*pb.Record) error {
 			s.enqueue(queuedRecord{journal: j, record: record})
 		}
 	}
-	s.mutex.Unlock()
-	// A concurrent Sync that took the records has finished when this one starts.
-	acknowledge, err := s.Sync()
-	if err == nil {
+	end := s.takenCount + uint64(len(s.queue))
+	// A concurrent Sync that took the records has finished when one of these starts.
+	for isTaken := false; !isTaken; isTaken = s.takenCount >= end {
+		s.mutex.Unlock()
+		acknowledge, err := s.Sync()
+		if err != nil {
+			return err
+		}
 		acknowledge()
+		s.mutex.Lock()
 	}
-	return err
+	s.mutex.Unlock()
+	return nil
 }
