@@ -177,12 +177,12 @@ func (b *Block) Clone(arena *Arena) Block {
 	return clone
 }
 
-// getValue returns the value with the index frame*columnCount + column of a block that is not packed.
-func (b *Block) getValue(index int) float64 {
-	if b.format == formatFloat32 {
-		return float64(math.Float32frombits(binary.LittleEndian.Uint32(b.values[4*index : 4*index+4])))
+// getValue returns one of values, which are not packed.
+func getValue(values []byte, index int, isFloat32 bool) float64 {
+	if isFloat32 {
+		return float64(math.Float32frombits(binary.LittleEndian.Uint32(values[4*index : 4*index+4])))
 	}
-	return math.Float64frombits(binary.LittleEndian.Uint64(b.values[8*index : 8*index+8]))
+	return math.Float64frombits(binary.LittleEndian.Uint64(values[8*index : 8*index+8]))
 }
 
 // AppendColumn appends the points of one column.
@@ -194,7 +194,7 @@ func (b *Block) AppendColumn(times []int64, values []float64, column int) ([]int
 		return append(times, b.Times...), values
 	}
 	for frame, time := range b.Times {
-		times, values = append(times, time), append(values, b.getValue(frame*b.columnCount+column))
+		times, values = append(times, time), append(values, getValue(b.values, frame*b.columnCount+column, b.format == formatFloat32))
 	}
 	return times, values
 }

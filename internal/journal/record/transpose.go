@@ -37,6 +37,8 @@ type Sources struct {
 type Steps struct {
 	columnCount int
 	steps       []step
+	// frames holds the steps that are single frames, the usual shape of live data.
+	frames batch.Matrix
 }
 
 type column struct {
@@ -86,6 +88,9 @@ func (t *Transposer[Key]) Add(layout *Steps, mutation *pb.Mutation) error {
 	next := step{order: t.stepCount, other: mutation}
 	if t.stepCount++; mutation.Kind == pb.Mutation_KIND_POINTS {
 		next.other, next.block = nil, t.validator.block.Clone(&t.arena)
+		if layout.columnCount > 1 {
+			layout.frames.Add(&next.block)
+		}
 	}
 	layout.steps = append(layout.steps, next)
 	return nil
@@ -102,12 +107,15 @@ type Applier struct {
 
 // Apply applies the mutations of a stream to buffer, in journal order.
 func (a *Applier) Apply(sources Sources, buffer *memtable.Buffer) {
-	if first := sources.first; sources.others == nil {
+	switch first := sources.first; {
+	case sources.others != nil:
+		a.applyInterleaved(slices.Concat([]column{first}, sources.others), buffer)
+	case first.layout.frames.FrameCount() == len(first.layout.steps):
+		a.times, a.values = first.layout.frames.AppendColumn(a.times, a.values, first.index)
+	default:
 		for index := range first.layout.steps {
 			a.applyStep(first, &first.layout.steps[index], buffer)
 		}
-	} else {
-		a.applyInterleaved(slices.Concat([]column{first}, sources.others), buffer)
 	}
 	a.endRun(buffer)
 }
