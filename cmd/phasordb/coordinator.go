@@ -21,7 +21,7 @@ type coordinatorCommand struct {
 	PeerListen      string            `default:"127.0.0.1:8380" help:"The address at which the embedded member serves its peers."`
 	Peers           map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT" help:"The peer address of every member, this one included. The default is this member alone."`
 	ElectionTimeout time.Duration     `default:"300ms" help:"The silence after which the embedded members replace their leader."`
-	EtcdHistory     time.Duration     `default:"5m" help:"The age at which the embedded member compacts superseded revisions."`
+	EtcdHistory     time.Duration     `default:"1m" help:"The age at which the embedded member compacts superseded revisions."`
 	EtcdQuota       byteSize          `default:"2GiB" help:"The database size at which the embedded member compacts all history and defragments."`
 	IgnoreLoad      bool              `help:"Balance the number of ranges on each node, and not their write rates, so that a long backfill moves no ranges."`
 	Ranges          int               `default:"16384" help:"The number of hash ranges, fixed when the cluster is created. Use 256 for each node of the largest planned size."`
