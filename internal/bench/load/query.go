@@ -25,7 +25,8 @@ const (
 	victimQueriesPerSecond = 40
 
 	verifyChunkFrames = 1 << 20
-	verifyWindowCount = 7 // For each chunk, so that windows span several leaves and are not aligned to them.
+	minVerifyFrames   = 1 << 18 // A shorter stream counts as this long toward the limit of concurrent reads.
+	verifyWindowCount = 7       // For each chunk, so that windows span several leaves and are not aligned to them.
 )
 
 var expectedPool = sync.Pool{New: func() any { return new(check.Expected) }}
@@ -145,7 +146,13 @@ func (l *Load) Verify(ctx context.Context) {
 		return failed
 	}
 	var running errgroup.Group
-	running.SetLimit(2 * runtime.GOMAXPROCS(0))
+	// The read of a short stream waits for round trips, so more of those run at once.
+	var maxFrameCount int64 = minVerifyFrames
+	for _, collector := range l.collectors {
+		extent := collector.streams[0].Extent()
+		maxFrameCount = max(maxFrameCount, min(extent.End-extent.Start, verifyChunkFrames))
+	}
+	running.SetLimit(2 * runtime.GOMAXPROCS(0) * int(verifyChunkFrames/maxFrameCount))
 	for _, stream := range l.streams {
 		extent, cutoff := stream.Extent(), l.getExpiryCutoff()
 		expiredCount := sort.Search(int(extent.End-extent.Start), func(offset int) bool {
