@@ -155,3 +155,24 @@ func TestCollectionIsSuspendedForAnOldOrForeignConfigStore(t *testing.T) {
 		})
 	}
 }
+
+func TestSparseObjectsAreCompactedIfEachCollectorRunsForOneCycle(t *testing.T) {
+	s := newQuietSimulation(t)
+	for flush := range int64(20) {
+		s.flushAll(tree.Maintenance{}, func(_ uint32, index int, buffer *memtable.Buffer) {
+			if index == 0 {
+				buffer.AppendPoint(year2099+flush<<50, 1) // Every object holds one.
+			}
+			s.appendPoints(buffer, s.time)
+		})
+	}
+	s.collectUntilIdle(s.newCollector())
+	bytesBefore := s.sumObjectBytes()
+	s.flushAll(tree.Maintenance{ExpireBefore: &s.time}, nil)
+	for range 20 {
+		s.runCycle(s.newCollector())
+	}
+	if actual := s.sumObjectBytes(); actual > bytesBefore/20 {
+		t.Errorf("%d of %d bytes remain, expected at most 5%%", actual, bytesBefore)
+	}
+}

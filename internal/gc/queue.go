@@ -29,9 +29,12 @@ type candidate struct {
 // hintedFlush holds the remaining candidates of one hints object. That object
 // is the durable form of the queue, and is deleted after the last of them.
 type hintedFlush struct {
-	id         flushID
-	isLoaded   bool
-	candidates []*candidate
+	id       flushID
+	isLoaded bool
+	// isInherited means that the hints preceded this collector. Their compaction
+	// delay is skipped, or frequent elections would restart it forever.
+	isInherited bool
+	candidates  []*candidate
 }
 
 func (c *Collector) listHints(ctx context.Context) (infos []objectstore.ObjectInfo, err error) {
@@ -56,7 +59,7 @@ func (c *Collector) discoverHints(ctx context.Context) error {
 	for _, info := range infos {
 		if queue[info.Name] = c.queue[info.Name]; queue[info.Name] == nil {
 			id, _, _ := parseName(info.Name)
-			queue[info.Name] = &hintedFlush{id: id}
+			queue[info.Name] = &hintedFlush{id: id, isInherited: c.queue == nil}
 		}
 	}
 	c.queue = queue
@@ -92,7 +95,7 @@ func (c *Collector) loadHints(ctx context.Context, v *view) error {
 			}
 		}
 		for _, name := range names {
-			flush.candidates = append(flush.candidates, &candidate{name: name})
+			flush.candidates = append(flush.candidates, &candidate{name: name, wasSparse: flush.isInherited})
 		}
 		flush.isLoaded = true
 	}
