@@ -63,6 +63,9 @@ frames missing, encoding took 33 ns for each point instead of 10. The search now
 run into a gap, and stops at a gap in the target: 11 ns, for 0.079 bytes for each time instead of 0.061. The pattern of a
 float32 period with 1% gaps still takes 30 ns, and 20% gaps take 45 to 70 ns.
 
+A 24-bit time base at 3,840 Hz has no short period, so the search runs for most tokens: 71 ns and 0.19 bytes for each point on a
+shared host, against 6 ns at 120 Hz. Ending the full search after 16 tokens gave 40 ns and 0.37 bytes, and was not kept.
+
 ## Speed
 
 One core of a shared 3.07 GHz AMD EPYC, on the random walk, in ns for each point. The goals are 12 and 9 cycles.
