@@ -74,6 +74,15 @@ func BenchmarkTimeModels(b *testing.B) {
 	}
 }
 
+// BenchmarkAperiodicTimes rounds 3,840 Hz to a 24-bit time base, whose pattern is longer than a block.
+func BenchmarkAperiodicTimes(b *testing.B) {
+	const timeBase = 1<<24 - 1
+	getTime := func(frame int64) int64 {
+		return baseTime + frame/3840*1e9 + (frame%3840*timeBase+1920)/3840*1e9/timeBase
+	}
+	benchmarkDataset(b, generateDataset("3840Hz", *benchmarkStreamPoints, getTime, 0, generateWalk), 1024)
+}
+
 func BenchmarkRecordedData(b *testing.B) {
 	for _, data := range loadRecordedDatasets(b) {
 		benchmarkDataset(b, data, 1024)

@@ -44,10 +44,6 @@ var timeModels = map[string]timeModel{
 		const timeBase = 1<<24 - 1
 		return baseTime + frame/120*1e9 + frame%120*timeBase/120*1e9/timeBase
 	},
-	"24BitTimeBase3840Hz": func(frame int64) int64 {
-		const timeBase = 1<<24 - 1
-		return baseTime + frame/3840*1e9 + (frame%3840*timeBase+1920)/3840*1e9/timeBase
-	},
 	"jitter": func(frame int64) int64 {
 		return baseTime + frame*10e6 + int64(rand.NewPCG(uint64(frame), 1).Uint64()%1000)*1000
 	},
