@@ -32,10 +32,15 @@ func compareClusterKey(expected string) clientv3.Cmp {
 	return clientv3.Compare(clientv3.Value(clusterKey), "=", expected)
 }
 
-// checkIdentity takes a read whose first key should be clusterKey.
-func (s *Store) checkIdentity(response *clientv3.GetResponse) error {
+// matchesIdentity takes a read whose first key should be clusterKey.
+func (s *Store) matchesIdentity(response *clientv3.GetResponse) bool {
 	expected := s.identity.Load()
-	if expected == nil || (len(response.Kvs) > 0 && *expected == identity{response.Header.ClusterId, string(response.Kvs[0].Value)}) {
+	return expected == nil || (len(response.Kvs) > 0 && *expected == identity{response.Header.ClusterId, string(response.Kvs[0].Value)})
+}
+
+// checkIdentity takes a linearizable read.
+func (s *Store) checkIdentity(response *clientv3.GetResponse) error {
+	if s.matchesIdentity(response) {
 		return nil
 	}
 	s.markReplaced()
@@ -71,21 +76,22 @@ func (s *Store) isForeign(response clientv3.WatchResponse) bool {
 }
 
 // monitorIdentity polls, because a watch of a younger etcd waits silently for its start revision.
-// A late answer, or a revision that the mirror lacks, also reveals a silent source.
+// It asks the members in turn, so that a revision that the mirror lacks also reveals a silent source.
 func (s *Store) monitorIdentity() {
-	ctx := s.members[0].Ctx()
+	ctx, index := s.members[0].Ctx(), 0
 	var polledRevision int64
 	clock.Repeat(ctx, identityCheckInterval, func() {
-		ctx, cancel := context.WithTimeout(ctx, identityCheckInterval)
-		defer cancel()
+		index = (index + 1) % len(s.members)
 		knownRevision := s.Snapshot().Revision
-		lagTimer := time.AfterFunc(identityCheckInterval/2, s.reportSilence)
-		response, err := s.members[s.pickMember()].Get(ctx, clusterKey)
-		if err != nil || s.checkIdentity(response) != nil {
-			return
+		// A linearizable read costs a round of Raft messages, but only it proves a replacement.
+		response, err := s.readClusterKey(index, clientv3.WithSerializable())
+		if err != nil || response.Header.Revision < knownRevision || !s.matchesIdentity(response) {
+			if response, err = s.readClusterKey(s.pickMember()); err != nil {
+				s.reportSilence()
+				return
+			}
 		}
-		lagTimer.Stop()
-		if response.Header.Revision < knownRevision {
+		if s.checkIdentity(response) == nil && response.Header.Revision < knownRevision {
 			s.markReplaced()
 		}
 		// Once only, because the mirror never reaches a revision that changed no key of the state.
@@ -94,4 +100,10 @@ func (s *Store) monitorIdentity() {
 			s.expectRevision(polledRevision)
 		}
 	})
+}
+
+func (s *Store) readClusterKey(index int, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	ctx, cancel := context.WithTimeout(s.members[index].Ctx(), identityCheckInterval/2)
+	defer cancel()
+	return s.members[index].Get(ctx, clusterKey, options...)
 }
