@@ -9,11 +9,11 @@ few round trips, whatever the size of the journal.
 
 | Step | Floor | Choice | Rejected |
 | --- | --- | --- | --- |
-| Detect | A TCP reset; 500 ms for silence | The replicas, which hear the node anyway, push each change to the coordinators. Silence is measured on a clock that stops while the replica is paused | An etcd lease: at least a second, and renewed by each election |
+| Detect | A TCP close, which [need not wait](exit-detection.md) for the end of the process; 500 ms for silence | The replicas, which hear the node anyway, push each change to the coordinators. Silence is measured on a clock that stops while the replica is paused | An etcd lease: at least a second, and renewed by each election |
 | Mark sealing | One etcd commit | All coordinators act at once, with conditional steps | A leader: its own failure would add a lease period |
 | Seal | One round trip, one tail copy, one etcd commit | A replica seals in memory, because etcd already holds the fact and a restart reads it. Queued records are simply never acknowledged | A seal record on disk, behind the queue |
 | Reassign | One etcd commit | Transactions of up to 128 comparisons, concurrently | |
-| Propagate | One watch event, one push | Every server watches all etcd members and takes the first copy of each revision. A client leaves a silent route source after 300 ms | One watch with failover: gRPC's shortest keepalive is 10 s |
+| Propagate | One watch event, one push | A server watches one etcd member, and [the others when it is silent](control-plane-cost.md). A client leaves a silent route source after 300 ms | Failover by keepalive: gRPC's shortest is 10 s |
 | Backlog | One round trip | The client splits its queue again, and the new owner accepts writes before it replays | |
 
 The rejected options were ruled out by these floors, and not built.
@@ -35,10 +35,26 @@ unknown outcome then needs no special case.
 A cluster of 4 nodes needs 13, 19, 29 and 44 ms. With a paused node among four killed ones, detection took 555 ms and the stall
 949 ms, on a noisy host.
 
+## When the etcd leader dies too
+
+etcd waits 300 to 600 ms before an election, and a request that went to the dead leader waited for its own timeout as well. Each
+embedded member now keeps an idle connection to the leader. When that closes and the next is refused, it campaigns at once, the
+lower member ID first and the other 50 ms later. Its coordinator repeats its requests when the leader changes. A leader that is
+silent, or an external etcd, still takes the timeout.
+
+`fleet-replica --scale 0.125 --duration 10s` on a shared host, two runs each, alternately, in ms after the kill:
+
+| | New leader | Reassigned | Worst write stall of the run |
+| --- | --- | --- | --- |
+| Without the early election and presence connections | 294, 522 | 350, 679 | 372, 705 |
+| With them | 55, 80 | 91, 110 | 92, 139 |
+
 ## Wrong guesses
 
-- A killed process does not close its sockets at once. The kernel first unmaps its memory: detection took 226 to 509 ms for
-  nodes of 1.4 to 11 GiB. The 500 ms timeout bounds it. Huge pages or a watchdog process could shorten it; neither was built.
+- The read stall of `fleet-storm`, 4 s, was the benchmark's own: the replicas were still rewriting the preload at the fault. At a
+  quarter of the size, waiting for that before the load changed it from 4.6 s to 0.63 s. A crash just after a real backfill still waits for those rewrites.
+- A node that cannot flush was sealed after 10 s, and its ranges could reach another such node and wait again. Pending ranges now leave
+  it after 1 s.
 - A fixed timeout is unstable under overload. `headroom` on a shared host fenced 25 live nodes, each takeover adding the load
   that caused the next. The timeout now rises with the delays that at least two writers have recovered from in the last 10 s.
 - A journal without any verdict counted as a healthy target. A half-partitioned node reopened a journal within milliseconds and
