@@ -18,6 +18,9 @@ const (
 	flushRetryDelay    = 500 * time.Millisecond
 	// minFlushGap limits the flushes that cannot lower what triggered them.
 	minFlushGap = time.Second
+	// Nodes reach their quota threshold in the same instant, so each raises it by a
+	// random part of the remaining quota. The first flushes then spare the others.
+	maxQuotaJitter = 0.4
 )
 
 // flusher flushes the node's own writes.
@@ -26,16 +29,18 @@ type flusher struct {
 	isLarge        clock.Signal
 	unflushedBytes atomic.Int64 // In the journal.
 
-	flushMutex sync.Mutex
-	dueAt      time.Time // Zero while nothing is unflushed.
-	nextDelay  time.Duration
-	notBefore  time.Time
+	flushMutex  sync.Mutex
+	dueAt       time.Time // Zero while nothing is unflushed.
+	nextDelay   time.Duration
+	notBefore   time.Time
+	quotaJitter float64
 }
 
 func newFlusher(inc *incarnation) *flusher {
 	// Nodes that start together flush at different times.
 	interval := inc.config.FlushInterval
-	return &flusher{incarnation: inc, isLarge: clock.NewSignal(), nextDelay: interval/10 + rand.N(interval*9/10+1)}
+	return &flusher{incarnation: inc, isLarge: clock.NewSignal(), nextDelay: interval/10 + rand.N(interval*9/10+1),
+		quotaJitter: rand.Float64() * maxQuotaJitter}
 }
 
 func (f *flusher) countWrite(journalBytes int64) {
@@ -70,9 +75,10 @@ func (f *flusher) isDue(now time.Time) bool {
 	if f.dueAt.IsZero() {
 		f.dueAt = now.Add(f.nextDelay)
 	}
-	usage := f.writer.GetUsage()
+	usage, threshold := f.writer.GetUsage(), float64(f.config.FlushQuotaPercent)/100
+	threshold += f.quotaJitter * (1 - threshold)
 	return now.After(f.dueAt) || f.buffers.IsLarge() ||
-		(protocol.IsFlushNeeded(usage, unflushed) && usage.UsedBytes >= usage.QuotaBytes/100*int64(f.config.FlushQuotaPercent))
+		(protocol.IsFlushNeeded(usage, unflushed) && float64(usage.UsedBytes) >= threshold*float64(usage.QuotaBytes))
 }
 
 // flushAll returns when every earlier acknowledged write is in tree storage.
