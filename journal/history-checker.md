@@ -46,5 +46,5 @@ No run lost or duplicated a point or returned a wrong answer. Four defects were 
 | --- | --- | --- |
 | Reads stalled for over 30 s with one node cut off from the coordinators in one direction | It received its assignments, so it looked current. Its commit was retried for ever, so it reported no failure. | The node reports a blocked request, and the leading coordinator seals it. The stall is about 6 s. |
 | Reads stalled for over 30 s when one survivor's uploads failed | It was sealed only after a peer had flushed, and the peers had finished their replays before its first failure. The first version of the test failed the uploads at once, and passed. | The controller asks a peer to flush. The stall is about 13 s. |
-| On overloaded processors, the producer whose writes expire made no progress for 30 s | Each expiry ended the connection, and under continuous writes one occurs every 50 ms. | Expiry keeps the connection. Progress of that producer was a latency limit of 150 ms, so the tests require acknowledgements of one whose writes expire after 3 s. That alone was weaker: a client that sends nothing after its first expiry passed three of three scenarios. The writes of the first producer must therefore also become readable. |
+| On overloaded processors, the producer whose writes expire made no progress for 30 s | Each expiry ended the connection, and under continuous writes one occurs every 50 ms. | Expiry keeps the connection. The tests require an acknowledgement on each of its streams. Two substitutes were weaker: a producer whose writes expire after 3 s passed three of three scenarios with a client that sends nothing after its first expiry, and reading the writes back does not show that one was acknowledged. |
 | A node that started during a partition exited | It dialed its own address once. | It retries. |

@@ -164,7 +164,6 @@ func (s *scenario) waitForProgress() {
 func (s *scenario) waitForService() {
 	s.t.Helper()
 	s.waitForProgress()
-	s.runWithTimeout(s.clients.WaitForStoredWrites)
 	s.runWithTimeout(s.clients.ReadAll)
 }
 
@@ -181,7 +180,6 @@ func (s *scenario) stopLoad() {
 func (s *scenario) finish() {
 	s.t.Helper()
 	s.waitForProgress()
-	s.runWithTimeout(s.clients.WaitForStoredWrites)
 	s.stopLoad()
 	s.runWithTimeout(s.clients.ReadAll)
 	s.waitUntil(recoveryTimeout, s.flushNodes)

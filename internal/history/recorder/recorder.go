@@ -7,7 +7,6 @@
 package recorder
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +54,6 @@ type Recorder struct {
 	streams     []series.Stream
 	// contended are the streams whose points are overwritten.
 	contended []series.Stream
-	expiring  []series.Stream
 	lastValue atomic.Int64
 
 	// No operation starts after running ends. The pending ones are abandoned when lifetime ends.
@@ -91,7 +89,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	frames, runs, posted := r.addStreams("frames", frameStreamCount), r.addStreams("runs", streamsPerClient), r.addStreams("http", streamsPerClient)
 	expiring, pipelined := r.addStreams("expiring", streamsPerClient), r.addStreams("pipelined", streamsPerClient)
 	shared, bounded := r.addStreams("shared", streamsPerClient), r.addStreams("bounded", streamsPerClient)
-	r.contended, r.expiring = slices.Concat(pipelined, shared), expiring
+	r.contended = slices.Concat(pipelined, shared)
 	stale := r.addStreamForEachOwner("stale", owners)
 
 	if err := r.startFrameWriter(frames); err != nil {
@@ -189,13 +187,12 @@ func (r *Recorder) ListProgressing(since time.Time) []series.Stream {
 }
 
 // WaitForProgress returns once every stream has acknowledged a write that was
-// called after this call. It ignores the streams with shortRetryTimeout, because
-// no latency below the stall limit is guaranteed.
+// called after this call.
 func (r *Recorder) WaitForProgress(ctx context.Context) error {
 	for since := time.Now(); ; {
 		progressing := r.ListProgressing(since)
 		index := slices.IndexFunc(r.streams, func(stream series.Stream) bool {
-			return !containsStream(progressing, stream) && !containsStream(r.expiring, stream)
+			return !containsStream(progressing, stream)
 		})
 		if index < 0 {
 			return nil
@@ -204,24 +201,6 @@ func (r *Recorder) WaitForProgress(ctx context.Context) error {
 			return fmt.Errorf("only %d of %d streams, and not %s, acknowledged a write in %v: %w", len(progressing), len(r.streams), r.streams[index].Name, time.Since(since), ctx.Err())
 		}
 	}
-}
-
-// WaitForStoredWrites covers the streams that WaitForProgress ignores. It returns
-// once each has a point that was written after this call, even if that write expired.
-func (r *Recorder) WaitForStoredWrites(ctx context.Context) error {
-	interval := series.Interval{Start: int64(r.getElapsed()), End: series.EndOfTime}
-	for _, stream := range r.expiring {
-		for {
-			points, err := r.connection.Raw(ctx, stream.ID, interval)
-			if err == nil && len(points.Times) > 0 {
-				break
-			}
-			if !clock.Sleep(ctx, progressPollInterval) {
-				return fmt.Errorf("%s stored no write in %v: %w", stream.Name, r.getElapsed()-time.Duration(interval.Start), cmp.Or(err, ctx.Err()))
-			}
-		}
-	}
-	return nil
 }
 
 // Stop waits for the pending operations, and abandons them when ctx ends.
