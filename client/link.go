@@ -18,7 +18,12 @@ const (
 	maxReconnectDelay = 200 * time.Millisecond
 	// A request is closed once it has this size.
 	targetRequestBytes = 512 << 10
-	backlogPollDelay   = time.Millisecond
+	// A session that follows a failure sends initialWindowBytes, and then twice what
+	// is acknowledged. Otherwise each refusal of an overloaded node would make the
+	// Writer send its whole queue again.
+	initialWindowBytes   = 16 << 10
+	unlimitedWindowBytes = 1 << 60
+	backlogPollDelay     = time.Millisecond
 	// A node keeps at most 2^20 columns and 256 MiB of layouts for a connection.
 	maxDictionaryColumns = 1 << 19
 	maxDictionaryBytes   = 128 << 20
@@ -33,7 +38,8 @@ type link struct {
 	sendMutex    sync.Mutex
 	hasWork      clock.Signal
 	queue        []*part
-	sentCount    int // queue[:sentCount] was sent in the current session.
+	sentCount    int   // queue[:sentCount] was sent in the current session.
+	windowBytes  int64 // What the current session may still send.
 	endSession   context.CancelFunc
 	conn         *transport.Conn // Nil unless the current session has been greeted.
 	defined      dictionary
@@ -58,7 +64,7 @@ func (w *Writer) getLink(address string) *link {
 	l := w.links[address]
 	if l == nil {
 		ctx, stop := context.WithCancel(w.ctx)
-		l = &link{address: address, stop: stop, hasWork: clock.NewSignal()}
+		l = &link{address: address, stop: stop, windowBytes: unlimitedWindowBytes, hasWork: clock.NewSignal()}
 		w.links[address] = l
 		go w.runLink(ctx, l)
 	}
@@ -93,7 +99,7 @@ func (w *Writer) abort(l *link) {
 		}
 		return p.ack == nil
 	})
-	l.sentCount, l.conn = 0, nil
+	l.sentCount, l.conn, l.windowBytes = 0, nil, initialWindowBytes
 	if l.endSession != nil {
 		l.endSession()
 	}
@@ -203,9 +209,13 @@ func (w *Writer) handleResponse(ctx context.Context, l *link, response *pb.Write
 		return series.Errorf(series.CodeUnavailable, "%s acknowledged %d mutations, of %d outstanding", l.address, newlyDurable, l.sentCount)
 	}
 	if newlyDurable > 0 {
+		if l.windowBytes <= 0 {
+			l.hasWork.Notify()
+		}
 		for _, p := range l.queue[:newlyDurable] {
 			p.markMayBeStored()
 			w.retire(p)
+			l.windowBytes += 2 * p.sizeBytes()
 		}
 		clear(l.queue[:newlyDurable])
 		l.queue, l.sentCount = l.queue[newlyDurable:], l.sentCount-int(newlyDurable)
@@ -251,7 +261,7 @@ func (w *Writer) sendRequests(ctx context.Context, l *link, conn *transport.Conn
 	}
 }
 
-// trySend sends one request, and returns false if nothing is unsent.
+// trySend sends one request, and returns false if nothing can be sent.
 func (w *Writer) trySend(ctx context.Context, l *link) bool {
 	l.sendMutex.Lock()
 	defer l.sendMutex.Unlock()
@@ -266,7 +276,7 @@ func (w *Writer) trySend(ctx context.Context, l *link) bool {
 func (w *Writer) encodeRequest(ctx context.Context, l *link) (*transport.Conn, []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if ctx.Err() != nil || l.conn == nil || l.sentCount == len(l.queue) {
+	if ctx.Err() != nil || l.conn == nil || l.sentCount == len(l.queue) || l.windowBytes <= 0 {
 		return nil, nil
 	}
 	defined := &l.defined
@@ -275,7 +285,7 @@ func (w *Writer) encodeRequest(ctx context.Context, l *link) (*transport.Conn, [
 		w.generation++
 		*defined, request.ResetLayouts = dictionary{number: w.generation}, true
 	}
-	for size := 0; size < targetRequestBytes && l.sentCount < len(l.queue); l.sentCount++ {
+	for size := 0; size < targetRequestBytes && l.windowBytes > 0 && l.sentCount < len(l.queue); l.sentCount++ {
 		p := l.queue[l.sentCount]
 		if p.shard.dictionary != defined.number {
 			defined.layoutCount++
@@ -288,6 +298,7 @@ func (w *Writer) encodeRequest(ctx context.Context, l *link) (*transport.Conn, [
 		p.mutation.Layout = p.shard.id
 		request.Mutations = append(request.Mutations, &p.mutation)
 		size += len(p.mutation.Points) + 16
+		l.windowBytes -= p.sizeBytes()
 	}
 	return l.conn, transport.EncodeFrame(&request)
 }
