@@ -56,7 +56,9 @@ For the clock, a cutoff that an elected process advances in the config store was
 earliest of its own and those of a majority of its journal group, which costs one round of RPCs in each flush interval.
 
 `soak --scale 0.125 --duration 420s --retention 1m --node-arg=--flush-interval=30s` wrote 268 M points through 72 faults. After the first
-100 s the object store held 112 to 207 MB, without a trend.
+100 s the object store held 112 to 207 MB, without a trend. That run missed a leak, because its compaction delay was shorter than the
+life of a collector: with a 5-minute delay, each election restarted it, and sparse objects stayed. After that fix, 840 s with a retention of
+2 minutes and 60 s flushes held 182 to 342 MB, about 2.5 times the retained points at the peak.
 
 ## Damage that cannot be restored
 
