@@ -8,13 +8,15 @@ number of machines.
 
 ## Setup
 
-Each process had its own virtual machine: 3 coordinators (2 cores), and for every 8 nodes (2 cores) one group of 3 replicas,
-one SeaweedFS server and two load machines (4 cores; one of the SeaweedFS servers had 8). TLS and tokens were on. The servers
-were started by hand, with the flags of the [deployment guide](../docs/deployment.md). Its systemd units were not used.
+Each process had its own virtual machine: 3 coordinators (2 cores), and for every 8 nodes (2 cores) one group of 3 replicas, one
+SeaweedFS volume server with its S3 gateway, and two load machines (4 cores each). In the scale runs, the SeaweedFS filer had
+its own machine, with 8 cores. TLS and tokens were on, and the servers had the flags of the [deployment
+guide](../docs/deployment.md).
 
 The traffic passes through tunnels that use the machines' own cores, with a round trip of about 2 ms, and the speed of the
-processors varies by up to a factor of 2. Each figure below is from one run. A power loss ends the processes without closing
-their connections, and drops unsynced writes. The object store never failed.
+processors varies by up to a factor of 2. The host took up to a third of some machines' CPU time. Each figure below is from one
+run. A power loss ends the processes without closing their connections, and drops unsynced writes. The object store never
+failed.
 
 ## Faults
 
@@ -57,32 +59,111 @@ continued. More such nodes in a row would exceed 30 s.
 
 ## Scale
 
-Each node received 2.4 M points/s: 625 streams at 3,840 Hz, in 120 calls/s of 32 frames from each collector. There was one
-collector for every 4 nodes, and each wrote to all nodes. The flush interval was 20 s, a run lasted 30 s, and one node got
-SIGKILL after 16 to 20 s. All sizes stored their objects on the same 7 SeaweedFS volume servers. Every point was read back, and
-none was lost or doubled.
+Every collector wrote to all nodes. Every point of every run was read back, and none was lost or doubled. Latencies are those
+of the worst load machine. Unless a row names a commit, it is `5f2a93f` with the generator of `51cba6d`.
 
-| Nodes | M points/s | Of linear | p50 / p99, ms | Stall at the crash, ms | Worst stall, ms | Reassigned, ms | Worst read, ms | Commit |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 8 | 19.2 | 100% | 21 / 102 | 158 | 178 | 52 | 1,282 | `186e686` |
-| 16 | 38.4 | 99.9% | 24 / 150 | 203 | 215 | 69 | 376 | `186e686` |
-| 32 | 76.7 | 99.9% | 58 / 255 | 358 | 358 | 98 | 762 | `186e686` |
-| 64 | 153.4 | 99.9% | 151 / 1,385 | 358 | 1,473 | 110 | 1,769 | `186e686` |
-| 64 | 153.3 | 99.8% | 164 / 1,215 | 323 | 1,292 | 142 | 2,389 | `44028bd` |
+### A fixed rate, with failures
 
-Latencies are those of the worst load machine. Reassignment counts from detection. There were only about 10 queries/s in all, so the
-read figures understate the stall. No healthy node was taken over.
+Each node received 2.4 M points/s: 625 streams at 3,840 Hz with exact timestamps, in 120 calls/s from one collector for every
+4 nodes. The flush interval was 20 s, and there were 100 queries/s. One node got SIGKILL. In a silent failure, another was
+partitioned and then lost power. A run lasted 25 or 30 s.
 
-The load is open loop, so "of linear" says that the offered rate was sustained. It is not a ratio of maximum rates. 8 nodes
-also sustained 23.9 M points/s, with a stall of 286 ms; no size was driven to saturation.
+| Nodes | M points/s | p50 / p99, ms | Stall at the crash, ms | In a silent failure, ms | Worst read, ms | Echo p50, ms | Commit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8 | 19.0 | 14 / 95 | 180 | | 577 | 4 | |
+| 8 | 18.4 | 14 / 316 | 146 | 616 | 4,313 | 4 | `80a4e00` |
+| 16 | 38.2 | 32 / 148 | 208 | | 885 | 6 | |
+| 16 | 38.2 | 21 / 394 | 173 | 694 | 2,766 | 5 | `80a4e00` |
+| 32 | 76.2 | 51 / 189 | 303 | | 1,348 | 7 | |
+| 32 | 76.5 | 32 / 596 | 248 | 895 | 2,307 | 9 | `80a4e00` |
+| 64 | 152.9 | 73 / 607 | 646 | 885 | 855 | 18 | |
+| 64 | 153.1 | 70 / 520 | 312 | 820 | 2,553 | 15 | `80a4e00` |
 
-The rate scales, and the latency does not. A 250 ms stall is met up to 16 nodes only.
+The echo is a control: one byte over TCP from a load machine to all nodes' machines at once, during the load, until the last
+reply. A call also waits for the slowest node, and needs two round trips and a sync, so the tunnels explain about half of its
+latency. An earlier version (`186e686`, with rounded timestamps) had a p50 of 21, 24, 58 and 151 ms.
 
-- A call waits for the slowest of all nodes, and with 64 some node is always flushing through its tunnel on two cores.
-- Messages for each node grow with the collectors. A sampled node was 33% busy at 8 nodes and 48% at 64, over half of it
-  outside user mode. A replica stayed near 35%. A coordinator grew from 8% to 41%, which was not profiled.
-- The stalls above 1 s came 6 to 7 s into the run, long before the crash, on some load machines only. Their send lag was
-  up to 1.4 s, so the generator was late or blocked. The cause was not found.
+At 64 nodes, a crash is detected after 85 to 100 ms, the seal takes 65 to 90 ms, and the reassignment as long again. That alone
+nearly exhausts the goal of 250 ms. In the run with 646 ms, generators were already up to 0.5 s late before the crash.
+
+### Saturation
+
+The same streams in a closed loop, for 20 s, with 128 frames in each call and one collector for every 2 nodes. The rate is over
+the time in which all load machines ran, without its first 2 s. It excludes the final flush, of 8 to 17 s.
+
+| Nodes | M points/s, 16 calls in flight | Of linear | 128 in flight | Of linear |
+| --- | --- | --- | --- | --- |
+| 8 | 69 | | 70 | |
+| 16 | 116 | 85% | 125 | 89% |
+| 32 | 205 | 75% | 264 | 94% |
+| 64 | 354 | 64% | 413 | 74% |
+
+The goal of 85% is met up to 32 nodes. Streams are divided equally, so the slowest machine sets the rate: at 64 nodes the median
+node was 59% busy and the busiest 81%. With 128 calls in flight, every size also had write stalls of 2.5 to 3.4 s. Nodes
+disconnected lagging replicas in those runs, but the cause of the stalls was not established.
+
+### Other shapes, on 64 nodes
+
+With the default flush interval:
+
+| Workload | M points/s | p50 / p99, ms | Stall at a crash, ms | Worst stall, ms | Worst read, ms |
+| --- | --- | --- | --- | --- | --- |
+| `fleet`, 35 s, at `0192b0e` | 5.1 | 22 / 340 | 236 | 800, in a silent failure | 239 |
+| `headroom`, 65 s | 95.5 | 81 / 1,238 | 533 | 1,469 | 5,305 |
+
+In `headroom`, all nodes reach half of `--buffer-limit` after about 50 s and flush together, which is its worst stall. Reading
+its 800,000 streams back took 3.4 minutes, with the S3 servers at their limit.
+
+### Adding and draining
+
+48 nodes in 6 groups received 57.5 M points/s for 70 s (`80a4e00`). 16 nodes and 2 groups joined, a node was drained in 2 s, and
+a group in 33 s. No write failed. The worst stall was 1,579 ms, when all 48 nodes handed ranges to the new ones at once: a range
+stops serving before its handoff is committed, and the last of those handoffs took 1.6 s. The drains cost at most 730 ms.
+
+### The stall of 1.3 s
+
+At 64 nodes, three runs had a stall of 1.3 to 1.5 s within their first 9 s, on some load machines only, with a send lag of the
+same size. The profile of such a generator had a quarter of its time in the first store to each new block. These machines return
+free memory to their host, and the first access to it cost 4.5 s for each GiB. The generator collects garbage rarely, so it
+allocated from new pages for its first 500 MiB, and a collector's goroutine fell behind. `phasorbench` now touches that memory
+before the load. The stall did not recur at the start, but generators on busy hosts still lagged by up to 0.5 s later, and by 1
+s in `headroom`.
+
+The same profile run showed `codec.findMatch` at 37% of a node's CPU. C37.118 rounding at 3,840 Hz has a period beyond the
+search window, so a chunk's timestamps take 54 µs, against 1.3 µs at 120 Hz. Comparing two partial sums before each candidate
+gained nothing (59 µs). The tables above use exact timestamps for that reason, and that cost remains.
+
+## The runbook
+
+Five machines with 2 cores ran the units of `deploy/systemd` from a release archive, under systemd 252 as the init process of
+its own namespaces. The load was 2,000 streams at 120 Hz, with both checkers. Neither found a violation or a lost write.
+
+| Procedure | Result |
+| --- | --- |
+| Rolling restart of all 9 servers | No failed write of the Go client. Worst write stall 580 ms, and read stall 5.8 s |
+| An empty disk for a replica, then for a coordinator | No problem in `status` after 2 s |
+| A blocked seal and `attest`; a waiting coordinator and its `attest` file | As described |
+| Add nodes; drain one, and cancel; add a group, and drain the old one; go from 3 to 5 coordinators | The node drained in 1.2 s, and the group in 12 s |
+| A machine with all three roles is destroyed and replaced | Worst write stall 755 ms. No problem 2 s after its start |
+| All coordinators' disks are deleted, and `restore` runs 6 s later | Write stall 16.6 s, and 5.5 s after the fix below. Read stall 21 to 23 s |
+| Two of three replicas lose their disks, without load | `restore --replace --accept-data-loss` finishes, and warns |
+| The backup unit; the collector's unit, killed, with no device | Both run |
+
+A coordinator or a replica at a new address, an external etcd and the rotation of certificates were not tried on these machines.
+One run had the restore, the blocked seal and the coordinators' outage within a minute, and a read stall of 53 s.
+
+## A soak
+
+`soak --scale 0.125` ran for 50 minutes on one machine with 8 cores, with a retention of 10 minutes (`f55bcea`). It passed with
+453 faults, 204 takeovers, none of them unexpected, and a worst write stall of 811 ms. The read-back took 11 s. Goroutines,
+descriptors, journal bytes and the memory of replicas stayed flat, and a node had 112 to 136 MiB every 10 minutes. The generator
+grew from 670 to 890 MiB, as it keeps a record of each call. Two sizes grew, for one reason: a timer of 5 minutes restarted
+whenever its process was killed.
+
+| Size | Before | Cause | After, with a retention of 2 minutes |
+| --- | --- | --- | --- |
+| Object store | 30 MB more each minute, to 2.1 GB; 0.7 GB were referenced | Each new garbage collector restarted the compaction delay | 133 to 451 MB from minute 4 to 20, with no trend |
+| etcd | 39 MB | A member compacts only after it has run for `--etcd-history`, which is now 1 minute | 4 MB |
 
 ## What failed
 
@@ -94,7 +175,11 @@ The rate scales, and the latency does not. A 250 ms stall is met up to 16 nodes 
 | Nodes waited for ever on a new SeaweedFS server | They list the bucket before their first write, which used to create it | The recipe creates the bucket |
 | 9 of 16 load machines exited at their start | A range moved while a stale client was opened, during the first rebalancing | The load started later. The prober now retries |
 | The first 64-node run could not flush, and was abandoned | All SeaweedFS volumes were on one server: `weed server` created them locally when another volume server had the same gRPC port | Distinct ports |
-| 25,000 streams for each node at 120 Hz: the read-back had not finished after 2 minutes | It needs several S3 requests for each stream, and SeaweedFS was the busiest process | Fewer, faster streams. That shape is cheaper for a node, so the table does not cover many slow streams |
+| The rolling restart's loop never ended | The environment file had no `PHASORDB_URL` | It has one |
+| With TLS, a coordinator without `--etcd` waited for ever | It dialed `0.0.0.0`, which no certificate names. Servers also ignored `PHASORDB_ETCD` | It dials loopback, and servers read the variable |
+| A restore took 10 s longer than necessary | Nodes waited for HTTP requests that could not complete | They exit at once if the config store was replaced |
+| The command after the loss of two disks was refused | `status` and the runbook omitted `--object-store` | Both have it |
 
-In the abandoned run, one live node was also sealed for silence. It was the workload's victim, to which each of the 16 load
-machines sent 40 extra queries/s. Later runs named no victim.
+Two live nodes were sealed for silence, both under heavy queries. One received 640 queries/s in the abandoned run. The other was
+in the read-back of a saturation run, with no writes, on a machine that failed entirely 10 minutes later; the cause is unknown.
+A node that stops, or moves to another group, is logged with the same reason.
