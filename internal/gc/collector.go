@@ -10,9 +10,11 @@ package gc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -80,8 +82,18 @@ func (c *Collector) Close() {
 	queuedFlushes.Set(0)
 }
 
+// startSweep takes the first bytes of the journal IDs in a random order, so that
+// sweeps which never finish still reach every journal.
 func (c *Collector) startSweep(ctx context.Context) {
-	c.nextSwept, c.stopSweep = iter.Pull2(c.objects.List(ctx, ""))
+	c.nextSwept, c.stopSweep = iter.Pull2(func(yield func(objectstore.ObjectInfo, error) bool) {
+		for _, firstByte := range rand.Perm(256) {
+			for info, err := range c.objects.List(ctx, fmt.Sprintf("%02x", firstByte)) {
+				if !yield(info, err) {
+					return
+				}
+			}
+		}
+	})
 }
 
 // Run runs cycles until ctx ends.

@@ -176,3 +176,22 @@ func TestSparseObjectsAreCompactedIfEachCollectorRunsForOneCycle(t *testing.T) {
 		t.Errorf("%d of %d bytes remain, expected at most 5%%", actual, bytesBefore)
 	}
 }
+
+func TestSweepsThatNeverFinishReachTheLastJournal(t *testing.T) {
+	s := newQuietSimulation(t)
+	const first, last = "0000000000000001/1-0", "ffffffffffffffff/1-0"
+	if err := errors.Join(s.Put(t.Context(), first, []byte{1}), s.Put(t.Context(), last, []byte{1})); err != nil {
+		t.Fatal(err)
+	}
+	firstSwept := map[string]bool{}
+	for range 100 {
+		collector := s.newCollector()
+		collector.startSweep(t.Context())
+		info, _, _ := collector.nextSwept()
+		firstSwept[info.Name] = true
+		collector.Close()
+	}
+	if !firstSwept[last] {
+		t.Errorf("sweeps started at %v, expected %s among them", firstSwept, last)
+	}
+}

@@ -2,7 +2,6 @@ package gc
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -117,7 +116,7 @@ func (c *Collector) advanceSweep(ctx context.Context, now time.Time) error {
 			}
 			return err
 		}
-		if _, _, ok := parseName(info.Name); ok && !strings.HasPrefix(info.Name, tree.HintPrefix) {
+		if _, _, ok := parseName(info.Name); ok {
 			c.swept.candidates = append(c.swept.candidates, &candidate{name: info.Name})
 			count++
 		}
