@@ -18,9 +18,10 @@ const (
 	flushRetryDelay    = 500 * time.Millisecond
 	// minFlushGap limits the flushes that cannot lower what triggered them.
 	minFlushGap = time.Second
-	// Nodes reach their quota threshold in the same instant, so each raises it by a
-	// random part of the remaining quota. The first flushes then spare the others.
-	maxQuotaJitter = 0.4
+	// Equally loaded nodes would reach a threshold and flush in the same instant. So
+	// each raises it by a random part of the remaining quota, and of the buffer limit.
+	maxQuotaJitter  = 0.4
+	maxBufferJitter = 0.1
 )
 
 // flusher flushes the node's own writes.
@@ -29,24 +30,28 @@ type flusher struct {
 	isLarge        clock.Signal
 	unflushedBytes atomic.Int64 // In the journal.
 
-	flushMutex  sync.Mutex
-	dueAt       time.Time // Zero while nothing is unflushed.
-	nextDelay   time.Duration
-	notBefore   time.Time
-	quotaJitter float64
+	flushMutex sync.Mutex
+	dueAt      time.Time // Zero while nothing is unflushed.
+	nextDelay  time.Duration
+	notBefore  time.Time
+	jitter     float64 // From 0 to 1.
 }
 
 func newFlusher(inc *incarnation) *flusher {
 	// Nodes that start together flush at different times.
 	interval := inc.config.FlushInterval
 	return &flusher{incarnation: inc, isLarge: clock.NewSignal(), nextDelay: interval/10 + rand.N(interval*9/10+1),
-		quotaJitter: rand.Float64() * maxQuotaJitter}
+		jitter: rand.Float64()}
 }
 
 func (f *flusher) countWrite(journalBytes int64) {
-	if f.unflushedBytes.Add(journalBytes); f.buffers.IsLarge() {
+	if f.unflushedBytes.Add(journalBytes); f.isBufferLarge() {
 		f.isLarge.Notify()
 	}
+}
+
+func (f *flusher) isBufferLarge() bool {
+	return float64(f.buffers.ActiveBytes()) >= (0.5+f.jitter*maxBufferJitter)*float64(f.buffers.LimitBytes())
 }
 
 func (f *flusher) run() {
@@ -76,8 +81,8 @@ func (f *flusher) isDue(now time.Time) bool {
 		f.dueAt = now.Add(f.nextDelay)
 	}
 	usage, threshold := f.writer.GetUsage(), float64(f.config.FlushQuotaPercent)/100
-	threshold += f.quotaJitter * (1 - threshold)
-	return now.After(f.dueAt) || f.buffers.IsLarge() ||
+	threshold += f.jitter * maxQuotaJitter * (1 - threshold)
+	return now.After(f.dueAt) || f.isBufferLarge() ||
 		(protocol.IsFlushNeeded(usage, unflushed) && float64(usage.UsedBytes) >= threshold*float64(usage.QuotaBytes))
 }
 

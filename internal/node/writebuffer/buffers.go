@@ -70,8 +70,8 @@ func NewSet(limitBytes int64) *Set {
 // LimitBytes returns the size at which writes are to be refused.
 func (b *Set) LimitBytes() int64 { return b.limitBytes }
 
-// IsLarge reports whether a flush should start, to stay below the limit.
-func (b *Set) IsLarge() bool { return b.activeBytes.Load() >= b.limitBytes/2 }
+// ActiveBytes returns the memory of the mutations that no flush has frozen.
+func (b *Set) ActiveBytes() int64 { return b.activeBytes.Load() }
 
 // SizeBytes returns the memory that the mutations use.
 func (b *Set) SizeBytes() int64 { return b.activeBytes.Load() + b.frozenBytes.Load() }
