@@ -1,4 +1,4 @@
-# A refusal waits for the outcome of what was accepted
+# Overload slows writers, and does not multiply their load
 
 ## Problem
 
@@ -23,13 +23,33 @@ They were applied together, and measured in one run.
 - The client encodes at most one request ahead of its socket.
 
 The run then acknowledged up to 58 M points/s in each 5 s, with almost none in two of them, and caught up after 80 s.
+`TestWritesAreAcknowledgedWhileCommitsAreSlow` fails without the first or the second change.
 
-`TestWritesAreAcknowledgedWhileCommitsAreSlow` delays a replica's acknowledgements in a proxy. With a refusal that waits 1 s,
-a write of 20 MiB is not acknowledged in 30 s at a delay of 3 s. With a fixed timeout, neither is a single point at 6 s.
+## The second collapse
+
+On a freshly started machine the run still acknowledged nothing for 90 s. A profile had 2.1 of the replicas' 5.2 cores in page
+faults of the log's write buffer: a replica that was behind took its whole queue, up to 1 GB, for one sync. The generator spent
+5 cores on sending its queues again after each refusal. Each row below is one run, and includes the rows above it.
+
+| Change | `headroom`, M points/s in each 5 s |
+| --- | --- |
+| None | 2, then 0 for 65 s |
+| A sync takes at most 8 MiB. The log uses direct I/O. A node does not refuse while its journal commits. A column is read across single frames in one loop. Flushes for the quota are staggered | 69, 80, 48, 1, 23, 16, 35, 10 |
+| A connection that follows a failure starts with 16 KiB and doubles | 31, 59, 22, 48, 42, 24, on a host that had lost 3 to 5 cores |
+| Not kept: 10 rewrites at once, and earlier | 88, 94, 31, 14, 1, 4 |
+| Not kept: almost no rewrites, and no staggering | 94, 81, 25, 23, 87, 7 |
+
+Timed alone, direct I/O raised `peer` from 68.8 to 74.0 M points/s in one pair and left it at 62 in another, and did not change
+the latency of `fleet`. The column loop lowered a rewrite from 45 to 48 ns to 30 to 33 ns for each point
+(`go test ./internal/journal/segment -bench FromFrames`, three alternating runs). The other three were not timed alone.
 
 ## The remaining bottleneck
 
-At an eighth of the size, nodes spend 290 ns and replicas 146 ns of CPU time on each point, which is 42 cores at the full size.
-`peer` needs 112 ns in all. The differences are twice the [messages](write-path-wakeups.md) of `fleet`, single frames that
-cannot be [packed](point-block-encoding.md), and a quota that forces a flush about every 1,000 points of a stream. Their shares
-were not measured.
+One host takes about 94 M points/s on 25 cores for 10 s, until the quota makes the nodes flush. From then on three logs
+(1.15 GB/s), the segment files and the objects share one ext4 file system. A trace showed a replica's sync goroutine inside its write
+and `fdatasync` for 86% of the time. Commits then stall for over 500 ms while 15 cores are idle.
+
+The first guess was the device. Alone it takes 2.5 GB/s of synced direct writes to new files, with no write above 18 ms. The likely
+cause, not proven, is that the sync of a growing log file waits for a file system transaction, and that for the buffered data of the
+other files. The next step is to give each log a disk of its own, as production does, or to preallocate the quota.
+Half of the load holds on one host, and all of it holds on [separate machines](separate-machines.md).

@@ -35,12 +35,55 @@ All of `fleet-crash` on the 32-core host, alternately, three runs each:
 | One sync goroutine, at most one sync a millisecond, and the heap goal | 10.3 to 12.9 ms | 10.4 to 11.5 ms | Replicas -14% | Without the pacing, which delays a light load |
 | The caller of a write sends on idle connections, and [deferred apply](deferred-apply.md) | 10.9 to 30 ms | 10.4 to 14.9 ms | Generator -15% in the quiet runs | Yes |
 
+## The floor, measured
+
+The arithmetic above was too hopeful. A throwaway C program had the topology of `fleet` and nothing else: 8 senders, 64
+single-threaded nodes and 3 replicas in `epoll` loops, with requests of 320 bytes and an `fdatasync`. One run each, on the idle host:
+
+| Model | p50 / p99, ms | Cores |
+| --- | --- | --- |
+| One record in flight, one thread in a replica | 7.3 / 10.4 | 10.3 |
+| 8 records in flight | 5.0 / 7.3 | 10.8 |
+| One record, 3 threads in a replica | 4.3 / 7.2 | 13.5 |
+| 8 records, 3 threads | 3.4 / 5.5 | 14.3 |
+| 8 records, 2 threads, and nodes that poll every 400 µs instead of being woken | 3.1 / 5.2 | 13.8 |
+| Nodes that poll, and no disk at all | 1.9 / 4.6 | 13.8 |
+
+So on this host a program that does no work misses the 3 ms too. A send that wakes an idle virtual processor takes about
+30 µs, which makes 2 ms for the 64 parts of a frame, and as much for a replica's 64 acknowledgements. The model also showed
+that the wrong guess was the single record in flight: it had been chosen to save messages, and it doubles the wait.
+
+## Event loops
+
+One goroutine now serves all framed connections of a process, up to 128, from its own `epoll` instance. The sockets leave the
+runtime's poller, which would otherwise still wake a thread for each message. A handler that must wait returns
+`ErrWouldBlock`, and continues on the goroutine of its connection. A replica sends its acknowledgements during its next sync.
+
+All of `fleet` on the 32-core host, 10 to 18 s, one run for each figure. The hypervisor withheld 2 to 6 cores in the rows
+marked (a), and under 0.6 in the others. Compare only rows of the same kind.
+
+| Variant | p50 / p99, ms | Kept |
+| --- | --- | --- |
+| Before (a) | 20.3 / 54.6 | |
+| Loops, and acknowledgements during the next sync (a) | 10.1 / 26.3 | Yes |
+| That, with 4 records in flight (a) | 9.2 / 30.4 | No |
+| A loop that blocks in `epoll_wait` and keeps its processor, 1 and 4 records (a) | 10.9 / 28.5, 14.5 / 59.2 | No: up to 45% more context switches, probably from the runtime's preemptions |
+| Before | 10.3 / 23.2 | |
+| Loops, 1 record in flight | 6.7 / 16.1 | |
+| Loops, 2 records, 24 connections for each loop | 6.5 / 18.8, 6.6 / 20.4 | |
+| Loops, 2 records, one loop in a replica | 6.0 / 17.6, 6.3 / 18.0 | Yes |
+| The sends of a frame and of a sync spread over 2 to 4 goroutines | 5.7 / 16.1 against 6.3 / 17.8; 7.4 / 23.7 against 7.6 / 19.5 | No: within the noise |
+| `GOMAXPROCS` 4 on nodes and 8 on replicas | 6.3 / 17.8 | No |
+| A scheduler slice of 100 µs; `SCHED_BATCH` | 7.8 / 21.0; 7.4 / 20.3, against 7.6 / 19.5 | No |
+| A heap goal four times as high | 6.2 / 16.7 | No |
+| No segment rewrites at all | 7.5 / 14.3 | No |
+
+The second record gains little on loopback. It stays because it also hides half of a real network's round trip. The loops raised
+`peer` from 8.1 and 8.8 to 10.4 and 10.7 M points for each CPU second, together with [direct I/O](overload.md).
+
 ## Where it stands
 
-The median is about 10 ms, and the goal is missed. Each saving was absorbed: a node keeps one small record in flight, so a
-faster round trip means more records, and the host stays saturated. A query, which has no `fdatasync` and one part, takes 2 ms
-in the same run, and a cluster of 4 nodes acknowledges in under 3 ms. The saturation also triples the p99 of unaffected streams
-during a replay.
-
-What is left to try: one event loop for all framed connections of a process, so that acknowledgements which arrive together
-wake one thread; and a minimum interval between the records of a node that applies only while the host is busy.
+The median is about 6 ms and the p99 about 18, which is 1.8 and 3.3 times the model's. The goal is missed. The product uses
+22 cores where the model uses 14. In a node, 60% of the samples are socket calls and the sleep between them. The rest of the
+difference is real work that the model lacks: rewrites (1.3 cores), buffers, queries and garbage collection. A frame waits for the
+slowest of 64 nodes, so each of those reaches the p99 when it delays one node in 6,400.
