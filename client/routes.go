@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -81,12 +82,17 @@ func (t *routeTable) merge(update *pb.RouteUpdate) (*routeTable, error) {
 	return merged, nil
 }
 
-// routeWatcher keeps the routing table current by watching one node at a time.
+// routeWatcher keeps the routing table current by watching two nodes, so that
+// the failure of one does not delay the routes of its takeover.
 type routeWatcher struct {
 	dialer    *transport.Dialer
 	seeds     []string
 	current   atomic.Pointer[routeTable]
 	suspected atomic.Bool
+
+	// mutex orders the updates of current, and guards sources.
+	mutex   sync.Mutex
+	sources [2]string // The address that each follower has chosen last.
 }
 
 func newRouteWatcher(dialer *transport.Dialer, seeds []string) *routeWatcher {
@@ -103,7 +109,7 @@ func (w *routeWatcher) getClusterID() uint64 {
 
 func (w *routeWatcher) table() *routeTable { return w.current.Load() }
 
-// suspect reports that the table may be stale. The watcher moves to another
+// suspect reports that the table may be stale. The first follower moves to another
 // node, because its source may have lost the config store.
 func (w *routeWatcher) suspect() { w.suspected.Store(true) }
 
@@ -111,7 +117,9 @@ func (w *routeWatcher) suspect() { w.suspected.Store(true) }
 func (w *routeWatcher) start(ctx, lifetime context.Context) (err error) {
 	for _, seed := range w.seeds {
 		if err = w.watch(ctx, seed, maxRouteTimeout, func() bool { return false }); err == nil {
-			go w.follow(lifetime)
+			for follower := range w.sources {
+				go w.follow(lifetime, follower)
+			}
 			return nil
 		}
 		failure := series.AsError(err)
@@ -120,25 +128,34 @@ func (w *routeWatcher) start(ctx, lifetime context.Context) (err error) {
 	return err
 }
 
-func (w *routeWatcher) follow(ctx context.Context) {
-	var previous string
+// chooseSource returns a random node that no follower has chosen last. Without one, the follower keeps its node.
+func (w *routeWatcher) chooseSource(follower int) string {
+	addresses := slices.Clone(w.seeds)
+	for _, owner := range w.table().listOwners() {
+		addresses = append(addresses, owner.Address)
+	}
+	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if index := slices.IndexFunc(addresses, func(address string) bool { return !slices.Contains(w.sources[:], address) }); index >= 0 {
+		w.sources[follower] = addresses[index]
+	} else if w.sources[follower] == "" {
+		w.sources[follower] = addresses[0]
+	}
+	return w.sources[follower]
+}
+
+func (w *routeWatcher) follow(ctx context.Context, follower int) {
 	for failureCount := 0; ; failureCount++ {
-		sources := slices.Clone(w.seeds)
-		for _, owner := range w.table().listOwners() {
-			sources = append(sources, owner.Address)
+		source, startedAt := w.chooseSource(follower), time.Now()
+		if follower == 0 {
+			w.suspected.Store(false)
 		}
-		index := rand.IntN(len(sources))
-		if sources[index] == previous {
-			index = (index + 1) % len(sources)
-		}
-		previous = sources[index]
-		startedAt := time.Now()
-		w.suspected.Store(false)
 		// The whole table may need longer on a slow network.
 		timeout := min(routeSilenceTimeout*time.Duration(1+failureCount/4), maxRouteTimeout)
-		_ = w.watch(ctx, previous, timeout, func() bool {
+		_ = w.watch(ctx, source, timeout, func() bool {
 			failureCount = 0
-			return !w.suspected.Load() || time.Since(startedAt) < minRouteSourceAge
+			return follower != 0 || !w.suspected.Load() || time.Since(startedAt) < minRouteSourceAge
 		})
 		if !clock.Sleep(ctx, routeRetryDelay*time.Duration(min(failureCount, 40))) {
 			return
@@ -146,17 +163,26 @@ func (w *routeWatcher) follow(ctx context.Context) {
 	}
 }
 
+func (w *routeWatcher) apply(update *pb.RouteUpdate) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	table := w.table()
+	merged, err := table.merge(update)
+	if err != nil {
+		return err
+	}
+	if w.current.Store(merged); table != nil && merged != table {
+		close(table.superseded)
+	}
+	return nil
+}
+
 // watch applies the updates of one node for as long as shouldContinue says so.
 func (w *routeWatcher) watch(ctx context.Context, address string, idleTimeout time.Duration, shouldContinue func() bool) error {
 	service := transport.NewClient(w.dialer, address, pbconnect.NewRoutingServiceClient)
 	err := transport.ReceiveStream(ctx, idleTimeout, service.WatchRoutes, &pb.WatchRoutesRequest{}, func(update *pb.RouteUpdate) error {
-		table := w.table()
-		merged, err := table.merge(update)
-		if err != nil {
+		if err := w.apply(update); err != nil {
 			return err
-		}
-		if w.current.Store(merged); table != nil && merged != table {
-			close(table.superseded)
 		}
 		if !shouldContinue() {
 			return transport.ErrStopStream

@@ -13,7 +13,7 @@ few round trips, whatever the size of the journal.
 | Mark sealing | One etcd commit | All coordinators act at once, with conditional steps | A leader: its own failure would add a lease period |
 | Seal | One round trip, one tail copy, one etcd commit | A replica seals in memory, because etcd already holds the fact and a restart reads it. Queued records are simply never acknowledged | A seal record on disk, behind the queue |
 | Reassign | One etcd commit | Transactions of up to 128 comparisons, concurrently | |
-| Propagate | One watch event, one push | A server watches one etcd member, and [the others when it is silent](control-plane-cost.md). A client leaves a silent route source after 300 ms | Failover by keepalive: gRPC's shortest is 10 s |
+| Propagate | One watch event, one push | A server watches one etcd member, and [the others when it is silent](control-plane-cost.md). A client watches two nodes, and leaves a silent one after 300 ms | Failover by keepalive: gRPC's shortest is 10 s |
 | Backlog | One round trip | The client splits its queue again, and the new owner accepts writes before it replays | |
 
 The rejected options were ruled out by these floors, and not built.
@@ -55,6 +55,11 @@ silent, or an external etcd, still takes the timeout.
   quarter of the size, waiting for that before the load changed it from 4.6 s to 0.63 s. A crash just after a real backfill still waits for those rewrites.
 - A node that cannot flush was sealed after 10 s, and its ranges could reach another such node and wait again. Pending ranges now leave
   it after 1 s.
+- With one route source, a client that watched the killed node learned the new routes only after 300 ms of silence. That is the probable
+  cause of a stall of 336 ms with a reassignment after 39 ms. A client now watches two nodes.
+- Once the exit is noticed early, the worst stall of `big-journal` is in the replay, and is the disk: an independent `fdatasync` on it
+  took 60 to 130 ms instead of under 20. Three reads at a time on each replica, with objects written back in steps of 512 KiB, gave a stall of 146
+  against 221 ms but a replay of 3.7 against 2.6 s (1.3 GiB, one run each, shared host). It was not kept. A journal with its own disk avoids the objects' share.
 - A fixed timeout is unstable under overload. `headroom` on a shared host fenced 25 live nodes, each takeover adding the load
   that caused the next. The timeout now rises with the delays that at least two writers have recovered from in the last 10 s.
 - A journal without any verdict counted as a healthy target. A half-partitioned node reopened a journal within milliseconds and
