@@ -34,6 +34,8 @@ discard its disk, remove its old ID and join as a learner. A new ID has never vo
 **They have none.** Every committed entry was on a majority, so with at most a minority of bad disks the newest log (by term, then index) has them all. Finding
 it takes an answer from every member. Starting all of them would still let the old and the lagging member elect each other. So members start in the order of their
 logs until exactly a majority runs. The election then needs the vote of the newest log, which no older log gets.
+A member that resumes just after its promotion can still list itself as a learner. Not counting it let the two older logs start without the newest, and a test lost a
+committed key. A running member now counts unless all newer logs run and every running voter lists a learner. A promotion that none of them has applied remains a gap.
 
 **All are empty.** The first name creates a store with itself alone, and the others join as learners. With etcd's usual static bootstrap, an empty member could not
 tell a peer that had just bootstrapped from one that had data.

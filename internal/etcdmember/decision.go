@@ -45,7 +45,7 @@ const (
 // member, with nil for one that did not answer. The reason explains a wait.
 func chooseAction(self string, peers map[string]*peerState) (_ action, reason string) {
 	var unreachable, ranking []string
-	var runningCount, voterCount, lostCount int
+	var runningCount, voterCount, lostCount, largestVoterSet int
 	own, smallestQuorum := peers[self].Disk, len(peers)+1
 	for _, name := range slices.Sorted(maps.Keys(peers)) {
 		switch peer := peers[name]; {
@@ -54,6 +54,7 @@ func chooseAction(self string, peers map[string]*peerState) (_ action, reason st
 		case peer.Disk == nil:
 			if runningCount++; peer.IsVoter {
 				voterCount++
+				largestVoterSet = max(largestVoterSet, countVoters(peer.Members))
 				smallestQuorum = min(smallestQuorum, cluster.Majority(countVoters(peer.Members)))
 			}
 		default:
@@ -67,6 +68,12 @@ func chooseAction(self string, peers map[string]*peerState) (_ action, reason st
 		return cmp.Or(cmp.Compare(second.Term, first.Term), cmp.Compare(second.Index, first.Index))
 	})
 	newerCount := slices.Index(ranking, self)
+	// A resumed voter calls itself a learner until it has applied its promotion again.
+	// So a running member counts as a voter unless the newer logs run too, and the running voters agree.
+	startedVoterCount := runningCount
+	if newerCount == 0 {
+		startedVoterCount -= min(runningCount-voterCount, max(len(peers)-largestVoterSet, 0))
+	}
 	isDamaged := func(name string) bool { return peers[name].Disk.IsDamaged }
 
 	switch majority := cluster.Majority(len(peers)); {
@@ -74,7 +81,7 @@ func chooseAction(self string, peers map[string]*peerState) (_ action, reason st
 		return actionJoin, ""
 	case len(unreachable) > 0:
 		return actionWait, fmt.Sprintf("the other members have no quorum, and %v must answer to prove which disks are current", unreachable)
-	case own.Index > 0 && voterCount+newerCount < majority:
+	case own.Index > 0 && startedVoterCount+newerCount < majority:
 		// The election needs every started voter, so the newest log wins it.
 		return actionResume, ""
 	case lostCount == len(peers) && newerCount == 0 && !slices.ContainsFunc(ranking, isDamaged):

@@ -24,6 +24,8 @@ func TestChooseAction(t *testing.T) {
 		"equal logs":                     {[]*peerState{newWaiting(2, 5), newWaiting(2, 5), newWaiting(2, 5)}, []action{actionResume, actionResume, actionWait}},
 		"one runs and two restart":       {[]*peerState{newWaiting(2, 5), newVoter(3), newWaiting(2, 6)}, []action{actionWait, running, actionResume}},
 		"a learner is no voter":          {[]*peerState{learner, newVoter(2), newWaiting(2, 5)}, []action{running, running, actionResume}},
+		"a voter reports a stale role":   {[]*peerState{learner, newWaiting(2, 5), newWaiting(2, 6)}, []action{running, actionWait, actionResume}},
+		"a peer knows its promotion":     {[]*peerState{learner, newWaiting(2, 5), newVoter(3)}, []action{running, actionWait, running}},
 		"a majority lost its disks":      {[]*peerState{empty, newVoter(3), damaged}, []action{actionWait, running, actionWait}},
 		"a single member resumes":        {[]*peerState{newWaiting(2, 5)}, []action{actionResume}},
 		"a single damaged member waits":  {[]*peerState{damaged}, []action{actionWait}},
