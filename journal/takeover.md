@@ -26,13 +26,19 @@ unknown outcome then needs no special case.
 
 ## Measured
 
-`fleet-crash` on the 32-core host, which is [saturated](write-path-wakeups.md), three runs, in ms after the kill:
+`fleet-crash` on the 32-core host, which is [saturated](write-path-wakeups.md), in ms after the kill. The floors are estimates: 1 ms for an etcd
+commit, and 30 µs for each key that etcd applies, from its profile. The earlier runs had the host alone, and the later ones shared it.
 
-| Marked sealing | End decided | Reassigned | Worst write stall |
-| --- | --- | --- | --- |
-| 36 to 39 | 47 to 56 | 66 to 104 | 104 to 189 |
+| | Marked sealing | End decided | Reassigned | Worst write stall |
+| --- | --- | --- | --- | --- |
+| Floor | 1 | 3 | 12 | 14 |
+| Before presence connections and the [cheaper mirror](control-plane-cost.md), 3 runs | 36 to 39 | 47 to 56 | 66 to 104 | 104 to 189 |
+| After, 3 runs of 8 to 10 s | 7 to 16 | 24 to 42 | 48 to 82 | 178 to 215 |
 
-A cluster of 4 nodes needs 13, 19, 29 and 44 ms. With a paused node among four killed ones, detection took 555 ms and the stall
+The largest part now follows the reassignment: the replay competes with the backlog and with all other writes for the host, and unaffected
+streams wait 90 to 160 ms too. Starting the replay 50 ms later gave stalls of 128 and 211 ms, within the noise, and was not kept.
+
+Before those changes, a cluster of 4 nodes needed 13, 19, 29 and 44 ms. With a paused node among four killed ones, detection took 555 ms and the stall
 949 ms, on a noisy host.
 
 ## When the etcd leader dies too
