@@ -116,7 +116,9 @@ func (c *testCluster) waitForVerification(condition func(*client.Verification) b
 			return
 		}
 		if result.DamageCount > 0 || time.Now().After(deadline) {
-			c.t.Fatalf("verification is %+v", result)
+			directories, _ := filepath.Glob(filepath.Join(c.objectDirectory, "hints", "*"))
+			hints, _ := filepath.Glob(filepath.Join(c.objectDirectory, "hints", "*", "*"))
+			c.t.Fatalf("verification is %+v, with the hints %v in %v", result, hints, directories)
 		}
 	}
 }

@@ -152,6 +152,9 @@ func (s *Store) walkDirectory(ctx context.Context, parent, prefix string, visit 
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return false, err
 	}
+	if len(entries) == 0 {
+		s.removeEmptyDirectories(path.Clean(parent)) // A crash during Put or Delete leaves one.
+	}
 	var names []string
 	for _, entry := range entries {
 		name := parent + entry.Name()
@@ -193,9 +196,14 @@ func (s *Store) Delete(ctx context.Context, names []string) error {
 		if err := os.Remove(s.resolvePath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("delete object %q: %w", name, err)
 		}
-		for parent := path.Dir(name); parent != "." && os.Remove(s.resolvePath(parent)) == nil; {
-			parent = path.Dir(parent)
-		}
+		s.removeEmptyDirectories(path.Dir(name))
 	}
 	return nil
+}
+
+// removeEmptyDirectories removes name and its parents while they are empty.
+func (s *Store) removeEmptyDirectories(name string) {
+	for name != "." && os.Remove(s.resolvePath(name)) == nil {
+		name = path.Dir(name)
+	}
 }

@@ -27,3 +27,19 @@ func TestStoreIsUnavailableWhileAnotherDirectoryIsAtItsPath(t *testing.T) {
 		t.Errorf("Put failed after the directory returned: %v", err)
 	}
 }
+
+func TestListRemovesTheEmptyDirectoriesOfAnInterruptedPut(t *testing.T) {
+	root := t.TempDir()
+	store, err := Open(root)
+	if err := errors.Join(err, os.MkdirAll(filepath.Join(root, "a", "b"), 0o750)); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		for info, err := range store.List(t.Context(), "") {
+			t.Errorf("List yielded %v and %v, expected nothing", info, err)
+		}
+	}
+	if entries, err := os.ReadDir(root); err != nil || len(entries) > 0 {
+		t.Errorf("the root has %v with err=%v, expected an empty directory", entries, err)
+	}
+}
