@@ -43,6 +43,9 @@ Timed alone, direct I/O raised `peer` from 68.8 to 74.0 M points/s in one pair a
 the latency of `fleet`. The column loop lowered a rewrite from 45 to 48 ns to 30 to 33 ns for each point
 (`go test ./internal/journal/segment -bench FromFrames`, three alternating runs). The other three were not timed alone.
 
+The limit on a sync first broke a seal. `StoreTail` returned once its records had left the queue, and the driver's sync could have
+taken the last of them without having written it. A reread found that, and no fault test did, because it needs a queue above 8 MiB.
+
 ## The remaining bottleneck
 
 One host takes about 94 M points/s on 25 cores for 10 s, until the quota makes the nodes flush. From then on three logs

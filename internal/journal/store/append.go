@@ -122,7 +122,6 @@ func (s *Store) takeQueued() []queuedRecord {
 	}
 	taken := s.queue[:count]
 	s.queue = append(make([]queuedRecord, 0, len(s.queue)), s.queue[count:]...)
-	s.takenCount += uint64(count)
 	return taken
 }
 
@@ -132,10 +131,14 @@ func (s *Store) takeQueued() []queuedRecord {
 func (s *Store) Sync() (acknowledge func(), err error) {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
+	return s.syncRecords(s.takeQueued())
+}
+
+// syncRecords requires syncMutex.
+func (s *Store) syncRecords(queue []queuedRecord) (acknowledge func(), err error) {
 	if s.logFailure != nil {
 		return nil, s.logFailure
 	}
-	queue := s.takeQueued()
 	if len(queue) == 0 {
 		return func() {}, nil
 	}
@@ -185,17 +188,18 @@ func (s *Store) storeRecords(j *journal, records []*pb.Record) error {
 			s.enqueue(queuedRecord{journal: j, record: record})
 		}
 	}
-	end := s.takenCount + uint64(len(s.queue))
-	// A concurrent Sync that took the records has finished when one of these starts.
-	for isTaken := false; !isTaken; isTaken = s.takenCount >= end {
-		s.mutex.Unlock()
-		acknowledge, err := s.Sync()
+	s.mutex.Unlock()
+	// No Sync runs meanwhile, so each record is in the queue or has been written.
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	for remaining := s.CountQueued(); remaining > 0; {
+		taken := s.takeQueued()
+		remaining -= len(taken)
+		acknowledge, err := s.syncRecords(taken)
 		if err != nil {
 			return err
 		}
 		acknowledge()
-		s.mutex.Lock()
 	}
-	s.mutex.Unlock()
-	return nil
+	return s.logFailure
 }

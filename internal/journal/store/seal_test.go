@@ -2,6 +2,9 @@ package store_test
 
 import (
 	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -163,5 +166,32 @@ func TestRecordsPastTheEndAreNeverRead(t *testing.T) {
 	replicas[1].restart()
 	for _, r := range replicas {
 		r.requireTimes(0, 1, 1, 1)
+	}
+}
+
+func TestTailOfSeveralSyncsIsDurableWhenStoreTailReturns(t *testing.T) {
+	const recordCount = 5
+	body := make([]byte, 8<<20)
+	for range 10 {
+		_, replicas := newFixture(t, 1)
+		r := replicas[0]
+		request := &pb.StoreTailRequest{Journal: uint64(journalID), Revision: journalRevision}
+		for index := range uint64(recordCount) {
+			request.Records = append(request.Records, &pb.Record{Sequence: index + 1, Segment: 1, Body: body})
+		}
+		var isStored atomic.Bool
+		var driver sync.WaitGroup
+		driver.Go(func() {
+			for !isStored.Load() && r.sync() == nil {
+				runtime.Gosched()
+			}
+		})
+		err := r.StoreTail(request)
+		actual := len(r.seal().Tail)
+		isStored.Store(true)
+		driver.Wait()
+		if err != nil || actual != recordCount {
+			t.Fatalf("%d records are durable with err=%v, expected %d", actual, err, recordCount)
+		}
 	}
 }

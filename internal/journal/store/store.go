@@ -57,11 +57,10 @@ type Store struct {
 	syncMutex  sync.Mutex // Precedes mutex.
 	logFailure error
 
-	mutex      sync.Mutex
-	state      *cluster.State
-	journals   map[cluster.JournalID]*journal
-	queue      []queuedRecord
-	takenCount uint64 // The records that have left queue.
+	mutex    sync.Mutex
+	state    *cluster.State
+	journals map[cluster.JournalID]*journal
+	queue    []queuedRecord
 	// removed holds the segments whose bytes await deletion.
 	removed []*storedSegment
 	// freedVersion counts the changes of the freed spans. The disk has durableFreedVersion.
