@@ -79,6 +79,8 @@ func TestVariantsOfAFileGiveTheSamePoints(t *testing.T) {
 		"day first":         {text: editCleanFile("2024-01-31", "31/01/2024")},
 		"Unix seconds":      {text: withTimes("1706702400.5", "1706702401")},
 		"Unix nanoseconds":  {text: withTimes("1706702400500000000", "1706702401000000000")},
+		"grouped seconds":   {text: withTimes(`"1,706,702,400.5"`, `"1,706,702,401"`)},
+		"grouped by points": {text: withTimes("1.706.702.400.500", "1.706.702.401.000")},
 		"relative seconds":  {withTimes("0.5", "1"), Options{TimeUnit: time.Second, TimeOrigin: &origin}},
 		"local time":        {editCleanFile(" 12:", " 14:"), Options{Location: time.FixedZone("", 7200)}},
 		"skipped total row": {cleanFile + "Total,1,2\n", Options{SkipInvalid: true}},

@@ -21,12 +21,24 @@ var (
 	timeNamePattern = regexp.MustCompile(
 		`(?i)^[#_ ]*(?:(?:utc|gmt|unix|epoch|local)[ _-]?)?(?:time ?stamp|time|date[ _/-]?time|date|epoch|ts|t|utc)(?:[ _]*[(\[](.*)[)\]]|[ _](\pL{1,3}))?$`)
 	clockPattern       = regexp.MustCompile(`^\d\d?:\d\d`)
+	groupedTimePattern = regexp.MustCompile(`^\d{1,3}((,\d{3})+(\.\d+)?|(\.\d{3})+(,\d+)?)$`)
 	orderedDatePattern = regexp.MustCompile(`^(\d\d?)[-/](\d\d?)[-/]\d{4}`)
 )
 
+// normalizeNumericTime removes thousands separators, and makes the decimal mark a
+// point. A single comma or point is a decimal mark, because a Unix time has several groups.
+func normalizeNumericTime(cell string) string {
+	for _, separator := range []string{",", "."} {
+		if strings.Count(cell, separator) > 1 && groupedTimePattern.MatchString(cell) {
+			cell = strings.ReplaceAll(cell, separator, "")
+		}
+	}
+	return strings.Replace(cell, ",", ".", 1)
+}
+
 // detectEpochUnit returns the unit in which cell is a plausible Unix time, or 0.
 func detectEpochUnit(cell string) time.Duration {
-	number, _ := strconv.ParseFloat(strings.Replace(cell, ",", ".", 1), 64)
+	number, _ := strconv.ParseFloat(normalizeNumericTime(cell), 64)
 	for _, unit := range epochUnits {
 		if seconds := number * unit.Seconds(); seconds >= minEpochSeconds && seconds < maxEpochSeconds {
 			return unit
@@ -162,7 +174,7 @@ func (p *timeParser) parse(row row) (int64, error) {
 		}
 		return p.dates.Parse(cell)
 	}
-	offset, ok := textformat.ParseScaled(strings.Replace(cell, ",", ".", 1), int64(p.unit))
+	offset, ok := textformat.ParseScaled(normalizeNumericTime(cell), int64(p.unit))
 	if !ok && isValue(cell) && strings.ContainsAny(cell, "eE") {
 		return 0, fmt.Errorf("the time %q has an exponent, so it has probably lost digits; save it as text", cell)
 	}
