@@ -288,3 +288,32 @@ func TestBusyWriterDoesNotDelayTheAcknowledgementsOfAnother(t *testing.T) {
 	}()
 	c.requireDurable(delayed)
 }
+
+func TestConnectionAfterARefusalSendsMoreAsMutationsAreAcknowledged(t *testing.T) {
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{})
+	run := client.Run{Stream: c.streams[0]}
+	for time := range int64(4000) { // 36 kB, more than the initial window.
+		run.Points.Times, run.Points.Values = append(run.Points.Times, time), append(run.Points.Values, 0.1)
+	}
+	for range 7 {
+		if _, err := writer.Write(c.ctx, run); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.acceptSession(0).refuse(0, errJournalFull)
+
+	session := c.acceptSession(0)
+	var durableCount uint64
+	for _, expected := range []int{1, 2, 4} {
+		var request pb.WriteRequest
+		if err := session.conn.Receive(&request); err != nil || len(request.Mutations) != expected {
+			t.Fatalf("the request has %d mutations and err=%v, expected %d", len(request.Mutations), err, expected)
+		}
+		durableCount += uint64(expected)
+		session.acknowledge(durableCount)
+	}
+	if err := writer.Flush(c.ctx); err != nil {
+		t.Fatal(err)
+	}
+}
