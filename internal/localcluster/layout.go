@@ -15,7 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// Ports come from blocks below the ephemeral range, so that no outgoing
+// Ports come from blocks outside the ephemeral range, so that no outgoing
 // connection takes the port of a process that is down. A running cluster
 // listens on the first port of each of its blocks, which reserves the block
 // against other clusters and the data directory against a second start.
@@ -23,6 +23,8 @@ const (
 	firstPort      = 10240
 	portBlockSize  = 32
 	portBlockCount = 680
+
+	ephemeralRangePath = "/proc/sys/net/ipv4/ip_local_port_range"
 
 	layoutFileName = "layout.json"
 	layoutVersion  = 1
@@ -129,9 +131,25 @@ func (l *layout) reservePorts() error {
 	return nil
 }
 
-func (l *layout) reserveFreeBlock() error {
+// listPortBlocks returns the first port of every block in a random order, with the
+// blocks that overlap ephemeralRange last. That is "FIRST LAST", or empty if unknown.
+func listPortBlocks(ephemeralRange string) []int {
+	var first, last int
+	_, _ = fmt.Sscan(ephemeralRange, &first, &last) // The default ranges of all systems are above the blocks.
+	var outside, overlapping []int
 	for _, index := range rand.Perm(portBlockCount) {
-		block := firstPort + index*portBlockSize
+		if block := firstPort + index*portBlockSize; block+portBlockSize <= first || block > last {
+			outside = append(outside, block)
+		} else {
+			overlapping = append(overlapping, block)
+		}
+	}
+	return append(outside, overlapping...)
+}
+
+func (l *layout) reserveFreeBlock() error {
+	ephemeralRange, _ := os.ReadFile(ephemeralRangePath) // Only Linux has it.
+	for _, block := range listPortBlocks(string(ephemeralRange)) {
 		listener, err := net.Listen("tcp", loopbackAddress(block))
 		if err != nil {
 			continue

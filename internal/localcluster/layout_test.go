@@ -1,7 +1,9 @@
 package localcluster
 
 import (
+	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -39,6 +41,17 @@ func TestConcurrentClustersGetDistinctPortsAndKeepThem(t *testing.T) {
 		if !maps.Equal(first.Ports, second.Ports) || second.NodeCount != 64 || second.RangeCount != 16384 {
 			t.Errorf("the second layout is %+v, expected %+v", second, first)
 		}
+	}
+}
+
+func TestPortBlocksOutsideTheEphemeralRangeComeFirst(t *testing.T) {
+	const first, last, outsideCount = 16384, 32767, (16384 - firstPort) / portBlockSize
+	blocks := listPortBlocks(fmt.Sprintf("%d\t%d\n", first, last))
+	if len(blocks) != portBlockCount {
+		t.Fatalf("there are %d blocks, expected %d", len(blocks), portBlockCount)
+	}
+	if highest := slices.Max(blocks[:outsideCount]); highest+portBlockSize > first {
+		t.Errorf("block %d is among the first %d, and overlaps the ephemeral ports from %d", highest, outsideCount, first)
 	}
 }
 
