@@ -10,7 +10,9 @@ import (
 
 	"github.com/phasordb/phasordb/internal/batch"
 	"github.com/phasordb/phasordb/internal/bench/probe"
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/placement"
 	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/series"
 )
@@ -96,6 +98,9 @@ func (s *scenario) sendFrames(address string, frames ...[]byte) *pb.WriteRespons
 
 func TestBadInputIsRefusedAndNeverJournaled(t *testing.T) {
 	s := startCluster(t, makeConfig(noFlushes))
+	// A handoff of the first rebalancing journals a record, and changes the route.
+	s.waitForState(func(state *cluster.State) bool { return len(placement.Planner{}.Rebalance(state)) == 0 })
+	s.waitUntil(reclaimTimeout, s.checkJournalsEmpty)
 	stream := series.Named("bad-input")
 	owner := s.connection.OwnerOf(stream.ID)
 	route, err := probe.ReadRoute(t.Context(), s.dialer, owner.Address, stream)
