@@ -159,7 +159,7 @@ func (s *scenario) connectToEtcd() *clientv3.Client {
 	return etcd
 }
 
-// findLeader returns the coordinator whose etcd member is the leader. All of them must be running.
+// findLeader waits until every coordinator is a voter, and returns the one whose etcd member is the leader.
 func (s *scenario) findLeader() (name string) {
 	s.t.Helper()
 	etcd := s.connectToEtcd()
@@ -168,6 +168,9 @@ func (s *scenario) findLeader() (name string) {
 			status, err := etcd.Status(ctx, endpoint)
 			if err != nil {
 				return err
+			}
+			if status.IsLearner {
+				return fmt.Errorf("%s is a learner, expected a voter", localcluster.CoordinatorName(index))
 			}
 			if status.Leader == status.Header.MemberId {
 				name = localcluster.CoordinatorName(index)
