@@ -15,6 +15,9 @@ type diskState struct {
 	Term      uint64 `json:"term"`
 	Index     uint64 `json:"index"`
 	IsDamaged bool   `json:"is_damaged"`
+	// IsVoter is true if the database lists this member as a voter. etcd loads the
+	// membership from there, so the member says the same as soon as it runs.
+	IsVoter bool `json:"is_voter"`
 }
 
 // peerState is the answer of a member. Either Disk or Members is set.
@@ -25,12 +28,16 @@ type peerState struct {
 	IsVoter bool
 }
 
-// memberRecord is an element of etcd's reply to GET /members on a peer address.
+// memberRecord is a member in etcd's database, and in its reply to GET /members on a peer address.
 type memberRecord struct {
 	PeerURLs   []string `json:"peerURLs"`
 	ClientURLs []string `json:"clientURLs"`
 	IsLearner  bool     `json:"isLearner"`
 }
+
+// isVoter is false without client URLs, because a member that has just joined
+// lists itself as a voter until it applies the entry that added it.
+func (record memberRecord) isVoter() bool { return !record.IsLearner && len(record.ClientURLs) > 0 }
 
 type action int
 
@@ -45,7 +52,7 @@ const (
 // member, with nil for one that did not answer. The reason explains a wait.
 func chooseAction(self string, peers map[string]*peerState) (_ action, reason string) {
 	var unreachable, ranking []string
-	var runningCount, voterCount, lostCount, largestVoterSet int
+	var runningCount, voterCount, lostCount int
 	own, smallestQuorum := peers[self].Disk, len(peers)+1
 	for _, name := range slices.Sorted(maps.Keys(peers)) {
 		switch peer := peers[name]; {
@@ -54,7 +61,6 @@ func chooseAction(self string, peers map[string]*peerState) (_ action, reason st
 		case peer.Disk == nil:
 			if runningCount++; peer.IsVoter {
 				voterCount++
-				largestVoterSet = max(largestVoterSet, countVoters(peer.Members))
 				smallestQuorum = min(smallestQuorum, cluster.Majority(countVoters(peer.Members)))
 			}
 		default:
@@ -63,17 +69,8 @@ func chooseAction(self string, peers map[string]*peerState) (_ action, reason st
 			}
 		}
 	}
-	slices.SortStableFunc(ranking, func(a, b string) int {
-		first, second := peers[a].Disk, peers[b].Disk
-		return cmp.Or(cmp.Compare(second.Term, first.Term), cmp.Compare(second.Index, first.Index))
-	})
+	slices.SortStableFunc(ranking, func(a, b string) int { return compareDisks(peers[b].Disk, peers[a].Disk) })
 	newerCount := slices.Index(ranking, self)
-	// A resumed voter calls itself a learner until it has applied its promotion again.
-	// So a running member counts as a voter unless the newer logs run too, and the running voters agree.
-	startedVoterCount := runningCount
-	if newerCount == 0 {
-		startedVoterCount -= min(runningCount-voterCount, max(len(peers)-largestVoterSet, 0))
-	}
 	isDamaged := func(name string) bool { return peers[name].Disk.IsDamaged }
 
 	switch majority := cluster.Majority(len(peers)); {
@@ -81,7 +78,7 @@ func chooseAction(self string, peers map[string]*peerState) (_ action, reason st
 		return actionJoin, ""
 	case len(unreachable) > 0:
 		return actionWait, fmt.Sprintf("the other members have no quorum, and %v must answer to prove which disks are current", unreachable)
-	case own.Index > 0 && startedVoterCount+newerCount < majority:
+	case own.Index > 0 && voterCount+newerCount < majority:
 		// The election needs every started voter, so the newest log wins it.
 		return actionResume, ""
 	case lostCount == len(peers) && newerCount == 0 && !slices.ContainsFunc(ranking, isDamaged):
@@ -90,6 +87,20 @@ func chooseAction(self string, peers map[string]*peerState) (_ action, reason st
 		return actionWait, fmt.Sprintf("%d of %d members have an empty or damaged disk; if this persists, restore the config store", lostCount, len(peers))
 	default:
 		return actionWait, fmt.Sprintf("the members with newer logs must elect a leader first; %d are running", runningCount)
+	}
+}
+
+// compareDisks orders disks from the oldest to the newest. One that lists its member
+// as a learner is older than any voter's: it is an old copy, or its join never
+// finished. If it resumed, the others would not count it, although it may vote.
+func compareDisks(first, second *diskState) int {
+	switch {
+	case first.IsVoter == second.IsVoter:
+		return cmp.Or(cmp.Compare(first.Term, second.Term), cmp.Compare(first.Index, second.Index))
+	case first.IsVoter:
+		return 1
+	default:
+		return -1
 	}
 }
 

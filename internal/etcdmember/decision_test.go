@@ -3,7 +3,10 @@ package etcdmember
 import "testing"
 
 func TestChooseAction(t *testing.T) {
-	newWaiting := func(term, index uint64) *peerState { return &peerState{Disk: &diskState{Term: term, Index: index}} }
+	newWaiting := func(term, index uint64) *peerState {
+		return &peerState{Disk: &diskState{Term: term, Index: index, IsVoter: index > 0}}
+	}
+	newWaitingLearner := func(term, index uint64) *peerState { return &peerState{Disk: &diskState{Term: term, Index: index}} }
 	newVoter := func(voterCount int) *peerState {
 		return &peerState{IsVoter: true, Members: make([]memberRecord, voterCount)}
 	}
@@ -14,23 +17,25 @@ func TestChooseAction(t *testing.T) {
 		peers    []*peerState
 		expected []action
 	}{
-		"first start":                    {[]*peerState{empty, empty, empty}, []action{actionCreate, actionWait, actionWait}},
-		"first start without a member":   {[]*peerState{empty, empty, nil}, []action{actionWait, actionWait, running}},
-		"after the creation":             {[]*peerState{newVoter(1), empty, empty}, []action{running, actionJoin, actionJoin}},
-		"a damaged disk is not new":      {[]*peerState{empty, empty, damaged}, []action{actionWait, actionWait, actionWait}},
-		"others have a quorum":           {[]*peerState{newWaiting(9, 99), newVoter(3), newVoter(3)}, []action{actionJoin, running, running}},
-		"one runs and one is down":       {[]*peerState{newWaiting(9, 99), newVoter(3), nil}, []action{actionWait, running, running}},
-		"term ranks before index":        {[]*peerState{newWaiting(2, 99), newWaiting(3, 5), newWaiting(3, 6)}, []action{actionWait, actionResume, actionResume}},
-		"equal logs":                     {[]*peerState{newWaiting(2, 5), newWaiting(2, 5), newWaiting(2, 5)}, []action{actionResume, actionResume, actionWait}},
-		"one runs and two restart":       {[]*peerState{newWaiting(2, 5), newVoter(3), newWaiting(2, 6)}, []action{actionWait, running, actionResume}},
-		"a learner is no voter":          {[]*peerState{learner, newVoter(2), newWaiting(2, 5)}, []action{running, running, actionResume}},
-		"a voter reports a stale role":   {[]*peerState{learner, newWaiting(2, 5), newWaiting(2, 6)}, []action{running, actionWait, actionResume}},
-		"a peer knows its promotion":     {[]*peerState{learner, newWaiting(2, 5), newVoter(3)}, []action{running, actionWait, running}},
-		"a majority lost its disks":      {[]*peerState{empty, newVoter(3), damaged}, []action{actionWait, running, actionWait}},
-		"a single member resumes":        {[]*peerState{newWaiting(2, 5)}, []action{actionResume}},
-		"a single damaged member waits":  {[]*peerState{damaged}, []action{actionWait}},
-		"three of five members run":      {[]*peerState{empty, nil, newVoter(5), newVoter(5), newVoter(5)}, []action{actionJoin, running, running, running, running}},
-		"three of five members may vote": {[]*peerState{newWaiting(1, 1), newWaiting(1, 2), newWaiting(1, 3), newVoter(5), empty}, []action{actionWait, actionResume, actionResume, running, actionWait}},
+		"first start":                      {[]*peerState{empty, empty, empty}, []action{actionCreate, actionWait, actionWait}},
+		"first start without a member":     {[]*peerState{empty, empty, nil}, []action{actionWait, actionWait, running}},
+		"after the creation":               {[]*peerState{newVoter(1), empty, empty}, []action{running, actionJoin, actionJoin}},
+		"a damaged disk is not new":        {[]*peerState{empty, empty, damaged}, []action{actionWait, actionWait, actionWait}},
+		"others have a quorum":             {[]*peerState{newWaiting(9, 99), newVoter(3), newVoter(3)}, []action{actionJoin, running, running}},
+		"one runs and one is down":         {[]*peerState{newWaiting(9, 99), newVoter(3), nil}, []action{actionWait, running, running}},
+		"term ranks before index":          {[]*peerState{newWaiting(2, 99), newWaiting(3, 5), newWaiting(3, 6)}, []action{actionWait, actionResume, actionResume}},
+		"equal logs":                       {[]*peerState{newWaiting(2, 5), newWaiting(2, 5), newWaiting(2, 5)}, []action{actionResume, actionResume, actionWait}},
+		"one runs and two restart":         {[]*peerState{newWaiting(2, 5), newVoter(3), newWaiting(2, 6)}, []action{actionWait, running, actionResume}},
+		"a learner is no voter":            {[]*peerState{learner, newVoter(2), newWaiting(2, 5)}, []action{running, running, actionResume}},
+		"a learner's disk ranks last":      {[]*peerState{newWaiting(2, 5), newWaitingLearner(2, 6), newWaiting(2, 7)}, []action{actionResume, actionWait, actionResume}},
+		"a learner's disk makes no quorum": {[]*peerState{newWaiting(2, 5), newWaitingLearner(2, 6), newVoter(2)}, []action{actionResume, actionWait, running}},
+		"it resumes if no other can":       {[]*peerState{empty, newWaitingLearner(2, 6), newVoter(3)}, []action{actionWait, actionResume, running}},
+		"two unfinished joins":             {[]*peerState{learner, newWaitingLearner(2, 6), newVoter(2)}, []action{running, actionResume, running}},
+		"a majority lost its disks":        {[]*peerState{empty, newVoter(3), damaged}, []action{actionWait, running, actionWait}},
+		"a single member resumes":          {[]*peerState{newWaiting(2, 5)}, []action{actionResume}},
+		"a single damaged member waits":    {[]*peerState{damaged}, []action{actionWait}},
+		"three of five members run":        {[]*peerState{empty, nil, newVoter(5), newVoter(5), newVoter(5)}, []action{actionJoin, running, running, running, running}},
+		"three of five members may vote":   {[]*peerState{newWaiting(1, 1), newWaiting(1, 2), newWaiting(1, 3), newVoter(5), empty}, []action{actionWait, actionResume, actionResume, running, actionWait}},
 	} {
 		peers := map[string]*peerState{}
 		for index, peer := range test.peers {

@@ -1,6 +1,8 @@
 package etcdmember
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,10 +13,14 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -56,27 +62,40 @@ func readDisk(dataDirectory string) (state diskState, err error) {
 		return diskState{}, err
 	}
 	defer log.Close()
-	_, _, entries, err := log.ReadAll()
+	encodedMetadata, _, entries, err := log.ReadAll()
 	if err != nil {
 		return diskState{}, err
 	}
 	if state = (diskState{Term: snapshot.GetTerm(), Index: snapshot.GetIndex()}); len(entries) > 0 {
 		state = diskState{Term: entries[len(entries)-1].GetTerm(), Index: entries[len(entries)-1].GetIndex()}
 	}
-	return state, walkDatabase(datadir.ToBackendFileName(dataDirectory))
+	var metadata etcdserverpb.Metadata
+	if err := proto.Unmarshal(encodedMetadata, &metadata); err != nil {
+		return diskState{}, fmt.Errorf("decode the metadata of the log in %s: %w", logDirectory, err)
+	}
+	own, err := readDatabase(datadir.ToBackendFileName(dataDirectory), types.ID(metadata.GetNodeID()))
+	state.IsVoter = own.isVoter()
+	return state, err
 }
 
-func walkDatabase(path string) error {
+// readDatabase visits every key, and returns the record of memberID, which is zero if there is none.
+func readDatabase(path string, memberID types.ID) (record memberRecord, err error) {
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
-		return fmt.Errorf("open %s: %w", path, err)
+		return record, fmt.Errorf("open %s: %w", path, err)
 	}
 	defer database.Close()
-	return database.View(func(transaction *bbolt.Tx) error {
-		return transaction.ForEach(func(_ []byte, bucket *bbolt.Bucket) error {
-			return bucket.ForEach(func(_, _ []byte) error { return nil })
+	err = database.View(func(transaction *bbolt.Tx) error {
+		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
+			return bucket.ForEach(func(key, value []byte) error {
+				if bytes.Equal(name, schema.Members.Name()) && bytes.Equal(key, schema.BackendMemberKey(memberID)) {
+					return json.Unmarshal(value, &record)
+				}
+				return nil
+			})
 		})
 	})
+	return record, err
 }
 
 // discardDisk removes the member's state atomically and durably.

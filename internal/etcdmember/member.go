@@ -140,7 +140,7 @@ func newSettings(config Config, policy access.Policy) (*embed.Config, error) {
 	return settings, settings.PeerSelfCert()
 }
 
-// promote returns when the member is a voter and serves clients.
+// promote returns when the member serves clients, and its disk lists it as a voter.
 func promote(ctx context.Context, server *etcdserver.EtcdServer) error {
 	// A new member does not know that it is a learner until it is ready.
 	select {
@@ -158,6 +158,8 @@ func promote(ctx context.Context, server *etcdserver.EtcdServer) error {
 			return context.Cause(ctx)
 		}
 	}
+	// etcd commits its database every 100 ms. Until then, the disk would still rank as a learner's.
+	server.Backend().ForceCommit()
 	slog.Info("the etcd member is a voter", "member", server.MemberID().String())
 	return nil
 }

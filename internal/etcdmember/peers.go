@@ -90,8 +90,8 @@ func probePeer(ctx context.Context, client *http.Client, peerURL string) *peerSt
 }
 
 // isVoter judges a member by its own membership list. One that has just joined
-// lists itself as a voter without client URLs, perhaps beside its earlier IDs.
+// may also list its earlier IDs.
 func isVoter(members []memberRecord, peerURL string) bool {
 	own := slices.DeleteFunc(slices.Clone(members), func(member memberRecord) bool { return !slices.Contains(member.PeerURLs, peerURL) })
-	return len(own) == 1 && !own[0].IsLearner && len(own[0].ClientURLs) > 0
+	return len(own) == 1 && own[0].isVoter()
 }
