@@ -34,8 +34,10 @@ discard its disk, remove its old ID and join as a learner. A new ID has never vo
 **They have none.** Every committed entry was on a majority, so with at most a minority of bad disks the newest log (by term, then index) has them all. Finding
 it takes an answer from every member. Starting all of them would still let the old and the lagging member elect each other. So members start in the order of their
 logs until exactly a majority runs. The election then needs the vote of the newest log, which no older log gets.
-A member that resumes just after its promotion can still list itself as a learner. Not counting it let the two older logs start without the newest, and a test lost a
-committed key. A running member now counts unless all newer logs run and every running voter lists a learner. A promotion that none of them has applied remains a gap.
+
+That count is right only if a resumed member says that it is a voter. Two rules ensure it. A member commits its database after its promotion, before it is healthy. And
+a disk whose database lists its member as a learner ranks below every other log. Such a disk is an old copy or an unfinished join, so it is one of the minority of bad
+disks, and the good majority resumes before it. It resumes only if too few others can, which is beyond the guarantee but recovers from crashes during overlapping joins.
 
 **All are empty.** The first name creates a store with itself alone, and the others join as learners. With etcd's usual static bootstrap, an empty member could not
 tell a peer that had just bootstrapped from one that had data.
@@ -54,6 +56,22 @@ tell a peer that had just bootstrapped from one that had data.
 | With the restart, the slow rejoins took 7.4 to 7.7 s | `Close` waits until the member is ready | `HardStop` first. 20 of 20 then took 0.3 to 1.6 s, on 4 busy cores. |
 | 1 of 16 runs with overlapping random crashes never recovered | The same wrong self-description: a restarted voter counted a learner that had no log yet, and waited for their quorum | A member counts as a voter only once it lists its client URLs |
 | One member of a new cluster joined 1 s late | A concurrent join failed its validation, and etcd derives a new member ID from the current second | Reuse a learner that this process added and never started |
+| A rejoin took 20 s on an overloaded host | Probably this: the four requests and the removal of the disk shared one timeout of 1 s, and each retry began again, even removing a learner that it had added. With the joining process paused for 300 of every 320 ms, 3 of the attempts for 3 rejoins timed out, and the rejoins took 8.1 to 13.1 s. | A timeout for each request. 4 rejoins then took 4.9 to 9.5 s. |
+
+An announcement that is lost, as in a change of leader, still costs etcd's 5.6 s. etcd also asks every member for its version before a join, with that timeout for a paused one.
+
+## A lost key
+
+A test lost a committed key once: the two older logs resumed without the newest. A member had probably resumed and listed itself as a learner, so that the third did not
+count it. That run was not reproduced, but its precondition is common. etcd loads the membership from its database (`bootstrappedCluster.Finalize`), commits that every
+100 ms, and answers peers before it has applied its log. In 27 of 30 starts, a copy of the database taken when the member became healthy did not list it as a voter.
+
+| Option | Objection |
+| --- | --- |
+| Count every running member | A real learner and one of two voters would wait for the other voter for ever |
+| Count a running learner unless every running voter also lists one | The first fix (1c3ed6e). The voters' lists are stale for the same reason. |
+| Answer only after the committed log is applied | etcd owns the peer handler. Its log may also lack the commit index, which `WAL.Save` does not sync by itself. |
+| Commit the promotion, and rank a learner's disk last | Chosen. It uses only what is on the disks before any member starts. 0 of 30 copies then lacked the voter. |
 
 ## Database size
 

@@ -133,21 +133,25 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 // addLearner replaces this member's entry in the membership by a learner, and
 // returns the membership in the form of embed.Config.InitialCluster.
 func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, discard func() error) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	// Each request has its own timeout. With one for all, a slow host failed before the last step at every attempt.
+	newRequestContext := func() context.Context {
+		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		context.AfterFunc(requestContext, cancel)
+		return requestContext
+	}
 	client, err := clientv3.New(clientv3.Config{Endpoints: s.listVoterEndpoints(peers), TLS: s.clientTLS, Context: ctx, Logger: zap.NewNop()})
 	if err != nil {
 		return "", fmt.Errorf("connect to the running members: %w", err)
 	}
 	defer client.Close()
 	// Once the others have committed a write, a quorum of them holds every earlier entry.
-	if _, err := client.Put(ctx, barrierKey, s.Name); err != nil {
+	if _, err := client.Put(newRequestContext(), barrierKey, s.Name); err != nil {
 		return "", fmt.Errorf("commit a write through the running members: %w", err)
 	}
 	if err := discard(); err != nil {
 		return "", err
 	}
-	listing, err := client.MemberList(ctx)
+	listing, err := client.MemberList(newRequestContext())
 	if err != nil {
 		return "", fmt.Errorf("list the members: %w", err)
 	}
@@ -158,12 +162,12 @@ func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, d
 			return s.formatMembership(listing.Members, member.ID), nil
 		}
 		if member.Name == s.Name || slices.Contains(member.PeerURLs, ownURL) {
-			if _, err := client.MemberRemove(ctx, member.ID); err != nil {
+			if _, err := client.MemberRemove(newRequestContext(), member.ID); err != nil {
 				return "", fmt.Errorf("remove the previous member %x: %w", member.ID, err)
 			}
 		}
 	}
-	added, err := client.MemberAddAsLearner(ctx, []string{ownURL})
+	added, err := client.MemberAddAsLearner(newRequestContext(), []string{ownURL})
 	if err != nil {
 		return "", fmt.Errorf("add a learner at %s: %w", ownURL, err)
 	}

@@ -78,3 +78,18 @@ func TestDiskListsAVoterAsSoonAsStartReturns(t *testing.T) {
 		}
 	}
 }
+
+func TestLearnerIsAddedIfTheStepsTogetherExceedTheRequestTimeout(t *testing.T) {
+	config := makeConfigs(t, "a")[0]
+	requireNoError(t, startMember(t, config))
+	joining := makeConfigs(t, "b")[0]
+	joining.Peers["a"] = config.PeerListen
+	voter := memberRecord{PeerURLs: []string{toPeerURL(config.PeerListen)}, ClientURLs: []string{"http://" + config.ClientListen}}
+	peers := map[string]*peerState{"a": {IsVoter: true, Members: []memberRecord{voter}}}
+	discardSlowly := func() error {
+		time.Sleep(requestTimeout)
+		return nil
+	}
+	_, err := (&starter{Config: joining}).addLearner(t.Context(), peers, discardSlowly)
+	requireNoError(t, err)
+}
