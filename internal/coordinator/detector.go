@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -84,9 +85,15 @@ func beginSeals(ctx context.Context, env *server.Environment, reasons map[cluste
 	var ids []cluster.JournalID
 	state := env.Config.Snapshot()
 	for id, reason := range reasons {
-		if state.IsOpen(id) {
-			slog.Warn("sealing a node's journal", "node", state.Journals[id].Node, "journal", id, "reason", reason)
-			ids = append(ids, id)
+		if !state.IsOpen(id) {
+			continue
+		}
+		ids = append(ids, id)
+		journal := state.Journals[id]
+		if journal.Draining && !slices.ContainsFunc(state.Ranges, func(r *cluster.Range) bool { return r.Owner == id }) {
+			slog.Info("sealing the journal of a node that left after a complete drain", "node", journal.Node, "journal", id)
+		} else {
+			slog.Warn("sealing a node's journal", "node", journal.Node, "journal", id, "reason", reason)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, beginSealTimeout)

@@ -133,7 +133,11 @@ func newSettings(config Config, policy access.Policy) (*embed.Config, error) {
 	// here is safe without it: a member removes only itself, and is promoted while it runs.
 	settings.StrictReconfigCheck, settings.MaxLearners = false, len(config.Peers)
 	settings.EnableGRPCGateway = false
-	settings.LogLevel = "error"
+	logger, err := newLogger()
+	if err != nil {
+		return nil, fmt.Errorf("create etcd's logger: %w", err)
+	}
+	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
 	if err := errors.Join(secureEtcd(settings, policy), settings.Validate()); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -161,4 +162,18 @@ func TestNodesLeaveDrainedGroupAndSpreadOntoEmptyOne(t *testing.T) {
 	requireNoError(t, err)
 	waitUntilSpread()
 	writes.verify()
+}
+
+func TestPlannedStopsAreNotLoggedAsFailures(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2})
+	c.apply(c.Terminate, localcluster.NodeName(0))
+	waitUntil(t, "a coordinator logs the seal of a drained node", func() bool {
+		return slices.ContainsFunc(coordinators, func(name string) bool { return c.countLogEntries(name, "after a complete drain") > 0 })
+	})
+	c.apply(c.Terminate, coordinators[0])
+	for _, text := range []string{"stacktrace", "serving from embedded etcd failed"} {
+		if count := c.countLogEntries(coordinators[0], text); count > 0 {
+			t.Errorf("the log of %s has %q %d times, expected 0", coordinators[0], text, count)
+		}
+	}
 }
