@@ -19,7 +19,9 @@ import (
 
 	"github.com/phasordb/phasordb/internal/access"
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/httpapi"
 	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/series"
 )
 
 // Options are the settings that all roles share.
@@ -115,7 +117,7 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 func (e *Environment) route(writer http.ResponseWriter, request *http.Request) {
 	if !e.isReady.Load() {
 		if _, pattern := e.Mux.Handler(request); pattern == "" || request.URL.Path == "/healthz" {
-			http.Error(writer, "the server is starting", http.StatusServiceUnavailable)
+			httpapi.WriteError(writer, series.Errorf(series.CodeUnavailable, "the server is starting"))
 			return
 		}
 	}

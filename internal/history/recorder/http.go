@@ -120,8 +120,6 @@ func (r *Recorder) sendRequest(ctx context.Context, timeout time.Duration, metho
 		return nil
 	case (status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable) && json.Unmarshal(body, &failure) == nil:
 		return &series.Error{Code: failure.Code, Message: failure.Message, MayBeStored: failure.MayBeStored}
-	case status == http.StatusServiceUnavailable:
-		return makeIndeterminate(fmt.Errorf("%s replied %.200q", target, body))
 	default:
 		return &series.Error{Code: series.CodeInvalid, Message: fmt.Sprintf("%s replied %d: %.200q", target, status, body), MayBeStored: true}
 	}
