@@ -41,14 +41,46 @@ func Open(root string) (*Store, error) {
 
 func (s *Store) resolvePath(name string) string { return filepath.Join(s.root, name) }
 
-// checkRoot distinguishes an unavailable store, such as an unmounted one, from
-// a missing object. Unmounting can leave an empty directory at the same path.
-func (s *Store) checkRoot() error {
-	current, err := os.Stat(s.root)
-	if err == nil && !os.SameFile(current, s.identity) {
-		return fmt.Errorf("%s is no longer the directory that was opened: mount its volume again, or restart the process", s.root)
+// openRoot distinguishes an unavailable store, such as an unmounted one, from
+// a missing object: a name is missing only if it is missing in the returned
+// handle. Unmounting can leave an empty directory at the same path.
+func (s *Store) openRoot() (*os.Root, error) {
+	root, err := os.OpenRoot(s.root)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	current, err := root.Stat(".")
+	if err == nil && !os.SameFile(current, s.identity) {
+		err = fmt.Errorf("%s is no longer the directory that was opened: mount its volume again, or restart the process", s.root)
+	}
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return root, nil
+}
+
+func (s *Store) checkRoot() error {
+	root, err := s.openRoot()
+	if err != nil {
+		return err
+	}
+	return root.Close()
+}
+
+func (s *Store) openObject(name string) (*os.File, error) {
+	file, err := os.Open(s.resolvePath(name))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
+	root, err := s.openRoot()
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	if file, err = root.Open(name); errors.Is(err, fs.ErrNotExist) {
+		return nil, objectstore.ErrNotFound
+	}
+	return file, err
 }
 
 // Put implements objectstore.Store.
@@ -110,10 +142,7 @@ func (s *Store) ReadAt(ctx context.Context, name string, offset int64, length in
 	if err := errors.Join(objectstore.ValidateName(name), ctx.Err()); err != nil {
 		return nil, err
 	}
-	file, err := os.Open(s.resolvePath(name))
-	if errors.Is(err, fs.ErrNotExist) && s.checkRoot() == nil {
-		err = objectstore.ErrNotFound
-	}
+	file, err := s.openObject(name)
 	if err != nil {
 		return nil, fmt.Errorf("read object %q: %w", name, err)
 	}
@@ -135,7 +164,11 @@ func (s *Store) ReadAt(ctx context.Context, name string, offset int64, length in
 // List implements objectstore.Store.
 func (s *Store) List(ctx context.Context, prefix string) iter.Seq2[objectstore.ObjectInfo, error] {
 	return func(yield func(objectstore.ObjectInfo, error) bool) {
-		_, err := s.walkDirectory(ctx, "", prefix, func(info objectstore.ObjectInfo) bool { return yield(info, nil) })
+		root, err := s.openRoot()
+		if err == nil {
+			defer root.Close()
+			_, err = s.walkDirectory(ctx, root.FS(), "", prefix, func(info objectstore.ObjectInfo) bool { return yield(info, nil) })
+		}
 		if err != nil {
 			yield(objectstore.ObjectInfo{}, fmt.Errorf("list objects with prefix %q: %w", prefix, err))
 		}
@@ -144,8 +177,8 @@ func (s *Store) List(ctx context.Context, prefix string) iter.Seq2[objectstore.O
 
 // walkDirectory visits the objects with prefix below parent, which is empty or
 // ends with "/". It returns false if visit did.
-func (s *Store) walkDirectory(ctx context.Context, parent, prefix string, visit func(objectstore.ObjectInfo) bool) (bool, error) {
-	entries, err := os.ReadDir(s.resolvePath(parent))
+func (s *Store) walkDirectory(ctx context.Context, root fs.FS, parent, prefix string, visit func(objectstore.ObjectInfo) bool) (bool, error) {
+	entries, err := fs.ReadDir(root, path.Clean(parent))
 	if parent != "" && errors.Is(err, fs.ErrNotExist) {
 		return true, nil // Removed by a concurrent Delete.
 	}
@@ -167,12 +200,12 @@ func (s *Store) walkDirectory(ctx context.Context, parent, prefix string, visit 
 	}
 	for _, name := range names {
 		if strings.HasSuffix(name, "/") {
-			if proceed, err := s.walkDirectory(ctx, name, prefix, visit); !proceed {
+			if proceed, err := s.walkDirectory(ctx, root, name, prefix, visit); !proceed {
 				return false, err
 			}
 			continue
 		}
-		info, err := os.Stat(s.resolvePath(name))
+		info, err := fs.Stat(root, name)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -25,6 +27,34 @@ func TestStoreIsUnavailableWhileAnotherDirectoryIsAtItsPath(t *testing.T) {
 	}
 	if err := errors.Join(os.RemoveAll(root), os.Rename(root+".volume", root), store.Put(t.Context(), "a", []byte{1})); err != nil {
 		t.Errorf("Put failed after the directory returned: %v", err)
+	}
+}
+
+func TestObjectIsNeverMissingWhileTheDirectoryDisappearsAndReturns(t *testing.T) {
+	root := filepath.Join(t.TempDir(), "objects")
+	store, err := Open(root)
+	if err := errors.Join(err, store.Put(t.Context(), "a/b", []byte{1})); err != nil {
+		t.Fatal(err)
+	}
+	var isDone atomic.Bool
+	var renaming sync.WaitGroup
+	defer renaming.Wait()
+	defer isDone.Store(true)
+	renaming.Go(func() {
+		for !isDone.Load() && errors.Join(os.Rename(root, root+".hidden"), os.Rename(root+".hidden", root)) == nil {
+		}
+	})
+	for range 5000 {
+		if _, err := store.ReadAt(t.Context(), "a/b", 0, 1); errors.Is(err, objectstore.ErrNotFound) {
+			t.Fatalf("ReadAt returned %v, expected the object or another error", err)
+		}
+		resultCount := 0
+		for range store.List(t.Context(), "") { //nolint:errcheck // An error counts as a result.
+			resultCount++
+		}
+		if resultCount == 0 {
+			t.Fatal("List yielded nothing, expected the object or an error")
+		}
 	}
 }
 
