@@ -557,7 +557,8 @@ type SealResponse struct {
 	Abstains      bool                   `protobuf:"varint,1,opt,name=abstains,proto3" json:"abstains,omitempty"`
 	LostDisk      bool                   `protobuf:"varint,2,opt,name=lost_disk,json=lostDisk,proto3" json:"lost_disk,omitempty"`
 	Commit        uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
-	Tail          []*Record              `protobuf:"bytes,4,rep,name=tail,proto3" json:"tail,omitempty"` // The records after `commit`.
+	Tail          []*Record              `protobuf:"bytes,4,rep,name=tail,proto3" json:"tail,omitempty"`          // The records after `commit`.
+	Attested      bool                   `protobuf:"varint,5,opt,name=attested,proto3" json:"attested,omitempty"` // Only an operator's attestation ended the abstention.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +619,13 @@ func (x *SealResponse) GetTail() []*Record {
 		return x.Tail
 	}
 	return nil
+}
+
+func (x *SealResponse) GetAttested() bool {
+	if x != nil {
+		return x.Attested
+	}
+	return false
 }
 
 type StoreTailRequest struct {
@@ -1471,12 +1479,13 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\vSealRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x18\n" +
-	"\areplica\x18\x03 \x01(\tR\areplica\"\x88\x01\n" +
+	"\areplica\x18\x03 \x01(\tR\areplica\"\xa4\x01\n" +
 	"\fSealResponse\x12\x1a\n" +
 	"\babstains\x18\x01 \x01(\bR\babstains\x12\x1b\n" +
 	"\tlost_disk\x18\x02 \x01(\bR\blostDisk\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12'\n" +
-	"\x04tail\x18\x04 \x03(\v2\x13.phasordb.v1.RecordR\x04tail\"\x91\x01\n" +
+	"\x04tail\x18\x04 \x03(\v2\x13.phasordb.v1.RecordR\x04tail\x12\x1a\n" +
+	"\battested\x18\x05 \x01(\bR\battested\"\x91\x01\n" +
 	"\x10StoreTailRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12-\n" +

@@ -13,7 +13,7 @@ import (
 // ReadClocks returns the wall clocks of a majority of members, in Unix nanoseconds.
 func ReadClocks(ctx context.Context, dialer *transport.Dialer, members []*cluster.Replica) (clocks []int64, err error) {
 	makeRequest := func(replica string) *pb.GetReplicaStatusRequest { return &pb.GetReplicaStatusRequest{Replica: replica} }
-	err = callMembers(ctx, dialer, members, pbconnect.JournalServiceClient.GetReplicaStatus, makeRequest, func(replies []*pb.ReplicaStatus) error {
+	err = callMembers(ctx, dialer, members, pbconnect.JournalServiceClient.GetReplicaStatus, makeRequest, func(replies []*pb.ReplicaStatus, _ bool) error {
 		clocks = nil
 		for _, reply := range replies {
 			if reply != nil {

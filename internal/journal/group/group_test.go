@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -23,6 +24,8 @@ type mockReplica struct {
 	pbconnect.UnimplementedJournalServiceHandler
 	last        uint64
 	isHung      bool
+	isAttested  bool
+	sealDelay   time.Duration
 	refusesTail bool
 	storedCount atomic.Int64
 }
@@ -32,7 +35,8 @@ func (m *mockReplica) Seal(ctx context.Context, _ *pb.SealRequest) (*pb.SealResp
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return &pb.SealResponse{Commit: m.last - 1, Tail: []*pb.Record{{Sequence: m.last}}}, nil
+	time.Sleep(m.sealDelay)
+	return &pb.SealResponse{Attested: m.isAttested, Commit: m.last - 1, Tail: []*pb.Record{{Sequence: m.last}}}, nil
 }
 
 func (m *mockReplica) StoreTail(_ context.Context, request *pb.StoreTailRequest) (*pb.StoreTailResponse, error) {
@@ -74,6 +78,15 @@ func TestSealCopiesTheTailToAMajorityDespiteAHungReplica(t *testing.T) {
 	state, dialer := startGroup(t, &mockReplica{isHung: true}, &mockReplica{last: 4}, behind)
 	if end, err := Seal(t.Context(), dialer, state.Journals[1], state.ListMembers("a")); err != nil || end != 4 || behind.storedCount.Load() != 1 {
 		t.Fatalf("end=%d err=%v storedCount=%d, expected end=4 and one copied record", end, err, behind.storedCount.Load())
+	}
+}
+
+func TestAttestedMajorityWaitsForTheRemainingReplica(t *testing.T) {
+	for expected, remaining := range map[uint64]*mockReplica{4: {last: 4, sealDelay: 200 * time.Millisecond}, 1: {isHung: true}} {
+		state, dialer := startGroup(t, remaining, &mockReplica{last: 1, isAttested: true}, &mockReplica{last: 1, isAttested: true})
+		if end, err := Seal(t.Context(), dialer, state.Journals[1], state.ListMembers("a")); err != nil || end != expected {
+			t.Errorf("end=%d err=%v, expected end=%d", end, err, expected)
+		}
 	}
 }
 

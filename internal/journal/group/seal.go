@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -25,7 +26,11 @@ func Seal(ctx context.Context, dialer *transport.Dialer, journal *cluster.Journa
 	makeSealRequest := func(replica string) *pb.SealRequest {
 		return &pb.SealRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision, Replica: replica}
 	}
-	err := callMembers(ctx, dialer, members, pbconnect.JournalServiceClient.Seal, makeSealRequest, func(replies []*pb.SealResponse) (err error) {
+	err := callMembers(ctx, dialer, members, pbconnect.JournalServiceClient.Seal, makeSealRequest, func(replies []*pb.SealResponse, isFinal bool) (err error) {
+		// An attested disk may have lost records that a slower member still holds.
+		if !isFinal && slices.ContainsFunc(replies, (*pb.SealResponse).GetAttested) {
+			return protocol.ErrNoSealQuorum
+		}
 		seal, err = protocol.DecideSeal(replies)
 		return err
 	})
@@ -35,14 +40,15 @@ func Seal(ctx context.Context, dialer *transport.Dialer, journal *cluster.Journa
 	makeTailRequest := func(replica string) *pb.StoreTailRequest {
 		return &pb.StoreTailRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision, Records: seal.Tail, Replica: replica}
 	}
-	return seal.End, callMembers(ctx, dialer, members, pbconnect.JournalServiceClient.StoreTail, makeTailRequest, protocol.CheckTailStored)
+	checkTail := func(replies []*pb.StoreTailResponse, _ bool) error { return protocol.CheckTailStored(replies) }
+	return seal.End, callMembers(ctx, dialer, members, pbconnect.JournalServiceClient.StoreTail, makeTailRequest, checkTail)
 }
 
 // callMembers calls all members at once, and returns as soon as check accepts
-// the replies so far, which are indexed by member.
+// the replies so far, which are indexed by member. isFinal means that every call has ended.
 func callMembers[Request, Response any](ctx context.Context, dialer *transport.Dialer, members []*cluster.Replica,
 	method func(pbconnect.JournalServiceClient, context.Context, *Request) (*Response, error),
-	makeRequest func(replica string) *Request, check func([]*Response) error,
+	makeRequest func(replica string) *Request, check func(replies []*Response, isFinal bool) error,
 ) error {
 	type result struct {
 		member int
@@ -65,9 +71,12 @@ func callMembers[Request, Response any](ctx context.Context, dialer *transport.D
 		next := <-results
 		if next.err != nil {
 			failures = errors.Join(failures, fmt.Errorf("replica %v: %w", members[next.member].ID, next.err))
-		} else if replies[next.member] = next.reply; check(replies) == nil {
+		} else if replies[next.member] = next.reply; check(replies, false) == nil {
 			return nil
 		}
 	}
-	return errors.Join(check(replies), failures)
+	if err := check(replies, true); err != nil {
+		return errors.Join(err, failures)
+	}
+	return nil
 }

@@ -49,7 +49,7 @@ func (s *Store) OpenSession(open *pb.AppendRequest_Open, respond func(*pb.Append
 	if err != nil || j.isSealed {
 		return nil, ErrSealed
 	}
-	j.abstains, j.commit = false, max(j.commit, open.Commit)
+	j.abstains, j.isAttested, j.commit = false, false, max(j.commit, open.Commit)
 	j.session = &Session{respond: respond, journal: j, next: open.Commit + 1, durable: open.Commit}
 	return j.session, nil
 }

@@ -23,8 +23,10 @@ type journal struct {
 	// abstains is set while the replica may have forgotten an acknowledgement
 	// that the writer still counts.
 	abstains bool
-	commit   uint64
-	session  *Session
+	// isAttested is set if an operator, and not the writer, ended the abstention.
+	isAttested bool
+	commit     uint64
+	session    *Session
 
 	segments []*storedSegment // Ordered by first.
 	known    span.Set         // What segments and freed contain.

@@ -16,7 +16,7 @@ func (s *Store) Seal(request *pb.SealRequest) (*pb.SealResponse, error) {
 	}
 	j.isSealed = true
 	self := s.state.Replicas[s.config.ID]
-	response := &pb.SealResponse{Abstains: j.abstains, LostDisk: self != nil && self.Rebuilding, Commit: j.commit}
+	response := &pb.SealResponse{Abstains: j.abstains, Attested: j.isAttested, LostDisk: self != nil && self.Rebuilding, Commit: j.commit}
 	for _, stored := range j.segments {
 		response.Tail = append(response.Tail, stored.records[stored.searchRecords(j.commit+1):]...)
 	}
@@ -41,7 +41,7 @@ func (s *Store) Attest() (journalCount int) {
 	defer s.mutex.Unlock()
 	for _, j := range s.journals {
 		if j.abstains {
-			j.abstains = false
+			j.abstains, j.isAttested = false, true
 			journalCount++
 		}
 	}

@@ -106,8 +106,8 @@ func TestReplicaThatRestartsDuringASealAbstainsUntilAttested(t *testing.T) {
 	if !r.seal().Abstains || r.IsCaughtUp() {
 		t.Fatal("the replica votes or is caught up, expected it to abstain")
 	}
-	if count := r.Attest(); count != 1 || r.seal().Abstains {
-		t.Fatalf("Attest returned %d and reply=%v, expected 1 and a vote", count, r.seal())
+	if count := r.Attest(); count != 1 || r.seal().Abstains || !r.seal().Attested {
+		t.Fatalf("Attest returned %d and reply=%v, expected 1 and an attested vote", count, r.seal())
 	}
 }
 
