@@ -24,6 +24,8 @@ const (
 	initialWindowBytes   = 16 << 10
 	unlimitedWindowBytes = 1 << 60
 	backlogPollDelay     = time.Millisecond
+	// A send takes up to 30 µs, so one goroutine cannot reach 256 nodes 120 times a second.
+	maxSerialSends = 64
 	// A node keeps at most 2^20 columns and 256 MiB of layouts for a connection.
 	maxDictionaryColumns = 1 << 19
 	maxDictionaryBytes   = 128 << 20
@@ -258,6 +260,17 @@ func (w *Writer) sendRequests(ctx context.Context, l *link, conn *transport.Conn
 		if ctx.Err() != nil || !l.hasWork.Wait(ctx) {
 			return
 		}
+	}
+}
+
+// sendOnLinks sends one request on each of links, with a goroutine for each further maxSerialSends.
+func (w *Writer) sendOnLinks(links []*link) {
+	if len(links) > maxSerialSends {
+		go w.sendOnLinks(links[maxSerialSends:])
+		links = links[:maxSerialSends]
+	}
+	for _, l := range links {
+		w.trySend(w.ctx, l)
 	}
 }
 

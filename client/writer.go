@@ -205,11 +205,7 @@ func errClosed() *series.Error {
 // submit waits for buffer space, and calls enqueue with the mutex held.
 func (w *Writer) submit(ctx context.Context, enqueue func(*Ack)) (*Ack, error) {
 	var idleLinks []*link
-	defer func() {
-		for _, l := range idleLinks {
-			w.trySend(w.ctx, l)
-		}
-	}()
+	defer func() { w.sendOnLinks(idleLinks) }()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for w.bufferedBytes >= w.options.MaxBufferedBytes && ctx.Err() == nil {
