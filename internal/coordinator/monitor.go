@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -21,6 +23,8 @@ const (
 	statusTimeout     = time.Second
 	// The leader's actions of one round share this timeout.
 	actionTimeout = 3 * time.Second
+	// A range takes no writes until its handoff commits, so handoffs must not queue in etcd.
+	maxConcurrentHandoffs = 4
 	// Rebalancing waits until no node has joined for this long, so that nodes
 	// which start together get their ranges in one move.
 	joinSettleTime = time.Second
@@ -122,9 +126,13 @@ func (c *controller) act(ctx context.Context, diagnosis placement.Diagnosis, sta
 			_, _ = transport.NewClient(c.Dialer, witness.Address, pbconnect.NewNodeServiceClient).Flush(ctx, &pb.FlushRequest{})
 		})
 	}
+	turns := semaphore.NewWeighted(maxConcurrentHandoffs)
 	for source, moves := range handoffs {
-		if state.IsOpen(source) && len(moves) > 0 {
-			group.Go(func() { c.requestHandOff(ctx, state.Journals[source], moves) })
+		if state.IsOpen(source) && len(moves) > 0 && turns.Acquire(ctx, 1) == nil {
+			group.Go(func() {
+				defer turns.Release(1)
+				c.requestHandOff(ctx, state.Journals[source], moves)
+			})
 		}
 	}
 	group.Wait()
