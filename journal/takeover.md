@@ -28,6 +28,7 @@ unknown outcome then needs no special case.
 
 `fleet-crash` on the 32-core host, which is [saturated](write-path-wakeups.md), in ms after the kill. The floors are estimates: 1 ms for an etcd
 commit, and 30 µs for each key that etcd applies, from its profile. The earlier runs had the host alone, and the later ones shared it.
+[Benchmarks](../docs/benchmarks.md) has the figures of an idle host.
 
 | | Marked sealing | End decided | Reassigned | Worst write stall |
 | --- | --- | --- | --- | --- |
@@ -37,6 +38,13 @@ commit, and 30 µs for each key that etcd applies, from its profile. The earlier
 
 The largest part now follows the reassignment: the replay competes with the backlog and with all other writes for the host, and unaffected
 streams wait 90 to 160 ms too. Starting the replay 50 ms later gave stalls of 128 and 211 ms, within the noise, and was not kept.
+
+Less parallel replay does not help the unaffected streams either. On the idle host, their p99 was 50 and 70 ms as it is, 47 and 54 ms with
+2 reads and 1 core for each survivor, and 71 ms with 1 read. Their delay starts with the seal, before any replay, so the probable cause is
+that all 70 servers and the clients handle the same changes of the cluster state on a host that has no idle cores.
+
+When 16 nodes joined 48, all sources stopped serving their ranges at once, and their handoffs queued in etcd. With at most four at a time,
+the worst write took 297, 481 and 517 ms, against 485, 647 and 673 ms, alternately. That is still above a crash of one node.
 
 Before those changes, a cluster of 4 nodes needed 13, 19, 29 and 44 ms. With a paused node among four killed ones, detection took 555 ms and the stall
 949 ms, on a noisy host.

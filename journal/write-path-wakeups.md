@@ -81,6 +81,9 @@ marked (a), and under 0.6 in the others. Compare only rows of the same kind.
 The second record gains little on loopback. It stays because it also hides half of a real network's round trip. The loops raised
 `peer` from 8.1 and 8.8 to 10.4 and 10.7 M points for each CPU second, together with [direct I/O](overload.md).
 
+With 256 nodes, one goroutine needs a whole frame period for the sends of a frame, and after a takeover it fell further behind each
+second, to 764 ms. A goroutine for each 64 nodes caught up within 0.8 s, after a stall of 321 ms (one run each, on different hosts).
+
 ## Where it stands
 
 The median is about 6 ms and the p99 about 18, which is 1.8 and 3.3 times the model's. The goal is missed. The product uses
