@@ -82,7 +82,7 @@ The second record gains little on loopback. It stays because it also hides half 
 `peer` from 8.1 and 8.8 to 10.4 and 10.7 M points for each CPU second, together with [direct I/O](overload.md).
 
 With 256 nodes, one goroutine needs a whole frame period for the sends of a frame, and after a takeover it fell further behind each
-second, to 764 ms. A goroutine for each 64 nodes caught up within 0.8 s, after a stall of 321 ms (one run each, on different hosts).
+second. A goroutine for each 64 nodes changed the worst stall of a run of 24 s from 2,391 to 409 ms (one run each, on different hosts).
 
 ## Where it stands
 
