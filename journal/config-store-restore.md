@@ -54,3 +54,10 @@ object store predated every replica, so the restore asked none and reported a co
 
 A checkpoint of 16,384 ranges has 1.5 MB, and a replica writes at most ten a second, only while it frees segments. Encoding it took 16 to 20 ms and 114,000
 allocations at first, and takes 2.1 to 2.5 ms and 5 with reused buffers (`BenchmarkEncodeCheckpoint`).
+
+## A rollback that the checkpoint does not show
+
+A replica's checkpoint can be 5 s old. If all coordinators returned to a state between it and a takeover, the replica accepted that
+state, and no replay would have read the writes of the new epoch. A checkpoint at each takeover would only shorten that interval.
+A starting replica therefore also compares the epochs of its stored records with the state. That reads its log and segment indexes a
+second time; the cost was not measured.

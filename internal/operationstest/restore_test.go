@@ -183,3 +183,37 @@ func TestRestoreUnblocksGroupWhoseMajorityLostItsDisks(t *testing.T) {
 	requireNoError(t, err)
 	writes.verify()
 }
+
+// Every coordinator returns to a state that is as new as the replicas' checkpoints, but lacks a takeover.
+func TestReplicaRefusesAConfigStoreThatLacksTheEpochOfAStoredWrite(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2})
+	writes := startLoad(t, c.URL())
+	c.waitUntilHealthy(coordinators...)
+	replicas, oldDisks := c.listNames(localcluster.RoleJournal), map[string]string{}
+	obstacle := c.blockFlushes()
+	for _, name := range slices.Concat(replicas, coordinators) {
+		oldDisks[name] = c.snapshotDisk(name)
+	}
+	c.apply(c.Kill, localcluster.NodeName(0))
+	writes.waitForFrames(50)
+
+	c.apply(c.Kill, c.listNames()...)
+	requireNoError(t, os.Remove(obstacle))
+	for _, name := range replicas {
+		requireNoError(t, os.Rename(filepath.Join(oldDisks[name], "checkpoint"), filepath.Join(c.getProcess(name).DataDirectory, "checkpoint")))
+	}
+	for _, name := range coordinators {
+		copyDirectory(t, oldDisks[name], c.getProcess(name).DataDirectory)
+	}
+	c.apply(c.Restart, slices.Concat(coordinators, replicas)...)
+	for _, name := range replicas {
+		c.waitForLogEntry(name, "this replica has writes")
+	}
+
+	c.apply(c.Kill, replicas...)
+	c.requireRefusedRestore("did not answer", "--replace", "--replica-timeout", "200ms")
+	c.apply(c.Kill, coordinators...)
+	c.apply(c.Restart, c.listNames()...)
+	c.requireCompleteRestore()
+	writes.verify()
+}

@@ -115,5 +115,20 @@ func loadConfigStore(ctx context.Context, env *server.Environment, directory vfs
 	if err := state.CheckSucceeds(saved); err != nil {
 		return fmt.Errorf("%w; run 'phasordb restore'", err)
 	}
-	return nil
+	return checkStoredEpochs(directory, config, state)
+}
+
+// checkStoredEpochs fails if the disk has writes of an epoch that state lacks, which no
+// replay would read. The checkpoint cannot show that, because it may precede their takeover.
+func checkStoredEpochs(directory vfs.FS, config store.Config, state *cluster.State) error {
+	journals, err := store.Inspect(directory, config)
+	for _, journal := range journals {
+		for position, index := range journal.Ranges {
+			if epoch := journal.Epochs[position]; int(index) < len(state.Ranges) && epoch > state.Ranges[index].Epoch {
+				return fmt.Errorf("the config store went backward: range %d has epoch %d, but this replica has writes of epoch %d; run 'phasordb restore'",
+					index, state.Ranges[index].Epoch, epoch)
+			}
+		}
+	}
+	return err
 }
