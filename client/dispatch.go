@@ -96,11 +96,15 @@ func (w *Writer) failQueue(l *link, failure *series.Error) {
 	}
 }
 
-// requeue dispatches the parts of l again, in order.
+// requeue dispatches the parts of l again, in order. It encodes a part again only
+// if its columns have several destinations, because that delays every write.
 func (w *Writer) requeue(l *link) {
 	var block batch.Block
 	for _, p := range w.takeQueue(l) {
 		if w.isCurrent(p.shard) {
+			w.enqueue(p)
+		} else if shards := w.split(&p.shard.layout); len(shards) == 1 {
+			p.shard = shards[0]
 			w.enqueue(p)
 		} else {
 			op := operation{kind: p.mutation.Kind, interval: p.mutation.Interval}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,6 +76,23 @@ func TestPendingFramesAreSplitWhenOneRangeMoves(t *testing.T) {
 	remaining.requireMutations("0@1=1")
 	remaining.acknowledge(1)
 	c.requireDurable(frame)
+}
+
+func TestPendingBlockIsNotEncodedAgainWhenAllOfItsStreamsMove(t *testing.T) {
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{})
+	ack := c.writePoint(writer, 0, 1)
+	c.acceptSession(0).requireMutations("0@1=1")
+	expected := writer.ListBlockAddresses()
+
+	c.assignRange(0, 1, 2)
+	successor := c.acceptSession(1)
+	successor.requireMutations("0@2=1")
+	if actual := writer.ListBlockAddresses(); len(actual) != 1 || !slices.Equal(actual, expected) {
+		t.Errorf("the queued blocks are at %v, expected one block at %v", actual, expected)
+	}
+	successor.acknowledge(1)
+	c.requireDurable(ack)
 }
 
 func TestRefusedRangeDoesNotBlockTheOtherRangesOfItsNode(t *testing.T) {
