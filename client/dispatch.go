@@ -89,9 +89,13 @@ func (w *Writer) retire(p *part) {
 	}
 }
 
+func (w *Writer) recordFailure(ack *Ack, failure *series.Error) {
+	ack.failure, w.failedAck = failure, ack
+}
+
 func (w *Writer) failQueue(l *link, failure *series.Error) {
 	for _, p := range w.takeQueue(l) {
-		p.ack.failure = failure
+		w.recordFailure(p.ack, failure)
 		w.retire(p)
 	}
 }
@@ -125,7 +129,7 @@ func (w *Writer) expire(l *link, now time.Time) {
 	kept := l.queue[:0]
 	for index, p := range l.queue {
 		if p.ack != nil && now.Sub(p.ack.submittedAt) > w.options.RetryTimeout {
-			p.ack.failure = l.describeTimeout(w.options.RetryTimeout)
+			w.recordFailure(p.ack, l.describeTimeout(w.options.RetryTimeout))
 			if index >= l.sentCount {
 				w.retire(p)
 				continue

@@ -62,6 +62,7 @@ type Writer struct {
 	layouts       map[series.StreamID]*layout
 	bufferedBytes int64
 	bufferShrank  clock.Broadcast
+	failedAck     *Ack // Of the last write that failed.
 	// While isSubmitting is set, idleLinks collects the links that the caller is to send on.
 	isSubmitting bool
 	idleLinks    []*link
@@ -166,11 +167,14 @@ func (w *Writer) submitDelete(ctx context.Context, stream series.Stream, deletio
 	return w.submit(ctx, func(ack *Ack) { w.dispatch(w.getLayout(stream), deletion, ack) })
 }
 
-// Flush waits until every earlier write has completed, and returns the first
-// error among those that were still pending.
+// Flush waits until every earlier write has completed, and returns nil if all of
+// them are durable. Once a write has failed, every Flush returns an error.
 func (w *Writer) Flush(ctx context.Context) error {
 	pending := map[*Ack]bool{}
 	w.mutex.Lock()
+	if w.failedAck != nil {
+		pending[w.failedAck] = true
+	}
 	for _, link := range w.listLinks() {
 		for _, part := range link.queue {
 			if part.ack != nil {

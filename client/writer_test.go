@@ -136,6 +136,17 @@ func TestRefusalFailsOnlyTheWritesAfterTheDurableOnes(t *testing.T) {
 	}
 }
 
+func TestFlushReportsAWriteThatFailedBeforeIt(t *testing.T) {
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{})
+	ack := c.writePoint(writer, 0, 1)
+	c.acceptSession(0).refuse(0, series.Errorf(series.CodeInvalid, "refused"))
+	c.requireFailure(ack, series.CodeInvalid, false)
+	if err := writer.Flush(c.ctx); !series.HasCode(err, series.CodeInvalid) {
+		t.Fatalf("Flush returned %v, expected code %s", err, series.CodeInvalid)
+	}
+}
+
 func TestFullJournalIsRetriedByDefault(t *testing.T) {
 	c := startScriptedCluster(t)
 	ack := c.writePoint(c.client.NewWriter(client.WriterOptions{}), 0, 1)
@@ -214,8 +225,8 @@ func TestExpiryKeepsTheConnectionForLaterWrites(t *testing.T) {
 	later := c.writePoint(writer, 0, 2)
 	session.requireMutations("0@1=2")
 	session.acknowledge(2)
-	if err := writer.Flush(c.ctx); err != nil {
-		t.Fatal(err)
+	if err := writer.Flush(c.ctx); err == nil {
+		t.Fatal("Flush returned nil, expected the error of the expired write")
 	}
 	c.requireDurable(later)
 	c.requireFailure(expired, series.CodeUnavailable, true)
