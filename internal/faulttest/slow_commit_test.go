@@ -64,8 +64,10 @@ func (s *scenario) delayCommits(commitDelay time.Duration) {
 
 // A connection that ends before a commit makes the client resend what the journal
 // has accepted. If every connection does, no write is ever acknowledged.
+//
+// The test is not parallel, because the heartbeats pass through this process. With the
+// load of other scenarios, the race detector pauses it for longer than the silence timeout.
 func TestWritesAreAcknowledgedWhileCommitsAreSlow(t *testing.T) {
-	t.Parallel()
 	for name, test := range map[string]struct {
 		commitDelay time.Duration
 		pointCount  int
