@@ -16,7 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/phasordb/phasordb/internal/clock"
-	"github.com/phasordb/phasordb/internal/httpapi"
+	"github.com/phasordb/phasordb/internal/httpreply"
 	"github.com/phasordb/phasordb/internal/security"
 	"github.com/phasordb/phasordb/series"
 )
@@ -123,6 +123,6 @@ func refuseRequest(writer http.ResponseWriter, request *http.Request, failure *s
 	if strings.HasPrefix(request.URL.Path, rpcPathPrefix) {
 		_ = rpcErrorWriter.Write(writer, request, connect.NewError(code, errors.New(failure.Message)))
 	} else {
-		httpapi.WriteError(writer, failure)
+		httpreply.WriteError(writer, failure)
 	}
 }

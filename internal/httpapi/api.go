@@ -3,18 +3,16 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	_ "embed"
 	"net/http"
-	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/export"
+	"github.com/phasordb/phasordb/internal/httpreply"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -74,48 +72,8 @@ func (f handlerFunc) ServeHTTP(response http.ResponseWriter, request *http.Reque
 	response.Header().Set("X-Content-Type-Options", "nosniff")
 	response.Header().Set("Cache-Control", "no-store")
 	if err := f(response, request); err != nil {
-		WriteError(response, err)
+		httpreply.WriteError(response, err)
 	}
-}
-
-var statusCodes = map[series.Code]int{
-	series.CodeInvalid:      http.StatusBadRequest,
-	series.CodeTooLarge:     http.StatusRequestEntityTooLarge,
-	series.CodeNotFound:     http.StatusNotFound,
-	series.CodeUnauthorized: http.StatusUnauthorized,
-	series.CodeForbidden:    http.StatusForbidden,
-	series.CodeJournalFull:  http.StatusTooManyRequests,
-	series.CodeOverloaded:   http.StatusTooManyRequests,
-	series.CodeNotOwner:     http.StatusServiceUnavailable,
-	series.CodeUnavailable:  http.StatusServiceUnavailable,
-}
-
-type errorReply struct {
-	Code        series.Code `json:"code"`
-	Message     string      `json:"message"`
-	Retryable   bool        `json:"retryable"`
-	MayBeStored bool        `json:"may_be_stored"`
-}
-
-func newErrorReply(err error) errorReply {
-	failure := series.AsError(err)
-	return errorReply{failure.Code, strings.ToValidUTF8(failure.Message, "?"), failure.Retryable(), failure.MayBeStored}
-}
-
-// WriteError replies with the status and the JSON document of err.
-func WriteError(response http.ResponseWriter, err error) {
-	reply := newErrorReply(err)
-	if reply.Retryable {
-		response.Header().Set("Retry-After", "1")
-	}
-	writeJSON(response, cmp.Or(statusCodes[reply.Code], http.StatusInternalServerError), reply)
-}
-
-func writeJSON(response http.ResponseWriter, status int, document any) {
-	response.Header().Set("Content-Type", "application/json")
-	response.WriteHeader(status)
-	_ = json.MarshalWrite(response, document, json.Deterministic(true)) // It fails only if the caller is gone.
-	_, _ = response.Write([]byte("\n"))
 }
 
 // acquire waits at most queueTimeout for weight units of resource.
@@ -134,7 +92,7 @@ func acquire(ctx context.Context, resource *semaphore.Weighted, weight int64, de
 func (a *api) handleStatus(response http.ResponseWriter, request *http.Request) error {
 	status, err := a.client.Status(request.Context())
 	if err == nil {
-		writeJSON(response, http.StatusOK, status)
+		httpreply.WriteJSON(response, http.StatusOK, status)
 	}
 	return err
 }

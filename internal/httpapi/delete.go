@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/export"
+	"github.com/phasordb/phasordb/internal/httpreply"
 	"github.com/phasordb/phasordb/internal/textformat"
 	"github.com/phasordb/phasordb/series"
 )
@@ -60,6 +61,6 @@ func deleteEach(response http.ResponseWriter, request *http.Request, accepted []
 		failure.MayBeStored = failure.MayBeStored || len(streams) > 1
 		return &failure
 	}
-	writeJSON(response, http.StatusOK, map[string]int{"stream_count": len(streams)})
+	httpreply.WriteJSON(response, http.StatusOK, map[string]int{"stream_count": len(streams)})
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/phasordb/phasordb/internal/export"
+	"github.com/phasordb/phasordb/internal/httpreply"
 	"github.com/phasordb/phasordb/internal/table"
 	"github.com/phasordb/phasordb/series"
 )
@@ -96,7 +97,7 @@ func (b *replyBody) Write(data []byte) (int, error) {
 // abort ends a reply that has the status 200. The appended text makes the body
 // invalid in its format, and the missing final chunk fails the transfer.
 func (b *replyBody) abort(err error) {
-	document, _ := json.Marshal(newErrorReply(err))
+	document, _ := json.Marshal(httpreply.NewErrorDocument(err))
 	_, _ = fmt.Fprintf(b, "\nERROR: the result is incomplete: %s\n", document)
 	_ = http.NewResponseController(b.response).Flush()
 	panic(http.ErrAbortHandler)

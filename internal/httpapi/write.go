@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/httpreply"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -25,7 +26,7 @@ const (
 func (a *api) handleWrite(response http.ResponseWriter, request *http.Request) error {
 	pointCount, err := a.writeBody(response, request, parseWriteRequest)
 	if err == nil {
-		writeJSON(response, http.StatusOK, map[string]int{"point_count": pointCount})
+		httpreply.WriteJSON(response, http.StatusOK, map[string]int{"point_count": pointCount})
 	}
 	return err
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/httpapi"
-	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/internal/httpreply"
 )
 
 // lazyAPI starts the HTTP API at its first request. The API's client keeps a
@@ -24,7 +24,7 @@ type lazyAPI struct {
 func (a *lazyAPI) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	mux, err := a.getMux(request.Context())
 	if err != nil {
-		httpapi.WriteError(writer, series.AsError(err))
+		httpreply.WriteError(writer, err)
 		return
 	}
 	mux.ServeHTTP(writer, request)

@@ -19,7 +19,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/access"
 	"github.com/phasordb/phasordb/internal/configstore"
-	"github.com/phasordb/phasordb/internal/httpapi"
+	"github.com/phasordb/phasordb/internal/httpreply"
 	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/series"
 )
@@ -117,7 +117,7 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 func (e *Environment) route(writer http.ResponseWriter, request *http.Request) {
 	if !e.isReady.Load() {
 		if _, pattern := e.Mux.Handler(request); pattern == "" || request.URL.Path == "/healthz" {
-			httpapi.WriteError(writer, series.Errorf(series.CodeUnavailable, "the server is starting"))
+			httpreply.WriteError(writer, series.Errorf(series.CodeUnavailable, "the server is starting"))
 			return
 		}
 	}

@@ -1,0 +1,55 @@
+// Package httpreply writes the JSON replies and errors of every HTTP endpoint.
+package httpreply
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+var statusCodes = map[series.Code]int{
+	series.CodeInvalid:      http.StatusBadRequest,
+	series.CodeTooLarge:     http.StatusRequestEntityTooLarge,
+	series.CodeNotFound:     http.StatusNotFound,
+	series.CodeUnauthorized: http.StatusUnauthorized,
+	series.CodeForbidden:    http.StatusForbidden,
+	series.CodeJournalFull:  http.StatusTooManyRequests,
+	series.CodeOverloaded:   http.StatusTooManyRequests,
+	series.CodeNotOwner:     http.StatusServiceUnavailable,
+	series.CodeUnavailable:  http.StatusServiceUnavailable,
+}
+
+// ErrorDocument is the JSON form of a series.Error.
+type ErrorDocument struct {
+	Code        series.Code `json:"code"`
+	Message     string      `json:"message"`
+	Retryable   bool        `json:"retryable"`
+	MayBeStored bool        `json:"may_be_stored"`
+}
+
+// NewErrorDocument returns the document of err.
+func NewErrorDocument(err error) ErrorDocument {
+	failure := series.AsError(err)
+	return ErrorDocument{failure.Code, strings.ToValidUTF8(failure.Message, "?"), failure.Retryable(), failure.MayBeStored}
+}
+
+// WriteError replies with the status and the JSON document of err.
+func WriteError(response http.ResponseWriter, err error) {
+	document := NewErrorDocument(err)
+	if document.Retryable {
+		response.Header().Set("Retry-After", "1")
+	}
+	WriteJSON(response, cmp.Or(statusCodes[document.Code], http.StatusInternalServerError), document)
+}
+
+// WriteJSON replies with status and the JSON encoding of document.
+func WriteJSON(response http.ResponseWriter, status int, document any) {
+	response.Header().Set("Content-Type", "application/json")
+	response.WriteHeader(status)
+	_ = json.MarshalWrite(response, document, json.Deterministic(true)) // It fails only if the caller is gone.
+	_, _ = response.Write([]byte("\n"))
+}
