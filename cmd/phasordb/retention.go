@@ -38,7 +38,7 @@ func (c *retentionCommand) Run(ctx context.Context) (err error) {
 		if retention == 0 {
 			fmt.Println("Retention is off: the cluster keeps all points.")
 		} else {
-			fmt.Printf("Retention is %v: the cluster deletes %s.\n", retention, describeExpiredPoints(retention))
+			fmt.Printf("Retention is %s: the cluster deletes %s.\n", textformat.FormatDuration(retention), describeExpiredPoints(retention))
 		}
 		return nil
 	})

@@ -64,6 +64,15 @@ func TestDateParserRejectsLocalTimesAtDaylightSavingChanges(t *testing.T) {
 	}
 }
 
+func TestFormatDurationInvertsParseDuration(t *testing.T) {
+	for _, expected := range []string{"730d", "1d", "36h0m0s", "1.5ms", "0s"} {
+		duration, err := ParseDuration(expected)
+		if actual := FormatDuration(duration); err != nil || actual != expected {
+			t.Errorf("FormatDuration(ParseDuration(%q)) = %q, %v, expected the same text", expected, actual, err)
+		}
+	}
+}
+
 func TestParseScaledIsExact(t *testing.T) {
 	for text, expected := range map[string]int64{
 		"1484119757.366666653": 1484119757366666653, "-0.0000000015": -2, "-9223372036.854775808": math.MinInt64,

@@ -48,6 +48,14 @@ func ParseDuration(text string) (time.Duration, error) {
 	}
 }
 
+// FormatDuration returns a text that ParseDuration accepts, in days if duration is a whole number of them.
+func FormatDuration(duration time.Duration) string {
+	if day := Units["d"]; duration >= day && duration%day == 0 {
+		return fmt.Sprintf("%dd", duration/day)
+	}
+	return duration.String()
+}
+
 // ParseTime parses integer Unix nanoseconds, a date such as RFC 3339 (UTC if it
 // has no offset), "now", or a time relative to now such as "now-5m" or "-5m".
 func ParseTime(text string, now time.Time) (int64, error) {
