@@ -60,6 +60,7 @@ func detectLayout(rows []row, options Options) (result layout, err error) {
 	if result.decimalMark = options.DecimalMark; result.decimalMark == "" {
 		result.decimalMark, err = detectDecimalMark(data, result.values)
 	}
+	result.times.decimalMark = result.decimalMark
 	return result, err
 }
 

@@ -81,6 +81,7 @@ func TestVariantsOfAFileGiveTheSamePoints(t *testing.T) {
 		"Unix nanoseconds":  {text: withTimes("1706702400500000000", "1706702401000000000")},
 		"grouped seconds":   {text: withTimes(`"1,706,702,400.5"`, `"1,706,702,401"`)},
 		"grouped by points": {text: withTimes("1.706.702.400.500", "1.706.702.401.000")},
+		"grouped by spaces": {text: withTimes("1 706 702 400.5", "1\u202f706\u202f702\u202f401")},
 		"relative seconds":  {withTimes("0.5", "1"), Options{TimeUnit: time.Second, TimeOrigin: &origin}},
 		"local time":        {editCleanFile(" 12:", " 14:"), Options{Location: time.FixedZone("", 7200)}},
 		"skipped total row": {cleanFile + "Total,1,2\n", Options{SkipInvalid: true}},
@@ -120,6 +121,20 @@ func TestAmbiguousFilesGetAnErrorThatNamesTheCause(t *testing.T) {
 	} {
 		if actual, err := readAll(text, Options{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("file %.80q: got %q, %v, expected an error with %q", text, actual, err, expected)
+		}
+	}
+}
+
+func TestRelativeTimeWithOneThousandsSeparatorIsNotReadAsAFraction(t *testing.T) {
+	options := Options{TimeUnit: time.Millisecond, TimeOrigin: new(noon)}
+	for text, expected := range map[string]string{
+		"t;a\n999;0.5\n1,001;1": `line 3: the time "1,001" is ambiguous`,
+		"t;a\n999;0,5\n1.001;1": `line 3: the time "1.001" is ambiguous`,
+		"t;a\n0,5;0,5\n1,001;1": "a 0.5:0.5 1.001:1",
+		"t;a\n0.5;0.5\n1.001;1": "a 0.5:0.5 1.001:1",
+	} {
+		if actual, err := readAll(text, options); !strings.Contains(fmt.Sprint(actual, err), expected) {
+			t.Errorf("file %q gave %q, %v, expected %q", text, actual, err, expected)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/phasordb/phasordb/internal/textformat"
 )
@@ -21,19 +22,27 @@ var (
 	timeNamePattern = regexp.MustCompile(
 		`(?i)^[#_ ]*(?:(?:utc|gmt|unix|epoch|local)[ _-]?)?(?:time ?stamp|time|date[ _/-]?time|date|epoch|ts|t|utc)(?:[ _]*[(\[](.*)[)\]]|[ _](\pL{1,3}))?$`)
 	clockPattern       = regexp.MustCompile(`^\d\d?:\d\d`)
-	groupedTimePattern = regexp.MustCompile(`^\d{1,3}((,\d{3})+(\.\d+)?|(\.\d{3})+(,\d+)?)$`)
+	groupedTimePattern = regexp.MustCompile(`^\d{1,3}((,\d{3})+(\.\d+)?|(\.\d{3})+(,\d+)?|(['\pZ]\d{3})+([.,]\d+)?)$`)
 	orderedDatePattern = regexp.MustCompile(`^(\d\d?)[-/](\d\d?)[-/]\d{4}`)
 )
 
 // normalizeNumericTime removes thousands separators, and makes the decimal mark a
 // point. A single comma or point is a decimal mark, because a Unix time has several groups.
 func normalizeNumericTime(cell string) string {
-	for _, separator := range []string{",", "."} {
-		if strings.Count(cell, separator) > 1 && groupedTimePattern.MatchString(cell) {
-			cell = strings.ReplaceAll(cell, separator, "")
-		}
+	if separator := findGroupSeparator(cell); separator != "" && strings.Count(cell, separator) > 1 && groupedTimePattern.MatchString(cell) {
+		cell = strings.ReplaceAll(cell, separator, "")
 	}
 	return strings.Replace(cell, ",", ".", 1)
+}
+
+// findGroupSeparator returns the character after the leading digits of cell if there are one to three, or "".
+func findGroupSeparator(cell string) string {
+	index := strings.IndexFunc(cell[:min(len(cell), 4)], func(character rune) bool { return character < '0' || character > '9' })
+	if index < 1 {
+		return ""
+	}
+	_, size := utf8.DecodeRuneInString(cell[index:])
+	return cell[index : index+size]
 }
 
 // detectEpochUnit returns the unit in which cell is a plausible Unix time, or 0.
@@ -112,11 +121,12 @@ func findTimeColumn(rows []row, name string) (int, error) {
 
 // timeParser reads the time of a row.
 type timeParser struct {
-	index      int
-	clockIndex int // The column with the time of day that completes a date, or -1.
-	dates      textformat.DateParser
-	unit       time.Duration // 0 if the column contains dates.
-	origin     int64
+	index       int
+	clockIndex  int // The column with the time of day that completes a date, or -1.
+	dates       textformat.DateParser
+	unit        time.Duration // 0 if the column contains dates.
+	origin      int64
+	decimalMark string // That of the values.
 }
 
 // newTimeParser detects the form of the times in column index of the sample rows.
@@ -173,6 +183,10 @@ func (p *timeParser) parse(row row) (int64, error) {
 			cell += " " + row.cell(p.clockIndex)
 		}
 		return p.dates.Parse(cell)
+	}
+	if separator := findGroupSeparator(cell); separator != p.decimalMark && strings.ContainsAny(separator, ",.") &&
+		strings.Count(cell, separator) == 1 && groupedPatterns[p.decimalMark].MatchString(cell) {
+		return 0, fmt.Errorf("the time %q is ambiguous, because the decimal mark is %q; remove the thousands separators, or pass --decimal-mark", cell, p.decimalMark)
 	}
 	offset, ok := textformat.ParseScaled(normalizeNumericTime(cell), int64(p.unit))
 	if !ok && isValue(cell) && strings.ContainsAny(cell, "eE") {
