@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/phasordb/phasordb/internal/textformat"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -57,7 +58,7 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 	printLine("\nCluster %s is %s. Ranges: %d serving, %d replaying, %d unowned. Problems: %d.",
 		status.ClusterID, readiness, status.Ranges.Serving, status.Ranges.Replaying, status.Ranges.Unowned, len(status.Problems))
 	if status.Retention > 0 {
-		printLine("Points are deleted at an age of %v.", time.Duration(status.Retention))
+		printLine("Points are deleted at an age of %s.", textformat.FormatDuration(time.Duration(status.Retention)))
 	}
 	for _, problem := range status.Problems {
 		printLine("%s: %s.\n  Action: %s", strings.ToUpper(string(problem.Severity)), problem.Message, problem.Action)
