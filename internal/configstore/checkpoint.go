@@ -22,7 +22,7 @@ const typicalEntryBytes = 128
 func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		config := &pb.ClusterConfig{FormatVersion: formatVersion, Id: state.ClusterID, RangeCount: uint32(len(state.Ranges)), Generation: state.Generation}
-		ok := yield([]byte(clusterKey), []byte(marshal(config)))
+		ok := yield([]byte(clusterKey), []byte(marshalMessage(config)))
 		ok = ok && yield([]byte(settingsKey), []byte(encodeSettings(&state.Settings)))
 		for id, journal := range state.Journals {
 			ok = ok && yield([]byte(journalKey(id)), []byte(encodeJournal(journal)))

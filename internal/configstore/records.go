@@ -36,7 +36,7 @@ func rangeKey(index uint32) string           { return string(appendRangeKey(nil,
 func journalKey(id cluster.JournalID) string { return journalPrefix + id.String() }
 func replicaKey(id cluster.ReplicaID) string { return replicaPrefix + id.String() }
 
-func marshal(message interface{ MarshalVT() ([]byte, error) }) string {
+func marshalMessage(message interface{ MarshalVT() ([]byte, error) }) string {
 	encoded, _ := message.MarshalVT() // The generated code has no failure path for these messages.
 	return string(encoded)
 }
@@ -56,17 +56,17 @@ func appendRange(buffer []byte, r *cluster.Range) []byte {
 }
 
 func encodeJournal(j *cluster.Journal) string {
-	return marshal(&pb.JournalRecord{Node: j.Node, Address: j.Address, Group: j.Group,
+	return marshalMessage(&pb.JournalRecord{Node: j.Node, Address: j.Address, Group: j.Group,
 		State: pb.JournalState(j.State), End: j.End, Draining: j.Draining})
 }
 
 func encodeReplica(r *cluster.Replica) string {
-	return marshal(&pb.ReplicaRecord{Group: r.ID.Group, Member: uint32(r.ID.Member), GroupSize: uint32(r.GroupSize),
+	return marshalMessage(&pb.ReplicaRecord{Group: r.ID.Group, Member: uint32(r.ID.Member), GroupSize: uint32(r.GroupSize),
 		Address: r.Address, DiskId: r.DiskID, Rebuilding: r.Rebuilding, Draining: r.Draining})
 }
 
 func encodeSettings(s *cluster.Settings) string {
-	return marshal(&pb.SettingsRecord{Retention: int64(s.Retention)})
+	return marshalMessage(&pb.SettingsRecord{Retention: int64(s.Retention)})
 }
 
 // decodeState decodes a listing of statePrefix, in which clusterKey sorts first.

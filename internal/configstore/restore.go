@@ -35,7 +35,7 @@ func (s *Store) BeginRestore(ctx context.Context, accept func(*cluster.State) er
 	if err := accept(current); err != nil {
 		return nil, err
 	}
-	r := &Restore{s, marshal(&pb.ClusterConfig{FormatVersion: formatVersion, RestoreId: max(rand.Uint64(), 1)})}
+	r := &Restore{s, marshalMessage(&pb.ClusterConfig{FormatVersion: formatVersion, RestoreId: max(rand.Uint64(), 1)})}
 	operations := []clientv3.Op{clientv3.OpPut(clusterKey, r.marker)}
 	for _, prefix := range []string{journalPrefix, rangePrefix, replicaPrefix} {
 		operations = append(operations, clientv3.OpDelete(prefix, clientv3.WithPrefix()))

@@ -103,7 +103,7 @@ func (s *Store) Close() {
 
 // CreateCluster initializes the config store, unless that was done before.
 func (s *Store) CreateCluster(ctx context.Context, rangeCount int) error {
-	config := marshal(&pb.ClusterConfig{FormatVersion: formatVersion, Id: rand.Uint64(), RangeCount: uint32(rangeCount)})
+	config := marshalMessage(&pb.ClusterConfig{FormatVersion: formatVersion, Id: rand.Uint64(), RangeCount: uint32(rangeCount)})
 	return s.retry(ctx, "create the cluster", minRequestTimeout, func(ctx context.Context, member *clientv3.Client) error {
 		_, err := member.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(clusterKey), "=", 0)).
 			Then(clientv3.OpPut(clusterKey, config)).Commit()

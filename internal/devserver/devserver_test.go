@@ -28,8 +28,8 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// fetch returns the body of a successful GET, or of a POST if body is not empty.
-func fetch(t *testing.T, url, body string) string {
+// fetchBody returns the body of a successful GET, or of a POST if body is not empty.
+func fetchBody(t *testing.T, url, body string) string {
 	t.Helper()
 	method := http.MethodGet
 	if body != "" {
@@ -70,13 +70,13 @@ func TestURLServesTheDemoAndWritesWhileOneNodeRemains(t *testing.T) {
 		t.Fatalf("cluster.json is %s, expected url=%s and 8 processes", content, url)
 	}
 
-	fetch(t, url+"/v1/write", `{"streams": [{"name": "a/b", "times": [1], "values": [2]}]}`)
+	fetchBody(t, url+"/v1/write", `{"streams": [{"name": "a/b", "times": [1], "values": [2]}]}`)
 	requireNoError(t, syscall.Kill(description.Processes[7].PID, syscall.SIGKILL))
-	fetch(t, url+"/v1/write", `{"streams": [{"name": "a/b", "times": [3], "values": [4]}]}`)
+	fetchBody(t, url+"/v1/write", `{"streams": [{"name": "a/b", "times": [3], "values": [4]}]}`)
 	for path, expected := range map[string]string{
 		"/v1/raw?stream=a/b&start=0&end=9": `{"times":[1,3],"values":[2,4]}`, "/healthz": "ok", "/metrics": "go_goroutines",
 	} {
-		if actual := fetch(t, url+path, ""); !strings.Contains(actual, expected) {
+		if actual := fetchBody(t, url+path, ""); !strings.Contains(actual, expected) {
 			t.Errorf("GET %s returned %q, expected %q", path, actual, expected)
 		}
 	}

@@ -47,7 +47,7 @@ func startCluster(t *testing.T) *testCluster {
 		ExtraArgs: map[localcluster.Role][]string{localcluster.RoleNode: {"--flush-interval=150ms", "--cache-size=1"}}})
 	var err error
 	c.client, err = client.Connect(t.Context(), c.URL(), client.Options{})
-	c.check(err)
+	c.requireNoError(err)
 	t.Cleanup(c.client.Close)
 	c.writer = c.client.NewWriter(client.WriterOptions{RetryTimeout: waitTimeout})
 	for index := range streamCount {
@@ -57,7 +57,7 @@ func startCluster(t *testing.T) *testCluster {
 	return c
 }
 
-func (c *testCluster) check(err error) {
+func (c *testCluster) requireNoError(err error) {
 	c.t.Helper()
 	if err != nil {
 		c.t.Fatal(err)
@@ -111,7 +111,7 @@ func (c *testCluster) waitForVerification(condition func(*client.Verification) b
 	c.t.Helper()
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(100 * time.Millisecond) {
 		result, err := c.client.Verify(c.t.Context(), client.VerifyOptions{})
-		c.check(err)
+		c.requireNoError(err)
 		if result.DamageCount == 0 && condition(result) {
 			return
 		}
@@ -134,7 +134,7 @@ func (c *testCluster) waitUntilCompact(expectedPoints uint64) {
 func TestSpaceIsFreedAndQueriesAreRightWhileNodesCrashAndPause(t *testing.T) {
 	c := startCluster(t)
 	constant := makeRun(0, 4*runPoints)
-	c.check(c.writeRun(t.Context(), c.streams, constant))
+	c.requireNoError(c.writeRun(t.Context(), c.streams, constant))
 	var isStopped atomic.Bool
 	var roundCount, queryCount atomic.Int64
 	group, ctx := errgroup.WithContext(t.Context())
@@ -171,13 +171,13 @@ func TestSpaceIsFreedAndQueriesAreRightWhileNodesCrashAndPause(t *testing.T) {
 	}
 	for index, fault := range []struct{ begin, end func(string) error }{{c.Kill, c.Restart}, {c.Pause, c.Resume}, {c.Kill, c.Restart}} {
 		waitForProgress()
-		c.check(fault.begin(localcluster.NodeName(index)))
+		c.requireNoError(fault.begin(localcluster.NodeName(index)))
 		waitForProgress()
-		c.check(fault.end(localcluster.NodeName(index)))
+		c.requireNoError(fault.end(localcluster.NodeName(index)))
 	}
 	waitForProgress()
 	isStopped.Store(true)
-	c.check(group.Wait())
+	c.requireNoError(group.Wait())
 	c.waitUntilCompact(streamCount * 4 * runPoints)
 
 	for index, stream := range c.streams {
@@ -187,12 +187,12 @@ func TestSpaceIsFreedAndQueriesAreRightWhileNodesCrashAndPause(t *testing.T) {
 		} else {
 			_, err = c.writer.DeleteInterval(t.Context(), stream, series.Interval{Start: 10, End: series.EndOfTime})
 		}
-		c.check(err)
+		c.requireNoError(err)
 	}
-	c.check(c.writer.Flush(t.Context()))
-	c.check(c.Kill(localcluster.NodeName(1)))
+	c.requireNoError(c.writer.Flush(t.Context()))
+	c.requireNoError(c.Kill(localcluster.NodeName(1)))
 	c.waitUntilCompact(streamCount / 2 * 10)
-	c.check(c.checkPoints(t.Context(), c.ids[1:2], series.AllTime, constant.Slice(0, 10)))
+	c.requireNoError(c.checkPoints(t.Context(), c.ids[1:2], series.AllTime, constant.Slice(0, 10)))
 }
 
 func TestRetentionFreesTheSpaceOfIdleStreamsWithPointsDated2099(t *testing.T) {
@@ -200,7 +200,7 @@ func TestRetentionFreesTheSpaceOfIdleStreamsWithPointsDated2099(t *testing.T) {
 	expired := makeRun(time.Now().Add(-2*time.Hour).UnixNano(), 20*runPoints)
 	recent, future := makeRun(time.Now().Add(-50*time.Minute).UnixNano(), 5), makeRun(time.Date(2099, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(), 1)
 	all := series.Points{Times: slices.Concat(expired.Times, recent.Times, future.Times), Values: slices.Concat(expired.Values, recent.Values, future.Values)}
-	c.check(c.writeRun(t.Context(), c.streams, all))
+	c.requireNoError(c.writeRun(t.Context(), c.streams, all))
 	for _, refused := range [][]string{{"1h"}, {"30", "--yes"}, {"soon", "--yes"}} {
 		if output, err := c.runCommand("retention", refused...); err == nil {
 			t.Fatalf("retention %v printed %q, expected a failure", refused, output)
@@ -210,27 +210,27 @@ func TestRetentionFreesTheSpaceOfIdleStreamsWithPointsDated2099(t *testing.T) {
 	c.requireOutput("Retention is off", "retention")
 
 	c.requireOutput("Retention is 1h0m0s", "retention", "1h", "--yes")
-	c.check(c.Kill(localcluster.NodeName(1)))
+	c.requireNoError(c.Kill(localcluster.NodeName(1)))
 	c.waitUntilCompact(streamCount * 6)
-	c.check(c.checkPoints(t.Context(), c.ids, series.AllTime, all.Slice(len(expired.Times), len(all.Times))))
+	c.requireNoError(c.checkPoints(t.Context(), c.ids, series.AllTime, all.Slice(len(expired.Times), len(all.Times))))
 	c.requireOutput("Retention is 1h0m0s", "retention")
 
 	c.requireOutput("Retention is off", "retention", "off")
-	c.check(c.writeRun(t.Context(), c.streams, expired))
+	c.requireNoError(c.writeRun(t.Context(), c.streams, expired))
 	c.waitUntilCompact(uint64(streamCount * len(all.Times)))
 }
 
 func TestVerifyCommandNamesTheStreamOfACorruptLeaf(t *testing.T) {
 	c := startCluster(t)
-	c.check(c.writeRun(t.Context(), c.streams[:1], makeRun(0, 4*runPoints)))
+	c.requireNoError(c.writeRun(t.Context(), c.streams[:1], makeRun(0, 4*runPoints)))
 	c.waitUntilCompact(4 * runPoints)
 	c.requireOutput("1 streams and 8000 flushed points", "verify")
 	paths, err := filepath.Glob(filepath.Join(c.objectDirectory, "*", "*-0"))
-	c.check(err)
+	c.requireNoError(err)
 	data, err := os.ReadFile(paths[0])
-	c.check(err)
+	c.requireNoError(err)
 	data[len(data)/2] ^= 1
-	c.check(os.WriteFile(paths[0], data, 0o600))
+	c.requireNoError(os.WriteFile(paths[0], data, 0o600))
 	if output, err := c.runCommand("verify"); err == nil || !strings.Contains(output, `damaged: stream "stream0"`) {
 		t.Fatalf("verify printed %q and returned %v, expected the damaged stream and a failure", output, err)
 	}
@@ -239,13 +239,13 @@ func TestVerifyCommandNamesTheStreamOfACorruptLeaf(t *testing.T) {
 	}
 
 	result, err := c.client.Verify(t.Context(), client.VerifyOptions{})
-	c.check(err)
+	c.requireNoError(err)
 	lost := result.Damages[0].Interval
 	_, err = c.writer.DeleteInterval(t.Context(), c.streams[0], lost)
-	c.check(errors.Join(err, c.writer.Flush(t.Context())))
+	c.requireNoError(errors.Join(err, c.writer.Flush(t.Context())))
 	for deadline := time.Now().Add(waitTimeout); result.DamageCount > 0 && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		result, err = c.client.Verify(t.Context(), client.VerifyOptions{})
-		c.check(err)
+		c.requireNoError(err)
 	}
 	c.waitUntilCompact(uint64(4*runPoints - (lost.End - lost.Start)))
 }

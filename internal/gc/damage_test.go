@@ -27,26 +27,26 @@ func testDamagedRange(t *testing.T, isRestored bool) {
 	defer cancel()
 	verify := func() *client.Verification {
 		result, err := c.client.Verify(ctx, client.VerifyOptions{})
-		c.check(err)
+		c.requireNoError(err)
 		return result
 	}
 	stored := makeRun(0, 4*runPoints)
-	c.check(c.writeRun(ctx, c.streams[:1], stored))
+	c.requireNoError(c.writeRun(ctx, c.streams[:1], stored))
 	c.waitUntilCompact(4 * runPoints)
 	paths, err := filepath.Glob(filepath.Join(c.objectDirectory, "*", "*-0"))
-	c.check(err)
+	c.requireNoError(err)
 	toggleDamage := func() {
 		data, err := os.ReadFile(paths[0])
-		c.check(err)
+		c.requireNoError(err)
 		data[len(data)/2] ^= 1
-		c.check(os.WriteFile(paths[0]+".new", data, 0o600))
-		c.check(os.Rename(paths[0]+".new", paths[0]))
+		c.requireNoError(os.WriteFile(paths[0]+".new", data, 0o600))
+		c.requireNoError(os.Rename(paths[0]+".new", paths[0]))
 	}
 	toggleDamage()
 	damaged := verify()
 	lateTime := damaged.Damages[0].Interval.Start + 1
 	stored.Values[lateTime] = 7
-	c.check(c.writeRun(ctx, c.streams[:1], stored.Slice(int(lateTime), int(lateTime)+1)))
+	c.requireNoError(c.writeRun(ctx, c.streams[:1], stored.Slice(int(lateTime), int(lateTime)+1)))
 
 	// Every other range receives a stream, so the owner of the damaged range has another one to flush.
 	var others []series.Stream
@@ -57,22 +57,22 @@ func testDamagedRange(t *testing.T, isRestored bool) {
 			others, otherIDs, seen = append(others, stream), append(otherIDs, stream.ID), append(seen, series.RangeOf(stream.ID, rangeCount))
 		}
 	}
-	c.check(c.writeRun(ctx, others, makeRun(0, 10)))
+	c.requireNoError(c.writeRun(ctx, others, makeRun(0, 10)))
 	for verify().PointCount != damaged.PointCount+uint64(10*len(others)) {
 		time.Sleep(100 * time.Millisecond)
 	}
 
 	// With one survivor, the damaged range shares its replay steps with the others.
-	c.check(c.writeRun(ctx, others, makeRun(10, 10)))
+	c.requireNoError(c.writeRun(ctx, others, makeRun(10, 10)))
 	owner, survivor := c.client.OwnerOf(c.ids[0]).Node, ""
 	for _, process := range c.Processes(localcluster.RoleNode) {
 		if process.Name != owner && survivor == "" {
 			survivor = process.Name
 		} else {
-			c.check(c.Kill(process.Name))
+			c.requireNoError(c.Kill(process.Name))
 		}
 	}
-	c.check(c.checkPoints(ctx, otherIDs, series.AllTime, makeRun(0, 20)))
+	c.requireNoError(c.checkPoints(ctx, otherIDs, series.AllTime, makeRun(0, 20)))
 
 	if lost := damaged.Damages[0]; isRestored {
 		toggleDamage()
@@ -82,14 +82,14 @@ func testDamagedRange(t *testing.T, isRestored bool) {
 		stored.Times = slices.Replace(stored.Times, int(lost.Interval.Start), int(lost.Interval.End), lateTime)
 		stored.Values = slices.Replace(stored.Values, int(lost.Interval.Start), int(lost.Interval.End), 7)
 	}
-	c.check(c.checkPoints(ctx, c.ids[:1], series.AllTime, stored))
+	c.requireNoError(c.checkPoints(ctx, c.ids[:1], series.AllTime, stored))
 }
 
 func TestNodeWithAnEmptyObjectStoreDoesNotJoinAUsedCluster(t *testing.T) {
 	c := startCluster(t)
 	process, err := c.Process(localcluster.NodeName(0))
-	c.check(err)
-	c.check(c.Kill(process.Name))
+	c.requireNoError(err)
+	c.requireNoError(c.Kill(process.Name))
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	args := append(slices.Clone(process.Args[1:]), "--object-store="+localcluster.FileURL(t.TempDir()))

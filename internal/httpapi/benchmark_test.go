@@ -40,12 +40,12 @@ func startBenchmarkCluster(b *testing.B, nodeCount int) benchmarkCluster {
 
 func connectToCluster(b *testing.B, cluster *localcluster.Cluster) benchmarkCluster {
 	connection, err := client.Connect(b.Context(), cluster.URL(), client.Options{})
-	check(b, err)
+	requireNoError(b, err)
 	b.Cleanup(connection.Close)
 	return benchmarkCluster{connection, cluster.Processes(localcluster.RoleNode)[0].HTTPURL}
 }
 
-func check(b *testing.B, err error) {
+func requireNoError(b *testing.B, err error) {
 	if err != nil {
 		b.Helper()
 		b.Fatal(err)
@@ -63,7 +63,7 @@ func (c benchmarkCluster) load(b *testing.B, prefix string, streamCount, frameCo
 	writer := c.NewWriter(client.WriterOptions{MaxBufferedBytes: 32 << 20})
 	defer writer.Close()
 	set, err := writer.NewStreamSet(streams)
-	check(b, err)
+	requireNoError(b, err)
 	for frame := 0; frame < frameCount; {
 		var times []int64
 		var values []float64
@@ -75,16 +75,16 @@ func (c benchmarkCluster) load(b *testing.B, prefix string, streamCount, frameCo
 			}
 		}
 		_, err := set.Write(b.Context(), times, values)
-		check(b, err)
+		requireNoError(b, err)
 	}
-	check(b, writer.Flush(b.Context()))
+	requireNoError(b, writer.Flush(b.Context()))
 	return ids
 }
 
 func (c benchmarkCluster) flush(b *testing.B) {
 	for _, owner := range c.Owners() {
 		_, err := transport.NewClient(transport.NewDialer(nil, ""), owner.Address, pbconnect.NewNodeServiceClient).Flush(b.Context(), &pb.FlushRequest{})
-		check(b, err)
+		requireNoError(b, err)
 	}
 }
 
@@ -104,12 +104,12 @@ func (c benchmarkCluster) call(ctx context.Context, method, path string, body []
 	return err
 }
 
-// measure reports the rate too, if pointCount is not 0.
-func measure(b *testing.B, name string, pointCount int, operation func() error) {
+// measureOperation reports the rate too, if pointCount is not 0.
+func measureOperation(b *testing.B, name string, pointCount int, operation func() error) {
 	b.Run(name, func(b *testing.B) {
-		check(b, operation())
+		requireNoError(b, operation())
 		for b.Loop() {
-			check(b, operation())
+			requireNoError(b, operation())
 		}
 		if b.ReportMetric(b.Elapsed().Seconds()*1e3/float64(b.N), "ms"); pointCount > 0 {
 			b.ReportMetric(float64(pointCount*b.N)/b.Elapsed().Seconds()/1e6, "Mpoints/s")
@@ -118,7 +118,7 @@ func measure(b *testing.B, name string, pointCount int, operation func() error) 
 }
 
 func (c benchmarkCluster) measureGet(b *testing.B, name string, pointCount int, query string) {
-	measure(b, "HTTP/"+name, pointCount, func() error { return c.call(b.Context(), http.MethodGet, "/v1/"+query, nil) })
+	measureOperation(b, "HTTP/"+name, pointCount, func() error { return c.call(b.Context(), http.MethodGet, "/v1/"+query, nil) })
 }
 
 func (c benchmarkCluster) scan(ctx context.Context, ids []series.StreamID) error {
@@ -143,19 +143,19 @@ func BenchmarkLongStream(b *testing.B) {
 	c.flush(b)
 	all := getFrames(pointCount)
 	aligned, alignedWidth := all.AlignWindows(2000)
-	measure(b, "ScanRaw", pointCount, func() error { return c.scan(ctx, ids) })
+	measureOperation(b, "ScanRaw", pointCount, func() error { return c.scan(ctx, ids) })
 	for _, count := range []int{120, 10_000_000} {
-		measure(b, fmt.Sprint("Raw/", count), count, func() error { return getError(c.Raw(ctx, ids[0], getFrames(count))) })
+		measureOperation(b, fmt.Sprint("Raw/", count), count, func() error { return getError(c.Raw(ctx, ids[0], getFrames(count))) })
 		for _, format := range []string{"json", "csv", "arrow", "parquet", "comtrade"} {
 			c.measureGet(b, fmt.Sprint("raw/", count, "/", format), count, fmt.Sprintf("raw?stream=long/0/0&end=%d&format=%s", getFrames(count).End, format))
 		}
 	}
-	measure(b, "Windows/exact", 0, func() error { return getError(c.Windows(ctx, ids[0], all, pointCount/2000*period)) })
-	measure(b, "Windows/aligned", 0, func() error { return getError(c.Windows(ctx, ids[0], aligned, alignedWidth)) })
+	measureOperation(b, "Windows/exact", 0, func() error { return getError(c.Windows(ctx, ids[0], all, pointCount/2000*period)) })
+	measureOperation(b, "Windows/aligned", 0, func() error { return getError(c.Windows(ctx, ids[0], aligned, alignedWidth)) })
 	c.measureGet(b, "windows/aligned", 0, fmt.Sprintf("windows?stream=long/0/0&start=%d&end=%d&max_windows=2000", all.Start, all.End))
-	measure(b, "Excursions", 0, func() error { return getError(c.Excursions(ctx, ids, all, series.Threshold{Value: 199, Below: true})) })
-	measure(b, "Completeness", 0, func() error { return getError(c.Completeness(ctx, ids, all, 120, 100)) })
-	measure(b, "Latest", 0, func() error { return getError(c.Latest(ctx, ids)) })
+	measureOperation(b, "Excursions", 0, func() error { return getError(c.Excursions(ctx, ids, all, series.Threshold{Value: 199, Below: true})) })
+	measureOperation(b, "Completeness", 0, func() error { return getError(c.Completeness(ctx, ids, all, 120, 100)) })
+	measureOperation(b, "Latest", 0, func() error { return getError(c.Latest(ctx, ids)) })
 
 	c.url = "http://" + c.OwnerOf(ids[0]).Address
 	b.Run("Interference/none", func(b *testing.B) { c.measureInterference(b, 0, "") })
@@ -182,10 +182,10 @@ func (c benchmarkCluster) measureInterference(b *testing.B, scanCount int, query
 	for b.Loop() {
 		startedAt := time.Now()
 		ack, err := writer.Write(ctx, client.Run{Stream: stream, Points: series.Points{Times: []int64{startedAt.UnixNano()}, Values: []float64{1}}})
-		check(b, err)
-		check(b, ack.Wait(ctx))
+		requireNoError(b, err)
+		requireNoError(b, ack.Wait(ctx))
 		writtenAt := time.Now()
-		check(b, getError(c.Raw(ctx, stream.ID, getFrames(120))))
+		requireNoError(b, getError(c.Raw(ctx, stream.ID, getFrames(120))))
 		latencies["write"], latencies["read"] = append(latencies["write"], writtenAt.Sub(startedAt)), append(latencies["read"], time.Since(writtenAt))
 	}
 	for name, durations := range latencies {
@@ -201,10 +201,10 @@ func BenchmarkThousandStreams(b *testing.B) {
 	ids := c.load(b, "fleet", streamCount, 10*frameCount)
 	interval := series.Interval{Start: getFrames(9 * frameCount).End, End: series.EndOfTime}
 	readMany := func() error { return getError(c.RawMany(ctx, ids, interval)) }
-	measure(b, "RawMany/unflushed", streamCount*frameCount, readMany)
+	measureOperation(b, "RawMany/unflushed", streamCount*frameCount, readMany)
 	c.flush(b)
-	measure(b, "RawMany/flushed", streamCount*frameCount, readMany)
-	measure(b, "Latest", 0, func() error { return getError(c.Latest(ctx, ids)) })
+	measureOperation(b, "RawMany/flushed", streamCount*frameCount, readMany)
+	measureOperation(b, "Latest", 0, func() error { return getError(c.Latest(ctx, ids)) })
 	c.measureGet(b, "batch", streamCount*frameCount, fmt.Sprint("batch/raw?prefix=fleet/&start=", interval.Start))
 	for _, format := range []string{"json", "csv", "arrow", "parquet", "comtrade"} {
 		c.measureGet(b, "join/"+format, 10*streamCount*frameCount, "join?prefix=fleet/&format="+format)
@@ -242,7 +242,7 @@ func BenchmarkWrite(b *testing.B) {
 			streams = append(streams, fmt.Sprintf(`{"name":"pmu/%d","times":[%s],"values":[%s]}`, stream, strings.Join(times, ","), strings.Join(values, ",")))
 		}
 		document, name := []byte(`{"streams":[`+strings.Join(streams, ",")+`]}`), fmt.Sprintf("/%dx%d", shape[0], shape[1])
-		measure(b, "JSON"+name, shape[0]*shape[1], func() error { return c.call(b.Context(), http.MethodPost, "/v1/write", document) })
-		measure(b, "Lines"+name, shape[0]*shape[1], func() error { return c.call(b.Context(), http.MethodPost, "/api/v2/write", lines) })
+		measureOperation(b, "JSON"+name, shape[0]*shape[1], func() error { return c.call(b.Context(), http.MethodPost, "/v1/write", document) })
+		measureOperation(b, "Lines"+name, shape[0]*shape[1], func() error { return c.call(b.Context(), http.MethodPost, "/api/v2/write", lines) })
 	}
 }

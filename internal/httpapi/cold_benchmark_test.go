@@ -39,36 +39,36 @@ func BenchmarkColdThousandStreams(b *testing.B) {
 	c, ctx := startColdCluster(b, 4), b.Context()
 	ids := c.load(b, "fleet", streamCount, frameCount)
 	c.flush(b)
-	measure(b, "RawMany", streamCount*1200, func() error { return getError(c.RawMany(ctx, ids, getFrames(1200))) })
-	measure(b, "ScanRaw", streamCount*frameCount, func() error { return c.scan(ctx, ids) })
+	measureOperation(b, "RawMany", streamCount*1200, func() error { return getError(c.RawMany(ctx, ids, getFrames(1200))) })
+	measureOperation(b, "ScanRaw", streamCount*frameCount, func() error { return c.scan(ctx, ids) })
 }
 
 // adoptHistory makes the root in the history store that of the only range of a stopped cluster.
 func adoptHistory(b *testing.B, config localcluster.Config) {
 	ctx, running := b.Context(), clustertest.Start(b, config)
 	objects, err := backends.Open(ctx, *historyURL)
-	check(b, err)
+	requireNoError(b, err)
 	store, err := configstore.Dial(running.EtcdEndpoints(), nil)
-	check(b, err)
+	requireNoError(b, err)
 	defer store.Close()
-	check(b, store.Load(ctx))
+	requireNoError(b, store.Load(ctx))
 	record := *store.Snapshot().Ranges[0]
 	for info, err := range objects.List(ctx, "history-root") {
-		check(b, err)
+		requireNoError(b, err)
 		record.Root, err = objects.ReadAt(ctx, info.Name, 0, int(info.Size))
-		check(b, err)
+		requireNoError(b, err)
 	}
-	check(b, store.Commit(ctx, store.Snapshot(), []cluster.Step{{Range: &record}}))
+	requireNoError(b, store.Commit(ctx, store.Snapshot(), []cluster.Step{{Range: &record}}))
 	state := store.Snapshot()
-	check(b, running.Stop())
+	requireNoError(b, running.Stop())
 
 	earlierRuns, err := checkpoint.List(ctx, objects)
-	check(b, err)
+	requireNoError(b, err)
 	for _, entry := range earlierRuns {
-		check(b, objects.Delete(ctx, []string{entry.Name}))
+		requireNoError(b, objects.Delete(ctx, []string{entry.Name}))
 	}
-	check(b, checkpoint.Save(ctx, objects, state))
-	check(b, gc.RecordRestore(ctx, objects, state.ClusterID, true)) // Suspends collection, which would change the history.
+	requireNoError(b, checkpoint.Save(ctx, objects, state))
+	requireNoError(b, gc.RecordRestore(ctx, objects, state.ClusterID, true)) // Suspends collection, which would change the history.
 }
 
 // BenchmarkColdZoom asks for up to 2,000 aligned windows, from the whole history down to one cycle of 60 Hz.

@@ -91,7 +91,7 @@ type Cluster struct {
 // Start starts every process, and returns when the cluster is ready (see
 // WaitUntilReady). ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
-	cluster, err := prepare(config)
+	cluster, err := prepareCluster(config)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +111,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	return cluster, nil
 }
 
-func prepare(config Config) (cluster *Cluster, err error) {
+func prepareCluster(config Config) (cluster *Cluster, err error) {
 	if config.DataDirectory, err = filepath.Abs(config.DataDirectory); err != nil {
 		return nil, err
 	}

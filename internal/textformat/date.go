@@ -59,7 +59,7 @@ func (p *DateParser) Parse(text string) (int64, error) {
 		}
 	}
 	if !p.hasZone && p.Location != nil {
-		if parsed, err = localize(parsed, p.Location); err != nil {
+		if parsed, err = localizeTime(parsed, p.Location); err != nil {
 			return 0, fmt.Errorf("time %q %w", text, err)
 		}
 	}
@@ -88,9 +88,9 @@ func (p *DateParser) findLayout(text string) (time.Time, error) {
 	return time.Time{}, fmt.Errorf("%.64q is not a valid date with a four-digit year, such as 2024-01-31T12:00:00.5Z", text)
 }
 
-// localize returns the instant at which clocks in location show the fields of
+// localizeTime returns the instant at which clocks in location show the fields of
 // the UTC time wallClock.
-func localize(wallClock time.Time, location *time.Location) (time.Time, error) {
+func localizeTime(wallClock time.Time, location *time.Location) (time.Time, error) {
 	var matches []time.Time
 	for _, distance := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		_, offset := wallClock.Add(distance).In(location).Zone()

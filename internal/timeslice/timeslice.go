@@ -126,10 +126,10 @@ func (l *lease) release() bool {
 // acquire fails only if ctx has ended.
 func (w *worker) acquire(ctx context.Context) {
 	w.isBulk = w.isBulk || w.lease != nil
-	if w.isBulk && !send(ctx, w.pool.bulkGate) {
+	if w.isBulk && !acquireSlot(ctx, w.pool.bulkGate) {
 		return
 	}
-	if !send(ctx, w.pool.slots) {
+	if !acquireSlot(ctx, w.pool.slots) {
 		if w.isBulk {
 			<-w.pool.bulkGate
 		}
@@ -139,7 +139,7 @@ func (w *worker) acquire(ctx context.Context) {
 	w.lease, w.expiry = acquired, time.AfterFunc(quantum, func() { acquired.release() })
 }
 
-func send(ctx context.Context, semaphore chan struct{}) bool {
+func acquireSlot(ctx context.Context, semaphore chan struct{}) bool {
 	select {
 	case semaphore <- struct{}{}:
 		return true

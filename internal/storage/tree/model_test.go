@@ -164,7 +164,7 @@ func checkNearest(t testing.TB, reader *Reader, points series.Points, time int64
 	}
 }
 
-// checkGaps compares the gaps between points. TestCompleteness covers the ends.
+// checkGaps compares the gaps between points. query_test.go covers the ends.
 func checkGaps(t testing.TB, reader *Reader, interval series.Interval, points series.Points, period uint64) {
 	t.Helper()
 	var actual, expected []series.Interval
