@@ -66,6 +66,7 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 	if err := options.Policy.CheckListenAddress("--listen", options.Listen); err != nil {
 		return err
 	}
+	reserveDescriptors()
 	listener, err := net.Listen("tcp", options.Listen)
 	if err != nil {
 		return err
