@@ -100,6 +100,15 @@ func TestWritesAreAcknowledgedWhileCommitsAreSlow(t *testing.T) {
 				t.Fatalf("the write was acknowledged after %v, so the commit delay of %v did not apply", elapsed, test.commitDelay)
 			}
 
+			// The write can be acknowledged in time although the client has resent a whole window.
+			status, err := s.getReplicaStatus(t.Context(), s.listNames(localcluster.RoleJournal)[0])
+			s.require(err)
+			for _, journal := range status.Journals {
+				if maxBytes := int64(8*test.pointCount + protocol.MaxWindowBytes/2); journal.Bytes > maxBytes {
+					t.Errorf("journal %x has %d bytes for %d points, expected at most %d", journal.Journal, journal.Bytes, test.pointCount, maxBytes)
+				}
+			}
+
 			actual, err := s.connection.Raw(t.Context(), run.Stream.ID, series.AllTime)
 			s.require(err)
 			if !slices.Equal(actual.Times, run.Points.Times) || !slices.Equal(actual.Values, run.Points.Values) {
