@@ -187,13 +187,18 @@ func TestJoinOfAlignedStreamsWithOneMissingPoint(t *testing.T) {
 	points := generatePoints(1, 5000, 10)
 	ids := []series.StreamID{f.write(series.Named("a"), points), f.write(series.Named("b"), points.Slice(0, 3000))}
 	f.write(series.Named("b"), points.Slice(3001, 5000))
+	pageCount := 0
 	for rows, err := range f.client.Join(t.Context(), ids, series.AllTime, 0) {
+		pageCount++
 		if err != nil || slices.Index(rows.Columns[1].Present, false) != 3000 {
 			t.Fatalf("Join returned %v, or another absent cell than that of row 3000", err)
 		}
 		rows.Columns[1].Values[3000] = points.Values[3000]
 		checkPoints(t, series.Points{Times: rows.Times, Values: rows.Columns[0].Values}, points)
 		checkPoints(t, series.Points{Times: rows.Times, Values: rows.Columns[1].Values}, points)
+	}
+	if pageCount != 1 {
+		t.Errorf("Join returned %d pages, expected 1", pageCount)
 	}
 }
 

@@ -75,6 +75,19 @@ func TestWritesDuringARoundTripShareARecordThatCarriesTheCommitIndex(t *testing.
 	a.requireCompleted("first", "second", "third", "fourth")
 }
 
+func TestWriteOfSeveralFullRecordsCompletesWithTheLast(t *testing.T) {
+	a := newTestAppender(t, 1)
+	entry := Entry{a.layout, &pb.Mutation{Points: make([]byte, fullRecordBytes)}}
+	a.Append([]Entry{entry, entry}, func() { a.completed = append(a.completed, "large") })
+	if len(a.records) != 2 {
+		t.Fatalf("the write has %d records, expected 2", len(a.records))
+	}
+	a.respond(&pb.AppendResponse{Durable: 1}, 0)
+	a.requireCompleted()
+	a.respond(&pb.AppendResponse{Durable: 2}, 0)
+	a.requireCompleted("large")
+}
+
 func TestReconnectDiscardsAcknowledgementsNamesTheCommitIndexAndResendsTheRest(t *testing.T) {
 	a := newTestAppender(t, 3)
 	a.write("first")
