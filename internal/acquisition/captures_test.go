@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/c37118"
 	"github.com/phasordb/phasordb/internal/vfs/memfs"
 )
@@ -25,7 +27,7 @@ func readTestData(t testing.TB, name string) []byte {
 		t.Skip("PHASORDB_TEST_DATA is not set")
 	}
 	content, err := os.ReadFile(filepath.Join(root, "c37118", name))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return content
 }
 
@@ -45,12 +47,12 @@ func TestCapturesMatchValuesDecodedByWireshark(t *testing.T) {
 				server.send(piece)
 			}
 			waitUntil(t, "all frames are stored", func() bool { return len(h.destination.getPoints("site/time_quality")) == capture.frameCount })
-			if requireNoError(t, h.stop()); h.getCount(corruptBytes) != 0 {
+			if require.NoError(t, h.stop()); h.getCount(corruptBytes) != 0 {
 				t.Errorf("%d bytes were discarded, expected 0", h.getCount(corruptBytes))
 			}
 			times := slices.Sorted(maps.Keys(h.destination.getPoints("site/time_quality")))
 			rows, err := csv.NewReader(bytes.NewReader(readTestData(t, "expected/"+name+".csv"))).ReadAll()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, row := range rows[1:] {
 				checkExpectedRow(t, h.destination, times, float64(capture.timeBase), row)
 			}
@@ -68,7 +70,7 @@ func checkExpectedRow(t *testing.T, destination *fakeDestination, times []int64,
 			text += "p0" // A hexadecimal float needs an exponent.
 		}
 		value, err := strconv.ParseFloat(text, 64)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return value
 	}
 	frameTime := times[int(parseColumn(0))]

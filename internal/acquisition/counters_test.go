@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/vfs/memfs"
 )
@@ -13,15 +14,15 @@ import (
 func TestMetricsCoverTheAlertRules(t *testing.T) {
 	_, device := listenTCP(t)
 	registry := prometheus.NewRegistry()
-	requireNoError(t, registry.Register(startCollector(t, memfs.New(), nil, device)))
+	require.NoError(t, registry.Register(startCollector(t, memfs.New(), nil, device)))
 	families, err := registry.Gather()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	isExported := map[string]bool{}
 	for _, family := range families {
 		isExported[family.GetName()] = true
 	}
 	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	names := regexp.MustCompile(`phasordb_collect_\w+`).FindAllString(string(rules), -1)
 	if len(names) == 0 {
 		t.Error("no alert rule uses a metric of the collector")

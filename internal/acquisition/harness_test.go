@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/c37118"
 	"github.com/phasordb/phasordb/internal/c37118/c37118test"
 	"github.com/phasordb/phasordb/internal/vfs/memfs"
@@ -24,13 +26,6 @@ const (
 	testStream   = "site/PMU/VA.magnitude"
 	testDeadline = 30 * time.Second
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
@@ -175,7 +170,7 @@ type harness struct {
 func startCollector(t testing.TB, disk *memfs.Disk, adjust func(*Options), devices ...Device) *harness {
 	t.Helper()
 	spool, err := disk.Open()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	h := &harness{destination: newFakeDestination()}
 	options := Options{
 		Devices: devices, Destination: h.destination, Logger: slog.New(slog.NewTextHandler(&h.log, nil)),
@@ -186,7 +181,7 @@ func startCollector(t testing.TB, disk *memfs.Disk, adjust func(*Options), devic
 		adjust(&options)
 	}
 	h.Collector, err = New(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
 	go func() { result <- h.Run(ctx) }()
@@ -210,22 +205,22 @@ type tcpDevice struct {
 
 func listenTCP(t testing.TB) (*tcpDevice, Device) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return &tcpDevice{t: t, listener: listener}, Device{Name: "site", IDCode: testIDCode, Address: "tcp://" + listener.Addr().String()}
 }
 
 func (d *tcpDevice) accept() {
 	conn, err := d.listener.Accept()
-	requireNoError(d.t, err)
-	requireNoError(d.t, conn.SetDeadline(time.Now().Add(testDeadline)))
+	require.NoError(d.t, err)
+	require.NoError(d.t, conn.SetDeadline(time.Now().Add(testDeadline)))
 	d.t.Cleanup(func() { conn.Close() })
 	d.conn = conn
 }
 
 func (d *tcpDevice) send(streams ...[]byte) {
 	_, err := d.conn.Write(bytes.Join(streams, nil))
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 }
 
 // waitForCommand skips other commands.
@@ -239,7 +234,7 @@ func waitForCommand(t testing.TB, expected c37118.Command, read func([]byte) (in
 	var splitter c37118.Splitter
 	for isReceived, buffer := false, make([]byte, len(c37118.EncodeCommand(expected, 0, 0))); !isReceived; {
 		size, err := read(buffer)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		splitter.Push(buffer[:size], func(frame c37118.Frame) {
 			isReceived = frame.Type == c37118.TypeCommand && bytes.Equal(frame.Body, c37118test.Pack(expected))
 		})

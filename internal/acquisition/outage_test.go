@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/c37118"
 	"github.com/phasordb/phasordb/internal/c37118/c37118test"
 	"github.com/phasordb/phasordb/internal/textformat"
@@ -40,7 +42,7 @@ func TestOutageLargerThanMemoryLosesNothingAcrossRestart(t *testing.T) {
 	disk := memfs.New()
 	h := startCollector(t, disk, func(options *Options) { options.MaxMemoryBytes = memoryBytes }, device)
 	sendDuringOutage(t, h, server, frameCount, func() bool { return h.queue.getUsage().memoryBytes < memoryBytes/4 })
-	if requireNoError(t, h.stop()); disk.UsedBytes() < 4*memoryBytes {
+	if require.NoError(t, h.stop()); disk.UsedBytes() < 4*memoryBytes {
 		t.Fatalf("the spool has %d bytes, expected far more than the memory limit", disk.UsedBytes())
 	}
 	disk.Crash(rand.New(rand.NewPCG(1, 2)))
@@ -48,7 +50,7 @@ func TestOutageLargerThanMemoryLosesNothingAcrossRestart(t *testing.T) {
 	restarted := startCollector(t, disk, nil, device)
 	restarted.destination.requireFrames(t, testStream, 0, frameCount, 1)
 	waitUntil(t, "the spool files are removed", restarted.isDrained)
-	if requireNoError(t, restarted.stop()); disk.UsedBytes() != 0 || restarted.uncleanStopCount != 0 {
+	if require.NoError(t, restarted.stop()); disk.UsedBytes() != 0 || restarted.uncleanStopCount != 0 {
 		t.Fatalf("the spool has %d bytes and uncleanStopCount=%d, expected 0 and 0", disk.UsedBytes(), restarted.uncleanStopCount)
 	}
 }
@@ -65,7 +67,7 @@ func TestKillLosesNoQueuedFrameAndIsReported(t *testing.T) {
 		return lastUpdate > queuedAt
 	})
 	_, err := h.options.Spool.Create(formatFileName(frameCount, mirrorSuffix)) // The kill interrupts this file.
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	restarted := startCollector(t, disk.Clone(), nil, device)
 	restarted.destination.requireFrames(t, testStream, 0, frameCount, 1)
@@ -73,7 +75,7 @@ func TestKillLosesNoQueuedFrameAndIsReported(t *testing.T) {
 	if actual := restarted.queue.getUsage().corruptFileCount; actual != 0 {
 		t.Errorf("corruptFileCount=%d, expected 0", actual)
 	}
-	if requireNoError(t, restarted.stop()); restarted.uncleanStopCount != 1 || !strings.Contains(restarted.log.String(), "did not stop cleanly") {
+	if require.NoError(t, restarted.stop()); restarted.uncleanStopCount != 1 || !strings.Contains(restarted.log.String(), "did not stop cleanly") {
 		t.Fatalf("uncleanStopCount=%d, expected 1 and a message in the log:\n%s", restarted.uncleanStopCount, &restarted.log)
 	}
 }
@@ -87,7 +89,7 @@ func TestFullBufferCountsAndLogsEveryDroppedFrame(t *testing.T) {
 	waitUntil(t, "every frame is stored or counted", func() bool {
 		return len(h.destination.getPoints(testStream))+h.getCount(droppedFrames) == frameCount
 	})
-	if requireNoError(t, h.stop()); h.getCount(droppedFrames) == 0 || !strings.Contains(h.log.String(), "the buffer is full") {
+	if require.NoError(t, h.stop()); h.getCount(droppedFrames) == 0 || !strings.Contains(h.log.String(), "the buffer is full") {
 		t.Fatalf("%d frames were dropped, expected some and a message in the log:\n%s", h.getCount(droppedFrames), &h.log)
 	}
 }
@@ -108,12 +110,12 @@ func TestCorruptSpoolFileIsSetAsideAndOthersAreSent(t *testing.T) {
 	disk := memfs.New()
 	h := startCollector(t, disk, nil, device)
 	sendDuringOutage(t, h, server, 1000, func() bool { return h.queue.getUsage().memoryBytes == 0 })
-	requireNoError(t, h.stop())
-	requireNoError(t, disk.FlipBit("0000000000000000.spool", 400))
+	require.NoError(t, h.stop())
+	require.NoError(t, disk.FlipBit("0000000000000000.spool", 400))
 
 	restarted := startCollector(t, disk, nil, device)
 	restarted.destination.requireFrames(t, testStream, 500, 1000, 1)
-	requireNoError(t, restarted.stop())
+	require.NoError(t, restarted.stop())
 	if restarted.queue.getUsage().corruptFileCount != 1 || !strings.Contains(restarted.log.String(), "checksum mismatch") || disk.UsedBytes() == 0 {
 		t.Fatalf("the corrupt file was not counted, logged and kept:\n%s", &restarted.log)
 	}
@@ -126,9 +128,9 @@ func TestQueueKeepsOrderUnderRandomInterleavingAndFaults(t *testing.T) {
 	for seed := range uint64(200) {
 		random, disk, destination := rand.New(rand.NewPCG(seed, 0)), memfs.New(), newFakeDestination()
 		spool, err := disk.Open()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		q, err := openQueue(spool, 1<<20, 1<<20)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		s := &sender{queue: q, destination: destination, logger: slog.New(slog.DiscardHandler), sources: map[string]openSource{}}
 		m := &mirror{queue: q}
 		destination.setPaused(true, nil)
@@ -151,9 +153,9 @@ func TestQueueKeepsOrderUnderRandomInterleavingAndFaults(t *testing.T) {
 				}
 				disk = disk.Clone()
 				spool, err = disk.Open()
-				requireNoError(t, err)
+				require.NoError(t, err)
 				q, err = openQueue(spool, 1<<20, 1<<20)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				disk.InjectErrors(injectError)
 				s.queue, m, sending, spooling = q, &mirror{queue: q}, nil, nil
 			}
@@ -190,7 +192,7 @@ func TestQueueKeepsOrderUnderRandomInterleavingAndFaults(t *testing.T) {
 				_ = m.update(time.Time{}) // The next update repeats what an injected failure stopped.
 			}
 		}
-		requireNoError(t, m.close())
+		require.NoError(t, m.close())
 		actual := destination.getPoints(testStream)
 		for frameTime, value := range expected {
 			if actual[frameTime] != value {

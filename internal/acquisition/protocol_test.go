@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/c37118"
 	"github.com/phasordb/phasordb/internal/vfs/memfs"
@@ -32,9 +33,9 @@ func TestDamagedRepeatedAndForeignFramesAreCounted(t *testing.T) {
 	h.destination.requireFrames(t, testStream, 0, 10, 1)
 
 	registry := prometheus.NewPedanticRegistry()
-	requireNoError(t, registry.Register(h.Collector))
+	require.NoError(t, registry.Register(h.Collector))
 	families, err := registry.Gather()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual := map[string]float64{}
 	for _, family := range families {
 		actual[family.GetName()] = family.Metric[0].GetCounter().GetValue()
@@ -44,7 +45,7 @@ func TestDamagedRepeatedAndForeignFramesAreCounted(t *testing.T) {
 			t.Errorf("%s is %v, expected %d", name, actual[name], expected)
 		}
 	}
-	if requireNoError(t, h.stop()); !strings.Contains(h.log.String(), "IDCODE 99, expected id_code=7") {
+	if require.NoError(t, h.stop()); !strings.Contains(h.log.String(), "IDCODE 99, expected id_code=7") {
 		t.Errorf("the log does not name the foreign IDCODE:\n%s", &h.log)
 	}
 }
@@ -105,9 +106,9 @@ func TestUDPCommandsAreRepeatedUntilAnswered(t *testing.T) {
 		t.Run("listen="+listen, func(t *testing.T) {
 			t.Parallel()
 			conn, err := net.ListenPacket("udp", "127.0.0.1:0")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			defer conn.Close()
-			requireNoError(t, conn.SetDeadline(time.Now().Add(testDeadline)))
+			require.NoError(t, conn.SetDeadline(time.Now().Add(testDeadline)))
 			var peer net.Addr
 			read := func(buffer []byte) (size int, err error) {
 				size, peer, err = conn.ReadFrom(buffer)
@@ -120,10 +121,10 @@ func TestUDPCommandsAreRepeatedUntilAnswered(t *testing.T) {
 				waitForCommand(t, command, read) // This one is lost.
 				waitForCommand(t, command, read)
 				_, err = conn.WriteTo(replies[index], peer)
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			h.destination.requireFrames(t, testStream, 0, 10, 1)
-			requireNoError(t, h.stop())
+			require.NoError(t, h.stop())
 			waitForCommand(t, c37118.CommandStop, read)
 		})
 	}
@@ -133,7 +134,7 @@ func TestDevicesWithoutCommandsShareOnePort(t *testing.T) {
 	const listen = "127.0.0.1:0"
 	h := startCollector(t, memfs.New(), nil, Device{Name: "one", IDCode: 1, Listen: listen}, Device{Name: "two", IDCode: 2, Listen: listen})
 	conn, err := net.Dial("udp", h.listeners[listen].conn.LocalAddr().String())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer conn.Close()
 	for index, name := range []string{"one", "two"} {
 		idCode, config := uint16(index+1), buildConfig(float64(index+1), "VA")
@@ -141,7 +142,7 @@ func TestDevicesWithoutCommandsShareOnePort(t *testing.T) {
 			encodeDataFrames(idCode, config, 0, 0, 5), encodeConfigFrames(c37118.TypeConfig2, idCode, config), encodeDataFrames(idCode, config, 0, 5, 10),
 		} {
 			_, err := conn.Write(datagram)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		h.destination.requireFrames(t, name+"/PMU/VA.magnitude", 0, 10, float64(idCode))
 	}

@@ -6,11 +6,13 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func loadDevicesFromText(t *testing.T, text string) ([]Device, error) {
 	path := filepath.Join(t.TempDir(), "devices.toml")
-	requireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return LoadDevices(path)
 }
 

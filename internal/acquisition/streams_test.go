@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/c37118"
 	"github.com/phasordb/phasordb/internal/c37118/c37118test"
 	"github.com/phasordb/phasordb/internal/storage/wire"
@@ -26,7 +28,7 @@ func TestAwkwardChannelNamesBecomeDistinctValidStreams(t *testing.T) {
 	streams := describeStreams(newStream("site", map[string]string{"owner": "grid"}), config)
 	var actual []string
 	for _, stream := range streams {
-		requireNoError(t, stream.Validate())
+		require.NoError(t, stream.Validate())
 		actual = append(actual, strings.TrimPrefix(stream.Name, "site/Bus 1_2"))
 	}
 	expected := []string{
@@ -47,11 +49,11 @@ func TestAwkwardChannelNamesBecomeDistinctValidStreams(t *testing.T) {
 
 func TestVersion1SpoolFixtureDecodes(t *testing.T) {
 	content, err := os.ReadFile("testdata/version1.spool")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	batches, err := decodeSpoolFile(content)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	device, config, err := decodeSource(batches[0].source)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	times, values := batches[0].decodeFrames(config, nil, nil)
 	expected := []float64{5, 1, 4, 0.5, 50.01, 0.02}
 	if device.Name != "site" || device.Tags["owner"] != "grid" || !slices.Equal(times, []int64{getFrameTime(1)}) || !slices.Equal(values, expected) {
@@ -71,10 +73,10 @@ func FuzzSpoolFile(f *testing.F) {
 		batches, _ := decodeSpoolFile(wire.AppendChecksum(slices.Clone(content), 0))
 		for _, next := range batches {
 			_, config, err := decodeSource(next.source)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			streams, names := describeStreams(newStream("site", nil), config), map[string]bool{}
 			for _, stream := range streams {
-				requireNoError(t, stream.Validate())
+				require.NoError(t, stream.Validate())
 				names[stream.Name] = true
 			}
 			if times, values := next.decodeFrames(config, nil, nil); len(times) != next.frameCount || len(values) != len(times)*len(names) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/bench/fault"
 	"github.com/phasordb/phasordb/internal/bench/load"
@@ -127,36 +129,29 @@ func TestVerificationDetectsChangesToStoredData(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	w, err := workload.Parse("damage", []byte(`{"groups": [{"name": "g", "streams": 3, "frames_per_call": 100}]}`))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c, err := client.Connect(ctx, cluster.URL(), client.Options{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer c.Close()
 	checked := load.New(w, c, load.Options{URL: cluster.URL(), Prefix: "p", Shard: load.Shard{Count: 1}})
 	defer checked.Close()
-	requireNoError(t, checked.Connect(ctx))
+	require.NoError(t, checked.Connect(ctx))
 
 	channels, writer := w.Groups[0].Fleet("p", 0).NewChannels(0, 3), c.NewWriter(client.WriterOptions{})
 	stored, err := c.Raw(ctx, channels[0].Stream.ID, series.AllTime)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = writer.DeleteInterval(ctx, channels[0].Stream, series.Interval{Start: stored.Times[50], End: stored.Times[51]})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = writer.Write(ctx,
 		client.Run{Stream: channels[1].Stream, Points: series.Points{Times: stored.Times[50:51], Values: []float64{1e9}}},
 		client.Run{Stream: channels[2].Stream, Points: series.Points{Times: []int64{stored.Times[50] + 1}, Values: []float64{1}}})
-	requireNoError(t, err)
-	requireNoError(t, writer.Flush(ctx))
+	require.NoError(t, err)
+	require.NoError(t, writer.Flush(ctx))
 
 	checked.Verify(ctx)
 	// Each change is found by the raw query and by the window query, which counts the extra point as a duplicate.
 	actual := checked.Results().Findings
 	if actual.LostPoints != 2 || actual.DuplicatePoints != 1 || actual.WrongAnswers != 3 || actual.CheckedPoints != 298 {
 		t.Errorf("findings=%+v, expected 2 lost, 1 duplicate, 3 wrong and 298 checked", actual)
-	}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }

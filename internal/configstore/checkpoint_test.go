@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 )
 
@@ -14,20 +16,20 @@ func TestStoreOfEarlierGenerationNeitherReadsNorCommits(t *testing.T) {
 	stale := startTestStore(t, 200)
 	before := stale.Snapshot()
 	fresh, err := stale.Redial()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer fresh.Close()
 	restore, err := fresh.BeginRestore(t.Context(), func(*cluster.State) error { return nil })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	restored := before.Clone()
 	restored.Generation = 1
-	requireNoError(t, restore.Finish(t.Context(), restored))
+	require.NoError(t, restore.Finish(t.Context(), restored))
 
 	<-stale.Replaced()
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
 	_ = stale.Commit(ctx, before, []cluster.Step{{Journal: &cluster.Journal{ID: 3}}}) // It waits for a mirror that has stopped.
 	actual, err := fresh.ReadState(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual.Generation != 1 || actual.Journals[3] != nil || actual.CheckSucceeds(before) != nil {
 		t.Fatalf("state has generation %d and journals %v, expected generation 1 with the ranges and journals from before", actual.Generation, actual.Journals)
 	}
@@ -43,7 +45,7 @@ func TestDelayedBeginRestoreKeepsAStateThatWasRestoredSince(t *testing.T) {
 	restored := original.Snapshot().Clone()
 	restored.Generation = 1
 	store, err := original.Redial()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer store.Close()
 	errRefused := errors.New("the state has generation 1")
 	_, err = store.BeginRestore(t.Context(), func(current *cluster.State) error {
@@ -51,7 +53,7 @@ func TestDelayedBeginRestoreKeepsAStateThatWasRestoredSince(t *testing.T) {
 			return errRefused
 		}
 		overtaking, err := store.BeginRestore(t.Context(), func(*cluster.State) error { return nil })
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return overtaking.Finish(t.Context(), restored)
 	})
 	if !errors.Is(err, errRefused) {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 )
 
@@ -21,7 +23,7 @@ type testProxy struct {
 
 func startTestProxy(t *testing.T, target string) *testProxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	p := &testProxy{Listener: listener, close: cancel}
@@ -57,15 +59,15 @@ func TestMirrorWatchesOneMemberAndReplacesItWhenItFails(t *testing.T) {
 			target := s.members[0].Endpoints()[0]
 			proxies := []*testProxy{startTestProxy(t, target), startTestProxy(t, target)}
 			mirror, err := Dial([]string{proxies[0].Addr().String(), proxies[1].Addr().String()}, nil)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			defer mirror.Close()
-			requireNoError(t, mirror.Load(t.Context()))
+			require.NoError(t, mirror.Load(t.Context()))
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
 			flushAndWait := func(sequence uint64) {
 				s.update(cluster.CommitFlushes(1, []cluster.Flush{{Base: s.Snapshot().Ranges[0], Root: make([]byte, rootBytes), Sequence: sequence}}))
 				_, err := mirror.WaitUntil(ctx, func(state *cluster.State) bool { return state.Ranges[0].Flushed.Sequence == sequence })
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			for sequence := range uint64(flushCount) {
 				flushAndWait(sequence + 1)
@@ -86,12 +88,12 @@ func TestRevisionsThatShareASnapshotAreAllPublished(t *testing.T) {
 	s.snapshotLimiter.SetBurst(1)
 	s.snapshotLimiter.SetLimit(2)
 	other, err := s.Redial()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer other.Close()
-	requireNoError(t, other.Load(t.Context()))
+	require.NoError(t, other.Load(t.Context()))
 	testStore{other, t}.update(cluster.BeginDrain(1), cluster.BeginDrain(2), cluster.BeginSeal(1), cluster.DecideEnd(1, 7))
 	state, err := s.WaitUntil(t.Context(), func(state *cluster.State) bool { return state.Revision == other.Snapshot().Revision })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual := state.Journals; actual[1].End != 7 || !actual[2].Draining {
 		t.Errorf("the journals are %+v and %+v, expected the end 7 and a drain", actual[1], actual[2])
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -18,10 +19,10 @@ func bumpRevision(t *testing.T, dataDirectory string, revision int64) {
 	<-member.Server.ReadyNotify()
 	for member.Server.KV().Rev() < revision {
 		_, err := member.Server.Put(t.Context(), &etcdserverpb.PutRequest{Key: []byte("unrelated")})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	_, err := member.Server.Compact(t.Context(), &etcdserverpb.CompactionRequest{Revision: revision, Physical: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 // The restored etcd has the same cluster ID and a higher revision, so only its keys show that it is older.
@@ -38,7 +39,7 @@ func TestSnapshotThatWasRestoredWithAHigherRevisionIsRefused(t *testing.T) {
 			member, stop := startEtcd(t, directory, "127.0.0.1:0")
 			s, address := createTestCluster(t, member, 1), member.Clients[0].Addr().String()
 			stop()
-			requireNoError(t, os.CopyFS(snapshot, os.DirFS(directory)))
+			require.NoError(t, os.CopyFS(snapshot, os.DirFS(directory)))
 			_, stop = startEtcd(t, directory, address)
 			s.update(makeLostChange(s))
 			expected := s.Snapshot()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -16,13 +17,6 @@ import (
 type testStore struct {
 	*Store
 	t *testing.T
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // startEtcd starts a member that serves clients at address.
@@ -34,7 +28,7 @@ func startEtcd(t *testing.T, dataDirectory, address string) (_ *embed.Etcd, stop
 	settings.InitialCluster, settings.EnableGRPCGateway = settings.InitialClusterFromName(settings.Name), false
 	settings.TickMs, settings.ElectionMs = 10, 100
 	member, err := embed.StartEtcd(settings)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	stop = sync.OnceFunc(member.Close)
 	t.Cleanup(stop)
 	return member, stop
@@ -48,16 +42,16 @@ func startTestStore(t *testing.T, rangeCount int) testStore {
 
 func createTestCluster(t *testing.T, member *embed.Etcd, rangeCount int) testStore {
 	store, err := Dial([]string{member.Clients[0].Addr().String()}, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(store.Close)
-	requireNoError(t, store.CreateCluster(t.Context(), rangeCount))
-	requireNoError(t, store.Load(t.Context()))
+	require.NoError(t, store.CreateCluster(t.Context(), rangeCount))
+	require.NoError(t, store.Load(t.Context()))
 	s := testStore{store, t}
 	steps := []cluster.Step{{Journal: &cluster.Journal{ID: 1}}, {Journal: &cluster.Journal{ID: 2}}}
 	for _, r := range s.Snapshot().Ranges {
 		steps = append(steps, cluster.Step{Range: r.Transfer(1, 0)})
 	}
-	requireNoError(t, s.Commit(t.Context(), s.Snapshot(), steps))
+	require.NoError(t, s.Commit(t.Context(), s.Snapshot(), steps))
 	return s
 }
 
@@ -65,7 +59,7 @@ func (s testStore) update(decisions ...cluster.Decision) {
 	s.t.Helper()
 	for _, decide := range decisions {
 		_, err := s.Update(s.t.Context(), decide)
-		requireNoError(s.t, err)
+		require.NoError(s.t, err)
 	}
 }
 
@@ -92,7 +86,7 @@ func (s testStore) requireRefusedAfter(decide cluster.Decision, overtake ...clus
 func (s testStore) requireRefused(state *cluster.State, steps []cluster.Step) {
 	s.t.Helper()
 	expected := s.Snapshot().Revision
-	requireNoError(s.t, s.Commit(s.t.Context(), state, steps))
+	require.NoError(s.t, s.Commit(s.t.Context(), state, steps))
 	if actual := s.Snapshot().Revision; actual != expected {
 		s.t.Fatalf("revision=%d after a stale transaction, expected %d", actual, expected)
 	}
@@ -112,10 +106,10 @@ func TestDelayedTransactionIsRefused(t *testing.T) {
 		},
 		"creation of a journal after its deletion": func(s testStore) {
 			state, creation := s.Snapshot(), []cluster.Step{{Journal: &cluster.Journal{ID: 3}}}
-			requireNoError(s.t, s.Commit(s.t.Context(), state, creation))
+			require.NoError(s.t, s.Commit(s.t.Context(), state, creation))
 			s.update(cluster.BeginSeal(3), cluster.DecideEnd(3, 0), cluster.DeleteReleasedJournals)
 			s.requireRefused(state, creation)
-			requireNoError(s.t, s.Commit(s.t.Context(), s.Snapshot(), []cluster.Step{{Journal: &cluster.Journal{ID: 4}}}))
+			require.NoError(s.t, s.Commit(s.t.Context(), s.Snapshot(), []cluster.Step{{Journal: &cluster.Journal{ID: 4}}}))
 			if !s.Snapshot().IsOpen(4) {
 				s.t.Fatal("journal 4 is absent, expected a creation on the current state to commit")
 			}
@@ -133,7 +127,7 @@ func TestStepsBeyondOneTransactionAreSplitAndMirroredAsStored(t *testing.T) {
 	}
 	s.update(cluster.HandOff(1, 9, moves))
 	stored, err := s.ReadState(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, r := range stored.Ranges {
 		if r.Owner != 2 || !slices.Equal(r.Pending, []cluster.Slice{{Journal: 1, Epoch: 1, End: 9}}) || r.Revision != s.Snapshot().Ranges[index].Revision {
 			t.Fatalf("range=%+v with the mirror %+v, expected the same range of owner 2", r, s.Snapshot().Ranges[index])

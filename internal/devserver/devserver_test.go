@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
@@ -21,13 +23,6 @@ import (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // fetchBody returns the body of a successful GET, or of a POST if body is not empty.
 func fetchBody(t *testing.T, url, body string) string {
 	t.Helper()
@@ -36,10 +31,10 @@ func fetchBody(t *testing.T, url, body string) string {
 		method = http.MethodPost
 	}
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	reply, err := io.ReadAll(response.Body)
 	if err != nil || response.StatusCode != http.StatusOK {
@@ -59,19 +54,19 @@ func TestURLServesTheDemoAndWritesWhileOneNodeRemains(t *testing.T) {
 	}()
 	defer func() {
 		cancel()
-		requireNoError(t, <-result)
+		require.NoError(t, <-result)
 	}()
 	url := <-ready
 	content, err := os.ReadFile(filepath.Join(config.DataDirectory, localcluster.DescriptionFileName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var description localcluster.Description
-	requireNoError(t, json.Unmarshal(content, &description))
+	require.NoError(t, json.Unmarshal(content, &description))
 	if description.URL != url || len(description.Processes) != 8 {
 		t.Fatalf("cluster.json is %s, expected url=%s and 8 processes", content, url)
 	}
 
 	fetchBody(t, url+"/v1/write", `{"streams": [{"name": "a/b", "times": [1], "values": [2]}]}`)
-	requireNoError(t, syscall.Kill(description.Processes[7].PID, syscall.SIGKILL))
+	require.NoError(t, syscall.Kill(description.Processes[7].PID, syscall.SIGKILL))
 	fetchBody(t, url+"/v1/write", `{"streams": [{"name": "a/b", "times": [3], "values": [4]}]}`)
 	for path, expected := range map[string]string{
 		"/v1/raw?stream=a/b&start=0&end=9": `{"times":[1,3],"values":[2,4]}`, "/healthz": "ok", "/metrics": "go_goroutines",
@@ -82,12 +77,12 @@ func TestURLServesTheDemoAndWritesWhileOneNodeRemains(t *testing.T) {
 	}
 
 	c, err := client.Connect(ctx, url, client.Options{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer c.Close()
 	var points series.Points
 	for len(points.Values) == 0 {
 		points, err = c.Raw(ctx, series.IDFromName(DemoPrefix+"/substation-001/pmu-1/FREQ"), series.AllTime)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	if actual := points.Values[0]; actual < 59.9 || actual > 60.1 {
 		t.Errorf("the demo's frequency is %v, expected about 60", actual)

@@ -7,17 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/phasordb/phasordb/internal/access"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // makeConfigs returns the configurations of a store with the members called names, on free ports.
 func makeConfigs(t *testing.T, names ...string) (configs []Config) {
@@ -26,7 +20,7 @@ func makeConfigs(t *testing.T, names ...string) (configs []Config) {
 		var addresses [2]string
 		for index := range addresses {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			defer listener.Close()
 			addresses[index] = listener.Addr().String()
 		}
@@ -81,7 +75,7 @@ func TestDiskListsAVoterAsSoonAsStartReturns(t *testing.T) {
 
 func TestLearnerIsAddedIfTheStepsTogetherExceedTheRequestTimeout(t *testing.T) {
 	config := makeConfigs(t, "a")[0]
-	requireNoError(t, startMember(t, config))
+	require.NoError(t, startMember(t, config))
 	joining := makeConfigs(t, "b")[0]
 	joining.Peers["a"] = config.PeerListen
 	voter := memberRecord{PeerURLs: []string{toPeerURL(config.PeerListen)}, ClientURLs: []string{"http://" + config.ClientListen}}
@@ -91,5 +85,5 @@ func TestLearnerIsAddedIfTheStepsTogetherExceedTheRequestTimeout(t *testing.T) {
 		return nil
 	}
 	_, err := (&starter{Config: joining}).addLearner(t.Context(), peers, discardSlowly)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
@@ -40,16 +42,9 @@ func startBenchmarkCluster(b *testing.B, nodeCount int) benchmarkCluster {
 
 func connectToCluster(b *testing.B, cluster *localcluster.Cluster) benchmarkCluster {
 	connection, err := client.Connect(b.Context(), cluster.URL(), client.Options{})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	b.Cleanup(connection.Close)
 	return benchmarkCluster{connection, cluster.Processes(localcluster.RoleNode)[0].HTTPURL}
-}
-
-func requireNoError(b *testing.B, err error) {
-	if err != nil {
-		b.Helper()
-		b.Fatal(err)
-	}
 }
 
 // load writes float32 random walks at 120 Hz to the streams prefix/GROUP/INDEX.
@@ -63,7 +58,7 @@ func (c benchmarkCluster) load(b *testing.B, prefix string, streamCount, frameCo
 	writer := c.NewWriter(client.WriterOptions{MaxBufferedBytes: 32 << 20})
 	defer writer.Close()
 	set, err := writer.NewStreamSet(streams)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for frame := 0; frame < frameCount; {
 		var times []int64
 		var values []float64
@@ -75,16 +70,16 @@ func (c benchmarkCluster) load(b *testing.B, prefix string, streamCount, frameCo
 			}
 		}
 		_, err := set.Write(b.Context(), times, values)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
-	requireNoError(b, writer.Flush(b.Context()))
+	require.NoError(b, writer.Flush(b.Context()))
 	return ids
 }
 
 func (c benchmarkCluster) flush(b *testing.B) {
 	for _, owner := range c.Owners() {
 		_, err := transport.NewClient(transport.NewDialer(nil, ""), owner.Address, pbconnect.NewNodeServiceClient).Flush(b.Context(), &pb.FlushRequest{})
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 }
 
@@ -107,9 +102,9 @@ func (c benchmarkCluster) call(ctx context.Context, method, path string, body []
 // measureOperation reports the rate too, if pointCount is not 0.
 func measureOperation(b *testing.B, name string, pointCount int, operation func() error) {
 	b.Run(name, func(b *testing.B) {
-		requireNoError(b, operation())
+		require.NoError(b, operation())
 		for b.Loop() {
-			requireNoError(b, operation())
+			require.NoError(b, operation())
 		}
 		if b.ReportMetric(b.Elapsed().Seconds()*1e3/float64(b.N), "ms"); pointCount > 0 {
 			b.ReportMetric(float64(pointCount*b.N)/b.Elapsed().Seconds()/1e6, "Mpoints/s")
@@ -182,10 +177,10 @@ func (c benchmarkCluster) measureInterference(b *testing.B, scanCount int, query
 	for b.Loop() {
 		startedAt := time.Now()
 		ack, err := writer.Write(ctx, client.Run{Stream: stream, Points: series.Points{Times: []int64{startedAt.UnixNano()}, Values: []float64{1}}})
-		requireNoError(b, err)
-		requireNoError(b, ack.Wait(ctx))
+		require.NoError(b, err)
+		require.NoError(b, ack.Wait(ctx))
 		writtenAt := time.Now()
-		requireNoError(b, getError(c.Raw(ctx, stream.ID, getFrames(120))))
+		require.NoError(b, getError(c.Raw(ctx, stream.ID, getFrames(120))))
 		latencies["write"], latencies["read"] = append(latencies["write"], writtenAt.Sub(startedAt)), append(latencies["read"], time.Since(writtenAt))
 	}
 	for name, durations := range latencies {

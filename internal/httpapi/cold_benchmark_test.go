@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/checkpoint"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
@@ -47,28 +49,28 @@ func BenchmarkColdThousandStreams(b *testing.B) {
 func adoptHistory(b *testing.B, config localcluster.Config) {
 	ctx, running := b.Context(), clustertest.Start(b, config)
 	objects, err := backends.Open(ctx, *historyURL)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	store, err := configstore.Dial(running.EtcdEndpoints(), nil)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer store.Close()
-	requireNoError(b, store.Load(ctx))
+	require.NoError(b, store.Load(ctx))
 	record := *store.Snapshot().Ranges[0]
 	for info, err := range objects.List(ctx, "history-root") {
-		requireNoError(b, err)
+		require.NoError(b, err)
 		record.Root, err = objects.ReadAt(ctx, info.Name, 0, int(info.Size))
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
-	requireNoError(b, store.Commit(ctx, store.Snapshot(), []cluster.Step{{Range: &record}}))
+	require.NoError(b, store.Commit(ctx, store.Snapshot(), []cluster.Step{{Range: &record}}))
 	state := store.Snapshot()
-	requireNoError(b, running.Stop())
+	require.NoError(b, running.Stop())
 
 	earlierRuns, err := checkpoint.List(ctx, objects)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for _, entry := range earlierRuns {
-		requireNoError(b, objects.Delete(ctx, []string{entry.Name}))
+		require.NoError(b, objects.Delete(ctx, []string{entry.Name}))
 	}
-	requireNoError(b, checkpoint.Save(ctx, objects, state))
-	requireNoError(b, gc.RecordRestore(ctx, objects, state.ClusterID, true)) // Suspends collection, which would change the history.
+	require.NoError(b, checkpoint.Save(ctx, objects, state))
+	require.NoError(b, gc.RecordRestore(ctx, objects, state.ClusterID, true)) // Suspends collection, which would change the history.
 }
 
 // BenchmarkColdZoom asks for up to 2,000 aligned windows, from the whole history down to one cycle of 60 Hz.

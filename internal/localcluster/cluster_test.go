@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
@@ -22,21 +24,14 @@ const testTimeout = 2 * time.Minute
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // waitForPublishedProcess returns the entry of cluster.json for name once it satisfies condition.
 func waitForPublishedProcess(t *testing.T, directory, name string, condition func(pid int) bool) localcluster.Process {
 	t.Helper()
 	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		content, err := os.ReadFile(filepath.Join(directory, localcluster.DescriptionFileName))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var description localcluster.Description
-		requireNoError(t, json.Unmarshal(content, &description))
+		require.NoError(t, json.Unmarshal(content, &description))
 		for _, process := range description.Processes {
 			if process.Name == name && condition(process.PID) {
 				return process
@@ -56,18 +51,18 @@ func TestSecondStartKeepsTheDataAfterEveryProcessIsKilled(t *testing.T) {
 		t.Fatalf("a start in the directory of a running cluster returned %v, expected a refusal", err)
 	}
 	c, err := client.Connect(ctx, first.URL(), client.Options{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer c.Close()
 	stream, expected := series.Named("a/b"), series.Points{Times: []int64{1, 2}, Values: []float64{3, 4}}
 	ack, err := c.NewWriter(client.WriterOptions{}).Write(ctx, client.Run{Stream: stream, Points: expected})
-	requireNoError(t, err)
-	requireNoError(t, ack.Wait(ctx))
-	requireNoError(t, first.KillAll())
+	require.NoError(t, err)
+	require.NoError(t, ack.Wait(ctx))
+	require.NoError(t, first.KillAll())
 
 	config.NodeCount = 3
 	clustertest.Start(t, config)
 	actual, err := c.Raw(ctx, stream.ID, series.AllTime)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !slices.Equal(actual.Times, expected.Times) || !slices.Equal(actual.Values, expected.Values) {
 		t.Errorf("points=%v, expected %v", actual, expected)
 	}
@@ -78,7 +73,7 @@ func TestSupervisorRestartsAProcessOrAdoptsOneStartedFromOutside(t *testing.T) {
 		directory, name := t.TempDir(), localcluster.NodeName(1)
 		cluster := clustertest.Start(t, localcluster.Config{DataDirectory: directory, NodeCount: 2, Restart: restarts})
 		killed := waitForPublishedProcess(t, directory, name, func(pid int) bool { return pid != 0 })
-		requireNoError(t, syscall.Kill(killed.PID, syscall.SIGKILL))
+		require.NoError(t, syscall.Kill(killed.PID, syscall.SIGKILL))
 		isExpected, exited := func(pid int) bool { return pid != 0 && pid != killed.PID }, make(chan struct{})
 		if !restarts {
 			waitForPublishedProcess(t, directory, name, func(pid int) bool { return pid == 0 })
@@ -86,7 +81,7 @@ func TestSupervisorRestartsAProcessOrAdoptsOneStartedFromOutside(t *testing.T) {
 				t.Error("CheckExits reported no exit")
 			}
 			outside := exec.CommandContext(t.Context(), killed.Args[0], killed.Args[1:]...)
-			requireNoError(t, outside.Start())
+			require.NoError(t, outside.Start())
 			go func() {
 				_ = outside.Wait()
 				close(exited)
@@ -97,11 +92,11 @@ func TestSupervisorRestartsAProcessOrAdoptsOneStartedFromOutside(t *testing.T) {
 		}
 		waitForPublishedProcess(t, directory, name, isExpected)
 		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-		requireNoError(t, cluster.WaitUntilReady(ctx))
+		require.NoError(t, cluster.WaitUntilReady(ctx))
 		cancel()
 
 		processes := cluster.Processes()
-		requireNoError(t, cluster.Stop())
+		require.NoError(t, cluster.Stop())
 		<-exited
 		for _, process := range processes {
 			if syscall.Kill(process.PID, 0) == nil {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/phasordb/phasordb/internal/etcdmember"
@@ -25,7 +26,7 @@ func (c *testCluster) listVoters() map[string]uint64 {
 	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
 	listing, err := c.dialEtcd().MemberList(ctx)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	voters := map[string]uint64{}
 	for _, member := range listing.Members {
 		if !member.IsLearner {
@@ -43,11 +44,11 @@ func overwriteFile(t *testing.T, pattern string, start, end int) {
 		t.Fatalf("pattern %s matches %v, expected one file", pattern, paths)
 	}
 	content, err := os.ReadFile(paths[0])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for offset := start; offset < min(end, len(content)); offset++ {
 		content[offset] ^= 0xff
 	}
-	requireNoError(t, os.WriteFile(paths[0], content, 0o600))
+	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
 }
 
 // snapshotDisk returns a copy of the data directory of a running process.
@@ -65,7 +66,7 @@ func (c *testCluster) snapshotDisk(name string) string {
 func listDiskFaults(t *testing.T, oldDisk string) map[string]func(directory string) {
 	return map[string]func(string){
 		"intact":           func(string) {},
-		"empty":            func(directory string) { requireNoError(t, os.RemoveAll(directory)) },
+		"empty":            func(directory string) { require.NoError(t, os.RemoveAll(directory)) },
 		"old":              func(directory string) { copyDirectory(t, oldDisk, directory) },
 		"corrupt log":      func(directory string) { overwriteFile(t, filepath.Join(directory, "member/wal/*.wal"), 100, 101) },
 		"corrupt database": func(directory string) { overwriteFile(t, filepath.Join(directory, "member/snap/db"), 8192, 1<<30) },
@@ -140,7 +141,7 @@ func TestAttestedCoordinatorResumesWhileAnotherIsDown(t *testing.T) {
 	c.waitUntilHealthy(coordinators...)
 	c.apply(c.Kill, coordinators[0], coordinators[1], localcluster.NodeName(0))
 	c.apply(c.Restart, coordinators[0])
-	requireNoError(t, os.WriteFile(filepath.Join(c.getProcess(coordinators[0]).DataDirectory, etcdmember.AttestFileName), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(c.getProcess(coordinators[0]).DataDirectory, etcdmember.AttestFileName), nil, 0o600))
 	writes.verify()
 }
 
@@ -190,7 +191,7 @@ func TestCoordinatorsRecoverFromOverlappingCrashes(t *testing.T) {
 		}
 		c.waitUntilHealthy(coordinators...)
 		response, err := c.dialEtcd().Get(t.Context(), "round/", clientv3.WithPrefix())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if voters := c.listVoters(); len(response.Kvs) != round+1 || len(voters) != 3 {
 			t.Fatalf("round %d: the store has %d keys and the voters %x, expected %d and three", round, len(response.Kvs), voters, round+1)
 		}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
 )
@@ -15,7 +17,7 @@ import (
 func findFreeAddress(t *testing.T) string {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	return listener.Addr().String()
 }
@@ -26,7 +28,7 @@ func startProcess(t *testing.T, args ...string) (kill func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	command := exec.CommandContext(ctx, args[0], args[1:]...)
 	command.Stderr = t.Output()
-	requireNoError(t, command.Start())
+	require.NoError(t, command.Start())
 	kill = func() {
 		cancel()
 		_ = command.Wait() // It reports the signal.
@@ -66,11 +68,11 @@ func TestTakeoverAndRestoreOnExternalEtcd(t *testing.T) {
 
 	restore := exec.CommandContext(t.Context(), binary, "restore", "--etcd", endpoint, "--object-store", objectStore, "--replace")
 	restore.Stderr = t.Output()
-	requireNoError(t, restore.Start())
+	require.NoError(t, restore.Start())
 	waitUntil(t, "the replica has exited", func() bool { return getPage("http://"+servers[0][2]+"/healthz") == "" })
 	kills[0]()
 	kills[1]()
 	startServers()
-	requireNoError(t, restore.Wait())
+	require.NoError(t, restore.Wait())
 	writes.verify()
 }

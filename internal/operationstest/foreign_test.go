@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/localcluster"
@@ -29,7 +30,7 @@ func (r fixedRoutes) WatchRoutes(_ context.Context, _ *pb.WatchRoutesRequest, st
 
 func (c *testCluster) fetchRoutes() (routes *pb.RouteUpdate) {
 	service := transport.NewClient(transport.NewDialer(nil, ""), c.Processes(localcluster.RoleNode)[0].Address(), pbconnect.NewRoutingServiceClient)
-	requireNoError(c.t, transport.ReceiveStream(c.t.Context(), waitTimeout, service.WatchRoutes, &pb.WatchRoutesRequest{}, func(update *pb.RouteUpdate) error {
+	require.NoError(c.t, transport.ReceiveStream(c.t.Context(), waitTimeout, service.WatchRoutes, &pb.WatchRoutesRequest{}, func(update *pb.RouteUpdate) error {
 		routes = update
 		return transport.ErrStopStream
 	}))
@@ -44,13 +45,13 @@ func TestNodeOfAnotherClusterServesNoWriteAndNoQuery(t *testing.T) {
 	seed := httptest.NewServer(handler)
 	defer seed.Close()
 	connection, err := client.Connect(t.Context(), seed.URL, client.Options{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
 
 	stream := series.Named("a")
 	ack, err := connection.NewWriter(client.WriterOptions{RetryTimeout: time.Second}).Write(t.Context(),
 		client.Run{Stream: stream, Points: series.Points{Times: []int64{1}, Values: []float64{1}}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual := series.AsError(ack.Wait(t.Context())); actual == nil || actual.Code != series.CodeUnavailable || actual.MayBeStored {
 		t.Errorf("the write returned %#v, expected %s and not stored", actual, series.CodeUnavailable)
 	}
@@ -72,11 +73,11 @@ func TestReplicaOfAnotherClusterAcceptsNoAppend(t *testing.T) {
 
 	c.apply(c.Kill, replica.Name)
 	listener, err := net.Listen("tcp", replica.Address())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	ctx, cancel := context.WithTimeoutCause(t.Context(), waitTimeout, fmt.Errorf("the node did not reconnect in %v", waitTimeout))
 	defer cancel()
 	ctx, report := context.WithCancelCause(ctx)
-	requireNoError(t, transport.Serve(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	require.NoError(t, transport.Serve(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if writer.WriteHeader(http.StatusServiceUnavailable); request.URL.Path == transport.AppendPath {
 			report(fmt.Errorf("cluster=%s", request.Header.Get(transport.ClusterHeader)))
 		}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/series"
@@ -35,7 +37,7 @@ func computeValue(column int, timestamp int64) float64 {
 func startLoad(t *testing.T, url string) *load {
 	t.Helper()
 	connection, err := client.Connect(t.Context(), url, client.Options{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	l := &load{t: t, url: url}
 	streams := make([]series.Stream, loadStreamCount)
 	for column := range streams {
@@ -43,7 +45,7 @@ func startLoad(t *testing.T, url string) *load {
 		l.ids = append(l.ids, streams[column].ID)
 	}
 	set, err := connection.NewWriter(client.WriterOptions{}).NewStreamSet(streams)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	var writing sync.WaitGroup
 	writing.Go(func() {
@@ -94,10 +96,10 @@ func (l *load) readStreams() []series.Points {
 	ctx, cancel := context.WithTimeout(l.t.Context(), waitTimeout)
 	defer cancel()
 	connection, err := client.Connect(ctx, l.url, client.Options{})
-	requireNoError(l.t, err)
+	require.NoError(l.t, err)
 	defer connection.Close()
 	streams, err := connection.RawMany(ctx, l.ids, series.AllTime)
-	requireNoError(l.t, err)
+	require.NoError(l.t, err)
 	return streams
 }
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
@@ -40,18 +41,11 @@ func startCluster(t *testing.T, config localcluster.Config) *testCluster {
 	return &testCluster{clustertest.Start(t, config), t, config.DataDirectory}
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // apply calls a method of the cluster, such as Kill, for each named process.
 func (c *testCluster) apply(method func(string) error, names ...string) {
 	c.t.Helper()
 	for _, name := range names {
-		requireNoError(c.t, method(name))
+		require.NoError(c.t, method(name))
 	}
 }
 
@@ -65,7 +59,7 @@ func (c *testCluster) listNames(roles ...localcluster.Role) (names []string) {
 func (c *testCluster) getProcess(name string) localcluster.Process {
 	c.t.Helper()
 	process, err := c.Process(name)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return process
 }
 
@@ -107,7 +101,7 @@ func (c *testCluster) waitUntilReady() {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
-	requireNoError(c.t, c.WaitUntilReady(ctx))
+	require.NoError(c.t, c.WaitUntilReady(ctx))
 }
 
 func (c *testCluster) countLogEntries(name, text string) int {
@@ -123,7 +117,7 @@ func (c *testCluster) waitForLogEntry(name, text string) {
 func (c *testCluster) dialEtcd() *clientv3.Client {
 	c.t.Helper()
 	etcd, err := clientv3.New(clientv3.Config{Endpoints: c.EtcdEndpoints(), Logger: zap.NewNop()})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	c.t.Cleanup(func() { etcd.Close() })
 	return etcd
 }
@@ -142,6 +136,6 @@ func (c *testCluster) runCommand(args ...string) (string, error) {
 // copyDirectory replaces target by a copy of source.
 func copyDirectory(t *testing.T, source, target string) {
 	t.Helper()
-	requireNoError(t, os.RemoveAll(target))
-	requireNoError(t, os.CopyFS(target, os.DirFS(source)))
+	require.NoError(t, os.RemoveAll(target))
+	require.NoError(t, os.CopyFS(target, os.DirFS(source)))
 }

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/series"
@@ -20,10 +22,10 @@ import (
 func (c *testCluster) getStatus() *series.ClusterStatus {
 	c.t.Helper()
 	connection, err := client.Connect(c.t.Context(), c.URL(), client.Options{})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	defer connection.Close()
 	status, err := connection.Status(c.t.Context())
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return status
 }
 
@@ -104,9 +106,9 @@ func TestTerminatedNodeFinishesHTTPWriteInFlight(t *testing.T) {
 	c.waitForLogEntry(name, "drained")
 	time.Sleep(200 * time.Millisecond)
 	_, _ = io.WriteString(writer, body[10:])
-	requireNoError(t, writer.Close())
-	requireNoError(t, <-results)
-	requireNoError(t, <-results)
+	require.NoError(t, writer.Close())
+	require.NoError(t, <-results)
+	require.NoError(t, <-results)
 }
 
 func (c *testCluster) countRanges(name string) (rangeCount int) {
@@ -123,7 +125,7 @@ func TestDrainedNodeOwnsNoRangeUntilTheDrainIsCanceled(t *testing.T) {
 	writes := startLoad(t, c.URL())
 	name := localcluster.NodeName(0)
 	_, err := c.runCommand("drain", "--node", name)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual := c.countRanges(name); actual != 0 {
 		t.Fatalf("the drained node owns %d ranges, expected 0", actual)
 	}
@@ -135,7 +137,7 @@ func TestDrainedNodeOwnsNoRangeUntilTheDrainIsCanceled(t *testing.T) {
 		}
 	}
 	_, err = c.runCommand("drain", "--node", name, "--cancel")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waitUntil(t, name+" owns ranges again", func() bool { return c.countRanges(name) > 0 })
 	writes.verify()
 }
@@ -151,7 +153,7 @@ func TestNodesLeaveDrainedGroupAndSpreadOntoEmptyOne(t *testing.T) {
 	}
 	waitUntilSpread()
 	_, err := c.runCommand("drain", "--group", "group-0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	members := c.listNames(localcluster.RoleJournal)[:3]
 	c.apply(c.Wipe, members...)
 	writes.waitForFrames(20)
@@ -159,7 +161,7 @@ func TestNodesLeaveDrainedGroupAndSpreadOntoEmptyOne(t *testing.T) {
 
 	c.apply(c.Restart, members...)
 	_, err = c.runCommand("drain", "--group", "group-0", "--cancel")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waitUntilSpread()
 	writes.verify()
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/localcluster"
 )
 
@@ -40,7 +42,7 @@ func TestMetricsFollowFaultsAndCoverTheAlertRules(t *testing.T) {
 	c.waitForMetric(coordinators[0], `phasordb_ranges{state="replaying"}`, isPositive)
 	c.waitForMetric(replicas[0], "phasordb_journal_pinned_segments", isPositive)
 	c.waitForMetric(node, "phasordb_node_failed_flushes_total", isPositive)
-	requireNoError(t, os.Remove(obstacle))
+	require.NoError(t, os.Remove(obstacle))
 	c.waitForMetric(replicas[0], "phasordb_journal_pinned_segments", isZero)
 
 	c.apply(c.Kill, replicas[1:]...)
@@ -55,7 +57,7 @@ func TestMetricsFollowFaultsAndCoverTheAlertRules(t *testing.T) {
 		exported.WriteString(getPage(process.HTTPURL + "/metrics"))
 	}
 	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, name := range regexp.MustCompile(`\b(phasordb|etcd)_\w+`).FindAllString(string(rules), -1) {
 		if strings.HasPrefix(name, "phasordb_collect_") {
 			continue // Package acquisition checks these.

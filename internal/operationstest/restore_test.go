@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 )
@@ -20,7 +22,7 @@ func (c *testCluster) getObjectDirectory() string {
 // blockFlushes creates a file where every flush needs a directory, and returns its path.
 func (c *testCluster) blockFlushes() string {
 	path := filepath.Join(c.getObjectDirectory(), tree.HintPrefix)
-	requireNoError(c.t, os.WriteFile(path, nil, 0o600))
+	require.NoError(c.t, os.WriteFile(path, nil, 0o600))
 	return path
 }
 
@@ -46,7 +48,7 @@ func (c *testCluster) createBackup() string {
 	c.t.Helper()
 	path := filepath.Join(c.t.TempDir(), "backup")
 	_, err := c.runCommand("backup", path)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return path
 }
 
@@ -101,9 +103,9 @@ func TestRestoreFindsEpochsAndJournalsThatNoCheckpointKnows(t *testing.T) {
 	writes.waitForFrames(50)
 
 	c.apply(c.Kill, c.listNames()...)
-	requireNoError(t, os.Remove(obstacle))
+	require.NoError(t, os.Remove(obstacle))
 	for _, name := range replicas[1:] {
-		requireNoError(t, os.Rename(filepath.Join(oldDisks[name], "checkpoint"), filepath.Join(c.getProcess(name).DataDirectory, "checkpoint")))
+		require.NoError(t, os.Rename(filepath.Join(oldDisks[name], "checkpoint"), filepath.Join(c.getProcess(name).DataDirectory, "checkpoint")))
 	}
 	// One replica is replaced too, and first joins the empty cluster.
 	c.apply(c.Wipe, replicas[0])
@@ -180,7 +182,7 @@ func TestRestoreUnblocksGroupWhoseMajorityLostItsDisks(t *testing.T) {
 	c.waitForLogEntry(coordinators[0], "a seal is blocked")
 	c.requireRefusedRestore("lost its disks", "--replace")
 	_, err := c.runRestore("--accept-data-loss")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	writes.verify()
 }
 
@@ -198,9 +200,9 @@ func TestReplicaRefusesAConfigStoreThatLacksTheEpochOfAStoredWrite(t *testing.T)
 	writes.waitForFrames(50)
 
 	c.apply(c.Kill, c.listNames()...)
-	requireNoError(t, os.Remove(obstacle))
+	require.NoError(t, os.Remove(obstacle))
 	for _, name := range replicas {
-		requireNoError(t, os.Rename(filepath.Join(oldDisks[name], "checkpoint"), filepath.Join(c.getProcess(name).DataDirectory, "checkpoint")))
+		require.NoError(t, os.Rename(filepath.Join(oldDisks[name], "checkpoint"), filepath.Join(c.getProcess(name).DataDirectory, "checkpoint")))
 	}
 	for _, name := range coordinators {
 		copyDirectory(t, oldDisks[name], c.getProcess(name).DataDirectory)

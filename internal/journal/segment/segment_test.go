@@ -10,6 +10,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/batch"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/record"
@@ -81,17 +83,10 @@ func makeMutation(random *rand.Rand, start int64, indexes []int32, expected [str
 	return &pb.Mutation{Points: batch.Encode(frames, indexes)}
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func buildFile(t testing.TB) []byte {
 	records, _ := makeSegment(rand.New(rand.NewPCG(1, 1)), 4)
 	file, err := Build(7, records)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return file
 }
 
@@ -101,8 +96,8 @@ func readPoints(t *testing.T, trees *tree.Store, deltas map[series.StreamID][]me
 	if series.HasCode(err, series.CodeNotFound) {
 		return points
 	}
-	requireNoError(t, err)
-	requireNoError(t, reader.Raw(context.Background(), series.AllTime, func(read series.Points) error {
+	require.NoError(t, err)
+	require.NoError(t, reader.Raw(context.Background(), series.AllTime, func(read series.Points) error {
 		for index, time := range read.Times {
 			if _, isDuplicate := points[time]; isDuplicate {
 				t.Errorf("stream %s has time=%d twice", id, time)
@@ -120,19 +115,19 @@ func TestBlockHoldsTheMutationsOfItsRangeAndEpochAndReplaysIdempotently(t *testi
 		random := rand.New(rand.NewPCG(seed, 0))
 		records, expected := makeSegment(random, 1<<random.IntN(13))
 		file, err := Build(7, records)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		index, err := Verify(file)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		coverage, err := ComputeCoverage(records)
 		if err != nil || len(coverage) != 4 || !slices.Equal(index.Coverage, coverage) || index.Span.Last != uint64(len(records)) {
 			t.Fatalf("seed=%d has index=%+v coverage=%v err=%v, expected the same four blocks", seed, index, coverage, err)
 		}
 		for stream := range int32(streamCount) {
 			block, err := index.ReadBlock(bytes.NewReader(file), getStreamKey(stream))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			deltas := map[series.StreamID][]memtable.Delta{}
 			for range 2 {
-				requireNoError(t, AppendDeltas(deltas, block))
+				require.NoError(t, AppendDeltas(deltas, block))
 				if actual := readPoints(t, trees, deltas, getStreamID(stream)); len(deltas) > 2 || !maps.Equal(actual, expected[stream]) {
 					t.Fatalf("seed=%d stream=%d has %d points in a block of %d streams, expected %d equal points", seed, stream, len(actual), len(deltas), len(expected[stream]))
 				}
@@ -202,7 +197,7 @@ func FuzzVerify(f *testing.F) {
 func FuzzAppendDeltas(f *testing.F) {
 	file := buildFile(f)
 	index, err := Verify(file)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(file[index.offsets[0]:index.offsets[1]])
 	f.Fuzz(func(t *testing.T, block []byte) {
 		if err := AppendDeltas(map[series.StreamID][]memtable.Delta{}, block); err != nil && !series.HasCode(err, series.CodeDataLoss) {

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/vfs"
@@ -18,7 +20,7 @@ func TestCurrentFormatOpens(t *testing.T) {
 	f, replicas := newFixture(t, 1)
 	r := replicas[0]
 	_, err := store.LoadDiskID(r.directory, r.config, clusterID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	r.appendCommitted(f.makeRecord(true, 0), f.makeRecord(false, 0, 1), f.makeRecord(true, 1))
 	f.release(0, 1)
 	r.maintain()
@@ -27,11 +29,11 @@ func TestCurrentFormatOpens(t *testing.T) {
 	if directory == "" {
 		directory = filepath.Join(t.TempDir(), "replica")
 	}
-	requireNoError(t, os.Mkdir(directory, 0o755))
+	require.NoError(t, os.Mkdir(directory, 0o755))
 	for _, name := range r.listFiles("") {
 		data, err := vfs.ReadFile(r.directory, name)
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(filepath.Join(directory, name), data, 0o644))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), data, 0o644))
 	}
 	checkStoredFiles(t, directory)
 }
@@ -45,20 +47,20 @@ func checkStoredFiles(t *testing.T, source string) {
 	r := replicas[0]
 	r.disk = memfs.New()
 	directory, err := r.disk.Open()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	entries, err := os.ReadDir(source)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, entry := range entries {
 		data, err := os.ReadFile(filepath.Join(source, entry.Name()))
-		requireNoError(t, err)
-		requireNoError(t, vfs.Publish(directory, entry.Name(), data))
+		require.NoError(t, err)
+		require.NoError(t, vfs.Publish(directory, entry.Name(), data))
 	}
 	if _, err := store.LoadDiskID(directory, r.config, clusterID+1); err == nil {
 		t.Fatal("another cluster accepts the identity file, expected a refusal")
 	}
 	_, err = store.LoadDiskID(directory, r.config, clusterID)
-	requireNoError(t, err)
-	requireNoError(t, directory.Close())
+	require.NoError(t, err)
+	require.NoError(t, directory.Close())
 	r.open()
 	requireEnd(t, 5, r.seal())
 	f.setJournalState(cluster.Sealed, 5)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/vfs/memfs"
@@ -93,7 +95,7 @@ func TestFullReplicaRefusesOnlyNewMutations(t *testing.T) {
 		t.Fatalf("err=%v, expected code %s", err, series.CodeJournalFull)
 	}
 	requireEnd(t, 2, r.seal())
-	requireNoError(t, r.StoreTail(&pb.StoreTailRequest{Journal: uint64(journalID), Revision: journalRevision, Records: []*pb.Record{refused}}))
+	require.NoError(t, r.StoreTail(&pb.StoreTailRequest{Journal: uint64(journalID), Revision: journalRevision, Records: []*pb.Record{refused}}))
 	f.setJournalState(cluster.Sealed, 3)
 	r.requireTimes(0, 1, 3, 1, 3)
 	f.release(0, 3)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/batch"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/record"
@@ -26,13 +28,6 @@ const (
 	clusterID                         = 1
 	groupName                         = "a"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // fixture is a config store with one journal, whose node owns two ranges at epoch 1.
 type fixture struct {
@@ -71,7 +66,7 @@ func newFixture(t *testing.T, replicaCount int) (*fixture, []*replica) {
 		}
 	})
 	for _, r := range f.stores {
-		requireNoError(t, r.connect(0))
+		require.NoError(t, r.connect(0))
 	}
 	return f, f.stores
 }
@@ -109,9 +104,9 @@ func (f *fixture) makeRecord(closesSegment bool, rangeIndexes ...uint32) *pb.Rec
 func (r *replica) open() {
 	var err error
 	r.directory, err = r.disk.Open()
-	requireNoError(r.fixture.t, err)
+	require.NoError(r.fixture.t, err)
 	r.Store, err = store.Open(r.directory, r.config, r.fixture.state)
-	requireNoError(r.fixture.t, err)
+	require.NoError(r.fixture.t, err)
 }
 
 // restart follows a power loss.
@@ -148,8 +143,8 @@ func (r *replica) sync() error {
 func (r *replica) append(records ...*pb.Record) {
 	r.fixture.t.Helper()
 	for _, sent := range records {
-		requireNoError(r.fixture.t, r.queue(sent))
-		requireNoError(r.fixture.t, r.sync())
+		require.NoError(r.fixture.t, r.queue(sent))
+		require.NoError(r.fixture.t, r.sync())
 	}
 }
 
@@ -158,12 +153,12 @@ func (r *replica) appendCommitted(records ...*pb.Record) {
 	r.fixture.t.Helper()
 	r.append(records...)
 	_, err := r.Handle(r.session, &pb.AppendRequest{Commit: records[len(records)-1].Sequence})
-	requireNoError(r.fixture.t, err)
+	require.NoError(r.fixture.t, err)
 }
 
 func (r *replica) seal() *pb.SealResponse {
 	response, err := r.Seal(&pb.SealRequest{Journal: uint64(journalID), Revision: journalRevision})
-	requireNoError(r.fixture.t, err)
+	require.NoError(r.fixture.t, err)
 	return response
 }
 
@@ -182,11 +177,11 @@ func (r *replica) tryMaintain() error {
 	return r.Maintain(time.Unix(90, 0))
 }
 
-func (r *replica) maintain() { requireNoError(r.fixture.t, r.tryMaintain()) }
+func (r *replica) maintain() { require.NoError(r.fixture.t, r.tryMaintain()) }
 
 func (r *replica) repairFrom(peer *replica) {
 	for _, request := range r.ListRepairs() {
-		requireNoError(r.fixture.t, peer.Fetch(request, func(fact *pb.JournalFact) error {
+		require.NoError(r.fixture.t, peer.Fetch(request, func(fact *pb.JournalFact) error {
 			return r.ApplyRepair(journalID, []*pb.JournalFact{fact})
 		}))
 	}
@@ -198,14 +193,14 @@ func (r *replica) readTimes(rangeIndex uint32, first, last uint64) (times []int6
 	request := &pb.ReadSliceRequest{Journal: uint64(journalID), Range: rangeIndex, Epoch: 1, Span: span.Span{First: first, Last: last}.ToMessage()}
 	err = r.ReadSlice(request, func(response *pb.ReadSliceResponse) error {
 		for _, block := range response.Blocks {
-			requireNoError(r.fixture.t, segment.AppendDeltas(deltas, block))
+			require.NoError(r.fixture.t, segment.AppendDeltas(deltas, block))
 		}
 		return nil
 	})
 	for _, delta := range deltas[series.IDFromName("stream")] {
 		for _, chunk := range delta.Chunks() {
 			points, err := chunk.Decode(series.Points{})
-			requireNoError(r.fixture.t, err)
+			require.NoError(r.fixture.t, err)
 			times = append(times, points.Times...)
 		}
 	}
@@ -221,12 +216,12 @@ func (r *replica) requireTimes(rangeIndex uint32, first, last uint64, expected .
 
 func (r *replica) listFiles(prefix string) []string {
 	names, err := r.directory.List()
-	requireNoError(r.fixture.t, err)
+	require.NoError(r.fixture.t, err)
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
 }
 
 func (r *replica) flipLastBit(name string) {
 	data, err := vfs.ReadFile(r.directory, name)
-	requireNoError(r.fixture.t, err)
-	requireNoError(r.fixture.t, r.disk.FlipBit(name, int64(8*len(data)-1)))
+	require.NoError(r.fixture.t, err)
+	require.NoError(r.fixture.t, r.disk.FlipBit(name, int64(8*len(data)-1)))
 }

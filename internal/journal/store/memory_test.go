@@ -3,6 +3,8 @@ package store_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
@@ -12,7 +14,7 @@ const memoryLimitBytes = 1000
 func (r *replica) limitMemory() {
 	r.config.MemoryLimitBytes = memoryLimitBytes
 	r.restart()
-	requireNoError(r.fixture.t, r.connect(0))
+	require.NoError(r.fixture.t, r.connect(0))
 }
 
 func (r *replica) getMemoryBytes() int64 {
@@ -49,7 +51,7 @@ func TestRepairStaysWithinTheMemoryLimit(t *testing.T) {
 		last = f.makeRecord(true, 0)
 		peer.appendCommitted(last)
 	}
-	requireNoError(t, r.connect(recordCount))
+	require.NoError(t, r.connect(recordCount))
 	if r.repairFrom(peer); len(r.ListRepairs()) > 0 || r.getMemoryBytes() > memoryLimitBytes*5/4 {
 		t.Fatalf("after the repair, %v is missing and %d bytes are in memory, expected nothing and at most %d", r.ListRepairs(), r.getMemoryBytes(), memoryLimitBytes*5/4)
 	}

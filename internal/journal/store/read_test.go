@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/vfs"
@@ -35,7 +37,7 @@ func TestReadersOfOneJournalRewriteDifferentSegmentsAtOnce(t *testing.T) {
 	directory := blockingFS{r.directory, make(chan string, 2), make(chan struct{})}
 	var err error
 	r.Store, err = store.Open(directory, r.config, f.state)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	var readers sync.WaitGroup
 	defer readers.Wait()

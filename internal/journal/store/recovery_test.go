@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -61,7 +63,7 @@ func TestFailedSyncIsNeitherAcknowledgedNorRetried(t *testing.T) {
 	r.append(f.makeRecord(false, 0))
 	r.disk.FailOperation(r.disk.OperationCount()+2, syscall.EIO) // The operation after the write.
 	for range 2 {
-		requireNoError(t, r.queue(f.makeRecord(false, 0)))
+		require.NoError(t, r.queue(f.makeRecord(false, 0)))
 		if err := r.sync(); !errors.Is(err, syscall.EIO) || r.acknowledged != 1 {
 			t.Fatalf("err=%v acknowledged=%d, expected EIO and 1", err, r.acknowledged)
 		}
@@ -72,7 +74,7 @@ func TestResentRecordIsStoredOnce(t *testing.T) {
 	f, replicas := newFixture(t, 1)
 	r, records := replicas[0], []*pb.Record{f.makeRecord(false, 0), f.makeRecord(true, 0)}
 	r.append(records[0])
-	requireNoError(t, r.connect(0))
+	require.NoError(t, r.connect(0))
 	r.appendCommitted(records...)
 	r.requireTimes(0, 1, 2, 1, 2)
 }
@@ -83,7 +85,7 @@ func TestGapInASliceIsAnErrorUntilRepairFillsIt(t *testing.T) {
 	replicas[0].appendCommitted(records...)
 	r := replicas[1]
 	r.append(records[0])
-	requireNoError(t, r.connect(2))
+	require.NoError(t, r.connect(2))
 	r.append(records[2])
 	f.setJournalState(cluster.Sealed, 3)
 	if times, err := r.readTimes(0, 1, 3); !series.HasCode(err, series.CodeUnavailable) || r.IsCaughtUp() {
@@ -142,7 +144,7 @@ func TestReplicaIsCaughtUpOnlyOnceRepairedFreedSpansAreDurable(t *testing.T) {
 	f.release(0, 1)
 	replicas[0].maintain()
 	r := replicas[1]
-	requireNoError(t, r.connect(1))
+	require.NoError(t, r.connect(1))
 	r.repairFrom(replicas[0])
 	var syncCount int
 	r.disk.InjectErrors(func(operation memfs.Operation) error {
@@ -162,7 +164,7 @@ func TestDiskIdentityIsStableAndRefusesAnotherOwner(t *testing.T) {
 	_, replicas := newFixture(t, 2)
 	r := replicas[0]
 	created, err := store.LoadDiskID(r.directory, r.config, clusterID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	r.restart()
 	if actual, err := store.LoadDiskID(r.directory, r.config, clusterID); err != nil || actual != created {
 		t.Fatalf("diskID=%x err=%v after a restart, expected %x", actual, err, created)
@@ -185,7 +187,7 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 		}
 	}
 	superseded := r.session
-	requireNoError(t, r.connect(0))
+	require.NoError(t, r.connect(0))
 	if _, err := r.Handle(superseded, &pb.AppendRequest{}); err == nil || r.IsCurrent(superseded) {
 		t.Errorf("a superseded session returned %v, expected an error", err)
 	}

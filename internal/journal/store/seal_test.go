@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/store"
@@ -46,11 +48,11 @@ func TestQueuedDuplicateIsNotAcknowledgedAfterTheSeal(t *testing.T) {
 	f, replicas := newFixture(t, 1)
 	r, first := replicas[0], f.makeRecord(false, 0)
 	r.append(first)
-	requireNoError(t, r.connect(0))
-	requireNoError(t, r.queue(first))
+	require.NoError(t, r.connect(0))
+	require.NoError(t, r.queue(first))
 	r.acknowledged = 0
 	r.seal()
-	if requireNoError(t, r.sync()); r.acknowledged != 0 {
+	if require.NoError(t, r.sync()); r.acknowledged != 0 {
 		t.Fatalf("acknowledged=%d, expected 0", r.acknowledged)
 	}
 }
@@ -87,7 +89,7 @@ func TestRestartedReplicaAbstainsUntilTheWriterNamesItsCommitIndex(t *testing.T)
 	for _, r := range replicas {
 		r.restartEmpty()
 	}
-	requireNoError(t, replicas[1].connect(5))
+	require.NoError(t, replicas[1].connect(5))
 	f.setJournalState(cluster.Sealing, 0)
 	if reply := replicas[0].seal(); !reply.Abstains {
 		t.Errorf("reply=%v without a reconnect, expected an abstention", reply)
@@ -150,7 +152,7 @@ func TestCopiedTailSurvivesTheLossOfItsOnlySource(t *testing.T) {
 	f, replicas := newFixture(t, 3)
 	replicas[0].append(f.makeRecord(false, 0))
 	seal := requireEnd(t, 1, replicas[0].seal(), replicas[1].seal(), nil)
-	requireNoError(t, replicas[1].StoreTail(&pb.StoreTailRequest{Journal: uint64(journalID), Revision: journalRevision, Records: seal.Tail}))
+	require.NoError(t, replicas[1].StoreTail(&pb.StoreTailRequest{Journal: uint64(journalID), Revision: journalRevision, Records: seal.Tail}))
 	f.setJournalState(cluster.Sealed, seal.End)
 	replicas[1].restart()
 	replicas[1].requireTimes(0, 1, 1, 1)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -30,7 +32,7 @@ func requireRoundTrip(t testing.TB, points series.Points) []byte {
 	t.Helper()
 	block := Append(nil, points.Times, points.Values)
 	times, values, err := Decode(block, nil, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqualPoints(t, series.Points{Times: times, Values: values}, points)
 	return block
 }
@@ -138,7 +140,7 @@ func TestAppendAndDecodePreserveExistingElements(t *testing.T) {
 		t.Fatalf("buffer starts with %q, expected \"prefix\"", buffer[:6])
 	}
 	times, values, err := Decode(buffer[6:], []int64{points.Times[0]}, []float64{points.Values[0]})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqualPoints(t, series.Points{Times: times, Values: values}, points)
 }
 

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -163,17 +165,17 @@ func loadColumns(t testing.TB, pattern string, parseTime func(string) (int64, er
 	var streams []series.Points
 	for _, path := range paths {
 		file, err := os.Open(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		rows, err := csv.NewReader(file).ReadAll()
 		file.Close()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, column := range columns {
 			var points series.Points
 			for _, row := range rows[1:] {
 				timestamp, err := parseTime(row[0])
-				requireNoError(t, err)
+				require.NoError(t, err)
 				value, err := strconv.ParseFloat(row[column], bitSize)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				points.Times, points.Values = append(points.Times, timestamp), append(points.Values, value)
 			}
 			streams = append(streams, points)
@@ -192,11 +194,4 @@ func (d dataset) splitBlocks(blockSize int) []series.Points {
 		}
 	}
 	return blocks
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

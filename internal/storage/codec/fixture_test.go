@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -19,14 +20,14 @@ import (
 // data that users have stored.
 func TestVersion1FixtureDecodes(t *testing.T) {
 	fixture, err := os.ReadFile("testdata/version1.txt")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	headers := map[byte]bool{}
 	for line := range bytes.Lines(fixture) {
 		blockText, expected, _ := strings.Cut(strings.TrimSpace(string(line)), " ")
 		block, err := hex.DecodeString(blockText)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		times, values, err := Decode(block, nil, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual := hashPoints(times, values); actual != expected {
 			t.Errorf("block %.32s... decodes to points with hash %s, expected %s", blockText, actual, expected)
 		}
@@ -47,9 +48,9 @@ func hashPoints(times []int64, values []float64) string {
 
 func TestDocumentedExampleDecodes(t *testing.T) {
 	block, err := hex.DecodeString(strings.ReplaceAll("22 06 e8 03 00 00 00 00 00 00 14 00 0e 01 09 00 02 dc 5d 01 00 00 67 10 1d 05", " ", ""))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	times, values, err := Decode(block, nil, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqualPoints(t, series.Points{Times: times, Values: values}, series.Points{
 		Times:  []int64{1000, 1020, 1040, 1060, 1080, 1120},
 		Values: []float64{59.98, 59.99, 60.01, 60, 60, 59.97},

@@ -10,21 +10,16 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/vfs"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // createDisk returns an open disk with one durable file, "a".
 func createDisk(t *testing.T, contents []byte) (*Disk, vfs.FS) {
 	disk := New()
 	directory, err := disk.Open()
-	requireNoError(t, errors.Join(err, vfs.Publish(directory, "a", contents), directory.SyncDirectory()))
+	require.NoError(t, errors.Join(err, vfs.Publish(directory, "a", contents), directory.SyncDirectory()))
 	return disk, directory
 }
 
@@ -33,10 +28,10 @@ func readAfterCrash(t *testing.T, disk *Disk, seed uint64, name string) []byte {
 	clone := disk.Clone()
 	clone.Crash(rand.New(rand.NewPCG(seed, 0)))
 	directory, err := clone.Open()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	contents, err := vfs.ReadFile(directory, name)
 	if !errors.Is(err, fs.ErrNotExist) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	return contents
 }
@@ -45,9 +40,9 @@ func TestCrashKeepsSyncedBytesAndTearsUnsyncedWrites(t *testing.T) {
 	synced, unsynced := bytes.Repeat([]byte{1}, 100), bytes.Repeat([]byte{2}, 3*BlockBytes-100)
 	disk, directory := createDisk(t, synced)
 	file, err := directory.Open("a")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.WriteAt(unsynced, 100)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	outcomes := map[string]bool{}
 	for seed := range uint64(500) {
 		actual := readAfterCrash(t, disk, seed, "a")
@@ -63,7 +58,7 @@ func TestCrashKeepsSyncedBytesAndTearsUnsyncedWrites(t *testing.T) {
 	if len(outcomes) != 10 {
 		t.Errorf("the outcomes are %v, expected 8 subsets of blocks and 2 kinds of shorter file", outcomes)
 	}
-	requireNoError(t, file.Sync())
+	require.NoError(t, file.Sync())
 	if actual := readAfterCrash(t, disk, 0, "a"); !bytes.Equal(actual, append(synced, unsynced...)) {
 		t.Errorf("the crash changed a synced file of %d bytes", len(actual))
 	}
@@ -79,7 +74,7 @@ func TestPublishIsAtomicUnderCrashAtEveryOperation(t *testing.T) {
 		return nil
 	}
 	disk.InjectErrors(recordOutcomes)
-	requireNoError(t, errors.Join(vfs.Publish(directory, "a", []byte("newer")), directory.SyncDirectory()))
+	require.NoError(t, errors.Join(vfs.Publish(directory, "a", []byte("newer")), directory.SyncDirectory()))
 	if len(outcomes) != 2 || !outcomes["old"] || !outcomes["newer"] {
 		t.Fatalf("the outcomes during Publish are %v, expected old and newer", outcomes)
 	}
@@ -91,7 +86,7 @@ func TestPublishIsAtomicUnderCrashAtEveryOperation(t *testing.T) {
 
 func TestUnsyncedDirectoryChangesSurviveIndependently(t *testing.T) {
 	disk, directory := createDisk(t, []byte("a"))
-	requireNoError(t, errors.Join(vfs.Publish(directory, "b", []byte("b")), directory.Remove("a")))
+	require.NoError(t, errors.Join(vfs.Publish(directory, "b", []byte("b")), directory.Remove("a")))
 	outcomes := map[string]bool{}
 	for seed := range uint64(100) {
 		outcomes[string(readAfterCrash(t, disk, seed, "a"))+string(readAfterCrash(t, disk, seed, "b"))] = true
@@ -105,7 +100,7 @@ func TestCrashInvalidatesHandlesButNotClones(t *testing.T) {
 	disk, directory := createDisk(t, []byte("old"))
 	clone := disk.Clone()
 	file, err := directory.Create("a")
-	requireNoError(t, errors.Join(err, file.Sync()))
+	require.NoError(t, errors.Join(err, file.Sync()))
 	disk.Crash(rand.New(rand.NewPCG(1, 0)))
 	if fileErr, directoryErr := file.Sync(), directory.Remove("a"); !errors.Is(fileErr, fs.ErrClosed) || !errors.Is(directoryErr, fs.ErrClosed) {
 		t.Errorf("handles from before the crash returned %v and %v, expected fs.ErrClosed", fileErr, directoryErr)
@@ -117,7 +112,7 @@ func TestCrashInvalidatesHandlesButNotClones(t *testing.T) {
 
 func TestFlippedBitsAreDurable(t *testing.T) {
 	disk, _ := createDisk(t, []byte{0})
-	requireNoError(t, disk.FlipBit("a", 3))
+	require.NoError(t, disk.FlipBit("a", 3))
 	if actual := readAfterCrash(t, disk, 0, "a"); actual[0] != 8 {
 		t.Fatalf("the file is %v, expected [8]", actual)
 	}
@@ -131,11 +126,11 @@ func TestFullDiskStoresPrefixAndReturnsENOSPC(t *testing.T) {
 	disk, directory := createDisk(t, make([]byte, 6))
 	disk.SetCapacity(10)
 	file, err := directory.Open("a")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if writtenCount, err := file.WriteAt(make([]byte, 10), 2); writtenCount != 8 || !errors.Is(err, syscall.ENOSPC) || disk.UsedBytes() != 10 {
 		t.Fatalf("WriteAt returned %d and %v, expected 8 and ENOSPC", writtenCount, err)
 	}
-	requireNoError(t, errors.Join(directory.Remove("a"), vfs.Publish(directory, "b", make([]byte, 10))))
+	require.NoError(t, errors.Join(directory.Remove("a"), vfs.Publish(directory, "b", make([]byte, 10))))
 }
 
 func TestPublishReportsFailureOfEachOperation(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
 )
@@ -41,9 +43,9 @@ func TestInvalidURLErrorNamesCauseAndOmitsSecrets(t *testing.T) {
 func TestDirectoryCollectsFileOfInterruptedPut(t *testing.T) {
 	root := t.TempDir()
 	store := openStore(t, "file://"+root)
-	requireNoError(t, os.Mkdir(filepath.Join(root, "journal"), 0o750))
-	requireNoError(t, os.WriteFile(filepath.Join(root, "journal/7-0.tmp-123"), []byte{1}, 0o600))
-	requireNoError(t, store.Delete(t.Context(), listNames(t, store, "journal/7-")))
+	require.NoError(t, os.Mkdir(filepath.Join(root, "journal"), 0o750))
+	require.NoError(t, os.WriteFile(filepath.Join(root, "journal/7-0.tmp-123"), []byte{1}, 0o600))
+	require.NoError(t, store.Delete(t.Context(), listNames(t, store, "journal/7-")))
 	if entries, err := os.ReadDir(root); err != nil || len(entries) > 0 {
 		t.Fatalf("the root contains %v with error %v, expected no entries", entries, err)
 	}
@@ -52,8 +54,8 @@ func TestDirectoryCollectsFileOfInterruptedPut(t *testing.T) {
 func TestDirectoryWithMissingRootIsUnavailableAndNotEmpty(t *testing.T) {
 	root := filepath.Join(t.TempDir(), "objects")
 	store := openStore(t, "file://"+root)
-	requireNoError(t, store.Put(t.Context(), "a/b", []byte{1}))
-	requireNoError(t, os.Rename(root, root+".unmounted"))
+	require.NoError(t, store.Put(t.Context(), "a/b", []byte{1}))
+	require.NoError(t, os.Rename(root, root+".unmounted"))
 	failures := map[string]error{"Put": store.Put(t.Context(), "a/c", nil), "Delete": store.Delete(t.Context(), []string{"a/b"}), "List": nil}
 	_, failures["ReadAt"] = store.ReadAt(t.Context(), "a/b", 0, 1)
 	for _, err := range store.List(t.Context(), "") {

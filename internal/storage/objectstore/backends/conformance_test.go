@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -29,15 +30,8 @@ func TestS3Conforms(t *testing.T) { runConformanceSuite(t, openStore(t, s3test.S
 func openStore(t *testing.T, storeURL string) objectstore.Store {
 	t.Helper()
 	store, err := backends.Open(t.Context(), storeURL)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return store
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // listNames returns the names with prefix in ascending order.
@@ -45,7 +39,7 @@ func listNames(t *testing.T, store objectstore.Store, prefix string) []string {
 	t.Helper()
 	var names []string
 	for info, err := range store.List(t.Context(), prefix) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		names = append(names, info.Name)
 	}
 	slices.Sort(names)
@@ -64,7 +58,7 @@ func runConformanceSuite(t *testing.T, store objectstore.Store) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			check(t, store)
-			requireNoError(t, store.Delete(t.Context(), listNames(t, store, "")))
+			require.NoError(t, store.Delete(t.Context(), listNames(t, store, "")))
 			if actual := listNames(t, store, ""); len(actual) > 0 {
 				t.Fatalf("objects %q remain after all were deleted", actual)
 			}
@@ -77,8 +71,8 @@ func checkRanges(t *testing.T, store objectstore.Store) {
 	expected := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
 	input := bytes.Clone(expected)
-	requireNoError(t, store.Put(t.Context(), name, input))
-	requireNoError(t, store.Put(t.Context(), "journal/empty", nil))
+	require.NoError(t, store.Put(t.Context(), name, input))
+	require.NoError(t, store.Put(t.Context(), "journal/empty", nil))
 	clear(input)
 	for _, span := range [][2]int{{0, size}, {0, 1}, {size - 1, 1}, {12345, 9 << 20}, {0, 1}} {
 		actual, err := store.ReadAt(t.Context(), name, int64(span[0]), span[1])
@@ -112,7 +106,7 @@ func checkRanges(t *testing.T, store objectstore.Store) {
 
 func checkReplacement(t *testing.T, store objectstore.Store) {
 	const size, lastVersion = 100_000, 20
-	requireNoError(t, store.Put(t.Context(), "a/b", make([]byte, size)))
+	require.NoError(t, store.Put(t.Context(), "a/b", make([]byte, size)))
 	var group errgroup.Group
 	group.Go(func() error {
 		for version := byte(1); version <= lastVersion; version++ {
@@ -127,7 +121,7 @@ func checkReplacement(t *testing.T, store objectstore.Store) {
 			t.Errorf("ReadAt during a replacement returned mixed versions, or error %v", err)
 		}
 	}
-	requireNoError(t, group.Wait())
+	require.NoError(t, group.Wait())
 	if actual, err := store.ReadAt(t.Context(), "a/b", 0, 1); err != nil || actual[0] != lastVersion {
 		t.Errorf("ReadAt returned version %v with error %v, expected %d", actual, err, lastVersion)
 	}
@@ -136,7 +130,7 @@ func checkReplacement(t *testing.T, store objectstore.Store) {
 func checkPrefixes(t *testing.T, store objectstore.Store) {
 	names := []string{"a-b/1", "a/1-0", "a/1-1", "a/10-0", "a/2/deep/0", "ab/1", "top"}
 	for _, name := range names {
-		requireNoError(t, store.Put(t.Context(), name, []byte(name)))
+		require.NoError(t, store.Put(t.Context(), name, []byte(name)))
 	}
 	for _, prefix := range []string{"", "a", "a/", "a/1", "a/1-", "a/2/d", "top", "top/", "missing/"} {
 		expected := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, prefix) })
@@ -150,8 +144,8 @@ func checkPrefixes(t *testing.T, store objectstore.Store) {
 		}
 		break
 	}
-	requireNoError(t, store.Delete(t.Context(), []string{"a/1-0", "a/missing", "missing/0"}))
-	requireNoError(t, store.Delete(t.Context(), nil))
+	require.NoError(t, store.Delete(t.Context(), []string{"a/1-0", "a/missing", "missing/0"}))
+	require.NoError(t, store.Delete(t.Context(), nil))
 	if _, actual := store.ReadAt(t.Context(), "a/1-0", 0, 1); !errors.Is(actual, objectstore.ErrNotFound) {
 		t.Errorf("ReadAt of a deleted object returned %v, expected ErrNotFound", actual)
 	}
@@ -166,12 +160,12 @@ func checkPaging(t *testing.T, store objectstore.Store) {
 		expected = append(expected, name)
 		group.Go(func() error { return store.Put(t.Context(), name, []byte{1}) })
 	}
-	requireNoError(t, group.Wait())
+	require.NoError(t, group.Wait())
 	var actual []string
 	for info, err := range store.List(t.Context(), "") {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual = append(actual, info.Name); len(actual) == 1000 {
-			requireNoError(t, store.Delete(t.Context(), actual))
+			require.NoError(t, store.Delete(t.Context(), actual))
 		}
 	}
 	if slices.Sort(actual); !slices.Equal(actual, expected) {
@@ -195,7 +189,7 @@ func checkConcurrentDeletion(t *testing.T, store objectstore.Store) {
 			return nil
 		})
 	}
-	requireNoError(t, group.Wait())
+	require.NoError(t, group.Wait())
 }
 
 func checkInvalidNames(t *testing.T, store objectstore.Store) {
@@ -207,7 +201,7 @@ func checkInvalidNames(t *testing.T, store objectstore.Store) {
 }
 
 func checkCancellation(t *testing.T, store objectstore.Store) {
-	requireNoError(t, store.Put(t.Context(), "a/b", []byte{1}))
+	require.NoError(t, store.Put(t.Context(), "a/b", []byte{1}))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	failures := map[string]error{"Put": store.Put(ctx, "a/c", []byte{1}), "Delete": store.Delete(ctx, []string{"a/b"}), "List": nil}
