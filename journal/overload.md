@@ -52,7 +52,15 @@ One host takes about 94 M points/s on 25 cores for 10 s, until the quota makes t
 (1.15 GB/s), the segment files and the objects share one ext4 file system. A trace showed a replica's sync goroutine inside its write
 and `fdatasync` for 86% of the time. Commits then stall for over 500 ms while 15 cores are idle.
 
-The first guess was the device. Alone it takes 2.5 GB/s of synced direct writes to new files, with no write above 18 ms. The likely
-cause, not proven, is that the sync of a growing log file waits for a file system transaction, and that for the buffered data of the
-other files. The next step is to give each log a disk of its own, as production does, or to preallocate the quota.
+The first guess was the device's bandwidth. Alone it takes 2.5 GB/s of synced direct writes to new files, with no write above 18 ms. The
+second was that a sync waits for a file system transaction, but this file system has no journal. In a later run, the device's counters and
+the replicas' kernel stacks showed two phases:
+
+| Phase | Written, MB/s | Mean time of a write | Idle cores |
+| --- | --- | --- | --- |
+| Bound by the CPU, at first with 11 to 14 cores in the kernel | 440 to 1,340 | 1 to 3 ms | 2 to 6 |
+| Bound by the device, which spent 0.6 to 1 s of each second in flushes, and 0.3 to 2 s in discards | 400 to 740 | 15 to 80 ms | Up to 22 |
+
+The file system is mounted with `discard`, so each deleted segment or log file sends discards to the virtual device, and the replicas wait in
+writes, flushes and discards alike. A disk for each replica, as in production, divides that work.
 Half of the load holds on one host, and all of it holds on [separate machines](separate-machines.md).

@@ -49,6 +49,31 @@ the worst write took 297, 481 and 517 ms, against 485, 647 and 673 ms, alternate
 Before those changes, a cluster of 4 nodes needed 13, 19, 29 and 44 ms. With a paused node among four killed ones, detection took 555 ms and the stall
 949 ms, on a noisy host.
 
+## The descriptor table
+
+Samples of the replicas' kernel stacks, taken to explain [another stall](overload.md), also had threads waiting in `expand_files`. Linux
+doubles the descriptor table of a process at 64, 128, 256 and so on, and in a process with threads it then waits for an RCU grace period. No
+other descriptor beyond the old size can be opened meanwhile. A node has about 40, and a takeover opens connections and files on each survivor. No CPU
+profile shows that wait.
+
+Each server now grows the table to 8,192 at start-up. `fleet-crash --duration 8s`, alternately, on a host with 1 to 7% of steal time, with
+this change alone:
+
+| | Worst write stall, ms | p99 of unaffected streams, ms |
+| --- | --- | --- |
+| Before | 148, 174, 214, 166 | 102, 91, 107, 76 |
+| After | 132, 137, 109, 134 | 100, 68, 55, 79 |
+
+## The client's queue
+
+After a route change, the client decoded and encoded every pending part, with its mutex held. `TestWritesAreAcknowledgedWhileCommitsAreSlow`
+once failed for that reason, as far as its log shows: nothing reached the journal for 28 s after a takeover. Beside the other fault tests and
+under the race detector, one encoding of its 21 MB took 4.9 s. A part whose streams all move to one destination now keeps its block.
+
+That takeover was not part of the test. Its proxy runs in the test process, which paused for 0.4 to 0.5 s about every 17 s, and not for garbage
+collection. The test now runs before the parallel ones. Its review found that it had stopped detecting [resent writes](overload.md), and added a
+bound on the journal's size.
+
 ## When the etcd leader dies too
 
 etcd waits 300 to 600 ms before an election, and a request that went to the dead leader waited for its own timeout as well. Each
