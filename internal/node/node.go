@@ -6,6 +6,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/clusterstatus"
+	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/gc"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
@@ -128,7 +130,9 @@ func (n *node) runIncarnation(ctx context.Context) error {
 	n.current.Store(current)
 	select {
 	case <-ctx.Done():
-		current.drain()
+		if !errors.Is(context.Cause(ctx), configstore.ErrReplaced) { // No handoff can commit then.
+			current.drain()
+		}
 		n.FinishRequests(ctx) // The last node of a cluster still serves its ranges.
 	case group := <-current.nextGroup:
 		record := n.Config.Snapshot().Journals[journal.ID]

@@ -19,7 +19,10 @@ const (
 	// A step reads about replayStepBytes, and then flushes. This memory is apart
 	// from the buffer limit: new writes cannot flush before the replay ends, so
 	// they must not be able to starve it.
-	replayStepBytes    = 48 << 20
+	replayStepBytes = 48 << 20
+	// While a query waits, a step reads no range that is not awaited after its first
+	// shortStepRanges. Each range costs a round trip, however few bytes it has.
+	shortStepRanges    = 256
 	maxConcurrentReads = 6
 	replayRetryDelay   = 250 * time.Millisecond
 )
@@ -46,6 +49,18 @@ func (r *replayer) prioritize(index uint32) {
 	r.isAwaited[index] = true
 }
 
+// shouldPostpone reports whether queries wait for a range that can be replayed, and none for the range index.
+func (r *replayer) shouldPostpone(index uint32) bool {
+	r.queueMutex.Lock()
+	defer r.queueMutex.Unlock()
+	for awaited := range r.isAwaited {
+		if !r.hasFailed[awaited] {
+			return !r.isAwaited[index]
+		}
+	}
+	return false
+}
+
 // listPending returns the ranges to replay: awaited ones first, failed ones last.
 func (r *replayer) listPending(state *cluster.State) []*cluster.Range {
 	r.queueMutex.Lock()
@@ -53,8 +68,7 @@ func (r *replayer) listPending(state *cluster.State) []*cluster.Range {
 	var awaited, others, failed []*cluster.Range
 	for _, record := range state.Ranges {
 		switch {
-		case record.Owner != r.journal.ID:
-		case len(record.Pending) == 0:
+		case record.Owner != r.journal.ID || len(record.Pending) == 0:
 			delete(r.isAwaited, record.Index)
 		case r.hasFailed[record.Index]:
 			failed = append(failed, record)
@@ -104,6 +118,9 @@ func (r *replayer) readStep(state *cluster.State, pending []*cluster.Range) []wr
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
 	for position, record := range pending {
+		if position >= shortStepRanges && r.shouldPostpone(record.Index) {
+			continue
+		}
 		group.Go(func() error {
 			if hasRoom(0) {
 				var err error

@@ -75,6 +75,9 @@ func TestRestoreFromOldBackupLosesNothing(t *testing.T) {
 	c.destroyCoordinators()
 	c.waitForLogEntry(localcluster.JournalName(0, 0), "phasordb restore")
 	c.waitForLogEntry(localcluster.NodeName(1), "phasordb restore")
+	if c.countLogEntries(localcluster.NodeName(1), "without a complete drain") > 0 {
+		t.Error("the node attempted a drain on the replaced config store, expected an immediate exit")
+	}
 	c.requireCompleteRestore("--backup", backup)
 	writes.waitForFrames(200)
 

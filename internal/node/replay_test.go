@@ -1,0 +1,48 @@
+package node
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/group"
+	"github.com/phasordb/phasordb/internal/node/writebuffer"
+)
+
+func TestReplayStepIsShortOnlyWhileAQueryWaits(t *testing.T) {
+	const rangeCount, owner, awaited = 4096, 1, 4000
+	for name, test := range map[string]struct {
+		prepare       func(*replayer, *cluster.State)
+		expectedCount int
+	}{
+		"no query":  {func(*replayer, *cluster.State) {}, rangeCount},
+		"one range": {func(r *replayer, _ *cluster.State) { r.prioritize(awaited) }, shortStepRanges},
+		"all ranges": {func(r *replayer, _ *cluster.State) {
+			for index := range uint32(rangeCount) {
+				r.prioritize(index)
+			}
+		}, rangeCount},
+		"failed range": {func(r *replayer, _ *cluster.State) {
+			r.prioritize(awaited)
+			r.hasFailed[awaited] = true
+		}, rangeCount},
+		"moved range": {func(r *replayer, state *cluster.State) {
+			r.prioritize(0)
+			state.Ranges[0].Owner++
+		}, rangeCount - 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := cluster.NewState(1, rangeCount)
+			for index := range state.Ranges { // An empty slice needs no replica.
+				state.Ranges[index] = &cluster.Range{Index: uint32(index), Epoch: 1, Owner: owner, Pending: []cluster.Slice{{}}}
+			}
+			r := newReplayer(&incarnation{node: &node{sliceReader: group.NewSliceReader(nil)}, journal: &cluster.Journal{ID: owner}, ctx: t.Context()})
+			test.prepare(r, state)
+			updates := r.readStep(state, r.listPending(state))
+			hasAwaited := slices.ContainsFunc(updates, func(update writebuffer.Update) bool { return update.Base.Index == awaited })
+			if len(updates) != test.expectedCount || !hasAwaited {
+				t.Fatalf("the step has %d ranges and hasAwaited=%t, expected %d and true", len(updates), hasAwaited, test.expectedCount)
+			}
+		})
+	}
+}
