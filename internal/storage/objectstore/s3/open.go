@@ -14,6 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
@@ -38,7 +39,7 @@ func Open(storeURL *url.URL) (*Store, error) {
 	if err := s3utils.CheckValidBucketName(storeURL.Host); err != nil {
 		return nil, fmt.Errorf("bucket %q: %w", storeURL.Host, err)
 	}
-	store := &Store{bucket: storeURL.Host, timeout: defaultTimeout}
+	store := &Store{bucket: storeURL.Host, timeout: defaultTimeout, hedges: semaphore.NewWeighted(maxConcurrentHedges)}
 	if prefix := strings.Trim(storeURL.Path, "/"); prefix != "" {
 		if err := objectstore.ValidateName(prefix); err != nil {
 			return nil, err

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
@@ -32,6 +33,10 @@ const (
 	minBytesPerSecond = 1 << 20
 	// maxDeleteCount is the limit of one DeleteObjects request.
 	maxDeleteCount = 1000
+	// A read that takes timeout/hedgeTimeoutDivisor gets a second, hedged request.
+	hedgeTimeoutDivisor = 10
+	// maxConcurrentHedges bounds the load that hedging adds to a slow server.
+	maxConcurrentHedges = 8
 )
 
 // errInterrupted marks a response whose body ended early, which the library does not retry.
@@ -44,6 +49,7 @@ type Store struct {
 	prefix string // Empty, or ends with "/".
 	// timeout bounds the wait for a connection, and for the headers of a response.
 	timeout time.Duration
+	hedges  *semaphore.Weighted
 }
 
 // computeTimeLimit returns the limit of one request of byteCount bytes, with its retries.
@@ -70,13 +76,33 @@ func (s *Store) Put(ctx context.Context, name string, data []byte) error {
 	return nil
 }
 
-// ReadAt implements objectstore.Store.
+// ReadAt implements objectstore.Store. A slow read is hedged, so that one
+// stalled request or dead connection does not cost a query the whole timeout.
 func (s *Store) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	if err := cmp.Or(objectstore.ValidateName(name), objectstore.ValidateRead(name, offset, length, math.MaxInt64)); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.computeTimeLimit(length))
 	defer cancel()
+	hedgeData := make(chan []byte, 1)
+	defer time.AfterFunc(s.timeout/hedgeTimeoutDivisor, func() {
+		if s.hedges.Acquire(ctx, 1) != nil {
+			return
+		}
+		defer s.hedges.Release(1)
+		if data, err := s.readWithRetries(ctx, name, offset, length); err == nil {
+			hedgeData <- data
+			cancel()
+		}
+	}).Stop()
+	data, err := s.readWithRetries(ctx, name, offset, length)
+	if len(hedgeData) > 0 {
+		return <-hedgeData, nil
+	}
+	return data, err
+}
+
+func (s *Store) readWithRetries(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	for attempt := 1; ; attempt++ {
 		data, err := s.readRange(ctx, s.prefix+name, offset, length)
 		if err == nil {

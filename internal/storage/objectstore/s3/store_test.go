@@ -78,6 +78,29 @@ func TestReadAtRetriesInterruptedBody(t *testing.T) {
 	}
 }
 
+func TestReadAtHedgesStalledRequestBeforeItsTimeout(t *testing.T) {
+	const timeout = 10 * time.Second
+	for name, sendsHeaders := range map[string]bool{"headers": false, "body": true} {
+		t.Run(name, func(t *testing.T) {
+			store := openMockStore(t, timeout.String(), func(response http.ResponseWriter, request *http.Request, number int32) {
+				if number > 1 {
+					http.ServeContent(response, request, "", time.Now(), strings.NewReader("data and more"))
+					return
+				}
+				if response.Header().Set("Content-Length", "4"); sendsHeaders {
+					_ = http.NewResponseController(response).Flush()
+				}
+				<-request.Context().Done()
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			if actual, err := store.ReadAt(ctx, "a/b", 0, 4); err != nil || string(actual) != "data" {
+				t.Fatalf("ReadAt returned %q and %v, expected \"data\"", actual, err)
+			}
+		})
+	}
+}
+
 func TestReadAtRejectsIgnoredRange(t *testing.T) {
 	store := openMockStore(t, "10s", func(response http.ResponseWriter, _ *http.Request, _ int32) { fmt.Fprint(response, "whole object") })
 	if actual, err := store.ReadAt(t.Context(), "a/b", 6, 6); err == nil {
