@@ -32,6 +32,7 @@ type Client struct {
 	cancel context.CancelFunc
 
 	queryServices sync.Map // From address to pbconnect.QueryServiceClient.
+	callPacers    sync.Map // From address to *callPacer.
 }
 
 // Owner identifies a storage node.

@@ -117,6 +117,11 @@ func (r *routedCall) attempt(ctx context.Context, table *routeTable, indexes []i
 			}
 		}
 	}()
+	pacer := r.client.getCallPacer(address)
+	if err := pacer.beginCall(ctx); err != nil {
+		return err
+	}
+	defer pacer.endCall()
 	return transport.FromRPCError(r.send(ctx, r.client.getQueryService(address), indexes))
 }
 
@@ -126,4 +131,9 @@ func (c *Client) getQueryService(address string) pbconnect.QueryServiceClient {
 		service, _ = c.queryServices.LoadOrStore(address, transport.NewClient(c.dialer, address, pbconnect.NewQueryServiceClient))
 	}
 	return service.(pbconnect.QueryServiceClient)
+}
+
+func (c *Client) getCallPacer(address string) *callPacer {
+	pacer, _ := c.callPacers.LoadOrStore(address, new(callPacer))
+	return pacer.(*callPacer)
 }

@@ -20,6 +20,11 @@ const (
 	idleTimeout       = time.Minute
 )
 
+// maxIdleConnections is the number of connections to one server that a Dialer
+// keeps for reuse. Each running RPC has its own, and with TLS a new one costs
+// the server more than a short query.
+const maxIdleConnections = 4096
+
 // Dialer holds the credentials with which a process reaches servers. An
 // address is host:port.
 type Dialer struct {
@@ -36,7 +41,7 @@ func NewDialer(tlsConfig *tls.Config, token string) *Dialer {
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: 2 * dialTimeout,
-		MaxIdleConnsPerHost: 32,
+		MaxIdleConnsPerHost: maxIdleConnections,
 		IdleConnTimeout:     idleTimeout / 2,
 		DisableCompression:  true,
 	}}
