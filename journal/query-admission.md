@@ -44,6 +44,23 @@ scans was 21 and 41 ms, against 26 ms before them. The host was less loaded in t
 
 Whether this caused the one false takeover on [separate machines](separate-machines.md) is unknown: those queries were short.
 
+## TLS handshakes starved the heartbeats
+
+Each running RPC has its own HTTP/1.1 connection, and a client kept 32 idle ones for each node. Further concurrent queries opened new connections, and a TLS handshake runs
+outside any slot. A node with `GOMAXPROCS=2` on 2 cores served 3,000 goroutines of one client for 8 s, half with raw scans of 80,000 points and half with windows, beside one-point
+writes. Temporary code logged heartbeat intervals over 160 ms. The 32-core host was shared, with a load average of about 120.
+
+| Design | Queries | Worst write, ms | Longest heartbeat interval, ms |
+| --- | --- | --- | --- |
+| Before, without TLS, for 7 s | 10,639 | 307 | Under 160 |
+| Before | 2,455; 2,939; 6,599; 2,150 | 2,030; 1,182; 922; 2,937 | 583; 495; 183; 387 |
+| 4,096 idle connections | 2,928 | 1,030 | 348 |
+| Also at most 200 more concurrent calls each second, beyond 64 (chosen) | 5,276; 11,506; 7,574 | 904; 302; 542 | At most 174 |
+
+No run ended in a seal, so this is a probable cause of those on separate machines, and not a proven one. Contention for the journal writer's mutex was a wrong guess (46 ms at most),
+and so were cold reads from S3 (no interval over 160 ms). A fixed limit on calls was rejected, because those that wait for a replay would block all others. The pacing is in the
+Go client, so many clients that connect at once can still cause such a burst. 32 joined CSV or Parquet exports delayed a write by up to 180 ms, with no heartbeat interval over 160 ms.
+
 ## Waiting for the object store
 
 A call had 8 goroutines, each of which read for one stream or range at a time. A cold lookup of a node's 256 ranges therefore took 32 round trips. A read that lasts 1 ms now

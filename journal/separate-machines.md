@@ -188,6 +188,26 @@ The third checker and the fault tests, with new seeds, first found these defects
 | A starting node's 503 did not say whether the write was stored | It was plain text, which the history checker accepted | It is the API's error document |
 | Coordinators could not bind their ports | The ephemeral range began at 16384 | Local clusters read that range |
 
+## Long read stalls
+
+The stalls after a restore and in a rolling restart were reproduced on one host, with 3 nodes, the default of 16,384 ranges,
+2,000 streams at 120 Hz and 100 queries/s. Two timeouts of 10 s in a row were a wrong guess. A replay step was limited only by
+bytes, so it covered all 5,461 ranges of a node, with one RPC each, and an awaited range was committed only with the last of
+them, once for each pending slice. While a query waits, a step is now filled up to only 256 ranges.
+
+| Worst write / read stall, s | Before | After |
+| --- | --- | --- |
+| `restore`, 3 s after the loss of all coordinators | 6.7 / 12.3; 9.6 / 14.5; 7.7 / 13.1 | 9.0 / 9.8; 7.0 / 7.6; 10.4 / 11.0; 11.4 / 12.5 |
+| Rolling restart | 0.9 / 4.9; 1.1 / 5.1; 0.9 / 5.0 | 1.1 / 1.6; 1.0 / 1.2; 1.3 / 1.6; 1.3 / 1.7 |
+
+All processes shared 5 cores of an overloaded host, whose load average rose to 480, so these runs cannot show whether the write
+stall changed. One more run of the old version in each row did not finish. Nodes also spent 3 s on a drain that could not commit
+after the config store was replaced, and now skip it.
+
+The read of 21 s on 64 nodes was not reproduced. Two S3 attempts that time out, with their backoff, would take that long. A
+read is now hedged after 1 s, which was tested only on a mock. A stalled upload in the replay after a handoff would fit as well,
+and is not hedged. The HTTP requests of 8.5 and 15 s remain unexplained.
+
 ## What failed
 
 | Failure | Cause | Change |
@@ -205,4 +225,5 @@ The third checker and the fault tests, with new seeds, first found these defects
 
 Two live nodes were sealed for silence, both under heavy queries. One received 640 queries/s in the abandoned run. The other was
 in the read-back of a saturation run, with no writes, on a machine that failed entirely 10 minutes later; the cause is unknown.
+[Bursts of TLS handshakes](query-admission.md#tls-handshakes-starved-the-heartbeats) are a probable one.
 A node that stops, or moves to another group, is logged with the same reason.
