@@ -38,6 +38,21 @@ Without leases, scans and redundant watches, 256 nodes were still not ready afte
 they were ready after 32 and 37 s. `fleet-crash --nodes 256 --duration 8s` then passed its checks: the seal began after 108 ms, the ranges
 were reassigned after 497 ms, and released after 1.7 s. Its 246,000 requests a second overload one host, so its write latencies mean nothing.
 
+## One revision for a takeover
+
+A stock etcd allows 128 operations in a transaction, so the 256 ranges of a node moved in three. Timestamps in each process showed the first
+arriving 7 to 25 ms after the plan, and the last up to 80 ms after it. Each was a revision for all 70 mirrors, made each client split its queue
+and define its layouts again, and competed with the replay that the first had started.
+
+The limit applies to each level of nesting, less the operations of the parent. A request now nests up to 8 transactions, which succeed or fail
+separately, as before, and share one revision. Raising `--max-txn-ops` would not have applied to an external etcd.
+`fleet-crash --duration 12s`, alternately, with this change alone:
+
+| | Worst write stall, ms | Last range served after, ms | Layouts defined |
+| --- | --- | --- | --- |
+| Three requests | 110, 111, 148, 98 | 74, 55, 106, 66 | 359 to 460 |
+| One request | 92, 78, 90, 65 | 54, 49, 69, 38 | 195 to 199 |
+
 ## What still grows
 
 Every flush still reaches every server, at about 1 µs for each range on either side. That is 17 M events in each flush interval at

@@ -10,14 +10,18 @@ import (
 )
 
 const (
-	// A stock etcd allows 128 comparisons, 128 operations and 1.5 MiB in a transaction.
-	// One of each is reserved for journalDeletionKey, and comparisons for clusterKey and settingsKey.
-	maxTransactionComparisons = 125
-	maxTransactionBytes       = 1 << 20
-	maxConcurrentTransactions = 8
+	// A request nests several transactions, so that a takeover or a flush is one revision
+	// for every mirror and client. See journal/control-plane-cost.md.
+	maxRequestTransactions = 8
+	// A stock etcd allows 1.5 MiB in a request, and 128 comparisons and operations in a
+	// transaction, less the operations of its parent. Two are reserved for
+	// journalDeletionKey and settingsKey.
+	maxTransactionComparisons = 128 - maxRequestTransactions - 2
+	maxRequestBytes           = 1 << 20
+	maxConcurrentRequests     = 4
 )
 
-// transaction is a batch of steps.
+// transaction is a batch of steps, which succeeds or fails as a whole.
 type transaction struct {
 	revisions  map[string]int64 // The expected revision of each compared key.
 	operations []clientv3.Op
@@ -45,33 +49,28 @@ func (s *Store) Update(ctx context.Context, decide cluster.Decision) (*cluster.S
 // shows the outcome: the steps, or the changes that they conflict with.
 func (s *Store) Commit(ctx context.Context, state *cluster.State, steps []cluster.Step) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentTransactions)
-	for _, batch := range batchSteps(steps) {
-		group.Go(func() error { return s.commitTransaction(ctx, state, batch) })
+	group.SetLimit(maxConcurrentRequests)
+	for _, request := range batchTransactions(batchSteps(steps), state) {
+		group.Go(func() error { return s.commitRequest(ctx, state, request) })
 	}
 	return group.Wait()
 }
 
-func (s *Store) commitTransaction(ctx context.Context, state *cluster.State, batch *transaction) error {
-	comparisons := []clientv3.Cmp{compareClusterKey(s.identity.Load().clusterValue)}
-	for key, revision := range batch.revisions {
-		comparisons = append(comparisons, clientv3.Compare(clientv3.ModRevision(key), "=", revision))
-	}
-	if batch.createsJournal {
-		comparisons = append(comparisons, clientv3.Compare(clientv3.ModRevision(journalDeletionKey), "<", state.Revision+1))
-	}
-	if batch.deletesJournal {
-		batch.operations = append(batch.operations, clientv3.OpPut(journalDeletionKey, ""))
-	}
+func (s *Store) commitRequest(ctx context.Context, state *cluster.State, transactions []clientv3.Op) error {
 	// A failed comparison means that a mirrored key is newer than state. Sending
-	// the transaction twice is harmless, because the first changes what it compares.
+	// a transaction twice is harmless, because the first changes what it compares.
 	revision := state.Revision + 1
 	err := s.retry(ctx, "commit a transaction", minRequestTimeout, func(ctx context.Context, member *clientv3.Client) error {
-		response, err := member.Txn(ctx).If(comparisons...).Then(batch.operations...).Commit()
-		if err == nil && response.Succeeded {
-			revision = response.Header.Revision
+		response, err := member.Txn(ctx).If(compareClusterKey(s.identity.Load().clusterValue)).Then(transactions...).Commit()
+		if err != nil {
+			return err
 		}
-		return err
+		for _, nested := range response.Responses {
+			if nested.GetResponseTxn().Succeeded {
+				revision = response.Header.Revision
+			}
+		}
+		return nil
 	})
 	if err == nil {
 		s.expectRevision(revision)
@@ -80,11 +79,39 @@ func (s *Store) commitTransaction(ctx context.Context, state *cluster.State, bat
 	return err
 }
 
+// batchTransactions returns the nested transactions of each request.
+func batchTransactions(transactions []*transaction, state *cluster.State) (requests [][]clientv3.Op) {
+	var size int
+	for _, next := range transactions {
+		// etcd refuses a request that puts journalDeletionKey twice.
+		if size += next.size; requests == nil || len(requests[len(requests)-1]) == maxRequestTransactions || size > maxRequestBytes || next.deletesJournal {
+			requests, size = append(requests, nil), next.size
+		}
+		requests[len(requests)-1] = append(requests[len(requests)-1], next.encode(state))
+	}
+	return requests
+}
+
+func (t *transaction) encode(state *cluster.State) clientv3.Op {
+	var comparisons []clientv3.Cmp
+	for key, revision := range t.revisions {
+		comparisons = append(comparisons, clientv3.Compare(clientv3.ModRevision(key), "=", revision))
+	}
+	if t.createsJournal {
+		comparisons = append(comparisons, clientv3.Compare(clientv3.ModRevision(journalDeletionKey), "<", state.Revision+1))
+	}
+	operations := t.operations
+	if t.deletesJournal {
+		operations = append(operations, clientv3.OpPut(journalDeletionKey, ""))
+	}
+	return clientv3.OpTxn(comparisons, operations, nil)
+}
+
 func batchSteps(steps []cluster.Step) []*transaction {
 	var batches []*transaction
 	var current *transaction
 	for _, step := range steps {
-		if current == nil || len(current.revisions)+len(step.Guards) >= maxTransactionComparisons || current.size > maxTransactionBytes {
+		if current == nil || len(current.revisions)+len(step.Guards) >= maxTransactionComparisons || current.size > maxRequestBytes {
 			current = &transaction{revisions: map[string]int64{}}
 			batches = append(batches, current)
 		}

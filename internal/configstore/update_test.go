@@ -119,8 +119,8 @@ func TestDelayedTransactionIsRefused(t *testing.T) {
 	}
 }
 
-func TestStepsBeyondOneTransactionAreSplitAndMirroredAsStored(t *testing.T) {
-	s := startTestStore(t, 3*maxTransactionComparisons)
+func TestStepsBeyondOneRequestAreSplitAndMirroredAsStored(t *testing.T) {
+	s := startTestStore(t, 3*maxRequestTransactions*maxTransactionComparisons)
 	var moves []cluster.Move
 	for _, r := range s.Snapshot().Ranges {
 		moves = append(moves, cluster.Move{RangeEpoch: cluster.RangeEpoch{Range: r.Index, Epoch: 1}, Target: 2})
@@ -133,6 +133,43 @@ func TestStepsBeyondOneTransactionAreSplitAndMirroredAsStored(t *testing.T) {
 			t.Fatalf("range=%+v with the mirror %+v, expected the same range of owner 2", r, s.Snapshot().Ranges[index])
 		}
 	}
+}
+
+func TestTransactionsOfARequestShareARevisionAndFailSeparately(t *testing.T) {
+	s := startTestStore(t, 3*maxTransactionComparisons)
+	state := s.Snapshot()
+	var steps []cluster.Step
+	for _, r := range state.Ranges {
+		steps = append(steps, cluster.Step{Range: r.Transfer(2, 0)})
+	}
+	s.update(s.makeFlush(5))
+	expectedRevision := s.Snapshot().Revision + 1
+	require.NoError(t, s.Commit(t.Context(), state, steps))
+	for index, r := range s.Snapshot().Ranges {
+		if isMoved := index >= maxTransactionComparisons; (r.Owner == 2) != isMoved || (r.Revision == expectedRevision) != isMoved {
+			t.Fatalf("range=%+v, expected isMoved=%t at revision %d", r, isMoved, expectedRevision)
+		}
+	}
+}
+
+func TestFullRequestsRespectTheLimitsOfEtcd(t *testing.T) {
+	s := startTestStore(t, 2*maxRequestTransactions*maxTransactionComparisons)
+	s.update(cluster.SetRetention(time.Hour))
+	for sequence, rootBytes := range []int{1, 1000, 8000} {
+		var flushes []cluster.Flush
+		for _, r := range s.Snapshot().Ranges {
+			flushes = append(flushes, cluster.Flush{Base: r, Sequence: uint64(sequence + 1), Root: make([]byte, rootBytes)})
+		}
+		s.update(cluster.RequireSettings(s.Snapshot().Settings, cluster.CommitFlushes(1, flushes)))
+	}
+	var creations []cluster.Step
+	for id := range cluster.JournalID(3 * maxTransactionComparisons) {
+		creations = append(creations, cluster.Step{Journal: &cluster.Journal{ID: 3 + id, State: cluster.Sealed}})
+	}
+	require.NoError(t, s.Commit(t.Context(), s.Snapshot(), creations))
+	require.Len(t, s.Snapshot().Journals, 2+len(creations))
+	s.update(cluster.DeleteReleasedJournals)
+	require.Len(t, s.Snapshot().Journals, 2)
 }
 
 func TestExpiryIsRefusedAfterTheRetentionChanges(t *testing.T) {
