@@ -26,6 +26,7 @@ import (
 const (
 	logFileBytes          = 16 << 20
 	maintainInterval      = 100 * time.Millisecond
+	commitSampleInterval  = time.Second
 	maxConcurrentRewrites = 4
 	scrubInterval         = time.Second
 	scrubBytesPerInterval = 4 << 20
@@ -96,6 +97,7 @@ func (r *replica) start(ctx context.Context) {
 	go clock.Repeat(ctx, maintainInterval, func() { r.logFailure("free segments", r.store.Maintain(time.Now())) })
 	go clock.Repeat(ctx, maintainInterval, r.rewriteSegments)
 	go clock.Repeat(ctx, repairInterval, func() { r.repair(ctx) })
+	go clock.Repeat(ctx, commitSampleInterval, r.store.SampleCommits)
 	go r.runScrub(ctx)
 	go r.runDetector(ctx)
 	r.Mux.Handle(transport.AppendPath, transport.FramedHandler(r.serveAppends))

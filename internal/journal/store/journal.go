@@ -27,6 +27,8 @@ type journal struct {
 	isAttested bool
 	commit     uint64
 	session    *Session
+	// The values of commit at the last two calls of SampleCommits.
+	recentCommit, overdueCommit uint64
 
 	segments []*storedSegment // Ordered by first.
 	known    span.Set         // What segments and freed contain.
@@ -99,8 +101,20 @@ func (j *journal) findSegment(sequence uint64) *storedSegment {
 }
 
 // getMissing returns the committed records that the replica needs from its peers.
-func (j *journal) getMissing() span.Set {
-	missing := j.known.Complement(j.commit)
+func (j *journal) getMissing() span.Set { return j.getMissingThrough(j.commit) }
+
+// countOverdue counts the missing records, except recent ones that are queued for the
+// disk. A majority commits, so the slowest of healthy replicas usually has some of those.
+func (j *journal) countOverdue() uint64 {
+	last := j.commit
+	if j.session != nil && j.session.next > last {
+		last = min(last, max(j.session.durable, j.overdueCommit))
+	}
+	return j.getMissingThrough(last).Count()
+}
+
+func (j *journal) getMissingThrough(last uint64) span.Set {
+	missing := j.known.Complement(last)
 	for _, s := range j.segments {
 		if s.isDamaged {
 			missing.Add(s.getSpan())

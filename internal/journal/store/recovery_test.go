@@ -95,6 +95,22 @@ func TestGapInASliceIsAnErrorUntilRepairFillsIt(t *testing.T) {
 	r.requireTimes(0, 1, 3, 1, 2, 3)
 }
 
+func TestStatusCountsAQueuedRecordAsMissingOnlyOnceItIsOverdue(t *testing.T) {
+	f, replicas := newFixture(t, 1)
+	r := replicas[0]
+	f.makeRecord(false, 0) // The replica never receives it.
+	require.NoError(t, r.connect(1))
+	require.NoError(t, r.queue(f.makeRecord(false, 0)))
+	_, err := r.Handle(r.session, &pb.AppendRequest{Commit: 2})
+	require.NoError(t, err)
+	for _, expected := range []uint64{1, 1, 2} {
+		require.Equal(t, expected, r.GetStatus().Journals[0].MissingRecordCount)
+		r.SampleCommits()
+	}
+	require.NoError(t, r.sync())
+	require.Equal(t, uint64(1), r.GetStatus().Journals[0].MissingRecordCount)
+}
+
 func TestSealedJournalSurvivesTheReplacementOfEveryDiskInTurn(t *testing.T) {
 	f, replicas := newFixture(t, 2)
 	replicas[0].appendCommitted(f.makeRecord(true, 1), f.makeRecord(true, 0), f.makeRecord(false, 0))

@@ -151,6 +151,16 @@ func (s *Store) IsCaughtUp() bool {
 		!slices.ContainsFunc(s.listJournals(), func(j *journal) bool { return j.abstains || len(j.getMissing()) > 0 })
 }
 
+// SampleCommits makes GetStatus count a queued record as missing if that was
+// committed before the previous call.
+func (s *Store) SampleCommits() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, j := range s.journals {
+		j.recentCommit, j.overdueCommit = j.commit, j.recentCommit
+	}
+}
+
 // GetStatus describes the replica's journals, and the ranges that pin their segments.
 func (s *Store) GetStatus() *pb.ReplicaStatus {
 	s.mutex.Lock()
@@ -158,7 +168,7 @@ func (s *Store) GetStatus() *pb.ReplicaStatus {
 	status := &pb.ReplicaStatus{Usage: s.getUsage(), LogBytes: s.log.SizeBytes()}
 	for _, j := range s.listJournals() {
 		entry := &pb.ReplicaJournalStatus{Journal: uint64(j.id), SegmentCount: uint32(len(j.segments)), Commit: j.commit,
-			MissingRecordCount: j.getMissing().Count(), Abstains: j.abstains}
+			MissingRecordCount: j.countOverdue(), Abstains: j.abstains}
 		status.Journals = append(status.Journals, entry)
 		var pin *pb.SegmentPin
 		for _, stored := range j.segments {
