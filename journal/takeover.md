@@ -64,6 +64,16 @@ this change alone:
 | Before | 148, 174, 214, 166 | 102, 91, 107, 76 |
 | After | 132, 137, 109, 134 | 100, 68, 55, 79 |
 
+## Writes before the replay
+
+With [one revision for a takeover](control-plane-cost.md), the delay of the replay that had been lost in the noise became measurable. Four alternating pairs
+of `fleet-crash --duration 12s`, with this change alone, on a host whose steal time fell from 13% to under 2%:
+
+| Replay starts | Worst write stall, ms | Of that, after the median range was served | Worst read stall, ms |
+| --- | --- | --- | --- |
+| At once | 159, 227, 130, 118 | 101, 161, 62, 71 | 241, 422, 261, 222 |
+| After 40 ms, kept | 353, 85, 77, 61 | 259, 37, 33, 28 | 599, 233, 281, 188 |
+
 ## The client's queue
 
 After a route change, the client decoded and encoded every pending part, with its mutex held. `TestWritesAreAcknowledgedWhileCommitsAreSlow`

@@ -25,6 +25,8 @@ const (
 	shortStepRanges    = 256
 	maxConcurrentReads = 6
 	replayRetryDelay   = 250 * time.Millisecond
+	// The writes that waited for a takeover get the processors and disks first. See journal/takeover.md.
+	replayStartDelay = 40 * time.Millisecond
 )
 
 // replayer moves the inherited slices of the node's ranges into tree storage.
@@ -82,7 +84,7 @@ func (r *replayer) listPending(state *cluster.State) []*cluster.Range {
 }
 
 func (r *replayer) run() {
-	for r.hasWork.Wait(r.ctx) {
+	for r.hasWork.Wait(r.ctx) && clock.Sleep(r.ctx, replayStartDelay) {
 		for r.ctx.Err() == nil {
 			state := r.Config.Snapshot()
 			pending := r.listPending(state)
