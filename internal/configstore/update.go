@@ -18,7 +18,8 @@ const (
 	// journalDeletionKey and settingsKey.
 	maxTransactionComparisons = 128 - maxRequestTransactions - 2
 	maxRequestBytes           = 1 << 20
-	maxConcurrentRequests     = 4
+	// A seal waits behind the requests of a large flush, at about 30 ms each.
+	maxConcurrentRequests = 2
 )
 
 // transaction is a batch of steps, which succeeds or fails as a whole.
