@@ -165,29 +165,6 @@ whenever its process was killed.
 | Object store | 30 MB more each minute, to 2.1 GB; 0.7 GB were referenced | Each new garbage collector restarted the compaction delay | 133 to 451 MB from minute 4 to 20, with no trend |
 | etcd | 39 MB | A member compacts only after it has run for `--etcd-history`, which is now 1 minute | 4 MB |
 
-## An independent check
-
-A cluster of 6 nodes and 2 groups ran under both checkers and a third, written from the documentation alone and not kept. It
-recorded JSON and line protocol writes, deletes, imports, two collectors and refused requests. It detected unrecorded deletes,
-and six kinds of alteration of its record. At `3d8678b`, 15 minutes had 37 random faults, four power losses of all servers (two
-followed by old or empty disks), a full quota, and power losses during takeovers at 9 M points/s. **No point was lost, doubled or
-stale**, in 1.9 G checked points, 2.1 M recorded writes of the Go client and 0.9 M over HTTP. Without the loss of a majority or of
-the object store, the worst write took 8.5 s and the worst read 15 s, both over HTTP. These power losses keep direct writes, so
-they can no longer detect a missing sync of the shared log.
-
-`fleet` ran on 64 nodes for 30 minutes without faults (`9219fc0`), with **no takeover**. The worst write stall was 662 ms, during a
-rebalancing, and the worst read took 21 s, for an unknown reason. Its read-back failed on points that a retention had deleted,
-because `--retention` was not passed with `--url`. The last 6.5 minutes, 2.0 G points, were counted separately and were complete.
-
-The third checker and the fault tests, with new seeds, first found these defects:
-
-| Failure | Cause | Change |
-| --- | --- | --- |
-| Acknowledged writes were lost after `attest` on two empty disks | They formed a majority, and replied before the intact replica | A seal with an attested vote waits for every replica |
-| A query failed with `data_loss` | Inferred, and then reproduced alone: the object directory returned between a failed open and the check of its root | Both use one handle |
-| A starting node's 503 did not say whether the write was stored | It was plain text, which the history checker accepted | It is the API's error document |
-| Coordinators could not bind their ports | The ephemeral range began at 16384 | Local clusters read that range |
-
 ## Long read stalls
 
 The stalls after a restore and in a rolling restart were reproduced on one host, with 3 nodes, the default of 16,384 ranges,
@@ -204,7 +181,7 @@ All processes shared 5 cores of an overloaded host, whose load average rose to 4
 stall changed. One more run of the old version in each row did not finish. Nodes also spent 3 s on a drain that could not commit
 after the config store was replaced, and now skip it.
 
-The read of 21 s on 64 nodes was not reproduced. Two S3 attempts that time out, with their backoff, would take that long. A
+The [read of 21 s on 64 nodes](independent-check.md#the-first-check) was not reproduced. Two S3 attempts that time out, with their backoff, would take that long. A
 read is now hedged after 1 s, which was tested only on a mock. A stalled upload in the replay after a handoff would fit as well,
 and is not hedged. The HTTP requests of 8.5 and 15 s remain unexplained.
 
