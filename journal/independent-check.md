@@ -57,7 +57,8 @@ last row. After the rollback, one group did so because of a stored epoch alone. 
 or had lost power took up to 15 s. The quota was free within 0.5 s of the last flush, and at most 2.4 s after a takeover's release.
 
 The replay after a total outage rose from 5 to 22 s during its run. The S3 server's 3 cores were 80 to 99% busy in the two
-replays that were sampled.
+replays that were sampled. On one host with a directory as the object store, three kills of all 6 nodes showed no such growth: in three alternating
+runs, the longest recovery took 2.4 s at `98e63d7` and 2.5 to 2.6 s at `dbaf464`. That does not exclude an effect of the shorter replay steps on S3.
 
 ### `fleet` on 64 and 96 nodes
 

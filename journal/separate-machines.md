@@ -183,7 +183,7 @@ after the config store was replaced, and now skip it.
 
 The [read of 21 s on 64 nodes](independent-check.md#the-first-check) was not reproduced. Two S3 attempts that time out, with their backoff, would take that long. A
 read is now hedged after 1 s, which was tested only on a mock. A stalled upload in the replay after a handoff would fit as well,
-and is not hedged. The HTTP requests of 8.5 and 15 s remain unexplained.
+and is not hedged. In the second check, HTTP requests of 7 and 15 s had gone to the node that had failed.
 
 ## What failed
 
