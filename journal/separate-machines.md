@@ -114,6 +114,23 @@ With the default flush interval:
 In `headroom`, all nodes reach half of `--buffer-limit` after about 50 s and flush together, which is its worst stall. Reading
 its 800,000 streams back took 3.4 minutes, with the S3 servers at their limit.
 
+### The repeat at `dbaf464`
+
+[Benchmarks](../docs/benchmarks.md#separate-machines) has its figures. All 67.1 G points were read back. Clusters of 8, 8, 16 and 32 nodes ran at the same time,
+and shared the coordinators' machines and the filer.
+
+The crash stall fell to 98 to 221 ms at every size, which fits [one revision for a takeover](control-plane-cost.md). Every saturated rate rose, but
+that of 8 nodes more than that of 32, so the goal of 85% is now missed from 32 nodes. The machines were different, there was no control with the old commit,
+and two equal runs on 64 nodes differed by 24%, so neither change is proven to come from the code. The reports of a second fixed-rate run on 64 nodes
+and of the runs with 16 calls in flight were lost; their generators exited with 0.
+
+Three observations have no established cause:
+
+- Three saturated runs stalled for 3.8 to 5.0 s, each from second 18 or 19.
+- The fixed-rate run on 64 nodes stalled for 670 ms, about 4 s after its second takeover.
+- In one saturated run on 32 nodes, without queries, two live nodes of one group were sealed for silence. Their machines were about 95% busy, with
+  20% of steal time. They rejoined within 0.7 s, and their journals were released after 19 and 24 s.
+
 ### Adding and draining
 
 48 nodes in 6 groups received 57.5 M points/s for 70 s (`80a4e00`). 16 nodes and 2 groups joined, a node was drained in 2 s, and
