@@ -57,11 +57,23 @@ func (w *Writer) dispatch(target *layout, op operation, ack *Ack) {
 			w.enqueue(&part{pb.Mutation{Kind: op.kind, Interval: op.interval}, shard, ack})
 			continue
 		}
-		frameCount, step := len(op.frames.Times), batch.MaxPoints/len(shard.indexes)
-		for start := 0; start < frameCount; start += step {
-			block := batch.Encode(op.frames.Slice(start, min(start+step, frameCount)), shard.indexes)
-			w.enqueue(&part{pb.Mutation{Points: block}, shard, ack})
+		w.dispatchFrames(shard, op.frames, ack)
+	}
+}
+
+// dispatchFrames divides frames that exceed one block by column, which keeps the write
+// atomic for each stream. It divides them by time only if a single column exceeds a block.
+func (w *Writer) dispatchFrames(s *shard, frames batch.Frames, ack *Ack) {
+	frameCount, step := len(frames.Times), batch.MaxPoints/len(s.indexes)
+	if step < frameCount && frameCount <= batch.MaxPoints {
+		for _, half := range s.getHalves() {
+			w.dispatchFrames(half, frames, ack)
 		}
+		return
+	}
+	for start := 0; start < frameCount; start += step {
+		block := batch.Encode(frames.Slice(start, min(start+step, frameCount)), s.indexes)
+		w.enqueue(&part{pb.Mutation{Points: block}, s, ack})
 	}
 }
 

@@ -31,6 +31,24 @@ type shard struct {
 	// The shard has the layout ID id in the dictionary with the number dictionary.
 	dictionary uint64
 	id         uint64
+	halves     []*shard
+}
+
+// getHalves returns two shards of the same parent layout that have the columns of s.
+func (s *shard) getHalves() []*shard {
+	if s.halves == nil {
+		middle := len(s.columns) / 2
+		s.halves = []*shard{s.sliceColumns(0, middle), s.sliceColumns(middle, len(s.columns))}
+	}
+	return s.halves
+}
+
+func (s *shard) sliceColumns(start, end int) *shard {
+	sliced := &shard{layout: layout{columns: s.columns[start:end]}, address: s.address, indexes: s.indexes[start:end]}
+	for _, column := range sliced.columns {
+		sliced.size += column.SizeVT()
+	}
+	return sliced
 }
 
 func newLayout(streams []series.Stream, rangeCount int) *layout {

@@ -147,19 +147,25 @@ func (c *scriptedCluster) requireFailure(ack *client.Ack, code series.Code, mayB
 	}
 }
 
+// receiveMutations receives one request, and records its layouts.
+func (s *scriptedSession) receiveMutations() []*pb.Mutation {
+	s.t.Helper()
+	var request pb.WriteRequest
+	if err := s.conn.Receive(&request); err != nil {
+		s.t.Fatalf("received %q and then %v, expected another request", s.received, err)
+	}
+	for _, layout := range request.Layouts {
+		s.layouts[layout.Id] = layout.Columns
+	}
+	return request.Mutations
+}
+
 // requireMutations receives the next mutations. Each column of one is
 // "RANGE@EPOCH=VALUE" for a point, and "RANGE@EPOCH=KIND" for a delete.
 func (s *scriptedSession) requireMutations(expected ...string) {
 	s.t.Helper()
 	for len(s.received) < len(expected) {
-		var request pb.WriteRequest
-		if err := s.conn.Receive(&request); err != nil {
-			s.t.Fatalf("received %q and then %v, expected %q", s.received, err, expected)
-		}
-		for _, layout := range request.Layouts {
-			s.layouts[layout.Id] = layout.Columns
-		}
-		for _, mutation := range request.Mutations {
+		for _, mutation := range s.receiveMutations() {
 			columns := s.layouts[mutation.Layout]
 			for index, column := range columns {
 				var content any = mutation.Kind

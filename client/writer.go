@@ -31,12 +31,6 @@ type WriterOptions struct {
 	FailWhenFull bool
 }
 
-// Run is a sequence of points of one stream.
-type Run struct {
-	Stream series.Stream
-	Points series.Points
-}
-
 // Writer is one producer. Its writes and deletes are pipelined, and take effect
 // on each stream in the order of the calls, through any retries. It is safe
 // for concurrent use.
@@ -124,18 +118,14 @@ func (s *StreamSet) Write(ctx context.Context, times []int64, values []float64) 
 }
 
 // Write writes any number of runs. A write to an unknown stream creates it.
+// Several runs of one stream are equivalent to their concatenation.
 func (w *Writer) Write(ctx context.Context, runs ...Run) (*Ack, error) {
-	for _, run := range runs {
-		if err := run.Stream.Validate(); err != nil {
-			return nil, err
-		}
-		if timeCount, valueCount := len(run.Points.Times), len(run.Points.Values); timeCount != valueCount {
-			return nil, series.Errorf(series.CodeInvalid, "stream %q has %d times and %d values", run.Stream.Name, timeCount, valueCount)
-		}
-		if err := batch.ValidateTimes(run.Points.Times); err != nil {
+	for index := range runs {
+		if err := runs[index].validate(); err != nil {
 			return nil, err
 		}
 	}
+	runs = mergeRuns(runs)
 	return w.submit(ctx, func(ack *Ack) {
 		for _, run := range runs {
 			frames := batch.Frames{Times: run.Points.Times, Values: run.Points.Values, ColumnCount: 1}
