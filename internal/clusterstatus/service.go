@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/transport"
@@ -22,9 +23,7 @@ const probeTimeout = 500 * time.Millisecond
 // ConfigStore is a node's connection to the config store.
 type ConfigStore interface {
 	Snapshot() *cluster.State
-	// ProbeMembers returns the endpoint of each member, with the error of a
-	// linearizable read through it.
-	ProbeMembers(context.Context) map[string]error
+	ProbeMembers(context.Context) []configstore.MemberReport
 }
 
 // observation is the input of a status. A server that did not answer has no entry.
@@ -67,7 +66,12 @@ func (s *service) observe(ctx context.Context) *observation {
 	}
 	var mutex sync.Mutex
 	var probes sync.WaitGroup
-	probes.Go(func() { result.coordinators = s.store.ProbeMembers(ctx) })
+	probes.Go(func() {
+		result.coordinators = map[string]error{}
+		for _, member := range s.store.ProbeMembers(ctx) {
+			result.coordinators[member.Endpoint] = member.ReadError
+		}
+	})
 	for id, journal := range result.state.Journals {
 		if journal.State != cluster.Open {
 			continue

@@ -105,7 +105,12 @@ func (s *Store) Close() {
 func (s *Store) CreateCluster(ctx context.Context, rangeCount int) error {
 	config := marshalMessage(&pb.ClusterConfig{FormatVersion: formatVersion, Id: rand.Uint64(), RangeCount: uint32(rangeCount)})
 	return s.retry(ctx, "create the cluster", minRequestTimeout, func(ctx context.Context, member *clientv3.Client) error {
-		_, err := member.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(clusterKey), "=", 0)).
+		// Under a NOSPACE alarm, etcd refuses a transaction with a put in either branch.
+		existing, err := member.Get(ctx, clusterKey)
+		if err != nil || existing.Count > 0 {
+			return err
+		}
+		_, err = member.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(clusterKey), "=", 0)).
 			Then(clientv3.OpPut(clusterKey, config)).Commit()
 		return err
 	})
@@ -134,8 +139,23 @@ func (s *Store) RetryRequests() {
 	}
 }
 
-// retry runs an idempotent request until it succeeds or ctx ends.
-func (s *Store) retry(ctx context.Context, operation string, timeout time.Duration, request func(context.Context, *clientv3.Client) error) error {
+// requestFunc is one attempt of an idempotent request.
+type requestFunc func(context.Context, *clientv3.Client) error
+
+// retry runs request until it succeeds or ctx ends.
+func (s *Store) retry(ctx context.Context, operation string, timeout time.Duration, request requestFunc) error {
+	return s.runAttempts(ctx, operation, timeout, request, &s.blockedCount)
+}
+
+// retryAdvisory is retry for a request on which no work waits. Its failures do
+// not count for IsBlocked, so they get no node sealed.
+func (s *Store) retryAdvisory(ctx context.Context, operation string, request requestFunc) error {
+	return s.runAttempts(ctx, operation, minRequestTimeout, request, new(atomic.Int32))
+}
+
+func (s *Store) runAttempts(
+	ctx context.Context, operation string, timeout time.Duration, request requestFunc, blockedCount *atomic.Int32,
+) error {
 	for attempt := 1; ; attempt++ {
 		index := s.pickMember()
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
@@ -151,8 +171,8 @@ func (s *Store) retry(ctx context.Context, operation string, timeout time.Durati
 		}
 		s.preferred.Store(int32((index + 1) % len(s.members)))
 		if attempt == blockedAttemptCount {
-			s.blockedCount.Add(1)
-			defer s.blockedCount.Add(-1)
+			blockedCount.Add(1)
+			defer blockedCount.Add(-1)
 		}
 		if attempt%16 == 0 {
 			slog.Warn("config store request keeps failing", "operation", operation, "attempts", attempt, "error", err)

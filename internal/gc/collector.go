@@ -48,6 +48,8 @@ var (
 // Config configures a collector. The periods affect only its promptness.
 type Config struct {
 	Interval time.Duration
+	// AfterCycle, if set, receives the result of each cycle of Run.
+	AfterCycle func(error)
 	// CompactionDelay is how long a sparse object is left, because ordinary
 	// flushes may yet make all of it unreachable.
 	CompactionDelay time.Duration
@@ -100,6 +102,9 @@ func (c *Collector) startSweep(ctx context.Context) {
 func (c *Collector) Run(ctx context.Context) {
 	for lastError := ""; ; {
 		hasMore, err := c.RunCycle(ctx, time.Now())
+		if c.config.AfterCycle != nil {
+			c.config.AfterCycle(err)
+		}
 		if err != nil && ctx.Err() == nil {
 			if failedCycles.Inc(); err.Error() != lastError {
 				slog.Warn("garbage collection failed and will be retried", "error", err)

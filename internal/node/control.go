@@ -24,6 +24,10 @@ func (s controlService) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest)
 	if duration, err := inc.flushHealth.getFailure(); err != nil {
 		status.FlushFailingMs, status.FlushError = max(duration.Milliseconds(), 1), err.Error()
 	}
+	stall, _ := inc.writer.GetStall()
+	status.WriteStallMs = stall.Milliseconds()
+	status.RecentPointsPerSecond = new(inc.getRecentRate())
+	s.diagnostics.addTo(status)
 	inc.mutex.Lock()
 	defer inc.mutex.Unlock()
 	status.Revision, status.AcceptedPointCount = inc.revision, inc.pointCount

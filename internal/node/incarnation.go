@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -46,6 +47,7 @@ type incarnation struct {
 	producers     map[uint64]*writeSession
 	loadTick      int
 	pointCount    int64
+	recentRate    rateMeter
 }
 
 // ownedRange is one epoch of a range on this node.
@@ -79,6 +81,7 @@ func startIncarnation(n *node, journal *cluster.Journal) *incarnation {
 		go inc.holdPresence(member)
 	}
 	go inc.runGarbageCollector()
+	inc.recentRate.addSample(time.Now(), 0)
 	go clock.Repeat(inc.ctx, loadTickInterval, inc.advanceLoad)
 	return inc
 }

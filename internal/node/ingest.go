@@ -232,6 +232,7 @@ func (s *writeSession) refuse(cause error) {
 	}
 	response := &pb.WriteResponse{DurableCount: s.durableCount.Load(), Refusal: pb.NewError(cause)}
 	refusedWrites.WithLabelValues(response.Refusal.Code).Inc()
+	s.inc.diagnostics.recordRefusal(cause)
 	response.Refusal.MayBeStored = response.DurableCount < s.acceptedCount
 	if notOwner, ok := errors.AsType[*notOwnerError](cause); ok {
 		response.RefusedRanges = notOwner.ranges

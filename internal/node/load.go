@@ -29,6 +29,38 @@ func (m *loadMeter) getRate() float32 {
 	return slices.Min(m.windows[:])
 }
 
+// rateWindow is the period of the rate that the status shows.
+const rateWindow = 3 * time.Second
+
+// rateMeter measures the recent write rate of a node from samples of its point count.
+type rateMeter struct {
+	samples []rateSample // Only the first is older than rateWindow at the time of the last.
+}
+
+type rateSample struct {
+	time       time.Time
+	pointCount int64
+}
+
+func (m *rateMeter) addSample(now time.Time, pointCount int64) {
+	m.samples = append(m.samples, rateSample{now, pointCount})
+	for len(m.samples) > 1 && now.Sub(m.samples[1].time) >= rateWindow {
+		m.samples = m.samples[1:]
+	}
+}
+
+// getRate returns the points a second since the oldest sample.
+func (m *rateMeter) getRate(now time.Time, pointCount int64) float64 {
+	oldest := m.samples[0]
+	return float64(pointCount-oldest.pointCount) / max(now.Sub(oldest.time), loadTickInterval).Seconds()
+}
+
+func (inc *incarnation) getRecentRate() float64 {
+	inc.mutex.Lock()
+	defer inc.mutex.Unlock()
+	return inc.recentRate.getRate(time.Now(), inc.pointCount)
+}
+
 // countPoints visits the layout's ranges only once for each tick. It requires the incarnation's mutex.
 func (inc *incarnation) countPoints(layout *boundLayout, pointCount int) {
 	inc.pointCount += int64(pointCount)
@@ -43,6 +75,7 @@ func (inc *incarnation) countPoints(layout *boundLayout, pointCount int) {
 func (inc *incarnation) advanceLoad() {
 	inc.mutex.Lock()
 	defer inc.mutex.Unlock()
+	inc.recentRate.addSample(time.Now(), inc.pointCount)
 	if inc.loadTick++; inc.loadTick%loadWindowTicks != 0 {
 		return
 	}

@@ -35,6 +35,8 @@ func (inc *incarnation) runGarbageCollector() {
 	}
 	config := gc.Config{CompactionDelay: inc.config.FlushInterval, BeforeDelete: checkpoint.NewSaver(inc.config.Objects),
 		Interval: max(min(inc.config.FlushInterval, maxCollectionInterval), minMaintenanceInterval)}
+	config.AfterCycle = inc.diagnostics.garbageCollection.recordResult
+	defer config.AfterCycle(nil) // Another node takes the collection over.
 	collector := gc.New(config, gc.RemoteCluster{Store: inc.Config, Dialer: inc.Dialer}, inc.config.Objects)
 	defer collector.Close()
 	collector.Run(inc.ctx)

@@ -56,6 +56,9 @@ type node struct {
 	current     atomic.Pointer[incarnation]
 	// next holds the group and the drain flag that a change of group gives the next journal.
 	next cluster.Journal
+	// supersededJournal is the last journal that was drained only for a change of group.
+	supersededJournal atomic.Uint64
+	diagnostics       diagnostics
 }
 
 // Run runs a node. When ctx ends, it hands its ranges to other nodes and returns.
@@ -85,7 +88,11 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	env.Mux.Handle("/", api)
 	web.Register(env.Mux)
 	env.ExportMetrics(n.collectMetrics)
+	env.SetHealthCheck(n.checkIsolation)
 	env.SetReady()
+	stopRegistration := n.startRegistration(ctx)
+	defer stopRegistration()
+	n.startProbes(ctx)
 	go n.runRelocations(ctx)
 	go n.runRetention(ctx)
 
@@ -137,6 +144,9 @@ func (n *node) runIncarnation(ctx context.Context) error {
 	case group := <-current.nextGroup:
 		record := n.Config.Snapshot().Journals[journal.ID]
 		n.next = cluster.Journal{Group: group, Draining: record != nil && record.Draining}
+		if !n.next.Draining {
+			n.supersededJournal.Store(uint64(journal.ID))
+		}
 		current.drain()
 	case <-current.ctx.Done():
 		slog.Warn("the journal was sealed; rejoining without ranges", "journal", journal.ID)

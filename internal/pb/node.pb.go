@@ -243,8 +243,18 @@ type NodeStatus struct {
 	// A request of the node to the config store has failed repeatedly, and is still being retried.
 	ConfigStoreBlocked bool `protobuf:"varint,12,opt,name=config_store_blocked,json=configStoreBlocked,proto3" json:"config_store_blocked,omitempty"`
 	IsGroupFixed       bool `protobuf:"varint,13,opt,name=is_group_fixed,json=isGroupFixed,proto3" json:"is_group_fixed,omitempty"` // The node's command line names its journal group.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The mean rate of the last few seconds, in all ranges.
+	RecentPointsPerSecond *float64 `protobuf:"fixed64,20,opt,name=recent_points_per_second,json=recentPointsPerSecond,proto3,oneof" json:"recent_points_per_second,omitempty"`
+	WriteStallMs          int64    `protobuf:"varint,21,opt,name=write_stall_ms,json=writeStallMs,proto3" json:"write_stall_ms,omitempty"` // The time for which the journal has been unable to commit.
+	// The cause, if the node has refused writes for lack of space and accepted none in the last few seconds.
+	WriteRefusal string `protobuf:"bytes,22,opt,name=write_refusal,json=writeRefusal,proto3" json:"write_refusal,omitempty"`
+	// Each error is empty unless the operation keeps failing.
+	ConfigStoreError             string `protobuf:"bytes,23,opt,name=config_store_error,json=configStoreError,proto3" json:"config_store_error,omitempty"`
+	ObjectStoreError             string `protobuf:"bytes,24,opt,name=object_store_error,json=objectStoreError,proto3" json:"object_store_error,omitempty"`
+	GarbageCollectionError       string `protobuf:"bytes,25,opt,name=garbage_collection_error,json=garbageCollectionError,proto3" json:"garbage_collection_error,omitempty"`
+	IsGarbageCollectionSuspended bool   `protobuf:"varint,26,opt,name=is_garbage_collection_suspended,json=isGarbageCollectionSuspended,proto3" json:"is_garbage_collection_suspended,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -364,6 +374,55 @@ func (x *NodeStatus) GetConfigStoreBlocked() bool {
 func (x *NodeStatus) GetIsGroupFixed() bool {
 	if x != nil {
 		return x.IsGroupFixed
+	}
+	return false
+}
+
+func (x *NodeStatus) GetRecentPointsPerSecond() float64 {
+	if x != nil && x.RecentPointsPerSecond != nil {
+		return *x.RecentPointsPerSecond
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetWriteStallMs() int64 {
+	if x != nil {
+		return x.WriteStallMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetWriteRefusal() string {
+	if x != nil {
+		return x.WriteRefusal
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetConfigStoreError() string {
+	if x != nil {
+		return x.ConfigStoreError
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetObjectStoreError() string {
+	if x != nil {
+		return x.ObjectStoreError
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetGarbageCollectionError() string {
+	if x != nil {
+		return x.GarbageCollectionError
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetIsGarbageCollectionSuspended() bool {
+	if x != nil {
+		return x.IsGarbageCollectionSuspended
 	}
 	return false
 }
@@ -693,7 +752,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x82\x04\n" +
+	"\x14GetNodeStatusRequest\"\x85\a\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -711,7 +770,15 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	" \x03(\rR\x06ranges\x12*\n" +
 	"\x11points_per_second\x18\v \x03(\x02R\x0fpointsPerSecond\x120\n" +
 	"\x14config_store_blocked\x18\f \x01(\bR\x12configStoreBlocked\x12$\n" +
-	"\x0eis_group_fixed\x18\r \x01(\bR\fisGroupFixed\"\x0e\n" +
+	"\x0eis_group_fixed\x18\r \x01(\bR\fisGroupFixed\x12<\n" +
+	"\x18recent_points_per_second\x18\x14 \x01(\x01H\x00R\x15recentPointsPerSecond\x88\x01\x01\x12$\n" +
+	"\x0ewrite_stall_ms\x18\x15 \x01(\x03R\fwriteStallMs\x12#\n" +
+	"\rwrite_refusal\x18\x16 \x01(\tR\fwriteRefusal\x12,\n" +
+	"\x12config_store_error\x18\x17 \x01(\tR\x10configStoreError\x12,\n" +
+	"\x12object_store_error\x18\x18 \x01(\tR\x10objectStoreError\x128\n" +
+	"\x18garbage_collection_error\x18\x19 \x01(\tR\x16garbageCollectionError\x12E\n" +
+	"\x1fis_garbage_collection_suspended\x18\x1a \x01(\bR\x1cisGarbageCollectionSuspendedB\x1b\n" +
+	"\x19_recent_points_per_second\"\x0e\n" +
 	"\fFlushRequest\"\x0f\n" +
 	"\rFlushResponse\"\xac\x01\n" +
 	"\x0eHandOffRequest\x12\x16\n" +
@@ -786,6 +853,7 @@ func file_phasordb_v1_node_proto_init() {
 	if File_phasordb_v1_node_proto != nil {
 		return
 	}
+	file_phasordb_v1_node_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -48,6 +48,7 @@ type Environment struct {
 
 	listener     net.Listener
 	metrics      *prometheus.Registry
+	checkHealth  func(context.Context) error // It may be nil.
 	isReady      atomic.Bool
 	isStopping   atomic.Bool
 	requestCount atomic.Int64 // The running requests of the HTTP API.
@@ -136,7 +137,7 @@ func (e *Environment) route(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (e *Environment) registerOperationalHandlers() {
-	e.Mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(writer, "ok") })
+	e.Mux.HandleFunc("GET /healthz", e.serveHealth)
 	if identity := e.Policy.Identity; identity != nil {
 		promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "phasordb_certificate_expiry_timestamp_seconds", Help: "The time at which this server's certificate expires."},
 			func() float64 { return float64(identity.Leaf().NotAfter.Unix()) })

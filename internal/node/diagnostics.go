@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/gc"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// The probes reveal the loss of a store while no flush or query uses it.
+	configStoreProbeInterval = 5 * time.Second
+	configStoreProbeTimeout  = time.Second
+	objectStoreProbeInterval = 10 * time.Second
+	objectStoreProbeTimeout  = 5 * time.Second
+	journalProbeTimeout      = 500 * time.Millisecond
+	probeRetryDelay          = time.Second
+	// An operation is reported once it has failed this many times in succession.
+	reportedFailureCount = 3
+)
+
+// diagnostics holds the failures that only the node itself can observe. They
+// are reported, and take no part in the decision to seal the node.
+type diagnostics struct {
+	configStore, objectStore, garbageCollection failureCounter
+	lastRefusal                                 atomic.Pointer[writeRefusal]
+}
+
+type writeRefusal struct {
+	cause error
+	time  time.Time
+}
+
+// failureCounter counts the consecutive failures of a repeated operation.
+type failureCounter struct {
+	mutex        sync.Mutex
+	failureCount int
+	lastError    error
+}
+
+func (c *failureCounter) recordResult(err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastError = err
+	if err == nil {
+		c.failureCount = 0
+	} else {
+		c.failureCount++
+	}
+}
+
+// getPersistentError returns the last error, unless that may be transient.
+func (c *failureCounter) getPersistentError() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.failureCount < reportedFailureCount && !errors.Is(c.lastError, gc.ErrSuspended) {
+		return nil
+	}
+	return c.lastError
+}
+
+// runProbe records the results of probe until ctx ends.
+func (c *failureCounter) runProbe(ctx context.Context, interval, timeout time.Duration, probe func(context.Context) error) {
+	for ctx.Err() == nil {
+		probeContext, cancel := context.WithTimeout(ctx, timeout)
+		err := probe(probeContext)
+		cancel()
+		c.recordResult(err)
+		delay := interval
+		if err != nil {
+			delay = probeRetryDelay
+		}
+		clock.Sleep(ctx, delay)
+	}
+}
+
+func (n *node) startProbes(ctx context.Context) {
+	go n.diagnostics.configStore.runProbe(ctx, configStoreProbeInterval, configStoreProbeTimeout, n.Config.WaitForQuorum)
+	go n.diagnostics.objectStore.runProbe(ctx, objectStoreProbeInterval, objectStoreProbeTimeout, n.probeObjectStore)
+}
+
+func (n *node) probeObjectStore(ctx context.Context) error {
+	isUsed := n.Config.Snapshot().IsUsed()
+	err := requireCheckpoint(ctx, n.config.Objects)
+	if errors.Is(err, errNoCheckpoint) && !isUsed {
+		return nil
+	}
+	return err
+}
+
+// recordRefusal keeps cause if it is a lack of space.
+func (d *diagnostics) recordRefusal(cause error) {
+	if series.HasCode(cause, series.CodeJournalFull) || series.HasCode(cause, series.CodeOverloaded) {
+		d.lastRefusal.Store(&writeRefusal{cause, time.Now()})
+	}
+}
+
+// addTo requires the rate in status. Refusals between accepted writes are flow control, and are omitted.
+func (d *diagnostics) addTo(status *pb.NodeStatus) {
+	if err := d.configStore.getPersistentError(); err != nil {
+		status.ConfigStoreError = err.Error()
+	}
+	if err := d.objectStore.getPersistentError(); err != nil {
+		status.ObjectStoreError = err.Error()
+	}
+	if err := d.garbageCollection.getPersistentError(); err != nil {
+		status.GarbageCollectionError = err.Error()
+		status.IsGarbageCollectionSuspended = errors.Is(err, gc.ErrSuspended)
+	}
+	refusal := d.lastRefusal.Load()
+	if refusal != nil && time.Since(refusal.time) < rateWindow && status.GetRecentPointsPerSecond() == 0 {
+		status.WriteRefusal = refusal.cause.Error()
+	}
+}
+
+// checkIsolation fails if the node reaches neither the config store nor its
+// journal group. With either of them, it can serve or forward requests.
+func (n *node) checkIsolation(ctx context.Context) error {
+	if n.diagnostics.configStore.getPersistentError() == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, journalProbeTimeout)
+	defer cancel()
+	inc, err := n.getIncarnation()
+	if err == nil {
+		err = inc.writer.ConfirmOpen(ctx)
+	}
+	if err != nil {
+		return errors.New("the node reaches neither the config store nor a majority of its journal group")
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+	"sync"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/configstore"
+)
+
+// membership is the part of the state on which a node's registration depends.
+type membership struct {
+	journal    cluster.JournalID // Zero if the node has no open journal.
+	isDraining bool
+}
+
+// startRegistration keeps the node registered unless it is drained, until ctx
+// ends or stop is called. Only stop waits for the config store.
+func (n *node) startRegistration(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { n.maintainRegistration(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// maintainRegistration registers again with each journal, because an operator
+// may have deregistered the node while it was cut off.
+func (n *node) maintainRegistration(ctx context.Context) {
+	registration := configstore.Registration{Role: configstore.RoleNode, Name: n.config.Name, Address: n.Address}
+	var applied *membership
+	n.Config.Follow(ctx, func(state *cluster.State) {
+		current := n.findMembership(state)
+		if applied != nil && *applied == current {
+			return
+		}
+		applied = &current
+		// The requests fail only when ctx ends.
+		if current.isDraining {
+			_ = n.Config.Deregister(ctx, registration)
+		} else {
+			_ = n.Config.Register(ctx, registration)
+		}
+	})
+	n.DeregisterIfStopping(registration)
+}
+
+// findMembership describes the node's newest open journal.
+func (n *node) findMembership(state *cluster.State) (result membership) {
+	for _, journal := range state.ListJournals() {
+		if journal.State == cluster.Open && journal.Node == n.config.Name && journal.Address == n.Address {
+			isChangingGroup := uint64(journal.ID) == n.supersededJournal.Load()
+			result = membership{journal: journal.ID, isDraining: journal.Draining && !isChangingGroup}
+		}
+	}
+	return result
+}
