@@ -123,6 +123,6 @@ func refuseRequest(writer http.ResponseWriter, request *http.Request, failure *s
 	if strings.HasPrefix(request.URL.Path, rpcPathPrefix) {
 		_ = rpcErrorWriter.Write(writer, request, connect.NewError(code, errors.New(failure.Message)))
 	} else {
-		httpreply.WriteError(writer, failure)
+		httpreply.WriteRequestError(writer, request, failure)
 	}
 }

@@ -54,7 +54,7 @@ func newSecurePolicy(t *testing.T) (policy Policy, secrets map[string]string) {
 func TestEachPathAcceptsExactlyItsScopes(t *testing.T) {
 	policy, secrets := newSecurePolicy(t)
 	for accepted, requests := range map[string][]string{
-		"anonymous read write admin": {"GET /", "GET /assets/main.js", "GET /healthz", "HEAD /ping"},
+		"anonymous read write admin": {"GET /", "GET /assets/main.js", "GET /healthz", "GET /health", "HEAD /ping"},
 		"read write admin":           {"POST " + pbconnect.RoutingServiceWatchRoutesProcedure},
 		"read admin": {"GET /v1/raw", "POST /v1/batch/windows", "GET /v1/streams", "GET /v1/status", "GET /metrics",
 			"POST " + pbconnect.QueryServiceQueryProcedure, "GET /assets/../v1/raw"},

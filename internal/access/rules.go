@@ -23,6 +23,7 @@ var (
 // rules maps http.ServeMux patterns to rules, for the servers of all roles.
 var rules = addQueryRules(map[string]rule{
 	"GET /healthz":         public,
+	"GET /health":          public,
 	"GET /ping":            public,
 	"GET /v1/openapi.yaml": public,
 	"GET /{$}":             public, // The web page and its files contain no data.

@@ -58,6 +58,7 @@ func (a *api) listRoutes() map[string]handlerFunc {
 		"POST /api/v2/write":   a.handleLineProtocol,
 		"POST /write":          a.handleLineProtocol,
 		"GET /ping":            handlePing,
+		"GET /health":          handleHealth,
 	}
 	for path, kind := range export.Kinds {
 		routes["GET /v1/"+path], routes["POST /v1/"+path] = a.newQueryHandler(kind), a.newQueryHandler(kind)
@@ -72,7 +73,7 @@ func (f handlerFunc) ServeHTTP(response http.ResponseWriter, request *http.Reque
 	response.Header().Set("X-Content-Type-Options", "nosniff")
 	response.Header().Set("Cache-Control", "no-store")
 	if err := f(response, request); err != nil {
-		httpreply.WriteError(response, err)
+		httpreply.WriteRequestError(response, request, err)
 	}
 }
 

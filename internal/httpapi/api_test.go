@@ -12,9 +12,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
-
-	influxdb2 "github.com/influxdata/influxdb-client-go/v2"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/batch"
@@ -30,6 +27,8 @@ func TestAPI(t *testing.T) {
 		"InvalidWritesStoreNothing": testInvalidWritesStoreNothing, "InvalidQueriesNameTheCause": testInvalidQueriesNameTheCause,
 		"InfluxClient": testInfluxClient, "BatchOfShortAndLongStreams": testBatchOfShortAndLongStreams,
 		"LargestValidWritesAreNotRefused": testLargestValidWritesAreNotRefused,
+		"InfluxPartialWrites":             testInfluxPartialWrites, "InfluxPolicies": testInfluxPolicies,
+		"InfluxPrecisions": testInfluxPrecisions,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}
@@ -194,25 +193,6 @@ func testInvalidQueriesNameTheCause(t *testing.T, s *testServer) {
 			t.Errorf("%s returned %d %s, expected %s", line, status, reply, expected)
 		}
 	}
-}
-
-func testInfluxClient(t *testing.T, s *testServer) {
-	influx := influxdb2.NewClientWithOptions(s.url, "", influxdb2.DefaultOptions().SetUseGZip(true).SetPrecision(time.Millisecond).SetLogLevel(0))
-	defer influx.Close()
-	writer := influx.WriteAPIBlocking("", "grid")
-	point := influxdb2.NewPoint("pmu", map[string]string{"site": "a/b c", "bus": "1"}, map[string]any{"f": 59.99, "locked": true, "stat": 2048}, time.UnixMilli(5))
-	if err := writer.WritePoint(t.Context(), point); err != nil {
-		t.Fatal(err)
-	}
-	if err := writer.WriteRecord(t.Context(), `pmu,site=a/b\ c,bus=1 f=60 6`); err != nil {
-		t.Fatal(err)
-	}
-	if err := writer.WriteRecord(t.Context(), `pmu,site=a/b\ c,bus=1 f=61 7`, `pmu note="text" 7`); err == nil || !strings.Contains(err.Error(), "a string cannot be stored") {
-		t.Errorf("writing a string field returned %v, expected a refusal", err)
-	}
-	const prefix = "grid/pmu/bus=1/site=a%2Fb c/"
-	s.expectReply(t, "GET /v1/join?prefix=grid/&tag=bus=1&format=csv&time_format=ns", "",
-		"time,"+prefix+"f,"+prefix+"locked,"+prefix+"stat\n5000000,59.99,1,2048\n6000000,60,,\n")
 }
 
 func testRequestsWaitOutATakeover(t *testing.T, s *testServer) {

@@ -63,15 +63,3 @@ func FuzzTimeArrayAgreesWithTheLibrary(f *testing.F) {
 		}
 	})
 }
-
-func FuzzLineProtocolYieldsOneTimeForEachValue(f *testing.F) {
-	f.Add("m,b=2,a=1 x=1,y=2i 5\nm,a=1,b=2 x=t\n")
-	f.Fuzz(func(t *testing.T, text string) {
-		runs, _ := (&lineParser{series: map[string]*lineSeries{}}).parse([]byte(text))
-		for _, run := range runs {
-			if len(run.Points.Times) != len(run.Points.Values) {
-				t.Errorf("got the run %+v", run)
-			}
-		}
-	})
-}

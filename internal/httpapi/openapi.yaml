@@ -306,20 +306,34 @@ paths:
   /api/v2/write:
     post:
       operationId: writeLineProtocol
-      summary: Store InfluxDB line protocol; /write?db= is the same for InfluxDB 1 clients
+      summary: Store line protocol from an InfluxDB 2 client
       parameters:
-        - {name: bucket, in: query, schema: {type: string}, description: The first part of the stream names.}
-        - {name: precision, in: query, schema: {type: string, enum: [ns, us, ms, s], default: ns}}
-      requestBody:
-        required: true
-        content:
-          text/plain: {schema: {type: string}}
+        - {name: bucket, in: query, schema: {type: string}, description: DATABASE or DATABASE/POLICY.}
+        - $ref: '#/components/parameters/precision'
+      requestBody: {$ref: '#/components/requestBodies/LineProtocol'}
+      responses:
+        '204': {description: Every point is durable.}
+        default: {$ref: '#/components/responses/Error'}
+  /write:
+    post:
+      operationId: writeLineProtocolVersion1
+      summary: Store line protocol from an InfluxDB 1 client
+      parameters:
+        - {name: db, in: query, schema: {type: string}, description: The first part of the stream names.}
+        - {name: rp, in: query, schema: {type: string, default: autogen}, description: The retention policy.}
+        - $ref: '#/components/parameters/precision'
+      requestBody: {$ref: '#/components/requestBodies/LineProtocol'}
       responses:
         '204': {description: Every point is durable.}
         default: {$ref: '#/components/responses/Error'}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: Required by a cluster that uses TLS.}
+  requestBodies:
+    LineProtocol:
+      required: true
+      content:
+        text/plain: {schema: {type: string}}
   responses:
     Error:
       description: 429 and 503 are retryable. 400, 401, 403, 404, 413 and 500 are not.
@@ -371,6 +385,10 @@ components:
       in: query
       schema: {type: integer, minimum: 1}
       description: Instead of width. Selects a power-of-two width, and widens the interval to multiples of it.
+    precision:
+      name: precision
+      in: query
+      schema: {type: string, enum: [ns, us, ms, s, m, h], default: ns}
     tolerance:
       name: tolerance
       in: query
@@ -454,6 +472,7 @@ components:
         message: {type: string}
         retryable: {type: boolean}
         may_be_stored: {type: boolean}
+        error: {type: string, description: A copy of message. Only the InfluxDB endpoints have it.}
     Write:
       type: object
       additionalProperties: false

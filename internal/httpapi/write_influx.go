@@ -1,179 +1,121 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
-	"errors"
-	"fmt"
-	"maps"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
-	"github.com/influxdata/line-protocol/v2/lineprotocol"
-
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/httpreply"
 	"github.com/phasordb/phasordb/series"
 )
 
-// maxExactInteger is the magnitude up to which float64 holds every integer.
-const maxExactInteger = 1 << 53
-
-var (
-	precisions = map[string]lineprotocol.Precision{
-		"": lineprotocol.Nanosecond, "n": lineprotocol.Nanosecond, "ns": lineprotocol.Nanosecond,
-		"u": lineprotocol.Microsecond, "us": lineprotocol.Microsecond, "ms": lineprotocol.Millisecond, "s": lineprotocol.Second,
-	}
-	// The escapes keep the names of different series apart.
-	nameEscaper = strings.NewReplacer("%", "%25", "/", "%2F", "=", "%3D")
-)
+var precisions = map[string]time.Duration{
+	"": time.Nanosecond, "n": time.Nanosecond, "ns": time.Nanosecond, "u": time.Microsecond, "us": time.Microsecond,
+	"ms": time.Millisecond, "s": time.Second, "m": time.Minute, "h": time.Hour,
+}
 
 func handlePing(response http.ResponseWriter, _ *http.Request) error {
 	response.WriteHeader(http.StatusNoContent)
 	return nil
 }
 
-// handleLineProtocol serves the write endpoints of InfluxDB 1 and 2.
+func handleHealth(response http.ResponseWriter, _ *http.Request) error {
+	httpreply.WriteJSON(response, http.StatusOK, map[string]string{"name": "phasordb", "status": "pass"})
+	return nil
+}
+
+// handleLineProtocol serves the write endpoints of InfluxDB 1 and 2. Their
+// clients never resend a batch after the status 400, so its valid points are
+// stored before that reply.
 func (a *api) handleLineProtocol(response http.ResponseWriter, request *http.Request) error {
 	parameters := request.URL.Query()
 	precision, ok := precisions[parameters.Get("precision")]
 	if !ok {
-		return series.Errorf(series.CodeInvalid, "precision=%.32q, expected ns, us, ms or s", parameters.Get("precision"))
+		return series.Errorf(series.CodeInvalid, "precision=%.32q, expected ns, us, ms, s, m or h", parameters.Get("precision"))
 	}
-	parser := lineParser{precision: precision, now: time.Now(), series: map[string]*lineSeries{}}
-	if bucket := cmp.Or(parameters.Get("bucket"), parameters.Get("db")); bucket != "" {
-		parser.prefix = bucket + "/"
-	}
-	_, err := a.writeBody(response, request, parser.parse)
-	if err == nil {
-		response.WriteHeader(http.StatusNoContent)
-	}
-	return err
-}
-
-// lineParser stores each field as the stream BUCKET/MEASUREMENT/KEY=VALUE/.../FIELD.
-type lineParser struct {
-	prefix    string
-	precision lineprotocol.Precision
-	now       time.Time
-
-	runs []client.Run
-	// series is indexed by the measurement and the tags, separated by zero
-	// bytes. Two orders of the same tags share their runs through runIndexes.
-	series     map[string]*lineSeries
-	runIndexes map[series.StreamID]int
-	key        []byte
-	lineRuns   []int // The runs that await the time of the current line.
-}
-
-type lineSeries struct {
-	prefix     string
-	tags       map[string]string
-	runIndexes map[string]int // By field.
-}
-
-func (p *lineParser) parse(body []byte) ([]client.Run, error) {
-	p.runIndexes = map[series.StreamID]int{}
-	decoder := lineprotocol.NewDecoderWithBytes(body)
-	for entryNumber := 1; decoder.Next(); entryNumber++ {
-		if err := p.parseLine(decoder); err != nil {
-			return nil, series.Errorf(series.CodeInvalid, "parse entry %d of the line protocol: %.500v", entryNumber, err)
+	parser := newLineParser(precision, time.Now())
+	pointCount, err := a.writeBody(response, request, func(body []byte) ([]client.Run, error) {
+		sections, err := splitSections(body, parseBucket(parameters))
+		if err != nil {
+			return nil, err
 		}
-		if len(p.runs) > maxStreamsPerWrite || len(p.series) > maxStreamsPerWrite {
-			return nil, series.Errorf(series.CodeTooLarge, "the request has more than %d streams; split it", maxStreamsPerWrite)
-		}
-	}
-	return p.runs, nil
-}
-
-func (p *lineParser) parseLine(decoder *lineprotocol.Decoder) error {
-	current, err := p.parseSeries(decoder)
-	if err != nil {
+		return parser.parseSections(sections)
+	})
+	switch {
+	case err != nil:
 		return err
-	}
-	for p.lineRuns = p.lineRuns[:0]; len(p.runs) <= maxStreamsPerWrite; {
-		field, value, err := decoder.NextField()
-		if err != nil {
-			return err
-		} else if field == nil {
-			break
-		}
-		number, err := toFloat(value)
-		if err != nil {
-			return fmt.Errorf("field %q: %w", field, err)
-		}
-		index, ok := current.runIndexes[string(field)]
-		if !ok {
-			index = p.findRun(current.prefix+nameEscaper.Replace(string(field)), current.tags)
-			current.runIndexes[string(field)] = index
-		}
-		p.runs[index].Points.Values = append(p.runs[index].Points.Values, number)
-		p.lineRuns = append(p.lineRuns, index)
-	}
-	instant, err := decoder.Time(p.precision, p.now)
-	for _, index := range p.lineRuns {
-		p.runs[index].Points.Times = append(p.runs[index].Points.Times, instant.UnixNano())
-	}
-	return err
-}
-
-func (p *lineParser) findRun(name string, tags map[string]string) int {
-	stream := series.Stream{ID: series.IDFromName(name), Name: name, Tags: tags}
-	index, ok := p.runIndexes[stream.ID]
-	if !ok {
-		index, p.runs = len(p.runs), append(p.runs, client.Run{Stream: stream})
-		p.runIndexes[stream.ID] = index
-	}
-	return index
-}
-
-// parseSeries relies on the decoder's rejection of control characters.
-func (p *lineParser) parseSeries(decoder *lineprotocol.Decoder) (*lineSeries, error) {
-	measurement, err := decoder.Measurement()
-	p.key = append(p.key[:0], measurement...)
-	for err == nil {
-		var key, value []byte
-		if key, value, err = decoder.NextTag(); key == nil {
-			break
-		}
-		p.key = append(append(append(append(p.key, 0), key...), 0), value...)
-	}
-	if known := p.series[string(p.key)]; known != nil || err != nil {
-		return known, err
-	}
-	parts := strings.Split(string(p.key), "\x00")
-	created := &lineSeries{prefix: p.prefix + parts[0] + "/", tags: map[string]string{}, runIndexes: map[string]int{}}
-	for pair := range slices.Chunk(parts[1:], 2) {
-		created.tags[pair[0]] = pair[len(pair)-1]
-	}
-	if 2*len(created.tags) != len(parts)-1 || len(created.tags) > series.MaxTagCount {
-		return nil, fmt.Errorf("expected at most %d tags with distinct keys", series.MaxTagCount)
-	}
-	for _, key := range slices.Sorted(maps.Keys(created.tags)) {
-		created.prefix += nameEscaper.Replace(key) + "=" + nameEscaper.Replace(created.tags[key]) + "/"
-	}
-	if len(created.prefix) > series.MaxNameBytes {
-		return nil, fmt.Errorf("the stream name has more than %d bytes", series.MaxNameBytes)
-	}
-	p.series[string(p.key)] = created
-	return created, nil
-}
-
-func toFloat(value lineprotocol.Value) (float64, error) {
-	switch kind := value.Kind(); {
-	case kind == lineprotocol.Float:
-		return value.FloatV(), nil
-	case kind == lineprotocol.Int && value.IntV() >= -maxExactInteger && value.IntV() <= maxExactInteger:
-		return float64(value.IntV()), nil
-	case kind == lineprotocol.Uint && value.UintV() <= maxExactInteger:
-		return float64(value.UintV()), nil
-	case kind == lineprotocol.Bool && value.BoolV():
-		return 1, nil
-	case kind == lineprotocol.Bool:
-		return 0, nil
-	case kind == lineprotocol.String:
-		return 0, errors.New("a string cannot be stored; use a tag, or drop the field")
+	case parser.droppedCount == 0:
+		response.WriteHeader(http.StatusNoContent)
+		return nil
+	case pointCount == 0:
+		return series.Errorf(series.CodeInvalid, "%s dropped=%d", parser.firstDropReason, parser.droppedCount)
 	default:
-		return 0, fmt.Errorf("the integer %v is beyond 2^53, so a float64 may not hold it exactly", value)
+		failure := series.Errorf(series.CodeInvalid, "partial write: %s dropped=%d", parser.firstDropReason, parser.droppedCount)
+		failure.MayBeStored = true
+		return failure
 	}
+}
+
+// lineSection is consecutive lines with one destination.
+type lineSection struct {
+	bucket influxBucket
+	lines  []byte
+	// lineOffset is the number of lines before the section.
+	lineOffset int64
+}
+
+// splitSections divides a file of "influx_inspect export" at the comments that
+// name a database or a policy, and omits its CREATE DATABASE statements. The
+// comments supply the fields that requested lacks. Any other body is one section.
+func splitSections(body []byte, requested influxBucket) ([]lineSection, error) {
+	if !bytes.HasPrefix(body, []byte("#")) {
+		return []lineSection{{bucket: requested, lines: body}}, nil
+	}
+	var sections []lineSection
+	var named influxBucket
+	current := lineSection{bucket: requested}
+	var start, end int
+	var lineNumber int64
+	for line := range bytes.Lines(body) {
+		lineNumber++
+		end += len(line)
+		var err error
+		switch {
+		case bytes.HasPrefix(line, []byte("# CONTEXT-DATABASE:")):
+			named.database, err = parseContext(line, named.database, requested.database)
+		case bytes.HasPrefix(line, []byte("# CONTEXT-RETENTION-POLICY:")):
+			named.policy, err = parseContext(line, named.policy, requested.policy)
+		case !bytes.HasPrefix(line, []byte("CREATE DATABASE ")):
+			current.lines = body[start:end]
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(sections) == maxStreamsPerWrite {
+			return nil, series.Errorf(series.CodeTooLarge, "the request has more than %d sections; split it", len(sections))
+		}
+		sections = append(sections, current)
+		start = end
+		current = lineSection{bucket: requested, lineOffset: lineNumber}
+		current.bucket.database = cmp.Or(requested.database, named.database)
+		current.bucket.policy = cmp.Or(requested.policy, named.policy)
+	}
+	return append(sections, current), nil
+}
+
+// parseContext returns the name in a CONTEXT comment. It fails if the parameter
+// requested would replace both that name and a different previous one.
+func parseContext(line []byte, previous, requested string) (string, error) {
+	key, name, _ := strings.Cut(string(line), ":")
+	name = strings.TrimSpace(name)
+	if requested != "" && previous != "" && name != previous {
+		return "", series.Errorf(series.CodeInvalid,
+			"the comments %q name both %.64q and %.64q, which the parameter value %.64q would merge; omit that parameter",
+			key, previous, name, requested)
+	}
+	return name, nil
 }

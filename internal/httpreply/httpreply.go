@@ -40,10 +40,18 @@ func NewErrorDocument(err error) ErrorDocument {
 // WriteError replies with the status and the JSON document of err.
 func WriteError(response http.ResponseWriter, err error) {
 	document := NewErrorDocument(err)
-	if document.Retryable {
+	document.setRetryHeader(response)
+	WriteJSON(response, document.getStatus(), document)
+}
+
+func (d ErrorDocument) getStatus() int {
+	return cmp.Or(statusCodes[d.Code], http.StatusInternalServerError)
+}
+
+func (d ErrorDocument) setRetryHeader(response http.ResponseWriter) {
+	if d.Retryable {
 		response.Header().Set("Retry-After", "1")
 	}
-	WriteJSON(response, cmp.Or(statusCodes[document.Code], http.StatusInternalServerError), document)
 }
 
 // WriteJSON replies with status and the JSON encoding of document.
