@@ -159,22 +159,18 @@ func ValidateTimes(times []int64) error {
 // PointCount returns frames times columns.
 func (b *Block) PointCount() int { return len(b.Times) * b.columnCount }
 
-// Arena supplies the memory of cloned blocks. The zero value is ready.
-type Arena struct {
-	times   []int64
-	offsets []uint32
-}
-
-// Reset invalidates the blocks that were cloned so far, and reuses their memory.
-func (a *Arena) Reset() { a.times, a.offsets = a.times[:0], a.offsets[:0] }
-
-// Clone returns a block that the next Parse of b does not overwrite.
-func (b *Block) Clone(arena *Arena) Block {
-	clone := *b
-	arena.times, arena.offsets = append(arena.times, b.Times...), append(arena.offsets, b.offsets...)
-	clone.Times = slices.Clip(arena.times[len(arena.times)-len(b.Times):])
-	clone.offsets = slices.Clip(arena.offsets[len(arena.offsets)-len(b.offsets):])
-	return clone
+// Measure reads only the header of a valid block. It returns the points in
+// columnCount columns, and the memory that Clone takes from an Arena.
+func Measure(encoded []byte, columnCount int) (pointCount, cloneBytes int64) {
+	if len(encoded) == 0 {
+		return 0, 0
+	}
+	frameCount, _ := binary.Uvarint(encoded[1:])
+	cloneBytes = 8 * int64(frameCount)
+	if encoded[0] == formatPacked {
+		cloneBytes += 4 * int64(columnCount)
+	}
+	return int64(frameCount) * int64(columnCount), cloneBytes
 }
 
 // getValue returns one of values, which are not packed.

@@ -33,20 +33,26 @@ type Builder struct {
 	lastClosed   uint64 // The last sequence number of the last closed segment.
 	layoutCount  uint64
 	segmentBytes int
+	// The decoded sizes of the next record, and of the open segment including that record.
+	pendingSize, segmentSize DecodedSize
 }
 
 // Add appends mutation to the next record, and overwrites its Layout field.
 func (b *Builder) Add(layout *Layout, mutation *pb.Mutation) {
+	size := MeasureMutation(mutation, len(layout.columns))
 	if segment := b.lastClosed + 1; layout.segment != segment {
 		b.layoutCount++
 		layout.segment, layout.id = segment, b.layoutCount
 		definition := &pb.Layout{Id: layout.id, Columns: layout.columns}
 		b.body.Layouts = append(b.body.Layouts, definition)
 		b.bodyBytes += definition.SizeVT()
+		size.Add(measureLayout(len(layout.columns)))
 	}
 	mutation.Layout = layout.id
 	b.body.Mutations = append(b.body.Mutations, mutation)
 	b.bodyBytes += mutation.SizeVT()
+	b.pendingSize.Add(size)
+	b.segmentSize.Add(size)
 }
 
 // PendingBytes returns the size of the layouts and mutations that await Cut.
@@ -54,6 +60,12 @@ func (b *Builder) PendingBytes() int { return b.bodyBytes }
 
 // SegmentBytes returns the size of the open segment, which is zero if there is none.
 func (b *Builder) SegmentBytes() int { return b.segmentBytes + b.bodyBytes }
+
+// PendingSize returns the decoded size of the layouts and mutations that await Cut.
+func (b *Builder) PendingSize() DecodedSize { return b.pendingSize }
+
+// SegmentSize returns the decoded size of the open segment.
+func (b *Builder) SegmentSize() DecodedSize { return b.segmentSize }
 
 // Last returns the sequence number of the last record.
 func (b *Builder) Last() uint64 { return b.last }
@@ -64,11 +76,13 @@ func (b *Builder) Cut(commit uint64, closesSegment bool) *pb.Record {
 	clear(b.body.Layouts)
 	clear(b.body.Mutations)
 	b.body.Layouts, b.body.Mutations, b.bodyBytes = b.body.Layouts[:0], b.body.Mutations[:0], 0
+	b.pendingSize = DecodedSize{}
 	b.last++
 	record := &pb.Record{Sequence: b.last, Commit: commit, Segment: b.lastClosed + 1, ClosesSegment: closesSegment, Body: body}
 	b.segmentBytes += record.SizeVT()
 	if closesSegment {
 		b.lastClosed, b.layoutCount, b.segmentBytes = b.last, 0, 0
+		b.segmentSize = DecodedSize{}
 	}
 	return record
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 )
 
+// maxRunPoints is the length at which an Applier ends a run. It bounds the decoded values in memory.
+const maxRunPoints = 1 << 17
+
 // Transposer regroups mutations, each of which touches many streams, by stream.
 // A stream's buffer then receives one long run, where frames would cost a cache
 // miss for each point. Key identifies a stream. The zero value is ready.
@@ -19,6 +22,7 @@ type Transposer[Key comparable] struct {
 	validator Validator
 	arena     batch.Arena
 	stepCount int
+	size      DecodedSize
 }
 
 // Stream is a stream and its mutations.
@@ -33,17 +37,35 @@ type Sources struct {
 	others []column
 }
 
+func (s *Sources) add(added column) {
+	previous := &s.first
+	if len(s.others) > 0 {
+		previous = &s.others[len(s.others)-1]
+	}
+	if previous.layout == added.layout {
+		previous.lastIndex = added.lastIndex
+	} else {
+		s.others = append(s.others, added)
+	}
+}
+
 // Steps is the mutations of one layout.
 type Steps struct {
-	columnCount int
-	steps       []step
+	columnCount  int
+	definedCount int // The columns that belong to a stream of the Transposer.
+	steps        []step
 	// frames holds the steps that are single frames, the usual shape of live data.
 	frames batch.Matrix
 }
 
+// NewSteps returns a layout of columnCount columns, for Transposer.DefineColumn.
+func NewSteps(columnCount int) *Steps { return &Steps{columnCount: columnCount} }
+
+// column locates a stream in a layout. If the layout repeats the stream, the
+// first column supplies its metadata, and the last overwrites the others' points.
 type column struct {
-	layout *Steps
-	index  int
+	layout                *Steps
+	firstIndex, lastIndex int32
 }
 
 type step struct {
@@ -58,23 +80,36 @@ func (t *Transposer[Key]) Reset() {
 	clear(t.positions)
 	t.Streams = t.Streams[:0]
 	t.arena.Reset()
+	t.size = DecodedSize{}
 }
+
+// Size returns the decoded size of the columns and mutations since the last Reset.
+func (t *Transposer[Key]) Size() DecodedSize { return t.size }
 
 // Define adds a layout whose columns are the streams keys.
 func (t *Transposer[Key]) Define(keys []Key) *Steps {
-	if t.positions == nil {
-		t.positions = make(map[Key]int, len(keys))
-	}
-	layout := &Steps{columnCount: len(keys)}
+	layout := NewSteps(len(keys))
 	for index, key := range keys {
-		if position, ok := t.positions[key]; ok {
-			t.Streams[position].others = append(t.Streams[position].others, column{layout, index})
-			continue
-		}
-		t.positions[key] = len(t.Streams)
-		t.Streams = append(t.Streams, Stream[Key]{key, Sources{first: column{layout, index}}})
+		t.DefineColumn(layout, index, key)
 	}
 	return layout
+}
+
+// DefineColumn assigns a column of layout to the stream key. The calls for one
+// layout must be consecutive, with ascending indexes. Other columns are ignored.
+func (t *Transposer[Key]) DefineColumn(layout *Steps, index int, key Key) {
+	if t.positions == nil {
+		t.positions = make(map[Key]int, layout.columnCount)
+	}
+	layout.definedCount++
+	t.size.Add(measureLayout(1))
+	added := column{layout: layout, firstIndex: int32(index), lastIndex: int32(index)}
+	if position, ok := t.positions[key]; ok {
+		t.Streams[position].add(added)
+		return
+	}
+	t.positions[key] = len(t.Streams)
+	t.Streams = append(t.Streams, Stream[Key]{key, Sources{first: added}})
 }
 
 // Add adds the next mutation, without decoding its values. It rejects a nil layout.
@@ -85,6 +120,7 @@ func (t *Transposer[Key]) Add(layout *Steps, mutation *pb.Mutation) error {
 	if _, err := t.validator.Validate(mutation, layout.columnCount); err != nil {
 		return err
 	}
+	t.size.Add(MeasureMutation(mutation, layout.definedCount))
 	next := step{order: t.stepCount, other: mutation}
 	if t.stepCount++; mutation.Kind == pb.Mutation_KIND_POINTS {
 		next.other, next.block = nil, t.validator.block.Clone(&t.arena)
@@ -110,8 +146,8 @@ func (a *Applier) Apply(sources Sources, buffer *memtable.Buffer) {
 	switch first := sources.first; {
 	case sources.others != nil:
 		a.applyInterleaved(slices.Concat([]column{first}, sources.others), buffer)
-	case first.layout.frames.FrameCount() == len(first.layout.steps):
-		a.times, a.values = first.layout.frames.AppendColumn(a.times, a.values, first.index)
+	case first.layout.frames.FrameCount() == len(first.layout.steps) && len(first.layout.steps) <= maxRunPoints:
+		a.times, a.values = first.layout.frames.AppendColumn(a.times, a.values, int(first.lastIndex))
 	default:
 		for index := range first.layout.steps {
 			a.applyStep(first, &first.layout.steps[index], buffer)
@@ -139,7 +175,10 @@ func (a *Applier) applyInterleaved(columns []column, buffer *memtable.Buffer) {
 
 func (a *Applier) applyStep(source column, next *step, buffer *memtable.Buffer) {
 	if next.other == nil {
-		a.times, a.values = next.block.AppendColumn(a.times, a.values, source.index)
+		a.times, a.values = next.block.AppendColumn(a.times, a.values, int(source.lastIndex))
+		if len(a.times) >= maxRunPoints {
+			a.endRun(buffer)
+		}
 		return
 	}
 	a.endRun(buffer)
@@ -150,7 +189,7 @@ func (a *Applier) applyStep(source column, next *step, buffer *memtable.Buffer) 
 		buffer.DeleteStream()
 	default:
 		// A copy, so that the buffer does not retain the frame that the message aliases.
-		buffer.Describe(next.other.Streams[source.index].Copy().ToSeries())
+		buffer.Describe(next.other.Streams[source.firstIndex].Copy().ToSeries())
 	}
 }
 
