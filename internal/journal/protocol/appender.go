@@ -14,6 +14,14 @@ const (
 	MaxSegmentBytes = 32 << 20
 )
 
+// These limits correspond to fullRecordBytes, MaxWindowBytes and MaxSegmentBytes,
+// for mutations that compress very well. See journal/decoded-size.md.
+var (
+	fullRecordSize = record.DecodedSize{PointCount: 1 << 19, MemoryBytes: 4 << 20}
+	maxWindowSize  = record.DecodedSize{PointCount: 16 << 20, MemoryBytes: 64 << 20}
+	maxSegmentSize = record.DecodedSize{PointCount: 32 << 20, MemoryBytes: 64 << 20}
+)
+
 // Appender is the state machine of a journal's writer. It groups mutations
 // into records, and runs each completion function once the mutations before it
 // are committed.
@@ -26,12 +34,14 @@ type Appender struct {
 	completions      []func() // Of the next record.
 	uncommitted      []sentRecord
 	uncommittedBytes int64
+	uncommittedSize  record.DecodedSize
 	round            uint64
 	requestedRound   uint64
 }
 
 type sentRecord struct {
 	record      *pb.Record
+	size        record.DecodedSize
 	completions []func()
 }
 
@@ -48,13 +58,17 @@ func NewAppender(groupSize, maxSegmentBytes int, broadcast func(*pb.AppendReques
 
 // Admit decides whether size more bytes may be appended.
 func (a *Appender) Admit(size int64) Admission {
-	return a.admit(a.uncommittedBytes+int64(a.builder.PendingBytes()), size)
+	admission := a.admit(a.uncommittedBytes+int64(a.builder.PendingBytes()), size)
+	if admission == Admit && a.uncommittedSize.Reaches(maxWindowSize) {
+		return WindowFull
+	}
+	return admission
 }
 
 // Append journals entries, which must not be empty.
 func (a *Appender) Append(entries []Entry, completion func()) {
 	for _, entry := range entries {
-		if a.builder.PendingBytes() >= fullRecordBytes {
+		if a.isRecordFull() {
 			a.cut(false)
 		}
 		a.builder.Add(entry.Layout, entry.Mutation)
@@ -77,15 +91,25 @@ func (a *Appender) UncommittedBytes() int64 { return a.uncommittedBytes }
 // HasOpenSegment reports whether a mutation follows the last closed segment.
 func (a *Appender) HasOpenSegment() bool { return a.builder.SegmentBytes() > 0 }
 
+func (a *Appender) isRecordFull() bool {
+	return a.builder.PendingBytes() >= fullRecordBytes || a.builder.PendingSize().Reaches(fullRecordSize)
+}
+
+func (a *Appender) isSegmentFull() bool {
+	return a.builder.SegmentBytes() >= a.maxSegmentBytes || a.builder.SegmentSize().Reaches(maxSegmentSize)
+}
+
 func (a *Appender) cutIfDue() {
-	if pending := a.builder.PendingBytes(); pending >= fullRecordBytes || (pending > 0 && len(a.uncommitted) < maxSmallRecords) {
+	if a.isRecordFull() || (a.builder.PendingBytes() > 0 && len(a.uncommitted) < maxSmallRecords) {
 		a.cut(false)
 	}
 }
 
 func (a *Appender) cut(closesSegment bool) {
-	next := a.builder.Cut(a.commit, closesSegment || a.builder.SegmentBytes() >= a.maxSegmentBytes)
-	a.uncommitted = append(a.uncommitted, sentRecord{next, a.completions})
+	size := a.builder.PendingSize()
+	next := a.builder.Cut(a.commit, closesSegment || a.isSegmentFull())
+	a.uncommitted = append(a.uncommitted, sentRecord{next, size, a.completions})
+	a.uncommittedSize.Add(size)
 	a.uncommittedBytes += int64(len(next.Body))
 	a.completions = nil
 	a.broadcast(&pb.AppendRequest{Record: next})
@@ -110,6 +134,7 @@ func (a *Appender) Receive(member int, response *pb.AppendResponse, completions 
 	for len(a.uncommitted) > 0 && a.uncommitted[0].record.Sequence <= a.commit {
 		completions = append(completions, a.uncommitted[0].completions...)
 		a.uncommittedBytes -= int64(len(a.uncommitted[0].record.Body))
+		a.uncommittedSize.Subtract(a.uncommitted[0].size)
 		a.uncommitted[0] = sentRecord{}
 		a.uncommitted = a.uncommitted[1:]
 	}
