@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -15,6 +16,15 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
 )
+
+// maxBuildSize and maxDeltaBytes bound the input and the output of Build, and so
+// its memory. A writer closes a segment well below maxBuildSize.
+var maxBuildSize = record.DecodedSize{PointCount: 48 << 20, MemoryBytes: 96 << 20}
+
+const maxDeltaBytes = 64 << 20
+
+// ErrTooLarge means that a segment cannot have a file. ExtractBlock reads such a segment.
+var ErrTooLarge = errors.New("the decoded segment exceeds the limits of a segment file")
 
 func getKey(column *pb.Column) cluster.RangeEpoch {
 	return cluster.RangeEpoch{Range: column.Range, Epoch: column.Epoch}
@@ -55,20 +65,29 @@ type streamKey struct {
 	id series.StreamID
 }
 
+func makeStreamKey(column *pb.Column) streamKey {
+	return streamKey{getKey(column), column.Stream.ToSeries().ID}
+}
+
 type streamEntry struct {
 	streamKey
 	delta []byte
 }
 
-// encodeStreams returns the stored delta of each stream of a segment.
-func encodeStreams(records []*pb.Record) ([]*streamEntry, error) {
-	var transposer record.Transposer[streamKey]
+func (e *streamEntry) appendTo(block *pb.RangeBlock) {
+	block.StreamIds = append(block.StreamIds, e.id[:])
+	block.Deltas = append(block.Deltas, e.delta)
+}
+
+// transposeRecords regroups the mutations of a whole segment by stream.
+func transposeRecords(records []*pb.Record) (*record.Transposer[streamKey], error) {
+	transposer := new(record.Transposer[streamKey])
 	layouts := map[uint64]*record.Steps{}
 	err := visitBodies(records, func(body *pb.RecordBody) error {
 		for _, layout := range body.Layouts {
 			keys := make([]streamKey, len(layout.Columns))
 			for index, column := range layout.Columns {
-				keys[index] = streamKey{getKey(column), column.Stream.ToSeries().ID}
+				keys[index] = makeStreamKey(column)
 			}
 			layouts[layout.Id] = transposer.Define(keys)
 		}
@@ -77,33 +96,47 @@ func encodeStreams(records []*pb.Record) ([]*streamEntry, error) {
 				return err
 			}
 		}
+		if transposer.Size().Reaches(maxBuildSize) {
+			return ErrTooLarge
+		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
+	return transposer, err
+}
+
+// encodeStreams returns the stored delta of each stream, in the order of a
+// segment file. It returns ErrTooLarge once the deltas exceed limitBytes.
+func encodeStreams(transposer *record.Transposer[streamKey], limitBytes int) ([]*streamEntry, error) {
 	streams := make([]*streamEntry, len(transposer.Streams))
 	applier := record.Applier{AppendRun: (*memtable.Buffer).AppendChunks}
 	var buffer memtable.Buffer
 	var scratch []byte
+	totalBytes := 0
 	for position, stream := range transposer.Streams {
 		applier.Apply(stream.Sources, &buffer)
 		scratch = buffer.Take().AppendBinary(scratch[:0])
+		totalBytes += len(scratch)
+		if totalBytes > limitBytes {
+			return nil, ErrTooLarge
+		}
 		streams[position] = &streamEntry{stream.Key, slices.Clone(scratch)}
-	}
-	return streams, nil
-}
-
-// Build returns the segment file for the records of a whole segment.
-func Build(journal cluster.JournalID, records []*pb.Record) ([]byte, error) {
-	streams, err := encodeStreams(records)
-	if err != nil {
-		return nil, err
 	}
 	slices.SortFunc(streams, func(a, b *streamEntry) int {
 		return cmp.Or(compareCoverage(a.RangeEpoch, b.RangeEpoch), bytes.Compare(a.id[:], b.id[:]))
 	})
+	return streams, nil
+}
 
+// Build returns the segment file for the records of a whole segment, or ErrTooLarge.
+func Build(journal cluster.JournalID, records []*pb.Record) ([]byte, error) {
+	transposer, err := transposeRecords(records)
+	if err != nil {
+		return nil, err
+	}
+	streams, err := encodeStreams(transposer, maxDeltaBytes)
+	if err != nil {
+		return nil, err
+	}
 	header := &pb.SegmentIndex{Journal: uint64(journal),
 		Span: span.Span{First: records[0].Sequence, Last: records[len(records)-1].Sequence}.ToMessage()}
 	var blocks []*pb.RangeBlock
@@ -112,8 +145,7 @@ func Build(journal cluster.JournalID, records []*pb.Record) ([]byte, error) {
 			blocks = append(blocks, &pb.RangeBlock{})
 			header.Ranges, header.Epochs = append(header.Ranges, stream.Range), append(header.Epochs, stream.Epoch)
 		}
-		block := blocks[len(blocks)-1]
-		block.StreamIds, block.Deltas = append(block.StreamIds, stream.id[:]), append(block.Deltas, stream.delta)
+		stream.appendTo(blocks[len(blocks)-1])
 	}
 	return encodeFile(header, blocks), nil
 }

@@ -46,6 +46,8 @@ type storedSegment struct {
 	records     []*pb.Record // Ordered by sequence number.
 	logFiles    []*sharedlog.File
 	firstSeenAt time.Time
+	// isOversized is set if a rewrite found that the file would be too large. The records then stay.
+	isOversized bool
 
 	index       *segment.Index
 	isDamaged   bool

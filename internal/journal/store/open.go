@@ -76,6 +76,7 @@ func Open(directory vfs.FS, config Config, state *cluster.State) (*Store, error)
 
 func recoverStore(s *Store, state *cluster.State) (*Store, error) {
 	s.config.MemoryLimitBytes = cmp.Or(s.config.MemoryLimitBytes, defaultMemoryLimitBytes)
+	s.decodeTokens = make(chan struct{}, maxConcurrentDecodes)
 	directory, config := s.directory, s.config
 	s.startRevision, s.journals = state.Revision, map[cluster.JournalID]*journal{}
 	s.ApplyState(state)

@@ -21,10 +21,10 @@ func (s *Store) ReadSlice(request *pb.ReadSliceRequest, send func(*pb.ReadSliceR
 	for remaining.First <= remaining.Last {
 		response := &pb.ReadSliceResponse{Span: &pb.Span{First: remaining.First}}
 		var failure error
-		for size, didRewrite := 0, false; size < targetResponseBytes && !didRewrite && remaining.First <= remaining.Last; {
+		for size, didDecode := 0, false; size < targetResponseBytes && !didDecode && remaining.First <= remaining.Last; {
 			var block []byte
 			var last uint64
-			if block, last, didRewrite, failure = s.readNext(cluster.JournalID(request.Journal), key, remaining); failure != nil {
+			if block, last, didDecode, failure = s.readNext(cluster.JournalID(request.Journal), key, remaining); failure != nil {
 				break
 			}
 			if block != nil {
@@ -47,7 +47,7 @@ func (s *Store) ReadSlice(request *pb.ReadSliceRequest, send func(*pb.ReadSliceR
 
 // readNext returns the block of key in the segment that contains
 // remaining.First, or nil, and the last sequence number that this accounts for.
-func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining span.Span) (block []byte, last uint64, didRewrite bool, err error) {
+func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining span.Span) (block []byte, last uint64, didDecode bool, err error) {
 	s.mutex.Lock()
 	j := s.journals[id]
 	if j == nil {
@@ -58,8 +58,10 @@ func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining
 	freed, isFreed := j.freed.Find(remaining.First)
 	stored := j.findSegment(remaining.First)
 	var index *segment.Index
+	var records []*pb.Record
+	var isOversized bool
 	if stored != nil {
-		index = stored.index
+		index, records, isOversized = stored.index, stored.records, stored.isOversized
 	}
 	s.mutex.Unlock()
 
@@ -68,6 +70,9 @@ func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining
 		return nil, min(freed.Last, remaining.Last), false, nil
 	case stored == nil:
 		return nil, 0, false, series.Errorf(series.CodeUnavailable, "replica %v lacks the segment of record %d of journal %v", s.config.ID, remaining.First, id)
+	case index == nil && isOversized:
+		block, last, err = s.extractBlock(stored, records, key, remaining)
+		return block, last, true, err
 	case index == nil:
 		if err := s.rewriteForRead(stored, remaining.Last); err != nil {
 			return nil, 0, false, err
@@ -86,6 +91,18 @@ func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining
 		return nil, 0, false, s.markDamaged(stored, err)
 	}
 	return block, min(index.Span.Last, remaining.Last), false, nil
+}
+
+// extractBlock reads the first of the remaining records of an oversized segment.
+func (s *Store) extractBlock(stored *storedSegment, records []*pb.Record, key cluster.RangeEpoch, remaining span.Span,
+) (block []byte, last uint64, err error) {
+	release := s.acquireDecodeToken()
+	defer release()
+	block, last, err = segment.ExtractBlock(records, key, remaining)
+	if err != nil {
+		return nil, 0, series.Errorf(series.CodeDataLoss, "read %s: %v", stored.getFileName(), err)
+	}
+	return block, last, nil
 }
 
 // markDamaged makes repair replace the segment's file.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -25,7 +26,22 @@ const (
 	defaultMemoryLimitBytes = 4 << 30
 	// readAheadSegments is the number of segments of one journal that its readers rewrite at once.
 	readAheadSegments = 4
+	// maxConcurrentDecodes bounds the rewrites and the reads of oversized segments
+	// of all journals together. Package segment bounds the memory of each.
+	maxConcurrentDecodes = 6
+	// A file that exceeds its records by more than smallGrowthBytes needs free disk space.
+	smallGrowthBytes = 1 << 20
 )
+
+func (s *storedSegment) awaitsRewrite() bool {
+	return s.index == nil && !s.isOversized && s.isComplete()
+}
+
+// acquireDecodeToken waits until fewer than maxConcurrentDecodes are running.
+func (s *Store) acquireDecodeToken() (release func()) {
+	s.decodeTokens <- struct{}{}
+	return func() { <-s.decodeTokens }
+}
 
 // ListRewrites returns a function for each segment that is due to move from the
 // shared log to its own file, most urgent first. They may run concurrently.
@@ -46,7 +62,8 @@ func (s *Store) ListRewrites(now time.Time) []func() error {
 			if stored.size >= largeSegmentBytes && now.Sub(stored.firstSeenAt) < busyDuration {
 				isBusy[j] = true
 			}
-			if recordBytes += stored.size; stored.isComplete() {
+			recordBytes += stored.size
+			if stored.awaitsRewrite() {
 				waiting = append(waiting, stored)
 			}
 		}
@@ -76,7 +93,7 @@ func (s *Store) rewriteExcess(j *journal) error {
 		s.mutex.Lock()
 		var next *storedSegment
 		if s.isOutOfMemory() {
-			if index := slices.IndexFunc(j.segments, func(stored *storedSegment) bool { return stored.index == nil && stored.isComplete() }); index >= 0 {
+			if index := slices.IndexFunc(j.segments, (*storedSegment).awaitsRewrite); index >= 0 {
 				next = j.segments[index]
 			}
 		}
@@ -97,7 +114,7 @@ func (s *Store) rewriteForRead(stored *storedSegment, last uint64) error {
 	segments := stored.journal.segments
 	position, _ := stored.journal.searchSegments(stored.first)
 	candidates := slices.DeleteFunc(slices.Clone(segments[position:min(position+readAheadSegments, len(segments))]),
-		func(next *storedSegment) bool { return next.first > last || next.index != nil || !next.isComplete() })
+		func(next *storedSegment) bool { return next.first > last || !next.awaitsRewrite() })
 	s.mutex.Unlock()
 	for _, next := range candidates {
 		if next.fileMutex.TryLock() {
@@ -111,7 +128,7 @@ func (s *Store) rewriteForRead(stored *storedSegment, last uint64) error {
 	return s.rewrite(stored)
 }
 
-// rewrite gives a complete segment its file, unless it has one or was freed.
+// rewrite gives a complete segment its file, unless it has one, is oversized or was freed.
 func (s *Store) rewrite(stored *storedSegment) error {
 	stored.fileMutex.Lock()
 	defer stored.fileMutex.Unlock()
@@ -121,12 +138,20 @@ func (s *Store) rewrite(stored *storedSegment) error {
 // rewriteLocked requires stored.fileMutex.
 func (s *Store) rewriteLocked(stored *storedSegment) error {
 	s.mutex.Lock()
-	records, isDone := stored.records, stored.index != nil || stored.isRemoved
+	records, isDone := stored.records, stored.index != nil || stored.isOversized || stored.isRemoved
 	s.mutex.Unlock()
 	if isDone {
 		return nil
 	}
+	release := s.acquireDecodeToken()
+	defer release()
 	file, err := segment.Build(stored.journal.id, records)
+	if errors.Is(err, segment.ErrTooLarge) || !s.hasSpaceFor(stored, int64(len(file))) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		stored.isOversized = true
+		return nil
+	}
 	if err != nil {
 		return series.Errorf(series.CodeDataLoss, "rewrite %s: %v", stored.getFileName(), err)
 	}
@@ -135,6 +160,15 @@ func (s *Store) rewriteLocked(stored *storedSegment) error {
 		return err
 	}
 	return s.publishSegment(stored, index, file)
+}
+
+// hasSpaceFor reports whether the disk can take the file of a segment, even if
+// each concurrent rewrite grows as much. The quota admitted only its records.
+func (s *Store) hasSpaceFor(stored *storedSegment, fileBytes int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	growthBytes := fileBytes - stored.size
+	return growthBytes <= smallGrowthBytes || s.usedBytes+maxConcurrentDecodes*growthBytes <= s.limitBytes
 }
 
 // publishSegment requires stored.fileMutex, which makes Maintain wait with the

@@ -54,6 +54,9 @@ type Store struct {
 	// isInspecting makes recovery keep the journals that the state does not list.
 	isInspecting bool
 
+	// decodeTokens has an element for each segment that is being decoded.
+	decodeTokens chan struct{}
+
 	syncMutex  sync.Mutex // Precedes mutex.
 	logFailure error
 

@@ -1,0 +1,50 @@
+package segment
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/journal/span"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+// A replay can commit any extracted prefix, and continue on a replica that has the file.
+func TestExtractedBlocksEqualTheFileAndCanPrecedeIt(t *testing.T) {
+	trees := tree.NewStore(memory.New(), 1)
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		records, expected := makeSegment(random, 1<<random.IntN(10))
+		file, err := Build(7, records)
+		require.NoError(t, err)
+		index, err := Verify(file)
+		require.NoError(t, err)
+		for stream := range int32(streamCount) {
+			key, id := getStreamKey(stream), getStreamID(stream)
+			extractThrough := func(end uint64) map[series.StreamID][]memtable.Delta {
+				deltas := map[series.StreamID][]memtable.Delta{}
+				for first := uint64(1); first <= end; {
+					requested := span.Span{First: first, Last: min(first+random.Uint64N(20), end)}
+					block, last, err := ExtractBlock(records, key, requested)
+					require.NoError(t, err)
+					require.Equal(t, requested.Last, last)
+					require.NoError(t, AppendDeltas(deltas, block))
+					first = last + 1
+				}
+				return deltas
+			}
+			require.Equal(t, expected[stream], readPoints(t, trees, extractThrough(index.Span.Last), id), "seed=%d", seed)
+
+			deltas := extractThrough(random.Uint64N(index.Span.Last))
+			block, err := index.ReadBlock(bytes.NewReader(file), key)
+			require.NoError(t, err)
+			require.NoError(t, AppendDeltas(deltas, block))
+			require.Equal(t, expected[stream], readPoints(t, trees, deltas, id), "seed=%d", seed)
+		}
+	}
+}
