@@ -1,6 +1,7 @@
 package writebuffer
 
 import (
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -24,6 +25,9 @@ const (
 	bytesPerWorker  = 512 << 10
 	maxApplyWorkers = 4
 )
+
+// maxTransposedSize is the decoded size at which ApplyQueued applies a part of the queue.
+var maxTransposedSize = record.DecodedSize{PointCount: math.MaxInt64, MemoryBytes: 64 << 20}
 
 // Mutation is a validated mutation and its destination.
 type Mutation struct {
@@ -50,11 +54,12 @@ type queueApplier struct {
 // later read and flush. If it returns true, the caller should arrange for ApplyQueued
 // to run in the background.
 func (b *Set) Apply(mutations []Mutation, journalBytes int64) (isApplyDue bool) {
-	b.activeBytes.Add(journalBytes)
+	addedBytes := max(journalBytes, estimateBufferBytes(mutations))
+	b.activeBytes.Add(addedBytes)
 	q := &b.queue
 	q.mutex.Lock()
 	q.mutations = append(q.mutations, mutations...)
-	q.size += journalBytes + queuedMutationBytes*int64(len(mutations))
+	q.size += addedBytes + queuedMutationBytes*int64(len(mutations))
 	size, applyBytes := q.size, max(q.applyBytes, minApplyBytes)
 	q.mutex.Unlock()
 	// The queue is a small part of the limit, because it is not yet compressed.
@@ -63,6 +68,20 @@ func (b *Set) Apply(mutations []Mutation, journalBytes int64) (isApplyDue bool) 
 		return false
 	}
 	return size >= applyBytes
+}
+
+// estimateBufferBytes counts a byte for each point, and the decoded size of other
+// mutations. It exceeds the journal bytes only if those compress very well.
+func estimateBufferBytes(mutations []Mutation) (size int64) {
+	for _, bound := range mutations {
+		decoded := record.MeasureMutation(bound.Mutation, len(bound.Columns.ids))
+		if bound.Kind == pb.Mutation_KIND_POINTS {
+			size += decoded.PointCount
+		} else {
+			size += decoded.MemoryBytes
+		}
+	}
+	return size
 }
 
 // ApplyQueued moves the queued mutations into the buffers.
@@ -93,9 +112,22 @@ func (b *Set) lock() {
 }
 
 func (a *queueApplier) applyAll(mutations []Mutation, workerCount int) (streamCount int) {
-	defer a.transposer.Reset()
+	for len(mutations) > 0 {
+		mutations = a.transposePrefix(mutations)
+		streamCount = max(streamCount, len(a.transposer.Streams))
+		a.applyTransposed(workerCount)
+		a.transposer.Reset()
+	}
+	return streamCount
+}
+
+// transposePrefix adds mutations to the transposer until that is full, and returns the others.
+func (a *queueApplier) transposePrefix(mutations []Mutation) []Mutation {
 	layouts := map[*Columns]*record.Steps{}
-	for _, bound := range mutations {
+	for index, bound := range mutations {
+		if a.transposer.Size().Reaches(maxTransposedSize) {
+			return mutations[index:]
+		}
 		if layouts[bound.Columns] == nil {
 			layouts[bound.Columns] = a.transposer.Define(bound.Columns.resolveBuffers())
 		}
@@ -108,6 +140,10 @@ func (a *queueApplier) applyAll(mutations []Mutation, workerCount int) (streamCo
 			}
 		}
 	}
+	return nil
+}
+
+func (a *queueApplier) applyTransposed(workerCount int) {
 	streams := a.transposer.Streams
 	workerCount = max(min(workerCount, maxApplyWorkers, runtime.GOMAXPROCS(0)/2), 1)
 	shares := slices.Collect(slices.Chunk(streams, (len(streams)+workerCount-1)/workerCount))
@@ -123,5 +159,4 @@ func (a *queueApplier) applyAll(mutations []Mutation, workerCount int) (streamCo
 	}
 	applyShare(0)
 	workers.Wait()
-	return len(streams)
 }
