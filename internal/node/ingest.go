@@ -30,6 +30,9 @@ const (
 	refusalTimeout = time.Second
 )
 
+// maxPortionSize is the decoded size at which the rest of a request needs another admission.
+var maxPortionSize = record.DecodedSize{PointCount: 4 << 20, MemoryBytes: 16 << 20}
+
 // writeSession is one connection of a producer. It accepts mutations in order
 // until its first refusal, so that a retry cannot be overtaken.
 type writeSession struct {
@@ -53,6 +56,7 @@ type pendingMutation struct {
 	mutation   *pb.Mutation
 	layout     *boundLayout
 	pointCount int
+	sizeBytes  int64
 }
 
 func (n *node) serveWrites(ctx context.Context, conn *transport.Conn) {
@@ -98,7 +102,7 @@ func (inc *incarnation) unregisterSession(producer uint64, session *writeSession
 	}
 }
 
-// handle journals all mutations of a request, or none.
+// handle validates all mutations of a request, and then journals them in order.
 func (s *writeSession) handle(ctx context.Context, request *pb.WriteRequest, mayBlock bool) error {
 	if !mayBlock && (request.ResetLayouts || len(request.Layouts) > 0) {
 		return transport.ErrWouldBlock
@@ -107,7 +111,6 @@ func (s *writeSession) handle(ctx context.Context, request *pb.WriteRequest, may
 		return err
 	}
 	mutations := make([]pendingMutation, len(request.Mutations))
-	var size int64
 	for position, received := range request.Mutations {
 		layout := s.layouts[received.Layout]
 		if layout == nil || received.Kind == pb.Mutation_KIND_DESCRIBE || received.Streams != nil {
@@ -121,8 +124,45 @@ func (s *writeSession) handle(ctx context.Context, request *pb.WriteRequest, may
 		if mutationBytes > maxLayoutBytes {
 			return series.Errorf(series.CodeTooLarge, "mutation has %d bytes, limit is %d", mutationBytes, maxLayoutBytes)
 		}
-		mutations[position], size = pendingMutation{received, layout, pointCount}, size+int64(mutationBytes)
+		mutations[position] = pendingMutation{received, layout, pointCount, int64(mutationBytes)}
 	}
+	for len(mutations) > 0 {
+		portion, size := selectPortion(mutations)
+		mutations = mutations[len(portion):]
+		if len(mutations) > 0 && !mayBlock {
+			return transport.ErrWouldBlock // Before the first portion, because the request is handled again.
+		}
+		if err := s.appendPortion(portion, size, mayBlock); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectPortion returns the prefix of mutations that is admitted at once, and its encoded size.
+func selectPortion(mutations []pendingMutation) (portion []pendingMutation, size int64) {
+	var decoded record.DecodedSize
+	followsStreamDeletion := false
+	for index, pending := range mutations {
+		if decoded.Reaches(maxPortionSize) {
+			return mutations[:index], size
+		}
+		size += pending.sizeBytes
+		columnCount := len(pending.layout.ids)
+		decoded.Add(record.MeasureMutation(pending.mutation, columnCount))
+		switch kind := pending.mutation.Kind; {
+		case kind == pb.Mutation_KIND_DELETE_STREAM:
+			followsStreamDeletion = true
+		case kind == pb.Mutation_KIND_POINTS && followsStreamDeletion:
+			// The node may journal the metadata of the whole layout again.
+			decoded.Add(record.MeasureMutation(pending.layout.makeDescription(), columnCount))
+		}
+	}
+	return mutations, size
+}
+
+// appendPortion waits for space, and journals all of mutations or none.
+func (s *writeSession) appendPortion(mutations []pendingMutation, size int64, mayBlock bool) error {
 	var timeout <-chan time.Time
 	for {
 		progressed, err := s.tryAppend(mutations, size)

@@ -127,6 +127,10 @@ func (l *boundLayout) describe(version uint64) *pb.Mutation {
 	if !isNeeded {
 		return nil
 	}
+	return l.makeDescription()
+}
+
+func (l *boundLayout) makeDescription() *pb.Mutation {
 	return &pb.Mutation{Kind: pb.Mutation_KIND_DESCRIBE, Streams: l.streams}
 }
 
