@@ -13,6 +13,7 @@ import (
 	"github.com/phasordb/phasordb/internal/restore"
 	"github.com/phasordb/phasordb/internal/security"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
+	"github.com/phasordb/phasordb/internal/textformat"
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
@@ -74,9 +75,12 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			return err
 		}
 		fmt.Printf("Restored cluster %016x as generation %d, from revision %d in %s and from the journals.\n",
-			result.Base.ClusterID, result.Generation, result.Base.Revision, result.Source)
+			result.Base.ClusterID, result.State.Generation, result.Base.Revision, result.Source)
 		for _, risk := range result.Risks {
 			fmt.Println("Acknowledged writes may be missing:", risk)
+		}
+		if previous := result.Base.Settings.Retention; previous != result.State.Settings.Retention {
+			fmt.Printf("Retention is off, because a later change of it may be lost. Its last known value is %s.\n", textformat.FormatDuration(previous))
 		}
 		if len(result.Risks) == 0 {
 			fmt.Println("Every acknowledged write is accounted for.")

@@ -7,8 +7,10 @@ package checkpoint
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
@@ -16,8 +18,9 @@ import (
 )
 
 const (
-	prefix     = "checkpoints/"
-	nameFormat = prefix + "%016x-%016x-%016x"
+	// Prefix starts the name of every checkpoint and fence.
+	Prefix     = "checkpoints/"
+	nameFormat = Prefix + "%016x-%016x-%016x"
 )
 
 // Entry describes a checkpoint object. One with the revision 0 is a fence: it
@@ -37,12 +40,12 @@ func formatName(state *cluster.State) string {
 
 // List returns the checkpoints and fences of every cluster.
 func List(ctx context.Context, objects objectstore.Store) (entries []Entry, _ error) {
-	for info, err := range objects.List(ctx, prefix) {
+	for info, err := range objects.List(ctx, Prefix) {
 		if err != nil {
 			return nil, fmt.Errorf("list the checkpoints: %w", err)
 		}
 		version := new(cluster.State)
-		_, err := fmt.Sscanf(strings.TrimPrefix(info.Name, prefix), "%x-%x-%x", &version.ClusterID, &version.Generation, &version.Revision)
+		_, err := fmt.Sscanf(strings.TrimPrefix(info.Name, Prefix), "%x-%x-%x", &version.ClusterID, &version.Generation, &version.Revision)
 		if err == nil && formatName(version) == info.Name { // Not an unfinished upload.
 			entries = append(entries, Entry{info, version})
 		}
@@ -50,17 +53,34 @@ func List(ctx context.Context, objects objectstore.Store) (entries []Entry, _ er
 	return entries, nil
 }
 
+// ErrDamaged means that a checkpoint exists and cannot be decoded.
+var ErrDamaged = errors.New("the checkpoint is damaged")
+
 // Read returns the state in a checkpoint.
 func Read(ctx context.Context, objects objectstore.Store, entry Entry) (*cluster.State, error) {
 	data, err := objects.ReadAt(ctx, entry.Name, 0, int(entry.Size))
-	if err != nil {
+	if err != nil && !errors.Is(err, objectstore.ErrOutOfRange) { // An empty object has no range.
 		return nil, err
 	}
-	return configstore.DecodeCheckpoint(data)
+	state, err := configstore.DecodeCheckpoint(data)
+	if err != nil {
+		return nil, fmt.Errorf("read object %q: %w: %w", entry.Name, ErrDamaged, err)
+	}
+	return state, nil
 }
 
-// Save stores state, and deletes the older checkpoints. It fails if a restore
-// has begun a later generation, which may not have seen this checkpoint.
+// FindNewest returns the newest of entries that is not a fence.
+func FindNewest(entries []Entry) (newest Entry, isFound bool) {
+	for _, entry := range entries {
+		if !entry.IsFence() && (!isFound || cluster.CompareVersions(entry.Version, newest.Version) > 0) {
+			newest, isFound = entry, true
+		}
+	}
+	return newest, isFound
+}
+
+// Save stores state, and deletes the older checkpoints of its generation. It fails
+// if a restore has begun a later generation, which may not have seen this checkpoint.
 func Save(ctx context.Context, objects objectstore.Store, state *cluster.State) error {
 	if err := objects.Put(ctx, formatName(state), configstore.EncodeCheckpoint(state)); err != nil {
 		return fmt.Errorf("save a checkpoint: %w", err)
@@ -68,12 +88,15 @@ func Save(ctx context.Context, objects objectstore.Store, state *cluster.State) 
 	return deleteObsolete(ctx, objects, state)
 }
 
-// NewSaver returns a Save that does not upload the same revision twice in a row,
-// but checks for a later generation on every call. It is not safe for concurrent use.
+// NewSaver returns a Save that uploads no state unless it is newer than the last one,
+// but checks for a later generation on every call. It is safe for concurrent use.
 func NewSaver(objects objectstore.Store) func(context.Context, *cluster.State) error {
+	var mutex sync.Mutex
 	var savedRevision int64
 	return func(ctx context.Context, state *cluster.State) error {
-		if state.Revision == savedRevision {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if state.Revision <= savedRevision {
 			return deleteObsolete(ctx, objects, state)
 		}
 		err := Save(ctx, objects, state)
@@ -85,6 +108,7 @@ func NewSaver(objects objectstore.Store) func(context.Context, *cluster.State) e
 }
 
 // deleteObsolete deletes the checkpoints before state, or fails if a later generation exists.
+// It keeps those of earlier generations, which may be the only record of data that a restore left out.
 func deleteObsolete(ctx context.Context, objects objectstore.Store, state *cluster.State) error {
 	entries, err := List(ctx, objects)
 	if err != nil {
@@ -94,9 +118,12 @@ func deleteObsolete(ctx context.Context, objects objectstore.Store, state *clust
 	for _, entry := range entries {
 		switch {
 		case entry.Version.ClusterID != state.ClusterID:
+		case entry.Version.Generation > state.Generation && entry.IsFence():
+			return fmt.Errorf("object %q shows that a restore is superseding generation %d; if that restore was abandoned, delete the object",
+				entry.Name, state.Generation)
 		case entry.Version.Generation > state.Generation:
 			return fmt.Errorf("object %q shows that a restore has superseded generation %d", entry.Name, state.Generation)
-		case cluster.CompareVersions(entry.Version, state) < 0:
+		case entry.Version.Generation == state.Generation && entry.Version.Revision < state.Revision:
 			obsolete = append(obsolete, entry.Name)
 		}
 	}
@@ -110,4 +137,9 @@ func deleteObsolete(ctx context.Context, objects objectstore.Store, state *clust
 // follows it shows each checkpoint whose Save succeeded, or a newer one.
 func Fence(ctx context.Context, objects objectstore.Store, clusterID, generation uint64) error {
 	return objects.Put(ctx, formatName(&cluster.State{ClusterID: clusterID, Generation: generation}), []byte{0})
+}
+
+// RemoveFence undoes Fence, for a restore that has changed nothing else.
+func RemoveFence(ctx context.Context, objects objectstore.Store, clusterID, generation uint64) error {
+	return objects.Delete(ctx, []string{formatName(&cluster.State{ClusterID: clusterID, Generation: generation})})
 }

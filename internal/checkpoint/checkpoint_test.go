@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
@@ -72,4 +74,18 @@ func TestSaverFailsAfterAFenceAlthoughTheRevisionIsUnchanged(t *testing.T) {
 	if err := save(t.Context(), newTestState(10)); err == nil {
 		t.Fatal("save of generation 1 succeeded after the fence of generation 2")
 	}
+}
+
+func TestSaveKeepsTheCheckpointOfAnEarlierGeneration(t *testing.T) {
+	objects, restored := memory.New(), newTestState(5)
+	restored.Generation++
+	require.NoError(t, Save(t.Context(), objects, newTestState(10)))
+	require.NoError(t, Fence(t.Context(), objects, restored.ClusterID, restored.Generation))
+	require.NoError(t, Save(t.Context(), objects, restored))
+	entries, err := List(t.Context(), objects)
+	require.NoError(t, err)
+	require.Len(t, entries, 2)
+	require.Equal(t, formatName(newTestState(10)), entries[0].Name)
+	newest, _ := FindNewest(entries)
+	require.Equal(t, formatName(restored), newest.Name)
 }

@@ -13,8 +13,9 @@ var ErrFenced = errors.New("the node's journal is sealed")
 // creates a journal also requires that none was deleted after the state on which
 // it was decided, so that a delayed duplicate cannot reopen a deleted journal.
 type Step struct {
-	// Guards and SettingsGuard are compared and not written.
+	// The guards are compared and not written.
 	Guards        []*Journal
+	ReplicaGuards []*Replica
 	SettingsGuard *Settings
 	// Exactly one of the following is set.
 	Range         *Range

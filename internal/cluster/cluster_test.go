@@ -135,23 +135,6 @@ func TestJournalIsDeletedOnlyWhenSealedAndUnreferenced(t *testing.T) {
 	}
 }
 
-func TestNewDiskIsRebuildingUntilThatDiskFinishes(t *testing.T) {
-	state, id := newTestState(), ReplicaID{"a", 0}
-	first, second := Replica{ID: id, GroupSize: 1, DiskID: 1}, Replica{ID: id, GroupSize: 1, DiskID: 2}
-	if state.Replicas[id] = requireSteps(t, state, RegisterReplica(first), 1)[0].Replica; state.Replicas[id].Rebuilding || !state.IsGroupAvailable("a") {
-		t.Fatalf("replica=%+v, expected an available group that is not rebuilding", state.Replicas[id])
-	}
-	state.Replicas[id] = requireSteps(t, state, RegisterReplica(second), 1)[0].Replica
-	requireSteps(t, state, RegisterReplica(second), 0)
-	requireSteps(t, state, FinishRebuild(first), 0)
-	if actual := requireSteps(t, state, FinishRebuild(second), 1)[0].Replica; actual.Rebuilding {
-		t.Fatalf("replica=%+v, expected the rebuild to have ended", actual)
-	}
-	if _, err := RegisterReplica(Replica{ID: ReplicaID{"a", 1}, GroupSize: 3})(state); err == nil {
-		t.Fatal("a member with another group size was accepted")
-	}
-}
-
 func TestJSONLogShowsAJournalIDInHexadecimal(t *testing.T) {
 	var output bytes.Buffer
 	slog.New(slog.NewJSONHandler(&output, nil)).Info("opened", "journal", JournalID(0xb7db6a1c00000001))

@@ -26,6 +26,9 @@ func (s *State) CheckSucceeds(earlier *State) error {
 		return fmt.Errorf("the config store went backward: it is at generation %d revision %d, expected at least generation %d revision %d",
 			s.Generation, s.Revision, earlier.Generation, earlier.Revision)
 	}
+	if s.Generation > earlier.Generation {
+		return nil // A restore can return a range to an older root.
+	}
 	for index, r := range s.Ranges {
 		if before := earlier.Ranges[index]; r.Epoch < before.Epoch || r.Flushed.Before(before.Flushed) {
 			return fmt.Errorf("the config store went backward: range %d has epoch %d and is flushed to %v, expected at least %d and %v",

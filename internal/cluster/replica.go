@@ -5,40 +5,6 @@ import (
 	"slices"
 )
 
-// RegisterReplica records the address and the disk of a starting replica. A new
-// disk for a known member marks it as rebuilding.
-func RegisterReplica(replica Replica) Decision {
-	return func(state *State) ([]Step, error) {
-		for _, other := range state.Replicas {
-			if other.ID.Group == replica.ID.Group && other.GroupSize != replica.GroupSize {
-				return nil, fmt.Errorf("group %q has %d members, and cannot be resized to %d: add a new group and drain this one",
-					replica.ID.Group, other.GroupSize, replica.GroupSize)
-			}
-		}
-		next := replica
-		if current := state.Replicas[replica.ID]; current != nil {
-			next.Revision, next.Draining = current.Revision, current.Draining
-			next.Rebuilding = current.Rebuilding || current.DiskID != replica.DiskID
-			if next == *current {
-				return nil, nil
-			}
-		}
-		return []Step{{Replica: &next}}, nil
-	}
-}
-
-// FinishRebuild records that the disk of replica has caught up.
-func FinishRebuild(replica Replica) Decision {
-	return func(state *State) ([]Step, error) {
-		next := *state.Replicas[replica.ID]
-		if !next.Rebuilding || next.DiskID != replica.DiskID {
-			return nil, nil
-		}
-		next.Rebuilding = false
-		return []Step{{Replica: &next}}, nil
-	}
-}
-
 // IsGroupAvailable reports whether a group is complete and accepts new journals.
 func (s *State) IsGroupAvailable(group string) bool {
 	members := s.ListMembers(group)

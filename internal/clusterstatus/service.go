@@ -12,6 +12,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/transport"
@@ -85,9 +86,9 @@ func (s *service) observe(ctx context.Context) *observation {
 			}
 		})
 	}
-	for id, replica := range result.state.Replicas {
+	for id := range result.state.Replicas {
 		probes.Go(func() {
-			report, err := transport.NewClient(s.dialer, replica.Address, pbconnect.NewJournalServiceClient).GetReplicaStatus(ctx, &pb.GetReplicaStatusRequest{Replica: id.String()})
+			report, err := group.GetStatus(ctx, s.dialer, result.state, id)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err == nil {

@@ -71,22 +71,34 @@ func encodeSettings(s *cluster.Settings) string {
 
 // decodeState decodes a listing of statePrefix, in which clusterKey sorts first.
 func decodeState(entries []*mvccpb.KeyValue, revision int64) (*cluster.State, error) {
+	config, err := decodeClusterConfig(entries)
+	if err != nil {
+		return nil, err
+	}
+	if config.RestoreId != 0 {
+		return nil, errors.New("a restore has begun; if it has failed, run 'phasordb restore' again")
+	}
+	return decodeRecords(config, entries[1:], revision)
+}
+
+func decodeClusterConfig(entries []*mvccpb.KeyValue) (*pb.ClusterConfig, error) {
 	if len(entries) == 0 || string(entries[0].Key) != clusterKey {
 		return nil, fmt.Errorf("key %s is absent: no coordinator has created the cluster yet", clusterKey)
 	}
-	var config pb.ClusterConfig
+	config := new(pb.ClusterConfig)
 	if err := config.UnmarshalVT(entries[0].Value); err != nil {
 		return nil, fmt.Errorf("decode key %s: %w", clusterKey, err)
 	}
 	if config.FormatVersion != formatVersion {
 		return nil, fmt.Errorf("config store has format version %d, this program supports %d", config.FormatVersion, formatVersion)
 	}
-	if config.RestoreId != 0 {
-		return nil, errors.New("a restore has begun; if it has failed, run 'phasordb restore' again")
-	}
+	return config, nil
+}
+
+func decodeRecords(config *pb.ClusterConfig, entries []*mvccpb.KeyValue, revision int64) (*cluster.State, error) {
 	state := cluster.NewState(config.Id, int(config.RangeCount))
 	state.Revision, state.Generation = revision, config.Generation
-	for _, entry := range entries[1:] {
+	for _, entry := range entries {
 		if err := applyEntry(state, entry, false); err != nil {
 			return nil, err
 		}

@@ -112,12 +112,16 @@ func batchSteps(steps []cluster.Step) []*transaction {
 	var batches []*transaction
 	var current *transaction
 	for _, step := range steps {
-		if current == nil || len(current.revisions)+len(step.Guards) >= maxTransactionComparisons || current.size > maxRequestBytes {
+		guardCount := len(step.Guards) + len(step.ReplicaGuards)
+		if current == nil || len(current.revisions)+guardCount >= maxTransactionComparisons || current.size > maxRequestBytes {
 			current = &transaction{revisions: map[string]int64{}}
 			batches = append(batches, current)
 		}
 		for _, guard := range step.Guards {
 			current.revisions[journalKey(guard.ID)] = guard.Revision
+		}
+		for _, guard := range step.ReplicaGuards {
+			current.revisions[replicaKey(guard.ID)] = guard.Revision
 		}
 		if step.SettingsGuard != nil {
 			current.revisions[settingsKey] = step.SettingsGuard.Revision

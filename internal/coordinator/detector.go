@@ -67,7 +67,8 @@ func (d *detector) watchReplica(ctx context.Context, id cluster.ReplicaID) {
 			return
 		}
 		service := transport.NewClient(d.Dialer, state.Replicas[id].Address, pbconnect.NewJournalServiceClient)
-		_ = transport.ReceiveStream(ctx, reportTimeout, service.WatchWriters, &pb.WatchWritersRequest{}, setReport)
+		request := &pb.WatchWritersRequest{Target: protocol.MakeTarget(state, id)}
+		_ = transport.ReceiveStream(ctx, reportTimeout, service.WatchWriters, request, setReport)
 		_ = setReport(nil)
 	}
 }

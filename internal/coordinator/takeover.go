@@ -38,7 +38,7 @@ func (c *controller) finishSeal(ctx context.Context, id cluster.JournalID) {
 		if journal == nil || journal.State != cluster.Sealing {
 			return
 		}
-		end, err := group.Seal(ctx, c.Dialer, journal, state.ListMembers(journal.Group))
+		end, err := group.Seal(ctx, c.Dialer, state, journal)
 		if err == nil {
 			slog.Info("sealed a journal", "node", journal.Node, "journal", id, "end", end)
 			_, _ = c.Config.Update(ctx, cluster.DecideEnd(id, end)) // It fails only when ctx ends.

@@ -112,10 +112,15 @@ func (s *scenario) registerFilter(release func() error, err error) (undo func())
 // registerAddress changes the address of a replica in the config store, until that replica starts again.
 func (s *scenario) registerAddress(replica *cluster.Replica, address string) {
 	s.t.Helper()
-	moved := *replica
-	moved.Address = address
 	s.runWithTimeout(func(ctx context.Context) error {
-		_, err := s.config.Update(ctx, cluster.RegisterReplica(moved))
+		_, err := s.config.Update(ctx, func(state *cluster.State) ([]cluster.Step, error) {
+			moved := *state.Replicas[replica.ID]
+			if moved.Address == address {
+				return nil, nil
+			}
+			moved.Address = address
+			return []cluster.Step{{Replica: &moved}}, nil
+		})
 		return err
 	})
 }

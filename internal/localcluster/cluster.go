@@ -79,7 +79,9 @@ type Cluster struct {
 	config      Config
 	layout      *layout
 	credentials security.LocalCredentials
-	supervisors []*supervisor
+
+	supervisorsMutex sync.Mutex
+	supervisors      []*supervisor
 
 	stopSupervising context.CancelFunc
 	supervising     sync.WaitGroup
@@ -145,6 +147,12 @@ func prepareCluster(config Config) (cluster *Cluster, err error) {
 	return cluster, nil
 }
 
+func (c *Cluster) listSupervisors() []*supervisor {
+	c.supervisorsMutex.Lock()
+	defer c.supervisorsMutex.Unlock()
+	return c.supervisors
+}
+
 func (c *Cluster) supervise(ctx context.Context) {
 	for {
 		select {
@@ -152,7 +160,7 @@ func (c *Cluster) supervise(ctx context.Context) {
 			return
 		case <-time.After(pollInterval):
 		}
-		for _, supervisor := range c.supervisors {
+		for _, supervisor := range c.listSupervisors() {
 			changed, err := supervisor.reconcile(c.config.Restart)
 			if err != nil {
 				slog.Error("restart failed", "error", err)
@@ -211,13 +219,13 @@ func (c *Cluster) EtcdEndpoints() []string { return c.layout.etcdEndpoints() }
 
 // UnixGroupID returns the group of the named process under Config.SeparateUnixGroups.
 func (c *Cluster) UnixGroupID(name string) uint32 {
-	return firstUnixGroupID + uint32(c.layout.Ports[name])
+	return firstUnixGroupID + uint32(c.layout.getPort(name))
 }
 
 // Processes returns the processes that have one of roles, or all if roles is empty.
 func (c *Cluster) Processes(roles ...Role) []Process {
 	var processes []Process
-	for _, supervisor := range c.supervisors {
+	for _, supervisor := range c.listSupervisors() {
 		if len(roles) == 0 || slices.Contains(roles, supervisor.description.Role) {
 			processes = append(processes, supervisor.describe())
 		}
@@ -235,7 +243,7 @@ func (c *Cluster) Process(name string) (process Process, err error) {
 }
 
 func (c *Cluster) apply(name string, action func(*supervisor) error) error {
-	for _, supervisor := range c.supervisors {
+	for _, supervisor := range c.listSupervisors() {
 		if supervisor.description.Name == name {
 			return action(supervisor)
 		}
@@ -247,7 +255,7 @@ func (c *Cluster) apply(name string, action func(*supervisor) error) error {
 // Kill nor Terminate ended it.
 func (c *Cluster) CheckExits() error {
 	var exits []error
-	for _, supervisor := range c.supervisors {
+	for _, supervisor := range c.listSupervisors() {
 		exits = append(exits, supervisor.checkExit())
 	}
 	return errors.Join(exits...)
@@ -300,7 +308,7 @@ func (c *Cluster) stopAll(signal syscall.Signal) error {
 	err := c.setPublished(false)
 	for _, role := range Roles {
 		var stopping errgroup.Group
-		for _, supervisor := range c.supervisors {
+		for _, supervisor := range c.listSupervisors() {
 			if supervisor.description.Role == role {
 				stopping.Go(func() error { return supervisor.stop(signal, stopTimeout) })
 			}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 
 	"github.com/google/renameio/v2"
 )
@@ -40,6 +41,7 @@ type layout struct {
 	PortBlocks        []int          `json:"port_blocks"`
 	Ports             map[string]int `json:"ports"`
 
+	portsMutex   sync.Mutex
 	reservations []net.Listener
 }
 
@@ -115,20 +117,36 @@ func (l *layout) reservePorts() error {
 		}
 		l.reservations = append(l.reservations, listener)
 	}
-	const portsPerBlock = portBlockSize - 1
 	for _, name := range l.listenerNames() {
-		if l.Ports[name] != 0 {
-			continue
+		if err := l.assignPort(name); err != nil {
+			return err
 		}
-		blockIndex, offset := len(l.Ports)/portsPerBlock, len(l.Ports)%portsPerBlock
-		if blockIndex == len(l.PortBlocks) {
-			if err := l.reserveFreeBlock(); err != nil {
-				return err
-			}
-		}
-		l.Ports[name] = l.PortBlocks[blockIndex] + 1 + offset
 	}
 	return nil
+}
+
+// assignPort gives the named listener a port, unless it has one.
+func (l *layout) assignPort(listenerName string) error {
+	const portsPerBlock = portBlockSize - 1
+	l.portsMutex.Lock()
+	defer l.portsMutex.Unlock()
+	if l.Ports[listenerName] != 0 {
+		return nil
+	}
+	blockIndex, offset := len(l.Ports)/portsPerBlock, len(l.Ports)%portsPerBlock
+	if blockIndex == len(l.PortBlocks) {
+		if err := l.reserveFreeBlock(); err != nil {
+			return err
+		}
+	}
+	l.Ports[listenerName] = l.PortBlocks[blockIndex] + 1 + offset
+	return nil
+}
+
+func (l *layout) getPort(listenerName string) int {
+	l.portsMutex.Lock()
+	defer l.portsMutex.Unlock()
+	return l.Ports[listenerName]
 }
 
 // listPortBlocks returns the first port of every block in a random order, with the
@@ -175,7 +193,7 @@ func arePortsFree(start, end int) bool {
 	return true
 }
 
-func (l *layout) address(listenerName string) string { return loopbackAddress(l.Ports[listenerName]) }
+func (l *layout) address(listenerName string) string { return loopbackAddress(l.getPort(listenerName)) }
 
 func (l *layout) close() {
 	for _, listener := range l.reservations {

@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/storeidentity"
 )
 
 // commitUpdates writes the new trees, and then commits their roots, which
@@ -65,7 +66,7 @@ func (inc *incarnation) flushTrees(updates []writebuffer.Update, work maintenanc
 	damage, isDamaged := errors.AsType[tree.DamageError](err)
 	if isDamaged {
 		// An unmounted store also lacks the old objects, and must not receive the other ranges.
-		err = requireCheckpoint(inc.ctx, inc.config.Objects)
+		err = storeidentity.RequireCheckpoint(inc.ctx, inc.config.Objects)
 	}
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/gc"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storeidentity"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -87,8 +88,8 @@ func (n *node) startProbes(ctx context.Context) {
 
 func (n *node) probeObjectStore(ctx context.Context) error {
 	isUsed := n.Config.Snapshot().IsUsed()
-	err := requireCheckpoint(ctx, n.config.Objects)
-	if errors.Is(err, errNoCheckpoint) && !isUsed {
+	err := storeidentity.RequireCheckpoint(ctx, n.config.Objects)
+	if errors.Is(err, storeidentity.ErrWrongStore) && !isUsed {
 		return nil
 	}
 	return err

@@ -17,13 +17,14 @@ import (
 // and all of its buffers are then discarded: survivors replay them.
 type incarnation struct {
 	*node
-	journal *cluster.Journal
-	ctx     context.Context
-	stop    context.CancelFunc
-	writer  *writer.Writer
-	buffers *writebuffer.Set
-	flusher *flusher
-	replay  *replayer
+	journal   *cluster.Journal
+	ctx       context.Context
+	stop      context.CancelFunc
+	writer    *writer.Writer
+	buffers   *writebuffer.Set
+	flusher   *flusher
+	replay    *replayer
+	storeGate *storeGate
 	// nextGroup receives the journal group to which the node is asked to move.
 	nextGroup chan string
 	// isApplyDue wakes the goroutine that calls buffers.ApplyQueued.
@@ -66,6 +67,7 @@ func startIncarnation(n *node, journal *cluster.Journal) *incarnation {
 	inc := &incarnation{node: n, journal: journal, buffers: writebuffer.NewSet(n.config.BufferLimitBytes),
 		ranges: map[uint32]*ownedRange{}, version: 1, nextGroup: make(chan string, 1), producers: map[uint64]*writeSession{}}
 	inc.ctx, inc.stop = context.WithCancel(context.Background())
+	inc.storeGate = n.newStoreGate(journal.ID)
 	inc.writer = writer.Start(inc.ctx, writer.Config{Journal: journal, Dialer: n.Dialer, GetState: n.Config.Snapshot, OnSealed: inc.stop})
 	inc.flusher, inc.replay = newFlusher(inc), newReplayer(inc)
 	go n.Config.Follow(inc.ctx, inc.applyState)

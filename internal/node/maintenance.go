@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/checkpoint"
+	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/gc"
 	"github.com/phasordb/phasordb/internal/journal/group"
@@ -33,13 +34,37 @@ func (inc *incarnation) runGarbageCollector() {
 	if _, err := inc.Config.WaitUntil(inc.ctx, func(state *cluster.State) bool { return state.IsOldestOpen(inc.journal.ID) }); err != nil {
 		return
 	}
-	config := gc.Config{CompactionDelay: inc.config.FlushInterval, BeforeDelete: checkpoint.NewSaver(inc.config.Objects),
+	if inc.waitUntilStoreIsConfirmed(inc.ctx) != nil {
+		return
+	}
+	saveCheckpoint := checkpoint.NewSaver(inc.config.Objects)
+	config := gc.Config{CompactionDelay: inc.config.FlushInterval, BeforeDelete: saveCheckpoint,
 		Interval: max(min(inc.config.FlushInterval, maxCollectionInterval), minMaintenanceInterval)}
 	config.AfterCycle = inc.diagnostics.garbageCollection.recordResult
 	defer config.AfterCycle(nil) // Another node takes the collection over.
+	go inc.runCheckpoints(config.Interval, saveCheckpoint)
+	go gc.CollectLeftovers(inc.ctx, inc.config.Objects)
 	collector := gc.New(config, gc.RemoteCluster{Store: inc.Config, Dialer: inc.Dialer}, inc.config.Objects)
 	defer collector.Close()
 	collector.Run(inc.ctx)
+}
+
+// runCheckpoints saves the state within interval of each change. It does not depend on the
+// collector, which can be suspended: without its checkpoint, a flush is lost with the config store.
+func (inc *incarnation) runCheckpoints(interval time.Duration, save func(context.Context, *cluster.State) error) {
+	var saved *cluster.State
+	clock.Repeat(inc.ctx, interval, func() {
+		state := inc.Config.Snapshot()
+		if state == saved {
+			return
+		}
+		err := save(inc.ctx, state)
+		if err == nil {
+			saved = state
+		} else if inc.ctx.Err() == nil {
+			slog.Warn("cannot save a checkpoint; retrying", "error", err)
+		}
+	})
 }
 
 // runRelocations applies the collector's relocations to the node's ranges until ctx ends.
@@ -69,7 +94,7 @@ func (n *node) runRetention(ctx context.Context) {
 		if settings.Retention > 0 {
 			interval = min(interval, settings.Retention/minExpiriesPerRetention)
 			n.runMaintenance(ctx, func(inc *incarnation) error {
-				clocks, err := group.ReadClocks(ctx, n.Dialer, n.Config.Snapshot().ListMembers(inc.journal.Group))
+				clocks, err := group.ReadClocks(ctx, n.Dialer, n.Config.Snapshot(), inc.journal.Group)
 				if err != nil {
 					return err
 				}

@@ -49,6 +49,7 @@ type Config struct {
 type node struct {
 	*server.Environment
 	config      Config
+	objects     gatedStore
 	trees       *tree.Store
 	pins        *gc.Tracker
 	relocations chan []string // The objects that the collector asks to compact.
@@ -66,12 +67,13 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	if err := env.Config.Load(ctx); err != nil {
 		return err
 	}
-	if err := checkObjectStore(ctx, env.Config, config.Objects); err != nil {
+	n := &node{Environment: env, config: config, pins: gc.NewTracker(env.Config.Snapshot), relocations: make(chan []string, 1),
+		sliceReader: group.NewSliceReader(env.Dialer)}
+	n.objects = gatedStore{config.Objects, n.getIncarnation}
+	n.trees = tree.NewStore(n.pins.GuardReads(n.objects, env.Config.ReadState), config.CacheBytes)
+	if err := n.checkObjectStore(ctx); err != nil {
 		return err
 	}
-	pins := gc.NewTracker(env.Config.Snapshot)
-	n := &node{Environment: env, config: config, pins: pins, relocations: make(chan []string, 1),
-		trees: tree.NewStore(pins.GuardReads(config.Objects, env.Config.ReadState), config.CacheBytes), sliceReader: group.NewSliceReader(env.Dialer)}
 	options, publicOptions := transport.HandlerOptions(), transport.PublicHandlerOptions()
 	env.Mux.Handle(transport.WritePath, transport.FramedHandler(n.serveWrites))
 	env.Mux.Handle(pbconnect.NewRoutingServiceHandler(routingService{env.Config}, publicOptions))
@@ -135,7 +137,15 @@ func (n *node) runIncarnation(ctx context.Context) error {
 	current := startIncarnation(n, journal)
 	defer current.stop()
 	n.current.Store(current)
+	wrongStore := make(chan error, 1)
+	go func() {
+		if err := current.confirmObjectStore(); err != nil {
+			wrongStore <- err
+		}
+	}()
 	select {
+	case err := <-wrongStore:
+		return err // Other nodes replay what this one has acknowledged.
 	case <-ctx.Done():
 		if !errors.Is(context.Cause(ctx), configstore.ErrReplaced) { // No handoff can commit then.
 			current.drain()
@@ -184,22 +194,6 @@ func (n *node) createJournal(ctx context.Context) (*cluster.Journal, error) {
 		}
 	}
 	return nil, ctx.Err()
-}
-
-// waitForObjectStore keeps a node that was sealed because it could not flush
-// from receiving ranges again.
-func (n *node) waitForObjectStore(ctx context.Context) {
-	name := "probe/" + n.config.Name
-	for {
-		err := n.config.Objects.Put(ctx, name, []byte{0})
-		if err == nil {
-			_ = n.config.Objects.Delete(ctx, []string{name}) // A leftover has one byte, and is reused.
-			return
-		}
-		if slog.Error("waiting for the object store before rejoining", "error", err); !clock.Sleep(ctx, time.Second) {
-			return
-		}
-	}
 }
 
 // getIncarnation returns the incarnation that is running.

@@ -1,96 +1,155 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/checkpoint"
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storeidentity"
 )
 
 const (
 	checkpointTimeout = 3 * time.Second
-	// A listing can miss both the old and the new checkpoint during a replacement.
-	checkpointListAttempts = 3
+	// earlyProbeTimeout bounds what the comparison with other nodes adds to a start.
+	earlyProbeTimeout = 500 * time.Millisecond
+	// The timeout of a confirmation and the delay before the next one grow with each failure.
+	minConfirmationTimeout = time.Second
+	maxConfirmationTimeout = time.Minute
+	minConfirmationDelay   = 5 * time.Millisecond
+	maxConfirmationDelay   = time.Second
+	// A node gives up its journal after this many attempts in which only its own object store failed.
+	maxIsolatedAttempts = 5
 )
 
-var errNoCheckpoint = errors.New("the object store has no checkpoint, so it is not the store of this cluster: check --object-store and its mount")
-
-// requireCheckpoint returns errNoCheckpoint unless objects has a checkpoint. A
-// cluster saves one before any range has an owner.
-func requireCheckpoint(ctx context.Context, objects objectstore.Store) error {
-	for range checkpointListAttempts {
-		if entries, err := checkpoint.List(ctx, objects); err != nil || len(entries) > 0 {
-			return err
-		}
-	}
-	return errNoCheckpoint
-}
-
-// checkObjectStore fails if the object store holds data that the config store
-// does not know, which queries would silently omit, or if it is not the store
-// that the other nodes read, in which flushed writes would be lost.
-func checkObjectStore(ctx context.Context, config *configstore.Store, objects objectstore.Store) error {
+// checkObjectStore refuses a wrong object store before the node can receive ranges.
+// It is not conclusive: confirmObjectStore is.
+func (n *node) checkObjectStore(ctx context.Context) error {
 	for {
-		conflict, err := findConflict(ctx, config, objects)
-		if conflict != nil {
-			return fmt.Errorf("%w; run 'phasordb restore', or give a new cluster an empty --object-store", conflict)
+		checkContext, cancel := context.WithTimeout(ctx, checkpointTimeout)
+		err := storeidentity.CheckContents(checkContext, n.Config, n.config.Objects)
+		cancel()
+		if err == nil {
+			break
 		}
-		if err == nil || errors.Is(err, errNoCheckpoint) {
+		if errors.Is(err, storeidentity.ErrWrongStore) {
 			return err
 		}
-		// A used cluster has passed this check before, and accepts writes while the object store is down.
-		if slog.Error("cannot check that the object store belongs to this cluster", "error", err); config.Snapshot().IsUsed() {
-			return nil
+		slog.Error("cannot check that the object store belongs to this cluster", "error", err)
+		if n.Config.Snapshot().IsUsed() {
+			return nil // The cluster accepts writes while the object store is down.
 		}
 		if !clock.Sleep(ctx, time.Second) {
 			return ctx.Err()
 		}
 	}
+	ctx, cancel := context.WithTimeout(ctx, earlyProbeTimeout)
+	defer cancel()
+	if err := n.newStoreGate(0).confirmation.Attempt(ctx); errors.Is(err, storeidentity.ErrWrongStore) {
+		return err
+	}
+	return nil
 }
 
-func findConflict(ctx context.Context, config *configstore.Store, objects objectstore.Store) (conflict, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
-	defer cancel()
-	if config.Snapshot().IsUsed() {
-		if err := requireCheckpoint(ctx, objects); err != nil {
-			return nil, err
+// storeGate holds back an incarnation's changes to the object store until that is confirmed.
+type storeGate struct {
+	confirmation *storeidentity.Confirmation
+	confirmed    chan struct{}
+	// hasPeerWritten is set by each request of another node, which has just stored its probe.
+	hasPeerWritten atomic.Bool
+}
+
+func (n *node) newStoreGate(journal cluster.JournalID) *storeGate {
+	confirmation := storeidentity.NewConfirmation(journal, n.Config, n.config.Objects, storeidentity.NewProbeFinder(n.Dialer))
+	return &storeGate{confirmation: confirmation, confirmed: make(chan struct{})}
+}
+
+// confirmObjectStore returns when the gate opens or the incarnation ends. It fails for a wrong store.
+func (inc *incarnation) confirmObjectStore() error {
+	timeout, delay := minConfirmationTimeout, minConfirmationDelay
+	for isolatedCount := 0; isolatedCount < maxIsolatedAttempts; {
+		ctx, cancel := context.WithTimeout(inc.ctx, timeout)
+		err := inc.storeGate.confirmation.Attempt(ctx)
+		cancel()
+		if err == nil {
+			inc.flushHealth.record(nil)
+			close(inc.storeGate.confirmed)
+			return nil
 		}
+		if errors.Is(err, storeidentity.ErrWrongStore) {
+			return err
+		}
+		hasPeerWritten := inc.storeGate.hasPeerWritten.Swap(false)
+		if delay == maxConfirmationDelay { // Earlier failures are usual while several nodes start.
+			inc.flushHealth.record(fmt.Errorf("confirm the object store: %w", err))
+			if hasPeerWritten && !errors.Is(err, storeidentity.ErrNoWitness) {
+				isolatedCount++
+			}
+		}
+		if !clock.Sleep(inc.ctx, delay) {
+			return nil
+		}
+		timeout, delay = min(2*timeout, maxConfirmationTimeout), min(4*delay, maxConfirmationDelay)
 	}
-	entries, err := checkpoint.List(ctx, objects)
+	// If this journal is the oldest, the other nodes wait for it.
+	slog.Error("giving up the journal, because only other nodes reach the object store", "journal", inc.journal.ID)
+	inc.stop()
+	return nil
+}
+
+// waitUntilStoreIsConfirmed must precede every change to the object store.
+func (inc *incarnation) waitUntilStoreIsConfirmed(ctx context.Context) error {
+	select {
+	case <-inc.storeGate.confirmed:
+		return nil
+	case <-inc.ctx.Done():
+		return inc.ctx.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// gatedStore is the node's object store, with writes that wait for the running incarnation's storeGate.
+type gatedStore struct {
+	objectstore.Store
+	getIncarnation func() (*incarnation, error)
+}
+
+func (s gatedStore) Put(ctx context.Context, name string, data []byte) error {
+	inc, err := s.getIncarnation()
+	if err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	if err := inc.waitUntilStoreIsConfirmed(ctx); err != nil {
+		return err
+	}
+	return s.Store.Put(ctx, name, data)
+}
+
+func (s storageService) FindProbe(ctx context.Context, request *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
+	oldest := cluster.JournalID(request.OldestJournal)
+	_, err := s.Config.WaitUntil(ctx, func(state *cluster.State) bool { return oldest == 0 || state.IsOldestOpen(oldest) })
 	if err != nil {
 		return nil, err
 	}
-	state := config.Snapshot()
-	for _, entry := range entries {
-		if entry.Version.ClusterID != state.ClusterID {
-			return fmt.Errorf("object %q belongs to another cluster than %016x", entry.Name, state.ClusterID), nil
-		}
-		if entry.IsFence() {
-			continue
-		}
-		saved, err := checkpoint.Read(ctx, objects, entry)
-		if errors.Is(err, objectstore.ErrNotFound) {
-			return findConflict(ctx, config, objects) // A newer one has replaced it.
-		}
-		if err == nil && state.CheckSucceeds(saved) != nil { // The mirror may be behind.
-			state, err = config.ReadState(ctx)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if err := state.CheckSucceeds(saved); err != nil {
-			return fmt.Errorf("compare with object %q: %w", entry.Name, err), nil
-		}
+	inc, err := s.getIncarnation()
+	if request.Journal != 0 {
+		inc, err = s.getWriterOf(cluster.JournalID(request.Journal))
 	}
-	return nil, nil
+	if err != nil {
+		return nil, err
+	}
+	inc.storeGate.hasPeerWritten.Store(true)
+	return inc.storeGate.confirmation.Answer(ctx, request)
 }
 
 // announceGroup saves a checkpoint before the first journal of a group opens, so
@@ -99,12 +158,32 @@ func (n *node) announceGroup(ctx context.Context, state *cluster.State, group st
 	if slices.ContainsFunc(state.ListJournals(), func(journal *cluster.Journal) bool { return journal.Group == group }) {
 		return nil
 	}
-	saveContext, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	saveContext, cancel := context.WithTimeout(ctx, 2*checkpointTimeout)
 	defer cancel()
-	err := checkpoint.Save(saveContext, n.config.Objects, state)
+	// A new checkpoint would make an outdated copy of the store look current.
+	err := storeidentity.CheckContents(saveContext, n.Config, n.config.Objects)
+	if err == nil {
+		err = checkpoint.Save(saveContext, n.config.Objects, state)
+	}
 	if err != nil {
 		slog.Error("waiting for the object store before opening a journal", "group", group, "error", err)
 		clock.Sleep(ctx, time.Second)
 	}
 	return err
+}
+
+// waitForObjectStore keeps a node that was sealed because it could not flush
+// from receiving ranges again.
+func (n *node) waitForObjectStore(ctx context.Context) {
+	for {
+		probe, err := storeidentity.WriteProbe(ctx, n.config.Objects)
+		if err == nil {
+			probe.Delete(ctx, n.config.Objects)
+			return
+		}
+		slog.Error("waiting for the object store before rejoining", "error", err)
+		if !clock.Sleep(ctx, time.Second) {
+			return
+		}
+	}
 }

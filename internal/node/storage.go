@@ -5,9 +5,11 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/checkpoint"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/storeidentity"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -83,7 +85,7 @@ func (s storageService) DropDamage(ctx context.Context, request *pb.DropDamageRe
 		return nil, err
 	}
 	// All data looks damaged in an unmounted store.
-	if err := requireCheckpoint(ctx, s.config.Objects); err != nil {
+	if err := storeidentity.RequireCheckpoint(ctx, s.config.Objects); err != nil {
 		return nil, err
 	}
 	return &pb.DropDamageResponse{}, inc.flusher.dropDamage(request.Range)
@@ -111,12 +113,17 @@ func (s storageService) SetRetention(ctx context.Context, request *pb.SetRetenti
 	if err == nil {
 		_, err = s.Config.WaitUntil(ctx, func(state *cluster.State) bool { return state.Settings.Revision >= current.Settings.Revision })
 	}
+	var updated *cluster.State
 	if err == nil {
-		_, err = s.Config.Update(ctx, cluster.SetRetention(retention))
+		updated, err = s.Config.Update(ctx, cluster.SetRetention(retention))
 	}
 	if err != nil {
 		return nil, series.Errorf(series.CodeUnavailable, "set the retention to %v: %v", retention, err)
 	}
 	slog.Info("set the retention", "retention", retention, "previous", current.Settings.Retention)
+	// A restore that brought back a shorter retention would delete points.
+	if err := checkpoint.Save(ctx, s.objects, updated); err != nil {
+		return nil, series.Errorf(series.CodeUnavailable, "the retention is now %v, but a restore could undo that: %v", retention, err)
+	}
 	return &pb.SetRetentionResponse{}, nil
 }

@@ -184,7 +184,7 @@ func TestRestoreUnblocksGroupWhoseMajorityLostItsDisks(t *testing.T) {
 	c.apply(c.Restart, slices.Concat(replicas[:2], nodes)...)
 	c.waitForLogEntry(coordinators[0], "a seal is blocked")
 	c.requireRefusedRestore("lost its disks", "--replace")
-	_, err := c.runRestore("--accept-data-loss")
+	_, err := c.runRestore("--replace", "--accept-data-loss")
 	require.NoError(t, err)
 	writes.verify()
 }
@@ -219,6 +219,6 @@ func TestReplicaRefusesAConfigStoreThatLacksTheEpochOfAStoredWrite(t *testing.T)
 	c.requireRefusedRestore("did not answer", "--replace", "--replica-timeout", "200ms")
 	c.apply(c.Kill, coordinators...)
 	c.apply(c.Restart, c.listNames()...)
-	c.requireCompleteRestore()
+	c.requireCompleteRestore("--replace")
 	writes.verify()
 }

@@ -150,6 +150,60 @@ func (x *RecordBody) GetMutations() []*Mutation {
 	return nil
 }
 
+// The disk for which a request is intended. A replica with another disk, or of
+// another generation of the cluster, refuses the request.
+type ReplicaTarget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	DiskId        uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaTarget) Reset() {
+	*x = ReplicaTarget{}
+	mi := &file_phasordb_v1_journal_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaTarget) ProtoMessage() {}
+
+func (x *ReplicaTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_journal_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaTarget.ProtoReflect.Descriptor instead.
+func (*ReplicaTarget) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReplicaTarget) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ReplicaTarget) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
 // A message from a node on the framed stream /v1/stream/append. The first one
 // has `open` set.
 type AppendRequest struct {
@@ -165,7 +219,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[2]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -177,7 +231,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[2]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -190,7 +244,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{2}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AppendRequest) GetOpen() *AppendRequest_Open {
@@ -235,7 +289,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[3]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +301,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[3]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +314,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{3}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AppendResponse) GetDurable() uint64 {
@@ -304,7 +358,7 @@ type JournalUsage struct {
 
 func (x *JournalUsage) Reset() {
 	*x = JournalUsage{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[4]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +370,7 @@ func (x *JournalUsage) String() string {
 func (*JournalUsage) ProtoMessage() {}
 
 func (x *JournalUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[4]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +383,7 @@ func (x *JournalUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalUsage.ProtoReflect.Descriptor instead.
 func (*JournalUsage) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{4}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JournalUsage) GetUsedBytes() int64 {
@@ -371,7 +425,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[5]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +437,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[5]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +450,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{5}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Span) GetFirst() uint64 {
@@ -427,7 +481,7 @@ type JournalFact struct {
 
 func (x *JournalFact) Reset() {
 	*x = JournalFact{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[6]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +493,7 @@ func (x *JournalFact) String() string {
 func (*JournalFact) ProtoMessage() {}
 
 func (x *JournalFact) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[6]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +506,7 @@ func (x *JournalFact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalFact.ProtoReflect.Descriptor instead.
 func (*JournalFact) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{6}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JournalFact) GetJournal() uint64 {
@@ -496,14 +550,15 @@ type SealRequest struct {
 	Revision int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // The config store revision that created the journal.
 	// The intended receiver, as GROUP/MEMBER. Any other replica refuses: it may
 	// have the address of a dead one, and must not count twice in a quorum.
-	Replica       string `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	Replica       string         `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	Target        *ReplicaTarget `protobuf:"bytes,4,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[7]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +570,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[7]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +583,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SealRequest) GetJournal() uint64 {
@@ -552,6 +607,13 @@ func (x *SealRequest) GetReplica() string {
 	return ""
 }
 
+func (x *SealRequest) GetTarget() *ReplicaTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
 type SealResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Abstains      bool                   `protobuf:"varint,1,opt,name=abstains,proto3" json:"abstains,omitempty"`
@@ -565,7 +627,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +639,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +652,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SealResponse) GetAbstains() bool {
@@ -634,13 +696,14 @@ type StoreTailRequest struct {
 	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	Records       []*Record              `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	Replica       string                 `protobuf:"bytes,4,opt,name=replica,proto3" json:"replica,omitempty"` // As in SealRequest.
+	Target        *ReplicaTarget         `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreTailRequest) Reset() {
 	*x = StoreTailRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +715,7 @@ func (x *StoreTailRequest) String() string {
 func (*StoreTailRequest) ProtoMessage() {}
 
 func (x *StoreTailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +728,7 @@ func (x *StoreTailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTailRequest.ProtoReflect.Descriptor instead.
 func (*StoreTailRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreTailRequest) GetJournal() uint64 {
@@ -696,6 +759,13 @@ func (x *StoreTailRequest) GetReplica() string {
 	return ""
 }
 
+func (x *StoreTailRequest) GetTarget() *ReplicaTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
 type StoreTailResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -704,7 +774,7 @@ type StoreTailResponse struct {
 
 func (x *StoreTailResponse) Reset() {
 	*x = StoreTailResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +786,7 @@ func (x *StoreTailResponse) String() string {
 func (*StoreTailResponse) ProtoMessage() {}
 
 func (x *StoreTailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +799,7 @@ func (x *StoreTailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTailResponse.ProtoReflect.Descriptor instead.
 func (*StoreTailResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{10}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{11}
 }
 
 type ReadSliceRequest struct {
@@ -739,13 +809,14 @@ type ReadSliceRequest struct {
 	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Span          *Span                  `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
 	Revision      int64                  `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"` // A config store revision at which the slice was pending.
+	Target        *ReplicaTarget         `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadSliceRequest) Reset() {
 	*x = ReadSliceRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +828,7 @@ func (x *ReadSliceRequest) String() string {
 func (*ReadSliceRequest) ProtoMessage() {}
 
 func (x *ReadSliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +841,7 @@ func (x *ReadSliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSliceRequest.ProtoReflect.Descriptor instead.
 func (*ReadSliceRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{11}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadSliceRequest) GetJournal() uint64 {
@@ -808,6 +879,13 @@ func (x *ReadSliceRequest) GetRevision() int64 {
 	return 0
 }
 
+func (x *ReadSliceRequest) GetTarget() *ReplicaTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
 type ReadSliceResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`     // Continues the span of the previous response.
@@ -818,7 +896,7 @@ type ReadSliceResponse struct {
 
 func (x *ReadSliceResponse) Reset() {
 	*x = ReadSliceResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +908,7 @@ func (x *ReadSliceResponse) String() string {
 func (*ReadSliceResponse) ProtoMessage() {}
 
 func (x *ReadSliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +921,7 @@ func (x *ReadSliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSliceResponse.ProtoReflect.Descriptor instead.
 func (*ReadSliceResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{12}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadSliceResponse) GetSpan() *Span {
@@ -864,13 +942,14 @@ type FetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Journal       uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
 	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	Target        *ReplicaTarget         `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +961,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +974,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{13}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FetchRequest) GetJournal() uint64 {
@@ -912,15 +991,23 @@ func (x *FetchRequest) GetSpans() []*Span {
 	return nil
 }
 
+func (x *FetchRequest) GetTarget() *ReplicaTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
 type WatchWritersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *ReplicaTarget         `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchWritersRequest) Reset() {
 	*x = WatchWritersRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1019,7 @@ func (x *WatchWritersRequest) String() string {
 func (*WatchWritersRequest) ProtoMessage() {}
 
 func (x *WatchWritersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1032,14 @@ func (x *WatchWritersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchWritersRequest.ProtoReflect.Descriptor instead.
 func (*WatchWritersRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{14}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *WatchWritersRequest) GetTarget() *ReplicaTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
 }
 
 type WatchWritersResponse struct {
@@ -958,7 +1052,7 @@ type WatchWritersResponse struct {
 
 func (x *WatchWritersResponse) Reset() {
 	*x = WatchWritersResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1064,7 @@ func (x *WatchWritersResponse) String() string {
 func (*WatchWritersResponse) ProtoMessage() {}
 
 func (x *WatchWritersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1077,7 @@ func (x *WatchWritersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchWritersResponse.ProtoReflect.Descriptor instead.
 func (*WatchWritersResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{15}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchWritersResponse) GetAlive() []uint64 {
@@ -1008,7 +1102,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1114,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1127,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{16}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{17}
 }
 
 type AttestResponse struct {
@@ -1045,7 +1139,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1151,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1164,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{17}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AttestResponse) GetJournalCount() uint32 {
@@ -1083,13 +1177,14 @@ func (x *AttestResponse) GetJournalCount() uint32 {
 type GetReplicaStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replica       string                 `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"` // As in SealRequest, or empty for any replica.
+	Target        *ReplicaTarget         `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1196,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1209,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetReplicaStatusRequest) GetReplica() string {
@@ -1122,6 +1217,13 @@ func (x *GetReplicaStatusRequest) GetReplica() string {
 		return x.Replica
 	}
 	return ""
+}
+
+func (x *GetReplicaStatusRequest) GetTarget() *ReplicaTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
 }
 
 type ReplicaStatus struct {
@@ -1136,7 +1238,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1250,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1263,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaStatus) GetUsage() *JournalUsage {
@@ -1207,7 +1309,7 @@ type ReplicaJournalStatus struct {
 
 func (x *ReplicaJournalStatus) Reset() {
 	*x = ReplicaJournalStatus{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1321,7 @@ func (x *ReplicaJournalStatus) String() string {
 func (*ReplicaJournalStatus) ProtoMessage() {}
 
 func (x *ReplicaJournalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1334,7 @@ func (x *ReplicaJournalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaJournalStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaJournalStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{20}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaJournalStatus) GetJournal() uint64 {
@@ -1297,7 +1399,7 @@ type SegmentPin struct {
 
 func (x *SegmentPin) Reset() {
 	*x = SegmentPin{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1411,7 @@ func (x *SegmentPin) String() string {
 func (*SegmentPin) ProtoMessage() {}
 
 func (x *SegmentPin) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1424,7 @@ func (x *SegmentPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentPin.ProtoReflect.Descriptor instead.
 func (*SegmentPin) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{21}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SegmentPin) GetSpan() *Span {
@@ -1360,13 +1462,14 @@ type AppendRequest_Open struct {
 	Commit        uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`     // Records follow in order, starting at commit + 1.
 	Group         string                 `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
 	Member        uint32                 `protobuf:"varint,5,opt,name=member,proto3" json:"member,omitempty"`
+	Target        *ReplicaTarget         `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendRequest_Open) Reset() {
 	*x = AppendRequest_Open{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1481,7 @@ func (x *AppendRequest_Open) String() string {
 func (*AppendRequest_Open) ProtoMessage() {}
 
 func (x *AppendRequest_Open) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1494,7 @@ func (x *AppendRequest_Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest_Open.ProtoReflect.Descriptor instead.
 func (*AppendRequest_Open) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{2, 0}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *AppendRequest_Open) GetJournal() uint64 {
@@ -1429,6 +1532,13 @@ func (x *AppendRequest_Open) GetMember() uint32 {
 	return 0
 }
 
+func (x *AppendRequest_Open) GetTarget() *ReplicaTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
 var File_phasordb_v1_journal_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_journal_proto_rawDesc = "" +
@@ -1443,18 +1553,24 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\n" +
 	"RecordBody\x12-\n" +
 	"\alayouts\x18\x01 \x03(\v2\x13.phasordb.v1.LayoutR\alayouts\x123\n" +
-	"\tmutations\x18\x02 \x03(\v2\x15.phasordb.v1.MutationR\tmutations\"\xa4\x02\n" +
+	"\tmutations\x18\x02 \x03(\v2\x15.phasordb.v1.MutationR\tmutations\"H\n" +
+	"\rReplicaTarget\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x17\n" +
+	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\"\xd8\x02\n" +
 	"\rAppendRequest\x123\n" +
 	"\x04open\x18\x01 \x01(\v2\x1f.phasordb.v1.AppendRequest.OpenR\x04open\x12+\n" +
 	"\x06record\x18\x02 \x01(\v2\x13.phasordb.v1.RecordR\x06record\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06commit\x18\x04 \x01(\x04R\x06commit\x1a\x82\x01\n" +
+	"\x06commit\x18\x04 \x01(\x04R\x06commit\x1a\xb6\x01\n" +
 	"\x04Open\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12\x14\n" +
 	"\x05group\x18\x04 \x01(\tR\x05group\x12\x16\n" +
-	"\x06member\x18\x05 \x01(\rR\x06member\"\x89\x01\n" +
+	"\x06member\x18\x05 \x01(\rR\x06member\x122\n" +
+	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\x89\x01\n" +
 	"\x0eAppendResponse\x12\x18\n" +
 	"\adurable\x18\x01 \x01(\x04R\adurable\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
@@ -1475,44 +1591,50 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\v2\x13.phasordb.v1.RecordR\x06record\x12'\n" +
 	"\x05freed\x18\x03 \x03(\v2\x11.phasordb.v1.SpanR\x05freed\x12!\n" +
 	"\fsegment_file\x18\x04 \x01(\fR\vsegmentFile\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x03R\brevision\"]\n" +
+	"\brevision\x18\x05 \x01(\x03R\brevision\"\x91\x01\n" +
 	"\vSealRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x18\n" +
-	"\areplica\x18\x03 \x01(\tR\areplica\"\xa4\x01\n" +
+	"\areplica\x18\x03 \x01(\tR\areplica\x122\n" +
+	"\x06target\x18\x04 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\xa4\x01\n" +
 	"\fSealResponse\x12\x1a\n" +
 	"\babstains\x18\x01 \x01(\bR\babstains\x12\x1b\n" +
 	"\tlost_disk\x18\x02 \x01(\bR\blostDisk\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12'\n" +
 	"\x04tail\x18\x04 \x03(\v2\x13.phasordb.v1.RecordR\x04tail\x12\x1a\n" +
-	"\battested\x18\x05 \x01(\bR\battested\"\x91\x01\n" +
+	"\battested\x18\x05 \x01(\bR\battested\"\xc5\x01\n" +
 	"\x10StoreTailRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12-\n" +
 	"\arecords\x18\x03 \x03(\v2\x13.phasordb.v1.RecordR\arecords\x12\x18\n" +
-	"\areplica\x18\x04 \x01(\tR\areplica\"\x13\n" +
-	"\x11StoreTailResponse\"\x9b\x01\n" +
+	"\areplica\x18\x04 \x01(\tR\areplica\x122\n" +
+	"\x06target\x18\x05 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\x13\n" +
+	"\x11StoreTailResponse\"\xcf\x01\n" +
 	"\x10ReadSliceRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\rR\x05range\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12%\n" +
 	"\x04span\x18\x04 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x03R\brevision\"R\n" +
+	"\brevision\x18\x05 \x01(\x03R\brevision\x122\n" +
+	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"R\n" +
 	"\x11ReadSliceResponse\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12\x16\n" +
-	"\x06blocks\x18\x02 \x03(\fR\x06blocks\"Q\n" +
+	"\x06blocks\x18\x02 \x03(\fR\x06blocks\"\x85\x01\n" +
 	"\fFetchRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12'\n" +
-	"\x05spans\x18\x02 \x03(\v2\x11.phasordb.v1.SpanR\x05spans\"\x15\n" +
-	"\x13WatchWritersRequest\"D\n" +
+	"\x05spans\x18\x02 \x03(\v2\x11.phasordb.v1.SpanR\x05spans\x122\n" +
+	"\x06target\x18\x03 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"I\n" +
+	"\x13WatchWritersRequest\x122\n" +
+	"\x06target\x18\x01 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"D\n" +
 	"\x14WatchWritersResponse\x12\x14\n" +
 	"\x05alive\x18\x01 \x03(\x06R\x05alive\x12\x16\n" +
 	"\x06failed\x18\x02 \x03(\x06R\x06failed\"\x0f\n" +
 	"\rAttestRequest\"5\n" +
 	"\x0eAttestResponse\x12#\n" +
-	"\rjournal_count\x18\x01 \x01(\rR\fjournalCount\"3\n" +
+	"\rjournal_count\x18\x01 \x01(\rR\fjournalCount\"g\n" +
 	"\x17GetReplicaStatusRequest\x12\x18\n" +
-	"\areplica\x18\x01 \x01(\tR\areplica\"\xb0\x01\n" +
+	"\areplica\x18\x01 \x01(\tR\areplica\x122\n" +
+	"\x06target\x18\x02 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\xb0\x01\n" +
 	"\rReplicaStatus\x12/\n" +
 	"\x05usage\x18\x01 \x01(\v2\x19.phasordb.v1.JournalUsageR\x05usage\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x03R\blogBytes\x12=\n" +
@@ -1553,70 +1675,78 @@ func file_phasordb_v1_journal_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_journal_proto_rawDescData
 }
 
-var file_phasordb_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_phasordb_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_phasordb_v1_journal_proto_goTypes = []any{
 	(*Record)(nil),                  // 0: phasordb.v1.Record
 	(*RecordBody)(nil),              // 1: phasordb.v1.RecordBody
-	(*AppendRequest)(nil),           // 2: phasordb.v1.AppendRequest
-	(*AppendResponse)(nil),          // 3: phasordb.v1.AppendResponse
-	(*JournalUsage)(nil),            // 4: phasordb.v1.JournalUsage
-	(*Span)(nil),                    // 5: phasordb.v1.Span
-	(*JournalFact)(nil),             // 6: phasordb.v1.JournalFact
-	(*SealRequest)(nil),             // 7: phasordb.v1.SealRequest
-	(*SealResponse)(nil),            // 8: phasordb.v1.SealResponse
-	(*StoreTailRequest)(nil),        // 9: phasordb.v1.StoreTailRequest
-	(*StoreTailResponse)(nil),       // 10: phasordb.v1.StoreTailResponse
-	(*ReadSliceRequest)(nil),        // 11: phasordb.v1.ReadSliceRequest
-	(*ReadSliceResponse)(nil),       // 12: phasordb.v1.ReadSliceResponse
-	(*FetchRequest)(nil),            // 13: phasordb.v1.FetchRequest
-	(*WatchWritersRequest)(nil),     // 14: phasordb.v1.WatchWritersRequest
-	(*WatchWritersResponse)(nil),    // 15: phasordb.v1.WatchWritersResponse
-	(*AttestRequest)(nil),           // 16: phasordb.v1.AttestRequest
-	(*AttestResponse)(nil),          // 17: phasordb.v1.AttestResponse
-	(*GetReplicaStatusRequest)(nil), // 18: phasordb.v1.GetReplicaStatusRequest
-	(*ReplicaStatus)(nil),           // 19: phasordb.v1.ReplicaStatus
-	(*ReplicaJournalStatus)(nil),    // 20: phasordb.v1.ReplicaJournalStatus
-	(*SegmentPin)(nil),              // 21: phasordb.v1.SegmentPin
-	(*AppendRequest_Open)(nil),      // 22: phasordb.v1.AppendRequest.Open
-	(*Layout)(nil),                  // 23: phasordb.v1.Layout
-	(*Mutation)(nil),                // 24: phasordb.v1.Mutation
+	(*ReplicaTarget)(nil),           // 2: phasordb.v1.ReplicaTarget
+	(*AppendRequest)(nil),           // 3: phasordb.v1.AppendRequest
+	(*AppendResponse)(nil),          // 4: phasordb.v1.AppendResponse
+	(*JournalUsage)(nil),            // 5: phasordb.v1.JournalUsage
+	(*Span)(nil),                    // 6: phasordb.v1.Span
+	(*JournalFact)(nil),             // 7: phasordb.v1.JournalFact
+	(*SealRequest)(nil),             // 8: phasordb.v1.SealRequest
+	(*SealResponse)(nil),            // 9: phasordb.v1.SealResponse
+	(*StoreTailRequest)(nil),        // 10: phasordb.v1.StoreTailRequest
+	(*StoreTailResponse)(nil),       // 11: phasordb.v1.StoreTailResponse
+	(*ReadSliceRequest)(nil),        // 12: phasordb.v1.ReadSliceRequest
+	(*ReadSliceResponse)(nil),       // 13: phasordb.v1.ReadSliceResponse
+	(*FetchRequest)(nil),            // 14: phasordb.v1.FetchRequest
+	(*WatchWritersRequest)(nil),     // 15: phasordb.v1.WatchWritersRequest
+	(*WatchWritersResponse)(nil),    // 16: phasordb.v1.WatchWritersResponse
+	(*AttestRequest)(nil),           // 17: phasordb.v1.AttestRequest
+	(*AttestResponse)(nil),          // 18: phasordb.v1.AttestResponse
+	(*GetReplicaStatusRequest)(nil), // 19: phasordb.v1.GetReplicaStatusRequest
+	(*ReplicaStatus)(nil),           // 20: phasordb.v1.ReplicaStatus
+	(*ReplicaJournalStatus)(nil),    // 21: phasordb.v1.ReplicaJournalStatus
+	(*SegmentPin)(nil),              // 22: phasordb.v1.SegmentPin
+	(*AppendRequest_Open)(nil),      // 23: phasordb.v1.AppendRequest.Open
+	(*Layout)(nil),                  // 24: phasordb.v1.Layout
+	(*Mutation)(nil),                // 25: phasordb.v1.Mutation
 }
 var file_phasordb_v1_journal_proto_depIdxs = []int32{
-	23, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
-	24, // 1: phasordb.v1.RecordBody.mutations:type_name -> phasordb.v1.Mutation
-	22, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
+	24, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
+	25, // 1: phasordb.v1.RecordBody.mutations:type_name -> phasordb.v1.Mutation
+	23, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
 	0,  // 3: phasordb.v1.AppendRequest.record:type_name -> phasordb.v1.Record
-	4,  // 4: phasordb.v1.AppendResponse.usage:type_name -> phasordb.v1.JournalUsage
+	5,  // 4: phasordb.v1.AppendResponse.usage:type_name -> phasordb.v1.JournalUsage
 	0,  // 5: phasordb.v1.JournalFact.record:type_name -> phasordb.v1.Record
-	5,  // 6: phasordb.v1.JournalFact.freed:type_name -> phasordb.v1.Span
-	0,  // 7: phasordb.v1.SealResponse.tail:type_name -> phasordb.v1.Record
-	0,  // 8: phasordb.v1.StoreTailRequest.records:type_name -> phasordb.v1.Record
-	5,  // 9: phasordb.v1.ReadSliceRequest.span:type_name -> phasordb.v1.Span
-	5,  // 10: phasordb.v1.ReadSliceResponse.span:type_name -> phasordb.v1.Span
-	5,  // 11: phasordb.v1.FetchRequest.spans:type_name -> phasordb.v1.Span
-	4,  // 12: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
-	20, // 13: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
-	21, // 14: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
-	5,  // 15: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
-	7,  // 16: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
-	9,  // 17: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
-	11, // 18: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
-	13, // 19: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
-	14, // 20: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
-	16, // 21: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
-	18, // 22: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
-	8,  // 23: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
-	10, // 24: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
-	12, // 25: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
-	6,  // 26: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.JournalFact
-	15, // 27: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
-	17, // 28: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
-	19, // 29: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 6: phasordb.v1.JournalFact.freed:type_name -> phasordb.v1.Span
+	2,  // 7: phasordb.v1.SealRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	0,  // 8: phasordb.v1.SealResponse.tail:type_name -> phasordb.v1.Record
+	0,  // 9: phasordb.v1.StoreTailRequest.records:type_name -> phasordb.v1.Record
+	2,  // 10: phasordb.v1.StoreTailRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	6,  // 11: phasordb.v1.ReadSliceRequest.span:type_name -> phasordb.v1.Span
+	2,  // 12: phasordb.v1.ReadSliceRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	6,  // 13: phasordb.v1.ReadSliceResponse.span:type_name -> phasordb.v1.Span
+	6,  // 14: phasordb.v1.FetchRequest.spans:type_name -> phasordb.v1.Span
+	2,  // 15: phasordb.v1.FetchRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	2,  // 16: phasordb.v1.WatchWritersRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	2,  // 17: phasordb.v1.GetReplicaStatusRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	5,  // 18: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
+	21, // 19: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
+	22, // 20: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
+	6,  // 21: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
+	2,  // 22: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
+	8,  // 23: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
+	10, // 24: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
+	12, // 25: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
+	14, // 26: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
+	15, // 27: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
+	17, // 28: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
+	19, // 29: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
+	9,  // 30: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
+	11, // 31: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
+	13, // 32: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
+	7,  // 33: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.JournalFact
+	16, // 34: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
+	18, // 35: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
+	20, // 36: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
+	30, // [30:37] is the sub-list for method output_type
+	23, // [23:30] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_journal_proto_init() }
@@ -1631,7 +1761,7 @@ func file_phasordb_v1_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_journal_proto_rawDesc), len(file_phasordb_v1_journal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,7 +22,9 @@ const (
 )
 
 type InspectDiskRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica refuses unless its own config store shows this restore.
+	RestoreId     uint64 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,6 +59,13 @@ func (*InspectDiskRequest) Descriptor() ([]byte, []int) {
 	return file_phasordb_v1_restore_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *InspectDiskRequest) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
 type DiskInventory struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Group  string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -64,6 +73,7 @@ type DiskInventory struct {
 	// The contents of the file "checkpoint". It is empty on a new disk.
 	Checkpoint    []byte              `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Journals      []*JournalInventory `protobuf:"bytes,4,rep,name=journals,proto3" json:"journals,omitempty"`
+	DiskId        uint64              `protobuf:"fixed64,5,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"` // Zero on a new disk.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +136,13 @@ func (x *DiskInventory) GetJournals() []*JournalInventory {
 	return nil
 }
 
+func (x *DiskInventory) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
 // What one replica holds of one journal.
 type JournalInventory struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -135,6 +152,8 @@ type JournalInventory struct {
 	// The ranges and epochs that the stored records mutate.
 	Ranges        []uint32 `protobuf:"varint,4,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
 	Epochs        []uint64 `protobuf:"varint,5,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	LastInFile    uint64   `protobuf:"varint,6,opt,name=last_in_file,json=lastInFile,proto3" json:"last_in_file,omitempty"` // The highest sequence number in a segment file.
+	Logged        []*Span  `protobuf:"bytes,7,rep,name=logged,proto3" json:"logged,omitempty"`                              // For each segment without a file, its start and its last stored record.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,25 +223,45 @@ func (x *JournalInventory) GetEpochs() []uint64 {
 	return nil
 }
 
+func (x *JournalInventory) GetLastInFile() uint64 {
+	if x != nil {
+		return x.LastInFile
+	}
+	return 0
+}
+
+func (x *JournalInventory) GetLogged() []*Span {
+	if x != nil {
+		return x.Logged
+	}
+	return nil
+}
+
 var File_phasordb_v1_restore_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x19phasordb/v1/restore.proto\x12\vphasordb.v1\x1a\x19phasordb/v1/journal.proto\"\x14\n" +
-	"\x12InspectDiskRequest\"\x98\x01\n" +
+	"\x19phasordb/v1/restore.proto\x12\vphasordb.v1\x1a\x19phasordb/v1/journal.proto\"3\n" +
+	"\x12InspectDiskRequest\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x01 \x01(\x06R\trestoreId\"\xb1\x01\n" +
 	"\rDiskInventory\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\fR\n" +
 	"checkpoint\x129\n" +
-	"\bjournals\x18\x04 \x03(\v2\x1d.phasordb.v1.JournalInventoryR\bjournals\"\x9d\x01\n" +
+	"\bjournals\x18\x04 \x03(\v2\x1d.phasordb.v1.JournalInventoryR\bjournals\x12\x17\n" +
+	"\adisk_id\x18\x05 \x01(\x06R\x06diskId\"\xea\x01\n" +
 	"\x10JournalInventory\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12'\n" +
 	"\x05known\x18\x02 \x03(\v2\x11.phasordb.v1.SpanR\x05known\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12\x16\n" +
 	"\x06ranges\x18\x04 \x03(\rR\x06ranges\x12\x16\n" +
-	"\x06epochs\x18\x05 \x03(\x04R\x06epochs2\\\n" +
+	"\x06epochs\x18\x05 \x03(\x04R\x06epochs\x12 \n" +
+	"\flast_in_file\x18\x06 \x01(\x04R\n" +
+	"lastInFile\x12)\n" +
+	"\x06logged\x18\a \x03(\v2\x11.phasordb.v1.SpanR\x06logged2\\\n" +
 	"\x0eRestoreService\x12J\n" +
 	"\vInspectDisk\x12\x1f.phasordb.v1.InspectDiskRequest\x1a\x1a.phasordb.v1.DiskInventoryB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
@@ -248,13 +287,14 @@ var file_phasordb_v1_restore_proto_goTypes = []any{
 var file_phasordb_v1_restore_proto_depIdxs = []int32{
 	2, // 0: phasordb.v1.DiskInventory.journals:type_name -> phasordb.v1.JournalInventory
 	3, // 1: phasordb.v1.JournalInventory.known:type_name -> phasordb.v1.Span
-	0, // 2: phasordb.v1.RestoreService.InspectDisk:input_type -> phasordb.v1.InspectDiskRequest
-	1, // 3: phasordb.v1.RestoreService.InspectDisk:output_type -> phasordb.v1.DiskInventory
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: phasordb.v1.JournalInventory.logged:type_name -> phasordb.v1.Span
+	0, // 3: phasordb.v1.RestoreService.InspectDisk:input_type -> phasordb.v1.InspectDiskRequest
+	1, // 4: phasordb.v1.RestoreService.InspectDisk:output_type -> phasordb.v1.DiskInventory
+	4, // [4:5] is the sub-list for method output_type
+	3, // [3:4] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_restore_proto_init() }

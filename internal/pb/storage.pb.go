@@ -570,6 +570,119 @@ func (x *MeasureStoreResponse) GetSizeBytes() uint64 {
 	return 0
 }
 
+type FindProbeRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Journal uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"` // The journal that the node is expected to write, or zero for any.
+	// Unless this is zero, the node first waits until it knows this journal as the oldest open one.
+	OldestJournal uint64 `protobuf:"fixed64,2,opt,name=oldest_journal,json=oldestJournal,proto3" json:"oldest_journal,omitempty"`
+	Probe         uint64 `protobuf:"fixed64,3,opt,name=probe,proto3" json:"probe,omitempty"` // The random ID of an object that the caller has just written.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindProbeRequest) Reset() {
+	*x = FindProbeRequest{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindProbeRequest) ProtoMessage() {}
+
+func (x *FindProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindProbeRequest.ProtoReflect.Descriptor instead.
+func (*FindProbeRequest) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FindProbeRequest) GetJournal() uint64 {
+	if x != nil {
+		return x.Journal
+	}
+	return 0
+}
+
+func (x *FindProbeRequest) GetOldestJournal() uint64 {
+	if x != nil {
+		return x.OldestJournal
+	}
+	return 0
+}
+
+func (x *FindProbeRequest) GetProbe() uint64 {
+	if x != nil {
+		return x.Probe
+	}
+	return 0
+}
+
+type FindProbeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsConfirmed   bool                   `protobuf:"varint,1,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"` // The node knows that its object store is that of the cluster.
+	IsFound       bool                   `protobuf:"varint,2,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`             // Set only together with is_confirmed.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindProbeResponse) Reset() {
+	*x = FindProbeResponse{}
+	mi := &file_phasordb_v1_storage_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindProbeResponse) ProtoMessage() {}
+
+func (x *FindProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_storage_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindProbeResponse.ProtoReflect.Descriptor instead.
+func (*FindProbeResponse) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FindProbeResponse) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+func (x *FindProbeResponse) GetIsFound() bool {
+	if x != nil {
+		return x.IsFound
+	}
+	return false
+}
+
 type SetRetentionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Retention     int64                  `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"` // In nanoseconds, or 0 to keep all points.
@@ -579,7 +692,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[11]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +704,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[11]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +717,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{11}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetRetentionRequest) GetRetention() int64 {
@@ -622,7 +735,7 @@ type SetRetentionResponse struct {
 
 func (x *SetRetentionResponse) Reset() {
 	*x = SetRetentionResponse{}
-	mi := &file_phasordb_v1_storage_proto_msgTypes[12]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +747,7 @@ func (x *SetRetentionResponse) String() string {
 func (*SetRetentionResponse) ProtoMessage() {}
 
 func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_storage_proto_msgTypes[12]
+	mi := &file_phasordb_v1_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +760,7 @@ func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{12}
+	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{14}
 }
 
 var File_phasordb_v1_storage_proto protoreflect.FileDescriptor
@@ -687,17 +800,25 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\x14MeasureStoreResponse\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"3\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"i\n" +
+	"\x10FindProbeRequest\x12\x18\n" +
+	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12%\n" +
+	"\x0eoldest_journal\x18\x02 \x01(\x06R\roldestJournal\x12\x14\n" +
+	"\x05probe\x18\x03 \x01(\x06R\x05probe\"Q\n" +
+	"\x11FindProbeResponse\x12!\n" +
+	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\x12\x19\n" +
+	"\bis_found\x18\x02 \x01(\bR\aisFound\"3\n" +
 	"\x13SetRetentionRequest\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\"\x16\n" +
-	"\x14SetRetentionResponse2\xea\x03\n" +
+	"\x14SetRetentionResponse2\xb6\x04\n" +
 	"\x0eStorageService\x12D\n" +
 	"\aGetPins\x12\x1b.phasordb.v1.GetPinsRequest\x1a\x1c.phasordb.v1.GetPinsResponse\x12G\n" +
 	"\bRelocate\x12\x1c.phasordb.v1.RelocateRequest\x1a\x1d.phasordb.v1.RelocateResponse\x12P\n" +
 	"\vVerifyRange\x12\x1f.phasordb.v1.VerifyRangeRequest\x1a .phasordb.v1.VerifyRangeResponse\x12M\n" +
 	"\n" +
 	"DropDamage\x12\x1e.phasordb.v1.DropDamageRequest\x1a\x1f.phasordb.v1.DropDamageResponse\x12S\n" +
-	"\fMeasureStore\x12 .phasordb.v1.MeasureStoreRequest\x1a!.phasordb.v1.MeasureStoreResponse\x12S\n" +
+	"\fMeasureStore\x12 .phasordb.v1.MeasureStoreRequest\x1a!.phasordb.v1.MeasureStoreResponse\x12J\n" +
+	"\tFindProbe\x12\x1d.phasordb.v1.FindProbeRequest\x1a\x1e.phasordb.v1.FindProbeResponse\x12S\n" +
 	"\fSetRetention\x12 .phasordb.v1.SetRetentionRequest\x1a!.phasordb.v1.SetRetentionResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
 var (
@@ -712,7 +833,7 @@ func file_phasordb_v1_storage_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_storage_proto_rawDescData
 }
 
-var file_phasordb_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_phasordb_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_phasordb_v1_storage_proto_goTypes = []any{
 	(*GetPinsRequest)(nil),       // 0: phasordb.v1.GetPinsRequest
 	(*GetPinsResponse)(nil),      // 1: phasordb.v1.GetPinsResponse
@@ -725,29 +846,33 @@ var file_phasordb_v1_storage_proto_goTypes = []any{
 	(*DropDamageResponse)(nil),   // 8: phasordb.v1.DropDamageResponse
 	(*MeasureStoreRequest)(nil),  // 9: phasordb.v1.MeasureStoreRequest
 	(*MeasureStoreResponse)(nil), // 10: phasordb.v1.MeasureStoreResponse
-	(*SetRetentionRequest)(nil),  // 11: phasordb.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil), // 12: phasordb.v1.SetRetentionResponse
-	(*Stream)(nil),               // 13: phasordb.v1.Stream
-	(*Interval)(nil),             // 14: phasordb.v1.Interval
+	(*FindProbeRequest)(nil),     // 11: phasordb.v1.FindProbeRequest
+	(*FindProbeResponse)(nil),    // 12: phasordb.v1.FindProbeResponse
+	(*SetRetentionRequest)(nil),  // 13: phasordb.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil), // 14: phasordb.v1.SetRetentionResponse
+	(*Stream)(nil),               // 15: phasordb.v1.Stream
+	(*Interval)(nil),             // 16: phasordb.v1.Interval
 }
 var file_phasordb_v1_storage_proto_depIdxs = []int32{
 	6,  // 0: phasordb.v1.VerifyRangeResponse.damages:type_name -> phasordb.v1.Damage
-	13, // 1: phasordb.v1.Damage.stream:type_name -> phasordb.v1.Stream
-	14, // 2: phasordb.v1.Damage.interval:type_name -> phasordb.v1.Interval
+	15, // 1: phasordb.v1.Damage.stream:type_name -> phasordb.v1.Stream
+	16, // 2: phasordb.v1.Damage.interval:type_name -> phasordb.v1.Interval
 	0,  // 3: phasordb.v1.StorageService.GetPins:input_type -> phasordb.v1.GetPinsRequest
 	2,  // 4: phasordb.v1.StorageService.Relocate:input_type -> phasordb.v1.RelocateRequest
 	4,  // 5: phasordb.v1.StorageService.VerifyRange:input_type -> phasordb.v1.VerifyRangeRequest
 	7,  // 6: phasordb.v1.StorageService.DropDamage:input_type -> phasordb.v1.DropDamageRequest
 	9,  // 7: phasordb.v1.StorageService.MeasureStore:input_type -> phasordb.v1.MeasureStoreRequest
-	11, // 8: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
-	1,  // 9: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
-	3,  // 10: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
-	5,  // 11: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
-	8,  // 12: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
-	10, // 13: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
-	12, // 14: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
-	9,  // [9:15] is the sub-list for method output_type
-	3,  // [3:9] is the sub-list for method input_type
+	11, // 8: phasordb.v1.StorageService.FindProbe:input_type -> phasordb.v1.FindProbeRequest
+	13, // 9: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
+	1,  // 10: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
+	3,  // 11: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
+	5,  // 12: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
+	8,  // 13: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
+	10, // 14: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
+	12, // 15: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
+	14, // 16: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
+	10, // [10:17] is the sub-list for method output_type
+	3,  // [3:10] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -765,7 +890,7 @@ func file_phasordb_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_storage_proto_rawDesc), len(file_phasordb_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3,23 +3,15 @@ package restore
 import (
 	"cmp"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/span"
-	"github.com/phasordb/phasordb/internal/pb"
 )
 
 // The epochs of generation g start at g<<epochBits, above those of every earlier one.
 const epochBits = 32
-
-// disk is the answer of a replica.
-type disk struct {
-	// checkpoint is nil if the disk is new, is damaged or belongs to another cluster.
-	checkpoint *cluster.State
-	journals   []*pb.JournalInventory
-}
 
 // journalData is what the replicas together hold of a journal.
 type journalData struct {
@@ -27,6 +19,21 @@ type journalData struct {
 	known  span.Set
 	commit uint64
 	epochs map[cluster.RangeEpoch]bool
+	// lastInFile is the highest sequence number in any segment file.
+	lastInFile uint64
+	// logged has an element for each segment of each replica that has no file of it.
+	logged []span.Span
+}
+
+// findEndLimit returns the end of a seal that no checkpoint shows, or else math.MaxUint64. A replica that knew
+// that end wrote the last segment's file up to it, and one that did not still has later records of the segment.
+func (d *journalData) findEndLimit() uint64 {
+	for _, segment := range d.logged {
+		if segment.First <= d.lastInFile && d.lastInFile < segment.Last {
+			return d.lastInFile
+		}
+	}
+	return math.MaxUint64
 }
 
 // planner builds the first state of a generation. It performs no I/O.
@@ -43,12 +50,13 @@ type planner struct {
 // the root of base and a pending slice for each later epoch that left data. base
 // must be the newest known state. Every range is owned by the new, empty journal
 // placeholder, so the controller assigns it as in any takeover.
-func planState(base *cluster.State, disks map[cluster.ReplicaID]*disk, generation uint64, placeholder cluster.JournalID) (_ *cluster.State, risks []string) {
-	p := &planner{base: base, disks: disks, journals: map[cluster.JournalID]*journalData{}, next: cluster.NewState(base.ClusterID, len(base.Ranges))}
-	p.next.Generation, p.next.Settings, p.next.Replicas = generation, base.Settings, base.Replicas
+func planState(base *cluster.State, answers []answer, generation uint64, placeholder cluster.JournalID) (_ *cluster.State, risks []string) {
+	p := &planner{base: base, disks: chooseDisks(base, answers),
+		journals: map[cluster.JournalID]*journalData{}, next: cluster.NewState(base.ClusterID, len(base.Ranges))}
+	p.next.Generation, p.next.Settings = generation, base.Settings
 	p.next.Journals[placeholder] = &cluster.Journal{ID: placeholder, Node: "(restore)", State: cluster.Sealed}
 	p.mergeDisks()
-	p.checkGroups()
+	p.planReplicas()
 	later := map[uint32][]cluster.Slice{}
 	for id, data := range p.journals {
 		for key := range data.epochs {
@@ -97,6 +105,10 @@ func (p *planner) mergeDisks() {
 			}
 			data := p.journals[id]
 			data.commit = max(data.commit, inventory.Commit)
+			data.lastInFile = max(data.lastInFile, inventory.LastInFile)
+			for _, segment := range inventory.Logged {
+				data.logged = append(data.logged, span.FromMessage(segment))
+			}
 			for _, known := range inventory.Known {
 				data.known.Add(span.FromMessage(known))
 			}
@@ -107,41 +119,11 @@ func (p *planner) mergeDisks() {
 	}
 }
 
-// checkGroups applies the seal rule for restarted replicas: all must answer, and
-// fewer than a majority may have lost their disks.
-func (p *planner) checkGroups() {
-	lostCounts := map[string]int{}
-	for id, replica := range listNeededReplicas(p.base) {
-		current := p.disks[id]
-		if current == nil {
-			p.addRisk("replica %v at %s did not answer: start it, with an empty directory if its disk is lost", id, replica.Address)
-			continue
-		}
-		if current.checkpoint != nil && !replica.Rebuilding && current.checkpoint.Replicas[id] != nil && current.checkpoint.Replicas[id].DiskID == replica.DiskID {
-			continue
-		}
-		if lostCounts[id.Group]++; lostCounts[id.Group] == cluster.Majority(replica.GroupSize) {
-			p.addRisk("a majority of journal group %s lost its disks, with the writes that were not flushed at revision %d", id.Group, p.base.Revision)
-		}
-	}
-	for _, data := range p.journals {
-		if p.base.ListMembers(data.group) == nil {
-			p.addRisk("journal group %s holds data, but some of its replicas are unknown: name them with --replica", data.group)
-		}
-	}
-}
-
-// listNeededReplicas omits the replicas of drained groups.
-func listNeededReplicas(state *cluster.State) map[cluster.ReplicaID]*cluster.Replica {
-	replicas := maps.Clone(state.Replicas)
-	maps.DeleteFunc(replicas, func(id cluster.ReplicaID, _ *cluster.Replica) bool { return state.IsGroupDrained(id.Group) })
-	return replicas
-}
-
 // sealJournal returns the end of a journal: the one that base has decided, or
 // else that of the records without a gap. The records up to needed are committed.
 func (p *planner) sealJournal(id cluster.JournalID, needed uint64) uint64 {
 	data := cmp.Or(p.journals[id], &journalData{})
+	endLimit := data.findEndLimit()
 	sealed := p.next.Journals[id]
 	if sealed == nil {
 		sealed = new(*cmp.Or(p.base.Journals[id], &cluster.Journal{ID: id, Node: "(unknown)", Group: data.group}))
@@ -151,12 +133,13 @@ func (p *planner) sealJournal(id cluster.JournalID, needed uint64) uint64 {
 		} else {
 			needed, sealed.End = max(needed, data.commit), prefix.Last
 		}
-		if p.base.ListMembers(sealed.Group) == nil {
+		sealed.End = min(sealed.End, endLimit)
+		if p.next.ListMembers(sealed.Group) == nil {
 			sealed.End = 0 // No node could read it.
 		}
 		sealed.State, p.next.Journals[id] = cluster.Sealed, sealed
 	}
-	if sealed.End < needed {
+	if sealed.End < min(needed, endLimit) {
 		p.addRisk("no replica has record %d of journal %v of node %s, which was committed", sealed.End+1, id, sealed.Node)
 	}
 	return sealed.End

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -26,8 +28,8 @@ func newTestCluster() (*cluster.State, map[cluster.ReplicaID]*disk) {
 	disks := map[cluster.ReplicaID]*disk{}
 	for member := range 3 {
 		id := getReplicaID(member)
-		base.Replicas[id] = &cluster.Replica{ID: id, GroupSize: 3, DiskID: uint64(member)}
-		disks[id] = &disk{checkpoint: base, journals: []*pb.JournalInventory{
+		base.Replicas[id] = &cluster.Replica{ID: id, GroupSize: 3, Address: id.String(), DiskID: uint64(member + 1)}
+		disks[id] = &disk{address: id.String(), id: uint64(member + 1), checkpoint: base, journals: []*pb.JournalInventory{
 			{Journal: 1, Known: []*pb.Span{{First: 1, Last: 12}}, Commit: 10, Ranges: []uint32{0}, Epochs: []uint64{1}},
 			{Journal: 2, Known: []*pb.Span{{First: 1, Last: uint64(20 + member)}, {First: 25, Last: 25}}, Commit: 20},
 			{Journal: 3, Known: []*pb.Span{{First: 1, Last: 30}}, Commit: 29, Ranges: []uint32{0, 1}, Epochs: []uint64{4, 1}},
@@ -39,7 +41,7 @@ func newTestCluster() (*cluster.State, map[cluster.ReplicaID]*disk) {
 func TestPlanAppendsLaterEpochsAndStartsAboveThem(t *testing.T) {
 	base, disks := newTestCluster()
 	base.Settings.Retention = time.Hour
-	planned, risks := planState(base, disks, 1, placeholder)
+	planned, risks := planState(base, makeAnswers(disks), 1, placeholder)
 	state, err := configstore.DecodeCheckpoint(configstore.EncodeCheckpoint(planned))
 	if err != nil || len(risks) > 0 || state.Generation != 1 || state.Settings != base.Settings {
 		t.Fatalf("state=%+v error=%v risks=%v, expected generation 1 and the same settings, without risks", state, err, risks)
@@ -84,9 +86,67 @@ func TestPlanReportsWhatItCannotProve(t *testing.T) {
 	} {
 		base, disks := newTestCluster()
 		damage(disks)
-		_, risks := planState(base, disks, 1, placeholder)
+		_, risks := planState(base, makeAnswers(disks), 1, placeholder)
 		if actual := strings.Join(risks, "\n"); !strings.Contains(actual, expected) || (expected == "") != (actual == "") {
 			t.Errorf("risks are %q, expected %q", actual, expected)
 		}
+	}
+}
+
+func makeAnswers(disks map[cluster.ReplicaID]*disk) (answers []answer) {
+	for id, found := range disks {
+		found.replica = id
+		answers = append(answers, answer{disk: found})
+	}
+	return answers
+}
+
+func TestPlanKeepsTheEndOfASealThatNoCheckpointShows(t *testing.T) {
+	// Record 22 either continues the segment whose file ends at 20, or is in a later one.
+	for segmentStart, expectedEnd := range map[uint64]uint64{15: 20, 21: 22} {
+		base, disks := newTestCluster()
+		disks[getReplicaID(0)].journals[1].LastInFile = 20
+		disks[getReplicaID(2)].journals[1].Logged = []*pb.Span{{First: segmentStart, Last: 22}}
+		state, risks := planState(base, makeAnswers(disks), 1, placeholder)
+		require.Empty(t, risks)
+		require.Equal(t, expectedEnd, state.Journals[2].End)
+		require.Equal(t, expectedEnd, state.Ranges[0].Pending[1].End)
+	}
+}
+
+func TestPlanIgnoresASupersededDiskBesideItsReplacement(t *testing.T) {
+	base, disks := newTestCluster()
+	superseded := answer{disk: &disk{replica: getReplicaID(2), address: "old", id: 99, checkpoint: base}}
+	for _, answers := range [][]answer{append(makeAnswers(disks), superseded), append([]answer{superseded}, makeAnswers(disks)...)} {
+		state, risks := planState(base, answers, 1, placeholder)
+		require.Empty(t, risks)
+		require.Equal(t, base.Replicas, state.Replicas)
+		require.EqualValues(t, 22, state.Journals[2].End, "only the registered disk has record 22")
+	}
+}
+
+// A superseded replica can save a checkpoint that names its replacement.
+func TestPlanCountsSupersededDisksAsLost(t *testing.T) {
+	base, disks := newTestCluster()
+	disks[getReplicaID(0)].id, disks[getReplicaID(1)].id = 98, 99
+	_, risks := planState(base, makeAnswers(disks), 1, placeholder)
+	require.Equal(t, []string{describeLostGroup("a", base)}, risks)
+}
+
+func TestPlanRegistersOnlyTheReplicasThatAnswered(t *testing.T) {
+	base, disks := newTestCluster()
+	delete(disks, getReplicaID(0))
+	disks[getReplicaID(1)].address = "moved"
+	state, _ := planState(base, makeAnswers(disks), 1, placeholder)
+	require.Equal(t, &cluster.Replica{ID: getReplicaID(0), GroupSize: 3, Rebuilding: true}, state.Replicas[getReplicaID(0)])
+	moved := state.Replicas[getReplicaID(1)]
+	require.Equal(t, "moved", moved.Address)
+	require.False(t, moved.Rebuilding)
+	require.True(t, disks[getReplicaID(1)].isRegisteredAs(moved))
+
+	state, _ = planState(base, nil, 1, placeholder)
+	require.Empty(t, state.Replicas)
+	for _, slice := range state.Ranges[0].Pending {
+		require.Zero(t, slice.End, "no replica can serve journal %v", slice.Journal)
 	}
 }

@@ -4,6 +4,9 @@
 // disk, and the garbage collector in the object store. So the newest saved state
 // refers only to data that exists, and every later write is still in a journal.
 // A restore starts from that state, whatever the age of the backup.
+//
+// Invariant: a restore that is refused leaves the object store, the replicas' disks
+// and a used config store as they were.
 package restore
 
 import (
@@ -15,21 +18,21 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/checkpoint"
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/gc"
-	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
-const inspectRetryDelay = 100 * time.Millisecond
+const (
+	undoTimeout = 30 * time.Second
+	// firstRevision precedes every revision at which a config store can hold the restored state.
+	firstRevision = 1
+)
 
 // Config describes a restore.
 type Config struct {
@@ -52,175 +55,183 @@ type Config struct {
 // Result describes a finished restore.
 type Result struct {
 	// Base is the newest state that was found, and Source says where.
-	Base       *cluster.State
-	Source     string
-	Generation uint64
+	Base   *cluster.State
+	Source string
+	// State is the first state of the new generation.
+	State *cluster.State
 	// Risks lists the accepted reasons for which acknowledged writes may be missing.
 	Risks []string
 }
 
 type restorer struct {
-	Config
-	Result
+	config    Config
+	result    Result
 	clusterID uint64
-	// collected is the version by which the garbage collector last deleted, or nil.
-	collected *cluster.State
+	// generation is above every generation that the restore has seen.
+	generation uint64
+	// replaced is the used state that the config store holds, or nil.
+	replaced *cluster.State
+	// storedVersion is the version of the object store's newest checkpoint, or nil.
+	// stored is that checkpoint, or nil if it is unreadable.
+	storedVersion, stored *cluster.State
+	hasFenced             bool
 }
 
 // Run replaces the contents of the config store. After an error it can run again.
 func Run(ctx context.Context, config Config) (*Result, error) {
-	r := &restorer{Config: config}
+	r := &restorer{config: config}
 	if err := r.identifyCluster(ctx); err != nil {
 		return nil, err
 	}
-	r.offerState(r.Backup, "the backup")
-	replacement, err := r.Store.BeginRestore(ctx, r.acceptTarget)
-	if err != nil {
-		return nil, err
-	}
+	r.offerState(config.Backup, "the backup")
 	if err := r.readObjectStore(ctx); err != nil {
 		return nil, err
 	}
-	disks := r.inspectReplicas(ctx)
-	if r.Base == nil {
-		return nil, errors.New("no checkpoint is readable: pass --backup, or --replica with the address of a journal replica")
-	}
-	if r.Base.Generation >= r.Generation {
-		return nil, fmt.Errorf("%s has generation %d, which the object store does not know: check --object-store", r.Source, r.Base.Generation)
-	}
-	if r.collected != nil && cluster.CompareVersions(r.collected, r.Base) > 0 {
-		r.Risks = append(r.Risks, "the newest checkpoint is unreadable, so objects that the restored state needs may have been collected")
-	}
-	state, risks := planState(r.Base, disks, r.Generation, cluster.JournalID(max(rand.Uint64(), 1)))
-	if r.Risks = append(r.Risks, risks...); len(r.Risks) > 0 && !r.AcceptsDataLoss {
-		return nil, fmt.Errorf("the restored state cannot be proven complete, so the cluster stays stopped:\n  %s\n"+
-			"correct that and run the restore again, or pass --accept-data-loss", strings.Join(r.Risks, "\n  "))
-	}
-	if err := gc.RecordRestore(ctx, r.Objects, r.clusterID, len(r.Risks) > 0); err != nil {
+	replacement, err := config.Store.BeginRestore(ctx, func(current *cluster.State) error { return r.acceptTarget(ctx, current) })
+	if err != nil {
 		return nil, err
 	}
-	return &r.Result, replacement.Finish(ctx, state)
+	if err := r.prepareState(ctx, replacement.ID()); err != nil {
+		return nil, errors.Join(err, r.undoChanges(ctx, replacement))
+	}
+	// From here on, no server can return to the previous generation.
+	if err := replacement.Discard(ctx); err != nil {
+		return nil, err
+	}
+	if err := gc.RecordRestore(ctx, config.Objects, r.clusterID, len(r.result.Risks) > 0); err != nil {
+		return nil, err
+	}
+	if err := checkpoint.Save(ctx, config.Objects, r.result.State); err != nil {
+		return nil, err
+	}
+	return &r.result, replacement.Finish(ctx, r.result.State)
+}
+
+// prepareState sets the result, and fences the garbage collectors of earlier generations.
+func (r *restorer) prepareState(ctx context.Context, restoreID uint64) error {
+	answers := r.inspectReplicas(ctx, restoreID)
+	if err := r.checkStoreIsUnused(ctx, answers); err != nil {
+		return err
+	}
+	if err := r.readObjectStore(ctx); err != nil {
+		return err
+	}
+	if err := r.planResult(ctx, answers); err != nil {
+		return err
+	}
+	r.hasFenced = true
+	if err := checkpoint.Fence(ctx, r.config.Objects, r.clusterID, r.generation); err != nil {
+		return err
+	}
+	// A collector that was paused may have saved a checkpoint, and deleted by it, just before the fence.
+	plannedVersion := r.storedVersion
+	if err := r.readObjectStore(ctx); err != nil || r.storedVersion == plannedVersion {
+		return err
+	}
+	return r.planResult(ctx, answers)
+}
+
+func (r *restorer) undoChanges(ctx context.Context, replacement *configstore.Restore) (err error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), undoTimeout)
+	defer cancel()
+	if r.hasFenced {
+		err = checkpoint.RemoveFence(ctx, r.config.Objects, r.clusterID, r.generation)
+	}
+	// An unused config store stays suspended, so that the replicas wait for the next attempt.
+	if r.replaced != nil {
+		err = errors.Join(err, replacement.Abort(ctx))
+	}
+	return err
 }
 
 // identifyCluster sets clusterID, and a generation that no earlier restore has used.
 func (r *restorer) identifyCluster(ctx context.Context) error {
-	entries, err := checkpoint.List(ctx, r.Objects)
+	entries, err := checkpoint.List(ctx, r.config.Objects)
 	if err != nil {
 		return err
 	}
 	if len(entries) == 0 {
 		// Every cluster stores one before its first write.
-		if r.Backup == nil || !r.AcceptsDataLoss {
+		if r.config.Backup == nil || !r.config.AcceptsDataLoss {
 			return errors.New("the object store has no checkpoint: check --object-store; if they were deleted, pass --backup and --accept-data-loss")
 		}
-		r.Risks = append(r.Risks, "the object store has no checkpoint, so objects that the restored state needs may have been collected")
-		r.clusterID, r.Generation = r.Backup.ClusterID, r.Backup.Generation+1
+		r.clusterID = r.config.Backup.ClusterID
 		return nil
 	}
-	r.clusterID = cmp.Or(r.Backup, entries[0].Version).ClusterID
+	r.clusterID = cmp.Or(r.config.Backup, entries[0].Version).ClusterID
 	for _, entry := range entries {
 		if entry.Version.ClusterID != r.clusterID {
 			return fmt.Errorf("object %q belongs to cluster %016x, expected %016x: check --object-store and --backup", entry.Name, entry.Version.ClusterID, r.clusterID)
 		}
-		r.Generation = max(r.Generation, entry.Version.Generation+1)
+		r.generation = max(r.generation, entry.Version.Generation+1)
 	}
 	return nil
 }
 
 func (r *restorer) offerState(state *cluster.State, source string) {
-	if state != nil && (r.Base == nil || cluster.CompareVersions(state, r.Base) > 0) {
-		r.Base, r.Source = state, source
+	if state != nil && (r.result.Base == nil || cluster.CompareVersions(state, r.result.Base) > 0) {
+		r.result.Base, r.result.Source = state, source
+		r.generation = max(r.generation, state.Generation+1)
 	}
 }
 
-// acceptTarget takes only addresses from the present state. If etcd went backward,
-// that state can have a higher revision than a checkpoint, and older contents.
-func (r *restorer) acceptTarget(current *cluster.State) error {
-	switch {
-	case current == nil || !current.IsUsed():
-		return nil
-	case current.ClusterID != r.clusterID:
-		return fmt.Errorf("the config store is in use by cluster %016x, and the object store belongs to %016x: check --etcd", current.ClusterID, r.clusterID)
-	case !r.MayReplace:
-		return errors.New("the config store holds a state of this cluster; to stop the cluster and rebuild that state, pass --replace")
-	}
-	r.ReplicaAddresses = append(r.ReplicaAddresses, listAddresses(current)...)
-	return nil
-}
-
+// readObjectStore reads the newest checkpoint, unless it has read that one before.
 func (r *restorer) readObjectStore(ctx context.Context) error {
-	if err := checkpoint.Fence(ctx, r.Objects, r.clusterID, r.Generation); err != nil {
-		return err
-	}
-	entries, err := checkpoint.List(ctx, r.Objects)
-	if entries = slices.DeleteFunc(entries, checkpoint.Entry.IsFence); err != nil || len(entries) == 0 {
-		return err
-	}
-	newest := slices.MaxFunc(entries, func(a, b checkpoint.Entry) int { return cluster.CompareVersions(a.Version, b.Version) })
-	state, err := checkpoint.Read(ctx, r.Objects, newest)
+	entries, err := checkpoint.List(ctx, r.config.Objects)
 	if err != nil {
-		slog.Warn("a checkpoint is unreadable", "object", newest.Name, "error", err)
+		return err
 	}
-	r.collected = newest.Version
+	newest, isFound := checkpoint.FindNewest(entries)
+	if !isFound || (r.storedVersion != nil && cluster.CompareVersions(newest.Version, r.storedVersion) <= 0) {
+		return nil
+	}
+	if r.hasFenced && newest.Version.Generation >= r.generation {
+		return fmt.Errorf("object %q shows that another restore is running", newest.Name)
+	}
+	state, err := checkpoint.Read(ctx, r.config.Objects, newest)
+	switch {
+	case errors.Is(err, objectstore.ErrNotFound):
+		return r.readObjectStore(ctx) // A newer one has replaced it.
+	case errors.Is(err, checkpoint.ErrDamaged):
+		slog.Warn("a checkpoint is unreadable", "error", err)
+	case err != nil:
+		return err
+	}
+	r.storedVersion, r.stored = newest.Version, state
 	r.offerState(state, "the object store")
 	return nil
 }
 
-func listAddresses(state *cluster.State) (addresses []string) {
-	if state != nil {
-		for _, replica := range listNeededReplicas(state) {
-			addresses = append(addresses, replica.Address)
-		}
+// planResult sets the result's state and risks, and fails if those are not accepted. It changes nothing.
+func (r *restorer) planResult(ctx context.Context, answers []answer) error {
+	base := r.result.Base
+	if base == nil {
+		return errors.New("no checkpoint is readable: pass --backup, or --replica with the address of a journal replica")
 	}
-	return addresses
+	var risks []string
+	if r.storedVersion == nil {
+		risks = append(risks, "the object store has no checkpoint, so objects that the restored state needs may have been collected")
+	} else if cluster.CompareVersions(r.storedVersion, base) > 0 {
+		risks = append(risks, "the newest checkpoint is unreadable, so objects that the restored state needs may have been collected")
+	}
+	verified, rootRisks, err := verifyRoots(ctx, r.config.Objects, base, cmp.Or(r.stored, base))
+	if err != nil {
+		return fmt.Errorf("verify the roots of the restored state: %w", err)
+	}
+	state, journalRisks := planState(verified, answers, r.generation, cluster.JournalID(max(rand.Uint64(), 1)))
+	risks = slices.Concat(risks, rootRisks, journalRisks)
+	state.Revision = firstRevision
+	if len(risks) > 0 {
+		state.Settings.Retention = 0 // A lost state may have had a longer one.
+	}
+	r.result.State, r.result.Risks = state, risks
+	return r.checkRisks(risks)
 }
 
-// inspectReplicas repeats while a newer checkpoint names further addresses.
-func (r *restorer) inspectReplicas(ctx context.Context) map[cluster.ReplicaID]*disk {
-	disks, isAsked := map[cluster.ReplicaID]*disk{}, map[string]bool{}
-	for previousCount := -1; len(isAsked) > previousCount; {
-		previousCount = len(isAsked)
-		var mutex sync.Mutex
-		var calls sync.WaitGroup
-		for _, address := range slices.Concat(r.ReplicaAddresses, listAddresses(r.Base)) {
-			if isAsked[address] {
-				continue
-			}
-			isAsked[address] = true
-			calls.Go(func() {
-				inventory := r.inspectReplica(ctx, address)
-				if inventory == nil {
-					return
-				}
-				id, found := cluster.ReplicaID{Group: inventory.Group, Member: int(inventory.Member)}, &disk{journals: inventory.Journals}
-				if saved, err := configstore.DecodeCheckpoint(inventory.Checkpoint); err == nil && saved.ClusterID == r.clusterID {
-					found.checkpoint = saved
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				disks[id] = found
-				r.offerState(found.checkpoint, "replica "+id.String())
-			})
-		}
-		calls.Wait()
+func (r *restorer) checkRisks(risks []string) error {
+	if len(risks) == 0 || r.config.AcceptsDataLoss {
+		return nil
 	}
-	return disks
-}
-
-// inspectReplica returns nil if the replica does not answer in time. It retries,
-// because a replica restarts when the restore begins.
-func (r *restorer) inspectReplica(ctx context.Context, address string) *pb.DiskInventory {
-	ctx, cancel := context.WithTimeout(ctx, r.ReplicaTimeout)
-	defer cancel()
-	service := transport.NewClient(r.Dialer, address, pbconnect.NewRestoreServiceClient)
-	for {
-		inventory, err := service.InspectDisk(ctx, &pb.InspectDiskRequest{})
-		if err == nil {
-			return inventory
-		}
-		if !clock.Sleep(ctx, inspectRetryDelay) {
-			slog.Warn("a replica did not answer", "address", address, "error", err)
-			return nil
-		}
-	}
+	return fmt.Errorf("the restored state cannot be proven complete, so nothing was restored:\n  %s\n"+
+		"correct that and run the restore again, or pass --accept-data-loss", strings.Join(risks, "\n  "))
 }

@@ -36,6 +36,7 @@ func (n *node) runMember(member int) {
 		n.connections[member] = c
 		for _, request := range n.appender.Connect(&pb.AppendRequest_Open{
 			Journal: uint64(n.journal.ID), Revision: n.journal.CreateRevision, Group: n.journal.Group, Member: uint32(member),
+			Target: protocol.MakeTarget(n.mirror, r.machine.id),
 		}) {
 			c.sendRequest(request)
 		}

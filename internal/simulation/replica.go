@@ -39,6 +39,7 @@ type replicaHost struct {
 type replica struct {
 	*process
 	machine   *replicaHost
+	diskID    uint64
 	store     *store.Store
 	liveness  *protocol.Liveness
 	hasQueued bool
@@ -60,14 +61,7 @@ func (m *replicaHost) bootReplica(p *process) {
 	p.onExit = append(p.onExit, func() { _ = directory.Close() })
 	p.loadMirror()
 	config := p.makeStoreConfig(m.id)
-	diskID, err := store.LoadDiskID(directory, config, p.mirror.ClusterID)
-	if series.HasCode(err, series.CodeDataLoss) && m.isDamaged {
-		// The operator does what the error message says.
-		r.checkDisk(directory.Remove("identity"))
-		diskID, err = store.LoadDiskID(directory, config, p.mirror.ClusterID)
-	}
-	r.checkDisk(err)
-	r.checkDisk(p.update(cluster.RegisterReplica(cluster.Replica{ID: m.id, GroupSize: p.settings.groupSize, DiskID: diskID})))
+	config.DiskID = r.registerDisk(directory)
 	r.store, err = store.Open(directory, config, p.mirror)
 	r.checkDisk(err)
 	p.server, p.onMirror = r, func() { r.store.ApplyState(p.mirror) }
@@ -79,6 +73,27 @@ func (m *replicaHost) bootReplica(p *process) {
 	if m.isDamaged {
 		r.waitForRepair(directory)
 	}
+}
+
+func (r *replica) registerDisk(directory vfs.FS) uint64 {
+	id := r.machine.id
+	storedID, err := store.ReadDiskID(directory, id, r.mirror.ClusterID)
+	if series.HasCode(err, series.CodeDataLoss) && r.machine.isDamaged {
+		err = store.RemoveDiskID(directory) // The operator does what the error message says.
+	}
+	r.checkDisk(err)
+	registration := cluster.Registration{ID: id, GroupSize: r.settings.groupSize, StoredDiskID: storedID, RandomDiskID: r.random.Uint64()}
+	r.checkDisk(r.update(func(state *cluster.State) ([]cluster.Step, error) {
+		if current := state.Replicas[id]; current != nil {
+			registration.SilentDiskID = current.DiskID // A member has one host, and that has one process.
+		}
+		return registration.Decide(state)
+	}))
+	r.diskID = r.mirror.Replicas[id].DiskID
+	if r.diskID != storedID {
+		r.checkDisk(store.WriteDiskID(directory, id, r.mirror.ClusterID, r.diskID))
+	}
+	return r.diskID
 }
 
 func (r *replica) delayDiskOperation(operation memfs.Operation) error {
@@ -153,7 +168,7 @@ func (r *replica) repair() {
 		}
 	}
 	if self := r.mirror.Replicas[r.machine.id]; self.Rebuilding && r.store.IsCaughtUp() {
-		r.checkDisk(r.update(cluster.FinishRebuild(*self)))
+		r.checkDisk(r.update(cluster.FinishRebuild(self.ID, r.diskID)))
 	}
 }
 

@@ -76,7 +76,7 @@ func startGroup(t *testing.T, replicas ...*mockReplica) (*cluster.State, *transp
 func TestSealCopiesTheTailToAMajorityDespiteAHungReplica(t *testing.T) {
 	behind := &mockReplica{last: 3}
 	state, dialer := startGroup(t, &mockReplica{isHung: true}, &mockReplica{last: 4}, behind)
-	if end, err := Seal(t.Context(), dialer, state.Journals[1], state.ListMembers("a")); err != nil || end != 4 || behind.storedCount.Load() != 1 {
+	if end, err := Seal(t.Context(), dialer, state, state.Journals[1]); err != nil || end != 4 || behind.storedCount.Load() != 1 {
 		t.Fatalf("end=%d err=%v storedCount=%d, expected end=4 and one copied record", end, err, behind.storedCount.Load())
 	}
 }
@@ -84,7 +84,7 @@ func TestSealCopiesTheTailToAMajorityDespiteAHungReplica(t *testing.T) {
 func TestAttestedMajorityWaitsForTheRemainingReplica(t *testing.T) {
 	for expected, remaining := range map[uint64]*mockReplica{4: {last: 4, sealDelay: 200 * time.Millisecond}, 1: {isHung: true}} {
 		state, dialer := startGroup(t, remaining, &mockReplica{last: 1, isAttested: true}, &mockReplica{last: 1, isAttested: true})
-		if end, err := Seal(t.Context(), dialer, state.Journals[1], state.ListMembers("a")); err != nil || end != expected {
+		if end, err := Seal(t.Context(), dialer, state, state.Journals[1]); err != nil || end != expected {
 			t.Errorf("end=%d err=%v, expected end=%d", end, err, expected)
 		}
 	}
@@ -92,7 +92,7 @@ func TestAttestedMajorityWaitsForTheRemainingReplica(t *testing.T) {
 
 func TestSealFailsIfOnlyAMinorityStoresTheTail(t *testing.T) {
 	state, dialer := startGroup(t, &mockReplica{last: 4}, &mockReplica{last: 4, refusesTail: true}, &mockReplica{last: 4, refusesTail: true})
-	if _, err := Seal(t.Context(), dialer, state.Journals[1], state.ListMembers("a")); !errors.Is(err, protocol.ErrNoSealQuorum) {
+	if _, err := Seal(t.Context(), dialer, state, state.Journals[1]); !errors.Is(err, protocol.ErrNoSealQuorum) {
 		t.Fatalf("err=%v, expected %v", err, protocol.ErrNoSealQuorum)
 	}
 }

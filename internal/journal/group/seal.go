@@ -21,10 +21,12 @@ const sealStepTimeout = 3 * time.Second
 // Seal seals a journal on its replicas, copies its tail to a majority, and
 // returns the end to propose. The config store must already show the journal
 // as sealing.
-func Seal(ctx context.Context, dialer *transport.Dialer, journal *cluster.Journal, members []*cluster.Replica) (uint64, error) {
+func Seal(ctx context.Context, dialer *transport.Dialer, state *cluster.State, journal *cluster.Journal) (uint64, error) {
 	var seal protocol.Seal
-	makeSealRequest := func(replica string) *pb.SealRequest {
-		return &pb.SealRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision, Replica: replica}
+	members := state.ListMembers(journal.Group)
+	makeSealRequest := func(replica cluster.ReplicaID) *pb.SealRequest {
+		return &pb.SealRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision,
+			Replica: replica.String(), Target: protocol.MakeTarget(state, replica)}
 	}
 	err := callMembers(ctx, dialer, members, pbconnect.JournalServiceClient.Seal, makeSealRequest, func(replies []*pb.SealResponse, isFinal bool) (err error) {
 		// An attested disk may have lost records that a slower member still holds.
@@ -37,8 +39,9 @@ func Seal(ctx context.Context, dialer *transport.Dialer, journal *cluster.Journa
 	if err != nil || len(seal.Tail) == 0 {
 		return seal.End, err
 	}
-	makeTailRequest := func(replica string) *pb.StoreTailRequest {
-		return &pb.StoreTailRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision, Records: seal.Tail, Replica: replica}
+	makeTailRequest := func(replica cluster.ReplicaID) *pb.StoreTailRequest {
+		return &pb.StoreTailRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision, Records: seal.Tail,
+			Replica: replica.String(), Target: protocol.MakeTarget(state, replica)}
 	}
 	checkTail := func(replies []*pb.StoreTailResponse, _ bool) error { return protocol.CheckTailStored(replies) }
 	return seal.End, callMembers(ctx, dialer, members, pbconnect.JournalServiceClient.StoreTail, makeTailRequest, checkTail)
@@ -48,7 +51,7 @@ func Seal(ctx context.Context, dialer *transport.Dialer, journal *cluster.Journa
 // the replies so far, which are indexed by member. isFinal means that every call has ended.
 func callMembers[Request, Response any](ctx context.Context, dialer *transport.Dialer, members []*cluster.Replica,
 	method func(pbconnect.JournalServiceClient, context.Context, *Request) (*Response, error),
-	makeRequest func(replica string) *Request, check func(replies []*Response, isFinal bool) error,
+	makeRequest func(cluster.ReplicaID) *Request, check func(replies []*Response, isFinal bool) error,
 ) error {
 	type result struct {
 		member int
@@ -61,7 +64,7 @@ func callMembers[Request, Response any](ctx context.Context, dialer *transport.D
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, sealStepTimeout)
 			defer cancel()
-			reply, err := method(transport.NewClient(dialer, member.Address, pbconnect.NewJournalServiceClient), ctx, makeRequest(member.ID.String()))
+			reply, err := method(transport.NewClient(dialer, member.Address, pbconnect.NewJournalServiceClient), ctx, makeRequest(member.ID))
 			results <- result{index, reply, err}
 		}()
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/transport"
@@ -25,6 +26,7 @@ func (r *replica) repair(ctx context.Context) {
 			continue
 		}
 		for _, request := range r.store.ListRepairs() {
+			request.Target = protocol.MakeTarget(state, peer.ID)
 			if err := r.fetch(ctx, peer, request); err != nil {
 				slog.Debug("repair failed", "peer", peer.ID, "error", err)
 				break
@@ -34,7 +36,7 @@ func (r *replica) repair(ctx context.Context) {
 	if state.Replicas[r.id].Rebuilding && r.store.IsCaughtUp() {
 		ctx, cancel := context.WithTimeout(ctx, repairIdleTimeout)
 		defer cancel()
-		if _, err := r.Config.Update(ctx, cluster.FinishRebuild(*state.Replicas[r.id])); err == nil {
+		if _, err := r.Config.Update(ctx, cluster.FinishRebuild(r.id, r.diskID)); err == nil {
 			slog.Info("rebuilt the disk from the peers")
 		}
 	}

@@ -45,14 +45,15 @@ type Config struct {
 type replica struct {
 	*server.Environment
 	id        cluster.ReplicaID
+	diskID    uint64
 	store     *store.Store
 	detector  *detector
 	hasQueued clock.Signal
-	// stop ends the process after a disk failure.
+	// stop ends the process when its disk has failed or is superseded.
 	stop context.CancelCauseFunc
 }
 
-// Run runs a replica until ctx ends or its disk fails.
+// Run runs a replica until ctx ends, or its disk fails or is superseded.
 func Run(ctx context.Context, env *server.Environment, config Config) error {
 	// The lock proves that the previous process on this disk has ended, so it
 	// precedes the read of the config store.
@@ -64,18 +65,14 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	storeConfig := store.Config{ID: config.ID, QuotaBytes: config.QuotaBytes, LogFileBytes: logFileBytes,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	if err := loadConfigStore(ctx, env, directory, storeConfig); err != nil {
-		return fmt.Errorf("open %s: %w", config.DataDirectory, err)
-	}
-	diskID, err := store.LoadDiskID(directory, storeConfig, env.Config.Snapshot().ClusterID)
-	if err != nil {
-		return fmt.Errorf("open %s: %w", config.DataDirectory, err)
-	}
-	state, err := env.Config.Update(ctx, cluster.RegisterReplica(
-		cluster.Replica{ID: config.ID, GroupSize: config.GroupSize, Address: env.Address, DiskID: diskID}))
-	if err != nil {
 		return err
 	}
-	r := &replica{Environment: env, id: config.ID, detector: newDetector(), hasQueued: clock.NewSignal()}
+	state, err := registerDisk(ctx, env, directory, storeConfig, config.GroupSize)
+	if err != nil {
+		return fmt.Errorf("open %s: %w", config.DataDirectory, err)
+	}
+	storeConfig.DiskID = state.Replicas[config.ID].DiskID
+	r := &replica{Environment: env, id: config.ID, diskID: storeConfig.DiskID, detector: newDetector(), hasQueued: clock.NewSignal()}
 	checkpoints := &checkpointWriter{directory: directory}
 	if err := checkpoints.save(state); err != nil {
 		return err
@@ -92,7 +89,7 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 }
 
 func (r *replica) start(ctx context.Context) {
-	go r.Config.Follow(ctx, r.store.ApplyState)
+	go r.Config.Follow(ctx, r.applyState)
 	go r.runSync(ctx)
 	go clock.Repeat(ctx, maintainInterval, func() { r.logFailure("free segments", r.store.Maintain(time.Now())) })
 	go clock.Repeat(ctx, maintainInterval, r.rewriteSegments)
@@ -105,6 +102,14 @@ func (r *replica) start(ctx context.Context) {
 	r.Mux.Handle(pbconnect.NewJournalServiceHandler(service{r}, transport.HandlerOptions()))
 	r.ExportMetrics(r.collectMetrics)
 	r.SetReady()
+}
+
+func (r *replica) applyState(state *cluster.State) {
+	if err := state.CheckDisk(r.id, r.diskID); err != nil {
+		r.stop(err)
+		return
+	}
+	r.store.ApplyState(state)
 }
 
 // checkDisk stops the replica if err, an error of the store, is a disk failure.

@@ -38,6 +38,9 @@ func (s service) StoreTail(_ context.Context, request *pb.StoreTailRequest) (*pb
 }
 
 func (s service) ReadSlice(ctx context.Context, request *pb.ReadSliceRequest, stream *connect.ServerStream[pb.ReadSliceResponse]) error {
+	if err := s.store.CheckTarget(request.Target); err != nil {
+		return err
+	}
 	// The store needs the journal's end to close its last segment.
 	state, err := s.Config.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= request.Revision })
 	if err != nil {
@@ -51,7 +54,10 @@ func (s service) Fetch(_ context.Context, request *pb.FetchRequest, stream *conn
 	return s.store.Fetch(request, stream.Send)
 }
 
-func (s service) WatchWriters(ctx context.Context, _ *pb.WatchWritersRequest, stream *connect.ServerStream[pb.WatchWritersResponse]) error {
+func (s service) WatchWriters(ctx context.Context, request *pb.WatchWritersRequest, stream *connect.ServerStream[pb.WatchWritersResponse]) error {
+	if err := s.store.CheckTarget(request.Target); err != nil {
+		return err
+	}
 	for {
 		report, superseded := s.detector.watch()
 		if err := stream.Send(report); err != nil {
@@ -73,6 +79,9 @@ func (s service) Attest(context.Context, *pb.AttestRequest) (*pb.AttestResponse,
 
 func (s service) GetReplicaStatus(_ context.Context, request *pb.GetReplicaStatusRequest) (*pb.ReplicaStatus, error) {
 	if err := s.checkReceiver(request.Replica); err != nil && request.Replica != "" {
+		return nil, err
+	}
+	if err := s.store.CheckTarget(request.Target); err != nil {
 		return nil, err
 	}
 	status := s.store.GetStatus()

@@ -45,7 +45,10 @@ func (s *Store) OpenSession(open *pb.AppendRequest_Open, respond func(*pb.Append
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	j, err := s.findJournal(cluster.JournalID(open.Journal), open.Revision)
+	j, err := s.findJournal(open.Target, cluster.JournalID(open.Journal), open.Revision)
+	if series.HasCode(err, series.CodeUnavailable) {
+		return nil, err
+	}
 	if err != nil || j.isSealed {
 		return nil, ErrSealed
 	}

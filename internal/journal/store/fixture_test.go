@@ -19,8 +19,7 @@ var newFixtureDirectory = flag.String("new-fixture", "", "a directory to create 
 func TestCurrentFormatOpens(t *testing.T) {
 	f, replicas := newFixture(t, 1)
 	r := replicas[0]
-	_, err := store.LoadDiskID(r.directory, r.config, clusterID)
-	require.NoError(t, err)
+	require.NoError(t, store.WriteDiskID(r.directory, r.config.ID, clusterID, 77))
 	r.appendCommitted(f.makeRecord(true, 0), f.makeRecord(false, 0, 1), f.makeRecord(true, 1))
 	f.release(0, 1)
 	r.maintain()
@@ -55,10 +54,10 @@ func checkStoredFiles(t *testing.T, source string) {
 		require.NoError(t, err)
 		require.NoError(t, vfs.Publish(directory, entry.Name(), data))
 	}
-	if _, err := store.LoadDiskID(directory, r.config, clusterID+1); err == nil {
+	if _, err := store.ReadDiskID(directory, r.config.ID, clusterID+1); err == nil {
 		t.Fatal("another cluster accepts the identity file, expected a refusal")
 	}
-	_, err = store.LoadDiskID(directory, r.config, clusterID)
+	_, err = store.ReadDiskID(directory, r.config.ID, clusterID)
 	require.NoError(t, err)
 	require.NoError(t, directory.Close())
 	r.open()

@@ -1,9 +1,6 @@
 package store
 
 import (
-	"errors"
-	"io/fs"
-
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -24,7 +21,10 @@ func Inspect(directory vfs.FS, config Config) ([]*pb.JournalInventory, error) {
 		isListed := map[cluster.RangeEpoch]bool{}
 		for _, stored := range j.segments {
 			coverage := stored.unreleased
-			if stored.index == nil {
+			if stored.index != nil {
+				inventory.LastInFile = stored.index.Span.Last
+			} else {
+				inventory.Logged = append(inventory.Logged, stored.getSpan().ToMessage())
 				if coverage, err = segment.ComputeCoverage(stored.records); err != nil {
 					return nil, err
 				}
@@ -47,12 +47,4 @@ func (s *Store) findRecovered(id cluster.JournalID) *journal {
 		return s.getJournal(id, 0)
 	}
 	return s.journals[id]
-}
-
-// RemoveDiskID lets a disk without data join another cluster.
-func RemoveDiskID(directory vfs.FS) error {
-	if err := directory.Remove(identityName); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }

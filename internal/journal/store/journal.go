@@ -130,9 +130,12 @@ func (s *Store) addRecord(j *journal, record *pb.Record, file *sharedlog.File) b
 	if j.known.Contains(record.Sequence) || (j.hasEnd && record.Sequence > j.end) {
 		return false
 	}
+	stored := j.getSegment(record.Segment)
+	if stored.index != nil {
+		return false // A seal ended the segment before this record.
+	}
 	j.known.Add(span.Span{First: record.Sequence, Last: record.Sequence})
 	j.commit = max(j.commit, record.Commit)
-	stored := j.getSegment(record.Segment)
 	position := stored.searchRecords(record.Sequence)
 	stored.records = slices.Insert(stored.records, position, record)
 	stored.logFiles = slices.Insert(stored.logFiles, position, file)

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	identityName  = "identity"
-	identityMagic = "PHID"
 	freedName     = "freed"
 	freedMagic    = "PHFR"
 	segmentPrefix = "segment-"
@@ -47,26 +45,6 @@ func publishDurably(directory vfs.FS, name string, data []byte) error {
 	return directory.SyncDirectory()
 }
 
-// LoadDiskID returns the random ID of the disk, and creates it on an empty disk.
-// It refuses the disk of another cluster or member.
-func LoadDiskID(directory vfs.FS, config Config, clusterID uint64) (uint64, error) {
-	var identity pb.DiskIdentity
-	err := readEnvelope(directory, identityName, identityMagic, &identity)
-	if errors.Is(err, fs.ErrNotExist) {
-		created := &pb.DiskIdentity{ClusterId: clusterID, Group: config.ID.Group, Member: uint32(config.ID.Member), DiskId: config.Random.Uint64()}
-		return created.DiskId, publishDurably(directory, identityName, segment.EncodeEnvelope(identityMagic, created))
-	}
-	if err != nil {
-		return 0, fmt.Errorf("read the file %q: %w; if this is the replica's own directory, delete that file and start again", identityName, err)
-	}
-	if stored := (cluster.ReplicaID{Group: identity.Group, Member: int(identity.Member)}); stored != config.ID || identity.ClusterId != clusterID {
-		return 0, fmt.Errorf("data directory belongs to replica %v of cluster %016x, expected replica %v of cluster %016x; "+
-			"if the coordinators lost their disks, run 'phasordb restore'",
-			stored, identity.ClusterId, config.ID, clusterID)
-	}
-	return identity.DiskId, nil
-}
-
 // Open recovers a store. state must come from a linearizable read that began
 // after the previous process on this disk ended. Damaged data is skipped, and
 // is then missing until repair.
@@ -79,6 +57,7 @@ func recoverStore(s *Store, state *cluster.State) (*Store, error) {
 	s.decodeTokens = make(chan struct{}, maxConcurrentDecodes)
 	directory, config := s.directory, s.config
 	s.startRevision, s.journals = state.Revision, map[cluster.JournalID]*journal{}
+	s.generation = state.Generation
 	s.ApplyState(state)
 	// After a process crash, a rename may be only in the page cache.
 	err := directory.SyncDirectory()

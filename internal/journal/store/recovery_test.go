@@ -179,14 +179,14 @@ func TestReplicaIsCaughtUpOnlyOnceRepairedFreedSpansAreDurable(t *testing.T) {
 func TestDiskIdentityIsStableAndRefusesAnotherOwner(t *testing.T) {
 	_, replicas := newFixture(t, 2)
 	r := replicas[0]
-	created, err := store.LoadDiskID(r.directory, r.config, clusterID)
-	require.NoError(t, err)
+	const created = 77
+	require.NoError(t, store.WriteDiskID(r.directory, r.config.ID, clusterID, created))
 	r.restart()
-	if actual, err := store.LoadDiskID(r.directory, r.config, clusterID); err != nil || actual != created {
+	if actual, err := store.ReadDiskID(r.directory, r.config.ID, clusterID); err != nil || actual != created {
 		t.Fatalf("diskID=%x err=%v after a restart, expected %x", actual, err, created)
 	}
-	_, memberError := store.LoadDiskID(r.directory, replicas[1].config, clusterID)
-	_, clusterError := store.LoadDiskID(r.directory, r.config, clusterID+1)
+	_, memberError := store.ReadDiskID(r.directory, replicas[1].config.ID, clusterID)
+	_, clusterError := store.ReadDiskID(r.directory, r.config.ID, clusterID+1)
 	for _, err := range []error{memberError, clusterError} {
 		if err == nil || !strings.Contains(err.Error(), "belongs to replica a/0") {
 			t.Errorf("err=%v, expected it to name the disk's owner", err)

@@ -31,6 +31,9 @@ func (s *Store) ListRepairs() []*pb.FetchRequest {
 
 // Fetch sends what the replica knows about the requested spans.
 func (s *Store) Fetch(request *pb.FetchRequest, send func(*pb.JournalFact) error) error {
+	if err := s.CheckTarget(request.Target); err != nil {
+		return err
+	}
 	facts, files := s.collectFacts(request)
 	for _, fact := range facts {
 		if err := send(fact); err != nil {

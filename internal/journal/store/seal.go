@@ -10,7 +10,7 @@ import (
 func (s *Store) Seal(request *pb.SealRequest) (*pb.SealResponse, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	j, err := s.findJournal(cluster.JournalID(request.Journal), request.Revision)
+	j, err := s.findJournal(request.Target, cluster.JournalID(request.Journal), request.Revision)
 	if err != nil {
 		return nil, err
 	}
@@ -26,7 +26,7 @@ func (s *Store) Seal(request *pb.SealRequest) (*pb.SealResponse, error) {
 // StoreTail makes the records that a sealer chose durable.
 func (s *Store) StoreTail(request *pb.StoreTailRequest) error {
 	s.mutex.Lock()
-	j, err := s.findJournal(cluster.JournalID(request.Journal), request.Revision)
+	j, err := s.findJournal(request.Target, cluster.JournalID(request.Journal), request.Revision)
 	s.mutex.Unlock()
 	if err != nil {
 		return err

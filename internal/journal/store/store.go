@@ -28,6 +28,7 @@ import (
 // Config describes a replica.
 type Config struct {
 	ID         cluster.ReplicaID
+	DiskID     uint64
 	QuotaBytes int64
 	// MemoryLimitBytes bounds the records that are in no segment file yet. Rewrites
 	// lose their delay at half of it, writers wait at it, and the replica refuses
@@ -51,6 +52,7 @@ type Store struct {
 	// startRevision is the config store revision at Open. The replica cannot
 	// have forgotten anything about a later journal.
 	startRevision int64
+	generation    uint64
 	// isInspecting makes recovery keep the journals that the state does not list.
 	isInspecting bool
 
@@ -121,15 +123,24 @@ func (s *Store) getJournal(id cluster.JournalID, revision int64) *journal {
 	return s.journals[id]
 }
 
-// findJournal returns a journal that was created at revision. It may be newer
-// than the replica's view of the config store.
-func (s *Store) findJournal(id cluster.JournalID, revision int64) (*journal, error) {
-	if j := s.journals[id]; revision > s.state.Revision || j != nil {
-		if j = s.getJournal(id, revision); j.revision == revision {
-			return j, nil
-		}
+// findJournal returns the journal of a request for target, which was created at
+// revision. It may be newer than the replica's view of the config store.
+func (s *Store) findJournal(target *pb.ReplicaTarget, id cluster.JournalID, revision int64) (*journal, error) {
+	if err := s.CheckTarget(target); err != nil {
+		return nil, err
 	}
-	return nil, series.Errorf(series.CodeNotFound, "journal %v of revision %d is not in group %s", id, revision, s.config.ID.Group)
+	j := s.journals[id]
+	if j == nil && revision > s.state.Revision {
+		// Revisions restart with each generation, so a journal from before a restore also looks new.
+		if target.GetGeneration() != s.generation {
+			return nil, series.Errorf(series.CodeUnavailable, "journal %v is not known in generation %d", id, s.generation)
+		}
+		j = s.getJournal(id, revision)
+	}
+	if j == nil || j.revision != revision {
+		return nil, series.Errorf(series.CodeNotFound, "journal %v of revision %d is not in group %s", id, revision, s.config.ID.Group)
+	}
+	return j, nil
 }
 
 func (s *Store) listJournals() []*journal {

@@ -24,6 +24,7 @@ var errSealed = errors.New("the journal is sealed")
 // member is the connection to one replica.
 type member struct {
 	conn        *transport.Conn // Nil while disconnected.
+	diskID      uint64          // The disk to which conn leads.
 	silentTicks int
 }
 
@@ -50,16 +51,17 @@ func (w *Writer) runMember(index int) {
 func (w *Writer) runSession(index int) {
 	ctx, cancel := context.WithCancel(w.ctx)
 	defer cancel()
-	journal := w.config.Journal
-	replica := w.config.GetState().ListMembers(journal.Group)[index]
+	journal, state := w.config.Journal, w.config.GetState()
+	replica := state.ListMembers(journal.Group)[index]
 	conn, err := w.config.Dialer.DialFramed(ctx, replica.Address, transport.AppendPath)
 	if err != nil {
 		return
 	}
 	w.mutex.Lock()
-	w.members[index] = member{conn: conn}
+	w.members[index] = member{conn: conn, diskID: replica.DiskID}
 	for _, request := range w.appender.Connect(&pb.AppendRequest_Open{
 		Journal: uint64(journal.ID), Revision: journal.CreateRevision, Group: journal.Group, Member: uint32(index),
+		Target: protocol.MakeTarget(state, replica.ID),
 	}) {
 		conn.Send(request)
 	}
@@ -92,4 +94,17 @@ func (w *Writer) receive(index int, response *pb.AppendResponse) {
 	w.completions = w.appender.Receive(index, response, w.completions)
 	w.progressed.Notify()
 	w.runCompletions(isSmall)
+}
+
+// closeObsoleteConnections ends the sessions of silent and of superseded disks. It
+// runs at each tick, and requires the mutex.
+func (w *Writer) closeObsoleteConnections() {
+	for index, registered := range w.config.GetState().ListMembers(w.config.Journal.Group) {
+		m := &w.members[index]
+		m.silentTicks++ // Counting ticks discounts a pause of this process.
+		isSilent := time.Duration(m.silentTicks)*protocol.HeartbeatInterval > protocol.ReplicaTimeout
+		if m.conn != nil && (isSilent || m.diskID != registered.DiskID) {
+			m.conn.Close()
+		}
+	}
 }

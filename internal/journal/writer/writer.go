@@ -6,7 +6,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"time"
 
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -131,13 +130,7 @@ func (w *Writer) tick() {
 		w.appender.CloseSegment(func(uint64) {})
 		w.segmentTicks = rand.IntN(maxSegmentTicks / 4)
 	}
-	for index := range w.members {
-		// Counting ticks discounts a pause of this process.
-		m := &w.members[index]
-		if m.silentTicks++; m.conn != nil && time.Duration(m.silentTicks)*protocol.HeartbeatInterval > protocol.ReplicaTimeout {
-			m.conn.Close()
-		}
-	}
+	w.closeObsoleteConnections()
 }
 
 // runCompletions runs the due completions, and requires the mutex. A small

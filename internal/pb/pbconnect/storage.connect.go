@@ -46,6 +46,9 @@ const (
 	// StorageServiceMeasureStoreProcedure is the fully-qualified name of the StorageService's
 	// MeasureStore RPC.
 	StorageServiceMeasureStoreProcedure = "/phasordb.v1.StorageService/MeasureStore"
+	// StorageServiceFindProbeProcedure is the fully-qualified name of the StorageService's FindProbe
+	// RPC.
+	StorageServiceFindProbeProcedure = "/phasordb.v1.StorageService/FindProbe"
 	// StorageServiceSetRetentionProcedure is the fully-qualified name of the StorageService's
 	// SetRetention RPC.
 	StorageServiceSetRetentionProcedure = "/phasordb.v1.StorageService/SetRetention"
@@ -63,6 +66,8 @@ type StorageServiceClient interface {
 	DropDamage(context.Context, *pb.DropDamageRequest) (*pb.DropDamageResponse, error)
 	// MeasureStore lists the whole object store.
 	MeasureStore(context.Context, *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error)
+	// FindProbe tells whether the caller and the node use the same object store.
+	FindProbe(context.Context, *pb.FindProbeRequest) (*pb.FindProbeResponse, error)
 	// SetRetention changes the retention of the whole cluster.
 	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
 }
@@ -108,6 +113,12 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("MeasureStore")),
 			connect.WithClientOptions(opts...),
 		),
+		findProbe: connect.NewClient[pb.FindProbeRequest, pb.FindProbeResponse](
+			httpClient,
+			baseURL+StorageServiceFindProbeProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("FindProbe")),
+			connect.WithClientOptions(opts...),
+		),
 		setRetention: connect.NewClient[pb.SetRetentionRequest, pb.SetRetentionResponse](
 			httpClient,
 			baseURL+StorageServiceSetRetentionProcedure,
@@ -124,6 +135,7 @@ type storageServiceClient struct {
 	verifyRange  *connect.Client[pb.VerifyRangeRequest, pb.VerifyRangeResponse]
 	dropDamage   *connect.Client[pb.DropDamageRequest, pb.DropDamageResponse]
 	measureStore *connect.Client[pb.MeasureStoreRequest, pb.MeasureStoreResponse]
+	findProbe    *connect.Client[pb.FindProbeRequest, pb.FindProbeResponse]
 	setRetention *connect.Client[pb.SetRetentionRequest, pb.SetRetentionResponse]
 }
 
@@ -172,6 +184,15 @@ func (c *storageServiceClient) MeasureStore(ctx context.Context, req *pb.Measure
 	return nil, err
 }
 
+// FindProbe calls phasordb.v1.StorageService.FindProbe.
+func (c *storageServiceClient) FindProbe(ctx context.Context, req *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
+	response, err := c.findProbe.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetRetention calls phasordb.v1.StorageService.SetRetention.
 func (c *storageServiceClient) SetRetention(ctx context.Context, req *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error) {
 	response, err := c.setRetention.CallUnary(ctx, connect.NewRequest(req))
@@ -193,6 +214,8 @@ type StorageServiceHandler interface {
 	DropDamage(context.Context, *pb.DropDamageRequest) (*pb.DropDamageResponse, error)
 	// MeasureStore lists the whole object store.
 	MeasureStore(context.Context, *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error)
+	// FindProbe tells whether the caller and the node use the same object store.
+	FindProbe(context.Context, *pb.FindProbeRequest) (*pb.FindProbeResponse, error)
 	// SetRetention changes the retention of the whole cluster.
 	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
 }
@@ -234,6 +257,12 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("MeasureStore")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceFindProbeHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceFindProbeProcedure,
+		svc.FindProbe,
+		connect.WithSchema(storageServiceMethods.ByName("FindProbe")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storageServiceSetRetentionHandler := connect.NewUnaryHandlerSimple(
 		StorageServiceSetRetentionProcedure,
 		svc.SetRetention,
@@ -252,6 +281,8 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceDropDamageHandler.ServeHTTP(w, r)
 		case StorageServiceMeasureStoreProcedure:
 			storageServiceMeasureStoreHandler.ServeHTTP(w, r)
+		case StorageServiceFindProbeProcedure:
+			storageServiceFindProbeHandler.ServeHTTP(w, r)
 		case StorageServiceSetRetentionProcedure:
 			storageServiceSetRetentionHandler.ServeHTTP(w, r)
 		default:
@@ -281,6 +312,10 @@ func (UnimplementedStorageServiceHandler) DropDamage(context.Context, *pb.DropDa
 
 func (UnimplementedStorageServiceHandler) MeasureStore(context.Context, *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.MeasureStore is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) FindProbe(context.Context, *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.FindProbe is not implemented"))
 }
 
 func (UnimplementedStorageServiceHandler) SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error) {

@@ -1,0 +1,132 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// The reasons for which a disk does not become, or does not stay, a member of its group.
+var (
+	ErrSuperseded      = errors.New("another disk has replaced this one")
+	ErrGroupRebuilding = errors.New("replacing a running replica would leave no majority of complete disks")
+)
+
+// Registration is the request of a starting replica to be the member of its group.
+//
+// Invariant: a disk ID that a member has lost never becomes its ID again, and two
+// addresses never hold the same one. A disk that moves therefore gets a new ID, so
+// that a copy which stays behind is superseded.
+type Registration struct {
+	ID        ReplicaID
+	GroupSize int
+	Address   string
+	// StoredDiskID is the ID on the disk, or zero on a new disk.
+	StoredDiskID uint64
+	// RandomDiskID is used if the disk does not continue the registered one.
+	RandomDiskID uint64
+	// SilentDiskID is a registered disk that did not answer at its address, or zero.
+	SilentDiskID uint64
+}
+
+// Decide is the Decision that registers the disk. In the state on which it returns
+// no step, the member's record has the ID that the caller must store on the disk.
+func (r Registration) Decide(state *State) ([]Step, error) {
+	for _, other := range state.Replicas {
+		if other.ID.Group == r.ID.Group && other.GroupSize != r.GroupSize {
+			return nil, fmt.Errorf("group %q has %d members, and cannot be resized to %d: add a new group and drain this one",
+				r.ID.Group, other.GroupSize, r.GroupSize)
+		}
+	}
+	current := state.Replicas[r.ID]
+	if current == nil {
+		diskID := cmp.Or(r.StoredDiskID, r.RandomDiskID)
+		return []Step{{Replica: &Replica{ID: r.ID, GroupSize: r.GroupSize, Address: r.Address, DiskID: diskID}}}, nil
+	}
+	if !r.Continues(current) {
+		return r.replaceDisk(state, current)
+	}
+	if current.Address == r.Address {
+		return nil, nil
+	}
+	return []Step{{Replica: r.Move(current)}}, nil
+}
+
+// Move returns record after its disk has moved to r.Address.
+func (r Registration) Move(record *Replica) *Replica {
+	moved := *record
+	moved.Address, moved.DiskID = r.Address, r.deriveMovedDiskID()
+	return &moved
+}
+
+// Continues reports whether record, which may be nil, describes the disk of r.
+func (r Registration) Continues(record *Replica) bool {
+	switch {
+	case record == nil || record.DiskID == 0:
+		return false
+	case record.DiskID == r.RandomDiskID:
+		return true
+	default:
+		return record.DiskID == r.StoredDiskID || record.DiskID == r.deriveMovedDiskID()
+	}
+}
+
+// deriveMovedDiskID is not random, so that a replica which crashes before it has
+// stored the ID recognizes its registration at the next start.
+func (r Registration) deriveMovedDiskID() uint64 {
+	return max(xxhash.Sum64String(fmt.Sprintf("%d %s", r.StoredDiskID, r.Address)), 1)
+}
+
+// replaceDisk registers a disk that lacks what the member has acknowledged.
+func (r Registration) replaceDisk(state *State, current *Replica) ([]Step, error) {
+	mayBeRunning := current.DiskID != r.SilentDiskID
+	// A former disk returns only on the machine of its successor, as when a volume is mounted late.
+	if r.StoredDiskID != 0 && (mayBeRunning || current.Address != r.Address) {
+		return nil, newSupersededError(current)
+	}
+	next := *current
+	next.Address, next.DiskID, next.Rebuilding = r.Address, r.RandomDiskID, true
+	if !mayBeRunning || current.Rebuilding {
+		return []Step{{Replica: &next}}, nil
+	}
+	var complete []*Replica
+	for _, member := range state.ListMembers(r.ID.Group) {
+		if member.ID != r.ID && !member.Rebuilding {
+			complete = append(complete, member)
+		}
+	}
+	if len(complete) < Majority(r.GroupSize) {
+		return nil, fmt.Errorf("%w: replica %v runs at %s, and %d of the other members are complete",
+			ErrGroupRebuilding, r.ID, current.Address, len(complete))
+	}
+	return []Step{{ReplicaGuards: complete, Replica: &next}}, nil
+}
+
+func newSupersededError(current *Replica) error {
+	return fmt.Errorf("%w: replica %v is now the disk %016x at %s", ErrSuperseded, current.ID, current.DiskID, current.Address)
+}
+
+// CheckDisk returns ErrSuperseded unless diskID is the disk of a registered member.
+func (s *State) CheckDisk(id ReplicaID, diskID uint64) error {
+	if current := s.Replicas[id]; current.DiskID != diskID {
+		return newSupersededError(current)
+	}
+	return nil
+}
+
+// FinishRebuild records that the disk diskID has caught up.
+func FinishRebuild(id ReplicaID, diskID uint64) Decision {
+	return func(state *State) ([]Step, error) {
+		if err := state.CheckDisk(id, diskID); err != nil {
+			return nil, err
+		}
+		next := *state.Replicas[id]
+		if !next.Rebuilding {
+			return nil, nil
+		}
+		next.Rebuilding = false
+		return []Step{{Replica: &next}}, nil
+	}
+}

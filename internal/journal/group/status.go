@@ -1,0 +1,52 @@
+package group
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/transport"
+)
+
+const probeTimeout = 2 * time.Second
+
+func makeStatusRequest(state *cluster.State, id cluster.ReplicaID) *pb.GetReplicaStatusRequest {
+	return &pb.GetReplicaStatusRequest{Replica: id.String(), Target: protocol.MakeTarget(state, id)}
+}
+
+// GetStatus returns the status of the disk that is the member id in state.
+func GetStatus(ctx context.Context, dialer *transport.Dialer, state *cluster.State, id cluster.ReplicaID) (*pb.ReplicaStatus, error) {
+	service := transport.NewClient(dialer, state.Replicas[id].Address, pbconnect.NewJournalServiceClient)
+	return service.GetReplicaStatus(ctx, makeStatusRequest(state, id))
+}
+
+// IsRunning reports whether the disk that is the member id in state answers within probeTimeout.
+func IsRunning(ctx context.Context, dialer *transport.Dialer, state *cluster.State, id cluster.ReplicaID) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := GetStatus(ctx, dialer, state, id)
+	return err == nil
+}
+
+// ReadClocks returns the wall clocks of a majority of a group, in Unix nanoseconds.
+func ReadClocks(ctx context.Context, dialer *transport.Dialer, state *cluster.State, group string) (clocks []int64, err error) {
+	members := state.ListMembers(group)
+	makeRequest := func(id cluster.ReplicaID) *pb.GetReplicaStatusRequest { return makeStatusRequest(state, id) }
+	err = callMembers(ctx, dialer, members, pbconnect.JournalServiceClient.GetReplicaStatus, makeRequest, func(replies []*pb.ReplicaStatus, _ bool) error {
+		clocks = nil
+		for _, reply := range replies {
+			if reply != nil {
+				clocks = append(clocks, reply.Time)
+			}
+		}
+		if len(clocks) < cluster.Majority(len(members)) {
+			return fmt.Errorf("read the clocks of a journal group: %d of %d replicas answered", len(clocks), len(members))
+		}
+		return nil
+	})
+	return clocks, err
+}

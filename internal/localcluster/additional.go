@@ -1,0 +1,45 @@
+package localcluster
+
+import (
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// StartAdditional starts the process name with the command line of the process template.
+// It gets its own ports, name and data directory, and flags replaces or adds values.
+// A later start of the cluster does not include it.
+func (c *Cluster) StartAdditional(name, template string, flags map[string]string) error {
+	process, err := c.Process(template)
+	if err != nil {
+		return err
+	}
+	values := map[string]string{"--name": name, "--data-dir": filepath.Join(c.config.DataDirectory, name)}
+	for _, flag := range []string{"--listen", "--etcd-listen", "--peer-listen"} {
+		if err := c.layout.assignPort(name + flag); err != nil {
+			return err
+		}
+		values[flag] = c.layout.address(name + flag)
+	}
+	values["--peers"] = name + "=" + values["--peer-listen"] // A coordinator is a config store of its own.
+	maps.DeleteFunc(values, func(flag, _ string) bool { return !slices.Contains(process.Args, flag) })
+	maps.Copy(values, flags)
+	process.Args = slices.Clone(process.Args)
+	for flag, value := range values {
+		if index := slices.Index(process.Args, flag); index >= 0 {
+			process.Args[index+1] = value
+		} else {
+			process.Args = append(process.Args, flag, value)
+		}
+	}
+	process.Name, process.PID, process.DataDirectory = name, 0, values["--data-dir"]
+	process.HTTPURL = strings.Replace(process.HTTPURL, process.Address(), values["--listen"], 1)
+	process.LogFile = filepath.Join(c.config.DataDirectory, LogDirectoryName, name+".log")
+
+	added := &supervisor{description: process, onChange: c.republish}
+	c.supervisorsMutex.Lock()
+	c.supervisors = append(c.supervisors, added)
+	c.supervisorsMutex.Unlock()
+	return added.start()
+}

@@ -1,0 +1,103 @@
+package operationstest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/series"
+)
+
+// The paused node cannot learn of the restore, because the coordinators are paused when it resumes.
+func TestNodeFromBeforeARestoreAcknowledgesNothing(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1, Restart: true})
+	stale, etcd := localcluster.NodeName(0), c.dialEtcd()
+	for range 200 { // The node's next journal gets a revision that the restored config store has not reached.
+		_, err := etcd.Put(t.Context(), "filler", "")
+		require.NoError(t, err)
+	}
+	c.apply(c.Kill, stale)
+	c.apply(c.Restart, stale)
+	c.waitUntilReady()
+	connection, err := client.Connect(t.Context(), c.URL(), client.Options{})
+	require.NoError(t, err)
+	defer connection.Close()
+	writePoint := func(timeout time.Duration) error {
+		run := client.Run{Stream: series.Named("a"), Points: series.Points{Times: []int64{1}, Values: []float64{1}}}
+		ack, err := connection.NewWriter(client.WriterOptions{RetryTimeout: timeout}).Write(t.Context(), run)
+		require.NoError(t, err)
+		return ack.Wait(t.Context())
+	}
+	require.NoError(t, writePoint(waitTimeout))
+
+	c.apply(c.Pause, stale)
+	c.destroyCoordinators()
+	c.requireCompleteRestore()
+	c.waitUntilHealthy(c.listNames(localcluster.RoleJournal)...)
+	c.apply(c.Pause, coordinators...)
+	c.apply(c.Resume, stale)
+	require.Error(t, writePoint(3*time.Second))
+}
+
+func TestRefusedRestoreLeavesTheClusterRunning(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2, ExtraArgs: frequentFlushes})
+	writes, replicas := startLoad(t, c.URL()), c.listNames(localcluster.RoleJournal)
+	c.apply(c.Kill, replicas[0])
+	c.requireRefusedRestore("did not answer", "--replace")
+	writes.waitForFrames(300)
+	require.NoError(t, c.CheckExits())
+
+	// Without a running replica, the restore must suspend the state to find its obstacles.
+	servers := c.listNames(localcluster.RoleJournal, localcluster.RoleNode)
+	c.apply(c.Kill, servers...)
+	c.requireRefusedRestore("did not answer", "--replace", "--replica-timeout", "200ms")
+	c.apply(c.Restart, servers...)
+	writes.verify()
+}
+
+func TestRestoreKeepsTheLastRetention(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1, Restart: true})
+	startLoad(t, c.URL()).stop()
+	replicas, oldDisks := c.listNames(localcluster.RoleJournal), map[string]string{}
+	for _, name := range replicas {
+		oldDisks[name] = c.snapshotDisk(name)
+	}
+	connection, err := client.Connect(t.Context(), c.URL(), client.Options{})
+	require.NoError(t, err)
+	defer connection.Close()
+	const retention = 1000 * time.Hour
+	require.NoError(t, connection.SetRetention(t.Context(), retention))
+	c.apply(c.Kill, c.listNames(localcluster.RoleNode, localcluster.RoleJournal)...)
+	for _, name := range replicas {
+		copyDirectory(t, oldDisks[name], c.getProcess(name).DataDirectory)
+	}
+	c.destroyCoordinators()
+	c.apply(c.Restart, replicas...)
+	c.requireCompleteRestore()
+	require.Equal(t, retention, c.loadConfigStore().Snapshot().Settings.Retention)
+
+	// An incomplete restore may have missed a longer retention.
+	c.apply(c.Wipe, replicas...)
+	output, err := c.runRestore("--replace", "--accept-data-loss", "--replica-timeout", "200ms")
+	require.NoError(t, err)
+	require.Contains(t, output, "Retention is off")
+	require.Zero(t, c.loadConfigStore().Snapshot().Settings.Retention)
+}
+
+func TestDiskThatARestoreDidNotInspectIsRefused(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1, Restart: true})
+	writes, absent := startLoad(t, c.URL()), localcluster.JournalName(0, 0)
+	c.apply(c.Kill, absent)
+	writes.waitForFrames(20)
+	_, err := c.runRestore("--replace", "--accept-data-loss", "--replica-timeout", "10s")
+	require.NoError(t, err)
+	c.apply(c.Restart, absent)
+	c.requireExit(absent, "did not include this disk")
+	c.apply(c.Wipe, absent)
+	c.apply(c.Restart, absent)
+	c.waitUntilRebuilt(absent)
+	writes.verify()
+}

@@ -1,0 +1,95 @@
+package restore
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+)
+
+// listNeededReplicas returns the replicas in order, without those of drained groups.
+func listNeededReplicas(state *cluster.State) []*cluster.Replica {
+	replicas := slices.SortedFunc(maps.Values(state.Replicas), func(a, b *cluster.Replica) int {
+		return cmp.Or(cmp.Compare(a.ID.Group, b.ID.Group), cmp.Compare(a.ID.Member, b.ID.Member))
+	})
+	return slices.DeleteFunc(replicas, func(replica *cluster.Replica) bool { return state.IsGroupDrained(replica.ID.Group) })
+}
+
+func describeSilentReplica(replica *cluster.Replica) string {
+	return fmt.Sprintf("replica %v at %q did not answer: start it with this config store, and with an empty directory if its disk is lost",
+		replica.ID, replica.Address)
+}
+
+func describeLostGroup(group string, state *cluster.State) string {
+	return fmt.Sprintf("a majority of journal group %s lost its disks, with the writes that were not flushed at revision %d", group, state.Revision)
+}
+
+// isRegisteredAs reports whether the disk is the one that record names. record may be nil.
+func (d *disk) isRegisteredAs(record *cluster.Replica) bool {
+	return cluster.Registration{StoredDiskID: d.id, Address: d.address}.Continues(record)
+}
+
+// chooseDisks returns one disk for each member that answered. A superseded disk
+// answers too if its machine runs, and is used only if the registered one is absent.
+func chooseDisks(base *cluster.State, answers []answer) map[cluster.ReplicaID]*disk {
+	disks := map[cluster.ReplicaID]*disk{}
+	for _, next := range answers {
+		found := next.disk
+		if found == nil {
+			continue
+		}
+		chosen, record := disks[found.replica], base.Replicas[found.replica]
+		isAtRegisteredAddress := record != nil && record.Address == found.address
+		if chosen == nil || found.isRegisteredAs(record) || (isAtRegisteredAddress && !chosen.isRegisteredAs(record)) {
+			disks[found.replica] = found
+		}
+	}
+	return disks
+}
+
+// planReplicas registers exactly the disks that answered. A replica that did not may belong
+// to a cluster that still runs, so the restored one keeps neither its address nor its disk,
+// and forgets a group of which no member answered.
+//
+// It applies the seal rule for restarted replicas: all must answer, and fewer than a majority may have lost their disks.
+func (p *planner) planReplicas() {
+	hasAnswered := map[string]bool{}
+	for id := range p.disks {
+		hasAnswered[id.Group] = true
+	}
+	for id, record := range p.base.Replicas {
+		if p.base.IsGroupDrained(id.Group) {
+			p.next.Replicas[id] = record // No server contacts it.
+		}
+	}
+	lostCounts := map[string]int{}
+	for _, before := range listNeededReplicas(p.base) {
+		record, found := *before, p.disks[before.ID]
+		switch {
+		case found == nil:
+			p.addRisk("%s", describeSilentReplica(before))
+			record.Address, record.DiskID, record.Rebuilding = "", 0, true
+		case !found.isRegisteredAs(before):
+			record.Address, record.DiskID, record.Rebuilding = found.address, found.id, true
+		case found.address != before.Address:
+			record = *cluster.Registration{StoredDiskID: found.id, Address: found.address}.Move(before)
+		}
+		if hasAnswered[record.ID.Group] {
+			p.next.Replicas[record.ID] = &record
+		}
+		if found == nil || !record.Rebuilding {
+			continue
+		}
+		lostCounts[record.ID.Group]++
+		if lostCounts[record.ID.Group] == cluster.Majority(record.GroupSize) {
+			p.addRisk("%s", describeLostGroup(record.ID.Group, p.base))
+		}
+	}
+	for _, data := range p.journals {
+		if p.base.ListMembers(data.group) == nil {
+			p.addRisk("journal group %s holds data, but some of its replicas are unknown: name them with --replica", data.group)
+		}
+	}
+}

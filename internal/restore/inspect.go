@@ -1,0 +1,113 @@
+package restore
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/series"
+)
+
+const inspectRetryDelay = 100 * time.Millisecond
+
+// answer is the result of inspecting one address.
+type answer struct {
+	// disk is nil if no replica of this cluster answered.
+	disk *disk
+	// hasOtherConfigStore means that a replica runs there which does not see this restore.
+	hasOtherConfigStore bool
+}
+
+// disk is what a replica holds.
+type disk struct {
+	replica cluster.ReplicaID
+	address string
+	id      uint64 // Zero if the disk is new or damaged.
+	// checkpoint is nil if the disk is new or damaged.
+	checkpoint *cluster.State
+	journals   []*pb.JournalInventory
+}
+
+func listAddresses(state *cluster.State) (addresses []string) {
+	if state == nil {
+		return nil
+	}
+	for _, replica := range listNeededReplicas(state) {
+		if replica.Address != "" {
+			addresses = append(addresses, replica.Address)
+		}
+	}
+	return addresses
+}
+
+// inspectReplicas repeats while a newer checkpoint names further addresses.
+func (r *restorer) inspectReplicas(ctx context.Context, restoreID uint64) (answers []answer) {
+	var asked []string
+	for {
+		addresses := slices.Concat(r.config.ReplicaAddresses, listAddresses(r.replaced), listAddresses(r.result.Base))
+		addresses = slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(asked, address) })
+		slices.Sort(addresses)
+		addresses = slices.Compact(addresses)
+		if len(addresses) == 0 {
+			return answers
+		}
+		round := make([]answer, len(addresses))
+		var calls sync.WaitGroup
+		for index, address := range addresses {
+			calls.Go(func() { round[index] = r.inspectReplica(ctx, address, restoreID) })
+		}
+		calls.Wait()
+		for _, next := range round {
+			if next.disk != nil {
+				r.offerState(next.disk.checkpoint, "replica "+next.disk.replica.String())
+			}
+		}
+		asked = append(asked, addresses...)
+		answers = append(answers, round...)
+	}
+}
+
+// inspectReplica retries until the timeout, because a replica restarts when the restore begins.
+func (r *restorer) inspectReplica(ctx context.Context, address string, restoreID uint64) answer {
+	ctx, cancel := context.WithTimeout(ctx, r.config.ReplicaTimeout)
+	defer cancel()
+	service := transport.NewClient(r.config.Dialer, address, pbconnect.NewRestoreServiceClient)
+	var failure error
+	for {
+		inventory, err := service.InspectDisk(ctx, &pb.InspectDiskRequest{RestoreId: restoreID})
+		if err == nil {
+			return answer{disk: r.decodeInventory(address, inventory)}
+		}
+		// A refusal says more than the timeout that ends the last call.
+		if !series.HasCode(failure, series.CodeNotOwner) {
+			failure = transport.FromRPCError(err)
+		}
+		if !clock.Sleep(ctx, inspectRetryDelay) {
+			slog.Warn("a replica did not answer", "address", address, "error", failure)
+			return answer{hasOtherConfigStore: series.HasCode(failure, series.CodeNotOwner)}
+		}
+	}
+}
+
+// decodeInventory returns nil for a disk with the data of another cluster.
+func (r *restorer) decodeInventory(address string, inventory *pb.DiskInventory) *disk {
+	found := &disk{replica: cluster.ReplicaID{Group: inventory.Group, Member: int(inventory.Member)}, address: address, journals: inventory.Journals}
+	saved, err := configstore.DecodeCheckpoint(inventory.Checkpoint)
+	switch {
+	case err != nil:
+	case saved.ClusterID == r.clusterID:
+		found.id, found.checkpoint = inventory.DiskId, saved
+	case len(inventory.Journals) > 0:
+		slog.Warn("ignoring a replica of another cluster", "address", address)
+		return nil
+	}
+	return found
+}

@@ -1,0 +1,55 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+const maxConcurrentRanges = 32
+
+// verifyRoots returns a copy of base in which each range that lacks an object has its record in
+// stored, the object store's own checkpoint. That happens if the store is a snapshot from before base.
+// A range that is incomplete in stored too stays as it is, so that its queries fail until it is repaired.
+func verifyRoots(ctx context.Context, objects objectstore.Store, base, stored *cluster.State) (_ *cluster.State, risks []string, _ error) {
+	verified := base.Clone()
+	presence := tree.NewPresenceCheck(objects)
+	var revertedCount, damagedCount atomic.Int64
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(maxConcurrentRanges)
+	for index, r := range base.Ranges {
+		checks.Go(func() error {
+			fallback := stored.Ranges[index]
+			err := presence.CheckChanges(ctx, r.Root, fallback.Root)
+			if !series.HasCode(err, series.CodeDataLoss) {
+				return err
+			}
+			err = presence.CheckRoot(ctx, fallback.Root)
+			if series.HasCode(err, series.CodeDataLoss) {
+				damagedCount.Add(1)
+				return nil
+			}
+			revertedCount.Add(1)
+			verified.Ranges[index] = fallback
+			return err
+		})
+	}
+	if err := checks.Wait(); err != nil {
+		return nil, nil, err
+	}
+	if count := revertedCount.Load(); count > 0 {
+		risks = append(risks, fmt.Sprintf("the object store lacks the last flushes of %d ranges, which return to its checkpoint of generation %d revision %d",
+			count, stored.Generation, stored.Revision))
+	}
+	if count := damagedCount.Load(); count > 0 {
+		risks = append(risks, fmt.Sprintf("the object store lacks the roots of %d ranges, which stay unreadable until 'phasordb verify' repairs them", count))
+	}
+	return verified, risks, nil
+}

@@ -1,0 +1,138 @@
+package tree
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/series"
+)
+
+// PresenceCheck finds roots whose objects are missing, as in an incomplete copy of
+// the object store. It asks for each object once, and is safe for concurrent use.
+// A missing object is an error with series.CodeDataLoss.
+type PresenceCheck struct {
+	store *Store
+	// checks maps the name of an object to a func() error that returns the result for it.
+	checks sync.Map
+}
+
+// NewPresenceCheck returns a check of objects.
+func NewPresenceCheck(objects objectstore.Store) *PresenceCheck {
+	return &PresenceCheck{store: NewStore(objects, 0)}
+}
+
+func (c *PresenceCheck) checkObject(ctx context.Context, blob *pointer) error {
+	if !blob.isStored() {
+		return nil
+	}
+	check, _ := c.checks.LoadOrStore(blob.object, sync.OnceValue(func() error {
+		_, err := c.store.readRange(ctx, &pointer{object: blob.object, length: 1})
+		return err
+	}))
+	return check.(func() error)()
+}
+
+// CheckRoot checks only the objects to which encodedRoot itself points.
+func (c *PresenceCheck) CheckRoot(ctx context.Context, encodedRoot []byte) error {
+	root, err := parseRoot(encodedRoot)
+	if err != nil {
+		return err
+	}
+	if err := c.checkObject(ctx, &root.catalog); err != nil {
+		return err
+	}
+	return c.checkObject(ctx, &root.metadata)
+}
+
+// CheckChanges checks every object that encodedRoot reaches, except through the
+// subtrees that it shares with encodedBase. Its cost follows their difference.
+func (c *PresenceCheck) CheckChanges(ctx context.Context, encodedRoot, encodedBase []byte) error {
+	if err := c.CheckRoot(ctx, encodedRoot); err != nil || bytes.Equal(encodedRoot, encodedBase) {
+		return err
+	}
+	l := c.store.newLoader(ctx)
+	l.skipsCache = true
+	streams, err := readCatalog(l, encodedRoot)
+	if err != nil {
+		return err
+	}
+	baseStreams, err := readCatalog(l, encodedBase)
+	if err != nil && !series.HasCode(err, series.CodeDataLoss) {
+		return err
+	}
+	for batch := range slices.Chunk(streams, maxConcurrentReads) {
+		var tops, baseTops []entry
+		for _, stream := range batch {
+			tops = append(tops, stream.tops...)
+			if baseStream := baseStreams.findStream(stream.id); baseStream != nil {
+				baseTops = append(baseTops, baseStream.tops...)
+			}
+		}
+		if err := c.checkSubtrees(l, tops, baseTops); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func readCatalog(l *loader, encodedRoot []byte) (catalog, error) {
+	root, err := parseRoot(encodedRoot)
+	if err != nil {
+		return nil, err
+	}
+	streams, _, err := readParsed(l, &root.catalog, parseCatalog)
+	return streams, err
+}
+
+// checkSubtrees descends both lists one height at a time, and drops what they share.
+func (c *PresenceCheck) checkSubtrees(l *loader, subtrees, base []entry) (err error) {
+	var topHeight uint8
+	for _, subtree := range slices.Concat(subtrees, base) {
+		topHeight = max(topHeight, subtree.height)
+	}
+	for height := topHeight; height > 0; height-- {
+		subtrees, base = subtractEntries(subtrees, base), subtractEntries(base, subtrees)
+		if subtrees, err = expandHeight(l, subtrees, height); err != nil {
+			return err
+		}
+		// A damaged base only makes the check longer.
+		if base, err = expandHeight(l, base, height); err != nil && !series.HasCode(err, series.CodeDataLoss) {
+			return err
+		}
+	}
+	for _, leaf := range subtractEntries(subtrees, base) {
+		if err := c.checkObject(l.ctx, &leaf.pointer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func subtractEntries(entries, removed []entry) []entry {
+	isRemoved := make(map[pointer]bool, len(removed))
+	for index := range removed {
+		isRemoved[removed[index].pointer] = true
+	}
+	return slices.DeleteFunc(slices.Clone(entries), func(current entry) bool { return isRemoved[current.pointer] })
+}
+
+// expandHeight replaces the entries of the given height by their children.
+func expandHeight(l *loader, entries []entry, height uint8) ([]entry, error) {
+	var nodes []*entry
+	var expanded []entry
+	for index := range entries {
+		if entries[index].height == height {
+			nodes = append(nodes, &entries[index])
+		} else {
+			expanded = append(expanded, entries[index])
+		}
+	}
+	contents, err := l.loadEntries(nodes, false)
+	for _, node := range contents {
+		expanded = append(expanded, node.children...)
+	}
+	return expanded, err
+}
