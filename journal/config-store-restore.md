@@ -61,3 +61,21 @@ A replica's checkpoint can be 5 s old. If all coordinators returned to a state b
 state, and no replay would have read the writes of the new epoch. A checkpoint at each takeover would only shorten that interval.
 A starting replica therefore also compares the epochs of its stored records with the state. That reads its log and segment indexes a
 second time; the cost was not measured.
+
+## Verifying before changing
+
+The first restore deleted the state and wrote its fence, and then looked for obstacles. It also trusted that the newest state refers to objects that exist, which is
+false when the object store is the older part. Each row was reproduced on real processes.
+
+| Failure | Cause | Now |
+| --- | --- | --- |
+| A snapshot of the store restored "successfully", every query failed, and its only checkpoint was deleted | A replica's checkpoint was newer than the store | Each root is compared with the store's own checkpoint, and only their difference is read. A range that lacks an object returns to that checkpoint. Checkpoints of earlier generations stay. |
+| A refused restore stopped the garbage collection of a running cluster | The fence came first | The fence follows the verification. The store is listed again after it, which keeps the argument about a paused collector. |
+| A refused `--replace` left a healthy cluster without a state | Replicas answer only after the restore has begun | Beginning only marks the `cluster` key, and can be undone. Running replicas are asked before that. |
+| Every range replayed for ever | Two replicas had written a segment file up to an end that no checkpoint showed, and the third had one more record | A record that continues a segment past its file reveals that end. |
+| A second restore lost all flushed points | Only a collection cycle saved checkpoints, and collection was suspended | Checkpoints have their own loop. |
+| A retention that was turned off returned | It was in no checkpoint for 5 s | The change is acknowledged after a checkpoint. |
+| A restored copy used the replicas of production | The restore kept every replica record | It keeps only the disks that answered, and they answer only a restore in their own config store. |
+
+For the unrecorded end, a checkpoint before the rewrite of a sealed journal would also work. It would add an `fsync` to every takeover's read stall, and would not help
+the disks that exist already.
