@@ -25,10 +25,14 @@ import (
 )
 
 const (
-	// maxAttempts bounds the library's retries of network errors, throttling and server errors.
-	maxAttempts = 4
-	// maxBackoff bounds the library's pause after each attempt.
-	maxBackoff = time.Second
+	// maxAttempts bounds the library's retries of network errors, throttling and server errors. A flush
+	// needs thousands of requests. If 30% of attempts are throttled, one request in 200 million fails.
+	maxAttempts = 16
+	// The delay after an attempt is random, up to a limit that doubles from initialBackoff to maxBackoff.
+	initialBackoff = 20 * time.Millisecond
+	maxBackoff     = 500 * time.Millisecond
+	// maxTimeoutCount is the number of attempts that can time out within the time limit of a request.
+	maxTimeoutCount = 4
 	// minBytesPerSecond is the slowest transfer that does not time out.
 	minBytesPerSecond = 1 << 20
 	// maxDeleteCount is the limit of one DeleteObjects request.
@@ -38,6 +42,9 @@ const (
 	// maxConcurrentHedges bounds the load that hedging adds to a slow server.
 	maxConcurrentHedges = 8
 )
+
+// The library has no back-off setting for one client.
+func init() { minio.DefaultRetryUnit, minio.DefaultRetryCap = initialBackoff, maxBackoff }
 
 // errInterrupted marks a response whose body ended early, which the library does not retry.
 var errInterrupted = errors.New("response body is incomplete")
@@ -54,7 +61,8 @@ type Store struct {
 
 // computeTimeLimit returns the limit of one request of byteCount bytes, with its retries.
 func (s *Store) computeTimeLimit(byteCount int) time.Duration {
-	return maxAttempts*(s.timeout+min(s.timeout, maxBackoff)) + time.Duration(byteCount/minBytesPerSecond)*time.Second
+	transferTime := time.Duration(byteCount/minBytesPerSecond) * time.Second
+	return maxTimeoutCount*(s.timeout+min(s.timeout, maxBackoff)) + transferTime
 }
 
 // Put implements objectstore.Store. It sends one PutObject request, which Amazon

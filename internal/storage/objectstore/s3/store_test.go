@@ -64,6 +64,39 @@ func TestPutFailsAfterMaxAttempts(t *testing.T) {
 	}
 }
 
+func TestEveryOperationSucceedsAfterRepeatedThrottling(t *testing.T) {
+	const attemptCount = 7
+	store := openMockStore(t, "10s", func(response http.ResponseWriter, request *http.Request, number int32) {
+		switch {
+		case number%attemptCount != 0:
+			response.WriteHeader(http.StatusServiceUnavailable)
+			fmt.Fprint(response, "<Error><Code>SlowDown</Code></Error>")
+		case request.URL.Query().Has("list-type"):
+			fmt.Fprint(response, "<ListBucketResult><Contents><Key>a/b</Key></Contents></ListBucketResult>")
+		case request.Method == http.MethodPost:
+			fmt.Fprint(response, "<DeleteResult><Deleted><Key>a/b</Key></Deleted></DeleteResult>")
+		case request.Method == http.MethodGet:
+			http.ServeContent(response, request, "", time.Now(), strings.NewReader("data"))
+		}
+	})
+	if err := store.Put(t.Context(), "a/b", []byte("data")); err != nil {
+		t.Errorf("Put returned %v", err)
+	}
+	var names []string
+	for info, err := range store.List(t.Context(), "") {
+		if err != nil {
+			t.Fatalf("List returned %v", err)
+		}
+		names = append(names, info.Name)
+	}
+	if err := store.Delete(t.Context(), names); err != nil || len(names) != 1 {
+		t.Errorf("Delete(%q) returned %v, expected one name and nil", names, err)
+	}
+	if actual, err := store.ReadAt(t.Context(), "a/b", 0, 4); err != nil || string(actual) != "data" {
+		t.Errorf("ReadAt returned %q and %v, expected \"data\"", actual, err)
+	}
+}
+
 func TestReadAtRetriesInterruptedBody(t *testing.T) {
 	store := openMockStore(t, "10s", func(response http.ResponseWriter, request *http.Request, number int32) {
 		if number == 1 {
