@@ -3,7 +3,6 @@ package tree
 import (
 	"container/heap"
 	"slices"
-	"sort"
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/timeslice"
@@ -11,20 +10,26 @@ import (
 )
 
 // source is the unread remainder of a run or of a stored tree: its decoded
-// points, then its parts, then the lists of suspended from last to first.
+// points, then its parts, then the lists of suspended from last to first. A source
+// with a merger stands for all runs of an overlay, and has no parts.
 type source struct {
 	run
 	suspended [][]part
+	merger    *overlapMerger
 	buffer    series.Points // The memory of points, if the cursor decoded them.
-	head      int64         // The earliest remaining time.
+	head      int64         // No remaining time is earlier.
 	heapIndex int
 }
 
 // updateHead returns false if the source is exhausted.
-func (s *source) updateHead() bool {
+func (s *source) updateHead() (hasData bool) {
 	if len(s.points.Times) > 0 {
 		s.head = s.points.Times[0]
 		return true
+	}
+	if s.merger != nil {
+		s.head, hasData = s.merger.getNextTime()
+		return hasData
 	}
 	for len(s.parts) == 0 {
 		last := len(s.suspended) - 1
@@ -108,24 +113,25 @@ type cursor struct {
 
 func newCursor(loader *loader, changes *overlay, interval series.Interval, acceptsIntact func(*entry) bool) *cursor {
 	c := &cursor{loader: loader, interval: interval, deletions: changes.deletions, acceptsIntact: acceptsIntact}
-	for _, current := range changes.runs {
-		start := sort.Search(len(current.parts), func(index int) bool { return current.parts[index].Last >= interval.Start })
-		current.parts = current.parts[start:]
-		c.addRun(current)
+	runs := changes.selectRuns(interval)
+	if isDeeplyOverlapped(runs) {
+		c.addSource(&source{run: run{priority: treePriority + 1}, merger: newOverlapMerger(runs, c.deletions, interval)})
+		return c
+	}
+	for _, current := range runs {
+		c.addSource(&source{run: current})
 	}
 	return c
 }
 
 // addEntries adds stored subtrees.
 func (c *cursor) addEntries(entries []entry) {
-	c.addRun(run{priority: treePriority, parts: c.appendParts(nil, entries)})
+	c.addSource(&source{run: run{priority: treePriority, parts: c.appendParts(nil, entries)}})
 }
 
-func (c *cursor) addRun(added run) {
-	current := source{run: added}
-	c.dropEarlyPoints(&current)
-	if current.updateHead() && current.head < c.interval.End {
-		heap.Push(&c.sources, new(current))
+func (c *cursor) addSource(added *source) {
+	if added.updateHead() {
+		heap.Push(&c.sources, added)
 	}
 }
 
@@ -137,11 +143,6 @@ func (c *cursor) appendParts(parts []part, entries []entry) []part {
 		}
 	}
 	return parts
-}
-
-func (c *cursor) dropEarlyPoints(s *source) {
-	earlyCount, _ := slices.BinarySearch(s.points.Times, c.interval.Start)
-	s.dropPoints(earlyCount)
 }
 
 // hasDataBefore reports whether a source may have a point before end.
@@ -169,6 +170,8 @@ func (c *cursor) visitPieces(end int64, visit func(*piece) error) error {
 		}
 		var err error
 		switch {
+		case len(first.points.Times) == 0 && first.merger != nil:
+			first.points, err = first.merger.runPass(c.loader.ctx)
 		case len(first.points.Times) == 0:
 			next := first.parts[0]
 			someDeleted, allDeleted := c.deletions.findCoverage(&next.Summary, first.priority)
@@ -220,8 +223,7 @@ func (c *cursor) descend(s *source) (err error) {
 	if next.isStored() {
 		s.parts[0].block = nil // The list outlives the batch that holds this block.
 	}
-	s.parts, s.points = s.parts[1:], c.deletions.filterPoints(s.buffer, s.priority)
-	c.dropEarlyPoints(s)
+	s.parts, s.points = s.parts[1:], c.deletions.filterPoints(clipPoints(s.buffer, c.interval), s.priority)
 	return nil
 }
 
@@ -232,6 +234,13 @@ func getPointBuffer() *series.Points {
 	buffer := pointBuffers.Get().(*series.Points)
 	*buffer = buffer.Slice(0, 0)
 	return buffer
+}
+
+// clipPoints returns the sorted points that lie in interval.
+func clipPoints(points series.Points, interval series.Interval) series.Points {
+	end, _ := slices.BinarySearch(points.Times, interval.End)
+	start, _ := slices.BinarySearch(points.Times[:end], interval.Start)
+	return points.Slice(start, end)
 }
 
 func appendPoints(buffer *series.Points, points series.Points) {

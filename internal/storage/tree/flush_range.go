@@ -96,7 +96,10 @@ func (f *flush) appendFlushedStreams(updated catalog, update *RangeUpdate, store
 	// The edges of a batch are adjacent, so the next flush reads them in one request.
 	var edges []newBlob
 	for index := range streams {
-		edges = appendNewBlobs(edges, update.Range, ids[index], streams[index].drafts, func(*draft) bool { return true })
+		writer, tops := draftWriter{f.uploader, update.Range, ids[index]}, streams[index].drafts
+		for topIndex := range tops {
+			edges = writer.appendBlobs(edges, &tops[topIndex], tops[topIndex].height)
+		}
 	}
 	f.uploader.writeBlobs(shortLived, edges)
 	for index := range streams {
@@ -141,54 +144,18 @@ func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *lo
 	}
 	stream.exists = stream.exists || changes.createsStream
 	stream.result.described = stream.result.described || changes.stream != nil && changes.stream.Name != ""
-	tree := &treeUpdate{shape: &f.store.shape, garbage: &f.garbage,
+	tree := &treeUpdate{shape: &f.store.shape, garbage: &f.garbage, writer: draftWriter{f.uploader, update.Range, id},
 		relocation: streamRelocation{update.Relocation, update.Relocation.getStreams(update.Range)[id]}}
 	tree.cursor = newCursor(loader, changes, series.AllTime, tree.keepsLeaf)
 	if stream.drafts, err = tree.updateTops(stream.result.tops); err != nil || len(stream.drafts) == 0 {
 		return err
 	}
-	// Children are written before their parents, and siblings next to each other.
-	for height := range stream.drafts[0].height + 1 {
-		var blobs []newBlob
-		for index := range stream.drafts {
-			top := &stream.drafts[index]
-			isEdge := stream.hasData && top.height <= maxEdgeHeight
-			blobs = appendNewBlobs(blobs, update.Range, id, stream.drafts[index:index+1], func(candidate *draft) bool {
-				return candidate.height == height && (candidate != top || !isEdge)
-			})
-		}
-		f.uploader.writeBlobs(longLived, blobs)
+	var edgeHeight uint8
+	if stream.hasData {
+		edgeHeight = maxEdgeHeight
 	}
+	tree.writer.writeSubtrees(stream.drafts, edgeHeight)
 	return nil
-}
-
-// appendNewBlobs appends the topmost unwritten drafts that isSelected accepts.
-// Their children must be written.
-func appendNewBlobs(blobs []newBlob, rangeIndex uint32, id series.StreamID, drafts []draft, isSelected func(*draft) bool) []newBlob {
-	for index := range drafts {
-		switch current := &drafts[index]; {
-		case current.isStored():
-		case isSelected(current):
-			data := current.block
-			if current.height > 0 {
-				data = appendNode(make([]byte, 0, 56*len(current.children)), unwrapDrafts(current.children))
-			}
-			location := extent{rangeIndex: rangeIndex, stream: id, height: current.height, first: current.First, last: current.Last}
-			blobs = append(blobs, newBlob{data, location, &current.pointer})
-			current.block, current.children = nil, nil
-		default:
-			blobs = appendNewBlobs(blobs, rangeIndex, id, current.children, isSelected)
-		}
-	}
-	return blobs
-}
-
-func unwrapDrafts(drafts []draft) []entry {
-	entries := make([]entry, len(drafts))
-	for index := range drafts {
-		entries[index] = drafts[index].entry
-	}
-	return entries
 }
 
 // writeCatalog writes the catalog and the metadata if they changed, and updates root.

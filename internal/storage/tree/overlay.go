@@ -2,6 +2,7 @@ package tree
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
@@ -107,6 +108,20 @@ func newOverlay(deltas []memtable.Delta) *overlay {
 		current.points = result.deletions.filterPoints(current.points, current.priority)
 	}
 	return result
+}
+
+// selectRuns returns the runs with only the parts and the points that intersect interval. None is empty.
+func (o *overlay) selectRuns(interval series.Interval) (runs []run) {
+	for _, current := range o.runs {
+		parts := current.parts
+		end := sort.Search(len(parts), func(index int) bool { return parts[index].First >= interval.End })
+		start := sort.Search(end, func(index int) bool { return parts[index].Last >= interval.Start })
+		current.parts, current.points = parts[start:end], clipPoints(current.points, interval)
+		if len(current.parts) > 0 || len(current.points.Times) > 0 {
+			runs = append(runs, current)
+		}
+	}
+	return runs
 }
 
 // canExtendRun reports whether the latest mutation, with priority, is a run of

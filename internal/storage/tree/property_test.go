@@ -18,7 +18,8 @@ import (
 var seedCount = flag.Int("seeds", 12, "number of random operation sequences")
 
 // tinyShape makes tall trees and many objects from few points.
-var tinyShape = shape{leafPoints: 8, minChunkPoints: 4, minLeafPoints: 3, maxChildren: [3]int{4, 3, 5}, maxEdgeChildren: 7, alignedPoints: 24, objectBytes: 4096}
+var tinyShape = shape{leafPoints: 8, minChunkPoints: 4, minLeafPoints: 3, maxChildren: [3]int{4, 3, 5}, maxEdgeChildren: 7,
+	alignedPoints: 24, objectBytes: 4096, maxDraftBytes: 2048}
 
 // testRange is one range with its buffers, as a node holds it, and its model.
 type testRange struct {

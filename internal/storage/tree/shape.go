@@ -27,6 +27,9 @@ type shape struct {
 	// and aligned windows of that width need no leaves.
 	alignedPoints uint64
 	objectBytes   int // The size at which an object is uploaded.
+	// The finished drafts of a level are written once they hold maxDraftBytes. A
+	// smaller update is written at its end, which keeps siblings adjacent.
+	maxDraftBytes int
 }
 
 var defaultShape = shape{
@@ -37,6 +40,7 @@ var defaultShape = shape{
 	maxEdgeChildren: 128,
 	alignedPoints:   18 * memtable.ChunkPoints,
 	objectBytes:     24 << 20,
+	maxDraftBytes:   512 << 10,
 }
 
 // getAlignment returns n such that (earlier, later] holds a multiple of 2^(n-1) but none of 2^n.

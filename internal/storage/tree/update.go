@@ -8,36 +8,9 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// draft is a subtree during a flush: either a stored entry, or a new leaf or
-// node that has no pointer yet.
-type draft struct {
-	entry
-	block    []byte
-	children []draft
-}
-
-func newLeafDraft(leaf *summary.Summary, block []byte) draft {
-	return draft{entry: entry{Summary: *leaf}, block: block}
-}
-
-func newNodeDraft(children []draft) draft {
-	node := draft{entry: entry{height: children[0].height + 1}, children: slices.Clip(children)}
-	for index := range children {
-		node.Extend(&children[index].Summary)
-	}
-	return node
-}
-
-func wrapEntries(entries []entry) []draft {
-	drafts := make([]draft, len(entries))
-	for index := range entries {
-		drafts[index].entry = entries[index]
-	}
-	return drafts
-}
-
-// treeUpdate applies an overlay to the tree of one stream, in memory.
+// treeUpdate applies an overlay to the tree of one stream.
 type treeUpdate struct {
+	writer     draftWriter
 	shape      *shape
 	cursor     *cursor
 	garbage    *garbageHints
@@ -50,7 +23,7 @@ func (u *treeUpdate) updateTops(stored []entry) (tops []draft, err error) {
 	if len(stored) == 0 {
 		tops, err = u.buildSubtrees(1, series.EndOfTime)
 	} else {
-		tops, err = u.updateSiblings(stored, series.EndOfTime)
+		tops, err = u.updateSiblings(stored, series.EndOfTime, true)
 	}
 	// Detach the rewritten right edge, if a deletion removed the low subtrees.
 	for last := len(tops) - 1; last >= 0 && tops[last].height > 1 && !tops[last].isStored(); last = len(tops) - 1 {
@@ -92,7 +65,7 @@ func (u *treeUpdate) reopenNode(node *draft) ([]draft, error) {
 
 // updateSiblings applies the writes before end. A write between two subtrees
 // goes to the one on its side of the most aligned time between them.
-func (u *treeUpdate) updateSiblings(siblings []entry, end int64) (result []draft, err error) {
+func (u *treeUpdate) updateSiblings(siblings []entry, end int64, areTops bool) (result []draft, err error) {
 	result = make([]draft, 0, len(siblings)+1)
 	for index := 0; index < len(siblings) && err == nil; index++ {
 		siblingEnd := end
@@ -100,6 +73,10 @@ func (u *treeUpdate) updateSiblings(siblings []entry, end int64) (result []draft
 			siblingEnd = findAlignedTime(siblings[index].Last, siblings[index+1].First)
 		}
 		result, err = u.appendUpdatedNode(result, &siblings[index], siblingEnd)
+		// updateTops needs the children of the tops and of the right edge.
+		if finished := result[:max(len(result)-1, 0)]; !areTops && sumHeldBytes(finished) >= u.shape.maxDraftBytes {
+			u.writer.writeSubtrees(finished, 0)
+		}
 	}
 	return result, err
 }
@@ -124,7 +101,7 @@ func (u *treeUpdate) appendUpdatedNode(result []draft, node *entry, end int64) (
 	if node.height == 1 {
 		children, err = u.mergeLeaves(stored, end)
 	} else {
-		children, err = u.updateSiblings(stored, end)
+		children, err = u.updateSiblings(stored, end, false)
 	}
 	if err != nil {
 		return nil, err
@@ -163,20 +140,30 @@ func (u *treeUpdate) mergeLeaves(stored []entry, end int64) ([]draft, error) {
 	pending := getPointBuffer()
 	defer pointBuffers.Put(pending)
 	var leaves []draft
+	var writtenCount, heldBytes int
+	encodePending := func(keptCount int) {
+		previousCount := len(leaves)
+		leaves = u.encodeLeaves(leaves, pending, keptCount)
+		heldBytes += sumHeldBytes(leaves[previousCount:])
+		if heldBytes >= u.shape.maxDraftBytes {
+			u.writer.writeSubtrees(leaves[writtenCount:], 0)
+			writtenCount, heldBytes = len(leaves), 0
+		}
+	}
 	err := u.cursor.visitPieces(end, func(next *piece) error {
 		if next.entry == nil {
 			appendPoints(pending, next.points)
-			leaves = u.encodeLeaves(leaves, pending, 2*u.shape.leafPoints)
+			encodePending(2 * u.shape.leafPoints)
 			return nil
 		}
-		leaves = u.encodeLeaves(leaves, pending, 0)
+		encodePending(0)
 		leaves = append(leaves, draft{entry: *next.entry, block: next.block})
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	leaves = u.encodeLeaves(leaves, pending, 0)
+	encodePending(0)
 	if err := u.relocation.moveLeaves(u.cursor.loader, leaves); err != nil {
 		return nil, err
 	}

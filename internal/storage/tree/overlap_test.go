@@ -1,0 +1,129 @@
+package tree
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/series"
+)
+
+// discardingStore accepts uploads without storing them.
+type discardingStore struct{ objectstore.Store }
+
+func (discardingStore) Put(context.Context, string, []byte) error { return nil }
+
+func getHeapBytes() int64 {
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+// heapSampler measures the live heap in every 512th call of Value. A cursor calls
+// that before it decodes a chunk, so the samples do not depend on timing.
+type heapSampler struct {
+	context.Context
+	mutex     sync.Mutex
+	callCount int
+	peakBytes int64
+}
+
+func (s *heapSampler) Value(key any) any {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.callCount++
+	if s.callCount%512 == 0 {
+		s.peakBytes = max(s.peakBytes, getHeapBytes())
+	}
+	return s.Context.Value(key)
+}
+
+// checkHeapGrowth requires operation to succeed with at most maxBytes of additional live heap.
+func checkHeapGrowth(t *testing.T, maxBytes int64, operation func(context.Context) error) {
+	t.Helper()
+	sampler, initialBytes := &heapSampler{Context: t.Context()}, getHeapBytes()
+	if err := operation(sampler); err != nil || sampler.peakBytes == 0 {
+		t.Fatalf("operation returned %v with peakBytes=%d, expected nil and a heap sample", err, sampler.peakBytes)
+	}
+	if actual := sampler.peakBytes - initialBytes; actual > maxBytes {
+		t.Errorf("live heap grew by %d bytes, expected at most %d", actual, maxBytes)
+	}
+}
+
+// overlapPatterns give the time of each point, such that all chunks overlap.
+var overlapPatterns = map[string]func(index int) int64{
+	"repeated":    func(index int) int64 { return getFrameTime(index % 1200) },
+	"interleaved": func(index int) int64 { return int64(index%1024)*1e9 + int64(index/1024) },
+	"random":      func(index int) int64 { return int64(rand.NewPCG(1, uint64(index)).Uint64() >> 1) },
+}
+
+func makeOverlappingState(pointCount int, getTime func(index int) int64) RangeState {
+	var buffer memtable.Buffer
+	for index := range pointCount {
+		buffer.AppendPoint(getTime(index), float64(index))
+	}
+	return RangeState{Deltas: map[series.StreamID][]memtable.Delta{testIDs[0]: {buffer.Take()}}}
+}
+
+func TestOverlappingChunksAreFlushedAndQueriedInBoundedMemory(t *testing.T) {
+	const pointCount, decodedPointBytes = 2 << 20, 16
+	for name, getTime := range overlapPatterns {
+		t.Run(name, func(t *testing.T) {
+			store, state := NewStore(discardingStore{}, 0), makeOverlappingState(pointCount, getTime)
+			store.shape.objectBytes = 256 << 10
+			checkHeapGrowth(t, pointCount*decodedPointBytes*2/3, func(ctx context.Context) error {
+				_, err := store.Flush(ctx, "journal/1", []RangeUpdate{{RangeState: state}})
+				return err
+			})
+			checkHeapGrowth(t, pointCount*decodedPointBytes*2/3, func(ctx context.Context) error {
+				reader, err := store.OpenStream(ctx, state, testIDs[0])
+				if err != nil {
+					return err
+				}
+				return reader.Raw(ctx, series.AllTime, func(series.Points) error { return nil })
+			})
+		})
+	}
+}
+
+func TestDeeplyOverlappingWritesMatchAMap(t *testing.T) {
+	runSeeds(t, func(r *testRange, g *generator) {
+		id := testIDs[0]
+		for range 2 {
+			for range 3 * maxOverlapDepth {
+				points := g.makePoints()
+				appendPoints(&points, makeRun(g.time-g.period*5000, g.period*5001, 2, func(int) float64 { return g.Float64() }))
+				r.write(id, points)
+				if g.IntN(16) == 0 {
+					r.deleteInterval(id, g.pickInterval())
+				}
+				r.takeBuffers(g.IntN(8) > 0)
+			}
+			r.checkContent()
+			r.checkRandomQueries(g, id)
+			r.flush(Maintenance{})
+			r.checkContent()
+		}
+	})
+}
+
+// BenchmarkOverlap flushes one stream whose chunks all overlap.
+func BenchmarkOverlap(b *testing.B) {
+	const pointCount = 8 << 20
+	for name, getTime := range overlapPatterns {
+		b.Run(name, func(b *testing.B) {
+			updates := []RangeUpdate{{RangeState: makeOverlappingState(pointCount, getTime)}}
+			for b.Loop() {
+				if _, err := NewStore(discardingStore{}, 0).Flush(b.Context(), "journal/1", updates); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*pointCount), "ns/point")
+		})
+	}
+}
