@@ -107,8 +107,10 @@ type cursor struct {
 	isScan        bool // The leaves of large reads stay out of the cache.
 	acceptsBlocks bool // A leaf in memory is yielded intact, whatever acceptsIntact says.
 	readAhead     readAhead
-	sources       sourceHeap
-	freeBuffers   []series.Points
+	// loadLeaf, if not nil, replaces loadBatch. The cursor must then have no stored nodes.
+	loadLeaf    func(*entry) (content, error)
+	sources     sourceHeap
+	freeBuffers []series.Points
 }
 
 func newCursor(loader *loader, changes *overlay, interval series.Interval, acceptsIntact func(*entry) bool) *cursor {
@@ -171,7 +173,7 @@ func (c *cursor) visitPieces(end int64, visit func(*piece) error) error {
 		var err error
 		switch {
 		case len(first.points.Times) == 0 && first.merger != nil:
-			first.points, err = first.merger.runPass(c.loader.ctx)
+			first.points, err = first.merger.runPass(c.loader.ctx, c.loader.store.maxPassPoints)
 		case len(first.points.Times) == 0:
 			next := first.parts[0]
 			someDeleted, allDeleted := c.deletions.findCoverage(&next.Summary, first.priority)
@@ -205,6 +207,18 @@ func (c *cursor) visitPieces(end int64, visit func(*piece) error) error {
 	return nil
 }
 
+// skipPoints discards the remaining points before end, and reports whether there were any.
+func (c *cursor) skipPoints(end int64) (found bool, err error) {
+	if !c.hasDataBefore(end) {
+		return false, nil
+	}
+	err = c.visitPieces(end, func(*piece) error {
+		found = true
+		return nil
+	})
+	return found, err
+}
+
 // descend replaces the first part of s by its content.
 func (c *cursor) descend(s *source) (err error) {
 	if err := timeslice.Yield(c.loader.ctx); err != nil {
@@ -212,7 +226,14 @@ func (c *cursor) descend(s *source) (err error) {
 	}
 	next := s.parts[0]
 	if next.isStored() && next.block == nil {
-		return c.loadBatch(s)
+		if c.loadLeaf == nil {
+			return c.loadBatch(s)
+		}
+		leaf, err := c.loadLeaf(next.entry)
+		if err != nil {
+			return err
+		}
+		next.block = leaf.block
 	}
 	if last := len(c.freeBuffers) - 1; s.buffer.Times == nil && last >= 0 {
 		s.buffer, c.freeBuffers = c.freeBuffers[last], c.freeBuffers[:last]

@@ -147,6 +147,9 @@ func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *lo
 	tree := &treeUpdate{shape: &f.store.shape, garbage: &f.garbage, writer: draftWriter{f.uploader, update.Range, id},
 		relocation: streamRelocation{update.Relocation, update.Relocation.getStreams(update.Range)[id]}}
 	tree.cursor = newCursor(loader, changes, series.AllTime, tree.keepsLeaf)
+	tree.stored = &updateLoader{loader: loader, changes: changes, relocation: tree.relocation,
+		getBatchLimit: func() int { return maxPrefetchedEntries / len(f.streamTokens) }}
+	tree.cursor.loadLeaf = tree.stored.loadEntry
 	if stream.drafts, err = tree.updateTops(stream.result.tops); err != nil || len(stream.drafts) == 0 {
 		return err
 	}

@@ -15,11 +15,11 @@ import (
 const (
 	// maxOverlapDepth is the most runs of an overlay that a cursor keeps decoded at once.
 	maxOverlapDepth = 32
-	// A pass of an overlapMerger returns at most passPointsPerChunk points for each
-	// chunk that it decodes. It considers at least minPassChunks chunks.
-	passPointsPerChunk = 128
-	maxPassPoints      = 1 << 20
-	minPassChunks      = 64
+	// A pass of an overlapMerger considers at least minPassChunks chunks. It keeps
+	// 1/passPointsDivisor of their points, but no more than the limit of the Store.
+	minPassChunks        = 64
+	passPointsDivisor    = 8
+	defaultMaxPassPoints = 1 << 20
 )
 
 // prioritizedChunk is a chunk with the priority of its run.
@@ -97,14 +97,18 @@ func (m *overlapMerger) planPass() (chunkCount int, interval series.Interval) {
 	return chunkCount, interval
 }
 
-// runPass returns the next points, possibly none. They are valid until the next call.
-func (m *overlapMerger) runPass(ctx context.Context) (_ series.Points, err error) {
+// runPass returns the next 0 to maxPoints points. They are valid until the next call.
+func (m *overlapMerger) runPass(ctx context.Context, maxPoints int) (_ series.Points, err error) {
 	chunkCount, interval := m.planPass()
 	chunks := slices.Clone(m.chunks[:chunkCount])
 	slices.SortFunc(chunks, func(a, b prioritizedChunk) int {
 		return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.First, b.First))
 	})
-	maxPoints := min(chunkCount*passPointsPerChunk, maxPassPoints)
+	pointCount := 0
+	for _, chunk := range chunks {
+		pointCount += int(chunk.Count)
+	}
+	maxPoints = min(maxPoints, 1+pointCount/passPointsDivisor)
 	// Without this estimate, most of the points that a pass merges would be discarded.
 	if expectedSpan := float64(maxPoints) / m.density; expectedSpan < getSpan(interval) {
 		interval.End = interval.Start + int64(uint64(expectedSpan))

@@ -51,27 +51,13 @@ func (r *Relocation) getStreams(rangeIndex uint32) map[series.StreamID]extentLis
 // movesBlob reports whether blob must be copied. r may be nil.
 func (r *Relocation) movesBlob(blob *pointer) bool { return r != nil && r.objects[blob.object] }
 
-// moveLeaves turns the stored leaves that must be copied into new ones.
-func (r *Relocation) moveLeaves(loader *loader, leaves []draft) error {
-	var moved []*draft
-	var pointers []*pointer
-	for index := range leaves {
-		if leaf := &leaves[index]; r.movesBlob(&leaf.pointer) {
-			moved, pointers = append(moved, leaf), append(pointers, &leaf.pointer)
-		}
-	}
-	blocks, err := loader.readBlobs(pointers)
-	if err != nil {
-		return err
-	}
-	for index, leaf := range moved {
-		*leaf = newLeafDraft(&leaf.Summary, blocks[index])
-	}
-	return nil
-}
-
 // streamRelocation is the part of a Relocation that concerns one stream.
 type streamRelocation struct {
 	*Relocation
 	extents extentList
+}
+
+// affectsSubtree reports whether a blob of subtree may have to be copied.
+func (r streamRelocation) affectsSubtree(subtree *entry) bool {
+	return r.movesBlob(&subtree.pointer) || r.extents.mayHoldDescendant(subtree)
 }

@@ -24,6 +24,8 @@ type Store struct {
 	objects objectstore.Store
 	cache   *otter.Cache[pointer, cacheItem]
 	shape   shape
+	// maxPassPoints bounds the memory of an overlapMerger.
+	maxPassPoints int
 }
 
 // cacheItem is the parsed form of a blob.
@@ -40,10 +42,11 @@ type RangeState struct {
 
 // NewStore returns a store that caches at most cacheBytes of parsed blobs.
 func NewStore(objects objectstore.Store, cacheBytes int64) *Store {
-	return &Store{objects: objects, shape: defaultShape, cache: otter.Must(&otter.Options[pointer, cacheItem]{
+	cache := otter.Must(&otter.Options[pointer, cacheItem]{
 		MaximumWeight: uint64(max(cacheBytes, 1)),
 		Weigher:       func(_ pointer, item cacheItem) uint32 { return uint32(item.sizeBytes + cacheItemOverheadBytes) },
-	})}
+	})
+	return &Store{objects: objects, cache: cache, shape: defaultShape, maxPassPoints: defaultMaxPassPoints}
 }
 
 // CachedBytes returns the approximate memory that the cache uses.

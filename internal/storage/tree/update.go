@@ -13,6 +13,7 @@ type treeUpdate struct {
 	writer     draftWriter
 	shape      *shape
 	cursor     *cursor
+	stored     *updateLoader
 	garbage    *garbageHints
 	relocation streamRelocation
 	lastLeaf   *entry // The last stored leaf of the node that mergeLeaves works on.
@@ -74,7 +75,7 @@ func (u *treeUpdate) updateSiblings(siblings []entry, end int64, areTops bool) (
 		}
 		result, err = u.appendUpdatedNode(result, &siblings[index], siblingEnd)
 		// updateTops needs the children of the tops and of the right edge.
-		if finished := result[:max(len(result)-1, 0)]; !areTops && sumHeldBytes(finished) >= u.shape.maxDraftBytes {
+		if finished := result[:max(len(result)-1, 0)]; !areTops && sumHeldBytes(finished) > u.shape.maxDraftBytes {
 			u.writer.writeSubtrees(finished, 0)
 		}
 	}
@@ -89,14 +90,14 @@ func (u *treeUpdate) appendUpdatedNode(result []draft, node *entry, end int64) (
 		replacements, err := u.buildSubtrees(node.height, end)
 		return append(result, replacements...), err
 	}
-	isMoved := u.relocation.movesBlob(&node.pointer)
-	if !someDeleted && !isMoved && !u.cursor.hasDataBefore(end) && !u.relocation.extents.mayHoldDescendant(node) {
+	if !someDeleted && !u.cursor.hasDataBefore(end) && !u.relocation.affectsSubtree(node) {
 		return append(result, draft{entry: *node}), nil
 	}
-	stored, err := u.cursor.loader.loadChildren(node)
+	loaded, err := u.stored.loadEntry(node)
 	if err != nil {
 		return nil, err
 	}
+	stored := loaded.children
 	var children []draft
 	if node.height == 1 {
 		children, err = u.mergeLeaves(stored, end)
@@ -106,6 +107,7 @@ func (u *treeUpdate) appendUpdatedNode(result []draft, node *entry, end int64) (
 	if err != nil {
 		return nil, err
 	}
+	isMoved := u.relocation.movesBlob(&node.pointer)
 	if !isMoved && slices.EqualFunc(children, stored, func(child draft, old entry) bool { return child.pointer == old.pointer }) {
 		return append(result, draft{entry: *node}), nil
 	}
@@ -145,7 +147,7 @@ func (u *treeUpdate) mergeLeaves(stored []entry, end int64) ([]draft, error) {
 		previousCount := len(leaves)
 		leaves = u.encodeLeaves(leaves, pending, keptCount)
 		heldBytes += sumHeldBytes(leaves[previousCount:])
-		if heldBytes >= u.shape.maxDraftBytes {
+		if heldBytes > u.shape.maxDraftBytes {
 			u.writer.writeSubtrees(leaves[writtenCount:], 0)
 			writtenCount, heldBytes = len(leaves), 0
 		}
@@ -157,18 +159,25 @@ func (u *treeUpdate) mergeLeaves(stored []entry, end int64) ([]draft, error) {
 			return nil
 		}
 		encodePending(0)
-		leaves = append(leaves, draft{entry: *next.entry, block: next.block})
-		return nil
+		leaf, err := u.wrapLeaf(next.part)
+		leaves = append(leaves, leaf)
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	encodePending(0)
-	if err := u.relocation.moveLeaves(u.cursor.loader, leaves); err != nil {
-		return nil, err
-	}
 	u.garbage.addReplacedLeaves(stored, leaves)
 	return leaves, nil
+}
+
+// wrapLeaf returns the draft of an intact leaf or chunk. It copies a leaf that is relocated.
+func (u *treeUpdate) wrapLeaf(leaf part) (draft, error) {
+	if !u.relocation.movesBlob(&leaf.pointer) {
+		return draft{entry: *leaf.entry, block: leaf.block}, nil
+	}
+	loaded, err := u.stored.loadEntry(leaf.entry)
+	return newLeafDraft(&leaf.Summary, loaded.block), err
 }
 
 // encodeLeaves moves points from pending to new leaves until at most keptCount remain.
