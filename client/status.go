@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -18,9 +19,12 @@ const (
 	statusTimeout = 5 * time.Second
 	// statusHedgeDelay exceeds the time for which a node waits for unreachable servers.
 	statusHedgeDelay = 700 * time.Millisecond
+	// currentStatusTimeout bounds the search after a stale status. All are stale while the config store is down.
+	currentStatusTimeout = time.Second
 )
 
 // Status returns the state of the cluster, as the first node that answers observes it.
+// If that status is stale, it asks a few other nodes for one that is not.
 func (c *Client) Status(ctx context.Context) (*series.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
@@ -39,7 +43,8 @@ func (c *Client) Status(ctx context.Context) (*series.ClusterStatus, error) {
 	}
 	outcomes := make(chan outcome, len(addresses))
 	var last outcome
-	for startedCount, failedCount := 0, 0; failedCount < len(addresses); {
+	var staleStatuses []*series.ClusterStatus
+	for startedCount, endedCount := 0, 0; endedCount < len(addresses); {
 		if startedCount < len(addresses) {
 			go func(address string) {
 				status, err := c.getStatusFrom(ctx, address)
@@ -49,11 +54,22 @@ func (c *Client) Status(ctx context.Context) (*series.ClusterStatus, error) {
 		}
 		select {
 		case last = <-outcomes:
-			if failedCount++; last.err == nil {
-				return last.status, nil
-			}
+			endedCount++
 		case <-time.After(statusHedgeDelay):
+			continue
 		}
+		if last.err != nil {
+			continue
+		}
+		if !last.status.Stale {
+			return last.status, nil
+		}
+		staleStatuses = append(staleStatuses, last.status)
+		time.AfterFunc(currentStatusTimeout, cancel)
+	}
+	if len(staleStatuses) > 0 {
+		compareRevisions := func(a, b *series.ClusterStatus) int { return cmp.Compare(a.Revision, b.Revision) }
+		return slices.MaxFunc(staleStatuses, compareRevisions), nil
 	}
 	failure := series.AsError(last.err)
 	return nil, series.Errorf(failure.Code, "none of %d nodes returned the status; last failure: %s", len(addresses), failure.Message)
@@ -65,5 +81,9 @@ func (c *Client) getStatusFrom(ctx context.Context, address string) (*series.Clu
 		return nil, transport.FromRPCError(err)
 	}
 	status := new(series.ClusterStatus)
-	return status, json.Unmarshal(response.Json, status)
+	if err := json.Unmarshal(response.Json, status); err != nil {
+		return nil, series.Errorf(series.CodeUnavailable, "decode the status of %s: %v", address, err)
+	}
+	status.Healthy = len(status.ListProblems()) == 0 // During a rolling upgrade, some nodes omit the field.
+	return status, nil
 }

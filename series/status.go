@@ -1,9 +1,16 @@
 package series
 
+import "slices"
+
 // ClusterStatus is the state of a cluster, as one node observes it.
 type ClusterStatus struct {
-	// Ready is true if every range has an owner and has finished its replay.
-	Ready      bool   `json:"ready"`
+	// Healthy is true if there is no problem and no node is down.
+	Healthy bool `json:"healthy"`
+	// Ready is true if every range is serving.
+	Ready bool `json:"ready"`
+	// Stale is true if the reporting node could not confirm that it knows the
+	// current nodes and replicas. DownNodes is then empty.
+	Stale      bool   `json:"stale"`
 	ClusterID  string `json:"cluster_id"`
 	Revision   int64  `json:"revision"` // The config store revision that the status reflects.
 	ReportedBy string `json:"reported_by"`
@@ -11,11 +18,22 @@ type ClusterStatus struct {
 	Retention int64            `json:"retention"`
 	Ranges    RangeCounts      `json:"ranges"`
 	Nodes     []NodeStatus     `json:"nodes"`
+	DownNodes []DownNode       `json:"down_nodes"`
 	Takeovers []TakeoverStatus `json:"takeovers"`
 	Replicas  []ReplicaStatus  `json:"replicas"`
 	// Pins lists the largest groups of closed journal segments that await a release.
-	Pins     []SegmentPin `json:"pins"`
-	Problems []Problem    `json:"problems"`
+	Pins []SegmentPin `json:"pins"`
+	// Problems omits those of DownNodes. ListProblems returns both.
+	Problems []Problem `json:"problems"`
+}
+
+// ListProblems returns Problems, followed by the problem of each node that is down.
+func (s *ClusterStatus) ListProblems() []Problem {
+	problems := slices.Clone(s.Problems)
+	for _, node := range s.DownNodes {
+		problems = append(problems, node.Problem)
+	}
+	return problems
 }
 
 // RangeCounts classifies the hash ranges.
@@ -26,6 +44,8 @@ type RangeCounts struct {
 	// Replaying ranges accept writes. Queries wait for the replay.
 	Replaying int `json:"replaying"`
 	Unowned   int `json:"unowned"`
+	// Unavailable ranges have an owner that cannot serve their writes or their queries.
+	Unavailable int `json:"unavailable"`
 }
 
 // NodeStatus describes a storage node whose journal is open. The fields after
@@ -45,6 +65,15 @@ type NodeStatus struct {
 	UnflushedJournalBytes int64   `json:"unflushed_journal_bytes"`
 	ReplayedBytes         int64   `json:"replayed_bytes"`
 	FlushCount            int64   `json:"flush_count"`
+}
+
+// DownNode describes a node that has no open journal, and was neither drained nor stopped by SIGTERM.
+type DownNode struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// Reachable is true if the process runs, and waits to join the cluster.
+	Reachable bool    `json:"reachable"`
+	Problem   Problem `json:"problem"`
 }
 
 // TakeoverStatus describes a journal whose ranges are moving to other nodes.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/clusterstatus"
@@ -12,8 +13,9 @@ import (
 
 type statusCommand struct {
 	connectionFlags
-	JSON  bool `help:"Print the document of GET /v1/status."`
-	Check bool `help:"Exit with the code 1 if the cluster has any problem."`
+	JSON   bool     `help:"Print the document of GET /v1/status."`
+	Check  bool     `help:"Exit with the code 1 if the cluster has any problem, or a node is down."`
+	Ignore []string `placeholder:"CODE" help:"The problem codes that --check accepts, such as gc_suspended."`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -29,9 +31,14 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		} else {
 			err = clusterstatus.WriteText(os.Stdout, status)
 		}
-		if err == nil && c.Check && len(status.Problems) > 0 {
-			return fmt.Errorf("the cluster has problems, starting with %s", status.Problems[0].Code)
+		if err != nil || !c.Check {
+			return err
 		}
-		return err
+		for _, problem := range status.ListProblems() {
+			if !slices.Contains(c.Ignore, problem.Code) {
+				return fmt.Errorf("the cluster has problems, starting with %s", problem.Code)
+			}
+		}
+		return nil
 	})
 }

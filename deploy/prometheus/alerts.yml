@@ -8,11 +8,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has committed no write for {{ $value }} s"
       - alert: PhasorDBRangesUnowned
-        expr: min(phasordb_ranges{state="unowned"}) > 0
+        # A coordinator that is cut off from the config store has old counts.
+        expr: >-
+          (min(phasordb_ranges{state="unowned"} unless on (instance) phasordb_config_store_available == 0)
+          or min(phasordb_ranges{state="unowned"})) > 0
         for: 10s
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} ranges have no owner, so their writes wait"
+      - alert: PhasorDBRangesUnavailable
+        expr: min(phasordb_ranges{state="unavailable"}) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} ranges have an owner that cannot serve their writes or their queries"
       - alert: PhasorDBWritesRefused
         expr: rate(phasordb_node_refused_writes_total{code=~"journal_full|overloaded|unavailable"}[1m]) > 0
         for: 1m
@@ -26,11 +35,29 @@ groups:
         annotations:
           summary: "Journal group {{ $labels.group }} has no healthy majority"
       - alert: PhasorDBConfigStoreUnavailable
-        expr: max(etcd_server_has_leader{job="phasordb"}) == 0
+        expr: max(phasordb_config_store_available) == 0
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "The config store has no leader, so takeovers and flushes wait"
+          summary: "No coordinator can use the config store, so takeovers and flushes wait"
+      - alert: PhasorDBConfigStoreFull
+        expr: max(phasordb_problems{code="config_store_full"}) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd has raised its NOSPACE alarm"
+      - alert: PhasorDBNoCoordinator
+        expr: absent(phasordb_controller_leader) unless on () phasordb_config_store_available
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No coordinator answers, so the ranges of a node that fails get no new owner"
+      - alert: PhasorDBObjectStoreUnavailable
+        expr: max(phasordb_problems{code="object_store_unavailable"}) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes cannot read the object store"
       - alert: PhasorDBJournalFull
         expr: phasordb_journal_used_bytes / phasordb_journal_quota_bytes > 0.95
         for: 30s
@@ -43,6 +70,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is down or has not finished starting"
+      - alert: PhasorDBNodeDown
+        expr: max(phasordb_problems{code="node_down"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes are down or have not joined the cluster"
+      - alert: PhasorDBConfigStoreUnreachable
+        expr: >-
+          max(phasordb_problems{code="node_config_store_unreachable"}) > 0
+          or (min(phasordb_config_store_available) == 0 and max(phasordb_config_store_available) == 1)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The config store works, but a node or a coordinator cannot reach it"
       - alert: PhasorDBJournalUsageHigh
         expr: phasordb_journal_used_bytes / phasordb_journal_quota_bytes > 0.8
         for: 2m
@@ -84,13 +125,18 @@ groups:
         annotations:
           summary: "{{ $value | humanize }} takeovers in 15 minutes"
       - alert: PhasorDBConfigStoreLarge
-        expr: etcd_mvcc_db_total_size_in_bytes / (etcd_server_quota_backend_bytes > 0) > 0.5
+        # The second condition covers an external etcd.
+        expr: >-
+          max(etcd_mvcc_db_total_size_in_bytes / (etcd_server_quota_backend_bytes{job="phasordb"} > 0)) > 0.5
+          or max(phasordb_problems{code="config_store_usage_high"}) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "The database of {{ $labels.instance }} is at {{ $value | humanizePercentage }} of its quota"
+          summary: "The database of the config store is above half of its quota"
       - alert: PhasorDBGarbageCollectionFailing
-        expr: sum(increase(phasordb_gc_failed_cycles_total[10m])) > 5
+        expr: >-
+          sum(increase(phasordb_gc_failed_cycles_total[10m])) > 5
+          or max(phasordb_problems{code=~"gc_failing|gc_suspended"}) > 0
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -15,19 +15,31 @@ const maxPinCount = 256
 
 func (o *observation) summarize() series.ClusterStatus {
 	status := series.ClusterStatus{
-		Ready: o.state.IsReady(), ClusterID: fmt.Sprintf("%016x", o.state.ClusterID), Revision: o.state.Revision, Retention: int64(o.state.Settings.Retention),
-		Ranges: o.countRanges(), Nodes: o.listNodes(), Takeovers: o.listTakeovers(), Replicas: o.listReplicas(), Pins: o.listPins(),
+		ClusterID: fmt.Sprintf("%016x", o.state.ClusterID), Revision: o.state.Revision, Stale: o.isStale(),
+		Retention: int64(o.state.Settings.Retention), Nodes: o.listNodes(), DownNodes: o.listDownNodes(),
+		Takeovers: o.listTakeovers(), Replicas: o.listReplicas(), Pins: o.listPins(),
 	}
+	status.Ranges = o.countRanges(o.summarizeGroups(status.Replicas))
+	status.Ready = status.Ranges.Serving == status.Ranges.Total
 	status.Problems = o.diagnose(status)
+	status.Healthy = len(status.ListProblems()) == 0
 	return status
 }
 
-func (o *observation) countRanges() series.RangeCounts {
+func (o *observation) countRanges(groups map[string]groupSummary) series.RangeCounts {
+	canServe := map[cluster.JournalID]bool{}
+	for id, report := range o.nodes {
+		journal := o.state.Journals[id]
+		group := groups[journal.Group]
+		canServe[id] = group.isMajority(group.reachableCount) && len(listNodeOutages(journal.Node, report)) == 0
+	}
 	counts := series.RangeCounts{Total: len(o.state.Ranges)}
 	for _, record := range o.state.Ranges {
 		switch {
 		case !o.state.IsOpen(record.Owner):
 			counts.Unowned++
+		case !canServe[record.Owner]:
+			counts.Unavailable++
 		case len(record.Pending) > 0:
 			counts.Replaying++
 		default:
@@ -35,6 +47,20 @@ func (o *observation) countRanges() series.RangeCounts {
 		}
 	}
 	return counts
+}
+
+// compareNames compares the lengths first, so that node-9 precedes node-10.
+func compareNames(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
+
+// getWriteRate returns points a second. During a rolling upgrade, some nodes report only the rates of their ranges.
+func getWriteRate(report *pb.NodeStatus) (sum float64) {
+	if report != nil && report.RecentPointsPerSecond != nil {
+		return *report.RecentPointsPerSecond
+	}
+	for _, rate := range report.GetPointsPerSecond() {
+		sum += float64(max(rate, 0)) // A rate that is not yet measured is negative.
+	}
+	return sum
 }
 
 func (o *observation) getNodeName(id cluster.JournalID) string {
@@ -60,14 +86,12 @@ func (o *observation) listNodes() (nodes []series.NodeStatus) {
 			RangeCount: owned[id], ReplayingRangeCount: replaying[id], Reachable: report != nil,
 			AcceptedPointCount: report.GetAcceptedPointCount(), BufferedBytes: report.GetBufferedBytes(),
 			UnflushedJournalBytes: report.GetUnflushedJournalBytes(), ReplayedBytes: report.GetReplayedBytes(), FlushCount: report.GetFlushCount(),
-		}
-		for _, rate := range report.GetPointsPerSecond() {
-			node.PointsPerSecond += float64(max(rate, 0)) // A rate that is not yet measured is negative.
+			PointsPerSecond: getWriteRate(report),
 		}
 		nodes = append(nodes, node)
 	}
-	slices.SortFunc(nodes, func(a, b series.NodeStatus) int { // By length first, so that node-9 precedes node-10.
-		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Journal, b.Journal))
+	slices.SortFunc(nodes, func(a, b series.NodeStatus) int {
+		return cmp.Or(compareNames(a.Name, b.Name), cmp.Compare(a.Journal, b.Journal))
 	})
 	return nodes
 }

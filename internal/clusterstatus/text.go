@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -22,12 +23,18 @@ const printedPinCount = 5
 func WriteText(output io.Writer, status *series.ClusterStatus) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	printLine := func(format string, arguments ...any) { _, _ = fmt.Fprintf(table, format+"\n", arguments...) }
-	formatBytes := func(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }
 
 	printLine("NODE\tADDRESS\tSTATE\tRANGES\tREPLAYING\tPOINTS/S\tBUFFERED\tUNFLUSHED JOURNAL")
 	for _, node := range status.Nodes {
 		printLine("%s\t%s\t%s\t%d\t%d\t%.0f\t%s\t%s", node.Name, node.Address, describeState(node.Reachable, node.Draining, false),
 			node.RangeCount, node.ReplayingRangeCount, node.PointsPerSecond, formatBytes(node.BufferedBytes), formatBytes(node.UnflushedJournalBytes))
+	}
+	for _, node := range status.DownNodes {
+		state := "down"
+		if node.Reachable {
+			state = "joining"
+		}
+		printLine("%s\t%s\t%s\t-\t-\t-\t-\t-", node.Name, node.Address, state)
 	}
 	printLine("\nREPLICA\tADDRESS\tSTATE\tUSED\tQUOTA\tSEGMENTS")
 	for _, replica := range status.Replicas {
@@ -51,19 +58,41 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 	for _, pin := range status.Pins[:min(len(status.Pins), printedPinCount)] {
 		printLine("%s\t%d\t%s\t%d\t%s", pin.Writer, pin.SegmentCount, formatBytes(pin.Bytes), pin.Range, pin.Owner)
 	}
-	readiness := "ready"
-	if !status.Ready {
-		readiness = "not ready"
-	}
-	printLine("\nCluster %s is %s. Ranges: %d serving, %d replaying, %d unowned. Problems: %d.",
-		status.ClusterID, readiness, status.Ranges.Serving, status.Ranges.Replaying, status.Ranges.Unowned, len(status.Problems))
+	ranges, problems := status.Ranges, status.ListProblems()
+	printLine("\nCluster %s is %s. Ranges: %d serving, %d replaying, %d unowned, %d unavailable. Problems: %d.",
+		status.ClusterID, describeCluster(status),
+		ranges.Serving, ranges.Replaying, ranges.Unowned, ranges.Unavailable, len(problems))
 	if status.Retention > 0 {
 		printLine("Points are deleted at an age of %s.", textformat.FormatDuration(time.Duration(status.Retention)))
 	}
-	for _, problem := range status.Problems {
+	for _, problem := range problems {
 		printLine("%s: %s.\n  Action: %s", strings.ToUpper(string(problem.Severity)), problem.Message, problem.Action)
 	}
 	return table.Flush()
+}
+
+func formatBytes(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }
+
+var plainArgumentPattern = regexp.MustCompile(`^[\w.:/-]+$`)
+
+// quoteArgument returns text as one argument of a shell command.
+func quoteArgument(text string) string {
+	if plainArgumentPattern.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}
+
+// describeCluster says "ready" only of a cluster without any problem.
+func describeCluster(status *series.ClusterStatus) string {
+	switch {
+	case !status.Ready:
+		return "not ready"
+	case !status.Healthy:
+		return "degraded"
+	default:
+		return "ready"
+	}
 }
 
 func describeState(isReachable, isDraining, isRebuilding bool) string {

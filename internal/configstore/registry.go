@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -60,7 +61,7 @@ func (s *Store) Deregister(ctx context.Context, registration Registration) error
 	})
 }
 
-// Registry is the result of one linearizable read.
+// Registry is the result of linearizable reads.
 type Registry struct {
 	Nodes, Coordinators []Registration
 	// CoordinatorLeaseCount counts the candidates of ControllerElection.
@@ -71,21 +72,24 @@ type Registry struct {
 
 // ReadRegistry bypasses the mirror. Its cost does not depend on the range count.
 func (s *Store) ReadRegistry(ctx context.Context) (*Registry, error) {
-	var response *clientv3.TxnResponse
-	err := s.retryAdvisory(ctx, "read the registry", func(ctx context.Context, member *clientv3.Client) (err error) {
-		response, err = member.Txn(ctx).Then(
-			clientv3.OpGet(registryPrefix, clientv3.WithPrefix()),
-			clientv3.OpGet(leaderPrefix+ControllerElection+"/", clientv3.WithPrefix(), clientv3.WithCountOnly()),
-			clientv3.OpGet(journalPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()),
-			clientv3.OpGet(replicaPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly()),
-		).Commit()
-		return err
-	})
-	if err != nil {
+	// These are separate reads, because etcd 3.4 refuses every transaction once it is above its quota.
+	var registrations, leases, journals, replicas *clientv3.GetResponse
+	var reads errgroup.Group
+	startRead := func(response **clientv3.GetResponse, prefix string, options ...clientv3.OpOption) {
+		reads.Go(func() error {
+			return s.retryAdvisory(ctx, "list "+prefix, func(ctx context.Context, member *clientv3.Client) (err error) {
+				*response, err = member.Get(ctx, prefix, append(options, clientv3.WithPrefix())...)
+				return err
+			})
+		})
+	}
+	startRead(&registrations, registryPrefix)
+	startRead(&leases, leaderPrefix+ControllerElection+"/", clientv3.WithCountOnly())
+	startRead(&journals, journalPrefix, clientv3.WithKeysOnly())
+	startRead(&replicas, replicaPrefix, clientv3.WithKeysOnly())
+	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	registrations, leases := response.Responses[0].GetResponseRange(), response.Responses[1].GetResponseRange()
-	journals, replicas := response.Responses[2].GetResponseRange(), response.Responses[3].GetResponseRange()
 	registry := &Registry{
 		Nodes:                 decodeRegistrations(registrations.Kvs, RoleNode),
 		Coordinators:          decodeRegistrations(registrations.Kvs, RoleCoordinator),

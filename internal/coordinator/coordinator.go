@@ -10,12 +10,16 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
+	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/etcdmember"
 	"github.com/phasordb/phasordb/internal/placement"
 	"github.com/phasordb/phasordb/internal/server"
 )
+
+const registrationInterval = 10 * time.Second
 
 // Config describes a coordinator.
 type Config struct {
@@ -43,6 +47,7 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var current atomic.Pointer[controller]
+	env.ExportMetrics(func(samples server.Samples) { collectMetrics(ctx, current.Load(), samples) })
 	if config.Etcd != nil {
 		config.Etcd.OnLeaderChange = func() {
 			if c := current.Load(); c != nil {
@@ -54,18 +59,27 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 			return err
 		}
 		defer stopEtcd()
+	} else {
+		// The status finds a coordinator with an embedded member through that member.
+		registration := configstore.Registration{Role: configstore.RoleCoordinator, Name: env.Address, Address: env.Address}
+		stopRegistration := env.StartRegistration(ctx, registration, renewRegistration)
+		defer stopRegistration()
 	}
-	env.ExportMetrics(func(samples server.Samples) {
-		if c := current.Load(); c != nil {
-			c.collectMetrics(samples)
-		}
-	})
 	for ctx.Err() == nil {
 		if err := runController(ctx, env, config, &current); err != nil {
 			return err
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// renewRegistration repeats the registration, because an operator may have
+// deregistered the coordinator while it was cut off.
+func renewRegistration(ctx context.Context, store *configstore.Store, registration configstore.Registration) {
+	for ctx.Err() == nil {
+		_ = store.Register(ctx, registration) // It fails only when ctx ends.
+		clock.Sleep(ctx, registrationInterval)
+	}
 }
 
 // runController returns when ctx ends or a restore replaces the state. It has its
@@ -95,7 +109,7 @@ func runController(ctx context.Context, parent *server.Environment, config Confi
 	go c.runSeals(ctx)
 	go c.runReassignment(ctx)
 	go c.runMonitor(ctx)
-	go env.Config.Lead(ctx, "controller", func(ctx context.Context) {
+	go env.Config.Lead(ctx, configstore.ControllerElection, func(ctx context.Context) {
 		c.isLeader.Store(true)
 		defer c.isLeader.Store(false)
 		<-ctx.Done()

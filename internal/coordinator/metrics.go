@@ -11,7 +11,9 @@ import (
 
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/clusterstatus"
 	"github.com/phasordb/phasordb/internal/server"
+	"github.com/phasordb/phasordb/series"
 )
 
 // takeoverSampleDelay limits the scans of all ranges while they change quickly.
@@ -46,22 +48,42 @@ func (c *controller) measureTakeovers(ctx context.Context) {
 	})
 }
 
-func (c *controller) collectMetrics(samples server.Samples) {
+// collectMetrics takes a nil controller while the coordinator waits for the config store.
+func collectMetrics(ctx context.Context, c *controller, samples server.Samples) {
+	isAvailable := false
+	if c != nil {
+		status := clusterstatus.ProbeCluster(ctx, c.Config, c.Dialer)
+		isAvailable = !status.Stale
+		addStatusMetrics(samples, status)
+		c.addStateMetrics(samples)
+	}
+	samples.AddFlag("config_store_available",
+		"1 if this coordinator completes a linearizable read, and its copy of the state is current.", isAvailable)
+}
+
+func addStatusMetrics(samples server.Samples, status series.ClusterStatus) {
+	ranges := status.Ranges
+	for state, count := range map[string]int{
+		"serving": ranges.Serving, "replaying": ranges.Replaying, "unowned": ranges.Unowned, "unavailable": ranges.Unavailable,
+	} {
+		samples.AddGauge("ranges", "The ranges by state, as in the status.", float64(count), "state", state)
+	}
+	// The codes that alert rules select have a series at all times.
+	problemCounts := map[string]float64{
+		"config_store_full": 0, "config_store_usage_high": 0, "gc_failing": 0, "gc_suspended": 0,
+		"node_config_store_unreachable": 0, "node_down": 0, "object_store_unavailable": 0,
+	}
+	for _, problem := range status.ListProblems() {
+		problemCounts[problem.Code]++
+	}
+	for code, count := range problemCounts {
+		samples.AddGauge("problems", "The problems of the status, by code.", count, "code", code)
+	}
+}
+
+func (c *controller) addStateMetrics(samples server.Samples) {
 	state := c.Config.Snapshot()
-	rangeCounts, journalCounts := map[string]float64{"serving": 0, "replaying": 0, "unowned": 0}, map[cluster.JournalState]float64{}
-	for _, r := range state.Ranges {
-		switch {
-		case !state.IsOpen(r.Owner):
-			rangeCounts["unowned"]++
-		case len(r.Pending) > 0:
-			rangeCounts["replaying"]++
-		default:
-			rangeCounts["serving"]++
-		}
-	}
-	for name, count := range rangeCounts {
-		samples.AddGauge("ranges", "The ranges by state. Writes to unowned ranges wait, and so do queries of replaying ones.", count, "state", name)
-	}
+	journalCounts := map[cluster.JournalState]float64{}
 	for _, journal := range state.Journals {
 		journalCounts[journal.State]++
 	}

@@ -31,12 +31,19 @@ func newFront(c *client.Client, proxyTLS *tls.Config) http.Handler {
 	web.Register(mux)
 	mux.Handle("GET /metrics", promhttp.Handler())
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {
-		if _, err := findLiveOwner(request.Context(), c, dialer); err != nil {
+		if _, err := findLiveOwner(request.Context(), c, dialer.CheckHealth); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(writer, "ok")
 	})
+	// An unhealthy node still supplies the routes and the status.
+	checkReachable := func(ctx context.Context, address string) error {
+		if err := dialer.CheckHealth(ctx, address); !errors.Is(err, transport.ErrUnhealthy) {
+			return err
+		}
+		return nil
+	}
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.Out.URL.Scheme, request.Out.URL.Host = "http", request.In.Host
@@ -47,7 +54,7 @@ func newFront(c *client.Client, proxyTLS *tls.Config) http.Handler {
 		// Each request has its own connection, to a node that is an owner at that time.
 		Transport: &http.Transport{
 			DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
-				address, err := findLiveOwner(ctx, c, dialer)
+				address, err := findLiveOwner(ctx, c, checkReachable)
 				if err != nil {
 					return nil, err
 				}
@@ -70,9 +77,9 @@ func newFront(c *client.Client, proxyTLS *tls.Config) http.Handler {
 	})
 }
 
-// findLiveOwner returns the address of the first owner of ranges that answers a
-// request. A connection is no proof: a paused or dying process accepts one too.
-func findLiveOwner(ctx context.Context, c *client.Client, dialer *transport.Dialer) (string, error) {
+// findLiveOwner returns the address of the first owner of ranges that passes
+// probe. A connection is no proof: a paused or dying process accepts one too.
+func findLiveOwner(ctx context.Context, c *client.Client, probe func(context.Context, string) error) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	type probeResult struct {
@@ -82,7 +89,7 @@ func findLiveOwner(ctx context.Context, c *client.Client, dialer *transport.Dial
 	owners := c.Owners()
 	results := make(chan probeResult, len(owners))
 	for _, owner := range owners {
-		go func() { results <- probeResult{owner.Address, probeNode(ctx, dialer, owner.Address)} }()
+		go func() { results <- probeResult{owner.Address, probe(ctx, owner.Address)} }()
 	}
 	last := probeResult{err: errors.New("no range has an owner")}
 	for range owners {
@@ -90,17 +97,5 @@ func findLiveOwner(ctx context.Context, c *client.Client, dialer *transport.Dial
 			return last.address, nil
 		}
 	}
-	return "", fmt.Errorf("no node is reachable: %w", last.err)
-}
-
-func probeNode(ctx context.Context, dialer *transport.Dialer, address string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, dialer.URL(address)+"/healthz", nil)
-	if err != nil {
-		return err
-	}
-	response, err := dialer.Do(request)
-	if err != nil {
-		return err
-	}
-	return response.Body.Close()
+	return "", fmt.Errorf("no node is usable: %w", last.err)
 }

@@ -622,15 +622,18 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [ready, cluster_id, revision, reported_by, retention, ranges, nodes, takeovers, replicas, pins, problems]
+      required: [healthy, ready, stale, cluster_id, revision, reported_by, retention, ranges, nodes, down_nodes, takeovers, replicas, pins, problems]
       properties:
-        ready: {type: boolean}
+        healthy: {type: boolean, description: There is no problem and no node is down.}
+        ready: {type: boolean, description: Every range is serving.}
+        stale: {type: boolean, description: The reporting node could not confirm that it knows the current nodes and replicas.}
         cluster_id: {type: string}
         revision: {type: integer, format: int64}
         reported_by: {type: string}
         retention: {type: integer, format: int64, description: 'The age in nanoseconds at which points are deleted, or 0 if they are kept.'}
         ranges: {$ref: '#/components/schemas/RangeCounts'}
         nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
+        down_nodes: {type: array, items: {$ref: '#/components/schemas/DownNode'}}
         takeovers: {type: array, items: {$ref: '#/components/schemas/Takeover'}}
         replicas: {type: array, items: {$ref: '#/components/schemas/Replica'}}
         pins: {type: array, items: {$ref: '#/components/schemas/SegmentPin'}}
@@ -638,12 +641,22 @@ components:
     RangeCounts:
       type: object
       additionalProperties: false
-      required: [total, serving, replaying, unowned]
+      required: [total, serving, replaying, unowned, unavailable]
       properties:
         total: {type: integer, format: int64}
         serving: {type: integer, format: int64}
         replaying: {type: integer, format: int64}
         unowned: {type: integer, format: int64}
+        unavailable: {type: integer, format: int64}
+    DownNode:
+      type: object
+      additionalProperties: false
+      required: [name, address, reachable, problem]
+      properties:
+        name: {type: string}
+        address: {type: string}
+        reachable: {type: boolean, description: 'The process runs, and waits to join the cluster.'}
+        problem: {$ref: '#/components/schemas/Problem'}
     Node:
       type: object
       additionalProperties: false

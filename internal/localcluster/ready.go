@@ -3,7 +3,6 @@ package localcluster
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -83,8 +82,11 @@ func (c *Cluster) checkReady(ctx context.Context, dialer *transport.Dialer, stat
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	for _, coordinator := range c.Processes(RoleCoordinator) {
-		if coordinator.PID != 0 && !isHealthy(ctx, dialer, coordinator) {
-			return fmt.Errorf("%s is not yet a voter of the config store", coordinator.Name)
+		if coordinator.PID == 0 {
+			continue
+		}
+		if err := dialer.CheckHealth(ctx, coordinator.Address()); err != nil {
+			return fmt.Errorf("%s is not yet a voter of the config store: %w", coordinator.Name, err)
 		}
 	}
 	nodes, servedCount := c.Processes(RoleNode), 0
@@ -112,17 +114,4 @@ func (c *Cluster) checkReady(ctx context.Context, dialer *transport.Dialer, stat
 		return fmt.Errorf("the nodes serve %d ranges, expected %d", servedCount, len(state.Ranges))
 	}
 	return nil
-}
-
-func isHealthy(ctx context.Context, dialer *transport.Dialer, process Process) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, process.HTTPURL+"/healthz", nil)
-	if err != nil {
-		return false
-	}
-	response, err := dialer.Do(request)
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
 }

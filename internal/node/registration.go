@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"sync"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
@@ -14,24 +13,17 @@ type membership struct {
 	isDraining bool
 }
 
-// startRegistration keeps the node registered unless it is drained, until ctx
-// ends or stop is called. Only stop waits for the config store.
+// startRegistration keeps the node registered unless it is drained.
 func (n *node) startRegistration(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	running.Go(func() { n.maintainRegistration(ctx) })
-	return func() {
-		cancel()
-		running.Wait()
-	}
+	registration := configstore.Registration{Role: configstore.RoleNode, Name: n.config.Name, Address: n.Address}
+	return n.StartRegistration(ctx, registration, n.maintainRegistration)
 }
 
 // maintainRegistration registers again with each journal, because an operator
 // may have deregistered the node while it was cut off.
-func (n *node) maintainRegistration(ctx context.Context) {
-	registration := configstore.Registration{Role: configstore.RoleNode, Name: n.config.Name, Address: n.Address}
+func (n *node) maintainRegistration(ctx context.Context, store *configstore.Store, registration configstore.Registration) {
 	var applied *membership
-	n.Config.Follow(ctx, func(state *cluster.State) {
+	store.Follow(ctx, func(state *cluster.State) {
 		current := n.findMembership(state)
 		if applied != nil && *applied == current {
 			return
@@ -39,12 +31,11 @@ func (n *node) maintainRegistration(ctx context.Context) {
 		applied = &current
 		// The requests fail only when ctx ends.
 		if current.isDraining {
-			_ = n.Config.Deregister(ctx, registration)
+			_ = store.Deregister(ctx, registration)
 		} else {
-			_ = n.Config.Register(ctx, registration)
+			_ = store.Register(ctx, registration)
 		}
 	})
-	n.DeregisterIfStopping(registration)
 }
 
 // findMembership describes the node's newest open journal.

@@ -37,15 +37,23 @@ func startProcess(t *testing.T, args ...string) (kill func()) {
 	return kill
 }
 
-// 1,024 ranges need more than the 128 operations that a stock etcd allows in a transaction.
-func TestTakeoverAndRestoreOnExternalEtcd(t *testing.T) {
+// startExternalEtcd returns the client address of a new etcd, or skips the test.
+func startExternalEtcd(t *testing.T, flags ...string) (endpoint string) {
 	if _, err := exec.LookPath("etcd"); err != nil {
 		t.Skip("etcd is not on the PATH")
 	}
-	binary, endpoint, peerURL := clustertest.Binary(t), findFreeAddress(t), "http://"+findFreeAddress(t)
-	startProcess(t, "etcd", "--data-dir", filepath.Join(t.TempDir(), "etcd"), "--log-level", "error", "--initial-cluster", "default="+peerURL,
-		"--listen-client-urls", "http://"+endpoint, "--advertise-client-urls", "http://"+endpoint,
-		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL)
+	endpoint, peerURL := findFreeAddress(t), "http://"+findFreeAddress(t)
+	args := []string{"etcd", "--data-dir", filepath.Join(t.TempDir(), "etcd"), "--log-level", "error",
+		"--listen-client-urls", "http://" + endpoint, "--advertise-client-urls", "http://" + endpoint,
+		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default=" + peerURL}
+	startProcess(t, append(args, flags...)...)
+	return endpoint
+}
+
+// 1,024 ranges need more than the 128 operations that a stock etcd allows in a transaction.
+func TestTakeoverAndRestoreOnExternalEtcd(t *testing.T) {
+	endpoint := startExternalEtcd(t)
+	binary := clustertest.Binary(t)
 	startProcess(t, binary, "coordinator", "--listen", findFreeAddress(t), "--etcd", endpoint, "--ranges", "1024")
 	objectStore, survivor := localcluster.FileURL(t.TempDir()), findFreeAddress(t)
 	servers := [][]string{

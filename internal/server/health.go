@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/configstore"
@@ -25,9 +26,27 @@ func (e *Environment) serveHealth(writer http.ResponseWriter, request *http.Requ
 	_, _ = fmt.Fprintln(writer, "ok")
 }
 
-// DeregisterIfStopping deletes registration if the process was asked to stop. A
+// StartRegistration runs maintain in the background until ctx ends or stop is
+// called, and then calls deregisterIfStopping. Only stop waits for the config store.
+func (e *Environment) StartRegistration(
+	ctx context.Context, registration configstore.Registration,
+	maintain func(context.Context, *configstore.Store, configstore.Registration),
+) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		maintain(ctx, e.Config, registration)
+		e.deregisterIfStopping(registration)
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// deregisterIfStopping deletes registration if the process was asked to stop. A
 // server that exits for any other reason stays registered, and so is reported as down.
-func (e *Environment) DeregisterIfStopping(registration configstore.Registration) {
+func (e *Environment) deregisterIfStopping(registration configstore.Registration) {
 	if !e.isStopping.Load() {
 		return
 	}

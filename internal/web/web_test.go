@@ -188,7 +188,7 @@ func TestPageOfANode(t *testing.T) {
 		explorer.waitForValue(`location.hash = "explorer?stream=live&live=1h"`, "")
 		explorer.waitForText(".readout", "max 1 .* 1 point$")
 		status.waitForText("#nodes", victim)
-		status.waitForText("#replicas", `(?s)(serving.* of .*){3}`)
+		status.waitForText("#replicas", `(?s)(up.* of .*){3}`)
 		status.waitForText("#pins", victim+`\t[0-9a-f]{16}\t.*\t\d+\t`+victim)
 
 		killNode(victim)
@@ -196,6 +196,9 @@ func TestPageOfANode(t *testing.T) {
 		explorer.waitForText(".readout", "min 1 .* max 2 .* 2 points$")
 		status.waitForText("#takeovers", `(?s)`+victim+`.*finished\s+[1-9]\d / [1-9]\d`)
 		status.waitForText("#summary", `Nodes\s+2\s(?s:.*)64 / 64`)
+		status.waitForText("#health", "^1 node down$")
+		status.waitForText("#nodes", victim+`\s+\S+\s+–\s+down`)
+		status.waitForText("#problems", "phasordb forget --node "+victim)
 
 		killNode(survivor.Name)
 		explorer.waitForText("#explorer-error", "^No reply")
@@ -223,7 +226,8 @@ func TestClusterViewShowsReplayProgressAndProblems(t *testing.T) {
 	t.Cleanup(server.Close)
 	page := openTab(t, server.URL+"/#cluster")
 	for _, remainingCount := range []int{40, 10} {
-		replies <- fmt.Sprintf(`{"ranges": {"total": 64, "serving": 0, "replaying": 0, "unowned": 0}, "nodes": [], "replicas": [], "pins": [],
+		replies <- fmt.Sprintf(`{"ranges": {"total": 64, "serving": 0, "replaying": 0, "unowned": 0, "unavailable": 64},
+			"down_nodes": [], "nodes": [], "replicas": [], "pins": [],
 			"problems": [{"severity": "critical", "message": "<i>the cause</i>", "action": "the action"}],
 			"takeovers": [{"node": "a", "journal": "1", "state": "sealed", "unassigned_range_count": 0, "replaying_range_count": %d,
 				"retained_bytes": 3145728, "survivors": {"b": %[1]d}}]}`, remainingCount)
@@ -231,6 +235,7 @@ func TestClusterViewShowsReplayProgressAndProblems(t *testing.T) {
 	page.waitForText("#takeovers", `sealed\s+30 / 40\s+b \(10\)\s+0\s+3\.0 MiB`)
 	page.waitForText("#problems", `critical\s+<i>the cause</i>\s+the action`)
 	page.waitForText("#health", "Degraded")
+	page.waitForText("#summary", "64 unavailable")
 }
 
 func TestPageOfASecureDevClusterAsksForAToken(t *testing.T) {

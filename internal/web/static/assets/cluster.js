@@ -3,26 +3,32 @@
 /** @import {Tone} from "./widgets.js" */
 import { createElement, getElement } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, formatInteger } from "./format.js";
-import { countRemaining, getPointRate, listTakeovers, recordStatus } from "./history.js";
+import { countRemaining, listTakeovers, recordStatus } from "./history.js";
 import { createBadge, createMeter, createPlaceholder, createTable, createTile } from "./widgets.js";
 
 /**
  * @typedef {{name: string, address: string, journal: string, group: string, draining: boolean, reachable: boolean, range_count: number, replaying_range_count: number,
- *   accepted_point_count: number, buffered_bytes: number, unflushed_journal_bytes: number, replayed_bytes: number}} NodeStatus
+ *   points_per_second: number, buffered_bytes: number, unflushed_journal_bytes: number, replayed_bytes: number}} NodeStatus
  * @typedef {{node: string, journal: string, state: string, unassigned_range_count: number, replaying_range_count: number, retained_bytes: number,
  *   survivors: Record<string, number>}} Takeover
  * @typedef {{group: string, member: number, address: string, rebuilding: boolean, draining: boolean, reachable: boolean, used_bytes: number,
  *   quota_bytes: number, segment_count: number, missing_record_count: number, abstaining_journal_count: number}} Replica
  * @typedef {{journal: string, writer: string, first_sequence: number, last_sequence: number, segment_count: number, bytes: number, range: number, owner: string}} Pin
  * @typedef {{severity: "warning" | "critical", code: string, message: string, action: string}} Problem
- * @typedef {{ready: boolean, reported_by: string, ranges: {total: number, serving: number, replaying: number, unowned: number},
- *   nodes: NodeStatus[], takeovers: Takeover[], replicas: Replica[], pins: Pin[], problems: Problem[]}} Status
+ * @typedef {{name: string, address: string, reachable: boolean, problem: Problem}} DownNode
+ * @typedef {{total: number, serving: number, replaying: number, unowned: number, unavailable: number}} RangeCounts
+ * @typedef {{ready: boolean, stale: boolean, reported_by: string, ranges: RangeCounts, nodes: NodeStatus[],
+ *   down_nodes: DownNode[], takeovers: Takeover[], replicas: Replica[], pins: Pin[], problems: Problem[]}} Status
  */
 
+/** @param {Status} status */
+const listProblems = (status) => [...status.problems, ...status.down_nodes.map((node) => node.problem)];
+
 /** @type {(status: Status) => [text: string, tone: Tone]} */
-export function describeHealth({ ready, problems }) {
+export function describeHealth({ ready, problems, down_nodes: downNodes }) {
   if (problems.some(({ severity }) => severity === "critical")) return ["Degraded", "critical"];
   if (!ready) return ["Recovering", "warning"];
+  if (downNodes.length) return [`${formatCount(downNodes.length, "node")} down`, "warning"];
   return problems.length ? [formatCount(problems.length, "warning"), "warning"] : ["Healthy", "ok"];
 }
 
@@ -34,15 +40,18 @@ const getUsageTone = (usage) => (usage >= 0.9 ? "critical" : usage >= 0.7 ? "war
 
 /** @param {Status} status */
 function createSummary(status) {
-  const { nodes, ranges, replicas } = status;
+  const { nodes, down_nodes: downNodes, ranges, replicas } = status;
   const [health, tone] = describeHealth(status);
   const usage = Math.max(0, ...replicas.map(getUsage));
+  const reachableCount = nodes.filter((node) => node.reachable).length;
   return createElement("div", { className: "tiles" },
-    createTile("State", health, `Reported by ${status.reported_by}`, tone),
-    createTile("Nodes", formatInteger(nodes.length), `${nodes.filter((node) => node.reachable).length} reachable`),
+    createTile("State", health, `Reported by ${status.reported_by}${status.stale ? ", and may be stale" : ""}`, tone),
+    createTile("Nodes", formatInteger(reachableCount),
+      `${nodes.length - reachableCount} unreachable, ${downNodes.length} down`, downNodes.length ? "warning" : ""),
     createTile("Ranges serving", `${formatInteger(ranges.serving)} / ${formatInteger(ranges.total)}`,
-      `${formatInteger(ranges.replaying)} replaying, ${formatInteger(ranges.unowned)} without an owner`),
-    createTile("Ingest", formatCompact(nodes.reduce((sum, node) => sum + getPointRate(node), 0)), "points per second"),
+      `${formatInteger(ranges.replaying)} replaying, ${formatInteger(ranges.unowned)} without an owner, ` +
+      `${formatInteger(ranges.unavailable)} unavailable`),
+    createTile("Ingest", formatCompact(nodes.reduce((sum, node) => sum + node.points_per_second, 0)), "points per second"),
     createTile("Journal usage", `${(100 * usage).toFixed(1)}%`, "of the fullest replica's quota", getUsageTone(usage)));
 }
 
@@ -77,7 +86,7 @@ function createTakeoverTable() {
 function createStateBadge({ reachable, draining }, conditions) {
   if (!reachable) return createBadge("unreachable", "critical");
   const [name] = Object.entries({ draining, ...conditions }).find(([, holds]) => holds) ?? [];
-  return name ? createBadge(name, "warning") : createBadge("serving", "ok");
+  return name ? createBadge(name, "warning") : createBadge("up", "ok");
 }
 
 /**
@@ -86,20 +95,34 @@ function createStateBadge({ reachable, draining }, conditions) {
  */
 const showIfReachable = ({ reachable }, text) => (reachable ? text : "–");
 
-/** @param {NodeStatus[]} nodes */
-function createNodeTable(nodes) {
+/** @param {NodeStatus | DownNode} node */
+function createNodeBadge(node) {
+  if ("problem" in node) return node.reachable ? createBadge("joining", "warning") : createBadge("down", "critical");
+  return createStateBadge(node, {
+    [`replaying ${node.replaying_range_count}`]: node.replaying_range_count > 0, "no ranges": node.range_count === 0,
+  });
+}
+
+/**
+ * Returns a column that has a value only for a node that has reported.
+ * @type {(format: (node: NodeStatus) => string) => (node: NodeStatus | DownNode) => string}
+ */
+const createReportColumn = (format) => (node) => ("problem" in node ? "–" : showIfReachable(node, format(node)));
+
+/** @param {Status} status */
+function createNodeTable({ nodes, down_nodes: downNodes }) {
   const maxRangeCount = Math.max(...nodes.map((node) => node.range_count));
-  return createTable(nodes, "No node is running.", {
+  return createTable([...downNodes, ...nodes], "No node is running.", {
     "Node": (node) => node.name,
     "Address": (node) => node.address,
-    "Group": (node) => node.group,
-    "State": (node) => createStateBadge(node, { [`replaying ${node.replaying_range_count}`]: node.replaying_range_count > 0, "no ranges": node.range_count === 0 }),
-    "Ranges": (node) => createMeter(node.range_count / maxRangeCount, formatInteger(node.range_count)),
+    "Group": (node) => ("problem" in node ? "–" : node.group),
+    "State": createNodeBadge,
+    "Ranges": (node) => ("problem" in node ? "–" : createMeter(node.range_count / maxRangeCount, formatInteger(node.range_count))),
   }, {
-    "Points/s": (node) => showIfReachable(node, formatInteger(getPointRate(node))),
-    "Buffered": (node) => showIfReachable(node, formatBytes(node.buffered_bytes)),
-    "Unflushed journal": (node) => showIfReachable(node, formatBytes(node.unflushed_journal_bytes)),
-    "Replayed": (node) => showIfReachable(node, formatBytes(node.replayed_bytes)),
+    "Points/s": createReportColumn((node) => formatInteger(node.points_per_second)),
+    "Buffered": createReportColumn((node) => formatBytes(node.buffered_bytes)),
+    "Unflushed journal": createReportColumn((node) => formatBytes(node.unflushed_journal_bytes)),
+    "Replayed": createReportColumn((node) => formatBytes(node.replayed_bytes)),
   });
 }
 
@@ -135,8 +158,8 @@ function createPinTable(pins) {
 export function renderCluster(status) {
   recordStatus(status);
   const sections = {
-    summary: createSummary(status), problems: createProblemList(status.problems), takeovers: createTakeoverTable(),
-    nodes: createNodeTable(status.nodes), replicas: createReplicaTable(status.replicas), pins: createPinTable(status.pins),
+    summary: createSummary(status), problems: createProblemList(listProblems(status)), takeovers: createTakeoverTable(),
+    nodes: createNodeTable(status), replicas: createReplicaTable(status.replicas), pins: createPinTable(status.pins),
   };
   for (const [id, content] of Object.entries(sections)) {
     // An unchanged section keeps the user's text selection.

@@ -1,13 +1,12 @@
-// What the page derives from successive statuses: rates, and the progress of takeovers.
+// What the page derives from successive statuses: the progress of takeovers.
 
 /** @import {NodeStatus, Status, Takeover} from "./cluster.js" */
 
-const RATE_WINDOW_MS = 5000;
 const FINISHED_RETENTION_MS = 10 * 60_000;
 const FINISHED = { state: "finished", unassigned_range_count: 0, replaying_range_count: 0, retained_bytes: 0, survivors: {} };
 
-/** @type {{timeMs: number, nodes: Map<string, NodeStatus>}[]} Oldest first, with the nodes by journal. */
-const samples = [];
+/** @type {Map<string, NodeStatus>} The nodes of the last status, by journal. */
+let previousNodes = new Map();
 
 /**
  * A status has only the remaining ranges of a takeover, so rangeCount is the
@@ -31,7 +30,7 @@ export function recordStatus(status) {
     if (timeMs - takeover.timeMs > FINISHED_RETENTION_MS) takeovers.delete(journal);
   }
   // A takeover can start and finish between two statuses.
-  for (const [journal, node] of samples.at(-1)?.nodes ?? []) {
+  for (const [journal, node] of previousNodes) {
     const rangeCount = Math.max(node.range_count, takeovers.get(journal)?.rangeCount ?? 0);
     if (!nodes.has(journal)) takeovers.set(journal, { ...FINISHED, node: node.name, journal, rangeCount, timeMs });
   }
@@ -39,17 +38,5 @@ export function recordStatus(status) {
     const rangeCount = Math.max(countRemaining(takeover), takeovers.get(takeover.journal)?.rangeCount ?? 0);
     takeovers.set(takeover.journal, { ...takeover, rangeCount, timeMs });
   }
-  samples.push({ timeMs, nodes });
-  while (samples.length > 2 && timeMs - samples[1].timeMs > RATE_WINDOW_MS) samples.shift();
-}
-
-/**
- * Returns the recent points per second of a node in the last status.
- * @param {NodeStatus} node
- */
-export function getPointRate({ journal, reachable, accepted_point_count: pointCount }) {
-  const first = samples.find(({ nodes }) => nodes.get(journal)?.reachable);
-  const last = samples[samples.length - 1];
-  if (!reachable || !first || first === last) return 0;
-  return (1000 * (pointCount - (first.nodes.get(journal)?.accepted_point_count ?? 0))) / (last.timeMs - first.timeMs);
+  previousNodes = nodes;
 }

@@ -1,0 +1,99 @@
+package clusterstatus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+// minReportedStall equals the threshold of the alert PhasorDBWriteStall.
+const minReportedStall = 2 * time.Second
+
+func (o *observation) diagnoseNode(problems *problemList, journal *cluster.Journal) {
+	report := o.nodes[journal.ID]
+	if report == nil {
+		problems.add(warning, "node_unreachable",
+			"Check the node's process and network. If it has failed, other nodes take its ranges over.",
+			"node %s at %s did not answer within %v", journal.Node, journal.Address, probeTimeout)
+		return
+	}
+	*problems = append(*problems, listNodeOutages(journal.Node, report)...)
+	if report.ConfigStoreError != "" && o.registry != nil {
+		problems.add(warning, "node_config_store_unreachable", "Check the node's --etcd and its network path to those members.",
+			"node %s cannot reach the config store, so it cannot flush or receive ranges: %s",
+			journal.Node, report.ConfigStoreError)
+	}
+	diagnoseFlushes(problems, journal.Node, report)
+	diagnoseGarbageCollection(problems, journal.Node, report)
+}
+
+// listNodeOutages returns the problems that make the ranges of a reachable node unavailable.
+func listNodeOutages(name string, report *pb.NodeStatus) (problems problemList) {
+	if stall := time.Duration(report.WriteStallMs) * time.Millisecond; stall > minReportedStall {
+		problems.add(critical, "writes_stalled",
+			"Check the replicas of its journal group, their disks, and the node's network path to them.",
+			"node %s has been unable to commit a write for %v", name, stall)
+	}
+	if report.ObjectStoreError != "" {
+		problems.add(critical, "object_store_unavailable",
+			"Check the object store, and the node's --object-store, mount and credentials. Delete and restore nothing.",
+			"node %s cannot read the object store, so its flushes and its queries of flushed data fail: %s",
+			name, report.ObjectStoreError)
+	}
+	if report.WriteRefusal != "" {
+		problems.add(critical, "writes_refused", "Check that the nodes can flush. If they can, raise --quota or --buffer-limit.",
+			"node %s refuses all writes: %s", name, report.WriteRefusal)
+	}
+	return problems
+}
+
+func diagnoseFlushes(problems *problemList, name string, report *pb.NodeStatus) {
+	const consequence = " Writes are refused once the journal or the buffer is full."
+	switch {
+	case report.FlushError == "":
+	case report.FlushFailingMs == 0:
+		problems.add(warning, "flush_failing",
+			"Run `phasordb verify`, and restore the object or delete the interval that it prints."+consequence,
+			"node %s cannot flush one or more ranges: %s", name, report.FlushError)
+	default:
+		problems.add(warning, "flush_failing", "Check the object store and the config store."+consequence,
+			"node %s has failed to flush for %v: %s",
+			name, time.Duration(report.FlushFailingMs)*time.Millisecond, report.FlushError)
+	}
+}
+
+func diagnoseGarbageCollection(problems *problemList, name string, report *pb.NodeStatus) {
+	switch {
+	case report.IsGarbageCollectionSuspended:
+		problems.add(warning, "gc_suspended",
+			"The object store grows until the named object is deleted. First make sure that no other cluster uses the store, "+
+				"and copy the store if you may need the data that this cluster does not know: collection deletes that for good.",
+			"node %s reports that %s", name, report.GarbageCollectionError)
+	case report.GarbageCollectionError != "":
+		problems.add(warning, "gc_failing",
+			"Resolve the error, and check that the nodes may list and delete objects. The object store grows meanwhile.",
+			"garbage collection keeps failing on node %s: %s", name, report.GarbageCollectionError)
+	}
+}
+
+func (o *observation) listDownNodes() (nodes []series.DownNode) {
+	for _, node := range o.listNodesWithoutJournal() {
+		problem := series.Problem{Severity: warning, Code: "node_down"}
+		if o.isRunning[node] {
+			problem.Message = fmt.Sprintf("node %s at %s runs, but has not joined the cluster", node.Name, node.Address)
+			problem.Action = "Read its log. It needs the config store, the object store and a complete journal group."
+		} else {
+			problem.Message = fmt.Sprintf("node %s at %s is down, and was not drained", node.Name, node.Address)
+			problem.Action = "Start it, or repair its network. If it is gone for good, run `phasordb forget --node " +
+				quoteArgument(node.Name) + "`."
+		}
+		nodes = append(nodes,
+			series.DownNode{Name: node.Name, Address: node.Address, Reachable: o.isRunning[node], Problem: problem})
+	}
+	slices.SortFunc(nodes, func(a, b series.DownNode) int { return compareNames(a.Name, b.Name) })
+	return nodes
+}
