@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"iter"
-	"math"
 	"slices"
 	"time"
 
@@ -21,11 +20,12 @@ const (
 	minJoinPageBytes = 4 << 10
 )
 
-// Join yields a table with one column for each of ids, in bounded memory. A row
-// has the time of the earliest remaining point, and takes the next point of
-// each stream that is at most tolerance later. Every point is in exactly one
-// row. The rows are valid until the next iteration. If the result is
-// incomplete, the last element is an error.
+// Join yields a table with one column for each of ids, in bounded memory. Every
+// point is in exactly one row, and points with equal times share a row. A row
+// has the time of its earliest point, and spans at most tolerance. A point that
+// fits in two rows is in that of its nearer neighbor. The order of ids affects
+// only that of the columns. The rows are valid until the next iteration. If the
+// result is incomplete, the last element is an error.
 func (c *Client) Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error] {
 	return func(yield func(series.Rows, error) bool) {
 		j, err := c.newJoiner(ids, interval, tolerance)
@@ -47,11 +47,17 @@ type joinInput struct {
 	next   int // The index of the first unread element of points.
 }
 
+func (i *joinInput) getUnreadTimes() []int64 { return i.points.Times[i.next:] }
+
 type joiner struct {
 	client    *Client
 	inputs    []joinInput
 	tolerance uint64
+	// lookahead is the number of points of each stream that must be known beyond a row.
+	lookahead int
 	rows      series.Rows
+	times     []int64    // The reused buffer of findRowEnd.
+	heads     []joinHead // One for each input, during appendRows.
 }
 
 func (c *Client) newJoiner(ids []series.StreamID, interval series.Interval, tolerance time.Duration) (*joiner, error) {
@@ -62,6 +68,10 @@ func (c *Client) newJoiner(ids []series.StreamID, interval series.Interval, tole
 		return nil, series.Errorf(series.CodeInvalid, "tolerance=%v is negative", tolerance)
 	}
 	j := &joiner{client: c, tolerance: uint64(tolerance), rows: series.Rows{Columns: make([]series.Cells, len(ids))}}
+	j.heads = make([]joinHead, len(ids))
+	if tolerance > 0 {
+		j.lookahead = 1
+	}
 	for _, current := range newCursors(ids, interval) {
 		j.inputs = append(j.inputs, joinInput{cursor: current})
 	}
@@ -82,8 +92,8 @@ func (j *joiner) readRows(ctx context.Context) error {
 			if err := j.refill(ctx, input); err != nil {
 				return err
 			}
-			if unreadCount := len(input.points.Times) - input.next; unreadCount > 0 {
-				rowCount, isExhausted = min(rowCount, unreadCount), false
+			if unreadCount := len(input.getUnreadTimes()); unreadCount > 0 {
+				rowCount, isExhausted = min(rowCount, max(unreadCount-j.lookahead, 1)), false
 			}
 		}
 		if isExhausted {
@@ -96,54 +106,29 @@ func (j *joiner) readRows(ctx context.Context) error {
 	return nil
 }
 
-// appendAlignedRows copies whole columns, if the next rowCount times of all streams are equal.
-func (j *joiner) appendAlignedRows(rowCount int) bool {
-	var times []int64
-	for _, input := range j.inputs {
-		unread := input.points.Times[input.next:]
-		if len(unread) < rowCount || times != nil && !slices.Equal(times, unread[:rowCount]) {
-			return false
-		}
-		times = unread[:rowCount]
+// decodeChunk replaces the points by those of the next chunk. It keeps the
+// unread point, of which there is at most one.
+func (i *joinInput) decodeChunk() (err error) {
+	var unread series.Point
+	hasUnread := i.next < len(i.points.Times)
+	if hasUnread {
+		unread = series.Point{Time: i.points.Times[i.next], Value: i.points.Values[i.next]}
 	}
-	j.rows.Times = append(j.rows.Times, times...)
-	present := slices.Repeat([]bool{true}, rowCount)
-	for index := range j.inputs {
-		input, cells := &j.inputs[index], &j.rows.Columns[index]
-		cells.Values, cells.Present = append(cells.Values, input.points.Values[input.next:][:rowCount]...), append(cells.Present, present...)
-		input.next += rowCount
+	i.points, err = decodeChunks(i.chunks[:1], i.points)
+	i.chunks, i.next = i.chunks[1:], 0
+	if hasUnread {
+		i.points.Times = slices.Insert(i.points.Times, 0, unread.Time)
+		i.points.Values = slices.Insert(i.points.Values, 0, unread.Value)
 	}
-	return true
+	return err
 }
 
-func (j *joiner) appendRows(rowCount int) {
-	for range rowCount {
-		rowTime := series.EndOfTime
-		for index := range j.inputs {
-			if input := &j.inputs[index]; input.next < len(input.points.Times) {
-				rowTime = min(rowTime, input.points.Times[input.next])
-			}
-		}
-		j.rows.Times = append(j.rows.Times, rowTime)
-		for index := range j.inputs {
-			input, cells, value := &j.inputs[index], &j.rows.Columns[index], math.NaN()
-			isPresent := input.next < len(input.points.Times) && uint64(input.points.Times[input.next]-rowTime) <= j.tolerance
-			if isPresent {
-				value = input.points.Values[input.next]
-				input.next++
-			}
-			cells.Values, cells.Present = append(cells.Values, value), append(cells.Present, isPresent)
-		}
-	}
-}
-
-// refill leaves input without unread points only at the end of its stream.
+// refill leaves input with more than j.lookahead unread points, except at the end of its stream.
 func (j *joiner) refill(ctx context.Context, input *joinInput) (err error) {
-	for input.next == len(input.points.Times) && err == nil {
+	for len(input.getUnreadTimes()) <= j.lookahead && err == nil {
 		switch {
 		case len(input.chunks) > 0:
-			input.points, err = decodeChunks(input.chunks[:1], input.points)
-			input.chunks, input.next = input.chunks[1:], 0
+			err = input.decodeChunk()
 		case len(input.pages) > 0:
 			input.chunks = input.popPage().Chunks
 		case input.remainder != nil:

@@ -37,15 +37,17 @@ func (c *Client) ScanWindows(ctx context.Context, ids []series.StreamID, interva
 }
 
 // Excursions returns, for each of ids, the maximal runs of consecutive points
-// in interval that match threshold. It reads only the leaves in which a run
-// starts or ends.
+// in interval that match threshold and have no gap. It skips the subtrees in
+// which no run starts or ends.
 func (c *Client) Excursions(ctx context.Context, ids []series.StreamID, interval series.Interval, threshold series.Threshold) ([][]series.Excursion, error) {
 	return collectParts(c.ScanExcursions(ctx, ids, interval, threshold), len(ids))
 }
 
 // ScanExcursions yields the result of Excursions as ScanWindows does.
 func (c *Client) ScanExcursions(ctx context.Context, ids []series.StreamID, interval series.Interval, threshold series.Threshold) iter.Seq2[Part[[]series.Excursion], error] {
-	query := &pb.QueryRequest{Kind: &pb.QueryRequest_Excursions_{Excursions: &pb.QueryRequest_Excursions{Threshold: threshold.Value, Below: threshold.Below}}}
+	query := &pb.QueryRequest{Kind: &pb.QueryRequest_Excursions_{Excursions: &pb.QueryRequest_Excursions{
+		Threshold: threshold.Value, Below: threshold.Below, MaxGap: int64(threshold.MaxGap),
+	}}}
 	return convertPages(c.scanPages(ctx, query, ids, interval), func(page *pb.Page) (excursions []series.Excursion, _ error) {
 		for _, excursion := range page.Excursions {
 			excursions = append(excursions, excursion.ToSeries())

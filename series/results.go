@@ -1,6 +1,9 @@
 package series
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Point is one timestamp, in Unix nanoseconds, and its value.
 type Point struct {
@@ -48,9 +51,14 @@ const (
 type Threshold struct {
 	Value float64
 	Below bool
+	// MaxGap is the largest distance between consecutive points of one Excursion.
+	// With 0, it follows the sample rate: a gap of more than 10 sample periods, or
+	// of more than a week, ends an excursion.
+	MaxGap time.Duration
 }
 
-// Excursion is a maximal run of consecutive points that match a Threshold.
+// Excursion is a maximal run of consecutive points that match a Threshold,
+// without a gap between them.
 type Excursion struct {
 	First, Last int64 // The times of its first and its last point.
 	Count       uint64

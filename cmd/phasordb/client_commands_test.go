@@ -76,6 +76,7 @@ func TestClientCommands(t *testing.T) {
 			"query latest --prefix p/ --tag unit=V --format json":       `"time":1706702403000000000,"value":2}`,
 			"query nearest p/b --time 2024-01-31 --time-format ns":      "p/b,1706702401000000000,NaN\n",
 			"query excursions --prefix p/ --above 0.1 --time-format ns": "p/=a [V],1706702403000000000,1706702403000000000,1,2\n",
+			"query excursions --prefix p/ --below 9 --max-gap 1s":       "T12:00:01.000000000Z,2,",
 			"query completeness p/b --rate 1":                           "p/b,3,2,2,1,",
 			"query streams --contains P/B":                              "\np/b," + series.IDFromName("p/b").String(),
 			"status":                                                    "Ranges: ",

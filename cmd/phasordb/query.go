@@ -115,12 +115,13 @@ func (c *nearestCommand) Run(ctx context.Context) error {
 type excursionsCommand struct {
 	queryFlags
 	intervalFlags
-	Above string `xor:"threshold" required:"" placeholder:"VALUE" help:"Find the values strictly above this one."`
-	Below string `xor:"threshold" required:"" placeholder:"VALUE" help:"Find the values strictly below this one."`
+	Above  string `xor:"threshold" required:"" placeholder:"VALUE" help:"Find the values strictly above this one."`
+	Below  string `xor:"threshold" required:"" placeholder:"VALUE" help:"Find the values strictly below this one."`
+	MaxGap string `placeholder:"DURATION" help:"End an excursion at a longer distance between two points. The default is 10 sample periods."`
 }
 
 func (c *excursionsCommand) Run(ctx context.Context) error {
-	return c.runQuery(ctx, "excursions", "start", c.Start, "end", c.End, "above", c.Above, "below", c.Below)
+	return c.runQuery(ctx, "excursions", "start", c.Start, "end", c.End, "above", c.Above, "below", c.Below, "max_gap", c.MaxGap)
 }
 
 type completenessCommand struct {

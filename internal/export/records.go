@@ -77,6 +77,9 @@ func (r *Request) writeExcursions(ctx context.Context) (err error) {
 	if threshold.Value, err = r.parseNumber(name); err != nil {
 		return err
 	}
+	if threshold.MaxGap, err = r.parseDuration("max_gap"); err != nil {
+		return err
+	}
 	streams, interval, err := r.selectData(ctx, false)
 	if err != nil {
 		return err

@@ -57,7 +57,7 @@ var Kinds = map[string]Kind{
 	"earliest":      {[]string{manyStreams}, false, (*Request).writeEarliest},
 	"latest":        {[]string{manyStreams}, false, (*Request).writeLatest},
 	"nearest":       {[]string{manyStreams, "time direction"}, false, (*Request).writeNearest},
-	"excursions":    {[]string{manyStreams, interval, "above below"}, false, (*Request).writeExcursions},
+	"excursions":    {[]string{manyStreams, interval, "above below max_gap"}, false, (*Request).writeExcursions},
 	"completeness":  {[]string{manyStreams, interval, "rate max_gaps"}, false, (*Request).writeCompleteness},
 	"streams":       {[]string{manyStreams, "limit after after_id"}, false, (*Request).writeStreams},
 }

@@ -110,6 +110,9 @@ func testQueries(t *testing.T, s *testServer) {
 		"latest?stream=q/a&stream=x":                                   `{"streams":[{"name":"q/a","time":60,"value":"NaN"},{"name":"x","time":null,"value":null}]}`,
 		"nearest?stream=q/a&time=20&direction=backward":                `{"streams":[{"name":"q/a","time":10,"value":5}]}`,
 		"excursions?prefix=q/&below=4":                                 `{"excursions":[{"name":"q/a","first":20,"last":30,"count":2,"extreme":1}]}`,
+		"excursions?prefix=q/b&above=0&max_gap=28&format=csv&time_format=ns": "name,first,last,count,extreme\n" +
+			"q/b,11,11,1,7\nq/b,40,40,1,8\n",
+		"join?prefix=q/&tolerance=25&format=csv&time_format=ns": "time,q/a,q/b\n10,5,7\n20,1,\n30,3,8\n60,NaN,\n",
 		"completeness?stream=q/a&rate=1e8": `{"streams":[{"name":"q/a","expected":6,"received":4,"non_finite":1,"gap_count":1,` +
 			`"gaps":[{"start":31,"end":60,"missing":2}]}]}`,
 		"streams?prefix=q/&tag=unit=V":          `{"match_count":1,"streams":[{"name":"q/a","id":"` + series.IDFromName("q/a").String() + `","tags":{"unit":"V"}}]}`,

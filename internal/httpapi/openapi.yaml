@@ -212,6 +212,7 @@ paths:
         - $ref: '#/components/parameters/end'
         - $ref: '#/components/parameters/above'
         - $ref: '#/components/parameters/below'
+        - $ref: '#/components/parameters/max_gap'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
       responses:
@@ -389,6 +390,11 @@ components:
       name: precision
       in: query
       schema: {type: string, enum: [ns, us, ms, s, m, h], default: ns}
+    max_gap:
+      name: max_gap
+      in: query
+      schema: {type: string}
+      description: The largest distance between consecutive points of an excursion, in the forms of width. The default is 10 sample periods.
     tolerance:
       name: tolerance
       in: query

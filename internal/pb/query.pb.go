@@ -1003,9 +1003,12 @@ func (x *QueryRequest_Nearest) GetDirection() QueryRequest_Nearest_Direction {
 
 // The maximal runs of points strictly above, or below, a value.
 type QueryRequest_Excursions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Threshold     float64                `protobuf:"fixed64,1,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	Below         bool                   `protobuf:"varint,2,opt,name=below,proto3" json:"below,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Threshold float64                `protobuf:"fixed64,1,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	Below     bool                   `protobuf:"varint,2,opt,name=below,proto3" json:"below,omitempty"`
+	// The largest distance between consecutive points of a run, in nanoseconds.
+	// With 0, it is about 10 sample periods, and at most a week.
+	MaxGap        int64 `protobuf:"varint,3,opt,name=max_gap,json=maxGap,proto3" json:"max_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,6 +1055,13 @@ func (x *QueryRequest_Excursions) GetBelow() bool {
 		return x.Below
 	}
 	return false
+}
+
+func (x *QueryRequest_Excursions) GetMaxGap() int64 {
+	if x != nil {
+		return x.MaxGap
+	}
+	return 0
 }
 
 type QueryRequest_Completeness struct {
@@ -1198,7 +1208,7 @@ var File_phasordb_v1_query_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"\xe9\a\n" +
+	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"\x82\b\n" +
 	"\fQueryRequest\x12:\n" +
 	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\x12\x1d\n" +
 	"\n" +
@@ -1224,11 +1234,12 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\tDirection\x12\x15\n" +
 	"\x11DIRECTION_FORWARD\x10\x00\x12\x16\n" +
 	"\x12DIRECTION_BACKWARD\x10\x01\x12\x15\n" +
-	"\x11DIRECTION_CLOSEST\x10\x02\x1a@\n" +
+	"\x11DIRECTION_CLOSEST\x10\x02\x1aY\n" +
 	"\n" +
 	"Excursions\x12\x1c\n" +
 	"\tthreshold\x18\x01 \x01(\x01R\tthreshold\x12\x14\n" +
-	"\x05below\x18\x02 \x01(\bR\x05below\x1a=\n" +
+	"\x05below\x18\x02 \x01(\bR\x05below\x12\x17\n" +
+	"\amax_gap\x18\x03 \x01(\x03R\x06maxGap\x1a=\n" +
 	"\fCompleteness\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12\x19\n" +
 	"\bmax_gaps\x18\x02 \x01(\rR\amaxGaps\x1a\n" +

@@ -226,6 +226,11 @@ func (m *QueryRequest_Excursions) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxGap != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxGap))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Below {
 		i--
 		if m.Below {
@@ -1234,6 +1239,9 @@ func (m *QueryRequest_Excursions) SizeVT() (n int) {
 	if m.Below {
 		n += 2
 	}
+	if m.MaxGap != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxGap))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2016,6 +2024,25 @@ func (m *QueryRequest_Excursions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Below = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxGap", wireType)
+			}
+			m.MaxGap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxGap |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4756,6 +4783,25 @@ func (m *QueryRequest_Excursions) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Below = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxGap", wireType)
+			}
+			m.MaxGap = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxGap |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

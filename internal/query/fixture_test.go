@@ -1,11 +1,14 @@
 package query_test
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,6 +77,20 @@ func (f *fixture) setIntercept(intercept func(http.ResponseWriter, *http.Request
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.intercept = intercept
+}
+
+// limitPages ends every page after its first element.
+func limitPages(f *fixture) (callCount *atomic.Int64) {
+	callCount = new(atomic.Int64)
+	f.setIntercept(func(response http.ResponseWriter, request *http.Request, next http.Handler) {
+		callCount.Add(1)
+		// In a concatenation of protobuf messages, the last value of a field wins.
+		suffix, _ := (&pb.QueryRequest{PageBytes: 1}).MarshalVT()
+		limited := request.Clone(request.Context())
+		limited.Body, limited.ContentLength = io.NopCloser(io.MultiReader(request.Body, bytes.NewReader(suffix))), -1
+		next.ServeHTTP(response, limited)
+	})
+	return callCount
 }
 
 func (f *fixture) moveRange() {

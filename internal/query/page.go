@@ -62,7 +62,10 @@ func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, strea
 	case *pb.QueryRequest_Windows_:
 		err = b.addWindows(ctx, kind.Windows.GetWidth())
 	case *pb.QueryRequest_Excursions_:
-		err = b.addExcursions(ctx, series.Threshold{Value: kind.Excursions.GetThreshold(), Below: kind.Excursions.GetBelow()})
+		err = b.addExcursions(ctx, series.Threshold{
+			Value: kind.Excursions.GetThreshold(), Below: kind.Excursions.GetBelow(),
+			MaxGap: time.Duration(kind.Excursions.GetMaxGap()),
+		})
 	case *pb.QueryRequest_Completeness_:
 		err = b.addCompleteness(ctx, kind.Completeness.GetRate(), int(kind.Completeness.GetMaxGaps()))
 	case *pb.QueryRequest_Nearest_:

@@ -14,61 +14,6 @@ const (
 	gapPeriods = 1.5
 )
 
-// Excursions emits, in time order, each maximal run of consecutive points in
-// interval that match threshold. A NaN or an infinity ends a run; a gap does
-// not. It reads only the leaves in which a run starts or ends.
-func (r *Reader) Excursions(ctx context.Context, interval series.Interval, threshold series.Threshold, emit func(series.Excursion) error) error {
-	if err := interval.Validate(); err != nil {
-		return err
-	}
-	if math.IsNaN(threshold.Value) {
-		return series.Errorf(series.CodeInvalid, "find excursions: threshold is NaN")
-	}
-	sign := 1.0
-	if threshold.Below {
-		sign = -1
-	}
-	matches := func(value float64) bool { return sign*value > sign*threshold.Value && summary.IsFinite(value) }
-	getExtreme := func(a, b float64) float64 { return sign * max(sign*a, sign*b) }
-	matchesAll := func(target *entry) bool { return target.NonFinite == 0 && matches(target.Min) && matches(target.Max) }
-	isUniform := func(target *entry) bool {
-		return target.FiniteCount() == 0 || !matches(getExtreme(target.Min, target.Max)) || matchesAll(target)
-	}
-	var open series.Excursion
-	extendRun := func(next series.Excursion) {
-		if open.Count > 0 {
-			next.First, next.Count, next.Extreme = open.First, open.Count+next.Count, getExtreme(open.Extreme, next.Extreme)
-		}
-		open = next
-	}
-	endRun := func() (err error) {
-		if open.Count > 0 {
-			err, open = emit(open), series.Excursion{}
-		}
-		return err
-	}
-	err := r.newCursor(ctx, interval, isUniform).visitPieces(interval.End, func(next *piece) error {
-		if next.entry != nil {
-			if !matchesAll(next.entry) {
-				return endRun()
-			}
-			extendRun(series.Excursion{First: next.First, Last: next.Last, Count: next.Count, Extreme: getExtreme(next.Min, next.Max)})
-		}
-		for index, time := range next.points.Times {
-			if value := next.points.Values[index]; matches(value) {
-				extendRun(series.Excursion{First: time, Last: time, Count: 1, Extreme: value})
-			} else if err := endRun(); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return endRun()
-}
-
 // Completeness compares the points in interval with rate, in points per second,
 // and emits the gaps in time order. A gap is a distance of more than 1.5 sample
 // periods between two points, or the absence of a point for more than one

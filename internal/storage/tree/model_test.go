@@ -83,14 +83,38 @@ func isSameWindow(actual, expected series.Window) bool {
 		isClose(actual.Mean, expected.Mean, tolerance) && isClose(actual.StdDev, expected.StdDev, tolerance)
 }
 
-func computeExcursions(points series.Points, threshold series.Threshold) (excursions []series.Excursion) {
-	isOpen := false
+// followsGap reports whether a gap precedes times[index], in a run whose largest distance is maxDistance.
+func followsGap(times []int64, index int, maxGap, maxDistance uint64) bool {
+	distance := uint64(times[index] - times[index-1])
+	if maxGap > 0 {
+		return distance > maxGap
+	}
+	var shortCount, totalCount int
+	for other := max(index-neighborCount, 1); other < min(index+neighborCount+1, len(times)); other++ {
+		if other != index {
+			totalCount++
+		}
+		if float64(distance) > gapFactor*float64(uint64(times[other]-times[other-1])) {
+			shortCount++
+		}
+	}
+	return distance > maxSamplePeriod || distance > 2*maxDistance && 2*shortCount > totalCount
+}
+
+func computeExcursions(points series.Points, interval series.Interval, threshold series.Threshold) (excursions []series.Excursion) {
+	isOpen, maxDistance := false, uint64(0)
 	for index, value := range points.Values {
+		if points.Times[index] < interval.Start || points.Times[index] >= interval.End {
+			continue
+		}
 		if !isFinite(value) || value == threshold.Value || (value < threshold.Value) != threshold.Below {
 			isOpen = false
 			continue
 		}
-		if !isOpen {
+		if isOpen && !followsGap(points.Times, index, uint64(threshold.MaxGap), maxDistance) {
+			maxDistance = max(maxDistance, uint64(points.Times[index]-points.Times[index-1]))
+		} else {
+			maxDistance = 0
 			excursions, isOpen = append(excursions, series.Excursion{First: points.Times[index], Extreme: value}), true
 		}
 		last := &excursions[len(excursions)-1]

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -229,10 +230,15 @@ func (r *testRange) checkRandomQueries(g *generator, id series.StreamID) {
 		windows := collect(r, func(emit func(series.Window) error) error { return reader.Windows(ctx, interval, width, emit) })
 		checkSlices(r, fmt.Sprintf("Windows(%v, %d)", interval, width), windows, computeWindows(points, interval.Start, width), isSameWindow)
 		threshold := series.Threshold{Value: float64(g.IntN(21) - 10), Below: g.IntN(2) == 0}
-		excursions := collect(r, func(emit func(series.Excursion) error) error {
-			return reader.Excursions(ctx, interval, threshold, emit)
-		})
-		checkSlices(r, fmt.Sprintf("Excursions(%v, %v)", interval, threshold), excursions, computeExcursions(points, threshold), isEqual)
+		everyValue := series.Threshold{Value: math.Inf(-1)}
+		withMaxGap := series.Threshold{Value: threshold.Value, MaxGap: time.Duration(g.period)}
+		for _, threshold := range []series.Threshold{threshold, everyValue, withMaxGap} {
+			actual := collect(r, func(emit func(series.Excursion) error) error {
+				return reader.Excursions(ctx, interval, threshold, emit)
+			})
+			expected := computeExcursions(all, interval, threshold)
+			checkSlices(r, fmt.Sprintf("Excursions(%v, %v)", interval, threshold), actual, expected, isEqual)
+		}
 		checkGaps(r, reader, interval, points, uint64(g.period))
 		checkNearest(r, reader, all, interval.Start)
 		checkNearest(r, reader, all, interval.End)

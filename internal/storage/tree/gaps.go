@@ -1,0 +1,110 @@
+package tree
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/storage/summary"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Without a known sample rate, a distance between two points is a gap if it
+// exceeds gapFactor times most of the neighborCount distances on each side.
+const (
+	gapFactor     = 10
+	neighborCount = 8
+	// maxSamplePeriod is the distance above which no neighbor is needed as evidence.
+	maxSamplePeriod = uint64(7 * 24 * time.Hour)
+)
+
+// neighborhood holds the times of consecutive points on each side of one
+// distance. Each side has 1 to neighborCount+1 of them.
+type neighborhood struct{ before, after []int64 }
+
+func newNeighborhood(before, after []int64) neighborhood {
+	return neighborhood{before[max(len(before)-neighborCount-1, 0):], after[:min(len(after), neighborCount+1)]}
+}
+
+func (n neighborhood) getDistance() uint64 { return uint64(n.after[0] - n.before[len(n.before)-1]) }
+
+// countComparable returns the number of distances in times that distance exceeds by at most gapFactor times.
+func countComparable(times []int64, distance uint64) (count int) {
+	minDistance := (distance + gapFactor - 1) / gapFactor
+	for index := 1; index < len(times); index++ {
+		if uint64(times[index]-times[index-1]) >= minDistance {
+			count++
+		}
+	}
+	return count
+}
+
+// isGap reports whether the distance of known is a gap. It reads further
+// neighbors only if the known ones do not decide, and regardless of the query's
+// interval, so that the answer depends on neither its pages nor the tree's shape.
+func (r *Reader) isGap(ctx context.Context, known neighborhood) (bool, error) {
+	distance := known.getDistance()
+	if distance > maxSamplePeriod {
+		return true, nil
+	}
+	countBefore := countComparable(known.before, distance)
+	if countBefore == neighborCount || countBefore+countComparable(known.after, distance) >= neighborCount {
+		return false, nil
+	}
+	after, err := r.extendForward(ctx, known.after)
+	countAfter := countComparable(after, distance)
+	if err != nil || countBefore+countAfter >= neighborCount {
+		return false, err
+	}
+	before, err := r.extendBackward(ctx, known.before)
+	distanceCount := len(before) + len(after) - 2
+	return 2*(countComparable(before, distance)+countAfter) < distanceCount, err
+}
+
+// extendForward returns times with those of the next points, up to a full side of a neighborhood.
+func (r *Reader) extendForward(ctx context.Context, times []int64) ([]int64, error) {
+	if len(times) > neighborCount {
+		return times, nil
+	}
+	times = slices.Clone(times)
+	interval := series.Interval{Start: times[len(times)-1] + 1, End: series.EndOfTime}
+	c := r.newCursor(ctx, interval, func(*entry) bool { return false })
+	c.readAhead.pointCount = neighborCount
+	err := c.visitPieces(interval.End, func(next *piece) error {
+		missingCount := neighborCount + 1 - len(times)
+		times = append(times, next.points.Times[:min(len(next.points.Times), missingCount)]...)
+		if len(times) > neighborCount {
+			return errStopped
+		}
+		return nil
+	})
+	if errors.Is(err, errStopped) {
+		err = nil
+	}
+	return times, err
+}
+
+// extendBackward is extendForward for the previous points.
+func (r *Reader) extendBackward(ctx context.Context, times []int64) ([]int64, error) {
+	for len(times) <= neighborCount {
+		previous, found, err := r.findTimeBefore(ctx, times[0])
+		if !found || err != nil {
+			return times, err
+		}
+		times = append([]int64{previous}, times...)
+	}
+	return times, nil
+}
+
+// isEvenlySampled reports whether s alone proves that isGap is false for all its distances.
+func isEvenlySampled(s *summary.Summary) bool {
+	// No distance is below MaxGap by more than all of them are together.
+	deficit := float64(s.MaxGap)*float64(s.Count-1) - float64(uint64(s.Last-s.First))
+	return s.Count-1 > neighborCount && s.MaxGap <= maxSamplePeriod && deficit <= float64(s.MaxGap)/2
+}
+
+// suggestsGap estimates whether isGap is true for a distance of s.
+func suggestsGap(s *summary.Summary) bool {
+	return s.Count > 1 && s.MaxGap/gapFactor > uint64(s.Last-s.First)/(s.Count-1)
+}
