@@ -13,7 +13,8 @@ A row took the next point of each stream within the tolerance. With 17 ms, a 30 
 | End the row at the largest distance between the two points that conflict | Chosen. It needs one point of lookahead in each stream |
 
 Reading the next two times from each stream's buffer made `BenchmarkJoin/two_rates` take 97 to 109 ms instead of 74 to 78 ms.
-A compact array of those times gave 92 to 110 ms. Filling the absent cells in bulk was added to that.
+A compact array of those times gave 92 to 110 ms, and also filling the absent cells in bulk 86 to 95 ms. The latter
+made the join without a tolerance faster: 65 to 73 ms instead of 77 to 81 ms.
 
 ## Gaps in an excursion
 

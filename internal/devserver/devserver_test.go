@@ -70,6 +70,7 @@ func TestURLServesTheDemoAndWritesWhileOneNodeRemains(t *testing.T) {
 	fetchBody(t, url+"/v1/write", `{"streams": [{"name": "a/b", "times": [3], "values": [4]}]}`)
 	for path, expected := range map[string]string{
 		"/v1/raw?stream=a/b&start=0&end=9": `{"times":[1,3],"values":[2,4]}`, "/healthz": "ok", "/metrics": "go_goroutines",
+		"/health": `"status":"pass"`,
 	} {
 		if actual := fetchBody(t, url+path, ""); !strings.Contains(actual, expected) {
 			t.Errorf("GET %s returned %q, expected %q", path, actual, expected)

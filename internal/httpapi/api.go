@@ -58,7 +58,6 @@ func (a *api) listRoutes() map[string]handlerFunc {
 		"POST /api/v2/write":   a.handleLineProtocol,
 		"POST /write":          a.handleLineProtocol,
 		"GET /ping":            handlePing,
-		"GET /health":          handleHealth,
 	}
 	for path, kind := range export.Kinds {
 		routes["GET /v1/"+path], routes["POST /v1/"+path] = a.newQueryHandler(kind), a.newQueryHandler(kind)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/batch"
+	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -35,7 +36,9 @@ func testInfluxClient(t *testing.T, s *testServer) {
 	options := influxdb2.DefaultOptions().SetUseGZip(true).SetPrecision(time.Millisecond).SetLogLevel(0)
 	influx := influxdb2.NewClientWithOptions(s.url, "", options)
 	defer influx.Close()
-	health, err := influx.Health(t.Context())
+	node := influxdb2.NewClient(s.cluster.Processes(localcluster.RoleNode)[0].HTTPURL, "")
+	defer node.Close()
+	health, err := node.Health(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, "pass", health.Status)
 

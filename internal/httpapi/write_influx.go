@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/httpreply"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -19,11 +18,6 @@ var precisions = map[string]time.Duration{
 
 func handlePing(response http.ResponseWriter, _ *http.Request) error {
 	response.WriteHeader(http.StatusNoContent)
-	return nil
-}
-
-func handleHealth(response http.ResponseWriter, _ *http.Request) error {
-	httpreply.WriteJSON(response, http.StatusOK, map[string]string{"name": "phasordb", "status": "pass"})
 	return nil
 }
 

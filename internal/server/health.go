@@ -9,9 +9,13 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/httpreply"
 )
 
 const deregisterTimeout = 2 * time.Second
+
+// influxHealthPath is /healthz for the clients of InfluxDB.
+const influxHealthPath = "/health"
 
 // SetHealthCheck makes /healthz fail while check does. It must precede SetReady.
 func (e *Environment) SetHealthCheck(check func(context.Context) error) { e.checkHealth = check }
@@ -22,6 +26,10 @@ func (e *Environment) serveHealth(writer http.ResponseWriter, request *http.Requ
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
+	}
+	if request.URL.Path == influxHealthPath {
+		httpreply.WriteJSON(writer, http.StatusOK, map[string]string{"name": "phasordb", "status": "pass"})
+		return
 	}
 	_, _ = fmt.Fprintln(writer, "ok")
 }

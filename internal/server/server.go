@@ -117,8 +117,9 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 }
 
 func (e *Environment) route(writer http.ResponseWriter, request *http.Request) {
+	isHealthCheck := request.URL.Path == "/healthz" || request.URL.Path == influxHealthPath
 	if !e.isReady.Load() {
-		if _, pattern := e.Mux.Handler(request); pattern == "" || request.URL.Path == "/healthz" {
+		if _, pattern := e.Mux.Handler(request); pattern == "" || isHealthCheck {
 			httpreply.WriteError(writer, series.Errorf(series.CodeUnavailable, "the server is starting"))
 			return
 		}
@@ -127,7 +128,7 @@ func (e *Environment) route(writer http.ResponseWriter, request *http.Request) {
 		e.requestCount.Add(1)
 		defer e.requestCount.Add(-1)
 		if e.isStopping.Load() {
-			if writer.Header().Set("Connection", "close"); request.URL.Path == "/healthz" {
+			if writer.Header().Set("Connection", "close"); isHealthCheck {
 				http.Error(writer, "the server is stopping", http.StatusServiceUnavailable)
 				return
 			}
@@ -138,6 +139,7 @@ func (e *Environment) route(writer http.ResponseWriter, request *http.Request) {
 
 func (e *Environment) registerOperationalHandlers() {
 	e.Mux.HandleFunc("GET /healthz", e.serveHealth)
+	e.Mux.HandleFunc("GET "+influxHealthPath, e.serveHealth)
 	if identity := e.Policy.Identity; identity != nil {
 		promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "phasordb_certificate_expiry_timestamp_seconds", Help: "The time at which this server's certificate expires."},
 			func() float64 { return float64(identity.Leaf().NotAfter.Unix()) })
