@@ -29,21 +29,35 @@ func (a *Ack) Wait(ctx context.Context) error {
 	case <-a.done:
 	case <-ctx.Done():
 	}
+	if !a.isDone() {
+		failure := series.Errorf(series.CodeUnavailable, "the write is not acknowledged yet: %w", ctx.Err())
+		failure.MayBeStored = true
+		return failure
+	}
 	return a.Err()
+}
+
+func (a *Ack) isDone() bool {
+	select {
+	case <-a.done:
+		return true
+	default:
+		return false
+	}
 }
 
 // Err returns nil if the write is durable, and an error if it has failed or is
 // still pending.
 func (a *Ack) Err() error {
-	select {
-	case <-a.done:
-	default:
+	if !a.isDone() {
 		return &series.Error{Code: series.CodeUnavailable, Message: "the write is not acknowledged yet", MayBeStored: true}
 	}
 	if a.failure == nil {
 		return nil
 	}
-	return &series.Error{Code: a.failure.Code, Message: a.failure.Message, MayBeStored: a.mayBeStored}
+	failure := *a.failure
+	failure.MayBeStored = a.mayBeStored
+	return &failure
 }
 
 // CompletedAt returns the time at which Done was closed. Call it after that.

@@ -16,6 +16,17 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+// ErrClosed is the cause of the failure of an operation whose Writer or Client is
+// closed. Test for it with errors.Is. Such a failure has series.CodeClosed, and is not retryable.
+var ErrClosed error = series.Errorf(series.CodeClosed, "the writer or its client is closed")
+
+// newClosedError returns a failure that wraps ErrClosed, and that the caller may modify.
+func newClosedError() *series.Error {
+	failure := series.Errorf(series.CodeClosed, "%w", ErrClosed)
+	failure.Message = series.AsError(ErrClosed).Message
+	return failure
+}
+
 // Options configures a Client. The zero value suits a cluster without TLS and tokens.
 type Options struct {
 	// TLS is used for https URLs. If it is nil, the system's root certificates are.
@@ -50,7 +61,7 @@ func Connect(ctx context.Context, urls string, options Options) (*Client, error)
 	for url := range strings.SplitSeq(urls, ",") {
 		address, usesTLS, err := transport.ParseURL(strings.TrimSpace(url))
 		if err != nil {
-			return nil, series.Errorf(series.CodeInvalid, "%v", err)
+			return nil, series.Errorf(series.CodeInvalid, "%w", err)
 		}
 		seeds = append(seeds, address)
 		if usesTLS {
@@ -70,11 +81,14 @@ func Connect(ctx context.Context, urls string, options Options) (*Client, error)
 	return c, nil
 }
 
-// Close releases the connections, and closes the Client's Writers.
+// Close releases the connections, and closes the Client's Writers. Pending
+// and later operations fail with ErrClosed.
 func (c *Client) Close() {
 	c.cancel()
 	c.dialer.Close()
 }
+
+func (c *Client) isClosed() bool { return c.ctx.Err() != nil }
 
 // RangeCount returns the number of hash ranges of the cluster.
 func (c *Client) RangeCount() int { return len(c.routes.table().routes) }

@@ -121,7 +121,7 @@ func (l *link) describeTimeout(timeout time.Duration) *series.Error {
 	case l.lastFailure == nil:
 		return series.Errorf(series.CodeUnavailable, "write not acknowledged by %s within %v", l.address, timeout)
 	default:
-		return series.Errorf(l.lastFailure.Code, "write not acknowledged by %s within %v: %s", l.address, timeout, l.lastFailure.Message)
+		return l.lastFailure.WithPrefix("write not acknowledged by %s within %v", l.address, timeout)
 	}
 }
 
@@ -200,7 +200,7 @@ func (w *Writer) runSession(ctx context.Context, l *link, hello *pb.WriteHello) 
 	if failure != nil {
 		return failure
 	}
-	return series.Errorf(series.CodeUnavailable, "connection to %s: %v", l.address, err)
+	return series.Errorf(series.CodeUnavailable, "connection to %s: %w", l.address, err)
 }
 
 func (w *Writer) handleResponse(ctx context.Context, l *link, response *pb.WriteResponse, newlyDurable uint64) error {

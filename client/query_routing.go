@@ -32,6 +32,9 @@ type routedCall struct {
 
 // run returns nil once send has succeeded exactly once for each item.
 func (r *routedCall) run(ctx context.Context) error {
+	if r.client.isClosed() {
+		return newClosedError()
+	}
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	defer context.AfterFunc(r.client.ctx, cancel)()
@@ -72,8 +75,12 @@ func (r *routedCall) complete(ctx context.Context, indexes []int) error {
 		case <-time.After(delay):
 		case <-ctx.Done():
 		}
+		if r.client.isClosed() {
+			return newClosedError()
+		}
 		if ctx.Err() != nil {
-			return series.Errorf(failure.Code, "query of range %d: %v; last failure: %s", r.ranges[indexes[0]], ctx.Err(), failure.Message)
+			return series.Errorf(failure.Code, "query of range %d: %w; last failure: %s",
+				r.ranges[indexes[0]], ctx.Err(), failure.Message)
 		}
 	}
 }

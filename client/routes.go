@@ -122,8 +122,7 @@ func (w *routeWatcher) start(ctx, lifetime context.Context) (err error) {
 			}
 			return nil
 		}
-		failure := series.AsError(err)
-		err = series.Errorf(failure.Code, "connect to %s: %s", w.dialer.URL(seed), failure.Message)
+		err = series.AsError(err).WithPrefix("connect to %s", w.dialer.URL(seed))
 	}
 	return err
 }

@@ -26,6 +26,9 @@ const (
 // Status returns the state of the cluster, as the first node that answers observes it.
 // If that status is stale, it asks a few other nodes for one that is not.
 func (c *Client) Status(ctx context.Context) (*series.ClusterStatus, error) {
+	if c.isClosed() {
+		return nil, newClosedError()
+	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var addresses []string
@@ -71,8 +74,7 @@ func (c *Client) Status(ctx context.Context) (*series.ClusterStatus, error) {
 		compareRevisions := func(a, b *series.ClusterStatus) int { return cmp.Compare(a.Revision, b.Revision) }
 		return slices.MaxFunc(staleStatuses, compareRevisions), nil
 	}
-	failure := series.AsError(last.err)
-	return nil, series.Errorf(failure.Code, "none of %d nodes returned the status; last failure: %s", len(addresses), failure.Message)
+	return nil, series.AsError(last.err).WithPrefix("none of %d nodes returned the status; last failure", len(addresses))
 }
 
 func (c *Client) getStatusFrom(ctx context.Context, address string) (*series.ClusterStatus, error) {
@@ -82,7 +84,7 @@ func (c *Client) getStatusFrom(ctx context.Context, address string) (*series.Clu
 	}
 	status := new(series.ClusterStatus)
 	if err := json.Unmarshal(response.Json, status); err != nil {
-		return nil, series.Errorf(series.CodeUnavailable, "decode the status of %s: %v", address, err)
+		return nil, series.Errorf(series.CodeUnavailable, "decode the status of %s: %w", address, err)
 	}
 	status.Healthy = len(status.ListProblems()) == 0 // During a rolling upgrade, some nodes omit the field.
 	return status, nil

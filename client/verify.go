@@ -70,7 +70,7 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 				err = c.dropDamage(groupContext, request)
 			}
 			if err != nil {
-				return fmt.Errorf("verify range %d: %w", request.Range, err)
+				return series.AsError(err).WithPrefix("verify range %d", request.Range)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -83,12 +83,15 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	if err := ctx.Err(); err != nil { // The loop may have skipped ranges.
+		return nil, series.AsError(err)
+	}
 	if len(options.Ranges) > 0 {
 		return result, nil
 	}
 	store, err := callAnyNode(ctx, c, 0, pbconnect.StorageServiceClient.MeasureStore, &pb.MeasureStoreRequest{})
 	if err != nil {
-		return nil, fmt.Errorf("list the object store: %w", err)
+		return nil, series.AsError(err).WithPrefix("list the object store")
 	}
 	result.ObjectCount, result.StoredBytes = store.ObjectCount, store.SizeBytes
 	return result, nil
@@ -109,7 +112,7 @@ func (c *Client) dropDamage(ctx context.Context, request *pb.VerifyRangeRequest)
 		}
 		failure = fmt.Errorf("%d parts are still damaged", response.DamageCount)
 	}
-	return fmt.Errorf("drop the damaged data: %w", failure)
+	return series.AsError(transport.FromRPCError(cmp.Or(ctx.Err(), failure))).WithPrefix("drop the damaged data")
 }
 
 func (v *Verification) addRange(index uint32, response *pb.VerifyRangeResponse) {
@@ -134,7 +137,10 @@ func callAnyNode[Request, Response any](ctx context.Context, c *Client, firstNod
 	err = series.Errorf(series.CodeUnavailable, "no node owns a range")
 	for attempt := 0; attempt < maxVerifyAttempts && series.AsError(err).Retryable(); attempt++ {
 		if attempt > 0 && !clock.Sleep(ctx, verifyRetryDelay) {
-			return response, ctx.Err()
+			return response, series.AsError(ctx.Err())
+		}
+		if c.isClosed() {
+			return response, newClosedError()
 		}
 		owners := c.Owners()
 		if len(owners) == 0 {

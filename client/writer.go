@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"sync"
@@ -188,12 +189,8 @@ func (w *Writer) Close() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, link := range w.listLinks() {
-		w.failQueue(link, errClosed())
+		w.failQueue(link, newClosedError())
 	}
-}
-
-func errClosed() *series.Error {
-	return series.Errorf(series.CodeUnavailable, "the writer is closed")
 }
 
 // submit waits for buffer space, and calls enqueue with the mutex held.
@@ -212,10 +209,10 @@ func (w *Writer) submit(ctx context.Context, enqueue func(*Ack)) (*Ack, error) {
 		w.mutex.Lock()
 	}
 	if w.ctx.Err() != nil {
-		return nil, errClosed()
+		return nil, newClosedError()
 	}
 	if err := ctx.Err(); err != nil {
-		return nil, series.Errorf(series.CodeOverloaded, "write not queued, with %d of %d bytes buffered: %v", w.bufferedBytes, w.options.MaxBufferedBytes, err)
+		return nil, w.describeContextError(err)
 	}
 	ack := &Ack{done: make(chan struct{}), submittedAt: time.Now(), pendingCount: 1}
 	w.isSubmitting = true
@@ -223,6 +220,17 @@ func (w *Writer) submit(ctx context.Context, enqueue func(*Ack)) (*Ack, error) {
 	idleLinks, w.idleLinks, w.isSubmitting = w.idleLinks, nil, false
 	ack.release()
 	return ack, nil
+}
+
+// describeContextError returns the failure of a write whose context ended before
+// it was queued. It requires the mutex.
+func (w *Writer) describeContextError(err error) *series.Error {
+	bufferedBytes, limit := w.bufferedBytes, w.options.MaxBufferedBytes
+	code := series.CodeUnavailable
+	if bufferedBytes >= limit && errors.Is(err, context.DeadlineExceeded) {
+		code = series.CodeOverloaded
+	}
+	return series.Errorf(code, "write not queued, with %d of %d bytes buffered: %w", bufferedBytes, limit, err)
 }
 
 // getLayout returns the layout that has stream as its only column.

@@ -241,9 +241,14 @@ func TestFullBufferBlocksUntilAnAcknowledgement(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(c.ctx, 50*time.Millisecond)
 	defer cancel()
-	if _, err := writer.Write(ctx, c.makeRun(0, 2)); !series.HasCode(err, series.CodeOverloaded) || series.AsError(err).MayBeStored {
-		t.Fatalf("Write to a full buffer returned %#v, expected %s and not stored", err, series.CodeOverloaded)
-	}
+	_, err := writer.Write(ctx, c.makeRun(0, 2))
+	requireError(t, err, series.CodeOverloaded, context.DeadlineExceeded, false)
+
+	ctx, cancel = context.WithCancel(c.ctx)
+	time.AfterFunc(50*time.Millisecond, cancel)
+	_, err = writer.Write(ctx, c.makeRun(0, 2))
+	requireError(t, err, series.CodeUnavailable, context.Canceled, false)
+
 	time.AfterFunc(50*time.Millisecond, func() { session.acknowledge(1) })
 	c.writePoint(writer, 0, 3)
 	session.requireMutations("0@1=3")
@@ -255,10 +260,13 @@ func TestCloseFailsPendingAndBlockedWrites(t *testing.T) {
 	ack := c.writePoint(writer, 0, 1)
 	c.acceptSession(0).requireMutations("0@1=1")
 	time.AfterFunc(50*time.Millisecond, writer.Close)
-	if _, err := writer.Write(c.ctx, c.makeRun(0, 2)); !series.HasCode(err, series.CodeUnavailable) || series.AsError(err).MayBeStored {
-		t.Fatalf("Write to a closed Writer returned %#v, expected %s and not stored", err, series.CodeUnavailable)
+	_, err := writer.Write(c.ctx, c.makeRun(0, 2))
+	requireError(t, err, series.CodeClosed, client.ErrClosed, false)
+	requireError(t, ack.Wait(c.ctx), series.CodeClosed, client.ErrClosed, true)
+	requireError(t, writer.Flush(c.ctx), series.CodeClosed, client.ErrClosed, true)
+	if series.AsError(err).Retryable() {
+		t.Errorf("%v is retryable, expected a permanent error", err)
 	}
-	c.requireFailure(ack, series.CodeUnavailable, true)
 }
 
 func TestInvalidWriteQueuesNothing(t *testing.T) {

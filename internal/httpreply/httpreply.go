@@ -33,7 +33,10 @@ type ErrorDocument struct {
 
 // NewErrorDocument returns the document of err.
 func NewErrorDocument(err error) ErrorDocument {
-	failure := series.AsError(err)
+	failure := *series.AsError(err)
+	if failure.Code == series.CodeClosed { // This server is stopping, so another one can accept the request.
+		failure.Code = series.CodeUnavailable
+	}
 	return ErrorDocument{failure.Code, strings.ToValidUTF8(failure.Message, "?"), failure.Retryable(), failure.MayBeStored}
 }
 
