@@ -51,6 +51,10 @@ func (r Registration) Decide(state *State) ([]Step, error) {
 	if current.Address == r.Address {
 		return nil, nil
 	}
+	if current.DiskID != r.SilentDiskID {
+		// This is a copy, which lacks what the running original has acknowledged since.
+		return r.beginRebuild(state, current, r.deriveMovedDiskID())
+	}
 	return []Step{{Replica: r.Move(current)}}, nil
 }
 
@@ -86,9 +90,14 @@ func (r Registration) replaceDisk(state *State, current *Replica) ([]Step, error
 	if r.StoredDiskID != 0 && (mayBeRunning || current.Address != r.Address) {
 		return nil, newSupersededError(current)
 	}
+	return r.beginRebuild(state, current, r.RandomDiskID)
+}
+
+// beginRebuild supersedes current by the incomplete disk diskID, unless current runs and is still needed.
+func (r Registration) beginRebuild(state *State, current *Replica, diskID uint64) ([]Step, error) {
 	next := *current
-	next.Address, next.DiskID, next.Rebuilding = r.Address, r.RandomDiskID, true
-	if !mayBeRunning || current.Rebuilding {
+	next.Address, next.DiskID, next.Rebuilding = r.Address, diskID, true
+	if current.DiskID == r.SilentDiskID || current.Rebuilding {
 		return []Step{{Replica: &next}}, nil
 	}
 	var complete []*Replica

@@ -70,12 +70,20 @@ func TestSupersededDiskReturnsOnlyAtTheAddressOfItsSilentSuccessor(t *testing.T)
 
 func TestMovedDiskSupersedesTheCopyThatStaysBehind(t *testing.T) {
 	state := newGroupState(t)
-	record := register(t, state, makeRegistration(0, "moved", 1, 10))
+	moved := makeRegistration(0, "moved", 1, 10)
+	moved.SilentDiskID = 1
+	record := register(t, state, moved)
 	require.False(t, record.Rebuilding)
 	require.ErrorIs(t, state.CheckDisk(record.ID, 1), ErrSuperseded)
 	requireRefusal(t, state, makeRegistration(0, "host0", 1, 11).Decide, ErrSuperseded)
 	// The moved replica crashes before it has stored its new ID.
 	requireSteps(t, state, makeRegistration(0, "moved", 1, 12).Decide, 0)
+}
+
+func TestCopyOfARunningDiskIsRebuilding(t *testing.T) {
+	state := newGroupState(t)
+	require.True(t, register(t, state, makeRegistration(0, "copy0", 1, 10)).Rebuilding)
+	requireRefusal(t, state, makeRegistration(1, "copy1", 2, 11).Decide, ErrGroupRebuilding)
 }
 
 func TestRunningReplicaIsNotReplacedWhileAnotherIsRebuilding(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -68,6 +69,10 @@ type Config struct {
 	URL string
 }
 
+func (c Config) getObjectStoreURL() string {
+	return cmp.Or(c.ObjectStoreURL, FileURL(filepath.Join(c.DataDirectory, ObjectDirectoryName)))
+}
+
 // Description is the content of cluster.json.
 type Description struct {
 	URL       string    `json:"url"`
@@ -85,6 +90,7 @@ type Cluster struct {
 
 	stopSupervising context.CancelFunc
 	supervising     sync.WaitGroup
+	isRestoring     atomic.Bool
 
 	publishMutex sync.Mutex
 	isPublished  bool
@@ -161,7 +167,7 @@ func (c *Cluster) supervise(ctx context.Context) {
 		case <-time.After(pollInterval):
 		}
 		for _, supervisor := range c.listSupervisors() {
-			changed, err := supervisor.reconcile(c.config.Restart)
+			changed, err := supervisor.reconcile(c.isRestarting())
 			if err != nil {
 				slog.Error("restart failed", "error", err)
 			}

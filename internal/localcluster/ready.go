@@ -70,7 +70,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 func (c *Cluster) isRestarting() bool {
 	c.publishMutex.Lock()
 	defer c.publishMutex.Unlock()
-	return c.isPublished && c.config.Restart
+	return c.isPublished && (c.config.Restart || c.isRestoring.Load())
 }
 
 // checkReady also asks the nodes, because the config store shows the previous

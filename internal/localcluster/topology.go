@@ -1,7 +1,6 @@
 package localcluster
 
 import (
-	"cmp"
 	"fmt"
 	"net/url"
 	"path/filepath"
@@ -114,7 +113,7 @@ func (l *layout) describeProcesses(config Config, credentials security.LocalCred
 				"--member", strconv.Itoa(member), "--group-size", strconv.Itoa(l.JournalGroupSize), "--etcd", etcd)
 		}
 	}
-	objectStore := cmp.Or(config.ObjectStoreURL, FileURL(filepath.Join(config.DataDirectory, ObjectDirectoryName)))
+	objectStore := config.getObjectStoreURL()
 	for index := range l.NodeCount {
 		add(RoleNode, NodeName(index), "--name", NodeName(index), "--etcd", etcd, "--object-store", objectStore)
 	}

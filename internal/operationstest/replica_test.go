@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/checkpoint"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/localcluster"
@@ -85,4 +86,57 @@ func TestReplacedReplicaThatStartsAgainIsRefused(t *testing.T) {
 			writes.verify()
 		})
 	}
+}
+
+// The copies lack the later writes, which are only in the journals of the running replicas.
+func TestStartingCopiesOfEveryRunningReplicaLosesNothing(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2})
+	writes := startLoad(t, c.URL())
+	replaced := c.listNames(localcluster.RoleJournal)
+	for _, name := range replaced {
+		c.apply(c.Pause, name)
+		copyDirectory(t, c.getProcess(name).DataDirectory, filepath.Join(c.directory, name+"-copy"))
+		c.apply(c.Resume, name)
+	}
+	writes.waitForFrames(50)
+	for _, name := range replaced {
+		c.startAdditional(name+"-copy", name, nil)
+	}
+	for _, name := range replaced {
+		c.requireExit(name, cluster.ErrSuperseded.Error())
+		c.waitUntilRebuilt(name + "-copy")
+	}
+	writes.waitForFrames(20)
+	c.apply(c.Kill, localcluster.NodeName(1))
+	writes.verify()
+}
+
+// The object store's checkpoint names only the replaced disks, and a supervisor still restarts those.
+func TestRestoreRightAfterReplacementsFindsTheNewDisks(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2, Restart: true})
+	writes := startLoad(t, c.URL())
+	checkpoints, oldCheckpoints := filepath.Join(c.getObjectDirectory(), checkpoint.Prefix), t.TempDir()
+	copyDirectory(t, checkpoints, oldCheckpoints)
+	for _, name := range c.listNames(localcluster.RoleJournal) {
+		c.startAdditional(name+"-new", name, nil)
+		c.waitUntilRebuilt(name + "-new")
+	}
+	writes.waitForFrames(20)
+	c.destroyCoordinators()
+	copyDirectory(t, oldCheckpoints, checkpoints)
+	c.requireCompleteRestore()
+	writes.verify()
+}
+
+func TestRestoreDoesNotWaitForTheAddressOfAReplacedDisk(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2, Restart: true})
+	writes := startLoad(t, c.URL())
+	checkpoints, oldCheckpoints := filepath.Join(c.getObjectDirectory(), checkpoint.Prefix), t.TempDir()
+	copyDirectory(t, checkpoints, oldCheckpoints)
+	require.NoError(t, c.ReplaceReplica(t.Context(), localcluster.JournalName(0, 0)))
+	c.waitUntilRebuilt(localcluster.ReplacementName(localcluster.JournalName(0, 0)))
+	c.destroyCoordinators()
+	copyDirectory(t, oldCheckpoints, checkpoints)
+	c.requireCompleteRestore("--replica-timeout", "1h")
+	writes.verify()
 }

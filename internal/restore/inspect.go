@@ -3,8 +3,8 @@ package restore
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/clock"
@@ -48,31 +48,45 @@ func listAddresses(state *cluster.State) (addresses []string) {
 	return addresses
 }
 
-// inspectReplicas repeats while a newer checkpoint names further addresses.
+// inspectReplicas also asks the addresses that a newer checkpoint names, and stops
+// waiting for those that it no longer names, which belong to replaced disks.
 func (r *restorer) inspectReplicas(ctx context.Context, restoreID uint64) (answers []answer) {
-	var asked []string
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		address string
+		answer
+	}
+	results := make(chan result)
+	isAsked, answersByAddress := map[string]bool{}, map[string]answer{}
 	for {
-		addresses := slices.Concat(r.config.ReplicaAddresses, listAddresses(r.replaced), listAddresses(r.result.Base))
-		addresses = slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(asked, address) })
-		slices.Sort(addresses)
-		addresses = slices.Compact(addresses)
-		if len(addresses) == 0 {
-			return answers
-		}
-		round := make([]answer, len(addresses))
-		var calls sync.WaitGroup
-		for index, address := range addresses {
-			calls.Go(func() { round[index] = r.inspectReplica(ctx, address, restoreID) })
-		}
-		calls.Wait()
-		for _, next := range round {
-			if next.disk != nil {
-				r.offerState(next.disk.checkpoint, "replica "+next.disk.replica.String())
+		isWaiting := false
+		for _, address := range slices.Concat(r.config.ReplicaAddresses, listAddresses(r.replaced), listAddresses(r.result.Base)) {
+			if !isAsked[address] {
+				isAsked[address] = true
+				go func() { results <- result{address, r.inspectReplica(ctx, address, restoreID)} }()
+			}
+			if _, isAnswered := answersByAddress[address]; !isAnswered {
+				isWaiting = true
 			}
 		}
-		asked = append(asked, addresses...)
-		answers = append(answers, round...)
+		if !isWaiting {
+			break
+		}
+		next := <-results
+		answersByAddress[next.address] = next.answer
+		if next.disk != nil {
+			r.offerState(next.disk.checkpoint, "replica "+next.disk.replica.String())
+		}
 	}
+	cancel()
+	for range len(isAsked) - len(answersByAddress) {
+		<-results
+	}
+	for _, address := range slices.Sorted(maps.Keys(answersByAddress)) {
+		answers = append(answers, answersByAddress[address])
+	}
+	return answers
 }
 
 // inspectReplica retries until the timeout, because a replica restarts when the restore begins.

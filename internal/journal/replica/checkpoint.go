@@ -3,7 +3,9 @@ package replica
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -24,13 +26,14 @@ const (
 type checkpointWriter struct {
 	directory vfs.FS
 	mutex     sync.Mutex
-	revision  int64
+	// saved is readable without mutex, so that no seal waits for the fsync of a checkpoint.
+	saved atomic.Pointer[cluster.State]
 }
 
 func (w *checkpointWriter) save(state *cluster.State) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if state.Revision <= w.revision {
+	if saved := w.saved.Load(); saved != nil && state.Revision <= saved.Revision {
 		return nil
 	}
 	if err := vfs.Publish(w.directory, checkpointName, configstore.EncodeCheckpoint(state)); err != nil {
@@ -39,8 +42,18 @@ func (w *checkpointWriter) save(state *cluster.State) error {
 	if err := w.directory.SyncDirectory(); err != nil {
 		return err
 	}
-	w.revision = state.Revision
+	w.saved.Store(state)
 	return nil
+}
+
+// saveIfDisksChanged saves state at once if a replica has another disk in it. A restore that
+// reaches only replaced disks then learns of their successors. It requires an earlier save.
+func (w *checkpointWriter) saveIfDisksChanged(state *cluster.State) error {
+	hasSameDisk := func(a, b *cluster.Replica) bool { return a.DiskID == b.DiskID }
+	if maps.EqualFunc(w.saved.Load().Replicas, state.Replicas, hasSameDisk) {
+		return nil
+	}
+	return w.save(state)
 }
 
 func readCheckpoint(directory vfs.FS) ([]byte, error) {

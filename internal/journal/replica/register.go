@@ -66,7 +66,8 @@ func commitRegistration(ctx context.Context, env *server.Environment, registrati
 	for {
 		state := env.Config.Snapshot()
 		current := state.Replicas[registration.ID]
-		if current != nil && !registration.Continues(current) && !group.IsRunning(ctx, env.Dialer, state, current.ID) {
+		isRegistered := registration.Continues(current) && current.Address == registration.Address
+		if current != nil && !isRegistered && !group.IsRunning(ctx, env.Dialer, state, current.ID) {
 			registration.SilentDiskID = current.DiskID
 		}
 		state, err := env.Config.Update(ctx, registration.Decide)

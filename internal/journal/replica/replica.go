@@ -44,11 +44,12 @@ type Config struct {
 
 type replica struct {
 	*server.Environment
-	id        cluster.ReplicaID
-	diskID    uint64
-	store     *store.Store
-	detector  *detector
-	hasQueued clock.Signal
+	id          cluster.ReplicaID
+	diskID      uint64
+	store       *store.Store
+	checkpoints *checkpointWriter
+	detector    *detector
+	hasQueued   clock.Signal
 	// stop ends the process when its disk has failed or is superseded.
 	stop context.CancelCauseFunc
 }
@@ -73,17 +74,17 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	}
 	storeConfig.DiskID = state.Replicas[config.ID].DiskID
 	r := &replica{Environment: env, id: config.ID, diskID: storeConfig.DiskID, detector: newDetector(), hasQueued: clock.NewSignal()}
-	checkpoints := &checkpointWriter{directory: directory}
-	if err := checkpoints.save(state); err != nil {
+	r.checkpoints = &checkpointWriter{directory: directory}
+	if err := r.checkpoints.save(state); err != nil {
 		return err
 	}
-	storeConfig.BeforeDelete = checkpoints.save
+	storeConfig.BeforeDelete = r.checkpoints.save
 	if r.store, err = store.Open(directory, storeConfig, state); err != nil {
 		return err
 	}
 	ctx, r.stop = context.WithCancelCause(ctx)
 	r.start(ctx)
-	go clock.Repeat(ctx, checkpointInterval, func() { r.logFailure("save a checkpoint", checkpoints.save(r.Config.Snapshot())) })
+	go clock.Repeat(ctx, checkpointInterval, func() { r.logFailure("save a checkpoint", r.checkpoints.save(r.Config.Snapshot())) })
 	<-ctx.Done()
 	return context.Cause(ctx)
 }
@@ -105,6 +106,7 @@ func (r *replica) start(ctx context.Context) {
 }
 
 func (r *replica) applyState(state *cluster.State) {
+	r.logFailure("save a checkpoint", r.checkpoints.saveIfDisksChanged(state))
 	if err := state.CheckDisk(r.id, r.diskID); err != nil {
 		r.stop(err)
 		return
