@@ -95,7 +95,7 @@ func (s *scenario) waitForCatchUp(name string) time.Duration {
 	return s.waitUntil(recoveryTimeout, func(ctx context.Context) error {
 		status, err := s.getReplicaStatus(ctx, name)
 		for _, journal := range status.GetJournals() {
-			if journal.Abstains || journal.MissingRecordCount > 0 {
+			if journal.Abstains || journal.MissingRecordCount > 0 || journal.QueuedRecordCount > 0 {
 				return fmt.Errorf("%s has not caught up: %v", name, journal)
 			}
 		}

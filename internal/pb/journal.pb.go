@@ -1303,6 +1303,7 @@ type ReplicaJournalStatus struct {
 	MissingRecordCount uint64                 `protobuf:"varint,5,opt,name=missing_record_count,json=missingRecordCount,proto3" json:"missing_record_count,omitempty"` // Committed records that await repair.
 	Abstains           bool                   `protobuf:"varint,6,opt,name=abstains,proto3" json:"abstains,omitempty"`
 	Pins               []*SegmentPin          `protobuf:"bytes,7,rep,name=pins,proto3" json:"pins,omitempty"`
+	QueuedRecordCount  uint64                 `protobuf:"varint,8,opt,name=queued_record_count,json=queuedRecordCount,proto3" json:"queued_record_count,omitempty"` // Recently committed records that await only the fsync.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1384,6 +1385,13 @@ func (x *ReplicaJournalStatus) GetPins() []*SegmentPin {
 		return x.Pins
 	}
 	return nil
+}
+
+func (x *ReplicaJournalStatus) GetQueuedRecordCount() uint64 {
+	if x != nil {
+		return x.QueuedRecordCount
+	}
+	return 0
 }
 
 // Consecutive closed segments that wait for the release of the same range.
@@ -1639,7 +1647,7 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x05usage\x18\x01 \x01(\v2\x19.phasordb.v1.JournalUsageR\x05usage\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x03R\blogBytes\x12=\n" +
 	"\bjournals\x18\x03 \x03(\v2!.phasordb.v1.ReplicaJournalStatusR\bjournals\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x03R\x04time\"\xfe\x01\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\"\xae\x02\n" +
 	"\x14ReplicaJournalStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12#\n" +
@@ -1647,7 +1655,8 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x120\n" +
 	"\x14missing_record_count\x18\x05 \x01(\x04R\x12missingRecordCount\x12\x1a\n" +
 	"\babstains\x18\x06 \x01(\bR\babstains\x12+\n" +
-	"\x04pins\x18\a \x03(\v2\x17.phasordb.v1.SegmentPinR\x04pins\"\x84\x01\n" +
+	"\x04pins\x18\a \x03(\v2\x17.phasordb.v1.SegmentPinR\x04pins\x12.\n" +
+	"\x13queued_record_count\x18\b \x01(\x04R\x11queuedRecordCount\"\x84\x01\n" +
 	"\n" +
 	"SegmentPin\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12#\n" +

@@ -105,6 +105,7 @@ func TestStatusCountsAQueuedRecordAsMissingOnlyOnceItIsOverdue(t *testing.T) {
 	require.NoError(t, err)
 	for _, expected := range []uint64{1, 1, 2} {
 		require.Equal(t, expected, r.GetStatus().Journals[0].MissingRecordCount)
+		require.Equal(t, 2-expected, r.GetStatus().Journals[0].QueuedRecordCount)
 		r.SampleCommits()
 	}
 	require.NoError(t, r.sync())

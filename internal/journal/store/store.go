@@ -183,6 +183,7 @@ func (s *Store) GetStatus() *pb.ReplicaStatus {
 	for _, j := range s.listJournals() {
 		entry := &pb.ReplicaJournalStatus{Journal: uint64(j.id), SegmentCount: uint32(len(j.segments)), Commit: j.commit,
 			MissingRecordCount: j.countOverdue(), Abstains: j.abstains}
+		entry.QueuedRecordCount = j.getMissing().Count() - entry.MissingRecordCount
 		status.Journals = append(status.Journals, entry)
 		var pin *pb.SegmentPin
 		for _, stored := range j.segments {
