@@ -163,7 +163,8 @@ func (r *run) reportLatencies(results load.Results) {
 // affectsOtherStreams reports whether event stops streams that no victim owned at the start.
 func (r *run) affectsOtherStreams(event fault.Event) bool {
 	victimNodes := slices.Concat(slices.Collect(maps.Values(r.victims))...)
-	return event.Action == workload.ActionStopObjectStore || (event.Process.Role == localcluster.RoleNode && !slices.Contains(victimNodes, event.Process.Name))
+	return event.Action == workload.ActionStopObjectStore || event.Action == workload.ActionRestoreConfigStore ||
+		(event.Process.Role == localcluster.RoleNode && !slices.Contains(victimNodes, event.Process.Name))
 }
 
 // getWindowEnd returns the end of the time that the fault with the given index

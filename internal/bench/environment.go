@@ -43,7 +43,7 @@ func (e *environment) open(ctx context.Context, w workload.Workload, options Opt
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	e.url, e.clientOptions, e.dialer = options.URL, options.Client, transport.NewDialer(options.Client.TLS, options.Client.Token)
-	etcdEndpoints, replicaDirectories := options.EtcdEndpoints, map[string]string{}
+	etcdEndpoints := options.EtcdEndpoints
 	if options.URL == "" {
 		if err := e.startCluster(ctx, w, options); err != nil {
 			return err
@@ -53,9 +53,6 @@ func (e *environment) open(ctx context.Context, w workload.Workload, options Opt
 		credentials := e.local.Credentials()
 		e.clientOptions = client.Options{TLS: credentials.Identity.NewAnonymousConfig(), Token: credentials.AdminToken}
 		e.dialer = transport.NewDialer(credentials.Identity.NewMutualConfig(), "")
-		for _, replica := range e.local.Processes(localcluster.RoleJournal) {
-			replicaDirectories[replica.Address()] = replica.DataDirectory
-		}
 	}
 	if e.client, err = client.Connect(ctx, e.url, e.clientOptions); err != nil {
 		return err
@@ -66,7 +63,7 @@ func (e *environment) open(ctx context.Context, w workload.Workload, options Opt
 		}
 	}
 	if len(etcdEndpoints) > 0 {
-		e.monitor, err = monitor.Start(ctx, e.dialer, etcdEndpoints, replicaDirectories)
+		e.monitor, err = monitor.Start(ctx, e.dialer, etcdEndpoints, e.local)
 	}
 	return err
 }

@@ -59,6 +59,7 @@ func TestSmallFormsOfTheFaultWorkloadsKeepEveryPromise(t *testing.T) {
 	}{
 		{"fleet-storm", 0.003, 6 * time.Second, workload.ActionPause},
 		{"fleet-replica", 0.003, 4 * time.Second, workload.ActionKill},
+		{"fleet-restore", 0.003, 4 * time.Second, workload.ActionKill},
 		{"fleet-partition", 0.003, 15 * time.Second, workload.ActionPartition},
 		{"slow-survivor", 0.001, 4 * time.Second, workload.ActionKill},
 		{"journal-full", 0.03, 4 * time.Second, workload.ActionKill},

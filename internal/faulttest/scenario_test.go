@@ -71,15 +71,22 @@ func startCluster(t *testing.T, config localcluster.Config) *scenario {
 	config.DataDirectory = cmp.Or(config.DataDirectory, t.TempDir())
 	s := &scenario{t: t, directory: config.DataDirectory, cluster: clustertest.Start(t, config), dialer: transport.NewDialer(nil, "")}
 	t.Cleanup(s.dialer.Close)
+	s.loadConfigStore()
 	var err error
-	s.config, err = configstore.Dial(s.cluster.EtcdEndpoints(), nil)
-	s.require(err)
-	t.Cleanup(s.config.Close)
-	s.runWithTimeout(s.config.Load)
 	s.connection, err = client.Connect(t.Context(), s.cluster.URL(), client.Options{})
 	s.require(err)
 	t.Cleanup(s.connection.Close)
 	return s
+}
+
+// loadConfigStore sets s.config, whose mirror does not continue past a restore.
+func (s *scenario) loadConfigStore() {
+	s.t.Helper()
+	var err error
+	s.config, err = configstore.Dial(s.cluster.EtcdEndpoints(), nil)
+	s.require(err)
+	s.t.Cleanup(s.config.Close)
+	s.runWithTimeout(s.config.Load)
 }
 
 // startScenario is startCluster with load.

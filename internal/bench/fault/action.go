@@ -23,7 +23,11 @@ const (
 )
 
 // apply starts a fault. undo is nil if there is nothing to undo.
-func (i *Injector) apply(action workload.Action, process localcluster.Process) (undo func() error, err error) {
+func (i *Injector) apply(
+	ctx context.Context, action workload.Action, process localcluster.Process,
+) (undo func() error, err error) {
+	ctx, cancel := context.WithTimeout(ctx, conditionTimeout)
+	defer cancel()
 	name := process.Name
 	restart := func() error { return i.Cluster.Restart(name) }
 	switch action {
@@ -49,6 +53,13 @@ func (i *Injector) apply(action workload.Action, process localcluster.Process) (
 			err = errors.Join(err, host.EvictPageCache(replica.DataDirectory))
 		}
 		return nil, err
+	case workload.ActionReplaceReplica:
+		return nil, i.Cluster.ReplaceReplica(ctx, name)
+	case workload.ActionRestoreConfigStore:
+		if err := i.Cluster.WipeAndRestoreConfigStore(ctx); err != nil {
+			return nil, err
+		}
+		return nil, i.Monitor.LoadConfigStore(ctx)
 	default:
 		return nil, fmt.Errorf("unknown action=%q", action)
 	}

@@ -73,7 +73,7 @@ func (i *Injector) findRecoveryObstacle(ctx context.Context) string {
 			return fmt.Sprintf("the fault %s %s continues", event.Action, event.Process.Name)
 		case event.EndedAt.IsZero():
 			hasFault[event.Process.Address()] = true
-		case event.Process.Name != "":
+		case event.Process.Name != "" && event.Action != workload.ActionReplaceReplica:
 			restored[event.Process.Name] = event.Process
 		}
 	}

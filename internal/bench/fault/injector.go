@@ -1,6 +1,6 @@
 // Package fault runs the fault schedule of a workload against a local cluster.
-// Every fault comes from outside the servers: signals, a packet filter, or a
-// change to a directory.
+// Every fault comes from outside the servers: signals, a packet filter, a
+// change to a directory, or a procedure of the runbook.
 package fault
 
 import (
@@ -133,7 +133,7 @@ func (i *Injector) runStep(ctx context.Context, fault workload.Fault) error {
 	for _, event := range events {
 		applying.Go(func() (err error) {
 			event.StartedAt = time.Now()
-			if event.undo, err = i.apply(event.Action, event.Process); err != nil {
+			if event.undo, err = i.apply(ctx, event.Action, event.Process); err != nil {
 				return err
 			}
 			slog.Info("fault", "action", event.Action, "process", event.Process.Name)

@@ -40,7 +40,7 @@ func (m *Monitor) findEtcdLeader(ctx context.Context, skippedIndex int) (EtcdSta
 			continue
 		}
 		callContext, cancel := context.WithTimeout(ctx, statusTimeout)
-		status, err := m.GetMemberStatus(callContext, index)
+		status, err := m.store.Load().GetMemberStatus(callContext, index)
 		cancel()
 		if err == nil && status.Leader == status.Header.MemberId {
 			return EtcdStatus{LeaderIndex: index, DatabaseBytes: status.DbSize}, nil

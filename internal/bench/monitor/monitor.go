@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/transport"
@@ -32,13 +34,13 @@ type Takeover struct {
 
 // Monitor follows one cluster. It is safe for concurrent use.
 type Monitor struct {
-	*configstore.Store
+	store         atomic.Pointer[configstore.Store]
+	closeStore    func()
 	dialer        *transport.Dialer
 	etcdEndpoints []string
-	// directories maps the address of a replica on this host to its data directory.
-	directories map[string]string
-	stop        context.CancelFunc
-	running     sync.WaitGroup
+	local         *localcluster.Cluster
+	stop          context.CancelFunc
+	running       sync.WaitGroup
 
 	mutex     sync.Mutex
 	open      map[cluster.JournalID]string // The node of each open journal.
@@ -47,29 +49,65 @@ type Monitor struct {
 }
 
 // Start returns a Monitor that records the takeovers that begin from now on.
-// replicaDirectories, by address, may be nil. ctx bounds only the start.
-func Start(ctx context.Context, dialer *transport.Dialer, etcdEndpoints []string, replicaDirectories map[string]string) (*Monitor, error) {
-	store, err := configstore.Dial(etcdEndpoints, dialer.TLSConfig())
-	if err != nil {
+// local is nil unless the cluster runs on this host. ctx bounds only the start.
+func Start(ctx context.Context, dialer *transport.Dialer, etcdEndpoints []string, local *localcluster.Cluster) (*Monitor, error) {
+	m := &Monitor{dialer: dialer, etcdEndpoints: etcdEndpoints, local: local, closeStore: func() {}}
+	if err := m.LoadConfigStore(ctx); err != nil {
 		return nil, err
 	}
-	if err := store.Load(ctx); err != nil {
-		store.Close()
-		return nil, fmt.Errorf("read the config store at %s: %w", etcdEndpoints, err)
-	}
-	m := &Monitor{Store: store, dialer: dialer, etcdEndpoints: etcdEndpoints, directories: replicaDirectories, open: map[cluster.JournalID]string{}}
 	ctx, m.stop = context.WithCancel(context.WithoutCancel(ctx))
-	m.observe(ctx, store.Snapshot())
-	m.running.Go(func() { store.Follow(ctx, func(state *cluster.State) { m.observe(ctx, state) }) })
 	m.running.Go(func() { m.pollReclaims(ctx) })
 	return m, nil
 }
 
+// LoadConfigStore starts to follow the present config store. Call it after a restore, whose
+// seals do not count as takeovers. It must not run concurrently with itself or with Close.
+func (m *Monitor) LoadConfigStore(ctx context.Context) error {
+	store, err := configstore.Dial(m.etcdEndpoints, m.dialer.TLSConfig())
+	if err != nil {
+		return err
+	}
+	if err := store.Load(ctx); err != nil {
+		store.Close()
+		return fmt.Errorf("read the config store at %s: %w", m.etcdEndpoints, err)
+	}
+	m.closeStore()
+	m.store.Store(store)
+	m.open = map[cluster.JournalID]string{}
+
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	m.observe(ctx, store.Snapshot())
+	var following sync.WaitGroup
+	following.Go(func() { store.Follow(ctx, func(state *cluster.State) { m.observe(ctx, state) }) })
+	m.closeStore = func() {
+		cancel()
+		following.Wait()
+		store.Close()
+	}
+	return nil
+}
+
+// Snapshot returns the latest known state of the cluster.
+func (m *Monitor) Snapshot() *cluster.State { return m.store.Load().Snapshot() }
+
 // Close stops the Monitor.
 func (m *Monitor) Close() {
 	m.stop()
+	m.closeStore()
 	m.running.Wait()
-	m.Store.Close()
+}
+
+// findDirectory returns the data directory of the replica at address, if that is on this host.
+func (m *Monitor) findDirectory(address string) (directory string, isLocal bool) {
+	if m.local == nil {
+		return "", false
+	}
+	for _, replica := range m.local.Processes(localcluster.RoleJournal) {
+		if replica.Address() == address {
+			return replica.DataDirectory, true
+		}
+	}
+	return "", false
 }
 
 func (m *Monitor) observe(ctx context.Context, state *cluster.State) {

@@ -75,7 +75,7 @@ func (m *Monitor) pollReclaims(ctx context.Context) {
 // hasSegmentFiles relies on the journal's ID being part of each segment file's name.
 func (m *Monitor) hasSegmentFiles(statuses map[string]*pb.ReplicaStatus, id cluster.JournalID) bool {
 	for address := range statuses {
-		if directory, isLocal := m.directories[address]; isLocal {
+		if directory, isLocal := m.findDirectory(address); isLocal {
 			if size, err := host.SumFileSizes(directory, id.String()); err != nil || size > 0 {
 				return true
 			}

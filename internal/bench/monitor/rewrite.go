@@ -25,7 +25,7 @@ func (m *Monitor) WaitForRewrites(ctx context.Context, id cluster.JournalID) {
 
 func (m *Monitor) hasRewriteBacklog(ctx context.Context, id cluster.JournalID) bool {
 	for address, status := range m.GetReplicaStatuses(ctx) {
-		if directory, isLocal := m.directories[address]; isLocal {
+		if directory, isLocal := m.findDirectory(address); isLocal {
 			fileBytes, err := host.SumFileSizes(directory, id.String())
 			if err != nil || findJournalBytes(map[string]*pb.ReplicaStatus{address: status}, id)-fileBytes > maxLogBytes {
 				return true

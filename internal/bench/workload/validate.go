@@ -15,8 +15,9 @@ const maxRateHz = 1_000_000
 var (
 	targetedActions = []Action{
 		ActionKill, ActionTerminate, ActionWipe, ActionPause, ActionThrottle, ActionPartition, ActionDropSent, ActionDropReceived,
+		ActionReplaceReplica,
 	}
-	globalActions = []Action{ActionStopObjectStore, ActionEvictPageCache, ActionUndo}
+	globalActions = []Action{ActionStopObjectStore, ActionEvictPageCache, ActionRestoreConfigStore, ActionUndo}
 	conditions    = []Condition{ConditionReassigned, ConditionRecovered, ConditionJournalFull}
 	interfaces    = []Interface{InterfaceFrames, InterfaceRuns, InterfaceHTTP}
 )

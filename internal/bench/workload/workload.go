@@ -150,6 +150,9 @@ const (
 	ActionDropReceived    Action = "drop_received"
 	ActionStopObjectStore Action = "stop_object_store"
 	ActionEvictPageCache  Action = "evict_page_cache"
+	// ActionReplaceReplica and ActionRestoreConfigStore are procedures of the runbook.
+	ActionReplaceReplica     Action = "replace_replica"
+	ActionRestoreConfigStore Action = "restore_config_store"
 	// ActionUndo ends every fault that has no duration.
 	ActionUndo Action = "undo"
 )
