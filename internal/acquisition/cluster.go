@@ -20,14 +20,30 @@ type Cluster struct {
 	writer *client.Writer
 }
 
+func (c *Cluster) ensureConnected(ctx context.Context) error {
+	if c.client != nil {
+		return nil
+	}
+	connected, err := c.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	c.client, c.writer = connected, connected.NewWriter(client.WriterOptions{MaxBufferedBytes: writerBufferBytes})
+	return nil
+}
+
+// DescribeStreams implements Destination.
+func (c *Cluster) DescribeStreams(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
+	if err := c.ensureConnected(ctx); err != nil {
+		return nil, err
+	}
+	return c.client.Describe(ctx, ids)
+}
+
 // OpenStreams implements Destination.
 func (c *Cluster) OpenStreams(ctx context.Context, streams []series.Stream) (WriteFunc, error) {
-	if c.client == nil {
-		connected, err := c.Connect(ctx)
-		if err != nil {
-			return nil, err
-		}
-		c.client, c.writer = connected, connected.NewWriter(client.WriterOptions{MaxBufferedBytes: writerBufferBytes})
+	if err := c.ensureConnected(ctx); err != nil {
+		return nil, err
 	}
 	set, err := c.writer.NewStreamSet(streams)
 	if err != nil {

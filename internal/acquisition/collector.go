@@ -42,6 +42,7 @@ type Collector struct {
 	receivers []*receiver
 	listeners map[string]*listener
 	queue     *queue
+	stations  *stationRegistry
 	// Batches are made at multiples of BatchInterval after createdAt.
 	createdAt time.Time
 	// uncleanStopCount is 1 if the previous collector of the spool was killed or failed.
@@ -58,6 +59,9 @@ func New(options Options) (*Collector, error) {
 		return nil, fmt.Errorf("recover spool: %w", err)
 	}
 	c := &Collector{options: options, listeners: map[string]*listener{}, queue: q, createdAt: time.Now()}
+	if c.stations, err = openStationRegistry(options.Destination, options.Spool, options.Logger); err != nil {
+		return nil, fmt.Errorf("recover spool: %w", err)
+	}
 	if lastUpdate, exists, err := readMarker(options.Spool); err != nil {
 		return nil, fmt.Errorf("recover spool: %w", err)
 	} else if exists {
@@ -98,7 +102,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	deliveryCtx, stopDelivery := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopDelivery()
 	var delivery, sessions, listeners sync.WaitGroup
-	s := &sender{queue: c.queue, destination: c.options.Destination, logger: logger, sources: map[string]openSource{}}
+	s := &sender{queue: c.queue, destination: c.options.Destination, stations: c.stations, logger: logger, sources: map[string]openSource{}}
 	delivery.Go(func() { s.sendEntries(deliveryCtx) })
 	delivery.Go(func() { c.removeAcknowledged(deliveryCtx) })
 	delivery.Go(func() { c.spoolBacklog(deliveryCtx) })

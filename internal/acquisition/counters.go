@@ -20,6 +20,8 @@ const (
 	receivedFrames counter = iota
 	repeatedFrames
 	missingFrames
+	clockJumps
+	fractionOverflows
 	corruptBytes
 	foreignFrames
 	unusedConfigs
@@ -38,6 +40,8 @@ var counterDefinitions = [counterCount]struct {
 	receivedFrames:     {"received_frames", "data frames received", slog.LevelDebug},
 	repeatedFrames:     {"repeated_frames", "data frames are not later than their predecessor", slog.LevelWarn},
 	missingFrames:      {"missing_frames", "data frames were skipped by the timestamps", slog.LevelWarn},
+	clockJumps:         {"clock_jumps", "the device's clock jumped: frames are stored at the times that it sent", slog.LevelWarn},
+	fractionOverflows:  {"fraction_overflows", "data frames have wrong times: FRACSEC exceeds TIME_BASE", slog.LevelWarn},
 	corruptBytes:       {"corrupt_bytes", "bytes were discarded: no frame with a correct CRC contains them", slog.LevelWarn},
 	foreignFrames:      {"foreign_frames", "frames were ignored: their IDCODE is not configured", slog.LevelWarn},
 	unusedConfigs:      {"unused_configurations", "configuration frames were not used", slog.LevelWarn},

@@ -68,11 +68,12 @@ func encodeDataFrames(idCode uint16, config *c37118.Config, status uint16, start
 
 // fakeDestination stores points in maps. While it is paused, writes stay unacknowledged.
 type fakeDestination struct {
-	mutex    sync.Mutex
-	streams  map[string]series.Stream
-	points   map[string]map[int64]float64
-	isPaused bool
-	pending  []*fakeAck
+	mutex       sync.Mutex
+	streams     map[series.StreamID]*series.Stream
+	points      map[string]map[int64]float64
+	isPaused    bool
+	isWriteOnly bool
+	pending     []*fakeAck
 }
 
 type fakeAck struct {
@@ -85,7 +86,19 @@ func (a *fakeAck) Done() <-chan struct{} { return a.done }
 func (a *fakeAck) Err() error            { return a.err }
 
 func newFakeDestination() *fakeDestination {
-	return &fakeDestination{streams: map[string]series.Stream{}, points: map[string]map[int64]float64{}}
+	return &fakeDestination{streams: map[series.StreamID]*series.Stream{}, points: map[string]map[int64]float64{}}
+}
+
+func (d *fakeDestination) DescribeStreams(_ context.Context, ids []series.StreamID) (streams []*series.Stream, _ error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isWriteOnly {
+		return nil, series.Errorf(series.CodeForbidden, "the token lacks the scope read")
+	}
+	for _, id := range ids {
+		streams = append(streams, d.streams[id])
+	}
+	return streams, nil
 }
 
 func (d *fakeDestination) OpenStreams(_ context.Context, streams []series.Stream) (WriteFunc, error) {
@@ -95,8 +108,8 @@ func (d *fakeDestination) OpenStreams(_ context.Context, streams []series.Stream
 		if err := stream.Validate(); err != nil {
 			return nil, err
 		}
-		if d.streams[stream.Name] = stream; d.points[stream.Name] == nil {
-			d.points[stream.Name] = map[int64]float64{}
+		if d.points[stream.Name] == nil {
+			d.streams[stream.ID], d.points[stream.Name] = &stream, map[int64]float64{}
 		}
 	}
 	return func(_ context.Context, times []int64, values []float64) (Ack, error) {
@@ -245,7 +258,6 @@ func waitForCommand(t testing.TB, expected c37118.Command, read func([]byte) (in
 func (d *tcpDevice) startStreaming(config *c37118.Config) {
 	d.t.Helper()
 	d.accept()
-	d.waitForCommand(c37118.CommandStop)
 	d.waitForCommand(c37118.CommandSendConfig2)
 	d.send(encodeConfigFrames(c37118.TypeConfig2, testIDCode, config))
 	d.waitForCommand(c37118.CommandStart)

@@ -119,27 +119,23 @@ func (c *Collector) runSession(ctx context.Context, r *receiver) error {
 }
 
 func (c *Collector) sendCommands(ctx context.Context, r *receiver, sendFrame func([]byte) (int, error)) error {
-	sendCommand := func(command c37118.Command) error {
-		_, err := sendFrame(c37118.EncodeCommand(command, r.device.IDCode, uint32(time.Now().Unix())))
-		return err
-	}
 	ticker := time.NewTicker(min(commandInterval, c.options.SilenceTimeout) / 2)
 	defer ticker.Stop()
 	for {
-		if command, isDue := r.selectCommand(time.Now()); isDue {
-			// A TCP connection that failed can still hold frames, which its reader must finish.
-			if err := sendCommand(command); err != nil {
+		for _, command := range r.selectCommands(time.Now()) {
+			_, err := sendFrame(c37118.EncodeCommand(command, r.device.IDCode, uint32(time.Now().Unix())))
+			if err != nil {
+				// A TCP connection that failed can still hold frames, which its reader must finish.
 				clock.Sleep(ctx, commandInterval)
 				return err
 			}
-			continue
 		}
 		if err := r.checkSilence(time.Now(), c.options.SilenceTimeout); err != nil {
 			return err
 		}
 		select {
 		case <-ctx.Done():
-			_ = sendCommand(c37118.CommandStop) // A UDP device would otherwise continue to send.
+			// No stop command is sent, because a concentrator can apply it to all its receivers.
 			return context.Cause(ctx)
 		case <-ticker.C:
 		case <-r.hasCommand:

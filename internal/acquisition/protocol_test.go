@@ -1,6 +1,9 @@
 package acquisition
 
 import (
+	"bytes"
+	"encoding/binary"
+	"io"
 	"log/slog"
 	"net"
 	"slices"
@@ -31,6 +34,7 @@ func TestDamagedRepeatedAndForeignFramesAreCounted(t *testing.T) {
 	}
 	h.destination.requireFrames(t, testStream, 11, 30, 1)
 	h.destination.requireFrames(t, testStream, 0, 10, 1)
+	waitUntil(t, "the gap is counted", func() bool { return h.getCount(missingFrames) > 0 })
 
 	registry := prometheus.NewPedanticRegistry()
 	require.NoError(t, registry.Register(h.Collector))
@@ -84,7 +88,7 @@ func TestClosedAndSilentConnectionsAreReplaced(t *testing.T) {
 	}
 }
 
-func TestDeviceThatSendsBeforeStopIsStartedAgain(t *testing.T) {
+func TestFramesThatPrecedeTheConfigurationAreStored(t *testing.T) {
 	server, device := listenTCP(t)
 	device.ConfigFrame = 3
 	config := buildConfig(1e-5, "VA", "A channel name that CFG-2 would truncate")
@@ -125,9 +129,37 @@ func TestUDPCommandsAreRepeatedUntilAnswered(t *testing.T) {
 			}
 			h.destination.requireFrames(t, testStream, 0, 10, 1)
 			require.NoError(t, h.stop())
-			waitForCommand(t, c37118.CommandStop, read)
 		})
 	}
+}
+
+func TestResponsiveDeviceIsNeverStopped(t *testing.T) {
+	server, device := listenTCP(t)
+	h, config := startCollector(t, memfs.New(), nil, device), buildConfig(1, "VA")
+	server.accept()
+	server.send(encodeConfigFrames(c37118.TypeConfig2, testIDCode, config), encodeDataFrames(testIDCode, config, 0, 0, 10))
+	h.destination.requireFrames(t, testStream, 0, 10, 1)
+	var received bytes.Buffer
+	waitForCommand(t, c37118.CommandStart, io.TeeReader(server.conn, &received).Read)
+	require.NoError(t, h.stop())
+	_, err := received.ReadFrom(server.conn)
+	require.NoError(t, err)
+	var actual []c37118.Command
+	new(c37118.Splitter).Push(received.Bytes(), func(frame c37118.Frame) {
+		actual = append(actual, c37118.Command(binary.BigEndian.Uint16(frame.Body)))
+	})
+	require.Contains(t, actual, c37118.CommandStart)
+	require.NotContains(t, actual, c37118.CommandStop)
+}
+
+func TestDeviceThatIgnoresRequestsIsStoppedOnlyForOneRequest(t *testing.T) {
+	r := newReceiver(Device{Name: "site", IDCode: testIDCode}, slog.New(slog.DiscardHandler), &deviceCounters{})
+	var actual []c37118.Command
+	for second := range int64(5) {
+		actual = append(actual, r.selectCommands(time.Unix(second, 0))...)
+	}
+	const request = c37118.CommandSendConfig2
+	require.Equal(t, []c37118.Command{request, request, c37118.CommandStop, request, c37118.CommandStart, request, request}, actual)
 }
 
 func TestDevicesWithoutCommandsShareOnePort(t *testing.T) {

@@ -19,6 +19,11 @@ const (
 	maxHeldBytes    = 64 << 20
 	// commandInterval separates the repetitions of an unanswered command.
 	commandInterval = time.Second
+	// Some devices send their configuration only while they are stopped. A stop can
+	// affect a concentrator's other receivers, so it accompanies only the unanswered
+	// request with the number firstStopRequest, and then one in stopRequestPeriod.
+	firstStopRequest  = 3
+	stopRequestPeriod = 60
 )
 
 // receiver is the protocol state of one device. It performs no I/O and reads no
@@ -27,7 +32,7 @@ type receiver struct {
 	device   Device
 	logger   *slog.Logger
 	counters *deviceCounters
-	// hasCommand is notified when selectCommand may have a new result.
+	// hasCommand is notified when selectCommands may have a new result.
 	hasCommand clock.Signal
 
 	mutex     sync.Mutex
@@ -49,13 +54,18 @@ type receiver struct {
 	lastCommand            c37118.Command
 	lastCommandAt          time.Time
 	lastDataAt             time.Time
-	lastFrameTime          int64 // The timestamp of the last accepted frame.
-	batches                []batch
-	lastBatchBytes         int
+	// requestCount counts the requests since the last configuration, over all sessions.
+	requestCount   int
+	timeline       timeline
+	batches        []batch
+	lastBatchBytes int
 }
 
 func newReceiver(device Device, logger *slog.Logger, counters *deviceCounters) *receiver {
-	return &receiver{device: device, logger: logger, counters: counters, hasCommand: clock.NewSignal(), needsConfig: true}
+	return &receiver{
+		device: device, logger: logger, counters: counters, hasCommand: clock.NewSignal(), needsConfig: true,
+		timeline: timeline{counters: counters},
+	}
 }
 
 // startSession records a new connection, before which the configuration may have changed.
@@ -65,25 +75,30 @@ func (r *receiver) startSession(now time.Time) {
 	r.needsConfig, r.isStarted, r.isStreaming, r.lastCommand, r.lastDataAt = true, false, false, 0, now
 }
 
-// selectCommand returns the command that is due, if one is.
-func (r *receiver) selectCommand(now time.Time) (command c37118.Command, isDue bool) {
+// selectCommands returns the commands that are due.
+func (r *receiver) selectCommands(now time.Time) []c37118.Command {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	var command c37118.Command
 	switch {
-	case r.lastCommand == 0:
-		command = c37118.CommandStop
 	case r.needsConfig:
 		_, command = r.device.selectConfigFrame()
 	case !r.isStreaming:
 		command, r.isStarted = c37118.CommandStart, true
 	default:
-		return 0, false
+		return nil
 	}
 	if command == r.lastCommand && now.Sub(r.lastCommandAt) < commandInterval {
-		return 0, false
+		return nil
 	}
 	r.lastCommand, r.lastCommandAt = command, now
-	return command, true
+	if r.needsConfig && !r.isStarted {
+		r.requestCount++
+		if r.requestCount%stopRequestPeriod == firstStopRequest {
+			return []c37118.Command{c37118.CommandStop, command, c37118.CommandStart}
+		}
+	}
+	return []c37118.Command{command}
 }
 
 // checkSilence returns an error if no data frame has arrived for timeout plus two frame periods.
@@ -155,6 +170,7 @@ func (r *receiver) receiveConfig(frame c37118.Frame) (err error) {
 		r.config, r.source, r.dataBytes, r.changeFlags = config, source, config.DataBytes(), nil
 		r.logger.Info("received configuration", "stations", len(config.Stations), "rate", formatRate(config.DataRate))
 	}
+	r.requestCount = 0
 	r.releaseHeldFrames()
 	r.hasCommand.Notify()
 	return nil
@@ -210,12 +226,8 @@ func (r *receiver) acceptFrame(frame c37118.Frame) bool {
 		return false
 	}
 	frameTime := r.clock.ConvertTime(frame, r.config.TimeBase)
-	if step, period := frameTime-r.lastFrameTime, int64(r.getFramePeriod()); r.lastFrameTime != 0 && step <= 0 {
-		r.counters.add(repeatedFrames, 1)
-	} else if r.lastFrameTime != 0 && period > 0 && step > period+period/2 {
-		r.counters.add(missingFrames, int((step-period/2)/period))
-	}
-	r.lastFrameTime = frameTime
+	r.timeline.checkFraction(frame, r.config.TimeBase)
+	r.timeline.addFrame(frame.Seconds, frameTime, r.getFramePeriod(), r.lastDataAt)
 	if len(r.batches) == 0 || r.batches[len(r.batches)-1].source != r.source {
 		r.batches = append(r.batches, batch{source: r.source, frames: make([]byte, 0, r.lastBatchBytes)})
 	}
@@ -232,6 +244,7 @@ func (r *receiver) takeBatches(now time.Time, isFinal bool) []batch {
 	if len(r.held) > 0 && (isFinal || now.Sub(r.heldSince) > maxHoldDuration) {
 		r.releaseHeldFrames()
 	}
+	r.timeline.countGaps(now, isFinal)
 	batches := r.batches
 	if len(batches) > 0 {
 		r.lastBatchBytes = len(batches[0].frames)

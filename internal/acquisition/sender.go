@@ -21,6 +21,8 @@ const (
 type Destination interface {
 	// OpenStreams returns the function that writes to streams.
 	OpenStreams(ctx context.Context, streams []series.Stream) (WriteFunc, error)
+	// DescribeStreams has the contract of (*client.Client).Describe.
+	DescribeStreams(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error)
 }
 
 // WriteFunc has the contract of (*client.StreamSet).Write.
@@ -37,6 +39,7 @@ type Ack interface {
 type sender struct {
 	queue       *queue
 	destination Destination
+	stations    *stationRegistry
 	logger      *slog.Logger
 	failures    throttledLog
 	sources     map[string]openSource
@@ -75,12 +78,19 @@ func (s *sender) submitEntry(ctx context.Context, e *entry) (*submission, error)
 	if err != nil {
 		return nil, err
 	}
-	writes := &submission{acks: make([]Ack, len(batches))}
+	sources := make([]openSource, len(batches))
 	for index, next := range batches {
-		source, err := s.openSource(ctx, next.source)
-		if err != nil {
+		if sources[index], err = s.openSource(ctx, next.source); err != nil {
 			return nil, err
 		}
+	}
+	// With a failed disk, the cluster is the only durable storage, so the frames are still sent.
+	if err := s.stations.saveNames(); err != nil {
+		s.failures.logError(s.logger, "cannot save the names of the stations: a restart could change them", err)
+	}
+	writes := &submission{acks: make([]Ack, len(batches))}
+	for index, next := range batches {
+		source := sources[index]
 		s.times, s.values = next.decodeFrames(source.config, s.times[:0], s.values[:0])
 		if writes.acks[index], err = source.write(ctx, s.times, s.values); err != nil {
 			return nil, err
@@ -98,7 +108,11 @@ func (s *sender) openSource(ctx context.Context, encoded string) (openSource, er
 	if err != nil {
 		return openSource{}, err
 	}
-	write, err := s.destination.OpenStreams(ctx, describeStreams(device, config))
+	stationNames, err := s.stations.assignNames(ctx, device.Name, config.Stations)
+	if err != nil {
+		return openSource{}, err
+	}
+	write, err := s.destination.OpenStreams(ctx, describeStreams(device, config, stationNames))
 	if err != nil {
 		return openSource{}, err
 	}

@@ -15,13 +15,11 @@ import (
 
 // describeStreams returns a stream for the time quality, and then one for each
 // value of config.AppendValues. Their names and tags extend those of device.
-func describeStreams(device series.Stream, config *c37118.Config) []series.Stream {
+func describeStreams(device series.Stream, config *c37118.Config, stationNames []string) []series.Stream {
 	deviceTags := mergeTags(device.Tags, "device", device.Name, "rate", formatRate(config.DataRate))
 	streams := []series.Stream{newStream(device.Name+"/time_quality", mergeTags(deviceTags, "kind", "time_quality"))}
-	stationNames := nameSet{}
-	for index := range config.Stations {
+	for index, name := range stationNames {
 		station := &config.Stations[index]
-		name := stationNames.claim(cmp.Or(cleanName(station.Name), fmt.Sprint("station", station.IDCode)))
 		tags := mergeTags(deviceTags, "station", name, "id_code", fmt.Sprint(station.IDCode), "nominal_frequency", fmt.Sprint(station.NominalFrequency),
 			"latitude", formatCoordinate(station.Latitude), "longitude", formatCoordinate(station.Longitude))
 		streams = appendStationStreams(streams, device.Name+"/"+name+"/", tags, station)

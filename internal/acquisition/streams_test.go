@@ -25,7 +25,7 @@ func TestAwkwardChannelNamesBecomeDistinctValidStreams(t *testing.T) {
 		},
 		{Name: "Bus 1/2", Format: c37118.FormatFloatPhasors, Phasors: []c37118.Phasor{{Name: "V", Scale: c37118.Scale{Multiplier: 2.5}}}},
 	}}
-	streams := describeStreams(newStream("site", map[string]string{"owner": "grid"}), config)
+	streams := describeStreams(newStream("site", map[string]string{"owner": "grid"}), config, assignFirstNames(t, config))
 	var actual []string
 	for _, stream := range streams {
 		require.NoError(t, stream.Validate())
@@ -74,7 +74,7 @@ func FuzzSpoolFile(f *testing.F) {
 		for _, next := range batches {
 			_, config, err := decodeSource(next.source)
 			require.NoError(t, err)
-			streams, names := describeStreams(newStream("site", nil), config), map[string]bool{}
+			streams, names := describeStreams(newStream("site", nil), config, assignFirstNames(t, config)), map[string]bool{}
 			for _, stream := range streams {
 				require.NoError(t, stream.Validate())
 				names[stream.Name] = true

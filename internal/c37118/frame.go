@@ -87,6 +87,7 @@ func PeekIDCode(data []byte) uint16 {
 type Splitter struct {
 	pending    []byte // The start of an incomplete frame.
 	lastIDCode uint16
+	chain      fragmentChain
 }
 
 // Push calls handle for each frame that data completes. The body is valid only
@@ -105,11 +106,33 @@ func (s *Splitter) Push(data []byte, handle func(Frame)) (discardedBytes int) {
 			return discardedBytes
 		}
 		s.lastIDCode = PeekIDCode(data)
-		handle(Frame{
-			Type: FrameType(data[1] >> 4), Version: data[1] & 15, IDCode: s.lastIDCode, Seconds: binary.BigEndian.Uint32(data[6:]),
-			TimeQuality: data[10], Fraction: binary.BigEndian.Uint32(data[10:]) & (1<<24 - 1), Body: data[headerBytes : size-checksumBytes],
-		})
+		if frame := data[:size]; s.chain.accepts(frame) {
+			discardedBytes += s.pushFragment(frame, handle)
+		} else {
+			handle(decodeFrame(frame))
+		}
 		data = data[size:]
+	}
+}
+
+// pushFragment handles a CFG-3 fragment that has either its own CRC, or one in common with the others.
+func (s *Splitter) pushFragment(frame []byte, handle func(Frame)) (discardedBytes int) {
+	hasOwnCRC := computeCRC(frame) == 0
+	if hasOwnCRC {
+		handle(decodeFrame(frame))
+	}
+	joined, discardedBytes := s.chain.add(frame, hasOwnCRC)
+	if joined != nil {
+		handle(decodeFrame(joined))
+	}
+	return discardedBytes
+}
+
+func decodeFrame(data []byte) Frame {
+	return Frame{
+		Type: FrameType(data[1] >> 4), Version: data[1] & 15, IDCode: PeekIDCode(data),
+		Seconds: binary.BigEndian.Uint32(data[6:]), TimeQuality: data[10], Fraction: binary.BigEndian.Uint32(data[10:]) & (1<<24 - 1),
+		Body: data[headerBytes : len(data)-checksumBytes],
 	}
 }
 
@@ -117,7 +140,7 @@ func (s *Splitter) Push(data []byte, handle func(Frame)) (discardedBytes int) {
 // and returns its size.
 func (s *Splitter) Reset() (discardedBytes int) {
 	discardedBytes, s.pending = len(s.pending), s.pending[:0]
-	return discardedBytes
+	return discardedBytes + s.chain.reset()
 }
 
 // findFrame returns the position of the first valid frame. If there is none,
@@ -143,6 +166,8 @@ func (s *Splitter) findFrame(data []byte) (start, size int) {
 		case incompleteStart < start && PeekIDCode(candidate) != s.lastIDCode:
 			// Inside an incomplete frame, 16 bits of CRC alone are too little evidence.
 		case computeCRC(candidate[:size]) == 0: // The CRC of a message with its CRC is 0.
+			return start, size
+		case s.chain.accepts(candidate[:size]):
 			return start, size
 		}
 	}
