@@ -4,34 +4,29 @@
 /** @import {Stream} from "./api.js" */
 /** @import {SelectHandler} from "./gestures.js" */
 /** @import {Interval} from "./time.js" */
-/** @import {Trace} from "./trace.js" */
+/** @import {Sample, Trace} from "./trace.js" */
+import { clampValue, drawTraces, projectSample } from "./canvas.js";
 import { createElement, getThemeColor } from "./dom.js";
 import { formatValue } from "./format.js";
 import { bindGestures } from "./gestures.js";
 import { describeSample, describeView } from "./legend.js";
 import { getSpan, listTicks } from "./time.js";
-import { createPlotColumns, createPointTrace } from "./trace.js";
+import { findHoveredSample, summarizeTrace } from "./trace.js";
 
 const AXIS_FONT = "11px Inter, system-ui, sans-serif";
 const RIGHT_PADDING_PIXELS = 24;
-const HOVER_PIXELS = 30;
 const MIN_SELECTION_PIXELS = 4;
-const MIN_MARKER_SPACING_PIXELS = 8;
-// In this mode of uPlot.join, a gap extends over the rows that other streams have within it.
-const JOIN_EXPANDS_NULLS = 2;
-const EMPTY_TRACE = createPointTrace({ times: [], values: [] });
 
 /** @typedef {{stream: Stream, color: string}} Line */
 
 export class Panel {
   /** @type {Interval} */
   #view = { start: 0n, end: 1n };
-  /** @type {Trace[]} */
-  #traces = [];
-  /** @type {ReturnType<typeof createPlotColumns>[]} */
-  #columns = [];
+  /** @type {Map<string, Trace>} By stream ID. */
+  #traces = new Map();
   #lines;
   #readouts;
+  #hoverMarkers;
   #plot;
   #resizeObserver;
 
@@ -54,7 +49,13 @@ export class Panel {
     const container = createElement("div", { className: "plot" });
     this.element = parent.appendChild(createElement("div", { className: "panel card" }, ...legends, container));
     const getSize = () => ({ width: container.clientWidth, height: container.clientHeight });
+    this.#hoverMarkers = lines.map(({ color }) => {
+      const marker = createElement("div", { className: "hover-marker", hidden: true });
+      marker.style.background = color;
+      return marker;
+    });
     this.#plot = new uPlot({ ...getSize(), ...this.#createOptions(unit, onSelect) }, undefined, container);
+    this.#plot.over.append(...this.#hoverMarkers);
     this.#resizeObserver = new ResizeObserver(() => container.clientWidth && this.#plot.setSize(getSize()));
     this.#resizeObserver.observe(container);
     bindGestures(this.#plot.over, onSelect);
@@ -72,13 +73,21 @@ export class Panel {
    */
   draw(view, traces) {
     this.#view = view;
-    this.#traces = this.#lines.map(({ stream }) => traces.get(stream.id) ?? EMPTY_TRACE);
-    this.#columns = this.#traces.map((trace) => createPlotColumns(trace, view));
-    // The library draws no axes without rows, so one table has the bounds of the view.
-    const nullModes = [[], ...this.#columns.map(() => Array(4).fill(JOIN_EXPANDS_NULLS))];
-    this.#plot.setData(uPlot.join([[[0, Number(getSpan(view))]], ...this.#columns], nullModes));
+    this.#traces = traces;
+    const summaries = this.#listLoadedLines().map(({ trace }) => summarizeTrace(trace, view));
+    const minimum = Math.min(...summaries.map((summary) => summary.minimum));
+    const maximum = Math.max(...summaries.map((summary) => summary.maximum));
+    // The library draws only the axes, so its data is the bounds of both.
+    const valueBounds = minimum <= maximum ? [minimum, maximum].map(clampValue) : [null, null];
+    this.#plot.setData([[0, Number(getSpan(view))], valueBounds]);
     this.#plot.redraw(false, true); // A pan leaves the x scale unchanged, so the library would keep the old time labels.
-    this.#updateReadouts();
+  }
+
+  #listLoadedLines() {
+    return this.#lines.flatMap(({ stream, color }) => {
+      const trace = this.#traces.get(stream.id);
+      return trace ? [{ trace, color }] : [];
+    });
   }
 
   /**
@@ -90,7 +99,6 @@ export class Panel {
     const axis = { font: AXIS_FONT, stroke: () => getThemeColor("--muted"), ticks: { show: false }, grid: { width: 1, stroke: () => getThemeColor("--grid") } };
     /** @param {uPlot} plot */
     const getTicks = (plot) => listTicks(this.#view, plot.bbox.width / uPlot.pxRatio);
-    const line = { points: { show: false }, pxAlign: 0 };
     return {
       padding: [8, RIGHT_PADDING_PIXELS, 0, 0],
       legend: { show: false },
@@ -100,21 +108,15 @@ export class Panel {
           splits: (plot) => getTicks(plot).map(({ time }) => Number(time - this.#view.start)),
           values: (plot, offsets) => getTicks(plot).map(({ label }, index) => (isLabelCut(plot, offsets[index], label) ? "" : label)) },
         { ...axis, size: 66, space: 28, label: unit, labelSize: 20, labelFont: `600 ${AXIS_FONT}`,
-          values: (_, ticks) => (this.#columns.some(([offsets]) => offsets.length) ? formatValueTicks(ticks) : []) },
+          values: (plot, ticks) => (Number.isFinite(plot.data[1]?.[0]) ? formatValueTicks(ticks) : []) },
       ],
-      // Each stream has three series: minimum, mean and maximum. The band's outline keeps a short spike visible.
-      series: [{}, ...this.#lines.flatMap(({ color }) => {
-        const outline = { ...line, width: 0.75, stroke: `${color}66` };
-        return [outline, { ...line, width: 1.25, stroke: color }, outline];
-      })],
-      bands: this.#lines.map(({ color }, index) => ({ series: [3 * index + 3, 3 * index + 1], fill: `${color}47` })),
+      series: [{}, { paths: () => null, points: { show: false } }],
       cursor: {
         y: false, sync: { key: "explorer", filters: { pub: (type) => type === "mousemove" || type === "mouseleave" } },
-        drag: { setScale: false }, bind: { dblclick: () => null },
-        hover: { skip: [undefined, null], prox: HOVER_PIXELS }, points: { size: (_, index) => (index % 3 === 2 ? 7 : 0.01), width: 0 },
+        drag: { setScale: false }, bind: { dblclick: () => null }, points: { show: false },
       },
       hooks: {
-        draw: [(plot) => this.#drawMarkers(plot)],
+        draw: [(plot) => drawTraces(plot, this.#view, this.#listLoadedLines()), () => this.#updateReadouts()],
         setCursor: [() => this.#updateReadouts()],
         setSelect: [(plot) => {
           const { left, width } = plot.select;
@@ -125,41 +127,31 @@ export class Panel {
     };
   }
 
-  /**
-   * Marks points that are far apart, and any line that is too short to see.
-   * @param {uPlot} plot
-   */
-  #drawMarkers(plot) {
-    const { ctx: context, bbox: box } = plot;
-    context.save();
-    this.#columns.forEach(([offsets, minima, means, maxima], lineIndex) => {
-      const marksAll = !this.#traces[lineIndex].width && offsets.length * MIN_MARKER_SPACING_PIXELS * uPlot.pxRatio < box.width;
-      const radius = (marksAll ? 2.5 : 1.5) * uPlot.pxRatio;
-      context.fillStyle = this.#lines[lineIndex].color;
-      let lineStart = 0;
-      offsets.forEach((offset, row) => {
-        const x = plot.valToPos(offset, "x", true);
-        if ((means[row - 1] ?? null) === null) lineStart = x;
-        const endsShortLine = (means[row + 1] ?? null) === null && x - lineStart < 2 * radius;
-        if (means[row] === null || !(marksAll || endsShortLine) || x < box.left || x > box.left + box.width) return;
-        const [bottom, y, top] = [minima, means, maxima].map((values) => plot.valToPos(Number(values[row]), "y", true));
-        context.fillRect(x - radius / 2, top, radius, bottom - top);
-        context.beginPath();
-        context.arc(x, y, radius, 0, 2 * Math.PI);
-        context.fill();
-      });
+  #updateReadouts() {
+    const { left = -1, top = 0 } = this.#plot.cursor;
+    const isHovering = left >= 0;
+    const nanosecondsPerPixel = Number(getSpan(this.#view)) / (this.#plot.over.clientWidth || 1);
+    const time = this.#view.start + BigInt(Math.round(left * nanosecondsPerPixel));
+    const pointer = { time, value: this.#plot.posToVal(top, "y") };
+    this.#lines.forEach(({ stream }, index) => {
+      const trace = this.#traces.get(stream.id);
+      const sample = trace && isHovering ? findHoveredSample(trace, this.#view, pointer, nanosecondsPerPixel) : undefined;
+      this.#moveHoverMarker(this.#hoverMarkers[index], sample);
+      if (!trace) this.#readouts[index].textContent = "";
+      else if (isHovering) this.#readouts[index].textContent = describeSample(trace, sample);
+      else this.#readouts[index].textContent = describeView(trace, this.#view);
     });
-    context.restore();
   }
 
-  #updateReadouts() {
-    if (this.#traces.length === 0) return;
-    const left = this.#plot.cursor.left ?? -1;
-    const nanosecondsPerPixel = Number(getSpan(this.#view)) / (this.#plot.over.clientWidth || 1);
-    this.#traces.forEach((trace, index) => {
-      this.#readouts[index].textContent = trace === EMPTY_TRACE ? "" : left < 0 ? describeView(trace, this.#view)
-        : describeSample(trace, this.#view.start + BigInt(Math.round(left * nanosecondsPerPixel)), HOVER_PIXELS * nanosecondsPerPixel);
-    });
+  /**
+   * @param {HTMLElement} marker
+   * @param {Sample | undefined} sample
+   */
+  #moveHoverMarker(marker, sample) {
+    marker.hidden = !Number.isFinite(sample?.mean);
+    if (!sample) return;
+    const { x, middle } = projectSample(this.#plot, this.#view, sample);
+    marker.style.translate = `${x}px ${middle}px`;
   }
 }
 

@@ -2,10 +2,10 @@
 
 /** @import {Parameters, Stream} from "./api.js" */
 /** @import {Interval} from "./time.js" */
-/** @import {Trace} from "./trace.js" */
+/** @import {PointsReply, Trace, WindowsReply} from "./trace.js" */
 import { fetchJson } from "./api.js";
-import { selectFraction } from "./time.js";
-import { createPointTrace, createWindowTrace } from "./trace.js";
+import { END_OF_TIME, getSpan, roundDown, selectFraction } from "./time.js";
+import { createPointTrace, createWindowTrace, parseWindows, replaceSamples, summarizeTrace } from "./trace.js";
 
 // The data on each side of the view, as a fraction of it, lets lines reach the edges.
 const MARGIN = 0.25;
@@ -16,6 +16,7 @@ export const listIds = (streams) => streams.map((stream) => stream.id);
 
 /**
  * Returns about one window for each pixel, or the points of a stream that has few.
+ * No window extends across a bound of view.
  * @param {Stream[]} streams
  * @param {Interval} view
  * @param {number} widthPixels
@@ -23,20 +24,60 @@ export const listIds = (streams) => streams.map((stream) => stream.id);
  * @returns {Promise<Map<string, Trace>>} The traces by stream ID.
  */
 export async function fetchTraces(streams, view, widthPixels, signal) {
-  /** @type {Map<string, Trace>} */
-  const traces = new Map();
   const interval = selectFraction(view, -MARGIN, 1 + MARGIN);
   const maxWindows = Math.ceil(Math.max(widthPixels, 200) * (1 + 2 * MARGIN));
-  /** @type {(path: string, ids: string[], parameters: Parameters, convert: (reply: any) => Trace) => Promise<void>} */
-  const load = async (path, ids, parameters, convert) => {
-    if (ids.length === 0) return;
-    const reply = await fetchJson(path, { id: ids, ...interval, ...parameters }, signal);
-    ids.forEach((id, index) => traces.set(id, convert(reply.streams[index])));
-  };
-  await load("batch/windows", listIds(streams), { max_windows: maxWindows }, createWindowTrace);
-  const sparse = [...traces].filter(([, trace]) => trace.counts.reduce((sum, count) => sum + count, 0) <= MAX_POINTS_PER_WINDOW * maxWindows);
-  await load("batch/raw", sparse.map(([id]) => id), {}, createPointTrace);
+  const ids = listIds(streams);
+  /** @type {WindowsReply[]} */
+  const windowReplies = await fetchBatch("windows", ids, { ...interval, max_windows: maxWindows }, signal);
+  /** @type {Map<string, Trace>} */
+  const traces = new Map();
+  ids.forEach((id, index) => {
+    const trace = createWindowTrace(windowReplies[index], view);
+    if (summarizeTrace(trace, interval).count > MAX_POINTS_PER_WINDOW * maxWindows) traces.set(id, trace);
+  });
+
+  const sparseIds = ids.filter((id) => !traces.has(id));
+  /** @type {[PointsReply[], void, void]} */
+  const [pointReplies] = await Promise.all([
+    fetchBatch("raw", sparseIds, interval, signal),
+    splitWindows(traces, view.start, signal),
+    splitWindows(traces, view.end, signal),
+  ]);
+  sparseIds.forEach((id, index) => traces.set(id, createPointTrace(pointReplies[index], view)));
   return traces;
+}
+
+/**
+ * Replaces the window that extends across bound by its two parts, in each of traces.
+ * @param {Map<string, Trace>} traces By stream ID. Their windows have the same width, and start at multiples of it.
+ * @param {bigint} bound
+ * @param {AbortSignal} signal
+ */
+async function splitWindows(traces, bound, signal) {
+  if (traces.size === 0) return;
+  const [{ width }] = traces.values();
+  const start = roundDown(bound, width);
+  const end = start + width < END_OF_TIME ? start + width : END_OF_TIME;
+  if (bound === start || bound === end) return;
+  /** @param {Interval} part */
+  const fetchPart = async (part) => {
+    const replies = await fetchBatch("windows", [...traces.keys()], { ...part, width: getSpan(part) }, signal);
+    return replies.map((reply) => parseWindows(reply, getSpan(part)));
+  };
+  const [before, after] = await Promise.all([fetchPart({ start, end: bound }), fetchPart({ start: bound, end })]);
+  for (const [index, trace] of [...traces.values()].entries()) {
+    replaceSamples(trace, { start, end }, [...before[index], ...after[index]]);
+  }
+}
+
+/**
+ * Returns one reply for each of ids.
+ * @type {(query: "raw" | "windows", ids: string[], parameters: Parameters, signal: AbortSignal) => Promise<any[]>}
+ */
+async function fetchBatch(query, ids, parameters, signal) {
+  if (ids.length === 0) return [];
+  const reply = await fetchJson(`batch/${query}`, { id: ids, ...parameters }, signal);
+  return reply.streams;
 }
 
 /**

@@ -10,7 +10,7 @@ export const DAY = 24n * HOUR;
 export const YEAR = 365n * DAY;
 
 const MIN_TIME = -(2n ** 63n);
-const END_OF_TIME = 2n ** 63n - 1n;
+export const END_OF_TIME = 2n ** 63n - 1n;
 const MIN_SPAN = 10n;
 
 /** @type {Record<string, bigint>} */
@@ -22,7 +22,7 @@ export const getNow = () => BigInt(Date.now()) * MILLISECOND;
 const clamp = (value, minimum, maximum) => (value < minimum ? minimum : value > maximum ? maximum : value);
 
 /** @type {(time: bigint, step: bigint) => bigint} */
-const roundDown = (time, step) => time - (((time % step) + step) % step);
+export const roundDown = (time, step) => time - (((time % step) + step) % step);
 
 /** @param {bigint} time */
 const toDate = (time) => new Date(Number(roundDown(time, MILLISECOND) / MILLISECOND));

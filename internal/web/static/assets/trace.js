@@ -3,36 +3,50 @@
 /** @import {Interval} from "./time.js" */
 
 /**
+ * A window, or a point as an interval of 1 ns. The statistics are not finite if no value is.
+ * @typedef {Interval & {count: number, minimum: number, mean: number, maximum: number}} Sample
+ */
+
+/**
  * @typedef {object} Trace
- * @property {bigint} width The width of a window, or 0 if the samples are single points.
- * @property {bigint[]} times For windows, their starts.
- * @property {number[]} counts The number of points in each sample.
- * @property {number[]} minima
- * @property {number[]} means
- * @property {number[]} maxima
- * @property {number} maxDistance Samples that are more nanoseconds apart have a gap between them.
+ * @property {Interval} view The view for which it was loaded. It also has samples on both sides of that.
+ * @property {bigint} width The width of a whole window, or 0 if the samples are single points.
+ * @property {Sample[]} samples In time order.
+ * @property {number} maxDistance Samples whose starts are more nanoseconds apart have a gap between them.
  */
 
 /** @typedef {(number | string)[]} Values A reply spells NaN and the infinities as strings. */
+/** @typedef {{times: string[], values: Values}} PointsReply */
 /** @typedef {{width: string, times: string[], count: number[], non_finite: number[], min: Values, mean: Values, max: Values}} WindowsReply */
 
-// The plotting library cannot label an axis beyond this magnitude.
-const MAX_MAGNITUDE = 1e30;
+const HOVER_PIXELS = 30;
 
-/** @type {(reply: WindowsReply) => Trace} */
-export function createWindowTrace(reply) {
-  return {
-    width: BigInt(reply.width), maxDistance: Number(reply.width), times: reply.times.map(BigInt),
-    counts: reply.count.map((count, index) => count + reply.non_finite[index]),
-    minima: reply.min.map(Number), means: reply.mean.map(Number), maxima: reply.max.map(Number),
-  };
+/** @type {(reply: WindowsReply, width: bigint) => Sample[]} */
+export function parseWindows(reply, width) {
+  return reply.times.map((time, index) => ({
+    start: BigInt(time),
+    end: BigInt(time) + width,
+    count: reply.count[index] + reply.non_finite[index],
+    minimum: Number(reply.min[index]),
+    mean: Number(reply.mean[index]),
+    maximum: Number(reply.max[index]),
+  }));
 }
 
-/** @type {(reply: {times: string[], values: Values}) => Trace} */
-export function createPointTrace(reply) {
+/** @type {(reply: WindowsReply, view: Interval) => Trace} */
+export function createWindowTrace(reply, view) {
+  const width = BigInt(reply.width);
+  return { view, width, samples: parseWindows(reply, width), maxDistance: Number(width) };
+}
+
+/** @type {(reply: PointsReply, view: Interval) => Trace} */
+export function createPointTrace(reply, view) {
   const times = reply.times.map(BigInt);
-  const values = reply.values.map(Number);
-  return { width: 0n, maxDistance: estimateMaxDistance(times), times, counts: times.map(() => 1), minima: values, means: values, maxima: values };
+  const samples = times.map((time, index) => {
+    const value = Number(reply.values[index]);
+    return { start: time, end: time + 1n, count: 1, minimum: value, mean: value, maximum: value };
+  });
+  return { view, width: 0n, samples, maxDistance: estimateMaxDistance(times) };
 }
 
 /**
@@ -48,58 +62,79 @@ function estimateMaxDistance(times) {
 }
 
 /**
- * Returns the index of the first sample that ends after time.
- * @param {Trace} trace
- * @param {bigint} time
+ * Returns the time at which sample is drawn.
+ * @param {Sample} sample
  */
-export function findSample({ times, width }, time) {
-  let [low, high] = [0, times.length];
-  while (low < high) {
-    const middle = (low + high) >> 1;
-    if (times[middle] + (width || 1n) > time) high = middle;
-    else low = middle + 1;
-  }
-  return low;
+export const getCenter = ({ start, end }) => start + (end - start) / 2n;
+
+/** @type {(first: Interval, second: Interval) => boolean} */
+export const areOverlapping = (first, second) => first.start < second.end && second.start < first.end;
+
+/** @type {(trace: Trace, interval: Interval) => Sample[]} */
+const selectSamples = (trace, interval) => trace.samples.filter((sample) => areOverlapping(sample, interval));
+
+/**
+ * Replaces the samples of trace that overlap interval.
+ * @param {Trace} trace
+ * @param {Interval} interval
+ * @param {Sample[]} replacements
+ */
+export function replaceSamples(trace, interval, replacements) {
+  const earlier = trace.samples.filter((sample) => sample.end <= interval.start);
+  const later = trace.samples.filter((sample) => sample.start >= interval.end);
+  trace.samples = [...earlier, ...replacements, ...later];
 }
 
 /**
- * Returns the statistics of the samples that overlap interval.
+ * Returns the sample in view that is nearest to the pointer's time. Among
+ * the points within a pixel of that one, the pointer's value decides.
+ * @param {Trace} trace
+ * @param {Interval} view
+ * @param {{time: bigint, value: number}} pointer
+ * @param {number} nanosecondsPerPixel
+ */
+export function findHoveredSample(trace, view, pointer, nanosecondsPerPixel) {
+  /** @param {Sample} sample */
+  const getDistancePixels = (sample) => Math.abs(Number(getCenter(sample) - pointer.time)) / nanosecondsPerPixel;
+  /** @param {Sample} sample */
+  const getValueDistance = (sample) => (Number.isNaN(sample.mean) ? Infinity : Math.abs(sample.mean - pointer.value));
+  const nearby = selectSamples(trace, view).filter((sample) => getDistancePixels(sample) <= HOVER_PIXELS);
+  nearby.sort((a, b) => getDistancePixels(a) - getDistancePixels(b));
+  if (trace.width) return nearby.at(0);
+  const nearest = nearby.filter((sample) => getDistancePixels(sample) <= getDistancePixels(nearby[0]) + 1);
+  nearest.sort((a, b) => getValueDistance(a) - getValueDistance(b));
+  return nearest.at(0);
+}
+
+/**
+ * Returns the statistics of the samples that overlap interval. They are exact for trace.view.
  * @param {Trace} trace
  * @param {Interval} interval
  */
 export function summarizeTrace(trace, interval) {
   const summary = { count: 0, minimum: Infinity, maximum: -Infinity };
-  for (let index = findSample(trace, interval.start); trace.times[index] < interval.end; index++) {
-    summary.count += trace.counts[index];
-    if (!Number.isFinite(trace.minima[index])) continue;
-    summary.minimum = Math.min(summary.minimum, trace.minima[index]);
-    summary.maximum = Math.max(summary.maximum, trace.maxima[index]);
+  for (const sample of selectSamples(trace, interval)) {
+    summary.count += sample.count;
+    if (!Number.isFinite(sample.minimum)) continue;
+    summary.minimum = Math.min(summary.minimum, sample.minimum);
+    summary.maximum = Math.max(summary.maximum, sample.maximum);
   }
   return summary;
 }
 
 /**
- * Returns the columns of the samples in interval and of their two neighbors. A
- * row of nulls stands for a gap or a non-finite value.
+ * Returns the runs of samples that a line connects. A gap or a sample without a finite value ends a run.
  * @param {Trace} trace
- * @param {Interval} interval
- * @returns {[offsets: number[], minima: (number | null)[], means: (number | null)[], maxima: (number | null)[]]}
  */
-export function createPlotColumns(trace, interval) {
-  /** @type {ReturnType<typeof createPlotColumns>} */
-  const columns = [[], [], [], []];
-  /** @type {(offset: number, values: number[]) => void} */
-  const addRow = (offset, values) => {
-    const row = columns[0].push(offset) - 1;
-    values.forEach((value, index) => (columns[index + 1][row] = Number.isFinite(value) ? Math.max(-MAX_MAGNITUDE, Math.min(value, MAX_MAGNITUDE)) : null));
-  };
-  const first = Math.max(0, findSample(trace, interval.start) - 1);
-  const last = Math.min(trace.times.length - 1, findSample(trace, interval.end) + 1);
-  for (let index = first; index <= last; index++) {
-    const offset = Number(trace.times[index] - interval.start) + Number(trace.width) / 2;
-    const distance = index > first ? Number(trace.times[index] - trace.times[index - 1]) : 0;
-    if (distance > trace.maxDistance) addRow(offset - distance / 2, [NaN, NaN, NaN]);
-    addRow(offset, [trace.minima[index], trace.means[index], trace.maxima[index]]);
-  }
-  return columns;
+export function splitAtGaps({ samples, maxDistance }) {
+  /** @type {Sample[][]} */
+  const runs = [];
+  samples.forEach((sample, index) => {
+    if (!Number.isFinite(sample.minimum)) return;
+    const previous = samples[index - 1];
+    const isConnected = Number.isFinite(previous?.minimum) && Number(sample.start - previous.start) <= maxDistance;
+    if (!isConnected) runs.push([]);
+    runs[runs.length - 1].push(sample);
+  });
+  return runs;
 }
