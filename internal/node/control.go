@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -33,8 +32,11 @@ func (s controlService) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest)
 	status.Revision, status.AcceptedPointCount = inc.revision, inc.pointCount
 	for index, owned := range inc.ranges {
 		status.Ranges, status.PointsPerSecond = append(status.Ranges, index), append(status.PointsPerSecond, owned.load.getRate())
-		if owned.damage != nil && status.FlushError == "" {
-			status.FlushError = fmt.Sprintf("range %d is damaged (see 'phasordb verify --range %[1]d'): %v", index, owned.damage)
+		if owned.flushError != nil && status.FlushError == "" {
+			status.FlushError = describeSkippedRange(index, owned.flushError)
+		}
+		if owned.flushProgress.isAdvancing() {
+			status.AdvancingRanges = append(status.AdvancingRanges, index)
 		}
 	}
 	return status, nil

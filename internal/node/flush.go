@@ -51,7 +51,7 @@ func (f *flusher) countWrite(journalBytes int64) {
 }
 
 func (f *flusher) isBufferLarge() bool {
-	return float64(f.buffers.ActiveBytes()) >= (0.5+f.jitter*maxBufferJitter)*float64(f.buffers.LimitBytes())
+	return float64(f.buffers.ActiveBytes()) >= (0.5+f.jitter*maxBufferJitter)*float64(f.buffers.ActiveLimitBytes())
 }
 
 func (f *flusher) run() {
@@ -66,7 +66,7 @@ func (f *flusher) run() {
 		}
 		f.flushMutex.Lock()
 		if f.isDue(time.Now()) {
-			_ = f.flush() // The incarnation has ended, or the damage is recorded.
+			_ = f.flush() // The incarnation has ended, or the error is recorded.
 		}
 		f.flushMutex.Unlock()
 	}
@@ -96,7 +96,7 @@ func (f *flusher) flushAll(ctx context.Context) error {
 	return f.flush()
 }
 
-// flush retries until the buffered mutations are committed. It leaves damaged
+// flush retries until the buffered mutations are committed. It leaves unreadable
 // ranges to the next flush, and returns their error. It requires flushMutex.
 func (f *flusher) flush() (failure error) {
 	var frozen *writebuffer.Frozen
@@ -113,13 +113,13 @@ func (f *flusher) flush() (failure error) {
 		if len(updates) == 0 {
 			break
 		}
-		damage, err := f.commitUpdates(updates)
+		unreadable, err := f.commitUpdates(updates)
 		if err != nil && !clock.Sleep(f.ctx, flushRetryDelay) {
 			return cluster.ErrFenced
 		}
-		for index := range damage {
+		for index := range unreadable {
 			frozen.Postpone(index)
-			failure = damage
+			failure = unreadable
 		}
 	}
 	frozen.Drop()

@@ -58,9 +58,10 @@ type ownedRange struct {
 	buffer *writebuffer.Range
 
 	// The incarnation's mutex guards these fields.
-	isDescribed map[series.StreamID]bool
-	load        loadMeter
-	damage      error // The reason for which the last flush or replay step left the range out.
+	isDescribed   map[series.StreamID]bool
+	load          loadMeter
+	flushError    error          // The reason for which the last flush or replay step left the range out.
+	flushProgress *flushProgress // Of the last flush or replay step of the range, or nil.
 }
 
 func startIncarnation(n *node, journal *cluster.Journal) *incarnation {

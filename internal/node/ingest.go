@@ -227,6 +227,11 @@ func (s *writeSession) tryAppend(mutations []pendingMutation, size int64) (<-cha
 	if buffered := inc.buffers.SizeBytes(); buffered >= inc.buffers.LimitBytes() {
 		return nil, series.Errorf(series.CodeOverloaded, "node %s buffers %d unflushed bytes, limit is %d", inc.config.Name, buffered, inc.buffers.LimitBytes())
 	}
+	for _, pending := range mutations {
+		if err := pending.layout.buffers.CheckShare(); err != nil {
+			return nil, err
+		}
+	}
 	if progressed, err := inc.writer.Admit(size); err != nil {
 		return progressed, err
 	}

@@ -253,8 +253,10 @@ type NodeStatus struct {
 	ObjectStoreError             string `protobuf:"bytes,24,opt,name=object_store_error,json=objectStoreError,proto3" json:"object_store_error,omitempty"`
 	GarbageCollectionError       string `protobuf:"bytes,25,opt,name=garbage_collection_error,json=garbageCollectionError,proto3" json:"garbage_collection_error,omitempty"`
 	IsGarbageCollectionSuspended bool   `protobuf:"varint,26,opt,name=is_garbage_collection_suspended,json=isGarbageCollectionSuspended,proto3" json:"is_garbage_collection_suspended,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	// The ranges of the flushes and replay steps that are making progress. A handoff would discard that work.
+	AdvancingRanges []uint32 `protobuf:"varint,14,rep,packed,name=advancing_ranges,json=advancingRanges,proto3" json:"advancing_ranges,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -425,6 +427,13 @@ func (x *NodeStatus) GetIsGarbageCollectionSuspended() bool {
 		return x.IsGarbageCollectionSuspended
 	}
 	return false
+}
+
+func (x *NodeStatus) GetAdvancingRanges() []uint32 {
+	if x != nil {
+		return x.AdvancingRanges
+	}
+	return nil
 }
 
 type FlushRequest struct {
@@ -752,7 +761,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x85\a\n" +
+	"\x14GetNodeStatusRequest\"\xb0\a\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -777,7 +786,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x12config_store_error\x18\x17 \x01(\tR\x10configStoreError\x12,\n" +
 	"\x12object_store_error\x18\x18 \x01(\tR\x10objectStoreError\x128\n" +
 	"\x18garbage_collection_error\x18\x19 \x01(\tR\x16garbageCollectionError\x12E\n" +
-	"\x1fis_garbage_collection_suspended\x18\x1a \x01(\bR\x1cisGarbageCollectionSuspendedB\x1b\n" +
+	"\x1fis_garbage_collection_suspended\x18\x1a \x01(\bR\x1cisGarbageCollectionSuspended\x12)\n" +
+	"\x10advancing_ranges\x18\x0e \x03(\rR\x0fadvancingRangesB\x1b\n" +
 	"\x19_recent_points_per_second\"\x0e\n" +
 	"\fFlushRequest\"\x0f\n" +
 	"\rFlushResponse\"\xac\x01\n" +

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -45,6 +46,8 @@ type nodeHealth struct {
 	flushCount     int64
 	revision       int64 // The newest revision of the node's ranges.
 	pending        []*cluster.Range
+	// slowRevision is the value of revision when the replay was found to be slow, or 0.
+	slowRevision int64
 }
 
 // Diagnosis is the result of one observation.
@@ -118,10 +121,20 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 		if statuses[id].GetFlushFailingMs() > 0 && !isFailing && len(node.pending) > 0 {
 			diagnosis.Witness = m.chooseWitness(statuses)
 		}
-		if node.isReplaySlow(now, isAnyFailing) || (len(node.pending) > 0 && failureTime >= replayFailureTimeout) {
-			diagnosis.SlowReplays[id] = node.pending
-			node.replayingSince, node.replayProgressAt, node.slowUntil = now, now, now.Add(2*stalledReplayTimeout)
-			node.peerReplayTime = 0
+		var moved []*cluster.Range
+		if failureTime >= replayFailureTimeout {
+			moved = node.pending
+		} else if node.isReplaySlow(now, isAnyFailing) {
+			node.slowRevision = cmp.Or(node.slowRevision, node.revision)
+			moved = node.listMovable(statuses[id].GetAdvancingRanges())
+		} else {
+			node.slowRevision = 0
+		}
+		if len(moved) > 0 {
+			diagnosis.SlowReplays[id], node.slowUntil = moved, now.Add(2*stalledReplayTimeout)
+		}
+		if len(moved) > 0 && len(moved) == len(node.pending) {
+			node.replayingSince, node.replayProgressAt, node.peerReplayTime = now, now, 0
 		}
 		diagnosis.Unhealthy[id] = isFailing || now.Before(node.slowUntil) || (isOutlier && statuses[id] == nil)
 	}
@@ -192,4 +205,13 @@ func (n *nodeHealth) isReplaySlow(now time.Time, isAnyFlushFailing bool) bool {
 		return now.Sub(n.replayingSince) > max(minSlowReplay, slowReplayFactor*n.peerReplayTime)*time.Duration(backoff)
 	}
 	return !isAnyFlushFailing && now.Sub(n.replayProgressAt) > stalledReplayTimeout*time.Duration(backoff)
+}
+
+// listMovable returns the pending ranges of a slow node, apart from those whose
+// current step is making progress. Any other node would start that step again, and
+// may take as long. A range that needs further steps moves once it has committed one.
+func (n *nodeHealth) listMovable(advancingRanges []uint32) []*cluster.Range {
+	return slices.DeleteFunc(slices.Clone(n.pending), func(r *cluster.Range) bool {
+		return r.Revision <= n.slowRevision && slices.Contains(advancingRanges, r.Index)
+	})
 }

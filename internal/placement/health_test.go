@@ -105,3 +105,37 @@ func TestPendingRangesLeaveANodeThatCannotFlushBeforeItIsSealed(t *testing.T) {
 		t.Fatalf("diagnosis=%+v after %v, expected the range of journal 1 to move after %v, with only journal 3 healthy", diagnosis, elapsed, replayFailureTimeout)
 	}
 }
+
+func TestReplayStepThatMakesProgressIsMovedOnlyAfterItStallsOrCommits(t *testing.T) {
+	for name, endStep := range map[string]func(*testMonitor){
+		"stall": func(m *testMonitor) { m.statuses[1].AdvancingRanges = nil },
+		"commit": func(m *testMonitor) {
+			m.state.Ranges[0] = m.state.Ranges[0].Advance(nil, 5)
+			m.state.Ranges[0].Revision, m.statuses[1].Revision = 2, 2
+		},
+	} {
+		m := newTestMonitor()
+		m.startReplay(0, 1)
+		m.statuses[1].AdvancingRanges = []uint32{0}
+		m.observeFor(time.Second)
+		m.state.Ranges[1] = m.state.Ranges[1].Advance(nil, 9)
+		if diagnosis, elapsed := m.observeFor(time.Hour); elapsed < time.Hour || diagnosis.Unhealthy[1] {
+			t.Fatalf("%s: diagnosis=%+v after %v, expected no action during the step", name, diagnosis, elapsed)
+		}
+		endStep(m)
+		if diagnosis, elapsed := m.observeFor(time.Minute); len(diagnosis.SlowReplays[1]) != 1 || elapsed > 0 {
+			t.Errorf("%s: diagnosis=%+v after %v, expected an immediate move", name, diagnosis, elapsed)
+		}
+	}
+}
+
+func TestRangesThatWaitForASlowStepAreMoved(t *testing.T) {
+	m := newTestMonitor()
+	m.state.Ranges[1].Owner = 1
+	m.startReplay(0, 1)
+	m.statuses[1].AdvancingRanges = []uint32{0}
+	diagnosis, _ := m.observeFor(time.Minute)
+	if actual := diagnosis.SlowReplays[1]; len(actual) != 1 || actual[0].Index != 1 {
+		t.Fatalf("moved ranges are %v, expected only range 1", actual)
+	}
+}

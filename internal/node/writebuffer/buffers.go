@@ -15,6 +15,10 @@ import (
 // The buffers are measured after every 1/measureDivisor of their limit in journal bytes.
 const measureDivisor = 64
 
+// The last 1/reserveDivisor of the limit is closed to a range that alone holds that
+// much, so that a range which flushes slowly, or not at all, does not block the others.
+const reserveDivisor = 4
+
 // Deltas maps a stream to its mutations, oldest first.
 type Deltas = map[series.StreamID][]memtable.Delta
 
@@ -44,6 +48,8 @@ type Range struct {
 	// the deletion of an empty interval changes no buffer, but pins its segment.
 	hasDeletion bool
 	isStopped   atomic.Bool
+	// sizeBytes is frozenBytes plus the last measurement of the buffers.
+	sizeBytes atomic.Int64
 }
 
 // IsServed reports whether the range accepts writes and queries.
@@ -69,6 +75,9 @@ func NewSet(limitBytes int64) *Set {
 
 // LimitBytes returns the size at which writes are to be refused.
 func (b *Set) LimitBytes() int64 { return b.limitBytes }
+
+// ActiveLimitBytes returns the part of the limit that frozen mutations do not use.
+func (b *Set) ActiveLimitBytes() int64 { return b.limitBytes - b.frozenBytes.Load() }
 
 // ActiveBytes returns the memory of the mutations that no flush has frozen.
 func (b *Set) ActiveBytes() int64 { return b.activeBytes.Load() }
@@ -104,6 +113,23 @@ func (b *Set) Bind(ranges []*Range, ids []series.StreamID) *Columns {
 	return &Columns{set: b, ranges: ranges, ids: ids}
 }
 
+// CheckShare returns an error with series.CodeOverloaded if a range of the columns
+// must leave the remaining space to other ranges.
+func (c *Columns) CheckShare() error {
+	reserveBytes := c.set.limitBytes / reserveDivisor
+	if c.set.SizeBytes() < c.set.limitBytes-reserveBytes {
+		return nil
+	}
+	for _, r := range c.ranges {
+		if sizeBytes := r.sizeBytes.Load(); sizeBytes > reserveBytes {
+			return series.Errorf(series.CodeOverloaded,
+				"range %d buffers %d unflushed bytes, and the last %d bytes of the node's limit of %d are reserved for other ranges",
+				r.Range, sizeBytes, reserveBytes, c.set.limitBytes)
+		}
+	}
+	return nil
+}
+
 // resolveBuffers returns the buffer of each column, and creates those that are
 // missing. It requires the mutex of the Set.
 func (c *Columns) resolveBuffers() []*memtable.Buffer {
@@ -124,9 +150,12 @@ func (c *Columns) resolveBuffers() []*memtable.Buffer {
 func (b *Set) measure() {
 	var size int64
 	for r := range b.ranges {
+		var activeBytes int64
 		for _, buffer := range r.streams {
-			size += int64(buffer.SizeBytes())
+			activeBytes += int64(buffer.SizeBytes())
 		}
+		r.sizeBytes.Store(activeBytes + r.frozenBytes)
+		size += activeBytes
 	}
 	b.activeBytes.Store(size)
 	b.unmeasuredBytes = 0

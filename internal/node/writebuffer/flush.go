@@ -99,5 +99,6 @@ func (f *Frozen) Drop() {
 
 func (b *Set) releaseFrozenBytes(r *Range) {
 	b.frozenBytes.Add(-r.frozenBytes)
+	r.sizeBytes.Add(-r.frozenBytes)
 	r.frozenBytes = 0
 }

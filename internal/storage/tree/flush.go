@@ -6,11 +6,13 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
-	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
 // A flush waits for many reads at once, but computes on few cores, because it
@@ -19,9 +21,16 @@ const (
 	maxConcurrentRanges  = 32
 	maxConcurrentStreams = 64
 	maxFlushCores        = 4
+	maxFlushReads        = 256
+	// The ranges in progress share maxCatalogBytes for their catalogs and metadata lists.
+	maxCatalogBytes = 64 << 20
 )
 
-const announceTimeout = 5 * time.Second
+const (
+	announceTimeout = 5 * time.Second
+	// stepInterval bounds the time for which a finished range waits for the others.
+	stepInterval = 2 * time.Second
+)
 
 // RangeUpdate is the input of Flush for one range.
 type RangeUpdate struct {
@@ -41,25 +50,52 @@ type Maintenance struct {
 	DropsDamage bool
 }
 
-// DamageError holds, by range index, the series.CodeDataLoss error of each
-// range that a flush left out. It is not empty.
-type DamageError map[uint32]error
+// SkippedRangesError holds, by range index, the error of each range that a flush
+// left out. It is not empty.
+type SkippedRangesError map[uint32]error
 
-func (e DamageError) Error() string {
-	return fmt.Sprintf("flush of %d ranges needs damaged data: %v", len(e), e.Unwrap())
+func (e SkippedRangesError) Error() string {
+	return fmt.Sprintf("flush left out %d ranges: %v", len(e), e.Unwrap())
 }
 
 // Unwrap returns the error of the lowest range index.
-func (e DamageError) Unwrap() error { return e[slices.Min(slices.Collect(maps.Keys(e)))] }
+func (e SkippedRangesError) Unwrap() error { return e[slices.Min(slices.Collect(maps.Keys(e)))] }
+
+// FlushHooks connect a running flush to its caller. Each may be nil.
+type FlushHooks struct {
+	// OnProgress is called, concurrently, after each successful request and each part of the output.
+	OnProgress func()
+	// CheckStore is called once, when a range first cannot be read. Its error ends the flush.
+	CheckStore func() error
+	// CommitStep receives the durable roots of the updates that have finished long
+	// before the others, with nil for the rest. Its error ends the flush.
+	CommitStep func(roots [][]byte) error
+}
 
 // flush is the state that the ranges of one Flush call share.
 type flush struct {
 	store        *Store
 	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	updates      []RangeUpdate
+	hooks        FlushHooks
 	uploader     *uploader
 	garbage      garbageHints
 	streamTokens chan struct{}
 	cpuTokens    chan struct{}
+	catalogBytes *semaphore.Weighted
+	storeCheck   sync.Once
+
+	// These fields belong to the goroutine that called Flush.
+	finished         []rangeResult // Not yet durable.
+	skipped          SkippedRangesError
+	hasCommittedStep bool
+}
+
+type rangeResult struct {
+	updateIndex int
+	root        []byte
+	err         error
 }
 
 // Flush applies the deltas of each update to its root, and returns the new
@@ -69,81 +105,166 @@ type flush struct {
 // HintPrefix+objectPrefix, or none if nothing changes. An objectPrefix must
 // never be used twice, even after an error.
 //
-// With a DamageError, the roots of the ranges that it does not name are valid.
+// With a SkippedRangesError, the roots that are not nil are valid.
 func (s *Store) Flush(ctx context.Context, objectPrefix string, updates []RangeUpdate) (roots [][]byte, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	output := &uploader{objects: s.objects, prefix: objectPrefix, objectBytes: s.shape.objectBytes,
-		ctx: ctx, cancel: cancel, freeBuffers: make(chan []byte, maxConcurrentUploads)}
-	output.uploads.SetLimit(maxConcurrentUploads)
-	for index := range updates {
-		for _, deltas := range updates[index].Deltas {
-			for _, delta := range deltas {
-				output.expectedBytes += delta.SizeBytes()
-			}
-		}
+	return s.FlushWithHooks(ctx, objectPrefix, updates, FlushHooks{})
+}
+
+// FlushWithHooks is Flush, but returns nil for each root that hooks.CommitStep has received.
+func (s *Store) FlushWithHooks(ctx context.Context, objectPrefix string, updates []RangeUpdate, hooks FlushHooks,
+) (roots [][]byte, err error) {
+	f := newFlush(ctx, *s, objectPrefix, updates, hooks)
+	defer f.cancel(nil)
+	results := make(chan rangeResult, len(updates))
+	go f.flushRanges(results)
+	f.collectResults(results)
+	roots = f.uploadFinished()
+	if len(updates) > 0 && len(f.skipped) == len(updates) {
+		f.cancel(f.skipped)
 	}
-	f := &flush{store: s, ctx: ctx, uploader: output, streamTokens: make(chan struct{}, maxConcurrentStreams),
-		cpuTokens: make(chan struct{}, min(maxFlushCores, (runtime.GOMAXPROCS(0)+1)/2))}
-	roots = make([][]byte, len(updates))
-	failures := make([]error, len(updates))
+	if f.ctx.Err() != nil {
+		if len(f.uploader.names) > 0 {
+			go f.announceOrphans()
+		}
+		return nil, context.Cause(f.ctx)
+	}
+	if len(f.skipped) > 0 {
+		return roots, f.skipped
+	}
+	return roots, nil
+}
+
+func newFlush(ctx context.Context, store Store, objectPrefix string, updates []RangeUpdate, hooks FlushHooks) *flush {
+	if hooks.OnProgress == nil {
+		hooks.OnProgress = func() {}
+	}
+	store.objects = flushObjects{store.objects, semaphore.NewWeighted(maxFlushReads), hooks.OnProgress}
+	f := &flush{
+		store:        &store,
+		updates:      updates,
+		hooks:        hooks,
+		streamTokens: make(chan struct{}, maxConcurrentStreams),
+		cpuTokens:    make(chan struct{}, min(maxFlushCores, (runtime.GOMAXPROCS(0)+1)/2)),
+		catalogBytes: semaphore.NewWeighted(maxCatalogBytes),
+		skipped:      SkippedRangesError{},
+	}
+	f.ctx, f.cancel = context.WithCancelCause(ctx)
+	f.uploader = newUploader(f, objectPrefix)
+	return f
+}
+
+// flushRanges sends the result of each update, unless the flush ends early, and closes results.
+func (f *flush) flushRanges(results chan<- rangeResult) {
+	defer close(results)
 	var ranges errgroup.Group
 	ranges.SetLimit(maxConcurrentRanges)
-	for index := 0; index < len(updates) && ctx.Err() == nil; index++ {
-		ranges.Go(func() (err error) {
-			if roots[index], err = f.flushRange(updates[index]); err != nil {
-				if failures[index] = err; !series.HasCode(err, series.CodeDataLoss) {
-					cancel(err)
-				}
+	for index := 0; index < len(f.updates) && f.ctx.Err() == nil; index++ {
+		ranges.Go(func() error {
+			root, err := f.flushRange(f.updates[index])
+			if err != nil && f.ctx.Err() == nil && f.hooks.CheckStore != nil {
+				f.storeCheck.Do(f.checkStore)
 			}
+			results <- rangeResult{index, root, err}
 			return nil
 		})
 	}
-	_ = ranges.Wait() // Errors are in failures.
-	if damage := collectDamage(updates, failures); len(damage) > 0 {
-		if err = damage; len(damage) == len(updates) {
-			cancel(err)
-		}
-	}
-	if ctx.Err() == nil {
-		f.uploadRemainder()
-	}
-	_ = output.uploads.Wait()
-	if ctx.Err() != nil {
-		if len(output.names) > 0 {
-			go s.announceOrphans(context.WithoutCancel(ctx), objectPrefix)
-		}
-		return nil, context.Cause(ctx)
-	}
-	return roots, err
+	_ = ranges.Wait() // Errors are in results.
 }
 
-func collectDamage(updates []RangeUpdate, failures []error) DamageError {
-	damage := DamageError{}
-	for index, err := range failures {
-		if series.HasCode(err, series.CodeDataLoss) {
-			damage[updates[index].Range] = err
-		}
+func (f *flush) checkStore() {
+	if err := f.hooks.CheckStore(); err != nil {
+		f.cancel(err)
 	}
-	return damage
 }
 
-// announceOrphans writes the empty hints of a failed flush again. If the node
-// was paused and fenced, the collector may have processed them before the last upload.
-func (s *Store) announceOrphans(ctx context.Context, objectPrefix string) {
-	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+// collectResults returns when results is closed. Until then, it commits a step in each stepInterval.
+func (f *flush) collectResults(results <-chan rangeResult) {
+	stepTimer := time.NewTimer(stepInterval)
+	defer stepTimer.Stop()
+	for {
+		select {
+		case result, isOpen := <-results:
+			if !isOpen {
+				return
+			}
+			if result.err != nil {
+				f.skipped[f.updates[result.updateIndex].Range] = result.err
+			} else {
+				f.finished = append(f.finished, result)
+			}
+		case <-stepTimer.C:
+			f.commitStep()
+			stepTimer.Reset(stepInterval)
+		}
+	}
+}
+
+func (f *flush) commitStep() {
+	if f.hooks.CommitStep == nil || len(f.finished) == 0 {
+		return
+	}
+	roots := f.uploadFinished()
+	if f.ctx.Err() != nil {
+		return
+	}
+	f.hasCommittedStep = true
+	if err := f.hooks.CommitStep(roots); err != nil {
+		f.cancel(err)
+	}
+}
+
+// uploadFinished empties f.finished, and returns the roots that are durable. They are invalid if f.ctx has ended.
+func (f *flush) uploadFinished() [][]byte {
+	if len(f.finished) > 0 && f.ctx.Err() == nil {
+		f.uploader.uploadOpenObjects(&f.garbage)
+	}
+	f.uploader.waitForUploads(f.skipped)
+	roots := make([][]byte, len(f.updates))
+	for _, result := range f.finished {
+		if f.skipped[f.updates[result.updateIndex].Range] == nil {
+			roots[result.updateIndex] = result.root
+		}
+	}
+	f.finished = nil
+	return roots
+}
+
+// announceOrphans writes the hints of a failed flush again. If the node was paused
+// and fenced, the collector may have processed them before the last upload.
+func (f *flush) announceOrphans() {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(f.ctx), announceTimeout)
 	defer cancel()
-	_ = s.objects.Put(ctx, HintPrefix+objectPrefix, encodeHints(nil)) // The collector's sweep is the fallback.
+	var hints *garbageHints
+	if f.hasCommittedStep {
+		hints = &f.garbage
+		hints.addObjects(f.uploader.names...)
+	}
+	_ = f.store.objects.Put(ctx, HintPrefix+f.uploader.prefix, encodeHints(hints)) // The collector's sweep is the fallback.
 }
 
-func (f *flush) uploadRemainder() {
-	for kind := range f.uploader.open {
-		f.uploader.closeObject(&f.uploader.open[kind])
+// flushObjects limits the concurrent reads of one flush, and reports its successful requests.
+type flushObjects struct {
+	objectstore.Store
+	reads      *semaphore.Weighted
+	onProgress func()
+}
+
+func (o flushObjects) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	if err := o.reads.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
-	for _, name := range f.uploader.names {
-		f.garbage.addObject(name) // The caller may fail to commit the new roots.
+	defer o.reads.Release(1)
+	data, err := o.Store.ReadAt(ctx, name, offset, length)
+	if err == nil {
+		o.onProgress()
 	}
-	if !f.garbage.isEmpty() {
-		f.uploader.startUpload(HintPrefix+f.uploader.prefix, encodeHints(&f.garbage))
+	return data, err
+}
+
+func (o flushObjects) Put(ctx context.Context, name string, data []byte) error {
+	err := o.Store.Put(ctx, name, data)
+	if err == nil {
+		o.onProgress()
 	}
+	return err
 }

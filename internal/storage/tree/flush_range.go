@@ -15,6 +15,8 @@ const (
 	streamsPerBatch = 64
 	// maxEdgeHeight is the height up to which most flushes replace a top subtree.
 	maxEdgeHeight = 2
+	// catalogExpansion is the memory for rewriting a catalog or a metadata list, for each of its bytes.
+	catalogExpansion = 8
 )
 
 // streamFlush is the change of one stream.
@@ -43,6 +45,11 @@ func (f *flush) flushRange(update RangeUpdate) (_ []byte, err error) {
 	if len(update.Deltas) == 0 && !losesNames && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
 		return root.encode(), nil
 	}
+	catalogBytes := min(catalogExpansion*(int64(root.catalog.length)+int64(root.metadata.length)), maxCatalogBytes/2)
+	if err := f.catalogBytes.Acquire(f.ctx, catalogBytes); err != nil {
+		return nil, err
+	}
+	defer f.catalogBytes.Release(catalogBytes)
 	stored, err := f.store.newLoader(f.ctx).loadCatalog(&root)
 	if err != nil {
 		return nil, err

@@ -22,28 +22,37 @@ const HintPrefix = "hints/"
 type garbageHints struct {
 	mutex    sync.Mutex
 	objects  map[string]bool
-	subtrees []entry // Dropped without being read.
+	subtrees []droppedSubtree
 }
 
-func (g *garbageHints) addObject(name string) {
+// droppedSubtree is a subtree that a flush dropped without reading it. It has no
+// summary, because retention can drop hundreds of them in each stream.
+type droppedSubtree struct {
+	pointer
+	height uint8
+}
+
+func (g *garbageHints) addObjects(names ...string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.objects == nil {
 		g.objects = map[string]bool{}
 	}
-	g.objects[name] = true
+	for _, name := range names {
+		g.objects[name] = true
+	}
 }
 
 func (g *garbageHints) addBlob(blob *pointer) {
 	if blob.isStored() {
-		g.addObject(blob.object)
+		g.addObjects(blob.object)
 	}
 }
 
 func (g *garbageHints) addSubtree(node *entry) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.subtrees = append(g.subtrees, *node)
+	g.subtrees = append(g.subtrees, droppedSubtree{node.pointer, node.height})
 }
 
 // addReplacedLeaves adds the stored leaves that are not among leaves. Both are in time order.
@@ -59,13 +68,19 @@ func (g *garbageHints) addReplacedLeaves(stored []entry, leaves []draft) {
 	}
 }
 
-func (g *garbageHints) isEmpty() bool { return len(g.objects) == 0 && len(g.subtrees) == 0 }
+func (g *garbageHints) isEmpty() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return len(g.objects) == 0 && len(g.subtrees) == 0
+}
 
 // encodeHints encodes nil as empty hints, which mean that the flush has not finished.
 func encodeHints(g *garbageHints) []byte {
 	if g == nil {
 		g = new(garbageHints)
 	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	buffer := binary.AppendUvarint([]byte{formatVersion}, uint64(len(g.objects)))
 	for _, name := range slices.Sorted(maps.Keys(g.objects)) {
 		buffer = wire.AppendBytes(buffer, name)
@@ -82,9 +97,9 @@ func encodeHints(g *garbageHints) []byte {
 func parseHints(data []byte) (*garbageHints, error) {
 	decoder, hints := wire.NewCheckedDecoder(data, formatVersion), new(garbageHints)
 	for range decoder.ReadCount(1) {
-		hints.addObject(string(decoder.ReadBytes()))
+		hints.addObjects(string(decoder.ReadBytes()))
 	}
-	hints.subtrees = make([]entry, decoder.ReadCount(2+wire.ChecksumBytes))
+	hints.subtrees = make([]droppedSubtree, decoder.ReadCount(2+wire.ChecksumBytes))
 	previous := new(pointer)
 	for index := range hints.subtrees {
 		subtree := &hints.subtrees[index]
@@ -119,17 +134,21 @@ func (s *Store) ResolveHints(ctx context.Context, info objectstore.ObjectInfo) (
 
 // addDescendants adds the objects of subtrees. It omits those below a missing
 // node, which an earlier collection may have deleted.
-func (g *garbageHints) addDescendants(loader *loader, subtrees []entry) error {
+func (g *garbageHints) addDescendants(loader *loader, subtrees []droppedSubtree) error {
 	for batch := range slices.Chunk(subtrees, maxConcurrentReads) {
-		children := make([][]entry, len(batch))
+		children := make([][]droppedSubtree, len(batch))
 		var group errgroup.Group
 		for index := range batch {
 			if g.addBlob(&batch[index].pointer); batch[index].height == 0 {
 				continue
 			}
-			group.Go(func() (err error) {
-				if children[index], err = loader.loadChildren(&batch[index]); series.HasCode(err, series.CodeDataLoss) {
+			group.Go(func() error {
+				entries, err := loader.loadChildren(&entry{pointer: batch[index].pointer, height: batch[index].height})
+				if series.HasCode(err, series.CodeDataLoss) {
 					return nil
+				}
+				for _, child := range entries {
+					children[index] = append(children[index], droppedSubtree{child.pointer, child.height})
 				}
 				return err
 			})

@@ -2,18 +2,27 @@ package tree
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
-
-	"golang.org/x/sync/errgroup"
+	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/wire"
 	"github.com/phasordb/phasordb/series"
 )
 
-// maxConcurrentUploads bounds the memory of a flush, with the two objects being filled.
-const maxConcurrentUploads = 3
+const (
+	// maxConcurrentUploads bounds the memory of a flush, with the two objects being filled.
+	maxConcurrentUploads = 3
+	// maxObjectExtents bounds the index of an object of tiny blobs, which takes more memory than they do.
+	maxObjectExtents = 1 << 17
+	// After maxConsecutiveFailures uploads, the object store counts as unavailable and the flush ends.
+	maxConsecutiveFailures = 2
+)
+
+// ErrUploadFailed is matched by the error of a range whose new data was not stored.
+var ErrUploadFailed = errors.New("upload failed")
 
 // lifetime selects the object of a blob.
 type lifetime int
@@ -38,15 +47,23 @@ type openObject struct {
 	extents []extent
 }
 
+// upload is the request that stores one object.
+type upload struct {
+	rangeIndexes []uint32 // The ranges with a blob in the object.
+	result       chan error
+}
+
 // uploader packs the blobs of one flush into objects, and uploads each as it fills.
 type uploader struct {
-	objects     objectstore.Store
-	prefix      string
-	objectBytes int
-	ctx         context.Context
-	cancel      context.CancelCauseFunc // Ends the flush after a failed upload.
-	uploads     errgroup.Group
-	freeBuffers chan []byte
+	objects      objectstore.Store
+	prefix       string
+	objectBytes  int
+	ctx          context.Context
+	cancel       context.CancelCauseFunc
+	onProgress   func()
+	uploadTokens chan struct{}
+	failureCount atomic.Int32 // Since the last successful upload.
+	freeBuffers  chan []byte
 	// announce writes empty hints before the first object, so that the garbage
 	// collector finds the objects of a flush that never finishes.
 	announce sync.Once
@@ -55,6 +72,21 @@ type uploader struct {
 	expectedBytes int // An estimate of the long-lived bytes that are not yet written.
 	open          [2]openObject
 	names         []string
+	uploads       []upload // Those that waitForUploads has not seen.
+}
+
+func newUploader(f *flush, objectPrefix string) *uploader {
+	u := &uploader{objects: f.store.objects, prefix: objectPrefix, objectBytes: f.store.shape.objectBytes,
+		ctx: f.ctx, cancel: f.cancel, onProgress: f.hooks.OnProgress,
+		uploadTokens: make(chan struct{}, maxConcurrentUploads), freeBuffers: make(chan []byte, maxConcurrentUploads)}
+	for index := range f.updates {
+		for _, deltas := range f.updates[index].Deltas {
+			for _, delta := range deltas {
+				u.expectedBytes += delta.SizeBytes()
+			}
+		}
+	}
+	return u
 }
 
 // writeBlobs stores blobs next to each other, so that they can be read together.
@@ -67,10 +99,11 @@ func (u *uploader) writeBlobs(kind lifetime, blobs []newBlob) {
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	u.onProgress()
 	object := &u.open[kind]
 	for index := range blobs {
 		blob := &blobs[index]
-		if len(object.data)+len(blob.data) > u.objectBytes {
+		if len(object.data)+len(blob.data) > u.objectBytes || len(object.extents) == maxObjectExtents {
 			u.closeObject(object)
 		}
 		if object.name == "" {
@@ -97,32 +130,76 @@ func (u *uploader) getBuffer(kind lifetime) []byte {
 	}
 }
 
+// closeObject requires the mutex.
 func (u *uploader) closeObject(object *openObject) {
 	if object.name != "" {
-		u.startUpload(object.name, finishObject(object.data, object.extents))
+		index := ObjectIndex{extents: object.extents}
+		u.startUpload(object.name, finishObject(object.data, object.extents), index.ListRanges())
 		*object = openObject{}
 	}
 }
 
-func (u *uploader) startUpload(name string, data []byte) {
-	u.uploads.Go(func() error {
-		u.announce.Do(func() { u.putObject(HintPrefix+u.prefix, encodeHints(nil)) })
-		u.putObject(name, data)
+// uploadOpenObjects starts the uploads of all written blobs, and of garbage.
+func (u *uploader) uploadOpenObjects(garbage *garbageHints) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for kind := range u.open {
+		u.closeObject(&u.open[kind])
+	}
+	garbage.addObjects(u.names...) // The caller may fail to commit the new roots.
+	if !garbage.isEmpty() {
+		// No range depends on the hints: without them, the collector's sweep finds the garbage.
+		u.startUpload(HintPrefix+u.prefix, encodeHints(garbage), nil)
+	}
+}
+
+// startUpload requires the mutex.
+func (u *uploader) startUpload(name string, data []byte, rangeIndexes []uint32) {
+	result := make(chan error, 1)
+	u.uploads = append(u.uploads, upload{rangeIndexes, result})
+	u.uploadTokens <- struct{}{}
+	go func() {
+		defer func() { <-u.uploadTokens }()
+		u.announce.Do(func() { _ = u.putObject(HintPrefix+u.prefix, encodeHints(nil)) })
+		result <- u.putObject(name, data)
 		if len(data) > u.objectBytes/2 {
 			select {
 			case u.freeBuffers <- data:
 			default:
 			}
 		}
-		return nil
-	})
+	}()
 }
 
-func (u *uploader) putObject(name string, data []byte) {
+func (u *uploader) putObject(name string, data []byte) error {
 	if u.ctx.Err() != nil {
-		return
+		return u.ctx.Err()
 	}
-	if err := u.objects.Put(u.ctx, name, data); err != nil {
-		u.cancel(series.Errorf(series.CodeUnavailable, "upload object %q of %d bytes: %v", name, len(data), err))
+	err := u.objects.Put(u.ctx, name, data)
+	if err == nil {
+		u.failureCount.Store(0)
+		return nil
+	}
+	cause := series.Errorf(series.CodeUnavailable, "write object %q of %d bytes: %v", name, len(data), err)
+	err = fmt.Errorf("%w: %w", ErrUploadFailed, cause)
+	failureCount := u.failureCount.Add(1)
+	if failureCount >= maxConsecutiveFailures {
+		u.cancel(err)
+	}
+	return err
+}
+
+// waitForUploads waits for the uploads that have started, and adds the ranges of the failed ones to skipped.
+func (u *uploader) waitForUploads(skipped SkippedRangesError) {
+	u.mutex.Lock()
+	uploads := u.uploads
+	u.uploads = nil
+	u.mutex.Unlock()
+	for _, started := range uploads {
+		if err := <-started.result; err != nil {
+			for _, rangeIndex := range started.rangeIndexes {
+				skipped[rangeIndex] = err
+			}
+		}
 	}
 }

@@ -1,0 +1,144 @@
+package tree
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+)
+
+var errInjected = errors.New("injected failure")
+
+// interceptedStore calls intercept before each read and upload, and fails with its error. An upload has no length.
+type interceptedStore struct {
+	objectstore.Store
+	intercept func(request pointer) error
+}
+
+func (s interceptedStore) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	if err := s.intercept(pointer{object: name, offset: uint32(offset), length: uint32(length)}); err != nil {
+		return nil, err
+	}
+	return s.Store.ReadAt(ctx, name, offset, length)
+}
+
+func (s interceptedStore) Put(ctx context.Context, name string, data []byte) error {
+	if err := s.intercept(pointer{object: name}); err != nil {
+		return err
+	}
+	return s.Store.Put(ctx, name, data)
+}
+
+// newUnflushedFleet returns a fleet whose updates have both a root and deltas.
+func newUnflushedFleet(t *testing.T, streamCount int) *fleet {
+	f := newFleet(t, memory.New(), streamCount)
+	f.writeFrames(1000)
+	f.flush()
+	f.writeFrames(1000)
+	f.takeBuffers(func(delta memtable.Delta) memtable.Delta { return delta })
+	return f
+}
+
+func (f *fleet) flushIntercepted(hooks FlushHooks, intercept func(pointer) error) ([][]byte, error) {
+	store := NewStore(interceptedStore{f.store.objects, intercept}, 0)
+	store.shape.objectBytes = 8 << 10
+	f.flushCount++
+	return store.FlushWithHooks(f.Context(), fmt.Sprint("journal/", f.flushCount), f.updates, hooks)
+}
+
+// countCompleteRoots requires each root that is not nil to hold all frames of one stream.
+func (f *fleet) countCompleteRoots(roots [][]byte) (count int) {
+	for index, root := range roots {
+		if root != nil {
+			var actual Verification
+			require.NoError(f, f.store.VerifyRange(f.Context(), uint32(index), root, &actual))
+			require.Empty(f, actual.Damages)
+			require.EqualValues(f, f.frame, actual.PointCount)
+			count++
+		}
+	}
+	return count
+}
+
+func (f *fleet) isCatalogOfFirstRange(request pointer) bool {
+	root, _ := parseRoot(f.updates[0].Root)
+	return request.object == root.catalog.object && request.offset == root.catalog.offset
+}
+
+func TestAnyFailedRequestLeavesOutOnlyTheRangesThatNeedIt(t *testing.T) {
+	const rangeCount = 16
+	f := newUnflushedFleet(t, rangeCount)
+	partialUploadCount := 0
+	for failingNumber := int32(1); ; failingNumber++ {
+		var requestCount atomic.Int32
+		var failed atomic.Pointer[pointer]
+		roots, err := f.flushIntercepted(FlushHooks{}, func(request pointer) error {
+			if number := requestCount.Add(1); number != failingNumber {
+				return nil
+			}
+			failed.Store(&request)
+			return errInjected
+		})
+		skipped, _ := errors.AsType[SkippedRangesError](err)
+		require.Equal(t, rangeCount, f.countCompleteRoots(roots)+len(skipped), "error: %v", err)
+		if failed.Load() == nil {
+			break
+		}
+		if isRead := failed.Load().length > 0; isRead {
+			require.Len(t, skipped, 1)
+		} else if errors.Is(err, ErrUploadFailed) && len(skipped) < rangeCount {
+			partialUploadCount++
+		}
+	}
+	require.Positive(t, partialUploadCount)
+}
+
+func TestFlushEndsEarlyIfTheObjectStoreIsDown(t *testing.T) {
+	f := newUnflushedFleet(t, 4*maxConcurrentRanges)
+	for _, failsReads := range []bool{false, true} {
+		var failureCount atomic.Int32
+		hooks := FlushHooks{CheckStore: func() error { return errInjected }}
+		roots, err := f.flushIntercepted(hooks, func(request pointer) error {
+			if request.length > 0 && !failsReads {
+				return nil
+			}
+			failureCount.Add(1)
+			return errInjected
+		})
+		require.ErrorContains(t, err, errInjected.Error())
+		require.Nil(t, roots)
+		require.LessOrEqual(t, int(failureCount.Load()), maxConcurrentRanges)
+	}
+}
+
+func TestFinishedRangesAreCommittedWhileAnotherIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rangeCount = 2 * maxConcurrentRanges
+		f := newUnflushedFleet(t, rangeCount)
+		var committedCount, countBeforeSlowRead atomic.Int32
+		hooks := FlushHooks{CommitStep: func(roots [][]byte) error {
+			committedCount.Add(int32(f.countCompleteRoots(roots)))
+			return nil
+		}}
+		roots, err := f.flushIntercepted(hooks, func(request pointer) error {
+			if f.isCatalogOfFirstRange(request) {
+				time.Sleep(2 * stepInterval)
+				countBeforeSlowRead.Store(committedCount.Load())
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, rangeCount-1, countBeforeSlowRead.Load())
+		require.Equal(t, 1, f.countCompleteRoots(roots))
+		require.NotNil(t, roots[0])
+	})
+}
