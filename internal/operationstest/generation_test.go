@@ -1,15 +1,34 @@
 package operationstest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/series"
 )
+
+// hasOnlyOpenJournals reports whether every replica answers, and holds no journal that is not open in state.
+func (c *testCluster) hasOnlyOpenJournals(state *cluster.State) bool {
+	dialer := transport.NewDialer(nil, "")
+	defer dialer.Close()
+	isClosed := func(journal *pb.ReplicaJournalStatus) bool { return !state.IsOpen(cluster.JournalID(journal.Journal)) }
+	for id := range state.Replicas {
+		status, err := group.GetStatus(c.t.Context(), dialer, state, id)
+		if err != nil || slices.ContainsFunc(status.Journals, isClosed) {
+			return false
+		}
+	}
+	return true
+}
 
 // The paused node cannot learn of the restore, because the coordinators are paused when it resumes.
 func TestNodeFromBeforeARestoreAcknowledgesNothing(t *testing.T) {
@@ -36,7 +55,12 @@ func TestNodeFromBeforeARestoreAcknowledgesNothing(t *testing.T) {
 	c.apply(c.Pause, stale)
 	c.destroyCoordinators()
 	c.requireCompleteRestore()
-	c.waitUntilHealthy(c.listNames(localcluster.RoleJournal)...)
+	store := c.loadConfigStore()
+	// Until a successor has replayed the stale node's journal, the replicas know it as sealed.
+	c.startAdditional("successor", stale, nil)
+	waitUntil(t, "the replicas have only the successor's journal", func() bool {
+		return c.hasOnlyOpenJournals(store.Snapshot())
+	})
 	c.apply(c.Pause, coordinators...)
 	c.apply(c.Resume, stale)
 	require.Error(t, writePoint(3*time.Second))
