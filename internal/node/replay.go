@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -11,15 +12,11 @@ import (
 
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/pb"
 )
 
 const (
-	// A step reads about replayStepBytes, and then flushes. This memory is apart
-	// from the buffer limit: new writes cannot flush before the replay ends, so
-	// they must not be able to starve it.
-	replayStepBytes = 48 << 20
 	// While a query waits, a step reads no range that is not awaited after its first
 	// shortStepRanges. Each range costs a round trip, however few bytes it has.
 	shortStepRanges    = 256
@@ -111,11 +108,7 @@ func (r *replayer) commitStep(updates []writebuffer.Update) bool {
 
 // readStep reads from the first pending slice of as many ranges as fit in a step.
 func (r *replayer) readStep(state *cluster.State, pending []*cluster.Range) []writebuffer.Update {
-	var stepBytes atomic.Int64
-	hasRoom := func(size int) bool {
-		r.replayedBytes.Add(int64(size))
-		return stepBytes.Add(int64(size)) < replayStepBytes
-	}
+	step := new(replayStep)
 	updates := make([]writebuffer.Update, len(pending))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentReads)
@@ -124,9 +117,9 @@ func (r *replayer) readStep(state *cluster.State, pending []*cluster.Range) []wr
 			continue
 		}
 		group.Go(func() error {
-			if hasRoom(0) {
+			if !step.isFull() {
 				var err error
-				updates[position], err = r.readRange(state, record, hasRoom)
+				updates[position], err = r.readRange(state, record, step)
 				r.recordRead(record.Index, err)
 			}
 			return nil
@@ -136,18 +129,21 @@ func (r *replayer) readStep(state *cluster.State, pending []*cluster.Range) []wr
 	return slices.DeleteFunc(updates, func(update writebuffer.Update) bool { return update.Base == nil })
 }
 
-func (r *replayer) readRange(state *cluster.State, record *cluster.Range, hasRoom func(int) bool) (writebuffer.Update, error) {
-	blocks, last, err := r.sliceReader.Read(r.ctx, state, record.Index, hasRoom)
-	if err != nil {
+// readRange returns an update without a base if the step became full before the range had a whole block.
+func (r *replayer) readRange(state *cluster.State, record *cluster.Range, step *replayStep) (writebuffer.Update, error) {
+	read := &rangeRead{step: step, deltas: writebuffer.Deltas{}}
+	defer read.endBlock()
+	last, err := r.sliceReader.Read(r.ctx, state, record.Index, func(response *pb.ReadSliceResponse) bool {
+		r.replayedBytes.Add(int64(response.SizeVT()))
+		return read.addResponse(response)
+	})
+	if err = errors.Join(err, read.err); err != nil {
 		return writebuffer.Update{}, err
 	}
-	deltas := writebuffer.Deltas{}
-	for _, block := range blocks {
-		if err := segment.AppendDeltas(deltas, block); err != nil {
-			return writebuffer.Update{}, err
-		}
+	if last == record.Flushed.Sequence && last < record.Pending[0].End {
+		return writebuffer.Update{}, nil
 	}
-	return writebuffer.Update{Base: record, Deltas: deltas, Sequence: last}, nil
+	return writebuffer.Update{Base: record, Deltas: read.deltas, Sequence: last}, nil
 }
 
 func (r *replayer) recordRead(index uint32, err error) {

@@ -475,6 +475,7 @@ type JournalFact struct {
 	Freed         []*Span                `protobuf:"bytes,3,rep,name=freed,proto3" json:"freed,omitempty"`
 	SegmentFile   []byte                 `protobuf:"bytes,4,opt,name=segment_file,json=segmentFile,proto3" json:"segment_file,omitempty"` // Never in the log.
 	Revision      int64                  `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`                         // A config store revision at which `freed` was released.
+	SegmentPart   *FilePart              `protobuf:"bytes,6,opt,name=segment_part,json=segmentPart,proto3" json:"segment_part,omitempty"` // Replaces a large `segment_file`.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +545,74 @@ func (x *JournalFact) GetRevision() int64 {
 	return 0
 }
 
+func (x *JournalFact) GetSegmentPart() *FilePart {
+	if x != nil {
+		return x.SegmentPart
+	}
+	return nil
+}
+
+// The parts of one file are consecutive facts. A damaged file has no last part.
+type FilePart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	IsLast        bool                   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FilePart) Reset() {
+	*x = FilePart{}
+	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilePart) ProtoMessage() {}
+
+func (x *FilePart) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilePart.ProtoReflect.Descriptor instead.
+func (*FilePart) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FilePart) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *FilePart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *FilePart) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 type SealRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Journal  uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
@@ -558,7 +627,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +639,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +652,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SealRequest) GetJournal() uint64 {
@@ -627,7 +696,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +708,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +721,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SealResponse) GetAbstains() bool {
@@ -703,7 +772,7 @@ type StoreTailRequest struct {
 
 func (x *StoreTailRequest) Reset() {
 	*x = StoreTailRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +784,7 @@ func (x *StoreTailRequest) String() string {
 func (*StoreTailRequest) ProtoMessage() {}
 
 func (x *StoreTailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +797,7 @@ func (x *StoreTailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTailRequest.ProtoReflect.Descriptor instead.
 func (*StoreTailRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{10}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreTailRequest) GetJournal() uint64 {
@@ -774,7 +843,7 @@ type StoreTailResponse struct {
 
 func (x *StoreTailResponse) Reset() {
 	*x = StoreTailResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +855,7 @@ func (x *StoreTailResponse) String() string {
 func (*StoreTailResponse) ProtoMessage() {}
 
 func (x *StoreTailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +868,7 @@ func (x *StoreTailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTailResponse.ProtoReflect.Descriptor instead.
 func (*StoreTailResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{11}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{12}
 }
 
 type ReadSliceRequest struct {
@@ -810,13 +879,14 @@ type ReadSliceRequest struct {
 	Span          *Span                  `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
 	Revision      int64                  `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"` // A config store revision at which the slice was pending.
 	Target        *ReplicaTarget         `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
+	AcceptsParts  bool                   `protobuf:"varint,7,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"` // Allows `block_part` in the responses.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadSliceRequest) Reset() {
 	*x = ReadSliceRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +898,7 @@ func (x *ReadSliceRequest) String() string {
 func (*ReadSliceRequest) ProtoMessage() {}
 
 func (x *ReadSliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +911,7 @@ func (x *ReadSliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSliceRequest.ProtoReflect.Descriptor instead.
 func (*ReadSliceRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{12}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadSliceRequest) GetJournal() uint64 {
@@ -886,17 +956,27 @@ func (x *ReadSliceRequest) GetTarget() *ReplicaTarget {
 	return nil
 }
 
+func (x *ReadSliceRequest) GetAcceptsParts() bool {
+	if x != nil {
+		return x.AcceptsParts
+	}
+	return false
+}
+
 type ReadSliceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`     // Continues the span of the previous response.
-	Blocks        [][]byte               `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"` // One for each segment in the span that contains the range.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"` // Continues the span of the previous response.
+	// One for each segment in the span that contains the range. The span can end inside a segment.
+	Blocks [][]byte `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// If set, it is the only field. Consecutive parts are the start of the first block of the next response.
+	BlockPart     []byte `protobuf:"bytes,3,opt,name=block_part,json=blockPart,proto3" json:"block_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadSliceResponse) Reset() {
 	*x = ReadSliceResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +988,7 @@ func (x *ReadSliceResponse) String() string {
 func (*ReadSliceResponse) ProtoMessage() {}
 
 func (x *ReadSliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1001,7 @@ func (x *ReadSliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSliceResponse.ProtoReflect.Descriptor instead.
 func (*ReadSliceResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{13}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadSliceResponse) GetSpan() *Span {
@@ -938,18 +1018,26 @@ func (x *ReadSliceResponse) GetBlocks() [][]byte {
 	return nil
 }
 
+func (x *ReadSliceResponse) GetBlockPart() []byte {
+	if x != nil {
+		return x.BlockPart
+	}
+	return nil
+}
+
 type FetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Journal       uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
 	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	Target        *ReplicaTarget         `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	AcceptsParts  bool                   `protobuf:"varint,4,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"` // Allows `segment_part` in the facts.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1049,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1062,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{14}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FetchRequest) GetJournal() uint64 {
@@ -998,6 +1086,13 @@ func (x *FetchRequest) GetTarget() *ReplicaTarget {
 	return nil
 }
 
+func (x *FetchRequest) GetAcceptsParts() bool {
+	if x != nil {
+		return x.AcceptsParts
+	}
+	return false
+}
+
 type WatchWritersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        *ReplicaTarget         `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -1007,7 +1102,7 @@ type WatchWritersRequest struct {
 
 func (x *WatchWritersRequest) Reset() {
 	*x = WatchWritersRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1114,7 @@ func (x *WatchWritersRequest) String() string {
 func (*WatchWritersRequest) ProtoMessage() {}
 
 func (x *WatchWritersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1127,7 @@ func (x *WatchWritersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchWritersRequest.ProtoReflect.Descriptor instead.
 func (*WatchWritersRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{15}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchWritersRequest) GetTarget() *ReplicaTarget {
@@ -1052,7 +1147,7 @@ type WatchWritersResponse struct {
 
 func (x *WatchWritersResponse) Reset() {
 	*x = WatchWritersResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1159,7 @@ func (x *WatchWritersResponse) String() string {
 func (*WatchWritersResponse) ProtoMessage() {}
 
 func (x *WatchWritersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1172,7 @@ func (x *WatchWritersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchWritersResponse.ProtoReflect.Descriptor instead.
 func (*WatchWritersResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{16}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchWritersResponse) GetAlive() []uint64 {
@@ -1102,7 +1197,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1209,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1222,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{17}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
 }
 
 type AttestResponse struct {
@@ -1139,7 +1234,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1246,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1259,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AttestResponse) GetJournalCount() uint32 {
@@ -1184,7 +1279,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1291,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1304,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetReplicaStatusRequest) GetReplica() string {
@@ -1238,7 +1333,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1345,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1358,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{20}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaStatus) GetUsage() *JournalUsage {
@@ -1310,7 +1405,7 @@ type ReplicaJournalStatus struct {
 
 func (x *ReplicaJournalStatus) Reset() {
 	*x = ReplicaJournalStatus{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1417,7 @@ func (x *ReplicaJournalStatus) String() string {
 func (*ReplicaJournalStatus) ProtoMessage() {}
 
 func (x *ReplicaJournalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1430,7 @@ func (x *ReplicaJournalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaJournalStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaJournalStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{21}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaJournalStatus) GetJournal() uint64 {
@@ -1407,7 +1502,7 @@ type SegmentPin struct {
 
 func (x *SegmentPin) Reset() {
 	*x = SegmentPin{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1514,7 @@ func (x *SegmentPin) String() string {
 func (*SegmentPin) ProtoMessage() {}
 
 func (x *SegmentPin) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1527,7 @@ func (x *SegmentPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentPin.ProtoReflect.Descriptor instead.
 func (*SegmentPin) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{22}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SegmentPin) GetSpan() *Span {
@@ -1477,7 +1572,7 @@ type AppendRequest_Open struct {
 
 func (x *AppendRequest_Open) Reset() {
 	*x = AppendRequest_Open{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1584,7 @@ func (x *AppendRequest_Open) String() string {
 func (*AppendRequest_Open) ProtoMessage() {}
 
 func (x *AppendRequest_Open) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,13 +1688,18 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x11free_memory_bytes\x18\x04 \x01(\x03R\x0ffreeMemoryBytes\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xbc\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xf6\x01\n" +
 	"\vJournalFact\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12+\n" +
 	"\x06record\x18\x02 \x01(\v2\x13.phasordb.v1.RecordR\x06record\x12'\n" +
 	"\x05freed\x18\x03 \x03(\v2\x11.phasordb.v1.SpanR\x05freed\x12!\n" +
 	"\fsegment_file\x18\x04 \x01(\fR\vsegmentFile\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x03R\brevision\"\x91\x01\n" +
+	"\brevision\x18\x05 \x01(\x03R\brevision\x128\n" +
+	"\fsegment_part\x18\x06 \x01(\v2\x15.phasordb.v1.FilePartR\vsegmentPart\"O\n" +
+	"\bFilePart\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\x91\x01\n" +
 	"\vSealRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x18\n" +
@@ -1617,21 +1717,25 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x03(\v2\x13.phasordb.v1.RecordR\arecords\x12\x18\n" +
 	"\areplica\x18\x04 \x01(\tR\areplica\x122\n" +
 	"\x06target\x18\x05 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\x13\n" +
-	"\x11StoreTailResponse\"\xcf\x01\n" +
+	"\x11StoreTailResponse\"\xf4\x01\n" +
 	"\x10ReadSliceRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\rR\x05range\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12%\n" +
 	"\x04span\x18\x04 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x03R\brevision\x122\n" +
-	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"R\n" +
+	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\x12#\n" +
+	"\raccepts_parts\x18\a \x01(\bR\facceptsParts\"q\n" +
 	"\x11ReadSliceResponse\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12\x16\n" +
-	"\x06blocks\x18\x02 \x03(\fR\x06blocks\"\x85\x01\n" +
+	"\x06blocks\x18\x02 \x03(\fR\x06blocks\x12\x1d\n" +
+	"\n" +
+	"block_part\x18\x03 \x01(\fR\tblockPart\"\xaa\x01\n" +
 	"\fFetchRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.phasordb.v1.SpanR\x05spans\x122\n" +
-	"\x06target\x18\x03 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"I\n" +
+	"\x06target\x18\x03 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\x12#\n" +
+	"\raccepts_parts\x18\x04 \x01(\bR\facceptsParts\"I\n" +
 	"\x13WatchWritersRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"D\n" +
 	"\x14WatchWritersResponse\x12\x14\n" +
@@ -1684,7 +1788,7 @@ func file_phasordb_v1_journal_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_journal_proto_rawDescData
 }
 
-var file_phasordb_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_phasordb_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_phasordb_v1_journal_proto_goTypes = []any{
 	(*Record)(nil),                  // 0: phasordb.v1.Record
 	(*RecordBody)(nil),              // 1: phasordb.v1.RecordBody
@@ -1694,68 +1798,70 @@ var file_phasordb_v1_journal_proto_goTypes = []any{
 	(*JournalUsage)(nil),            // 5: phasordb.v1.JournalUsage
 	(*Span)(nil),                    // 6: phasordb.v1.Span
 	(*JournalFact)(nil),             // 7: phasordb.v1.JournalFact
-	(*SealRequest)(nil),             // 8: phasordb.v1.SealRequest
-	(*SealResponse)(nil),            // 9: phasordb.v1.SealResponse
-	(*StoreTailRequest)(nil),        // 10: phasordb.v1.StoreTailRequest
-	(*StoreTailResponse)(nil),       // 11: phasordb.v1.StoreTailResponse
-	(*ReadSliceRequest)(nil),        // 12: phasordb.v1.ReadSliceRequest
-	(*ReadSliceResponse)(nil),       // 13: phasordb.v1.ReadSliceResponse
-	(*FetchRequest)(nil),            // 14: phasordb.v1.FetchRequest
-	(*WatchWritersRequest)(nil),     // 15: phasordb.v1.WatchWritersRequest
-	(*WatchWritersResponse)(nil),    // 16: phasordb.v1.WatchWritersResponse
-	(*AttestRequest)(nil),           // 17: phasordb.v1.AttestRequest
-	(*AttestResponse)(nil),          // 18: phasordb.v1.AttestResponse
-	(*GetReplicaStatusRequest)(nil), // 19: phasordb.v1.GetReplicaStatusRequest
-	(*ReplicaStatus)(nil),           // 20: phasordb.v1.ReplicaStatus
-	(*ReplicaJournalStatus)(nil),    // 21: phasordb.v1.ReplicaJournalStatus
-	(*SegmentPin)(nil),              // 22: phasordb.v1.SegmentPin
-	(*AppendRequest_Open)(nil),      // 23: phasordb.v1.AppendRequest.Open
-	(*Layout)(nil),                  // 24: phasordb.v1.Layout
-	(*Mutation)(nil),                // 25: phasordb.v1.Mutation
+	(*FilePart)(nil),                // 8: phasordb.v1.FilePart
+	(*SealRequest)(nil),             // 9: phasordb.v1.SealRequest
+	(*SealResponse)(nil),            // 10: phasordb.v1.SealResponse
+	(*StoreTailRequest)(nil),        // 11: phasordb.v1.StoreTailRequest
+	(*StoreTailResponse)(nil),       // 12: phasordb.v1.StoreTailResponse
+	(*ReadSliceRequest)(nil),        // 13: phasordb.v1.ReadSliceRequest
+	(*ReadSliceResponse)(nil),       // 14: phasordb.v1.ReadSliceResponse
+	(*FetchRequest)(nil),            // 15: phasordb.v1.FetchRequest
+	(*WatchWritersRequest)(nil),     // 16: phasordb.v1.WatchWritersRequest
+	(*WatchWritersResponse)(nil),    // 17: phasordb.v1.WatchWritersResponse
+	(*AttestRequest)(nil),           // 18: phasordb.v1.AttestRequest
+	(*AttestResponse)(nil),          // 19: phasordb.v1.AttestResponse
+	(*GetReplicaStatusRequest)(nil), // 20: phasordb.v1.GetReplicaStatusRequest
+	(*ReplicaStatus)(nil),           // 21: phasordb.v1.ReplicaStatus
+	(*ReplicaJournalStatus)(nil),    // 22: phasordb.v1.ReplicaJournalStatus
+	(*SegmentPin)(nil),              // 23: phasordb.v1.SegmentPin
+	(*AppendRequest_Open)(nil),      // 24: phasordb.v1.AppendRequest.Open
+	(*Layout)(nil),                  // 25: phasordb.v1.Layout
+	(*Mutation)(nil),                // 26: phasordb.v1.Mutation
 }
 var file_phasordb_v1_journal_proto_depIdxs = []int32{
-	24, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
-	25, // 1: phasordb.v1.RecordBody.mutations:type_name -> phasordb.v1.Mutation
-	23, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
+	25, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
+	26, // 1: phasordb.v1.RecordBody.mutations:type_name -> phasordb.v1.Mutation
+	24, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
 	0,  // 3: phasordb.v1.AppendRequest.record:type_name -> phasordb.v1.Record
 	5,  // 4: phasordb.v1.AppendResponse.usage:type_name -> phasordb.v1.JournalUsage
 	0,  // 5: phasordb.v1.JournalFact.record:type_name -> phasordb.v1.Record
 	6,  // 6: phasordb.v1.JournalFact.freed:type_name -> phasordb.v1.Span
-	2,  // 7: phasordb.v1.SealRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	0,  // 8: phasordb.v1.SealResponse.tail:type_name -> phasordb.v1.Record
-	0,  // 9: phasordb.v1.StoreTailRequest.records:type_name -> phasordb.v1.Record
-	2,  // 10: phasordb.v1.StoreTailRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	6,  // 11: phasordb.v1.ReadSliceRequest.span:type_name -> phasordb.v1.Span
-	2,  // 12: phasordb.v1.ReadSliceRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	6,  // 13: phasordb.v1.ReadSliceResponse.span:type_name -> phasordb.v1.Span
-	6,  // 14: phasordb.v1.FetchRequest.spans:type_name -> phasordb.v1.Span
-	2,  // 15: phasordb.v1.FetchRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	2,  // 16: phasordb.v1.WatchWritersRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	2,  // 17: phasordb.v1.GetReplicaStatusRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	5,  // 18: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
-	21, // 19: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
-	22, // 20: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
-	6,  // 21: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
-	2,  // 22: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
-	8,  // 23: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
-	10, // 24: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
-	12, // 25: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
-	14, // 26: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
-	15, // 27: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
-	17, // 28: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
-	19, // 29: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
-	9,  // 30: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
-	11, // 31: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
-	13, // 32: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
-	7,  // 33: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.JournalFact
-	16, // 34: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
-	18, // 35: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
-	20, // 36: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
-	30, // [30:37] is the sub-list for method output_type
-	23, // [23:30] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	8,  // 7: phasordb.v1.JournalFact.segment_part:type_name -> phasordb.v1.FilePart
+	2,  // 8: phasordb.v1.SealRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	0,  // 9: phasordb.v1.SealResponse.tail:type_name -> phasordb.v1.Record
+	0,  // 10: phasordb.v1.StoreTailRequest.records:type_name -> phasordb.v1.Record
+	2,  // 11: phasordb.v1.StoreTailRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	6,  // 12: phasordb.v1.ReadSliceRequest.span:type_name -> phasordb.v1.Span
+	2,  // 13: phasordb.v1.ReadSliceRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	6,  // 14: phasordb.v1.ReadSliceResponse.span:type_name -> phasordb.v1.Span
+	6,  // 15: phasordb.v1.FetchRequest.spans:type_name -> phasordb.v1.Span
+	2,  // 16: phasordb.v1.FetchRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	2,  // 17: phasordb.v1.WatchWritersRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	2,  // 18: phasordb.v1.GetReplicaStatusRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	5,  // 19: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
+	22, // 20: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
+	23, // 21: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
+	6,  // 22: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
+	2,  // 23: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
+	9,  // 24: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
+	11, // 25: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
+	13, // 26: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
+	15, // 27: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
+	16, // 28: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
+	18, // 29: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
+	20, // 30: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
+	10, // 31: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
+	12, // 32: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
+	14, // 33: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
+	7,  // 34: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.JournalFact
+	17, // 35: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
+	19, // 36: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
+	21, // 37: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
+	31, // [31:38] is the sub-list for method output_type
+	24, // [24:31] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_journal_proto_init() }
@@ -1770,7 +1876,7 @@ func file_phasordb_v1_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_journal_proto_rawDesc), len(file_phasordb_v1_journal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -111,7 +111,9 @@ func TestSliceReadReportsExactlyThePositionThatItReached(t *testing.T) {
 	} {
 		state, dialer := startGroup(t, &mockReplica{last: test.lasts[0]}, &mockReplica{last: test.lasts[1]}, &mockReplica{last: test.lasts[2]})
 		responseCount := 0
-		blocks, last, err := NewSliceReader(dialer).Read(t.Context(), state, 0, func(int) bool {
+		var blocks [][]byte
+		last, err := NewSliceReader(dialer).Read(t.Context(), state, 0, func(response *pb.ReadSliceResponse) bool {
+			blocks = append(blocks, response.Blocks...)
 			responseCount++
 			return responseCount < test.responseLimit
 		})

@@ -37,13 +37,15 @@ func NewSliceReader(dialer *transport.Dialer) *SliceReader {
 	return &SliceReader{dialer: dialer, failedAt: map[cluster.ReplicaID]time.Time{}}
 }
 
-// Read returns the blocks of the first pending slice of a range, in order, and
-// the sequence number that they reach. It reports their sizes to
-// shouldContinue, and stops early, at the end of a segment, if that returns false.
-func (r *SliceReader) Read(ctx context.Context, state *cluster.State, index uint32, shouldContinue func(size int) bool) (blocks [][]byte, last uint64, err error) {
+// Read passes the responses for the first pending slice of a range to visit, in
+// order and with whole blocks, until that returns false. It returns the sequence
+// number that they reach.
+func (r *SliceReader) Read(ctx context.Context, state *cluster.State, index uint32,
+	visit func(*pb.ReadSliceResponse) (shouldContinue bool),
+) (last uint64, err error) {
 	cursor := protocol.NewSliceCursor(state.Ranges[index])
 	if cursor.IsDone() {
-		return nil, cursor.Last, nil
+		return cursor.Last, nil
 	}
 	journal := state.Journals[state.Ranges[index].Pending[0].Journal]
 	isStopped := false
@@ -51,8 +53,8 @@ func (r *SliceReader) Read(ctx context.Context, state *cluster.State, index uint
 		if err := cursor.Advance(response); err != nil {
 			return err
 		}
-		blocks = append(blocks, response.Blocks...)
-		if isStopped = !shouldContinue(response.SizeVT()); isStopped && !cursor.IsDone() {
+		isStopped = !visit(response)
+		if isStopped && !cursor.IsDone() {
 			return transport.ErrStopStream
 		}
 		return nil
@@ -63,7 +65,7 @@ func (r *SliceReader) Read(ctx context.Context, state *cluster.State, index uint
 			service := transport.NewClient(r.dialer, member.Address, pbconnect.NewJournalServiceClient)
 			failure := transport.ReceiveStream(ctx, timeout, service.ReadSlice, cursor.MakeRequest(), consume)
 			if isStopped || cursor.IsDone() {
-				return blocks, cursor.Last, nil
+				return cursor.Last, nil
 			}
 			r.mutex.Lock()
 			r.failedAt[member.ID] = time.Now()
@@ -72,9 +74,9 @@ func (r *SliceReader) Read(ctx context.Context, state *cluster.State, index uint
 		}
 	}
 	if cursor.Last > state.Ranges[index].Flushed.Sequence {
-		return blocks, cursor.Last, nil // The next read starts at the obstacle.
+		return cursor.Last, nil // The next read starts at the obstacle.
 	}
-	return nil, 0, fmt.Errorf("read range %d of journal %v after record %d: %w", index, journal.ID, cursor.Last, errors.Join(ctx.Err(), err))
+	return 0, fmt.Errorf("read range %d of journal %v after record %d: %w", index, journal.ID, cursor.Last, errors.Join(ctx.Err(), err))
 }
 
 func (r *SliceReader) orderMembers(members []*cluster.Replica, index uint32) []*cluster.Replica {

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/span"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -13,6 +15,8 @@ type SliceCursor struct {
 	base *cluster.Range
 	// Last is the sequence number up to which the slice has been read.
 	Last uint64
+	// parts is the start of a block that the current request has not yet completed.
+	parts [][]byte
 }
 
 // NewSliceCursor starts after the flushed position of base, which must have a pending slice.
@@ -23,18 +27,32 @@ func NewSliceCursor(base *cluster.Range) *SliceCursor {
 // IsDone reports whether the slice has been read to its end.
 func (c *SliceCursor) IsDone() bool { return c.Last >= c.base.Pending[0].End }
 
-// MakeRequest returns the request for the rest of the slice.
+// MakeRequest returns the request for the rest of the slice. It discards an
+// incomplete block: that is not verified, and differs between replicas.
 func (c *SliceCursor) MakeRequest() *pb.ReadSliceRequest {
+	c.parts = nil
 	slice := c.base.Pending[0]
 	return &pb.ReadSliceRequest{Journal: uint64(slice.Journal), Range: c.base.Index, Epoch: slice.Epoch,
-		Span: span.Span{First: c.Last + 1, Last: slice.End}.ToMessage(), Revision: c.base.Revision}
+		Span: span.Span{First: c.Last + 1, Last: slice.End}.ToMessage(), Revision: c.base.Revision, AcceptsParts: true}
 }
 
-// Advance accepts a response that continues the slice.
+// Advance accepts a response that continues the slice. If parts preceded it, it
+// replaces the first element of response.Blocks by the whole block.
 func (c *SliceCursor) Advance(response *pb.ReadSliceResponse) error {
+	if len(response.BlockPart) > 0 {
+		c.parts = append(c.parts, response.BlockPart)
+		return nil
+	}
 	read := span.FromMessage(response.Span)
 	if read.First != c.Last+1 || read.Last < read.First || read.Last > c.base.Pending[0].End {
 		return series.Errorf(series.CodeDataLoss, "slice of range %d continues with records %v, expected record %d", c.base.Index, read, c.Last+1)
+	}
+	if c.parts != nil {
+		if len(response.Blocks) == 0 {
+			return series.Errorf(series.CodeDataLoss, "slice of range %d lacks the end of a block in records %v", c.base.Index, read)
+		}
+		response.Blocks[0] = slices.Concat(append(c.parts, response.Blocks[0])...)
+		c.parts = nil
 	}
 	c.Last = read.Last
 	return nil

@@ -43,6 +43,8 @@ func (r *replica) repair(ctx context.Context) {
 }
 
 func (r *replica) fetch(ctx context.Context, peer *cluster.Replica, request *pb.FetchRequest) error {
+	request.AcceptsParts = true
+	defer func() { r.logFailure("end a repair", r.store.EndRepair()) }()
 	var facts []*pb.JournalFact
 	var size int
 	applyFacts := func() error {

@@ -1,11 +1,13 @@
 package segment
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"testing"
 
 	"github.com/phasordb/phasordb/internal/batch"
+	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
@@ -36,11 +38,41 @@ func BenchmarkBuildFromFrames(b *testing.B) {
 			records = append(records, builder.Cut(0, false))
 		}
 	}
+	benchmarkBuild(b, records, collectorCount*columnCount*frameCount)
+}
+
+// BenchmarkBuildFromBlocks rewrites 6 million points that arrived in blocks of several frames.
+func BenchmarkBuildFromBlocks(b *testing.B) {
+	const pointCount = 6_000_000
+	for _, shape := range []struct{ columnCount, frameCount int }{{625, 12}, {1, 120}, {1, 200_000}} {
+		b.Run(fmt.Sprintf("columns=%d/frames=%d", shape.columnCount, shape.frameCount), func(b *testing.B) {
+			layout := journaltest.MakeLayout(0, shape.columnCount)
+			indexes := make([]int32, shape.columnCount)
+			for index := range indexes {
+				indexes[index] = int32(index)
+			}
+			frames := batch.Frames{Values: make([]float64, shape.columnCount*shape.frameCount), ColumnCount: shape.columnCount}
+			var builder record.Builder
+			var records []*pb.Record
+			for first := 0; first < pointCount/shape.columnCount; first += shape.frameCount {
+				frames.Times = journaltest.MakeRegularTimes(int64(first), shape.frameCount)
+				for index := range frames.Values {
+					frames.Values[index] = float64(float32(7200 + rand.NormFloat64()))
+				}
+				builder.Add(layout, &pb.Mutation{Points: batch.Encode(frames, indexes)})
+				records = append(records, builder.Cut(0, false))
+			}
+			benchmarkBuild(b, records, pointCount)
+		})
+	}
+}
+
+func benchmarkBuild(b *testing.B, records []*pb.Record, pointCount int) {
 	b.ReportAllocs()
 	for b.Loop() {
 		if _, err := Build(1, records); err != nil {
 			b.Fatal(err)
 		}
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*collectorCount*columnCount*frameCount), "ns/point")
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*pointCount), "ns/point")
 }

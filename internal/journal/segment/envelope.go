@@ -56,11 +56,19 @@ func DecodeEnvelope(magic string, file io.ReaderAt, fileSize int64, message pb.M
 	return envelopeHeaderBytes + size, nil
 }
 
-// readChecked reads bytes whose CRC, continued from initial, must be expected.
-func readChecked(file io.ReaderAt, offset, size int64, initial, expected uint32) ([]byte, error) {
+func readBytes(file io.ReaderAt, offset, size int64) ([]byte, error) {
 	data := make([]byte, size)
 	if count, err := file.ReadAt(data, offset); count < len(data) {
 		return nil, series.Errorf(series.CodeDataLoss, "read %d bytes at offset %d: %v", size, offset, err)
+	}
+	return data, nil
+}
+
+// readChecked reads bytes whose CRC, continued from initial, must be expected.
+func readChecked(file io.ReaderAt, offset, size int64, initial, expected uint32) ([]byte, error) {
+	data, err := readBytes(file, offset, size)
+	if err != nil {
+		return nil, err
 	}
 	if actual := crc32.Update(initial, castagnoli, data); actual != expected {
 		return nil, series.Errorf(series.CodeDataLoss, "%d bytes at offset %d have checksum %08x, expected %08x", size, offset, actual, expected)

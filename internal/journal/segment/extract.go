@@ -12,7 +12,7 @@ import (
 )
 
 // targetExtractSize is the decoded size at which ExtractBlock takes no further record.
-var targetExtractSize = record.DecodedSize{PointCount: 1 << 20, MemoryBytes: 16 << 20}
+var targetExtractSize = record.DecodedSize{PointCount: 1 << 18, MemoryBytes: 16 << 20}
 
 // layoutsField is the field number of pb.RecordBody.Layouts.
 const layoutsField protowire.Number = 1

@@ -6,6 +6,8 @@ package segment
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"hash/crc32"
 	"io"
 	"slices"
 
@@ -19,6 +21,12 @@ import (
 )
 
 const magic = "PHSG"
+
+// partBytes is the size of the parts in which a large block is read.
+const partBytes = 1 << 20
+
+// ErrOutput marks an error of the receiver of a file's bytes, which says nothing about the file.
+var ErrOutput = errors.New("cannot deliver the bytes of a segment file")
 
 // Index locates the blocks of a segment file.
 type Index struct {
@@ -63,14 +71,33 @@ func ReadIndex(file io.ReaderAt, fileSize int64) (*Index, error) {
 
 // Verify checks every block of a segment file, and returns its index.
 func Verify(file []byte) (*Index, error) {
-	reader := bytes.NewReader(file)
-	index, err := ReadIndex(reader, reader.Size())
+	return CopyVerified(io.Discard, bytes.NewReader(file), int64(len(file)))
+}
+
+// CopyVerified is Verify for a file that is not in memory, which it also writes to output.
+func CopyVerified(output io.Writer, file io.ReaderAt, fileSize int64) (*Index, error) {
+	index, err := ReadIndex(file, fileSize)
 	if err != nil {
 		return nil, err
 	}
+	write := func(data []byte) error {
+		_, err := output.Write(data)
+		return err
+	}
+	header, err := readBytes(file, 0, index.offsets[0])
+	if err != nil {
+		return nil, err
+	}
+	if err := write(header); err != nil {
+		return nil, errors.Join(ErrOutput, err)
+	}
 	for _, key := range index.Coverage {
-		if _, err := index.ReadBlock(reader, key); err != nil {
+		rest, err := index.ReadBlockInParts(file, key, write)
+		if err != nil {
 			return nil, err
+		}
+		if err := write(rest); err != nil {
+			return nil, errors.Join(ErrOutput, err)
 		}
 	}
 	return index, nil
@@ -87,13 +114,37 @@ func (x *Index) Covers(key cluster.RangeEpoch) bool {
 
 // ReadBlock returns the block for key, which the segment must cover.
 func (x *Index) ReadBlock(file io.ReaderAt, key cluster.RangeEpoch) ([]byte, error) {
+	return x.ReadBlockInParts(file, key, nil)
+}
+
+// ReadBlockInParts is ReadBlock in bounded memory. Unless writePart is nil, it
+// receives the start of a large block, and the result is the rest.
+// The parts are verified only once the call has succeeded.
+func (x *Index) ReadBlockInParts(file io.ReaderAt, key cluster.RangeEpoch, writePart func([]byte) error) ([]byte, error) {
 	position, _ := slices.BinarySearchFunc(x.Coverage, key, compareCoverage)
-	return readChecked(file, x.offsets[position], x.offsets[position+1]-x.offsets[position], 0, x.checksums[position])
+	offset, end := x.offsets[position], x.offsets[position+1]
+	var checksum uint32
+	for ; writePart != nil && end-offset >= 2*partBytes; offset += partBytes {
+		part, err := readBytes(file, offset, partBytes)
+		if err != nil {
+			return nil, err
+		}
+		checksum = crc32.Update(checksum, castagnoli, part)
+		if err := writePart(part); err != nil {
+			return nil, errors.Join(ErrOutput, err)
+		}
+	}
+	return readChecked(file, offset, end-offset, checksum, x.checksums[position])
 }
 
 // AppendDeltas appends the delta of each stream in block to that stream's list.
 // The deltas alias block.
 func AppendDeltas(deltas map[series.StreamID][]memtable.Delta, block []byte) error {
+	return VisitDeltas(block, func(id series.StreamID, delta memtable.Delta) { deltas[id] = append(deltas[id], delta) })
+}
+
+// VisitDeltas passes the delta of each stream in block to visit. The deltas alias block.
+func VisitDeltas(block []byte, visit func(series.StreamID, memtable.Delta)) error {
 	var message pb.RangeBlock
 	if err := message.UnmarshalVTUnsafe(block); err != nil || len(message.StreamIds) != len(message.Deltas) {
 		return series.Errorf(series.CodeDataLoss, "range block of %d bytes is malformed", len(block))
@@ -107,7 +158,7 @@ func AppendDeltas(deltas map[series.StreamID][]memtable.Delta, block []byte) err
 		if err != nil {
 			return err
 		}
-		deltas[id] = append(deltas[id], delta)
+		visit(id, delta)
 	}
 	return nil
 }

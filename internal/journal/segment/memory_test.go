@@ -140,4 +140,3 @@ func TestBuildRefusesAFileThatIsFarLargerThanItsRecords(t *testing.T) {
 	_, err := Build(7, records)
 	require.ErrorIs(t, err, ErrTooLarge)
 }
-

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/journal/span"
@@ -18,36 +20,71 @@ const targetResponseBytes = 1 << 20
 // segment. A freed segment counts as empty: the range has released it.
 func (s *Store) ReadSlice(request *pb.ReadSliceRequest, send func(*pb.ReadSliceResponse) error) error {
 	remaining, key := span.FromMessage(request.Span), cluster.RangeEpoch{Range: request.Range, Epoch: request.Epoch}
+	sender := &sliceSender{send: send}
+	var sendPart func([]byte) error
+	if request.AcceptsParts {
+		sendPart = sender.sendPart
+	}
 	for remaining.First <= remaining.Last {
-		response := &pb.ReadSliceResponse{Span: &pb.Span{First: remaining.First}}
-		var failure error
-		for size, didDecode := 0, false; size < targetResponseBytes && !didDecode && remaining.First <= remaining.Last; {
-			var block []byte
-			var last uint64
-			if block, last, didDecode, failure = s.readNext(cluster.JournalID(request.Journal), key, remaining); failure != nil {
-				break
-			}
-			if block != nil {
-				response.Blocks = append(response.Blocks, block)
-			}
-			size += len(block)
-			response.Span.Last, remaining.First = last, last+1
-		}
-		if response.Span.Last != 0 {
-			if err := send(response); err != nil {
-				return series.AsError(err)
-			}
-		}
+		block, last, didDecode, failure := s.readNext(cluster.JournalID(request.Journal), key, remaining, sendPart)
 		if failure != nil {
+			_ = sender.flush() // The reader continues on another replica, from what it has received.
 			return failure
 		}
+		sender.add(block, span.Span{First: remaining.First, Last: last})
+		remaining.First = last + 1
+		if didDecode || sender.blockBytes >= targetResponseBytes {
+			if err := sender.flush(); err != nil {
+				return err
+			}
+		}
 	}
+	return sender.flush()
+}
+
+// sliceSender collects consecutive blocks in one response.
+type sliceSender struct {
+	send       func(*pb.ReadSliceResponse) error
+	response   *pb.ReadSliceResponse // Nil if everything is sent.
+	blockBytes int
+}
+
+// add adds the block of the records in read. It is nil if they lack the range.
+func (s *sliceSender) add(block []byte, read span.Span) {
+	if s.response == nil {
+		s.response = &pb.ReadSliceResponse{Span: read.ToMessage()}
+	}
+	s.response.Span.Last = read.Last
+	if block != nil {
+		s.response.Blocks = append(s.response.Blocks, block)
+		s.blockBytes += len(block)
+	}
+}
+
+func (s *sliceSender) flush() error {
+	if s.response == nil {
+		return nil
+	}
+	if err := s.send(s.response); err != nil {
+		return series.AsError(err)
+	}
+	s.response, s.blockBytes = nil, 0
 	return nil
+}
+
+// sendPart sends a part of the block that is added next.
+func (s *sliceSender) sendPart(part []byte) error {
+	if err := s.flush(); err != nil {
+		return err
+	}
+	return s.send(&pb.ReadSliceResponse{BlockPart: part})
 }
 
 // readNext returns the block of key in the segment that contains
 // remaining.First, or nil, and the last sequence number that this accounts for.
-func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining span.Span) (block []byte, last uint64, didDecode bool, err error) {
+// sendPart, if not nil, receives the start of a large block.
+func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining span.Span, sendPart func([]byte) error,
+) (block []byte, last uint64, didDecode bool, err error) {
 	s.mutex.Lock()
 	j := s.journals[id]
 	if j == nil {
@@ -77,7 +114,7 @@ func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining
 		if err := s.rewriteForRead(stored, remaining.Last); err != nil {
 			return nil, 0, false, err
 		}
-		block, last, _, err = s.readNext(id, key, remaining)
+		block, last, _, err = s.readNext(id, key, remaining, sendPart)
 		return block, last, true, err
 	case !index.Covers(key):
 		return nil, min(index.Span.Last, remaining.Last), false, nil
@@ -85,7 +122,10 @@ func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining
 	file, err := s.directory.Open(stored.getFileName())
 	if err == nil {
 		defer file.Close()
-		block, err = index.ReadBlock(file, key)
+		block, err = index.ReadBlockInParts(file, key, sendPart)
+	}
+	if errors.Is(err, segment.ErrOutput) {
+		return nil, 0, false, series.AsError(err)
 	}
 	if err != nil {
 		return nil, 0, false, s.markDamaged(stored, err)

@@ -1,13 +1,13 @@
 package store
 
 import (
+	"io"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/journal/span"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/vfs"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -41,26 +41,11 @@ func (s *Store) Fetch(request *pb.FetchRequest, send func(*pb.JournalFact) error
 		}
 	}
 	for _, stored := range files {
-		file, err := s.readSegmentFile(stored)
-		if err != nil {
-			continue // Another peer may have an intact copy.
-		}
-		if err := send(&pb.JournalFact{Journal: request.Journal, SegmentFile: file}); err != nil {
+		if err := s.sendSegmentFile(stored, request, send); err != nil {
 			return series.AsError(err)
 		}
 	}
 	return nil
-}
-
-func (s *Store) readSegmentFile(stored *storedSegment) ([]byte, error) {
-	file, err := vfs.ReadFile(s.directory, stored.getFileName())
-	if err == nil {
-		_, err = segment.Verify(file)
-	}
-	if err != nil {
-		return nil, s.markDamaged(stored, err)
-	}
-	return file, nil
 }
 
 func (s *Store) collectFacts(request *pb.FetchRequest) (facts []*pb.JournalFact, files []*storedSegment) {
@@ -92,7 +77,8 @@ func (s *Store) collectFacts(request *pb.FetchRequest) (facts []*pb.JournalFact,
 	return facts, files
 }
 
-// ApplyRepair stores facts about one journal that a peer's Fetch sent.
+// ApplyRepair stores facts about one journal that a peer's Fetch sent. Calls
+// with parts of files must not run concurrently with each other or with EndRepair.
 func (s *Store) ApplyRepair(id cluster.JournalID, facts []*pb.JournalFact) error {
 	s.mutex.Lock()
 	j := s.journals[id]
@@ -108,6 +94,11 @@ func (s *Store) ApplyRepair(id cluster.JournalID, facts []*pb.JournalFact) error
 		s.repairFreed(j, fact)
 		if fact.SegmentFile != nil {
 			if err := s.repairFile(j, fact.SegmentFile); err != nil {
+				return err
+			}
+		}
+		if fact.SegmentPart != nil {
+			if err := s.repairPart(j, fact.SegmentPart); err != nil {
 				return err
 			}
 		}
@@ -136,6 +127,11 @@ func (s *Store) repairFile(j *journal, file []byte) error {
 	if err != nil {
 		return err
 	}
+	return s.repairSegment(j, index, func(name string) error { return publishDurably(s.directory, name, file) })
+}
+
+// repairSegment calls publish with the name of a verified file, if j needs that file.
+func (s *Store) repairSegment(j *journal, index *segment.Index, publish func(name string) error) error {
 	s.mutex.Lock()
 	if s.journals[index.Journal] != j || j.freed.Contains(index.Span.First) {
 		s.mutex.Unlock()
@@ -152,7 +148,7 @@ func (s *Store) repairFile(j *journal, file []byte) error {
 	if !isNeeded {
 		return nil
 	}
-	return s.publishSegment(stored, index, file)
+	return s.publishSegment(stored, index, publish)
 }
 
 // Scrub verifies the segment file that was verified least recently, so that
@@ -174,7 +170,8 @@ func (s *Store) Scrub() int64 {
 	}
 	s.scrubCount++
 	oldest.scrubNumber = s.scrubCount
+	size := oldest.size
 	s.mutex.Unlock()
-	file, _ := s.readSegmentFile(oldest) // A failure marks the segment.
-	return int64(len(file))
+	_, _ = s.copySegmentFile(io.Discard, oldest) // A failure marks the segment.
+	return size
 }

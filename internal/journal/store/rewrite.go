@@ -159,7 +159,7 @@ func (s *Store) rewriteLocked(stored *storedSegment) error {
 	if err != nil {
 		return err
 	}
-	return s.publishSegment(stored, index, file)
+	return s.publishSegment(stored, index, func(name string) error { return publishDurably(s.directory, name, file) })
 }
 
 // hasSpaceFor reports whether the disk can take the file of a segment, even if
@@ -173,8 +173,8 @@ func (s *Store) hasSpaceFor(stored *storedSegment, fileBytes int64) bool {
 
 // publishSegment requires stored.fileMutex, which makes Maintain wait with the
 // deletion of a segment that is freed meanwhile.
-func (s *Store) publishSegment(stored *storedSegment, index *segment.Index, file []byte) error {
-	if err := publishDurably(s.directory, stored.getFileName(), file); err != nil {
+func (s *Store) publishSegment(stored *storedSegment, index *segment.Index, publish func(name string) error) error {
+	if err := publish(stored.getFileName()); err != nil {
 		return fmt.Errorf("write %s: %w", stored.getFileName(), err)
 	}
 	s.mutex.Lock()

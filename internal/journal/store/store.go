@@ -58,6 +58,8 @@ type Store struct {
 
 	// decodeTokens has an element for each segment that is being decoded.
 	decodeTokens chan struct{}
+	// partialFileBytes is the size of the file partialFileName. Only the running repair uses it.
+	partialFileBytes int64
 
 	syncMutex  sync.Mutex // Precedes mutex.
 	logFailure error
