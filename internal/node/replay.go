@@ -132,7 +132,6 @@ func (r *replayer) readStep(state *cluster.State, pending []*cluster.Range) []wr
 // readRange returns an update without a base if the step became full before the range had a whole block.
 func (r *replayer) readRange(state *cluster.State, record *cluster.Range, step *replayStep) (writebuffer.Update, error) {
 	read := &rangeRead{step: step, deltas: writebuffer.Deltas{}}
-	defer read.endBlock()
 	last, err := r.sliceReader.Read(r.ctx, state, record.Index, func(response *pb.ReadSliceResponse) bool {
 		r.replayedBytes.Add(int64(response.SizeVT()))
 		return read.addResponse(response)

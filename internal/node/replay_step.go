@@ -16,8 +16,6 @@ const (
 	// from the buffer limit: new writes cannot flush before the replay ends, so
 	// they must not be able to starve it.
 	replayStepBytes = 48 << 20
-	// A step cannot end inside a block, so it receives only one block above largeBlockBytes at a time.
-	largeBlockBytes = 4 << 20
 
 	// The estimated memory of each item of a block, once it is parsed and a flush has indexed it.
 	replayedStreamBytes   = 1024
@@ -29,25 +27,30 @@ const (
 // replayStepSize ends a step whose blocks compress very well. See journal/decoded-size.md.
 var replayStepSize = record.DecodedSize{PointCount: 64 << 20, MemoryBytes: 96 << 20}
 
-// replayStep is the size of the whole blocks that the concurrent reads of one step have received.
+// replayStep is the size of the blocks that the concurrent reads of one step have received or begun.
 type replayStep struct {
-	largeBlockMutex sync.Mutex // Precedes mutex.
-
 	mutex      sync.Mutex
-	blockBytes int
+	blockBytes int64
 	decoded    record.DecodedSize
 }
 
-func (s *replayStep) addBlock(blockBytes int, decoded record.DecodedSize) {
+// add reports whether the step had room before the call.
+func (s *replayStep) add(blockBytes int64, decoded record.DecodedSize) (hadRoom bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	hadRoom = !s.isFullLocked()
 	s.blockBytes += blockBytes
 	s.decoded.Add(decoded)
+	return hadRoom
 }
 
 func (s *replayStep) isFull() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.isFullLocked()
+}
+
+func (s *replayStep) isFullLocked() bool {
 	return s.blockBytes >= replayStepBytes || s.decoded.Reaches(replayStepSize)
 }
 
@@ -56,17 +59,15 @@ type rangeRead struct {
 	step   *replayStep
 	deltas writebuffer.Deltas
 	err    error
-	// partBytes is what has arrived of an incomplete block.
-	partBytes     int
-	hasLargeBlock bool // The read holds largeBlockMutex.
+	// reservedBytes is the size of a block that the step counts, although only parts of it have arrived.
+	reservedBytes int64
 }
 
 // addResponse reports whether the read should continue.
 func (r *rangeRead) addResponse(response *pb.ReadSliceResponse) bool {
 	if len(response.BlockPart) > 0 {
-		return r.addPart(len(response.BlockPart))
+		return r.reserveBlock(response.BlockBytes)
 	}
-	defer r.endBlock()
 	for _, block := range response.Blocks {
 		r.err = r.addBlock(block)
 		if r.err != nil {
@@ -76,22 +77,13 @@ func (r *rangeRead) addResponse(response *pb.ReadSliceResponse) bool {
 	return !r.step.isFull()
 }
 
-// addPart returns false if the block turns out to be large, and the step has no room for it.
-func (r *rangeRead) addPart(size int) bool {
-	r.partBytes += size
-	if r.partBytes < largeBlockBytes || r.hasLargeBlock {
+// reserveBlock decides at the first part of a block whether the step takes it: a step cannot end inside a block.
+func (r *rangeRead) reserveBlock(blockBytes int64) bool {
+	if r.reservedBytes > 0 {
 		return true
 	}
-	r.step.largeBlockMutex.Lock()
-	r.hasLargeBlock = true
-	return !r.step.isFull()
-}
-
-func (r *rangeRead) endBlock() {
-	if r.hasLargeBlock {
-		r.step.largeBlockMutex.Unlock()
-	}
-	r.partBytes, r.hasLargeBlock = 0, false
+	r.reservedBytes = blockBytes
+	return r.step.add(blockBytes, record.DecodedSize{})
 }
 
 func (r *rangeRead) addBlock(block []byte) error {
@@ -104,7 +96,8 @@ func (r *rangeRead) addBlock(block []byte) error {
 		decoded.Add(measureDelta(delta))
 		r.deltas[id] = append(previous, delta)
 	})
-	r.step.addBlock(len(block), decoded)
+	r.step.add(int64(len(block))-r.reservedBytes, decoded)
+	r.reservedBytes = 0
 	return err
 }
 

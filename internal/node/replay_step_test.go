@@ -29,7 +29,8 @@ func (m *mockReplica) ReadSlice(_ context.Context, request *pb.ReadSliceRequest,
 	for sequence := request.Span.First; sequence <= request.Span.Last; sequence++ {
 		rest := m.block
 		for ; len(rest) > 2*partBytes; rest = rest[partBytes:] {
-			if err := stream.Send(&pb.ReadSliceResponse{BlockPart: rest[:partBytes]}); err != nil {
+			part := &pb.ReadSliceResponse{BlockPart: rest[:partBytes], BlockBytes: int64(len(m.block))}
+			if err := stream.Send(part); err != nil {
 				return err
 			}
 		}

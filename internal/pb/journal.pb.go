@@ -968,8 +968,9 @@ type ReadSliceResponse struct {
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"` // Continues the span of the previous response.
 	// One for each segment in the span that contains the range. The span can end inside a segment.
 	Blocks [][]byte `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	// If set, it is the only field. Consecutive parts are the start of the first block of the next response.
+	// A response with a part has no span. Consecutive parts are the start of the first block of the next response.
 	BlockPart     []byte `protobuf:"bytes,3,opt,name=block_part,json=blockPart,proto3" json:"block_part,omitempty"`
+	BlockBytes    int64  `protobuf:"varint,4,opt,name=block_bytes,json=blockBytes,proto3" json:"block_bytes,omitempty"` // With a part, the size of the whole block.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1023,6 +1024,13 @@ func (x *ReadSliceResponse) GetBlockPart() []byte {
 		return x.BlockPart
 	}
 	return nil
+}
+
+func (x *ReadSliceResponse) GetBlockBytes() int64 {
+	if x != nil {
+		return x.BlockBytes
+	}
+	return 0
 }
 
 type FetchRequest struct {
@@ -1725,12 +1733,14 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x04span\x18\x04 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x03R\brevision\x122\n" +
 	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\x12#\n" +
-	"\raccepts_parts\x18\a \x01(\bR\facceptsParts\"q\n" +
+	"\raccepts_parts\x18\a \x01(\bR\facceptsParts\"\x92\x01\n" +
 	"\x11ReadSliceResponse\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12\x16\n" +
 	"\x06blocks\x18\x02 \x03(\fR\x06blocks\x12\x1d\n" +
 	"\n" +
-	"block_part\x18\x03 \x01(\fR\tblockPart\"\xaa\x01\n" +
+	"block_part\x18\x03 \x01(\fR\tblockPart\x12\x1f\n" +
+	"\vblock_bytes\x18\x04 \x01(\x03R\n" +
+	"blockBytes\"\xaa\x01\n" +
 	"\fFetchRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.phasordb.v1.SpanR\x05spans\x122\n" +

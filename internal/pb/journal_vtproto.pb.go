@@ -978,6 +978,11 @@ func (m *ReadSliceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BlockBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.BlockPart) > 0 {
 		i -= len(m.BlockPart)
 		copy(dAtA[i:], m.BlockPart)
@@ -1879,6 +1884,9 @@ func (m *ReadSliceResponse) SizeVT() (n int) {
 	l = len(m.BlockPart)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BlockBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4366,6 +4374,25 @@ func (m *ReadSliceResponse) UnmarshalVT(dAtA []byte) error {
 				m.BlockPart = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockBytes", wireType)
+			}
+			m.BlockBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7832,6 +7859,25 @@ func (m *ReadSliceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BlockPart = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockBytes", wireType)
+			}
+			m.BlockBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

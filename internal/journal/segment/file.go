@@ -112,6 +112,12 @@ func (x *Index) Covers(key cluster.RangeEpoch) bool {
 	return ok
 }
 
+// BlockSize returns the size of the block for key, which the segment must cover.
+func (x *Index) BlockSize(key cluster.RangeEpoch) int64 {
+	position, _ := slices.BinarySearchFunc(x.Coverage, key, compareCoverage)
+	return x.offsets[position+1] - x.offsets[position]
+}
+
 // ReadBlock returns the block for key, which the segment must cover.
 func (x *Index) ReadBlock(file io.ReaderAt, key cluster.RangeEpoch) ([]byte, error) {
 	return x.ReadBlockInParts(file, key, nil)

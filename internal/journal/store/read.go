@@ -20,13 +20,9 @@ const targetResponseBytes = 1 << 20
 // segment. A freed segment counts as empty: the range has released it.
 func (s *Store) ReadSlice(request *pb.ReadSliceRequest, send func(*pb.ReadSliceResponse) error) error {
 	remaining, key := span.FromMessage(request.Span), cluster.RangeEpoch{Range: request.Range, Epoch: request.Epoch}
-	sender := &sliceSender{send: send}
-	var sendPart func([]byte) error
-	if request.AcceptsParts {
-		sendPart = sender.sendPart
-	}
+	sender := &sliceSender{send: send, acceptsParts: request.AcceptsParts}
 	for remaining.First <= remaining.Last {
-		block, last, didDecode, failure := s.readNext(cluster.JournalID(request.Journal), key, remaining, sendPart)
+		block, last, didDecode, failure := s.readNext(cluster.JournalID(request.Journal), key, remaining, sender)
 		if failure != nil {
 			_ = sender.flush() // The reader continues on another replica, from what it has received.
 			return failure
@@ -44,9 +40,10 @@ func (s *Store) ReadSlice(request *pb.ReadSliceRequest, send func(*pb.ReadSliceR
 
 // sliceSender collects consecutive blocks in one response.
 type sliceSender struct {
-	send       func(*pb.ReadSliceResponse) error
-	response   *pb.ReadSliceResponse // Nil if everything is sent.
-	blockBytes int
+	send         func(*pb.ReadSliceResponse) error
+	acceptsParts bool
+	response     *pb.ReadSliceResponse // Nil if everything is sent.
+	blockBytes   int
 }
 
 // add adds the block of the records in read. It is nil if they lack the range.
@@ -72,18 +69,23 @@ func (s *sliceSender) flush() error {
 	return nil
 }
 
-// sendPart sends a part of the block that is added next.
-func (s *sliceSender) sendPart(part []byte) error {
-	if err := s.flush(); err != nil {
-		return err
+// makePartWriter returns a function that sends a part of the next block, or nil if the reader accepts no parts.
+func (s *sliceSender) makePartWriter(blockBytes int64) func([]byte) error {
+	if !s.acceptsParts {
+		return nil
 	}
-	return s.send(&pb.ReadSliceResponse{BlockPart: part})
+	return func(part []byte) error {
+		if err := s.flush(); err != nil {
+			return err
+		}
+		return s.send(&pb.ReadSliceResponse{BlockPart: part, BlockBytes: blockBytes})
+	}
 }
 
 // readNext returns the block of key in the segment that contains
 // remaining.First, or nil, and the last sequence number that this accounts for.
-// sendPart, if not nil, receives the start of a large block.
-func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining span.Span, sendPart func([]byte) error,
+// If sender accepts parts, it receives the start of a large block.
+func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining span.Span, sender *sliceSender,
 ) (block []byte, last uint64, didDecode bool, err error) {
 	s.mutex.Lock()
 	j := s.journals[id]
@@ -114,7 +116,7 @@ func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining
 		if err := s.rewriteForRead(stored, remaining.Last); err != nil {
 			return nil, 0, false, err
 		}
-		block, last, _, err = s.readNext(id, key, remaining, sendPart)
+		block, last, _, err = s.readNext(id, key, remaining, sender)
 		return block, last, true, err
 	case !index.Covers(key):
 		return nil, min(index.Span.Last, remaining.Last), false, nil
@@ -122,7 +124,7 @@ func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining
 	file, err := s.directory.Open(stored.getFileName())
 	if err == nil {
 		defer file.Close()
-		block, err = index.ReadBlockInParts(file, key, sendPart)
+		block, err = index.ReadBlockInParts(file, key, sender.makePartWriter(index.BlockSize(key)))
 	}
 	if errors.Is(err, segment.ErrOutput) {
 		return nil, 0, false, series.AsError(err)

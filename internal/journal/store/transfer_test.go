@@ -56,6 +56,7 @@ func (r *replica) readFile(name string) []byte {
 func (r *replica) readBlocks(cursor *protocol.SliceCursor, acceptsParts bool) (blocks [][]byte, err error) {
 	request := cursor.MakeRequest()
 	request.AcceptsParts = acceptsParts
+	var announcedBytes int64
 	err = r.ReadSlice(request, func(response *pb.ReadSliceResponse) error {
 		if acceptsParts {
 			require.Less(r.fixture.t, response.SizeVT(), maxMessageBytes)
@@ -63,6 +64,11 @@ func (r *replica) readBlocks(cursor *protocol.SliceCursor, acceptsParts bool) (b
 			require.Empty(r.fixture.t, response.BlockPart)
 		}
 		require.NoError(r.fixture.t, cursor.Advance(response))
+		if announcedBytes > 0 && response.Span != nil {
+			require.EqualValues(r.fixture.t, announcedBytes, len(response.Blocks[0]))
+		}
+		announcedBytes = response.BlockBytes
+		require.Equal(r.fixture.t, len(response.BlockPart) > 0, announcedBytes > 0)
 		blocks = append(blocks, response.Blocks...)
 		return nil
 	})
