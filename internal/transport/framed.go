@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
 )
@@ -21,6 +22,19 @@ const (
 	// does not delay the sender.
 	maxInlineWriteBytes = 64 << 10
 )
+
+// Stream is a framed stream. Conn implements it on a socket, and documents the methods.
+type Stream interface {
+	Send(message pb.Message)
+	SendFrame(frame []byte)
+	BacklogBytes() int
+	Receive(message pb.Message) error
+	ReadFrame() ([]byte, error)
+	// Serve calls receive, which calls ReadFrame, until it fails. It is the basis of ReceiveEach.
+	Serve(receive func(mayBlock bool) error) error
+	DiscardInput(timeout time.Duration)
+	Close()
+}
 
 // Conn is a bidirectional stream of length-prefixed protobuf messages. Sending
 // never blocks: a small frame goes to the socket from the calling goroutine,

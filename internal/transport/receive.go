@@ -17,7 +17,7 @@ var ErrWouldBlock = errors.New("the handler would block")
 // Receive reads the next frame into message, which must be empty. The strings
 // and bytes of message alias a new buffer.
 func (c *Conn) Receive(message pb.Message) error {
-	frame, err := c.readFrame()
+	frame, err := c.ReadFrame()
 	if err != nil {
 		return err
 	}
@@ -30,12 +30,12 @@ func (c *Conn) Receive(message pb.Message) error {
 func ReceiveEach[T any, M interface {
 	*T
 	pb.Message
-}](c *Conn, handle func(message M, mayBlock bool) error) error {
+}](c Stream, handle func(message M, mayBlock bool) error) error {
 	var message M
 	receive := func(mayBlock bool) error {
 		for ; ; message = nil {
 			if message == nil {
-				frame, err := c.readFrame()
+				frame, err := c.ReadFrame()
 				if err != nil {
 					return err
 				}
@@ -49,14 +49,19 @@ func ReceiveEach[T any, M interface {
 			}
 		}
 	}
+	return c.Serve(receive)
+}
+
+// Serve implements Stream.
+func (c *Conn) Serve(receive func(mayBlock bool) error) error {
 	if c.socket == nil {
 		return receive(true)
 	}
 	return c.socket.serve(receive)
 }
 
-// readFrame resumes a frame whose read has failed for lack of input.
-func (c *Conn) readFrame() ([]byte, error) {
+// ReadFrame resumes a frame whose read has failed for lack of input.
+func (c *Conn) ReadFrame() ([]byte, error) {
 	if c.partialFrame == nil {
 		prefix, err := c.reader.Peek(lengthPrefixBytes)
 		if err != nil {
