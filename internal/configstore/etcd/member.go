@@ -1,0 +1,71 @@
+// Package etcd defines the part of etcd's API that the config store uses. Package
+// etcdclient implements it over the network, and the simulation in memory.
+package etcd
+
+import (
+	"context"
+	"errors"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// ErrCompacted ends a watch whose next revision has been compacted.
+var ErrCompacted = errors.New("the required revision has been compacted")
+
+// Connector returns a new connection to each member. It does not wait for them.
+type Connector func() ([]Member, error)
+
+// Member is a connection to one etcd member. Callers do not modify its results.
+type Member interface {
+	// Endpoint returns the member's address.
+	Endpoint() string
+	// Get is etcd's Range.
+	Get(context.Context, GetRequest) (*GetResponse, error)
+	// Commit is etcd's Txn. After an error, the transaction may have committed, or may commit later.
+	Commit(context.Context, Transaction) (*TransactionResponse, error)
+	// Watch passes consume the changes under prefix from startRevision on, or from now on
+	// if that is zero. It leaves no gap, and splits no revision between responses. It runs
+	// until ctx ends, the watch fails or consume returns an error, which it then returns.
+	Watch(ctx context.Context, prefix string, startRevision int64, consume func(WatchResponse) error) error
+	// IsConnected reports whether the connection is established. It does not block.
+	IsConnected() bool
+	// WaitForDisconnect returns true when an established connection is lost, and false when ctx ends.
+	WaitForDisconnect(context.Context) bool
+	// Campaign takes a lease, stores one key under election+"/" with it, and waits until no
+	// older key is left there. It then calls work with a context that ends when the lease
+	// is lost. It returns after work, or after a failure, and leaves the lease to expire.
+	Campaign(ctx context.Context, election string, leaseSeconds int, work func(context.Context))
+	// GetStatus is etcd's Status.
+	GetStatus(context.Context) (*etcdserverpb.StatusResponse, error)
+	// Close releases the connection.
+	Close()
+}
+
+// Header describes the store at the time of a response.
+type Header struct {
+	ClusterID uint64
+	Revision  int64
+}
+
+// GetRequest selects one key, or all keys with a prefix.
+type GetRequest struct {
+	Key      string
+	IsPrefix bool
+	// OmitsValues permits a response without the values.
+	OmitsValues bool
+	// IsSerializable permits a stale response, which needs no quorum.
+	IsSerializable bool
+}
+
+// GetResponse has the selected entries in ascending order of their keys.
+type GetResponse struct {
+	Header
+	Entries []*mvccpb.KeyValue
+}
+
+// WatchResponse has at least one event. The ModRevision of a deletion is that of its transaction.
+type WatchResponse struct {
+	Header
+	Events []*mvccpb.Event
+}
