@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/security"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 const configStoreTimeout = 10 * time.Second
@@ -25,7 +27,7 @@ func (f *configStoreFlags) withStore(ctx context.Context, use func(*configstore.
 	if err != nil {
 		return err
 	}
-	store, err := configstore.Dial(f.Etcd, identity.NewMutualConfig())
+	store, err := configstore.Open(task.System, etcdclient.NewConnector(f.Etcd, identity.NewMutualConfig()))
 	if err != nil {
 		return err
 	}

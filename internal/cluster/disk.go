@@ -34,7 +34,7 @@ type Registration struct {
 // Decide is the Decision that registers the disk. In the state on which it returns
 // no step, the member's record has the ID that the caller must store on the disk.
 func (r Registration) Decide(state *State) ([]Step, error) {
-	for _, other := range state.Replicas {
+	for _, other := range state.ListReplicas() {
 		if other.ID.Group == r.ID.Group && other.GroupSize != r.GroupSize {
 			return nil, fmt.Errorf("group %q has %d members, and cannot be resized to %d: add a new group and drain this one",
 				r.ID.Group, other.GroupSize, r.GroupSize)

@@ -120,6 +120,16 @@ func (s *State) ListJournals() []*Journal {
 	return slices.SortedFunc(maps.Values(s.Journals), compareCreation)
 }
 
+// CompareReplicaIDs orders replicas by group, and then by member.
+func CompareReplicaIDs(a, b ReplicaID) int {
+	return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Member, b.Member))
+}
+
+// ListReplicas returns the replicas in the order of CompareReplicaIDs.
+func (s *State) ListReplicas() []*Replica {
+	return slices.SortedFunc(maps.Values(s.Replicas), func(a, b *Replica) int { return CompareReplicaIDs(a.ID, b.ID) })
+}
+
 // ListChangedRanges returns the records that s does not share with previous, or
 // all of them if that is nil. It reads no record, so it is much faster than a scan.
 func (s *State) ListChangedRanges(previous *State) (changed []*Range) {

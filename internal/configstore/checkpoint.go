@@ -24,11 +24,11 @@ func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 		config := &pb.ClusterConfig{FormatVersion: formatVersion, Id: state.ClusterID, RangeCount: uint32(len(state.Ranges)), Generation: state.Generation}
 		ok := yield([]byte(clusterKey), []byte(marshalMessage(config)))
 		ok = ok && yield([]byte(settingsKey), []byte(encodeSettings(&state.Settings)))
-		for id, journal := range state.Journals {
-			ok = ok && yield([]byte(journalKey(id)), []byte(encodeJournal(journal)))
+		for _, journal := range state.ListJournals() {
+			ok = ok && yield([]byte(journalKey(journal.ID)), []byte(encodeJournal(journal)))
 		}
-		for id, replica := range state.Replicas {
-			ok = ok && yield([]byte(replicaKey(id)), []byte(encodeReplica(replica)))
+		for _, replica := range state.ListReplicas() {
+			ok = ok && yield([]byte(replicaKey(replica.ID)), []byte(encodeReplica(replica)))
 		}
 		var key, value []byte
 		for _, r := range state.Ranges {

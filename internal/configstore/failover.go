@@ -1,12 +1,13 @@
 package configstore
 
 import (
+	"context"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/connectivity"
+	"golang.org/x/time/rate"
 
-	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/configstore/etcd"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 const (
@@ -17,53 +18,74 @@ const (
 	silenceReportBurst    = 2
 )
 
+// watchFailover decides when the mirror's redundant watches start again.
+type watchFailover struct {
+	scheduler           task.Scheduler
+	getReceivedRevision func() int64
+	resumeSignals       []task.Signal // One for each member.
+	silenceLimiter      *rate.Limiter
+}
+
+func newWatchFailover(scheduler task.Scheduler, memberCount int, getReceivedRevision func() int64) *watchFailover {
+	f := &watchFailover{
+		scheduler:           scheduler,
+		getReceivedRevision: getReceivedRevision,
+		silenceLimiter:      rate.NewLimiter(rate.Every(silenceReportInterval), silenceReportBurst),
+	}
+	for range memberCount {
+		f.resumeSignals = append(f.resumeSignals, task.NewSignal())
+	}
+	return f
+}
+
+func (f *watchFailover) waitUntilResumed(ctx context.Context, memberIndex int) {
+	f.scheduler.Wait(ctx, f.resumeSignals[memberIndex])
+}
+
 // resumeWatches makes the mirror watch every member, until one of them delivers a revision first.
-func (s *Store) resumeWatches() {
-	for _, signal := range s.resumeSignals {
+func (f *watchFailover) resumeWatches() {
+	for _, signal := range f.resumeSignals {
 		signal.Notify()
 	}
 }
 
-func (s *Store) reportSilence() {
-	if s.silenceLimiter.Allow() {
-		s.resumeWatches()
+func (f *watchFailover) reportSilence() {
+	isAllowed := f.silenceLimiter.AllowN(f.scheduler.Now(), 1)
+	if isAllowed {
+		f.resumeWatches()
 	}
 }
 
 // expectRevision resumes the watches if the source falls silent before it has delivered revision.
-func (s *Store) expectRevision(revision int64) {
-	received := s.receivedRevision.Load()
+func (f *watchFailover) expectRevision(revision int64) {
+	received := f.getReceivedRevision()
 	if received >= revision {
 		return
 	}
-	time.AfterFunc(sourceSilenceTimeout, func() {
-		if s.receivedRevision.Load() == received {
-			s.reportSilence()
+	f.scheduler.AfterFunc(sourceSilenceTimeout, func() {
+		if f.getReceivedRevision() == received {
+			f.reportSilence()
 		} else {
-			s.expectRevision(revision)
+			f.expectRevision(revision)
 		}
 	})
 }
 
 // monitorJournals watches the journal keys on one member. They rarely change, and
 // every takeover begins with one, so this reveals a silent source when that matters most.
-func (s *Store) monitorJournals(index int) {
-	member := s.members[index]
-	for ok := true; ok; ok = clock.Sleep(member.Ctx(), rewatchDelay) {
-		for response := range member.Watch(member.Ctx(), journalPrefix, clientv3.WithPrefix()) {
-			if count := len(response.Events); count > 0 {
-				s.expectRevision(response.Events[count-1].Kv.ModRevision)
-			}
-		}
+func (f *watchFailover) monitorJournals(ctx context.Context, member etcd.Member) {
+	for ctx.Err() == nil {
+		_ = member.Watch(ctx, journalPrefix, 0, func(response etcd.WatchResponse) error {
+			f.expectRevision(getLastRevision(response.Events))
+			return nil
+		})
+		f.scheduler.Sleep(ctx, rewatchDelay)
 	}
 }
 
 // monitorConnection resumes the watches when the connection to one member is lost.
-func (s *Store) monitorConnection(index int) {
-	connection := s.members[index].ActiveConnection()
-	for state := connection.GetState(); connection.WaitForStateChange(s.members[index].Ctx(), state); state = connection.GetState() {
-		if state == connectivity.Ready {
-			s.resumeWatches()
-		}
+func (f *watchFailover) monitorConnection(ctx context.Context, member etcd.Member) {
+	for member.WaitForDisconnect(ctx) {
+		f.resumeWatches()
 	}
 }

@@ -56,11 +56,9 @@ func TestMirrorWatchesOneMemberAndReplacesItWhenItFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const rootBytes, flushCount = 100 << 10, 40
 			s := startTestStore(t, 1)
-			target := s.members[0].Endpoints()[0]
+			target := s.pool.members[0].Endpoint()
 			proxies := []*testProxy{startTestProxy(t, target), startTestProxy(t, target)}
-			mirror, err := Dial([]string{proxies[0].Addr().String(), proxies[1].Addr().String()}, nil)
-			require.NoError(t, err)
-			defer mirror.Close()
+			mirror := openStore(t, proxies[0].Addr().String(), proxies[1].Addr().String())
 			require.NoError(t, mirror.Load(t.Context()))
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
@@ -75,9 +73,9 @@ func TestMirrorWatchesOneMemberAndReplacesItWhenItFails(t *testing.T) {
 			if actual, limit := proxies[0].receivedBytes.Load()+proxies[1].receivedBytes.Load(), int64(2*flushCount*rootBytes); actual >= limit {
 				t.Errorf("the mirror received %d bytes, expected less than the %d of two watches", actual, limit)
 			}
-			mirror.mirrorMutex.Lock()
-			breakMember(proxies[mirror.sourceMember])
-			mirror.mirrorMutex.Unlock()
+			mirror.snapshots.mutex.Lock()
+			breakMember(proxies[mirror.snapshots.sourceMember])
+			mirror.snapshots.mutex.Unlock()
 			flushAndWait(flushCount + 1)
 		})
 	}
@@ -85,8 +83,8 @@ func TestMirrorWatchesOneMemberAndReplacesItWhenItFails(t *testing.T) {
 
 func TestRevisionsThatShareASnapshotAreAllPublished(t *testing.T) {
 	s := startTestStore(t, 1)
-	s.snapshotLimiter.SetBurst(1)
-	s.snapshotLimiter.SetLimit(2)
+	s.snapshots.limiter.SetBurst(1)
+	s.snapshots.limiter.SetLimit(2)
 	other, err := s.Redial()
 	require.NoError(t, err)
 	defer other.Close()

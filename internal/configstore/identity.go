@@ -2,18 +2,16 @@ package configstore
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
-	"time"
+	"sync"
+	"sync/atomic"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/configstore/etcd"
 )
-
-const identityCheckInterval = time.Second
 
 // ErrReplaced means that the endpoints no longer continue the history that the mirror shows.
 var ErrReplaced = errors.New("the config store was replaced or restored, so this process must start again")
@@ -25,26 +23,49 @@ type identity struct {
 	clusterValue  string
 }
 
-// Replaced returns a channel that is closed when a loaded Store finds another history.
-func (s *Store) Replaced() <-chan struct{} { return s.replaced }
-
-func compareClusterKey(expected string) clientv3.Cmp {
-	return clientv3.Compare(clientv3.Value(clusterKey), "=", expected)
-}
-
-// matchesIdentity takes a read whose first key should be clusterKey.
-func (s *Store) matchesIdentity(response *clientv3.GetResponse) bool {
-	expected := s.identity.Load()
-	return expected == nil || (len(response.Kvs) > 0 && *expected == identity{response.Header.ClusterId, string(response.Kvs[0].Value)})
-}
-
-// checkIdentity takes a linearizable read.
-func (s *Store) checkIdentity(response *clientv3.GetResponse) error {
-	if s.matchesIdentity(response) {
-		return nil
+// decodeIdentity takes a read whose first key should be clusterKey.
+func decodeIdentity(response *etcd.GetResponse) identity {
+	if len(response.Entries) == 0 {
+		return identity{}
 	}
-	s.markReplaced()
-	return ErrReplaced
+	return identity{response.ClusterID, string(response.Entries[0].Value)}
+}
+
+// history records which history a Store uses, and whether etcd has left it.
+type history struct {
+	identity     atomic.Pointer[identity]
+	replaced     chan struct{}
+	markReplaced func()
+}
+
+func newHistory() *history {
+	replaced := make(chan struct{})
+	return &history{replaced: replaced, markReplaced: sync.OnceFunc(func() { close(replaced) })}
+}
+
+// initializeIdentity has an effect only for the first listing of the state.
+func (h *history) initializeIdentity(listing *etcd.GetResponse) {
+	h.identity.CompareAndSwap(nil, new(decodeIdentity(listing)))
+}
+
+func (h *history) matchesIdentity(response *etcd.GetResponse) bool {
+	expected := h.identity.Load()
+	return expected == nil || *expected == decodeIdentity(response)
+}
+
+// isForeign reports whether response belongs to another history, or begins one.
+func (h *history) isForeign(response etcd.WatchResponse) bool {
+	changesClusterKey := func(event *mvccpb.Event) bool { return string(event.Kv.Key) == clusterKey }
+	return response.ClusterID != h.identity.Load().etcdClusterID || slices.ContainsFunc(response.Events, changesClusterKey)
+}
+
+// makeGuard returns a comparison that fails after a restore has begun, and in another cluster.
+func (h *history) makeGuard() etcd.Comparison {
+	return compareClusterKey(h.identity.Load().clusterValue)
+}
+
+func compareClusterKey(expected string) etcd.Comparison {
+	return etcd.Comparison{Kind: etcd.ValueEquals, Key: clusterKey, Value: expected}
 }
 
 // continuesHistory reports whether state, which was read after earlier, has all of its
@@ -68,42 +89,4 @@ func continuesHistory(state, earlier *cluster.State) bool {
 		}
 	}
 	return true
-}
-
-func (s *Store) isForeign(response clientv3.WatchResponse) bool {
-	return len(response.Events) > 0 && (response.Header.ClusterId != s.identity.Load().etcdClusterID ||
-		slices.ContainsFunc(response.Events, func(event *clientv3.Event) bool { return string(event.Kv.Key) == clusterKey }))
-}
-
-// monitorIdentity polls, because a watch of a younger etcd waits silently for its start revision.
-// It asks the members in turn, so that a revision that the mirror lacks also reveals a silent source.
-func (s *Store) monitorIdentity() {
-	ctx, index := s.members[0].Ctx(), 0
-	var polledRevision int64
-	clock.Repeat(ctx, identityCheckInterval, func() {
-		index = (index + 1) % len(s.members)
-		knownRevision := s.Snapshot().Revision
-		// A linearizable read costs a round of Raft messages, but only it proves a replacement.
-		response, err := s.readClusterKey(index, clientv3.WithSerializable())
-		if err != nil || response.Header.Revision < knownRevision || !s.matchesIdentity(response) {
-			if response, err = s.readClusterKey(s.pickMember()); err != nil {
-				s.reportSilence()
-				return
-			}
-		}
-		if s.checkIdentity(response) == nil && response.Header.Revision < knownRevision {
-			s.markReplaced()
-		}
-		// Once only, because the mirror never reaches a revision that changed no key of the state.
-		if response.Header.Revision > polledRevision {
-			polledRevision = response.Header.Revision
-			s.expectRevision(polledRevision)
-		}
-	})
-}
-
-func (s *Store) readClusterKey(index int, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
-	ctx, cancel := context.WithTimeout(s.members[index].Ctx(), identityCheckInterval/2)
-	defer cancel()
-	return s.members[index].Get(ctx, clusterKey, options...)
 }

@@ -3,10 +3,11 @@ package configstore
 import (
 	"context"
 	"strings"
-	"sync"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/phasordb/phasordb/internal/configstore/etcd"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 // MemberReport is the result of a probe of one etcd member.
@@ -22,37 +23,44 @@ type MemberReport struct {
 
 // ProbeMembers returns a report for each endpoint.
 func (s *Store) ProbeMembers(ctx context.Context) []MemberReport {
-	reports := make([]MemberReport, len(s.members))
-	var probes sync.WaitGroup
-	for index, member := range s.members {
-		report := &reports[index]
-		report.Endpoint = member.Endpoints()[0]
-		probes.Go(func() { _, report.ReadError = member.Get(ctx, clusterKey) })
-		probes.Go(func() {
-			status, err := s.GetMemberStatus(ctx, index)
-			if err != nil {
-				return
-			}
-			// The status has the alarms as text. The RPC that lists them writes to the Raft log.
-			alarms := strings.Join(status.Errors, " ")
-			report.HasNoSpaceAlarm = strings.Contains(alarms, etcdserverpb.AlarmType_NOSPACE.String())
-			report.HasCorruptionAlarm = strings.Contains(alarms, etcdserverpb.AlarmType_CORRUPT.String())
-			report.UsedBytes, report.QuotaBytes = status.DbSizeInUse, status.DbSizeQuota
-		})
+	reports := make([]MemberReport, len(s.pool.members))
+	probes := task.StartCalls(s.scheduler, len(reports), func(index int) MemberReport {
+		return probeMember(ctx, s.scheduler, s.pool.members[index])
+	})
+	for range reports {
+		index, report := probes.Next()
+		reports[index] = report
 	}
-	probes.Wait()
 	return reports
+}
+
+func probeMember(ctx context.Context, scheduler task.Scheduler, member etcd.Member) MemberReport {
+	read := task.StartCalls(scheduler, 1, func(int) error { return checkQuorum(ctx, member) })
+	status, _ := member.GetStatus(ctx) // It is nil after an error.
+	_, readError := read.Next()
+	// The status has the alarms as text. The RPC that lists them writes to the Raft log.
+	alarms := strings.Join(status.GetErrors(), " ")
+	return MemberReport{
+		Endpoint:           member.Endpoint(),
+		ReadError:          readError,
+		HasNoSpaceAlarm:    strings.Contains(alarms, etcdserverpb.AlarmType_NOSPACE.String()),
+		HasCorruptionAlarm: strings.Contains(alarms, etcdserverpb.AlarmType_CORRUPT.String()),
+		UsedBytes:          status.GetDbSizeInUse(),
+		QuotaBytes:         status.GetDbSizeQuota(),
+	}
+}
+
+func checkQuorum(ctx context.Context, member etcd.Member) error {
+	_, err := member.Get(ctx, etcd.GetRequest{Key: clusterKey})
+	return err
 }
 
 // GetMemberStatus returns the status of the member with the given index into the endpoints.
 func (s *Store) GetMemberStatus(ctx context.Context, index int) (*etcdserverpb.StatusResponse, error) {
-	return etcdserverpb.NewMaintenanceClient(s.members[index].ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
+	return s.pool.members[index].GetStatus(ctx)
 }
 
 // WaitForQuorum returns once a linearizable read succeeds, whether or not a cluster exists.
 func (s *Store) WaitForQuorum(ctx context.Context) error {
-	return s.retryAdvisory(ctx, "read from the config store", func(ctx context.Context, member *clientv3.Client) error {
-		_, err := member.Get(ctx, clusterKey)
-		return err
-	})
+	return s.pool.retryAdvisory(ctx, "read from the config store", checkQuorum)
 }

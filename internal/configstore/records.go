@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
@@ -39,6 +40,15 @@ func replicaKey(id cluster.ReplicaID) string { return replicaPrefix + id.String(
 func marshalMessage(message interface{ MarshalVT() ([]byte, error) }) string {
 	encoded, _ := message.MarshalVT() // The generated code has no failure path for these messages.
 	return string(encoded)
+}
+
+func makePut(key, value string) etcd.Operation {
+	return etcd.Operation{Kind: etcd.Put, Key: key, Value: value}
+}
+
+// hasValue takes the read of one key.
+func hasValue(response *etcd.GetResponse, expected string) bool {
+	return len(response.Entries) > 0 && string(response.Entries[0].Value) == expected
 }
 
 func encodeRange(r *cluster.Range) string { return string(appendRange(nil, r)) }

@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/configstore/etcd"
 )
 
 const (
@@ -40,13 +40,14 @@ func (r Registration) formatKey() string { return r.Role.formatPrefix() + r.Name
 
 // Register stores registration, and replaces one with the same role and name.
 func (s *Store) Register(ctx context.Context, registration Registration) error {
-	return s.retryAdvisory(ctx, "register this server", func(ctx context.Context, member *clientv3.Client) error {
+	key := registration.formatKey()
+	return s.pool.retryAdvisory(ctx, "register this server", func(ctx context.Context, member etcd.Member) error {
 		// The read avoids a write, which etcd refuses under a NOSPACE alarm.
-		response, err := member.Get(ctx, registration.formatKey())
-		if err != nil || (len(response.Kvs) > 0 && string(response.Kvs[0].Value) == registration.Address) {
+		response, err := member.Get(ctx, etcd.GetRequest{Key: key})
+		if err != nil || hasValue(response, registration.Address) {
 			return err
 		}
-		_, err = member.Put(ctx, registration.formatKey(), registration.Address)
+		_, err = member.Commit(ctx, etcd.Transaction{Then: []etcd.Operation{makePut(key, registration.Address)}})
 		return err
 	})
 }
@@ -54,9 +55,11 @@ func (s *Store) Register(ctx context.Context, registration Registration) error {
 // Deregister deletes registration, unless a server at another address has taken over its name.
 func (s *Store) Deregister(ctx context.Context, registration Registration) error {
 	key := registration.formatKey()
-	return s.retryAdvisory(ctx, "deregister a server", func(ctx context.Context, member *clientv3.Client) error {
-		hasSameAddress := clientv3.Compare(clientv3.Value(key), "=", registration.Address)
-		_, err := member.Txn(ctx).If(hasSameAddress).Then(clientv3.OpDelete(key)).Commit()
+	return s.pool.retryAdvisory(ctx, "deregister a server", func(ctx context.Context, member etcd.Member) error {
+		_, err := member.Commit(ctx, etcd.Transaction{
+			If:   []etcd.Comparison{{Kind: etcd.ValueEquals, Key: key, Value: registration.Address}},
+			Then: []etcd.Operation{{Kind: etcd.Delete, Key: key}},
+		})
 		return err
 	})
 }
@@ -73,29 +76,30 @@ type Registry struct {
 // ReadRegistry bypasses the mirror. Its cost does not depend on the range count.
 func (s *Store) ReadRegistry(ctx context.Context) (*Registry, error) {
 	// These are separate reads, because etcd 3.4 refuses every transaction once it is above its quota.
-	var registrations, leases, journals, replicas *clientv3.GetResponse
-	var reads errgroup.Group
-	startRead := func(response **clientv3.GetResponse, prefix string, options ...clientv3.OpOption) {
-		reads.Go(func() error {
-			return s.retryAdvisory(ctx, "list "+prefix, func(ctx context.Context, member *clientv3.Client) (err error) {
-				*response, err = member.Get(ctx, prefix, append(options, clientv3.WithPrefix())...)
-				return err
-			})
-		})
+	requests := []etcd.GetRequest{
+		{Key: registryPrefix, IsPrefix: true},
+		{Key: leaderPrefix + ControllerElection + "/", IsPrefix: true, OmitsValues: true},
+		{Key: journalPrefix, IsPrefix: true, OmitsValues: true},
+		{Key: replicaPrefix, IsPrefix: true, OmitsValues: true},
 	}
-	startRead(&registrations, registryPrefix)
-	startRead(&leases, leaderPrefix+ControllerElection+"/", clientv3.WithCountOnly())
-	startRead(&journals, journalPrefix, clientv3.WithKeysOnly())
-	startRead(&replicas, replicaPrefix, clientv3.WithKeysOnly())
-	if err := reads.Wait(); err != nil {
+	responses := make([]*etcd.GetResponse, len(requests))
+	err := s.scheduler.ForEach(ctx, len(requests), len(requests), func(ctx context.Context, index int) error {
+		request := requests[index]
+		return s.pool.retryAdvisory(ctx, "list "+request.Key, func(ctx context.Context, member etcd.Member) (err error) {
+			responses[index], err = member.Get(ctx, request)
+			return err
+		})
+	})
+	if err != nil {
 		return nil, err
 	}
+	registrations, leases, journals, replicas := responses[0], responses[1], responses[2], responses[3]
 	registry := &Registry{
-		Nodes:                 decodeRegistrations(registrations.Kvs, RoleNode),
-		Coordinators:          decodeRegistrations(registrations.Kvs, RoleCoordinator),
-		CoordinatorLeaseCount: leases.Count,
+		Nodes:                 decodeRegistrations(registrations.Entries, RoleNode),
+		Coordinators:          decodeRegistrations(registrations.Entries, RoleCoordinator),
+		CoordinatorLeaseCount: int64(len(leases.Entries)),
 	}
-	for _, entry := range slices.Concat(journals.Kvs, replicas.Kvs) {
+	for _, entry := range slices.Concat(journals.Entries, replicas.Entries) {
 		registry.MembershipRevision = max(registry.MembershipRevision, entry.ModRevision)
 	}
 	return registry, nil

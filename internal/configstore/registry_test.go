@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/configstore/etcd"
 )
 
 func (s testStore) readRegistry() *Registry {
@@ -41,7 +41,7 @@ func TestMembershipRevisionIsOneThatTheMirrorReaches(t *testing.T) {
 func TestFailingAdvisoryRequestDoesNotBlockTheStore(t *testing.T) {
 	s := startTestStore(t, 1)
 	attemptCount := 0
-	require.NoError(t, s.retryAdvisory(t.Context(), "test", func(context.Context, *clientv3.Client) error {
+	require.NoError(t, s.pool.retryAdvisory(t.Context(), "test", func(context.Context, etcd.Member) error {
 		attemptCount++
 		require.False(t, s.IsBlocked(), "attempt %d", attemptCount)
 		if attemptCount <= blockedAttemptCount {
@@ -52,11 +52,12 @@ func TestFailingAdvisoryRequestDoesNotBlockTheStore(t *testing.T) {
 }
 
 func TestNoSpaceAlarmIsReportedAndPermitsARestart(t *testing.T) {
-	s := startTestStore(t, 1)
+	member, _ := startEtcd(t, t.TempDir(), "127.0.0.1:0")
+	s := createTestCluster(t, member, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	require.False(t, s.ProbeMembers(ctx)[0].HasNoSpaceAlarm)
-	_, err := etcdserverpb.NewMaintenanceClient(s.members[0].ActiveConnection()).Alarm(ctx,
+	_, err := member.Server.Alarm(ctx,
 		&etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE})
 	require.NoError(t, err)
 	require.True(t, s.ProbeMembers(ctx)[0].HasNoSpaceAlarm)

@@ -3,50 +3,52 @@ package configstore
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 var errRestoreConflict = errors.New("the config store changed during the restore; run it again")
 
 // Restore is a replacement of the whole state. Until Discard, Abort undoes it.
 type Restore struct {
-	store *Store
+	scheduler task.Scheduler
+	pool      *memberPool
 	// config is the value of clusterKey. Its RestoreId keeps every server from using the state.
 	config      *pb.ClusterConfig
 	isDiscarded bool
 }
 
-func newRestoreID() uint64 { return max(rand.Uint64(), 1) }
+func newRestoreID(scheduler task.Scheduler) uint64 { return max(scheduler.Random().Uint64(), 1) }
 
 // BeginRestore passes the current state to accept, or nil if there is none. If
 // accept returns nil, it suspends that state. Nodes and replicas then exit, and
 // every starting server waits until a restore finishes or is aborted.
 func (s *Store) BeginRestore(ctx context.Context, accept func(*cluster.State) error) (*Restore, error) {
-	var listing *clientv3.GetResponse
-	if err := s.retry(ctx, "list the cluster state", listTimeout, func(ctx context.Context, member *clientv3.Client) (err error) {
-		listing, err = member.Get(ctx, statePrefix, clientv3.WithPrefix())
+	var listing *etcd.GetResponse
+	err := s.pool.retry(ctx, "list the cluster state", listTimeout, func(ctx context.Context, member etcd.Member) (err error) {
+		listing, err = member.Get(ctx, etcd.GetRequest{Key: statePrefix, IsPrefix: true})
 		return err
-	}); err != nil {
+	})
+	if err != nil {
 		return nil, err
 	}
 	config, current := decodeSuspendedState(listing)
 	if err := accept(current); err != nil {
 		return nil, err
 	}
-	config.RestoreId = newRestoreID()
-	r := &Restore{store: s, config: config}
+	config.RestoreId = newRestoreID(s.scheduler)
+	r := &Restore{scheduler: s.scheduler, pool: s.pool, config: config}
 	marker := marshalMessage(config)
 	// A live cluster keeps changing. The replicas' and the object store's checkpoints cover that.
 	// The comparison keeps a delayed duplicate from suspending the restored state.
-	isUnchanged := clientv3.Compare(clientv3.ModRevision(clusterKey), "<", listing.Header.Revision+1)
-	err := r.commit(ctx, "begin the restore", isUnchanged, []clientv3.Op{clientv3.OpPut(clusterKey, marker)}, []byte(marker))
+	isUnchanged := etcd.Comparison{Kind: etcd.ModRevisionAtMost, Key: clusterKey, Revision: listing.Revision}
+	err = r.commit(ctx, "begin the restore", isUnchanged, []etcd.Operation{makePut(clusterKey, marker)}, marker)
 	if errors.Is(err, errRestoreConflict) {
 		return s.BeginRestore(ctx, accept) // A coordinator or another restore has written clusterKey.
 	}
@@ -55,10 +57,10 @@ func (s *Store) BeginRestore(ctx context.Context, accept func(*cluster.State) er
 
 // decodeSuspendedState also decodes a state that an interrupted restore has suspended.
 // The state is nil if it is absent, discarded or damaged.
-func decodeSuspendedState(listing *clientv3.GetResponse) (*pb.ClusterConfig, *cluster.State) {
-	config, err := decodeClusterConfig(listing.Kvs)
+func decodeSuspendedState(listing *etcd.GetResponse) (*pb.ClusterConfig, *cluster.State) {
+	config, err := decodeClusterConfig(listing.Entries)
 	if err == nil && config.RangeCount > 0 {
-		if state, err := decodeRecords(config, listing.Kvs[1:], listing.Header.Revision); err == nil {
+		if state, err := decodeRecords(config, listing.Entries[1:], listing.Revision); err == nil {
 			return config, state
 		}
 	}
@@ -71,12 +73,12 @@ func (r *Restore) ID() uint64 { return r.config.RestoreId }
 // ReadRestoreID returns the ID of the unfinished restore, or zero.
 func (s *Store) ReadRestoreID(ctx context.Context) (uint64, error) {
 	var config pb.ClusterConfig
-	err := s.retry(ctx, "read the restore ID", minRequestTimeout, func(ctx context.Context, member *clientv3.Client) error {
-		response, err := member.Get(ctx, clusterKey)
-		if err != nil || len(response.Kvs) == 0 {
+	err := s.pool.retry(ctx, "read the restore ID", minRequestTimeout, func(ctx context.Context, member etcd.Member) error {
+		response, err := member.Get(ctx, etcd.GetRequest{Key: clusterKey})
+		if err != nil || len(response.Entries) == 0 {
 			return err
 		}
-		return config.UnmarshalVT(response.Kvs[0].Value)
+		return config.UnmarshalVT(response.Entries[0].Value)
 	})
 	return config.RestoreId, err
 }
@@ -93,21 +95,21 @@ func (r *Restore) Discard(ctx context.Context) error {
 	if r.isDiscarded {
 		return nil
 	}
-	var deletions []clientv3.Op
+	var deletions []etcd.Operation
 	for _, prefix := range []string{journalPrefix, rangePrefix, replicaPrefix} {
-		deletions = append(deletions, clientv3.OpDelete(prefix, clientv3.WithPrefix()))
+		deletions = append(deletions, etcd.Operation{Kind: etcd.DeletePrefix, Key: prefix})
 	}
 	// The new ID keeps a delayed duplicate from deleting a part of the restored state.
-	empty := &pb.ClusterConfig{FormatVersion: r.config.FormatVersion, RestoreId: newRestoreID()}
+	empty := &pb.ClusterConfig{FormatVersion: r.config.FormatVersion, RestoreId: newRestoreID(r.scheduler)}
 	err := r.replaceConfig(ctx, "discard the previous state", empty, deletions...)
 	r.isDiscarded = err == nil
 	return err
 }
 
-func (r *Restore) replaceConfig(ctx context.Context, operation string, next *pb.ClusterConfig, operations ...clientv3.Op) error {
+func (r *Restore) replaceConfig(ctx context.Context, operation string, next *pb.ClusterConfig, operations ...etcd.Operation) error {
 	value := marshalMessage(next)
-	operations = append(operations, clientv3.OpPut(clusterKey, value))
-	if err := r.commit(ctx, operation, compareClusterKey(marshalMessage(r.config)), operations, []byte(value)); err != nil {
+	operations = append(operations, makePut(clusterKey, value))
+	if err := r.commit(ctx, operation, r.makeGuard(), operations, value); err != nil {
 		return err
 	}
 	r.config = next
@@ -116,33 +118,42 @@ func (r *Restore) replaceConfig(ctx context.Context, operation string, next *pb.
 
 // commit returns errRestoreConflict if condition is false, unless clusterKey has
 // committedValue, which shows that an earlier attempt has committed.
-func (r *Restore) commit(ctx context.Context, operation string, condition clientv3.Cmp, operations []clientv3.Op, committedValue []byte) error {
-	var response *clientv3.TxnResponse
-	if err := r.store.retry(ctx, operation, listTimeout, func(ctx context.Context, member *clientv3.Client) (err error) {
-		response, err = member.Txn(ctx).If(condition).Then(operations...).Else(clientv3.OpGet(clusterKey)).Commit()
+func (r *Restore) commit(
+	ctx context.Context, operation string, condition etcd.Comparison, operations []etcd.Operation, committedValue string,
+) error {
+	isCommitted := false
+	err := r.pool.retry(ctx, operation, listTimeout, func(ctx context.Context, member etcd.Member) error {
+		response, err := member.Commit(ctx, etcd.Transaction{If: []etcd.Comparison{condition}, Then: operations})
+		if err != nil || response.Succeeded {
+			isCommitted = err == nil
+			return err
+		}
+		current, err := member.Get(ctx, etcd.GetRequest{Key: clusterKey})
+		isCommitted = err == nil && hasValue(current, committedValue)
 		return err
-	}); err != nil || response.Succeeded {
-		return err
-	}
-	if found := response.Responses[0].GetResponseRange().Kvs; len(found) == 0 || !slices.Equal(found[0].Value, committedValue) {
+	})
+	if err == nil && !isCommitted {
 		return errRestoreConflict
 	}
-	return nil
+	return err
 }
+
+// makeGuard returns a comparison that fails once another restore has begun.
+func (r *Restore) makeGuard() etcd.Comparison { return compareClusterKey(marshalMessage(r.config)) }
 
 // Finish stores state. The servers see none of it until all of it is stored.
 func (r *Restore) Finish(ctx context.Context, state *cluster.State) error {
 	if err := r.Discard(ctx); err != nil {
 		return err
 	}
-	var operations []clientv3.Op
+	var operations []etcd.Operation
 	for key, value := range listEntries(state) {
-		operations = append(operations, clientv3.OpPut(string(key), string(value)))
+		operations = append(operations, makePut(string(key), string(value)))
 	}
-	clusterValue := operations[0].ValueBytes()
+	clusterValue := operations[0].Value
 	slices.Reverse(operations) // clusterKey comes last.
 	for batch := range slices.Chunk(operations, maxTransactionComparisons) {
-		if err := r.commit(ctx, "store the restored state", compareClusterKey(marshalMessage(r.config)), batch, clusterValue); err != nil {
+		if err := r.commit(ctx, "store the restored state", r.makeGuard(), batch, clusterValue); err != nil {
 			return err
 		}
 	}

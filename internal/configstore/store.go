@@ -5,180 +5,141 @@ package configstore
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
-	"fmt"
-	"log/slog"
-	"math/rand/v2"
-	"sync"
-	"sync/atomic"
-	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
-	"golang.org/x/time/rate"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/connectivity"
-
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/pb"
-)
-
-const (
-	// etcd holds a proposal that went to a dead leader for 7 s, so requests are
-	// abandoned early, with a timeout that grows for a store that is merely slow.
-	minRequestTimeout = 200 * time.Millisecond
-	maxRequestTimeout = 5 * time.Second
-	retryDelay        = 10 * time.Millisecond
-	maxRetryDelay     = 250 * time.Millisecond
-	// A request is blocked after this many failures, which take about 2 s if they are timeouts.
-	blockedAttemptCount = 6
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 // Store is a connection to the config store, with its mirror.
 type Store struct {
-	// members has one client for each endpoint, so that a paused member can be bypassed.
-	members      []*clientv3.Client
-	preferred    atomic.Int32
-	cancel       context.CancelFunc
-	blockedCount atomic.Int32
-	attempts     sync.Map // The keys are the *context.CancelFunc of the running requests.
-
-	// MinimizesLag, if set before Load, makes the mirror receive each revision from
-	// every member, and publish it at once. It is too costly to set on every server.
-	MinimizesLag bool
-	// resumeSignals has one signal for each member, which restarts a watch that was redundant.
-	resumeSignals  []clock.Signal
-	silenceLimiter *rate.Limiter
-	mirrorMutex    sync.Mutex
-	sourceMember   int // The member that delivered the latest revision.
-	current        atomic.Pointer[snapshot]
-	// unpublished, unless nil, is the state at receivedRevision. It waits for snapshotLimiter.
-	unpublished      *cluster.State
-	receivedRevision atomic.Int64
-	snapshotLimiter  *rate.Limiter
-
-	// identity is set by the first read of the state.
-	identity     atomic.Pointer[identity]
-	replaced     chan struct{}
-	markReplaced func()
-	// Redial returns a new Store for the same endpoints.
-	Redial func() (*Store, error)
+	scheduler task.Scheduler
+	connect   etcd.Connector
+	pool      *memberPool
+	history   *history
+	snapshots *publisher
+	mirror    *mirror
+	// lifetime is the context of the mirror's tasks. Close ends it.
+	lifetime context.Context
+	cancel   context.CancelFunc
 }
 
-// Dial prepares connections to the etcd endpoints (host:port). It does not wait for them.
-func Dial(endpoints []string, tlsConfig *tls.Config) (*Store, error) {
-	if len(endpoints) == 0 {
-		return nil, fmt.Errorf("no etcd endpoint is configured")
+// Open returns a Store that is not loaded. It does not wait for etcd.
+func Open(scheduler task.Scheduler, connect etcd.Connector) (*Store, error) {
+	members, err := connect()
+	if err != nil {
+		return nil, err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	s := &Store{cancel: cancel, replaced: make(chan struct{}), Redial: func() (*Store, error) { return Dial(endpoints, tlsConfig) }}
-	s.silenceLimiter = rate.NewLimiter(rate.Every(silenceReportInterval), silenceReportBurst)
-	s.markReplaced = sync.OnceFunc(func() { close(s.replaced) })
-	reconnect := grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: 2 * time.Second,
-		Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second}})
-	for _, endpoint := range endpoints {
-		member, err := clientv3.New(clientv3.Config{
-			Endpoints: []string{endpoint}, TLS: tlsConfig, Context: ctx, Logger: zap.NewNop(),
-			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second, DialOptions: []grpc.DialOption{reconnect},
-		})
-		if err != nil {
-			s.Close()
-			return nil, fmt.Errorf("configure etcd endpoint %s: %w", endpoint, err)
-		}
-		s.members, s.resumeSignals = append(s.members, member), append(s.resumeSignals, clock.NewSignal())
+	s := &Store{
+		scheduler: scheduler,
+		connect:   connect,
+		pool:      &memberPool{scheduler: scheduler, members: members},
+		history:   newHistory(),
+		snapshots: &publisher{scheduler: scheduler},
 	}
+	s.mirror = newMirror(scheduler, s.pool, s.history, s.snapshots)
+	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }
+
+// Redial returns a new Store for the same members.
+func (s *Store) Redial() (*Store, error) { return Open(s.scheduler, s.connect) }
 
 // Close ends the mirror and the connections.
 func (s *Store) Close() {
 	s.cancel()
-	for _, member := range s.members {
-		_ = member.Close()
+	for _, member := range s.pool.members {
+		member.Close()
 	}
 }
 
 // CreateCluster initializes the config store, unless that was done before.
 func (s *Store) CreateCluster(ctx context.Context, rangeCount int) error {
-	config := marshalMessage(&pb.ClusterConfig{FormatVersion: formatVersion, Id: rand.Uint64(), RangeCount: uint32(rangeCount)})
-	return s.retry(ctx, "create the cluster", minRequestTimeout, func(ctx context.Context, member *clientv3.Client) error {
+	config := &pb.ClusterConfig{FormatVersion: formatVersion, Id: s.scheduler.Random().Uint64(), RangeCount: uint32(rangeCount)}
+	creation := etcd.Transaction{
+		If:   []etcd.Comparison{{Kind: etcd.ModRevisionEquals, Key: clusterKey, Revision: 0}},
+		Then: []etcd.Operation{makePut(clusterKey, marshalMessage(config))},
+	}
+	return s.pool.retry(ctx, "create the cluster", minRequestTimeout, func(ctx context.Context, member etcd.Member) error {
 		// Under a NOSPACE alarm, etcd refuses a transaction with a put in either branch.
-		existing, err := member.Get(ctx, clusterKey)
-		if err != nil || existing.Count > 0 {
+		existing, err := member.Get(ctx, etcd.GetRequest{Key: clusterKey})
+		if err != nil || len(existing.Entries) > 0 {
 			return err
 		}
-		_, err = member.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(clusterKey), "=", 0)).
-			Then(clientv3.OpPut(clusterKey, config)).Commit()
+		_, err = member.Commit(ctx, creation)
 		return err
 	})
 }
 
-// pickMember returns the preferred member, or the next one that is connected.
-func (s *Store) pickMember() int {
-	preferred := int(s.preferred.Load())
-	for offset := range s.members {
-		index := (preferred + offset) % len(s.members)
-		if s.members[index].ActiveConnection().GetState() == connectivity.Ready {
-			return index
-		}
+// MinimizeLag makes the mirror receive each revision from every member, and publish
+// it at once. Call it before Load. It is too costly to use on every server.
+func (s *Store) MinimizeLag() { s.snapshots.minimizesLag = true }
+
+// Load waits until the cluster exists, reads it linearizably, and starts the mirror.
+func (s *Store) Load(ctx context.Context) error {
+	if err := s.mirror.reload(ctx); err != nil {
+		return err
 	}
-	return preferred
+	s.mirror.start(s.lifetime)
+	return nil
 }
 
+// Snapshot returns the latest known state.
+func (s *Store) Snapshot() *cluster.State { return s.snapshots.getCurrent().state }
+
+// ClusterID returns the ID of the cluster, or zero until a state is loaded.
+func (s *Store) ClusterID() uint64 {
+	if current := s.snapshots.getCurrent(); current != nil {
+		return current.state.ClusterID
+	}
+	return 0
+}
+
+// Watch returns the latest known state, and a channel that is closed when a
+// newer one exists.
+func (s *Store) Watch() (*cluster.State, <-chan struct{}) {
+	current := s.snapshots.getCurrent()
+	return current.state, current.superseded
+}
+
+// WaitUntil returns the first state that it observes to satisfy condition.
+func (s *Store) WaitUntil(ctx context.Context, condition func(*cluster.State) bool) (*cluster.State, error) {
+	for {
+		state, superseded := s.Watch()
+		if condition(state) {
+			return state, nil
+		}
+		// ctx comes first, so that a state which keeps changing cannot hide its end.
+		if s.scheduler.Select(task.Channels{ctx.Done(), superseded}) == 0 {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Follow calls apply with the current state and with later ones, until ctx
+// ends. It skips states that were superseded while apply ran.
+func (s *Store) Follow(ctx context.Context, apply func(*cluster.State)) {
+	_, _ = s.WaitUntil(ctx, func(state *cluster.State) bool {
+		apply(state)
+		return false
+	})
+}
+
+// ReadState returns a state that includes every change committed before the
+// call. It reads all keys, and bypasses the mirror.
+func (s *Store) ReadState(ctx context.Context) (*cluster.State, error) {
+	ctx, cancel := s.scheduler.WithTimeout(ctx, 3*listTimeout)
+	defer cancel()
+	return s.mirror.readState(ctx)
+}
+
+// Replaced returns a channel that is closed when a loaded Store finds another history.
+func (s *Store) Replaced() <-chan struct{} { return s.history.replaced }
+
 // IsBlocked reports whether a running request has failed repeatedly.
-func (s *Store) IsBlocked() bool { return s.blockedCount.Load() > 0 }
+func (s *Store) IsBlocked() bool { return s.pool.blockedCount.Load() > 0 }
 
 // RetryRequests ends the running attempt of each request. Call it when etcd has a
 // new leader, because an attempt that went to the previous one gets no answer.
-func (s *Store) RetryRequests() {
-	for cancel := range s.attempts.Range {
-		(*cancel.(*context.CancelFunc))()
-	}
-}
-
-// requestFunc is one attempt of an idempotent request.
-type requestFunc func(context.Context, *clientv3.Client) error
-
-// retry runs request until it succeeds or ctx ends.
-func (s *Store) retry(ctx context.Context, operation string, timeout time.Duration, request requestFunc) error {
-	return s.runAttempts(ctx, operation, timeout, request, &s.blockedCount)
-}
-
-// retryAdvisory is retry for a request on which no work waits. Its failures do
-// not count for IsBlocked, so they get no node sealed.
-func (s *Store) retryAdvisory(ctx context.Context, operation string, request requestFunc) error {
-	return s.runAttempts(ctx, operation, minRequestTimeout, request, new(atomic.Int32))
-}
-
-func (s *Store) runAttempts(
-	ctx context.Context, operation string, timeout time.Duration, request requestFunc, blockedCount *atomic.Int32,
-) error {
-	for attempt := 1; ; attempt++ {
-		index := s.pickMember()
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		s.attempts.Store(&cancel, nil)
-		err := request(attemptContext, s.members[index])
-		s.attempts.Delete(&cancel)
-		if errors.Is(attemptContext.Err(), context.DeadlineExceeded) {
-			timeout = max(timeout, min(timeout*5/4, maxRequestTimeout))
-		}
-		cancel()
-		if err == nil {
-			return nil
-		}
-		s.preferred.Store(int32((index + 1) % len(s.members)))
-		if attempt == blockedAttemptCount {
-			blockedCount.Add(1)
-			defer blockedCount.Add(-1)
-		}
-		if attempt%16 == 0 {
-			slog.Warn("config store request keeps failing", "operation", operation, "attempts", attempt, "error", err)
-		}
-		if !clock.Sleep(ctx, min(retryDelay*time.Duration(attempt), maxRetryDelay)) {
-			return fmt.Errorf("%s: %w (last error: %w)", operation, ctx.Err(), err)
-		}
-	}
-}
+func (s *Store) RetryRequests() { s.pool.cancelAttempts() }

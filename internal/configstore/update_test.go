@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/configstore/etcdclient"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 type testStore struct {
@@ -40,10 +42,15 @@ func startTestStore(t *testing.T, rangeCount int) testStore {
 	return createTestCluster(t, member, rangeCount)
 }
 
-func createTestCluster(t *testing.T, member *embed.Etcd, rangeCount int) testStore {
-	store, err := Dial([]string{member.Clients[0].Addr().String()}, nil)
+func openStore(t *testing.T, endpoints ...string) *Store {
+	store, err := Open(task.System, etcdclient.NewConnector(endpoints, nil))
 	require.NoError(t, err)
 	t.Cleanup(store.Close)
+	return store
+}
+
+func createTestCluster(t *testing.T, member *embed.Etcd, rangeCount int) testStore {
+	store := openStore(t, member.Clients[0].Addr().String())
 	require.NoError(t, store.CreateCluster(t.Context(), rangeCount))
 	require.NoError(t, store.Load(t.Context()))
 	s := testStore{store, t}

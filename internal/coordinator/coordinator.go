@@ -92,7 +92,7 @@ func runController(ctx context.Context, parent *server.Environment, config Confi
 		return err
 	}
 	defer store.Close()
-	store.MinimizesLag = true
+	store.MinimizeLag()
 	if store.CreateCluster(ctx, config.RangeCount) != nil || store.Load(ctx) != nil {
 		return nil // They fail only when ctx ends.
 	}

@@ -15,10 +15,12 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/history"
 	"github.com/phasordb/phasordb/internal/history/recorder"
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
@@ -83,7 +85,7 @@ func startCluster(t *testing.T, config localcluster.Config) *scenario {
 func (s *scenario) loadConfigStore() {
 	s.t.Helper()
 	var err error
-	s.config, err = configstore.Dial(s.cluster.EtcdEndpoints(), nil)
+	s.config, err = configstore.Open(task.System, etcdclient.NewConnector(s.cluster.EtcdEndpoints(), nil))
 	s.require(err)
 	s.t.Cleanup(s.config.Close)
 	s.runWithTimeout(s.config.Load)

@@ -10,11 +10,13 @@ import (
 	"github.com/phasordb/phasordb/internal/checkpoint"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/gc"
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/s3/s3test"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -50,7 +52,7 @@ func adoptHistory(b *testing.B, config localcluster.Config) {
 	ctx, running := b.Context(), clustertest.Start(b, config)
 	objects, err := backends.Open(ctx, *historyURL)
 	require.NoError(b, err)
-	store, err := configstore.Dial(running.EtcdEndpoints(), nil)
+	store, err := configstore.Open(task.System, etcdclient.NewConnector(running.EtcdEndpoints(), nil))
 	require.NoError(b, err)
 	defer store.Close()
 	require.NoError(b, store.Load(ctx))

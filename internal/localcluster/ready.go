@@ -9,8 +9,10 @@ import (
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
@@ -28,7 +30,7 @@ const (
 // restarts processes.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	tlsConfig := c.credentials.Identity.NewMutualConfig()
-	store, err := configstore.Dial(c.EtcdEndpoints(), tlsConfig)
+	store, err := configstore.Open(task.System, etcdclient.NewConnector(c.EtcdEndpoints(), tlsConfig))
 	if err != nil {
 		return err
 	}

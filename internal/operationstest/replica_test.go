@@ -10,7 +10,9 @@ import (
 	"github.com/phasordb/phasordb/internal/checkpoint"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 func (c *testCluster) startAdditional(name, template string, flags map[string]string) {
@@ -28,7 +30,7 @@ func (c *testCluster) requireExit(name, text string) {
 
 func (c *testCluster) loadConfigStore() *configstore.Store {
 	c.t.Helper()
-	store, err := configstore.Dial(c.EtcdEndpoints(), nil)
+	store, err := configstore.Open(task.System, etcdclient.NewConnector(c.EtcdEndpoints(), nil))
 	require.NoError(c.t, err)
 	c.t.Cleanup(store.Close)
 	require.NoError(c.t, store.Load(c.t.Context()))

@@ -19,7 +19,9 @@ import (
 
 	"github.com/phasordb/phasordb/internal/access"
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/httpreply"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/series"
 )
@@ -84,7 +86,8 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 	if err := options.Policy.CheckAdvertisedAddress(env.Address); err != nil {
 		return err
 	}
-	if env.Config, err = configstore.Dial(options.EtcdEndpoints, options.EtcdTLS); err != nil {
+	env.Config, err = configstore.Open(task.System, etcdclient.NewConnector(options.EtcdEndpoints, options.EtcdTLS))
+	if err != nil {
 		return err
 	}
 	defer env.Config.Close()

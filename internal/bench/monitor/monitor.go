@@ -13,9 +13,11 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
@@ -63,7 +65,7 @@ func Start(ctx context.Context, dialer *transport.Dialer, etcdEndpoints []string
 // LoadConfigStore starts to follow the present config store. Call it after a restore, whose
 // seals do not count as takeovers. It must not run concurrently with itself or with Close.
 func (m *Monitor) LoadConfigStore(ctx context.Context) error {
-	store, err := configstore.Dial(m.etcdEndpoints, m.dialer.TLSConfig())
+	store, err := configstore.Open(task.System, etcdclient.NewConnector(m.etcdEndpoints, m.dialer.TLSConfig()))
 	if err != nil {
 		return err
 	}
