@@ -40,11 +40,15 @@ func (k Kind) RunToFile(ctx context.Context, request Request, path string) error
 	if request.Format.Name != "comtrade" || !strings.EqualFold(extension, ".cfg") {
 		return writeFile(path, run)
 	}
+	dataExtension := ".dat"
+	if extension == ".CFG" { // python-comtrade looks for a data file in the same letter case.
+		dataExtension = ".DAT"
+	}
 	return writeFile(path, func(configuration io.Writer) error {
 		request.Format.NewWriter = func(data io.Writer, schema table.Schema) table.Writer {
 			return table.NewCOMTRADEWriter(configuration, data, schema)
 		}
-		return writeFile(strings.TrimSuffix(path, extension)+".dat", run)
+		return writeFile(strings.TrimSuffix(path, extension)+dataExtension, run)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"iter"
 	"math"
+	"strconv"
 	"time"
 
 	"github.com/phasordb/phasordb/client"
@@ -146,7 +147,16 @@ func (r *Request) writeJoin(ctx context.Context) error {
 	}
 	schema := table.Schema{IsJoin: true, IntegerTimes: r.hasIntegerTimes()}
 	for _, stream := range streams {
-		schema.Columns = append(schema.Columns, table.Column{Name: stream.Name, Unit: stream.Tags["unit"]})
+		schema.Columns = append(schema.Columns, describeColumn(stream))
 	}
 	return r.writeTable(ctx, r.Output, schema, r.Client.Join(ctx, listIDs(streams), interval, tolerance))
+}
+
+func describeColumn(stream series.Stream) table.Column {
+	column := table.Column{Name: stream.Name, Unit: stream.Tags["unit"]}
+	frequency, err := strconv.ParseFloat(stream.Tags["nominal_frequency"], 64)
+	if err == nil && frequency > 0 && !math.IsInf(frequency, 0) {
+		column.NominalFrequency = frequency
+	}
+	return column
 }

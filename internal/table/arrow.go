@@ -20,9 +20,10 @@ type arrowWriter struct {
 }
 
 func newArrowWriter(output io.Writer, schema Schema) Writer {
-	fields := []arrow.Field{{Name: timeColumnName, Type: arrow.FixedWidthTypes.Timestamp_ns}}
-	for _, column := range schema.Columns {
-		field := arrow.Field{Name: column.Name, Type: arrow.PrimitiveTypes.Float64, Nullable: true}
+	names := schema.listFieldNames()
+	fields := []arrow.Field{{Name: names[0], Type: arrow.FixedWidthTypes.Timestamp_ns}}
+	for index, column := range schema.Columns {
+		field := arrow.Field{Name: names[1+index], Type: arrow.PrimitiveTypes.Float64, Nullable: true}
 		if column.IsCount {
 			field.Type = arrow.PrimitiveTypes.Int64
 		}

@@ -35,7 +35,7 @@ type comtradeWriter struct {
 	spool               spool
 	extents             []extent
 	rowCount            int64
-	firstTime, lastTime int64
+	startTime, lastTime int64
 	limits              [][2]float32 // The minimum and the maximum of each column.
 	buffer              []byte
 }
@@ -57,7 +57,7 @@ func (w *comtradeWriter) Write(_ context.Context, rows series.Rows) error {
 	buffer := w.buffer[:0]
 	for row, timestamp := range rows.Times {
 		if w.rowCount++; w.rowCount == 1 {
-			w.firstTime = timestamp
+			w.startTime = time.Unix(0, timestamp).Truncate(time.Microsecond).UnixNano()
 		}
 		w.lastTime = timestamp
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(timestamp))
@@ -77,7 +77,7 @@ func (w *comtradeWriter) Write(_ context.Context, rows series.Rows) error {
 func (w *comtradeWriter) Finish() (err error) {
 	// The finest power of ten of nanoseconds in which the last timestamp fits.
 	tick := uint64(1)
-	for uint64(w.lastTime-w.firstTime)/tick >= maxTimestamp {
+	for uint64(w.lastTime-w.startTime)/tick >= maxTimestamp {
 		tick *= 10
 	}
 	recordBytes := recordHeaderBytes + 4*len(w.columns)
@@ -97,7 +97,7 @@ func (w *comtradeWriter) Finish() (err error) {
 		}
 		for record := w.buffer; len(record) > 0; record = record[recordBytes:] {
 			sampleNumber++
-			offset := binary.LittleEndian.Uint64(record) - uint64(w.firstTime)
+			offset := binary.LittleEndian.Uint64(record) - uint64(w.startTime)
 			binary.LittleEndian.PutUint32(record, sampleNumber)
 			binary.LittleEndian.PutUint32(record[4:], uint32(offset/tick+offset%tick*2/tick))
 		}
@@ -110,24 +110,55 @@ func (w *comtradeWriter) Finish() (err error) {
 
 func (w *comtradeWriter) formatConfiguration(tickNanoseconds uint64) string {
 	lines := []string{"PhasorDB,export,2013", fmt.Sprintf("%[1]d,%[1]dA,0D", len(w.columns))}
+	var names []string
+	for _, column := range w.columns {
+		names = append(names, column.Name)
+	}
+	channelIDs := makeDistinct(names, func(name string) string { return toField(name, maxChannelIDLength) })
 	for index, column := range w.columns {
 		low, high := w.limits[index][0], w.limits[index][1]
 		if low > high {
 			low, high = 0, 0
 		}
 		lines = append(lines, fmt.Sprintf("%d,%s,,,%s,1,0,0,%.7G,%.7G,1,1,P", index+1,
-			toField(column.Name, maxChannelIDLength), toField(cmp.Or(column.Unit, "NONE"), maxUnitLength), low, high))
+			channelIDs[index], toField(cmp.Or(column.Unit, "NONE"), maxUnitLength), low, high))
 	}
-	// Nine fractional digits make the nanosecond the base unit of the timestamps.
-	start := time.Unix(0, w.firstTime).UTC().Format("02/01/2006,15:04:05.000000000")
+	// Six fractional digits make the microsecond the base unit of the timestamps. Nine would select the
+	// nanosecond, which the reader of the Grid Solutions Framework ignores. It also needs a line frequency.
+	start := time.Unix(0, w.startTime).UTC().Format("02/01/2006,15:04:05.000000")
+	timeMultiplier := float64(tickNanoseconds) / float64(time.Microsecond)
 	lines = append(lines,
-		"",                                          // The line frequency is unknown.
+		strconv.FormatFloat(w.findLineFrequency(), 'f', -1, 64),
 		"0", "0,"+strconv.FormatInt(w.rowCount, 10), // There is no fixed rate: the timestamps apply.
-		start, start, "FLOAT32", strconv.FormatUint(tickNanoseconds, 10),
+		start, start, "FLOAT32", strconv.FormatFloat(timeMultiplier, 'f', -1, 64),
 		"0,0", // UTC.
 		"0,0", // Time quality and leap second.
 	)
 	return strings.Join(lines, "\r\n") + "\r\n"
+}
+
+// findLineFrequency returns the nominal frequency on which the columns agree, or 0 for an unknown one.
+func (w *comtradeWriter) findLineFrequency() (result float64) {
+	for index, column := range w.columns {
+		frequency := cmp.Or(column.NominalFrequency, inferNominalFrequency(column, float64(w.limits[index][1])))
+		if frequency != 0 && result != 0 && frequency != result {
+			return 0
+		}
+		result = cmp.Or(result, frequency)
+	}
+	return result
+}
+
+// inferNominalFrequency returns 50 or 60 for a column of frequencies whose maximum is near that value, and otherwise 0.
+func inferNominalFrequency(column Column, maximum float64) float64 {
+	const toleranceHertz = 3
+	isFrequency := strings.EqualFold(column.Unit, "Hz") || strings.Contains(strings.ToLower(column.Name), "freq")
+	for _, nominal := range []float64{50, 60} {
+		if isFrequency && math.Abs(maximum-nominal) <= toleranceHertz {
+			return nominal
+		}
+	}
+	return 0
 }
 
 // toField removes the commas that the format cannot quote, and keeps the last

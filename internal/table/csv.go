@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/csv"
 	"io"
-	"slices"
 	"strconv"
 
 	"github.com/phasordb/phasordb/internal/textformat"
@@ -22,19 +21,25 @@ type csvWriter struct {
 
 func newCSVWriter(output io.Writer, schema Schema) Writer {
 	w := &csvWriter{output: bufio.NewWriter(output), integerTimes: schema.IntegerTimes}
-	names := []string{timeColumnName}
-	for _, column := range schema.Columns {
-		names = append(names, textformat.EscapeCell(column.Name))
-	}
 	if schema.Label != "" {
-		names = slices.Insert(names, 0, "name")
 		w.label = formatCSVRecord([]string{textformat.EscapeCell(schema.Label)})
 		w.label[len(w.label)-1] = ','
 	}
 	if !schema.IsContinuation {
-		_, _ = w.output.Write(formatCSVRecord(names))
+		_, _ = w.output.Write(formatCSVHeader(schema))
 	}
 	return w
+}
+
+func formatCSVHeader(schema Schema) []byte {
+	var cells []string
+	if schema.Label != "" {
+		cells = append(cells, "name")
+	}
+	for _, name := range schema.listFieldNames() {
+		cells = append(cells, textformat.EscapeCell(name))
+	}
+	return formatCSVRecord(cells)
 }
 
 func formatCSVRecord(cells []string) []byte {

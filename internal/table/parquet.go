@@ -33,12 +33,14 @@ func newParquetWriter(output io.Writer, schema Schema) Writer {
 		root.Group[name] = node
 		root.fields = append(root.fields, parquet.Group{name: node}.Fields()...)
 	}
-	addField(timeColumnName, parquet.Encoded(parquet.Timestamp(parquet.Nanosecond), &parquet.DeltaBinaryPacked))
-	for _, column := range schema.Columns {
+	// pyarrow adds columns with these names while it reads a file.
+	names := schema.listFieldNames("__fragment_index", "__batch_index", "__last_in_fragment", "__filename")
+	addField(names[0], parquet.Encoded(parquet.Timestamp(parquet.Nanosecond), &parquet.DeltaBinaryPacked))
+	for index, column := range schema.Columns {
 		if column.IsCount {
-			addField(column.Name, parquet.Optional(parquet.Int(64)))
+			addField(names[1+index], parquet.Optional(parquet.Int(64)))
 		} else {
-			addField(column.Name, parquet.Optional(parquet.Leaf(parquet.DoubleType)))
+			addField(names[1+index], parquet.Optional(parquet.Leaf(parquet.DoubleType)))
 		}
 	}
 	// Each column allocates a page buffer.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -18,6 +19,8 @@ const timeColumnName = "time"
 type Column struct {
 	Name string
 	Unit string
+	// NominalFrequency is the line frequency of the column's grid in hertz, or 0 if it is unknown.
+	NominalFrequency float64
 	// IsCount selects an integer type in the formats that have types.
 	IsCount bool
 }
@@ -36,6 +39,39 @@ type Schema struct {
 	WindowWidth int64
 	// IntegerTimes makes CSV contain Unix nanoseconds instead of RFC 3339.
 	IntegerTimes bool
+}
+
+// listFieldNames returns the distinct names of the time column and the value columns. None is in reservedNames.
+func (s Schema) listFieldNames(reservedNames ...string) []string {
+	names := append(slices.Clone(reservedNames), timeColumnName)
+	for _, column := range s.Columns {
+		names = append(names, column.Name)
+	}
+	return makeDistinct(names, func(name string) string { return name })[len(reservedNames):]
+}
+
+// makeDistinct returns the results of encode for names. Where one equals an earlier result,
+// its name gets the first of the suffixes _2, _3 and so on with which it equals no other.
+func makeDistinct(names []string, encode func(string) string) []string {
+	results := make([]string, len(names))
+	isTaken := map[string]bool{}
+	for index, name := range names {
+		results[index] = encode(name)
+		isTaken[results[index]] = true
+	}
+	lastSuffixes := map[string]int{}
+	for index, original := range results {
+		if lastSuffixes[original] == 0 {
+			lastSuffixes[original] = 1
+			continue
+		}
+		for isTaken[results[index]] {
+			lastSuffixes[original]++
+			results[index] = encode(names[index] + "_" + strconv.Itoa(lastSuffixes[original]))
+		}
+		isTaken[results[index]] = true
+	}
+	return results
 }
 
 // Writer encodes one table.

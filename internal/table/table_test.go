@@ -2,7 +2,6 @@ package table
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io"
@@ -117,21 +116,30 @@ func TestParquetKeepsBitsNullsAndColumnOrder(t *testing.T) {
 	}
 }
 
-func TestCOMTRADEScalesTimestampsToFit(t *testing.T) {
-	configuration, data, _ := strings.Cut(string(encodeTable(t, "comtrade", testSchema, testRows...)), "--- file type: DAT FLOAT32: 48 ---\r\n")
-	for _, expected := range []string{"2,2A,0D\r\n1,=z;\"1\",,,V,1,0,0,", "\r\n0\r\n0,3\r\n11/01/2017,07:29:17.366666653\r\n", "FLOAT32\r\n10\r\n"} {
-		if !strings.Contains(configuration, expected) {
-			t.Errorf("configuration %q lacks %q", configuration, expected)
-		}
-	}
-	var records [3]struct {
-		Number, Timestamp uint32
-		Values            [2]float32
-	}
-	if err := binary.Read(strings.NewReader(data), binary.LittleEndian, &records); err != nil {
+func TestCollidingColumnNamesGetSuffixes(t *testing.T) {
+	schema := Schema{Columns: []Column{{Name: "time"}, {Name: "a"}, {Name: "a"}, {Name: "time_2"}, {Name: "a"}}}
+	expected := []string{"time", "time_3", "a", "a_2", "time_2", "a_3"}
+	actual := map[string][]string{"csv": strings.Split(strings.TrimSpace(string(encodeTable(t, "csv", schema))), ",")}
+	reader, err := ipc.NewReader(bytes.NewReader(encodeTable(t, "arrow", schema)))
+	if err != nil {
 		t.Fatal(err)
 	}
-	if last := records[2]; last.Number != 3 || last.Timestamp != 1e9 || last.Values[1] != 3 {
-		t.Errorf("the last record is %+v, expected number 3 at 1e9 ticks with the value 3", last)
+	for _, field := range reader.Schema().Fields() {
+		actual["arrow"] = append(actual["arrow"], field.Name)
+	}
+	for _, field := range parquet.NewReader(bytes.NewReader(encodeTable(t, "parquet", schema))).Schema().Fields() {
+		actual["parquet"] = append(actual["parquet"], field.Name())
+	}
+	for _, format := range []string{"csv", "arrow", "parquet"} {
+		if !slices.Equal(actual[format], expected) {
+			t.Errorf("%s has the columns %q, expected %q", format, actual[format], expected)
+		}
+	}
+}
+
+func TestParquetAvoidsTheNamesThatPyarrowReserves(t *testing.T) {
+	file := encodeTable(t, "parquet", Schema{Columns: []Column{{Name: "__filename"}}})
+	if actual := parquet.NewReader(bytes.NewReader(file)).Schema().Fields()[1].Name(); actual != "__filename_2" {
+		t.Errorf("the column has the name %q, expected __filename_2", actual)
 	}
 }

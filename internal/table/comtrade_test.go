@@ -1,0 +1,85 @@
+package table
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// encodeCOMTRADE returns the lines of the configuration from the first channel on, and the data.
+func encodeCOMTRADE(t *testing.T, columns []Column, batches ...series.Rows) (lines []string, data string) {
+	t.Helper()
+	file := string(encodeTable(t, "comtrade", Schema{Columns: columns}, batches...))
+	configuration, section, _ := strings.Cut(file, "--- file type: DAT FLOAT32: ")
+	size, data, _ := strings.Cut(section, " ---\r\n")
+	if size != strconv.Itoa(len(data)) {
+		t.Fatalf("the data section declares %q bytes, expected %d", size, len(data))
+	}
+	return strings.Split(configuration, "\r\n")[3:], data
+}
+
+func TestCOMTRADETimesAreMultiplesOfTheMicrosecondBase(t *testing.T) {
+	for duration, expectedMultiplier := range map[time.Duration]float64{
+		time.Second: 0.001, 10 * time.Second: 0.01, time.Hour: 1, 30 * 24 * time.Hour: 1000,
+	} {
+		rows := series.Rows{
+			Times:   []int64{firstTime, firstTime + int64(duration)},
+			Columns: []series.Cells{{Values: []float64{1, 2}}},
+		}
+		lines, data := encodeCOMTRADE(t, []Column{{Name: "a,b", Unit: "V"}}, rows)
+		const start = "11/01/2017,07:29:17.366666"
+		multiplier := strconv.FormatFloat(expectedMultiplier, 'f', -1, 64)
+		expected := []string{"1,a;b,,,V,1,0,0,1,2,1,1,P", "0", "0", "0,2", start, start, "FLOAT32", multiplier}
+		if !slices.Equal(lines[:len(expected)], expected) {
+			t.Errorf("duration %v: the configuration is %q, expected %q", duration, lines, expected)
+		}
+		var records [2]struct {
+			Number, Timestamp uint32
+			Value             float32
+		}
+		if err := binary.Read(strings.NewReader(data), binary.LittleEndian, &records); err != nil {
+			t.Fatal(err)
+		}
+		tick := int64(math.Round(expectedMultiplier * 1000))
+		for index, record := range records {
+			timeError := firstTime/1000*1000 + int64(record.Timestamp)*tick - rows.Times[index]
+			if int(record.Number) != index+1 || int(record.Value) != index+1 || 2*max(timeError, -timeError) > tick {
+				t.Errorf("duration %v: record %d is %+v, with an error of %d ns", duration, index+1, record, timeError)
+			}
+		}
+	}
+}
+
+func TestCOMTRADELineFrequencyIsThatOfTheStreams(t *testing.T) {
+	rows := series.Rows{Times: []int64{firstTime}, Columns: []series.Cells{{Values: []float64{49.98}}, {Values: []float64{60.2}}}}
+	for _, test := range []struct {
+		columns  []Column
+		expected string
+	}{
+		{[]Column{{Name: "a"}, {Name: "b"}}, "0"},
+		{[]Column{{Name: "a", NominalFrequency: 16.7}, {Name: "b"}}, "16.7"},
+		{[]Column{{Name: "a", Unit: "Hz"}, {Name: "b"}}, "50"},
+		{[]Column{{Name: "a"}, {Name: "north/Frequency"}}, "60"},
+		{[]Column{{Name: "a", NominalFrequency: 50}, {Name: "b", NominalFrequency: 60}}, "0"},
+	} {
+		if lines, _ := encodeCOMTRADE(t, test.columns, rows); lines[2] != test.expected {
+			t.Errorf("columns %+v have the line frequency %q, expected %q", test.columns, lines[2], test.expected)
+		}
+	}
+}
+
+func TestCOMTRADEChannelIDsStayDistinct(t *testing.T) {
+	suffix := strings.Repeat("x", maxChannelIDLength)
+	lines, _ := encodeCOMTRADE(t, []Column{{Name: "a;b"}, {Name: "a,b"}, {Name: "north" + suffix}, {Name: "south" + suffix}})
+	for index, expected := range []string{"a;b", "a;b_2", suffix, suffix[2:] + "_2"} {
+		if actual := strings.Split(lines[index], ",")[1]; actual != expected {
+			t.Errorf("channel %d has the ID %q, expected %q", index+1, actual, expected)
+		}
+	}
+}
