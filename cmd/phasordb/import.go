@@ -21,8 +21,8 @@ const commandWriteTimeout = 2 * time.Minute
 
 type importCommand struct {
 	connectionFlags
-	Files       []string `arg:"" name:"file" sep:"none" help:"CSV files with a header, a time column and one column for each stream. - is standard input."`
-	Prefix      string   `help:"Store the column C as the stream PREFIX/C."`
+	Files       []string `arg:"" name:"file" sep:"none" help:"CSV files with a header, a time column and columns of values. - is standard input."`
+	Prefix      string   `help:"Store the column C as the stream PREFIX/C, or PREFIX/KEY/C if the file has a key column."`
 	Tag         []string `sep:"none" placeholder:"KEY=VALUE" help:"A tag for the new streams. Repeatable."`
 	Exclude     []string `sep:"none" placeholder:"COLUMN" help:"Ignore a column. Repeatable."`
 	SkipInvalid bool     `help:"Skip and count malformed cells and rows instead of stopping."`
@@ -30,12 +30,15 @@ type importCommand struct {
 	Separator   string         `group:"Detected by default:" placeholder:"CHARACTER" help:"The field separator, or 'tab'."`
 	DecimalMark string         `group:"Detected by default:" placeholder:"CHARACTER" help:"A point or a comma."`
 	TimeColumn  string         `group:"Detected by default:" placeholder:"COLUMN" help:"The name of the time column, or its number from 1."`
-	TimeUnit    string         `group:"Detected by default:" enum:",ns,us,ms,s,m,h,d" default:"" placeholder:"UNIT" help:"The unit of numeric times: ns, us, ms, s, m, h or d."`
-	DateOrder   string         `group:"Detected by default:" enum:",day-first,month-first" default:"" placeholder:"ORDER" help:"How to read 01/02/2024: day-first or month-first."`
+	TimeUnit    string         `group:"Detected by default:" enum:",ns,us,ms,s,m,h,d,ticks" default:"" placeholder:"UNIT" help:"The unit of numeric times: ns, us, ms, s, m, h, d, or ticks of .NET."`
+	DateOrder   string         `group:"Detected by default:" enum:",day-first,month-first,year-first" default:"" placeholder:"ORDER" help:"How to read 01/02/24: day-first, month-first or year-first."`
+	TimeZone    string         `group:"Detected by default:" placeholder:"ZONE" help:"The zone of dates without an offset, such as America/Los_Angeles or +08:00. It is UTC unless the header states one."`
+	Subsecond   string         `group:"Detected by default:" placeholder:"COLUMN=FIRST..LAST" help:"A column whose numbers divide each second, such as Sample=1..10."`
+	KeyColumn   []string       `group:"Detected by default:" xor:"layout" sep:"none" placeholder:"COLUMN" help:"A column that identifies the device or signal of each row. Repeatable."`
+	Wide        bool           `group:"Detected by default:" xor:"layout" help:"Detect no key column and no subsecond column: each column of numbers is one stream."`
 	Radix       map[string]int `group:"Detected by default:" mapsep:"none" placeholder:"COLUMN=16" help:"Read a column as hexadecimal words (16) or as decimal numbers (10). Repeatable."`
 
 	TimeOrigin string `placeholder:"TIME" help:"The instant from which numeric times count. The default is 1970-01-01."`
-	TimeZone   string `default:"UTC" help:"The zone of dates without an offset, such as America/Los_Angeles."`
 	Encoding   string `placeholder:"NAME" help:"The encoding of a file without a byte order mark, such as windows-1252. The default is UTF-8."`
 }
 
@@ -43,6 +46,10 @@ func (c *importCommand) parseOptions() (options csvimport.Options, err error) {
 	options = csvimport.Options{
 		DecimalMark: c.DecimalMark, Encoding: c.Encoding, TimeColumn: c.TimeColumn, TimeUnit: textformat.Units[c.TimeUnit],
 		DateOrder: textformat.DateOrder(c.DateOrder), Exclude: c.Exclude, Radixes: c.Radix, SkipInvalid: c.SkipInvalid,
+		KeyColumns: c.KeyColumn, IsWide: c.Wide,
+	}
+	if c.TimeUnit == "ticks" {
+		options.TimeUnit = csvimport.Tick
 	}
 	if separator := strings.NewReplacer("tab", "\t", `\t`, "\t").Replace(c.Separator); separator != "" {
 		if utf8.RuneCountInString(separator) != 1 {
@@ -65,8 +72,13 @@ func (c *importCommand) parseOptions() (options csvimport.Options, err error) {
 		}
 		options.TimeOrigin = &origin
 	}
-	if c.TimeZone != "UTC" {
-		options.Location, err = time.LoadLocation(c.TimeZone)
+	if c.TimeZone != "" {
+		if options.Location, err = csvimport.LoadZone(c.TimeZone); err != nil {
+			return options, fmt.Errorf("--time-zone: %w", err)
+		}
+	}
+	if c.Subsecond != "" {
+		options.Subsecond, err = csvimport.ParseSubsecond(c.Subsecond)
 	}
 	return options, err
 }
@@ -82,39 +94,72 @@ func (c *importCommand) Run(ctx context.Context) error {
 	}
 	return c.withClient(ctx, func(connection *client.Client) error {
 		writer := connection.NewWriter(client.WriterOptions{RetryTimeout: commandWriteTimeout})
-		for _, path := range c.Files {
-			if err := c.importFile(ctx, writer, path, options, tags); err != nil {
-				return fmt.Errorf("import %s: %w", path, err)
-			}
-		}
-		return nil
+		return c.importFiles(ctx, writer, options, tags)
 	})
 }
 
-func (c *importCommand) importFile(ctx context.Context, writer *client.Writer, path string, options csvimport.Options, tags map[string]string) (err error) {
+func (c *importCommand) importFiles(ctx context.Context, writer *client.Writer, options csvimport.Options, tags map[string]string) error {
+	var allPoints csvimport.PointIndex
+	if len(c.Files) > 1 {
+		options.SharedIndex = &allPoints
+	}
+	var valueCount, pointCount int64
+	for _, path := range c.Files {
+		summary, err := c.importFile(ctx, writer, path, options, tags)
+		if err != nil {
+			return fmt.Errorf("import %s: %w", path, err)
+		}
+		printImportSummary(path, summary)
+		valueCount += summary.Values
+		pointCount += summary.Points
+	}
+	repeats, _ := allPoints.CountRepeats()
+	if distinctCount := valueCount - repeats.Count; distinctCount < pointCount {
+		fmt.Fprintf(os.Stderr, "warning: %d points replaced those of an earlier file, so %d points remain; files of "+
+			"different devices need --key-column, or one --prefix each\n", pointCount-distinctCount, distinctCount)
+	}
+	return nil
+}
+
+func (c *importCommand) importFile(
+	ctx context.Context, writer *client.Writer, path string, options csvimport.Options, tags map[string]string,
+) (summary csvimport.Summary, err error) {
 	file, size := os.Stdin, int64(-1)
 	if path != "-" {
 		if file, err = os.Open(path); err != nil {
-			return err
+			return summary, err
 		}
 		defer file.Close()
 	}
 	if info, err := file.Stat(); err == nil && info.Size() > 0 && info.Mode().IsRegular() {
 		size = info.Size()
+		options.File = io.NewSectionReader(file, 0, size)
 	}
 	progress := newProgressBar(size, path)
 	defer progress.Close()
 	// A file that grows overflows the bar, which must not fail the import.
 	reader, err := csvimport.NewReader(io.TeeReader(file, errorlessWriter{progress}), options)
 	if err != nil {
-		return err
+		if isCOMTRADEData(path) {
+			err = csvimport.ErrCOMTRADE
+		}
+		return summary, err
 	}
 	if err := reader.Store(ctx, writer, c.Prefix, tags); err != nil {
-		return fmt.Errorf("%w\nEarlier rows may be stored; repeating the import is harmless", err)
+		return summary, fmt.Errorf("%w\nEarlier rows may be stored; repeating the import is harmless", err)
 	}
-	_ = progress.Close()
-	printImportSummary(path, reader)
-	return nil
+	return reader.Summarize(), nil
+}
+
+// isCOMTRADEData reports whether path is a .dat file beside a .cfg file. Its content has no signature.
+func isCOMTRADEData(path string) bool {
+	for data, configuration := range map[string]string{".dat": ".cfg", ".DAT": ".CFG"} {
+		if stem, isData := strings.CutSuffix(path, data); isData {
+			_, err := os.Stat(stem + configuration)
+			return err == nil
+		}
+	}
+	return false
 }
 
 type errorlessWriter struct{ io.Writer }
@@ -124,20 +169,16 @@ func (w errorlessWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func printImportSummary(path string, reader *csvimport.Reader) {
-	counts := reader.Counts()
-	fmt.Printf("%s: stored %d points from %d rows in %d streams", path, counts.Points, counts.Rows, len(reader.Columns()))
-	if counts.Rows > 0 {
-		fmt.Printf(", %s to %s", textformat.AppendTime(nil, counts.First), textformat.AppendTime(nil, counts.Last))
+func printImportSummary(path string, summary csvimport.Summary) {
+	fmt.Printf("%s: stored %d points from %d rows in %d streams", path, summary.Points, summary.Rows, summary.Streams)
+	if summary.Points > 0 {
+		fmt.Printf(", %s to %s", textformat.AppendTime(nil, summary.First), textformat.AppendTime(nil, summary.Last))
 	}
 	fmt.Println()
-	for _, column := range reader.TextColumns() {
-		fmt.Fprintf(os.Stderr, "warning: column %q contains text and was not imported\n", column.Name)
+	for _, note := range summary.Notes {
+		fmt.Fprintln(os.Stderr, "note:", note)
 	}
-	if counts.RepeatedTimes > 0 {
-		fmt.Fprintf(os.Stderr, "warning: %d rows have the time of the preceding row and replaced its values\n", counts.RepeatedTimes)
-	}
-	if counts.Invalid > 0 {
-		fmt.Fprintf(os.Stderr, "warning: %d malformed cells or rows were skipped\n", counts.Invalid)
+	for _, warning := range summary.Warnings {
+		fmt.Fprintln(os.Stderr, "warning:", warning)
 	}
 }

@@ -12,6 +12,9 @@ import (
 
 var (
 	missingMarkers = []string{"", "-", "na", "n/a", "#n/a", "null", "none"}
+	// C libraries print a sign and a payload with NaN, and older ones on Windows print 1.#IND and 1.#INF.
+	nanPattern      = regexp.MustCompile(`(?i)^[-+]?(?:[qs]?nan[qs]?(?:\(\w*\))?|1[.,]#(?:[qs]nan|ind)0*)$`)
+	infinityPattern = regexp.MustCompile(`(?i)^([-+]?)(?:1[.,]#inf0*|∞)$`)
 	// Digits in groups of three, by the decimal mark of the file.
 	groupedPatterns = map[string]*regexp.Regexp{
 		".": regexp.MustCompile(`^[-+]?[1-9]\d{0,2}([,'\pZ]\d{3})+(\.\d+)?$`),
@@ -36,6 +39,12 @@ func parseValue(cell, decimalMark string) (float64, bool) {
 		return parseHexadecimal(cell)
 	}
 	cell = strings.Replace(cell, "\u2212", "-", 1) // The typographic minus sign.
+	if nanPattern.MatchString(cell) {
+		return textformat.QuietNaN, true
+	}
+	if match := infinityPattern.FindStringSubmatch(cell); match != nil {
+		cell = match[1] + "inf"
+	}
 	if match := groupedPatterns[decimalMark].FindStringSubmatch(cell); match != nil {
 		cell = strings.ReplaceAll(cell, strings.TrimRight(match[1], "0123456789"), "")
 	}
@@ -58,6 +67,21 @@ func parseDecimal(cell, decimalMark string) (float64, bool) {
 	}
 	return value, ok
 }
+
+// trimZeroFraction converts 4.0 to 4. pandas writes integers like that in a column with a missing value.
+// Three zeros are kept, because they can be thousands.
+func trimZeroFraction(cell string) string {
+	mark := len(strings.TrimRight(cell, "0")) - 1
+	if mark < 1 || cell[mark] != '.' && cell[mark] != ',' || len(cell)-mark == len(",000") {
+		return cell
+	}
+	if _, isInteger := textformat.ParseInt(cell[:mark]); isInteger {
+		return cell[:mark]
+	}
+	return cell
+}
+
+func parseInteger(cell string) (int64, bool) { return textformat.ParseInt(trimZeroFraction(cell)) }
 
 // isValue reports whether cell is a value with either decimal mark.
 func isValue(cell string) bool {

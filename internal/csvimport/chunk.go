@@ -6,16 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
-
-	"github.com/phasordb/phasordb/series"
 )
-
-// rowKey is the part of a row that says whether it overwrites the preceding one.
-type rowKey struct {
-	line  int // 0 if there is no row.
-	time  int64
-	texts []string // The cells of layout.texts.
-}
 
 // chunk is a run of whole rows, which is parsed independently of the others.
 type chunk struct {
@@ -24,10 +15,17 @@ type chunk struct {
 	text        []byte
 	lineOffset  int // The number of lines before text.
 
+	// The state of parse.
+	parsers    []timeParser // Copies, because each caches the layout of its last date.
+	times      []int64      // Those of the current row, by parser.
+	key        []byte
+	keyOffsets map[string]int // The index in runs of the first run of each key.
+
 	// The results of parse.
-	points      []series.Points
+	runs        []Run // For each key, one for each element of layout.values.
 	counts      Counts
-	first, last rowKey
+	first, last timedRow // Set only if the layout has a guard.
+	warnings    []string
 	err         error
 	done        chan struct{}
 }
@@ -35,61 +33,170 @@ type chunk struct {
 // parse sets the results, and reuses the memory of earlier ones.
 func (c *chunk) parse(separator rune) {
 	defer close(c.done)
-	for index := range c.points {
-		c.points[index] = c.points[index].Slice(0, 0)
-	}
-	c.counts, c.first, c.last, c.err = emptyCounts, rowKey{}, rowKey{}, nil
-	times := *c.layout.times // It caches the layout of the last date.
+	c.parsers = slices.Clone(c.layout.times)
+	c.times = make([]int64, len(c.parsers))
+	c.keyOffsets = make(map[string]int, len(c.keyOffsets))
+	c.runs = c.runs[:0]
+	c.first, c.last = timedRow{}, timedRow{}
+	c.counts, c.warnings = emptyCounts, nil
+	c.err = c.appendRows(separator)
+}
+
+func (c *chunk) appendRows(separator rune) error {
 	rows := newRowReader(bytes.NewReader(c.text), separator)
 	rows.lineOffset = c.lineOffset
-	for key := (rowKey{}); c.err == nil; {
+	hasLineEnd := bytes.HasSuffix(c.text, []byte("\n")) || bytes.HasSuffix(c.text, []byte("\r"))
+	for {
 		next, err := rows.read()
 		if errors.Is(err, io.EOF) {
-			return
+			return nil
+		} else if err != nil {
+			return err
 		}
-		if c.err = err; err == nil && next.line >= c.layout.firstDataLine {
-			c.err = c.appendRow(next, &times, &key)
+		if next.line < c.layout.sample.data[0].line {
+			continue
+		}
+		if !hasLineEnd && rows.records.InputOffset() == int64(len(c.text)) {
+			return c.appendUnterminatedRow(next)
+		}
+		if err := c.appendRow(next); err != nil {
+			return err
 		}
 	}
 }
 
-// appendRow uses key as scratch memory.
-func (c *chunk) appendRow(row row, times *timeParser, key *rowKey) error {
-	if len(row.cells) > c.layout.width && slices.ContainsFunc(row.cells[c.layout.width:], isNonBlank) {
-		return c.rejectOrSkip(fmt.Errorf("line %d: the row has %d cells, the header has %d", row.line, len(row.cells), c.layout.width))
+// appendUnterminatedRow handles a last row without a line end. That is valid, but it is also what an
+// interrupted copy leaves, so the row is compared with those of the sample.
+func (c *chunk) appendUnterminatedRow(last row) error {
+	sample := c.layout.sample
+	others := slices.DeleteFunc(slices.Clone(sample.data), func(other row) bool { return other.line == last.line })
+	hasAsFewCells := func(other row) bool { return len(other.cells) <= len(last.cells) }
+	if !hasAsFewCells(sample.header) && !slices.ContainsFunc(others, hasAsFewCells) {
+		return c.rejectOrSkip(fmt.Errorf("line %d: the file is truncated: its last row has %d of %d cells and no line end",
+			last.line, len(last.cells), len(sample.header.cells)))
 	}
-	timestamp, err := times.parse(row)
-	if err != nil {
-		return c.rejectOrSkip(fmt.Errorf("line %d: %w", row.line, err))
+	index := len(last.cells) - 1
+	isAsShort := func(other row) bool {
+		return !isMissing(other.cell(index)) && len(other.cell(index)) <= len(last.cell(index))
 	}
-	*key = rowKey{row.line, timestamp, key.texts[:0]}
-	for _, column := range c.layout.texts {
-		key.texts = append(key.texts, row.cell(column.index))
+	if len(others) > 0 && !slices.ContainsFunc(others, isAsShort) {
+		c.warnings = append(c.warnings, fmt.Sprintf("line %d has no line end, and its last cell %.64q is shorter than "+
+			"those above it; the file may be truncated", last.line, last.cell(index)))
 	}
-	if err := c.counts.checkRepetition(c.last, *key, c.layout.texts); err != nil {
+	return c.appendRow(last)
+}
+
+func (c *chunk) appendRow(row row) error {
+	if err := c.parseTimesAndKey(row); err != nil {
+		return c.handleInvalidRow(row, err)
+	}
+	if err := c.applyGuard(timedRow{row, c.times[0]}); err != nil {
+		return err
+	}
+	c.counts.Rows++
+	for _, timestamp := range c.times {
+		if timestamp != noTime {
+			c.counts.First, c.counts.Last = min(c.counts.First, timestamp), max(c.counts.Last, timestamp)
+		}
+	}
+	offset := c.findOrAddKey(row)
+	return c.appendValues(row, c.runs[offset:offset+len(c.layout.values)])
+}
+
+// parseTimesAndKey sets c.times and c.key, or returns the reason why row is not a data row.
+func (c *chunk) parseTimesAndKey(row row) error {
+	if width := len(c.layout.sample.header.cells); len(row.cells) > width && slices.ContainsFunc(row.cells[width:], isNonBlank) {
+		return fmt.Errorf("the row has %d cells, the header has %d", len(row.cells), width)
+	}
+	for index := range c.parsers {
+		if len(c.parsers) > 1 && c.layout.isSeriesAbsent(row, index) {
+			c.times[index] = noTime
+			continue
+		}
+		timestamp, err := c.parsers[index].parse(row)
+		if err != nil {
+			return err
+		}
+		c.times[index] = timestamp
+	}
+	for index := range c.layout.keys {
+		if column := &c.layout.keys[index]; row.cell(column.index) == "" {
+			return fmt.Errorf("the key column %q is blank", column.Name)
+		}
+	}
+	c.key = appendKey(c.key[:0], row, c.layout.keys)
+	return checkEncoding(c.key)
+}
+
+// handleInvalidRow ignores the repeated header of concatenated files.
+func (c *chunk) handleInvalidRow(row row, cause error) error {
+	switch sample := c.layout.sample; {
+	case sample.repeatsPreamble(row):
+		return nil
+	case sample.resemblesHeader(row): // Skipping it would store the next rows in the wrong streams.
+		return fmt.Errorf("line %d: this header differs from that on line %d; import each part as a separate file",
+			row.line, sample.header.line)
+	default:
+		return c.rejectOrSkip(fmt.Errorf("line %d: %w", row.line, cause))
+	}
+}
+
+func (c *chunk) applyGuard(next timedRow) error {
+	if c.layout.guard == nil {
+		return nil
+	}
+	if err := c.layout.guard.checkRow(c.last, next); err != nil {
 		return err
 	}
 	if c.first.line == 0 {
-		c.first = rowKey{key.line, key.time, slices.Clone(key.texts)}
+		c.first.copyFrom(next)
 	}
-	c.last, *key = *key, c.last
-	c.counts.add(Counts{Rows: 1, First: timestamp, Last: timestamp})
-	for index := range c.layout.values {
-		column := &c.layout.values[index]
-		cell := row.cell(column.index)
+	c.last.copyFrom(next)
+	return nil
+}
+
+// findOrAddKey returns the index in c.runs of the first run of c.key, which is the key of row.
+func (c *chunk) findOrAddKey(row row) int {
+	if offset := len(c.runs) - len(c.layout.values); offset >= 0 && c.runs[offset].key == string(c.key) {
+		return offset
+	}
+	if offset, exists := c.keyOffsets[string(c.key)]; exists {
+		return offset
+	}
+	key, offset := string(c.key), len(c.runs)
+	c.keyOffsets[key] = offset
+	for _, column := range c.layout.values {
+		c.runs = appendEmptyRun(c.runs, key, c.layout.describeStream(column, key, row))
+	}
+	return offset
+}
+
+// appendEmptyRun reuses the points of the element after the end of runs.
+func appendEmptyRun(runs []Run, key string, column Column) []Run {
+	runs = slices.Grow(runs, 1)[:len(runs)+1]
+	run := &runs[len(runs)-1]
+	run.Column, run.key = column, key
+	run.Points.Times, run.Points.Values = run.Points.Times[:0], run.Points.Values[:0]
+	return runs
+}
+
+func (c *chunk) appendValues(row row, runs []Run) error {
+	for index := range runs {
+		run := &runs[index]
+		cell := row.cell(run.index)
 		if cell == "" {
 			continue
 		}
-		value, ok, err := column.parseCell(cell, c.layout.decimalMark)
+		value, ok, err := run.parseCell(cell, c.layout.decimalMark)
 		if ok {
-			c.points[index].Times = append(c.points[index].Times, timestamp)
-			c.points[index].Values = append(c.points[index].Values, value)
-			c.counts.Points++
+			run.Points.Times = append(run.Points.Times, c.times[run.parserIndex])
+			run.Points.Values = append(run.Points.Values, value)
+			c.counts.Values++
 		} else if err == nil && !isMissing(cell) {
-			err = c.rejectOrSkip(column.describeInvalidCell(cell, c.layout.decimalMark))
+			err = c.rejectOrSkip(run.describeInvalidCell(cell, c.layout.decimalMark))
 		}
 		if err != nil {
-			return fmt.Errorf("line %d, column %q: %w", row.line, column.Name, err)
+			return fmt.Errorf("line %d, column %q: %w", row.line, c.layout.values[index].Name, err)
 		}
 	}
 	return nil

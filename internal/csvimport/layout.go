@@ -1,121 +1,98 @@
 package csvimport
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+	"sort"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/phasordb/phasordb/internal/textformat"
 )
 
 var (
-	unitPattern = regexp.MustCompile(`\[([^\[\]]+)\]$|\(([^()]+)\)$`)
+	unitPattern        = regexp.MustCompile(`\[([^\[\]]+)\]$|\(([^()]+)\)$`)
+	genericNamePattern = regexp.MustCompile(`(?i)^_?(?:value|val|reading) *(?:[(\[].*[)\]])?$`)
 	// A column of cells such as "1.5 V" or "(1.5)" is an error, and not text to ignore.
 	decoratedNumberPattern = regexp.MustCompile(`^[-+(]?\d+([.,]\d+\D{1,6}|[ %°)]\D{0,5})$`)
 )
 
-// Column is a column of values.
+// Column is a column of a file.
 type Column struct {
 	Name string
 	// Unit is the text in brackets at the end of Name, if there is any.
 	Unit string
 
-	index int
-	radix int // 10, 16 or ambiguousRadix.
+	index       int
+	parserIndex int  // The element of layout.times that gives the times of the values.
+	radix       int  // 10, 16, ambiguousRadix or presumedDecimal.
+	isGeneric   bool // The name is one such as "Value", which adds nothing to a key.
 }
 
 // layout is the structure of a file.
 type layout struct {
-	firstDataLine int
-	width         int // Cells at this index and above must be blank.
-	times         *timeParser
-	decimalMark   string
-	values        []Column
-	texts         []Column
+	sample      sample
+	times       []timeParser // More than one if each series has its own time column.
+	decimalMark string
+	radixes     map[string]int
+	values      []Column
+	texts       []Column
+	keys        []Column  // None in the wide layout.
+	unitIndex   int       // The column with the unit of each key, or -1.
+	guard       *keyGuard // May be nil.
 }
 
-// detectLayout analyzes the sample rows.
-func detectLayout(rows []row, options Options) (result layout, err error) {
+// detectLayout analyzes the first rows of a file.
+func detectLayout(survey survey, options Options) (*layout, error) {
+	rows, err := readRows(survey.head, survey.separator, sampleRowCount)
+	if err != nil {
+		return nil, err
+	}
 	if len(rows) < 2 {
-		return result, errors.New("expected a header row and at least one data row")
+		return nil, errors.New("expected a header row and at least one data row")
 	}
-	timeIndex, err := findTimeColumn(rows, options.TimeColumn)
+	timeIndexes, err := findTimeColumns(rows, options.TimeColumn)
 	if err != nil {
-		return result, err
+		return nil, err
 	}
-	header, data, err := splitHeader(rows, timeIndex)
-	if err != nil {
-		return result, err
+	result := &layout{decimalMark: options.DecimalMark, radixes: options.Radixes, unitIndex: -1}
+	if result.sample, err = newSample(rows, timeIndexes[0]); err != nil {
+		return nil, err
 	}
-	result.firstDataLine, result.width = data[0].line, len(header.cells)
-	if result.times, err = newTimeParser(header, data, timeIndex, options); err != nil {
-		return result, err
+	if result.times, err = newTimeParsers(result.sample, timeIndexes, options); err != nil {
+		return nil, err
 	}
-	if err := result.classifyColumns(header, data, options); err != nil {
-		return result, err
+	if err := result.classifyColumns(options); err != nil {
+		return nil, err
 	}
-	if result.decimalMark = options.DecimalMark; result.decimalMark == "" {
-		result.decimalMark, err = detectDecimalMark(data, result.values)
+	if err := result.selectKeys(survey, options); err != nil {
+		return nil, err
 	}
-	result.times.decimalMark = result.decimalMark
+	if err := result.checkColumns(options); err != nil {
+		return nil, err
+	}
+	if result.decimalMark == "" {
+		result.decimalMark, err = detectDecimalMark(result.sample.data, result.values)
+	}
+	for index := range result.times {
+		result.times[index].decimalMark = result.decimalMark
+	}
 	return result, err
 }
 
-// splitHeader returns the row of column names and the data rows. Titles may
-// precede the header, and rows of units or types may follow it.
-func splitHeader(rows []row, timeIndex int) (header row, data []row, err error) {
-	// A row such as "Rate,30" has a number in a column, but precedes the header.
-	lastName := -1
-	for index, row := range rows[:len(rows)-1] {
-		if timeNamePattern.MatchString(row.cell(timeIndex)) && (lastName < 0 || !isTimeLike(rows[lastName+1].cell(timeIndex))) {
-			lastName = index
-		}
-	}
-	firstData := lastName + 1 + slices.IndexFunc(rows[lastName+1:], func(row row) bool { return isTimeLike(row.cell(timeIndex)) })
-	if firstData <= max(lastName, 0) {
-		return header, nil, fmt.Errorf("line %d: expected a header row with column names, followed by times in column %d", rows[0].line, timeIndex+1)
-	}
-	headerIndex, bestScore := 0, 0
-	for index, row := range rows[:firstData] {
-		names := map[string]bool{}
-		for column := range row.cells {
-			if cell := row.cell(column); column != timeIndex && cell != "" && !isValue(cell) {
-				names[cell] = true
-			}
-		}
-		score := len(names)
-		if timeNamePattern.MatchString(row.cell(timeIndex)) {
-			score += len(row.cells)
-		}
-		if score > bestScore {
-			headerIndex, bestScore = index, score
-		}
-	}
-	for index, row := range rows[:firstData] {
-		hasValues := slices.ContainsFunc(row.cells, func(cell string) bool { return isValue(strings.TrimSpace(cell)) })
-		if index > headerIndex && hasValues {
-			return header, nil, fmt.Errorf("line %d: %.64q is not a time", row.line, row.cell(timeIndex))
-		}
-		if index < headerIndex && textformat.IsDate(row.cell(timeIndex)) && hasValues {
-			return header, nil, fmt.Errorf("line %d: a data row precedes the header on line %d", row.line, rows[headerIndex].line)
-		}
-	}
-	return rows[headerIndex], rows[firstData:], nil
-}
-
-func (l *layout) classifyColumns(header row, data []row, options Options) error {
+// classifyColumns sets the values and the texts.
+func (l *layout) classifyColumns(options Options) error {
+	header, data := l.sample.header, l.sample.data
 	indexes := map[string]int{}
-	unmatched := slices.Clone(options.Exclude)
-	for index := range header.cells {
-		column := Column{Name: textformat.UnescapeCell(strings.Join(strings.FieldsFunc(header.cell(index), isLineBreak), " ")), index: index}
-		if slices.Contains(options.Exclude, column.Name) {
-			unmatched = slices.DeleteFunc(unmatched, func(name string) bool { return name == column.Name })
-			continue
-		}
-		if index == l.times.index || index == l.times.clockIndex {
+	for _, column := range l.sample.listColumns(options.Exclude) {
+		index := column.index
+		column.parserIndex = l.findParser(index)
+		if l.times[column.parserIndex].usesColumn(index) {
 			continue
 		}
 		if column.radix = options.Radixes[column.Name]; column.radix == 0 {
@@ -139,27 +116,117 @@ func (l *layout) classifyColumns(header row, data []row, options Options) error 
 			return fmt.Errorf("line %d: column %d has values but no name; add a name, or pass --exclude ''", header.line, index+1)
 		case column.Name == "":
 			continue
-		case !utf8.ValidString(column.Name) || strings.ContainsRune(column.Name, utf8.RuneError):
-			return fmt.Errorf("line %d: the name %q is not UTF-8; pass --encoding, for example --encoding windows-1252", header.line, column.Name)
 		case isRepeated:
 			return fmt.Errorf("line %d: columns %d and %d are both named %q", header.line, earlier+1, index+1, column.Name)
 		}
-		if match := unitPattern.FindStringSubmatch(column.Name); match != nil && match[1] != "-" {
-			column.Unit = match[1] + match[2]
+		if err := checkEncoding([]byte(column.Name)); err != nil {
+			return fmt.Errorf("line %d: %w", header.line, err)
 		}
+		column.Unit = findUnit(column.Name)
+		column.isGeneric = genericNamePattern.MatchString(column.Name) && !l.hasGenericColumn()
 		indexes[column.Name] = index
 		l.values = append(l.values, column)
 	}
-	if len(unmatched) > 0 {
-		return fmt.Errorf("--exclude %q: the header on line %d has no such column", unmatched[0], header.line)
+	return nil
+}
+
+// findParser returns the index in l.times of the last time column up to columnIndex, or 0.
+func (l *layout) findParser(columnIndex int) int {
+	count := sort.Search(len(l.times), func(index int) bool { return l.times[index].index > columnIndex })
+	return max(count-1, 0)
+}
+
+// checkColumns rejects options that name no column, and a file without values.
+func (l *layout) checkColumns(options Options) error {
+	for _, name := range options.Exclude {
+		if _, err := l.sample.findColumn("--exclude", name); err != nil {
+			return err
+		}
 	}
 	for name := range options.Radixes {
-		if _, exists := indexes[name]; !exists {
-			return fmt.Errorf("--radix %q: the header on line %d has no such column of values", name, header.line)
+		if len(l.keys) == 0 && !l.hasValueColumn(name) {
+			return fmt.Errorf("--radix %q: the header on line %d has no such column of values", name, l.sample.header.line)
 		}
 	}
 	if len(l.values) == 0 {
-		return fmt.Errorf("line %d: no column other than the time contains numbers", header.line)
+		return fmt.Errorf("line %d: no column other than the time contains numbers", l.sample.header.line)
+	}
+	return nil
+}
+
+func (l *layout) hasGenericColumn() bool {
+	return slices.ContainsFunc(l.values, func(column Column) bool { return column.isGeneric })
+}
+
+func (l *layout) hasValueColumn(name string) bool {
+	return slices.ContainsFunc(l.values, func(column Column) bool { return column.Name == name })
+}
+
+// isSeriesAbsent reports whether row has neither a time nor a value for an element of l.times.
+func (l *layout) isSeriesAbsent(row row, parserIndex int) bool {
+	end := len(row.cells)
+	if parserIndex+1 < len(l.times) {
+		end = l.times[parserIndex+1].index
+	}
+	for index := l.times[parserIndex].index; index < end; index++ {
+		if !isMissing(row.cell(index)) {
+			return false
+		}
+	}
+	return parserIndex > 0 || l.values[0].index > l.times[0].index
+}
+
+// describeStream returns column with the name, the unit and the radix of its stream for key, which is that of row.
+func (l *layout) describeStream(column Column, key string, row row) Column {
+	if len(l.keys) == 0 {
+		return column
+	}
+	stream := column
+	stream.Name = cleanName(key)
+	if column.isGeneric {
+		stream.Unit = cmp.Or(findUnit(stream.Name), column.Unit)
+		if l.unitIndex >= 0 && !isMissing(row.cell(l.unitIndex)) {
+			stream.Unit = row.cell(l.unitIndex)
+		}
+		if column.radix == 10 && l.radixes[column.Name] == 0 && wordNamePattern.MatchString(key) {
+			stream.radix = presumedDecimal
+		}
+	} else {
+		stream.Name += "/" + column.Name
+	}
+	stream.radix = cmp.Or(l.radixes[stream.Name], stream.radix)
+	return stream
+}
+
+// findUnit returns the text in brackets at the end of name, or "".
+func findUnit(name string) string {
+	if !strings.ContainsAny(name, ")]") {
+		return ""
+	}
+	if match := unitPattern.FindStringSubmatch(name); match != nil && match[1] != "-" {
+		return match[1] + match[2]
+	}
+	return ""
+}
+
+// cleanName converts a cell to a part of a stream name.
+func cleanName(cell string) string {
+	return textformat.UnescapeCell(strings.Join(strings.FieldsFunc(cell, isLineBreak), " "))
+}
+
+// normalizeName keeps the letters, in lower case, and the digits of a name, so that "Device ID" equals "device_id".
+func normalizeName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsLetter(character) || unicode.IsDigit(character) {
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, name)
+}
+
+func checkEncoding(name []byte) error {
+	if bytes.ContainsRune(name, utf8.RuneError) { // It also matches invalid UTF-8.
+		return fmt.Errorf("the name %.64q is not UTF-8; pass --encoding, for example --encoding windows-1252", name)
 	}
 	return nil
 }

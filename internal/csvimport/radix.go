@@ -7,9 +7,14 @@ import (
 	"strings"
 )
 
-// ambiguousRadix marks a column whose sample is valid in both radixes. Its
-// cells are accepted only while both give the same value.
-const ambiguousRadix = -1
+const (
+	// ambiguousRadix marks a column whose sample is valid in both radixes. Its
+	// cells are accepted only while both give the same value.
+	ambiguousRadix = -1
+	// presumedDecimal marks a column of status words whose sample is decimal. Its
+	// cells are accepted unless they have a form such as 0800 or 21e0.
+	presumedDecimal = -2
+)
 
 var (
 	// Exporters print status and digital words with 4 or 8 hexadecimal digits.
@@ -19,37 +24,47 @@ var (
 	hexNamePattern  = regexp.MustCompile(`(?i)(?:^|\PL)hex(?:adecimal)?(?:$|\PL)`)
 )
 
-// detectRadix returns 10, 16 or ambiguousRadix for the cells of column that lack the prefix 0x.
+// detectRadix returns the radix of the cells of column that lack the prefix 0x.
 func detectRadix(column Column, rows []row) int {
-	isPadded, hasLeadingZero, hasLetter, cellCount := true, false, false, 0
+	isNamed := wordNamePattern.MatchString(column.Name)
+	decimalRadix, letters := 10, "abcdfABCDF" // E is also an exponent, but not in a status word.
+	if isNamed {
+		decimalRadix, letters = presumedDecimal, "abcdefABCDEF"
+	}
+	isPadded, hasOnlyWords, hasLeadingZero, hasLetter, cellCount := true, true, false, false, 0
 	for _, row := range rows {
 		cell := row.cell(column.index)
 		if isMissing(cell) {
 			continue
 		}
 		if !digitsPattern.MatchString(cell) {
-			return 10
+			return decimalRadix
 		}
 		cellCount++
 		isPadded = isPadded && wordPattern.MatchString(cell)
+		hasOnlyWords = hasOnlyWords && (cell == "0" || wordPattern.MatchString(cell))
 		hasLeadingZero = hasLeadingZero || cell[0] == '0'
-		hasLetter = hasLetter || strings.ContainsAny(cell, "abcdfABCDF") // E is also an exponent.
+		hasLetter = hasLetter || strings.ContainsAny(cell, letters)
 	}
-	isNamed := wordNamePattern.MatchString(column.Name)
 	isExported := strings.Contains(column.Name, "/") // A stream name: export writes a STAT of 0x0800 as 2048.
 	switch {
-	case hexNamePattern.MatchString(column.Name) || isPadded && isNamed && hasLetter:
+	case hexNamePattern.MatchString(column.Name) || hasOnlyWords && isNamed && hasLetter:
 		return 16
 	case isPadded && cellCount > 0 && !hasLetter && (isNamed && !isExported || hasLeadingZero):
 		return ambiguousRadix
 	default:
-		return 10
+		return decimalRadix
 	}
 }
 
 func parseHexadecimal(cell string) (float64, bool) {
 	word, err := strconv.ParseUint(strings.TrimPrefix(strings.ToLower(cell), "0x"), 16, 53)
 	return float64(word), err == nil
+}
+
+// resemblesHexadecimal reports whether a decimal number has a leading zero or the letter E.
+func resemblesHexadecimal(cell string) bool {
+	return len(cell) > 1 && (cell[0] == '0' || strings.ContainsAny(cell, "eE")) && digitsPattern.MatchString(cell)
 }
 
 // parseCell is parseValue in the radix of the column. It returns an error if the value depends on an unknown radix.
@@ -59,7 +74,7 @@ func (c *Column) parseCell(cell, decimalMark string) (value float64, ok bool, er
 		return value, ok, nil
 	}
 	value, ok = parseValue(cell, decimalMark)
-	if c.radix == ambiguousRadix {
+	if c.radix == ambiguousRadix || c.radix == presumedDecimal && ok && resemblesHexadecimal(cell) {
 		if word, isWord := parseHexadecimal(cell); isWord && (!ok || word != value) {
 			return 0, false, fmt.Errorf("%q may be a hexadecimal word; pass --radix %q or --radix %q", cell, c.Name+"=16", c.Name+"=10")
 		}

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/phasordb/phasordb/internal/table"
 	"github.com/phasordb/phasordb/internal/textformat"
 )
 
@@ -20,29 +22,58 @@ const (
 	cleanPoints = "a 500:1234.5 1000:0.25 b 500:-2 1000:1 "
 )
 
-func readAll(text string, options Options) (string, error) {
+// readStreams returns each stream's name and points, in the order of their first rows.
+func readStreams(text string, options Options) (string, Summary, error) {
 	reader, err := NewReader(strings.NewReader(text), options)
 	if err != nil {
-		return "", err
+		return "", Summary{}, err
 	}
-	columns := make([]string, len(reader.Columns()))
+	var streams [][]byte
+	indexes := map[string]int{}
 	for {
-		batch, err := reader.Read()
+		runs, err := reader.Read()
 		if errors.Is(err, io.EOF) {
-			break
+			return string(slices.Concat(streams...)), reader.Summarize(), nil
 		} else if err != nil {
-			return "", err
+			return "", Summary{}, err
 		}
-		for index, points := range batch {
-			for offset, timestamp := range points.Times {
-				columns[index] += fmt.Sprintf("%v:%v ", float64(timestamp-noon)/1e6, points.Values[offset])
+		for _, run := range runs {
+			if _, exists := indexes[run.Name]; !exists {
+				indexes[run.Name] = len(streams)
+				streams = append(streams, []byte(run.Name+" "))
+			}
+			stream := &streams[indexes[run.Name]]
+			for offset, timestamp := range run.Points.Times {
+				*stream = fmt.Appendf(*stream, "%v:%v ", float64(timestamp-noon)/1e6, run.Points.Values[offset])
 			}
 		}
 	}
-	for index, column := range reader.Columns() {
-		columns[index] = column.Name + " " + columns[index]
+}
+
+func readAll(text string, options Options) (string, error) {
+	streams, _, err := readStreams(text, options)
+	return streams, err
+}
+
+// expandFile converts a compact notation to a file: | ends a line, and @ followed by seconds is a time after noon.
+func expandFile(text string) string {
+	return strings.NewReplacer("|", "\n", "@", "2024-01-31 12:00:0").Replace(text) + "\n"
+}
+
+// checkPoints reads the result of expandFile(text).
+func checkPoints(t *testing.T, text string, options Options, expected string) {
+	t.Helper()
+	if actual, err := readAll(expandFile(text), options); err != nil || strings.TrimSpace(actual) != expected {
+		t.Errorf("file %.200q: got %.200q, %v, expected %q", text, actual, err, expected)
 	}
-	return strings.Join(columns, ""), nil
+}
+
+// checkError reads the result of expandFile(text).
+func checkError(t *testing.T, text string, options Options, expected string) {
+	t.Helper()
+	if actual, err := readAll(expandFile(text), options); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("file %.200q: got %.200q, %v, expected an error with %q", text, actual, err, expected)
+	}
 }
 
 func editCleanFile(replacements ...string) string {
@@ -116,7 +147,7 @@ func TestAmbiguousFilesGetAnErrorThatNamesTheCause(t *testing.T) {
 		editCleanFile(",b", ",a"):                      "both named",
 		editCleanFile(",b", ",\xb0C"):                  "--encoding",
 		"start,end,a\n2024-01-30,2024-01-31,1":         "--time-column",
-		"t,pmu,a\n2024-01-31,x,1\n2024-01-31,y,2":      "would overwrite",
+		"t,note,a\n2024-01-31,x,1\n2024-01-31,y,2":     "would overwrite",
 		cleanFile + strings.Repeat("9", maxRowBytes*2): "line 4 is longer",
 	} {
 		if actual, err := readAll(text, Options{}); err == nil || !strings.Contains(err.Error(), expected) {
@@ -147,6 +178,12 @@ func TestStatusWordsAreReadInTheirRadixOrRefused(t *testing.T) {
 	}{
 		{"Status", "0800", "C0E1", 0, "500:2048 1000:49377"},
 		{"Status", "A000", "FFFF", 0, "500:40960 1000:65535"},
+		{"North Status", "0", "21e0", 0, "500:0 1000:8672"},
+		{"STAT", "00E1", "1E00", 0, "500:225 1000:7680"},
+		{"Status", "0", "0800", 0, "--radix"},
+		{"Flags", "12", "1e0", 0, "--radix"},
+		{"Power quality", "0.5", "1e-3", 0, "500:0.5 1000:0.001"},
+		{"Voltage", "0", "21e3", 0, "500:0 1000:21000"},
 		{"b (hex)", "800", "10", 0, "500:2048 1000:16"},
 		{"Status", "0000", "0001", 0, "500:0 1000:1"},
 		{"Status", "0", "2048", 0, "500:0 1000:2048"},
@@ -193,15 +230,66 @@ func TestRowsKeepTheirOrderAndLineNumbersAcrossChunks(t *testing.T) {
 
 func TestRowThatOverwritesTheLastOfThePrecedingChunkIsRefused(t *testing.T) {
 	padding := strings.Repeat("x", chunkBytes*2/5)
-	text := fmt.Sprintf("t,pmu,a\n2024-01-30,%s,1\n2024-01-31,%[1]s,2\n2024-01-31,y%[1]s,3\n", padding)
-	if _, err := readAll(text, Options{}); err == nil || !strings.Contains(err.Error(), "line 4: the row has the time") {
+	text := fmt.Sprintf("t,note,a\n2024-01-30,%s,1\n2024-01-31,%[1]s,2\n2024-01-31,y%[1]s,3\n", padding)
+	if _, err := readAll(text, Options{}); err == nil || !strings.Contains(err.Error(), "line 4: the time does not advance") {
 		t.Errorf("got %.200v, expected an error about line 4", err)
 	}
+}
+
+func TestNonFiniteValuesOfCLibrariesAreRead(t *testing.T) {
+	for cell, expected := range map[string]string{
+		"-nan": "NaN", "+NaN": "NaN", "-nan(ind)": "NaN", "nan(0x8000)": "NaN", "1.#QNAN0": "NaN", "-1.#IND": "NaN",
+		"1.#INF00": "+Inf", "-1.#INF": "-Inf", "-∞": "-Inf",
+	} {
+		checkPoints(t, "t,a|@0,0.5|@1,"+cell, Options{}, "a 0:0.5 1000:"+expected)
+	}
+}
+
+func TestConcatenatedFilesNeedTheSameHeader(t *testing.T) {
+	for _, header := range []string{"Time,Status,b", ",Status,b", "\ufeff\"Time\",Status,b", "Report|Time,Status,b|UTC,-,V"} {
+		checkPoints(t, header+"|@0,A000,1|"+header+"|@1,0001,2", Options{}, "Status 0:40960 1000:1 b 0:1 1000:2")
+	}
+	for _, header := range []string{"Time,b,a", "a,b,Time", "Time,c,d,e"} {
+		checkError(t, "Time,a,b|@0,1,2|"+header+"|@1,3,4", Options{SkipInvalid: true}, "line 3: this header differs")
+	}
+}
+
+func TestLastRowWithoutALineEndIsCheckedForTruncation(t *testing.T) {
+	const complete = "t,a,b|@0,50.01,230.1|@1,50.02,230.2|"
+	for text, expected := range map[string]string{
+		complete + "@2,5":           "line 4: the file is truncated",
+		complete + "2024-01":        "line 4: the file is truncated",
+		complete + "@2,50.03,23":    `[line 4 has no line end, and its last cell "23" is shorter`,
+		complete + "@2,50.03,230.3": "2000:230.3 [] <nil>",
+		complete + "@2,5|":          "2000:5 b 0:230.1 1000:230.2 [] <nil>",
+		"t,a,b|@0,1,2|@1,3|@2,4":    "2000:4 b 0:2 [] <nil>",
+	} {
+		streams, summary, err := readStreams(strings.TrimSuffix(expandFile(text), "\n"), Options{})
+		if actual := fmt.Sprint(streams, summary.Warnings, err); !strings.Contains(actual, expected) {
+			t.Errorf("file %q gave %q, expected %q", text, actual, expected)
+		}
+	}
+}
+
+func TestOtherFormatsAreNamed(t *testing.T) {
+	for name, expected := range map[string]string{"comtrade": "COMTRADE", "parquet": "Parquet", "arrow": "Arrow"} {
+		var file strings.Builder
+		writer := table.Formats[name].NewWriter(&file, table.Schema{Columns: []table.Column{{Name: "a"}}})
+		if err := writer.Finish(); err != nil {
+			t.Fatal(err)
+		}
+		writer.Release()
+		checkError(t, file.String(), Options{}, expected)
+	}
+	checkError(t, "Station,recorder,1999\r|12,4A,8D\r|1,VA", Options{}, "COMTRADE")
+	checkError(t, "t\x00,\x00a\x00", Options{}, "--encoding")
 }
 
 func FuzzReader(f *testing.F) {
 	f.Add(cleanFile)
 	f.Add("sep=;\nDate;Time;a\n1/31/2024;12:00;1,5\n")
+	f.Add(expandFile("t,ms,ID,Unit,Value|@0,0,a,V,1|@0,0,b,A,2|t,ms,ID,Unit,Value|@0,500,a,V,3"))
+	f.Add(expandFile("Time (UTC+8),a,Time2 (UTC+8),b|@0,1,@1,2|@2,3,,"))
 	f.Fuzz(func(t *testing.T, text string) {
 		options := Options{DateOrder: textformat.DayFirst}
 		expected, err := readAll(text, options)

@@ -48,6 +48,18 @@ func (r row) cell(index int) string {
 	return ""
 }
 
+// timedRow is a data row with its time.
+type timedRow struct {
+	row
+	time int64
+}
+
+// copyFrom reuses the memory of r for a copy of source.
+func (r *timedRow) copyFrom(source timedRow) {
+	r.line, r.time = source.line, source.time
+	r.cells = append(r.cells[:0], source.cells...)
+}
+
 // rowReader splits text into rows.
 type rowReader struct {
 	records *csv.Reader
@@ -133,22 +145,22 @@ func (s *chunkSource) isClosingQuote(text []byte, index int) bool {
 }
 
 // openRows decodes input and detects its separator. It returns the source of all
-// rows, and a copy of the first rows.
-func openRows(input io.Reader, options Options) (*chunkSource, []row, error) {
+// rows, and a survey that is valid until that source is read.
+func openRows(input io.Reader, options Options) (*chunkSource, survey, error) {
 	charset := encoding.Nop
 	if options.Encoding != "" {
 		var err error
 		if charset, err = htmlindex.Get(options.Encoding); err != nil {
-			return nil, nil, fmt.Errorf("--encoding %q: %w", options.Encoding, err)
+			return nil, survey{}, fmt.Errorf("--encoding %q: %w", options.Encoding, err)
 		}
 	}
 	buffered := bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(charset.NewDecoder())), sampleBytes)
 	sample, err := buffered.Peek(sampleBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, nil, err
+		return nil, survey{}, err
 	}
-	if bytes.HasPrefix(sample, []byte("PK\x03\x04")) || bytes.HasPrefix(sample, []byte("\x1f\x8b")) {
-		return nil, nil, errors.New("the file is a workbook or an archive; save or extract it as CSV")
+	if err := checkFormat(sample); err != nil {
+		return nil, survey{}, err
 	}
 	var text io.Reader = buffered
 	if !bytes.Contains(sample, []byte("\n")) { // The line ends of Excel's "CSV (Macintosh)".
@@ -161,7 +173,7 @@ func openRows(input io.Reader, options Options) (*chunkSource, []row, error) {
 		text, sample = transform.NewReader(text, toLineFeeds), toLineFeeds.Bytes(sample)
 	}
 	if len(sample) >= sampleBytes {
-		sample = sample[:bytes.LastIndexByte(sample, '\n')+1]
+		sample = trimPartialLine(sample)
 	}
 	separator := options.Separator
 	if hint := separatorHintPattern.FindSubmatch(sample); hint != nil {
@@ -170,17 +182,18 @@ func openRows(input io.Reader, options Options) (*chunkSource, []row, error) {
 	if separator == 0 {
 		separator = detectSeparator(sample)
 	}
-	rows, err := readSample(sample, separator)
-	return &chunkSource{text: bufio.NewReaderSize(text, chunkBytes), separator: separator}, rows, err
+	source := &chunkSource{text: bufio.NewReaderSize(text, chunkBytes), separator: separator}
+	return source, survey{head: sample, file: options.File, separator: separator}, nil
 }
 
-func readSample(sample []byte, separator rune) (rows []row, err error) {
-	for reader := newRowReader(bytes.NewReader(sample), separator); len(rows) < sampleRowCount; {
+// readRows returns copies of the first maxCount rows of text.
+func readRows(text []byte, separator rune, maxCount int) (rows []row, err error) {
+	for reader := newRowReader(bytes.NewReader(text), separator); len(rows) < maxCount; {
 		next, err := reader.read()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return nil, err
+			return rows, err
 		}
 		rows = append(rows, row{line: next.line, cells: slices.Clone(next.cells)})
 	}

@@ -13,28 +13,27 @@ import (
 
 const maxPendingBatches = 16
 
-// Store writes the column called C to the stream prefix/C, and returns when all
-// points are durable. A new stream gets tags, and the column's unit as the tag
+// Store writes the runs called N to the stream prefix/N, and returns when all
+// points are durable. A new stream gets tags, and the run's unit as the tag
 // "unit". After an error, earlier rows may be stored; storing them again is harmless.
 func (r *Reader) Store(ctx context.Context, writer *client.Writer, prefix string, tags map[string]string) error {
 	if prefix != "" {
 		prefix = strings.TrimSuffix(prefix, "/") + "/"
 	}
-	runs := make([]client.Run, len(r.Columns()))
-	for index, column := range r.Columns() {
-		stream := series.Named(prefix + column.Name)
-		if stream.Tags = map[string]string{}; column.Unit != "" {
-			stream.Tags["unit"] = column.Unit
-		}
-		maps.Copy(stream.Tags, tags)
-		runs[index].Stream = stream
-	}
+	streams := map[string]series.Stream{}
+	var runs []client.Run
 	var pending []*client.Ack
 	for {
 		batch, readError := r.Read()
 		if readError == nil {
-			for index := range runs {
-				runs[index].Points = batch[index]
+			runs = runs[:0]
+			for _, run := range batch {
+				stream, exists := streams[run.Name]
+				if !exists {
+					stream = newStream(prefix+run.Name, run.Unit, tags)
+					streams[run.Name] = stream
+				}
+				runs = append(runs, client.Run{Stream: stream, Points: run.Points})
 			}
 			ack, err := writer.Write(ctx, runs...)
 			if err != nil {
@@ -53,4 +52,14 @@ func (r *Reader) Store(ctx context.Context, writer *client.Writer, prefix string
 			return readError
 		}
 	}
+}
+
+func newStream(name, unit string, tags map[string]string) series.Stream {
+	stream := series.Named(name)
+	stream.Tags = map[string]string{}
+	if unit != "" {
+		stream.Tags["unit"] = unit
+	}
+	maps.Copy(stream.Tags, tags)
+	return stream
 }

@@ -7,63 +7,28 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
-	"unicode/utf8"
 
 	"github.com/phasordb/phasordb/internal/textformat"
 )
 
-// A number is taken for a Unix time if it is in the years 1990 to 2100 in one
-// of epochUnits. These intervals are disjoint.
-const minEpochSeconds, maxEpochSeconds = 631152000, 4102444800
-
 var (
-	epochUnits      = []time.Duration{time.Second, time.Millisecond, time.Microsecond, time.Nanosecond}
-	timeNamePattern = regexp.MustCompile(
-		`(?i)^[#_ ]*(?:(?:utc|gmt|unix|epoch|local)[ _-]?)?(?:time ?stamp|time|date[ _/-]?time|date|epoch|ts|t|utc)(?:[ _]*[(\[](.*)[)\]]|[ _](\pL{1,3}))?$`)
-	clockPattern       = regexp.MustCompile(`^\d\d?:\d\d`)
-	groupedTimePattern = regexp.MustCompile(`^\d{1,3}((,\d{3})+(\.\d+)?|(\.\d{3})+(,\d+)?|(['\pZ]\d{3})+([.,]\d+)?)$`)
-	orderedDatePattern = regexp.MustCompile(`^(\d\d?)[-/](\d\d?)[-/]\d{4}`)
+	timeNamePattern = regexp.MustCompile(`(?i)^[#_ ]*(?:(?:utc|gmt|unix|epoch|local)[ _-]?)?` +
+		`(?:time ?stamps?|time|date[ _/-]?time|date|epoch|ts|t|utc)(?:[ _]*[(\[](.*)[)\]]|[ _](\pL{1,3}))?$`)
+	timeWordPattern = regexp.MustCompile(`(?i)time|date|epoch|ticks|^(?:ts?|utc|soc)(?:$|\PL)`)
+	nameWordPattern = regexp.MustCompile(`\p{Lu}?\p{Ll}+|\p{Lu}+|\p{Lo}+`)
+	clockPattern    = regexp.MustCompile(`^\d\d?:\d\d`)
+	// A spreadsheet displays and saves a time with a fraction as minutes and seconds.
+	minutesOnlyPattern = regexp.MustCompile(`^\d\d?:\d\d[.,]\d+$`)
 )
-
-// normalizeNumericTime removes thousands separators, and makes the decimal mark a
-// point. A single comma or point is a decimal mark, because a Unix time has several groups.
-func normalizeNumericTime(cell string) string {
-	if separator := findGroupSeparator(cell); separator != "" && strings.Count(cell, separator) > 1 && groupedTimePattern.MatchString(cell) {
-		cell = strings.ReplaceAll(cell, separator, "")
-	}
-	return strings.Replace(cell, ",", ".", 1)
-}
-
-// findGroupSeparator returns the character after the leading digits of cell if there are one to three, or "".
-func findGroupSeparator(cell string) string {
-	index := strings.IndexFunc(cell[:min(len(cell), 4)], func(character rune) bool { return character < '0' || character > '9' })
-	if index < 1 {
-		return ""
-	}
-	_, size := utf8.DecodeRuneInString(cell[index:])
-	return cell[index : index+size]
-}
-
-// detectEpochUnit returns the unit in which cell is a plausible Unix time, or 0.
-func detectEpochUnit(cell string) time.Duration {
-	number, _ := strconv.ParseFloat(normalizeNumericTime(cell), 64)
-	for _, unit := range epochUnits {
-		if seconds := number * unit.Seconds(); seconds >= minEpochSeconds && seconds < maxEpochSeconds {
-			return unit
-		}
-	}
-	return 0
-}
 
 func isTimeLike(cell string) bool {
 	return textformat.IsDate(cell) || cell != "" && strings.ContainsAny(cell[:1], "-+0123456789") && isValue(cell)
 }
 
-// findTimeColumn returns the index of the time column in the sample rows. In
-// order of preference, it is the column called name, a column with a usual
-// name, a column of dates, or a column of Unix times.
-func findTimeColumn(rows []row, name string) (int, error) {
+// findTimeColumns returns the indexes of the best candidates for the time column of
+// the sample rows. In order of preference, they are the columns called name, those
+// with a usual name, those of dates, or those of Unix times.
+func findTimeColumns(rows []row, name string) ([]int, error) {
 	width := 0
 	for _, row := range rows {
 		width = max(width, len(row.cells))
@@ -73,19 +38,23 @@ func findTimeColumn(rows []row, name string) (int, error) {
 		hasName = func(cell string) bool { return strings.EqualFold(cell, name) }
 	}
 	var namedAbsolute, named, dated, epochs []int
+	var clockError error
 	for index := range width {
 		var isNamed bool
 		var timeCount, dateCount, epochCount int
 		for _, row := range rows {
 			cell := row.cell(index)
 			if !isTimeLike(cell) {
+				if clockError == nil && (isNamed || name == "") && clockPattern.MatchString(cell) {
+					clockError = describeMissingDate(row.line, cell)
+				}
 				isNamed = isNamed || timeCount < 3 && hasName(cell) // Up to two values may be in title rows.
 				continue
 			}
 			timeCount++
 			if textformat.IsDate(cell) {
 				dateCount++
-			} else if detectEpochUnit(cell) != 0 {
+			} else if isAbsoluteNumber(cell) {
 				epochCount++
 			}
 		}
@@ -103,97 +72,95 @@ func findTimeColumn(rows []row, name string) (int, error) {
 		}
 	}
 	if number, err := strconv.Atoi(name); err == nil && number >= 1 && number <= width {
-		return number - 1, nil
+		return []int{number - 1}, nil
 	}
-	if name != "" && len(namedAbsolute)+len(named) == 0 {
-		return 0, fmt.Errorf("--time-column %q: no column with that name contains times", name)
+	if name != "" {
+		dated, epochs = nil, nil
 	}
 	for _, candidates := range [][]int{namedAbsolute, named, dated, epochs} {
-		if len(candidates) == 1 {
-			return candidates[0], nil
-		} else if len(candidates) > 1 {
-			return 0, fmt.Errorf("columns %d and %d both contain times; choose one with --time-column", candidates[0]+1, candidates[1]+1)
+		if len(candidates) > 0 {
+			return candidates, nil
 		}
 	}
-	return 0, errors.New("no time column: no column contains dates such as 2024-01-31 12:00:00 or Unix times; " +
+	if clockError != nil {
+		return nil, clockError
+	}
+	if name != "" {
+		return nil, fmt.Errorf("--time-column %q: no column with that name contains times", name)
+	}
+	return nil, errors.New("no time column: no column contains dates such as 2024-01-31 12:00:00 or Unix times; " +
 		"name it with --time-column, or set the field separator with --separator")
 }
 
-// timeParser reads the time of a row.
-type timeParser struct {
-	index       int
-	clockIndex  int // The column with the time of day that completes a date, or -1.
-	dates       textformat.DateParser
-	unit        time.Duration // 0 if the column contains dates.
-	origin      int64
-	decimalMark string // That of the values.
+// describeMissingDate returns the error for a cell that has only a time of day, or a part of one.
+func describeMissingDate(line int, cell string) error {
+	if minutesOnlyPattern.MatchString(cell) {
+		return fmt.Errorf("line %d: the time %q has no date or hour; a spreadsheet saves times like this unless "+
+			"their cells have a format such as yyyy-mm-dd hh:mm:ss.000", line, cell)
+	}
+	return fmt.Errorf("line %d: the time %.64q has no date; the time column must be a column of dates", line, cell)
 }
 
-// newTimeParser detects the form of the times in column index of the sample rows.
-func newTimeParser(header row, rows []row, index int, options Options) (*timeParser, error) {
-	parser := &timeParser{index: index, clockIndex: -1, dates: textformat.DateParser{Order: options.DateOrder, Location: options.Location}}
-	first := rows[0].cell(index)
-	if textformat.IsDate(first) {
-		if !strings.Contains(first, ":") {
-			parser.clockIndex = slices.IndexFunc(rows[0].cells, func(cell string) bool {
-				return clockPattern.MatchString(strings.TrimSpace(cell))
-			})
-		}
-		return parser, parser.detectDateOrder(rows)
-	}
-	parser.unit = options.TimeUnit
-	if options.TimeOrigin != nil {
-		parser.origin = *options.TimeOrigin
-		if match := timeNamePattern.FindStringSubmatch(header.cell(index)); match != nil && parser.unit == 0 {
-			parser.unit = textformat.Units[strings.ToLower(match[1]+match[2])]
-		}
-	} else if parser.unit == 0 {
-		parser.unit = detectEpochUnit(first)
-	}
-	if parser.unit == 0 {
-		return nil, fmt.Errorf("line %d: the unit or the origin of the time %q is unknown; pass --time-unit, and --time-origin "+
-			"unless it is 1970-01-01 (spreadsheet serial dates: --time-unit d --time-origin 1899-12-30)", rows[0].line, first)
-	}
-	return parser, nil
+// containsTimes reports whether column has dates, or has the name and the magnitude of numeric times.
+func (s sample) containsTimes(column Column) bool {
+	cell := s.findFirstCell(column.index)
+	return textformat.IsDate(cell) || timeWordPattern.MatchString(column.Name) && isAbsoluteNumber(cell)
 }
 
-func (p *timeParser) detectDateOrder(rows []row) error {
-	if p.dates.Order != "" || !orderedDatePattern.MatchString(rows[0].cell(p.index)) {
+// findSeriesTimeColumns returns the time columns of a file in which each is followed by its own values, or nil. Their
+// names must differ only in numbers and in words of the next name: Time and Time2, but not Time and Received.
+func (s sample) findSeriesTimeColumns(excludedNames []string) (indexes []int) {
+	var timeName string
+	var stems []string
+	for _, column := range s.listColumns(excludedNames) {
+		needsValues := len(stems) < len(indexes)
+		if s.containsTimes(column) {
+			if needsValues {
+				return nil
+			}
+			indexes, timeName = append(indexes, column.index), column.Name
+		} else if needsValues && isValue(s.findFirstCell(column.index)) {
+			stems = append(stems, removeWords(timeName, column.Name))
+		}
+	}
+	if len(indexes) < 2 || len(stems) < len(indexes) || len(slices.Compact(stems)) > 1 {
 		return nil
 	}
-	for _, row := range rows {
-		if match := orderedDatePattern.FindStringSubmatch(row.cell(p.index)); match != nil {
-			if first, _ := strconv.Atoi(match[1]); first > 12 {
-				p.dates.Order = textformat.DayFirst
-				return nil
-			}
-			if second, _ := strconv.Atoi(match[2]); second > 12 {
-				p.dates.Order = textformat.MonthFirst
-				return nil
-			}
-		}
-	}
-	return fmt.Errorf("line %d: the date %q is ambiguous; pass --date-order day-first or --date-order month-first", rows[0].line, rows[0].cell(p.index))
+	return indexes
 }
 
-func (p *timeParser) parse(row row) (int64, error) {
-	cell := row.cell(p.index)
-	if p.unit == 0 {
-		if p.clockIndex >= 0 {
-			cell += " " + row.cell(p.clockIndex)
+// removeWords returns the words of name that other lacks, in lower case and without single letters.
+func removeWords(name, other string) string {
+	otherWords := nameWordPattern.FindAllString(other, -1)
+	words := slices.DeleteFunc(nameWordPattern.FindAllString(name, -1), func(word string) bool {
+		isSame := func(otherWord string) bool { return strings.EqualFold(word, otherWord) }
+		return len(word) == 1 || slices.ContainsFunc(otherWords, isSame)
+	})
+	return strings.ToLower(strings.Join(words, ""))
+}
+
+// newTimeParsers returns one parser, or one for each series that has its own time column.
+// candidates is the result of findTimeColumns.
+func newTimeParsers(sample sample, candidates []int, options Options) (parsers []timeParser, err error) {
+	indexes := sample.findSeriesTimeColumns(options.Exclude)
+	if options.TimeColumn != "" || !slices.Contains(indexes, candidates[0]) {
+		if len(candidates) > 1 {
+			return nil, fmt.Errorf("columns %d and %d both contain times; choose one with --time-column",
+				candidates[0]+1, candidates[1]+1)
 		}
-		return p.dates.Parse(cell)
+		indexes = candidates
 	}
-	if separator := findGroupSeparator(cell); separator != p.decimalMark && strings.ContainsAny(separator, ",.") &&
-		strings.Count(cell, separator) == 1 && groupedPatterns[p.decimalMark].MatchString(cell) {
-		return 0, fmt.Errorf("the time %q is ambiguous, because the decimal mark is %q; remove the thousands separators, or pass --decimal-mark", cell, p.decimalMark)
+	for _, index := range indexes {
+		parser, err := newTimeParser(sample, index, options)
+		if err != nil {
+			return nil, err
+		}
+		parsers = append(parsers, parser)
 	}
-	offset, ok := textformat.ParseScaled(normalizeNumericTime(cell), int64(p.unit))
-	if !ok && isValue(cell) && strings.ContainsAny(cell, "eE") {
-		return 0, fmt.Errorf("the time %q has an exponent, so it has probably lost digits; save it as text", cell)
+	parsers[0].subsecond, err = detectSubsecond(sample, parsers[0], options)
+	if err == nil && parsers[0].subsecond != nil && len(parsers) > 1 {
+		err = fmt.Errorf("column %q completes one of several time columns; import each series with --time-column and --exclude",
+			parsers[0].subsecond.Column)
 	}
-	if !ok || (p.origin+offset < p.origin) != (offset < 0) {
-		return 0, fmt.Errorf("%.64q is not a time in units of %v between the years 1678 and 2261", cell, p.unit)
-	}
-	return p.origin + offset, nil
+	return parsers, err
 }

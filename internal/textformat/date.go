@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -15,7 +16,11 @@ type DateOrder string
 const (
 	DayFirst   DateOrder = "day-first"
 	MonthFirst DateOrder = "month-first"
+	YearFirst  DateOrder = "year-first"
 )
+
+// leapSecondCompression is the factor by which a leap second is shortened, to 100 microseconds.
+const leapSecondCompression = 10_000
 
 var (
 	datePattern = regexp.MustCompile(
@@ -23,10 +28,12 @@ var (
 	unambiguousDateLayouts = []string{
 		"2006-1-2", "2006/1/2", "2006.1.2", "2.1.2006",
 		"2 Jan 2006", "2-Jan-2006", "2 January 2006", "Jan 2, 2006", "Jan 2 2006", "January 2, 2006",
+		"2 Jan 06", "2-Jan-06",
 	}
 	orderedDateLayouts = map[DateOrder][]string{
-		DayFirst:   {"2/1/2006", "2-1-2006"},
-		MonthFirst: {"1/2/2006", "1-2-2006"},
+		DayFirst:   {"2/1/2006", "2-1-2006", "2/1/06", "2-1-06", "2.1.06"},
+		MonthFirst: {"1/2/2006", "1-2-2006", "1/2/06", "1-2-06", "1.2.06"},
+		YearFirst:  {"06/1/2", "06-1-2", "06.1.2"},
 	}
 	// time.Parse accepts a fraction after the seconds of any layout.
 	clockLayouts = []string{"T15:04:05", " 15:04:05", "T15:04", " 15:04", " 3:04:05 PM", " 3:04 PM", ""}
@@ -50,18 +57,33 @@ type DateParser struct {
 	hasZone bool
 }
 
-// Parse returns the Unix nanoseconds of text.
-func (p *DateParser) Parse(text string) (int64, error) {
-	parsed, err := time.Parse(p.layout, text)
-	if err != nil || p.layout == "" {
-		if parsed, err = p.findLayout(text); err != nil {
-			return 0, err
-		}
+// Parse returns the Unix nanoseconds of text. Unix time has no number for a leap second, so 23:59:60 UTC maps to
+// the last 100 microseconds of its day, as it does for the frames of a device.
+func (p *DateParser) Parse(text string) (int64, error) { return p.ParseWithFraction(text, 0) }
+
+// ParseWithFraction is Parse for a time whose fraction of a second is not part of text.
+func (p *DateParser) ParseWithFraction(text string, fraction time.Duration) (int64, error) {
+	normalized, isLeapSecond, err := normalizeSeconds(text)
+	if err != nil {
+		return 0, err
 	}
-	if !p.hasZone && p.Location != nil {
+	parsed, ok := p.parseFields(normalized)
+	if !ok {
+		return 0, fmt.Errorf("%.64q is not a valid date, such as 2024-01-31T12:00:00.5Z", text)
+	}
+	if !p.hasZone && p.Location != nil && p.Location != time.UTC {
 		if parsed, err = localizeTime(parsed, p.Location); err != nil {
 			return 0, fmt.Errorf("time %q %w", text, err)
 		}
+	}
+	parsed = parsed.Add(fraction)
+	if isLeapSecond {
+		midnight := parsed.Round(24 * time.Hour)
+		remainder := midnight.Sub(parsed)
+		if remainder <= 0 || remainder > time.Second {
+			return 0, fmt.Errorf("time %q has the second 60, but a leap second is at 23:59:60 UTC", text)
+		}
+		parsed = midnight.Add(-remainder / leapSecondCompression)
 	}
 	if parsed.Before(earliestTime) || parsed.After(latestTime) {
 		return 0, fmt.Errorf("time %q is outside the years 1678 to 2261", text)
@@ -69,23 +91,50 @@ func (p *DateParser) Parse(text string) (int64, error) {
 	return parsed.UnixNano(), nil
 }
 
-func (p *DateParser) findLayout(text string) (time.Time, error) {
-	if IsDate(text) {
-		upperCase := strings.ToUpper(text)
-		for _, dateLayouts := range [][]string{unambiguousDateLayouts, orderedDateLayouts[p.Order]} {
-			for _, date := range dateLayouts {
-				for _, clock := range clockLayouts {
-					for _, zone := range zoneLayouts {
-						if parsed, err := time.Parse(date+clock+zone, upperCase); err == nil {
-							p.layout, p.hasZone = date+clock+zone, zone != ""
-							return parsed, nil
-						}
-					}
+// HasZone reports whether the last parsed text stated its UTC offset.
+func (p *DateParser) HasZone() bool { return p.hasZone }
+
+// normalizeSeconds rewrites the forms that time.Parse rejects: the second 60 becomes 59, and a colon
+// before the fraction becomes a point.
+func normalizeSeconds(text string) (normalized string, isLeapSecond bool, err error) {
+	colon := strings.IndexByte(text, ':')
+	start, end := colon+len(":04:"), colon+len(":04:05")
+	if colon < 0 || len(text) < end || text[start-1] != ':' {
+		return text, false, nil
+	}
+	if fraction, hasColon := strings.CutPrefix(text[end:], ":"); hasColon {
+		if _, digitCount := accumulateDigits(0, fraction, 0); digitCount < 3 {
+			return "", false, fmt.Errorf("time %.64q is ambiguous: fewer than 3 digits after the seconds "+
+				"can be a fraction, milliseconds or a frame number", text)
+		}
+		text = text[:end] + "." + fraction
+	}
+	if text[start:end] == "60" {
+		return text[:start] + "59" + text[end:], true, nil
+	}
+	return text, false, nil
+}
+
+// parseFields parses text with the layout of the preceding text, or else finds its layout.
+func (p *DateParser) parseFields(text string) (time.Time, bool) {
+	if parsed, err := time.Parse(p.layout, text); err == nil && p.layout != "" {
+		return parsed, true
+	}
+	if !IsDate(text) {
+		return time.Time{}, false
+	}
+	upperCase := strings.ToUpper(text)
+	for _, date := range slices.Concat(unambiguousDateLayouts, orderedDateLayouts[p.Order]) {
+		for _, clock := range clockLayouts {
+			for _, zone := range zoneLayouts {
+				if parsed, err := time.Parse(date+clock+zone, upperCase); err == nil {
+					p.layout, p.hasZone = date+clock+zone, zone != ""
+					return parsed, true
 				}
 			}
 		}
 	}
-	return time.Time{}, fmt.Errorf("%.64q is not a valid date with a four-digit year, such as 2024-01-31T12:00:00.5Z", text)
+	return time.Time{}, false
 }
 
 // localizeTime returns the instant at which clocks in location show the fields of

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
+)
+
+func TestImportReportsWhatExportReturns(t *testing.T) {
+	cluster, directory := clustertest.Start(t, localcluster.Config{NodeCount: 1}), t.TempDir()
+	for name, content := range map[string]string{
+		"long.csv":   "t,ID,Value\n2024-01-31,f,50\n2024-01-31,time,7\n2024-02-01,f,49\n2024-02-01,f,51\n",
+		"north.csv":  "t,n,Device,f\n2024-01-31 08:00:00,2,north,50\n",
+		"south.csv":  "t,n,Device,f\n2024-01-31 08:00:00,2,south,49\n",
+		"record.cfg": "station,recorder,2013\n1,1A,0D\n",
+		"record.dat": "1,0,460\n2,1000,461\n",
+	} {
+		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, step := range []struct{ commandLine, expected string }{
+		{"import long.csv --tag nominal_frequency=50", "stored 3 points from 4 rows in 2 streams"},
+		{"import long.csv", "warning: at least 1 rows repeat earlier times"},
+		{"export f time --time-format ns", "time,f,time_2\n1706659200000000000,50,7\n1706745600000000000,51,\n"},
+		{"export f --format comtrade", ",P\r\n50\r\n"},
+		{"export f -o EVENT.CFG", ""},
+		{"import north.csv south.csv --prefix a", "warning: 2 points replaced those of an earlier file, so 2 points remain"},
+		{"import north.csv south.csv --prefix b --key-column Device --time-zone +08:00 --subsecond n=1..10", "stored 1 points"},
+		{"export --prefix b/", "time,b/north/f,b/south/f\n2024-01-31T00:00:00.100000000Z,50,49\n"},
+		{"import record.dat", "COMTRADE"},
+	} {
+		arguments := append(strings.Fields(step.commandLine), "--url", cluster.URL())
+		command := exec.CommandContext(t.Context(), clustertest.Binary(t), arguments...)
+		command.Dir = directory
+		if actual, err := command.CombinedOutput(); !strings.Contains(string(actual), step.expected) {
+			t.Errorf("phasordb %s printed %q, %v, expected %q", step.commandLine, actual, err, step.expected)
+		}
+	}
+	if _, err := os.Stat(filepath.Join(directory, "EVENT.DAT")); err != nil {
+		t.Errorf("EVENT.CFG has no data file in upper case: %v", err)
+	}
+}
