@@ -34,6 +34,8 @@ export class Explorer {
   #timer = 0;
   /** Until the URL's state is applied, nothing may overwrite the URL. */
   #isLocationPending = true;
+  /** The URL's fragment at the last update or load. It differs between a navigation and its hashchange event. */
+  #knownFragment = "";
   /** The failure of the user's last action. */
   #actionError = "";
   #loadError = "";
@@ -106,6 +108,7 @@ export class Explorer {
     this.#actionError = "";
     this.#isLocationPending = false;
     if (!replacesHistoryEntry && encodeState(this.#state) !== location.hash) history.pushState(null, "", encodeState(this.#state));
+    this.#knownFragment = location.hash;
     if (listIds(this.#state.streams).join() !== previousIds) this.#rebuildPanels();
     this.#scheduleLoad(replacesHistoryEntry ? GESTURE_DELAY_MS : 0);
     this.#render();
@@ -208,11 +211,12 @@ export class Explorer {
 
   async #load() {
     const element = getElement("explorer");
-    if (element.hidden || document.hidden || this.#isLocationPending) return;
+    if (element.hidden || document.hidden || this.#isLocationPending || location.hash !== this.#knownFragment) return;
     // Browsers limit the rate of history changes, so a gesture makes them only here.
     const fragment = encodeState(this.#state);
     getElement("explorer-tab").setAttribute("href", fragment);
     if (fragment !== location.hash) history.replaceState(null, "", fragment);
+    this.#knownFragment = location.hash;
 
     const { signal } = (this.#request = new AbortController());
     const { streams, isLive } = this.#state;
