@@ -56,11 +56,12 @@ func (b influxBucket) formatSeriesPrefix(measurement string, tags map[string]str
 	if head, tail, hasSlash := strings.Cut(measurement, "/"); hasSlash && isDefaultPolicy(head) {
 		measurement = head + "%2F" + tail
 	}
-	prefix := b.formatPrefix() + measurement + "/"
+	var prefix strings.Builder
+	prefix.WriteString(b.formatPrefix() + measurement + "/")
 	for _, key := range slices.Sorted(maps.Keys(tags)) {
-		prefix += formatPair(key, tags[key])
+		prefix.WriteString(formatPair(key, tags[key]))
 	}
-	return prefix
+	return prefix.String()
 }
 
 func formatPair(key, value string) string {
