@@ -34,4 +34,6 @@ would wait for ever. `healthy`, `status --check`, the alerts and the page cover 
   `/healthz` alone is no better, because that passes while it is cut off from etcd. The status uses the leases, and `/healthz` only under the alarm.
 - The first probe of a coordinator named the cluster in its request, as all other probes do. Every coordinator refused it and was reported as down.
 - `etcd_server_has_leader` seemed to exist only where a member runs. Every server links etcd and exports it as 0, so the alert fired with any external etcd.
+- Every etcd before 3.7 seemed to ignore its quota for nested transactions. With a quota of 2 MB and rounds that flush 512 ranges, 3.6.9 took all 80 rounds and
+  grew to 6.5 MB without an alarm, but 3.4.16 raised it in round 25, as 3.7.4 did in round 24.
 - The registry was first read in one read-only transaction. etcd 3.4.16 refuses even that above its quota, which made every status stale under the alarm.

@@ -86,7 +86,7 @@ func (o *observation) diagnoseCoordinators(problems *problemList) {
 			continue
 		}
 		problems.add(warning, "coordinator_down",
-			"Start it. If it is gone for good, run `phasordb forget --coordinator "+quoteArgument(coordinator.Name)+"`.",
+			"Start it. If it was removed permanently, run `phasordb forget --coordinator "+quoteArgument(coordinator.Name)+"`.",
 			"the coordinator at %s did not pass its health check within %v", coordinator.Address, probeTimeout)
 	}
 	if !isAnyActive {

@@ -73,7 +73,8 @@ func diagnoseGroup(problems *problemList, name string, group groupSummary) {
 			group.reachableCount, group.size, name)
 	case group.isMajority(group.rebuildingCount):
 		problems.add(critical, "possible_data_loss",
-			"Restart those replicas with their original disks if these exist. If a takeover stays blocked, run "+
+			"If the original disk of such a replica exists, delete its file `identity` and restart the replica with it. "+
+				"If none exists and a takeover stays blocked, run "+
 				"`phasordb restore --object-store URL --replace --accept-data-loss`, and resend the data since the last flush.",
 			"%d of %d replicas of journal group %s lost their disks, so acknowledged writes that were not flushed may be lost",
 			group.rebuildingCount, group.size, name)

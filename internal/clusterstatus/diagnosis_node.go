@@ -71,7 +71,7 @@ func diagnoseGarbageCollection(problems *problemList, name string, report *pb.No
 	case report.IsGarbageCollectionSuspended:
 		problems.add(warning, "gc_suspended",
 			"The object store grows until the named object is deleted. First make sure that no other cluster uses the store, "+
-				"and copy the store if you may need the data that this cluster does not know: collection deletes that for good.",
+				"and copy the store if you may need the data that this cluster does not know: collection deletes that permanently.",
 			"node %s reports that %s", name, report.GarbageCollectionError)
 	case report.GarbageCollectionError != "":
 		problems.add(warning, "gc_failing",
@@ -88,7 +88,7 @@ func (o *observation) listDownNodes() (nodes []series.DownNode) {
 			problem.Action = "Read its log. It needs the config store, the object store and a complete journal group."
 		} else {
 			problem.Message = fmt.Sprintf("node %s at %s is down, and was not drained", node.Name, node.Address)
-			problem.Action = "Start it, or repair its network. If it is gone for good, run `phasordb forget --node " +
+			problem.Action = "Start it, or repair its network. If it was removed permanently, run `phasordb forget --node " +
 				quoteArgument(node.Name) + "`."
 		}
 		nodes = append(nodes,

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -26,8 +27,10 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 
 	printLine("NODE\tADDRESS\tSTATE\tRANGES\tREPLAYING\tPOINTS/S\tBUFFERED\tUNFLUSHED JOURNAL")
 	for _, node := range status.Nodes {
-		printLine("%s\t%s\t%s\t%d\t%d\t%.0f\t%s\t%s", node.Name, node.Address, describeState(node.Reachable, node.Draining, false),
-			node.RangeCount, node.ReplayingRangeCount, node.PointsPerSecond, formatBytes(node.BufferedBytes), formatBytes(node.UnflushedJournalBytes))
+		state := describeState(node.Reachable, node.Draining, false)
+		report := formatReport(node.Reachable,
+			fmt.Sprintf("%.0f", node.PointsPerSecond), formatBytes(node.BufferedBytes), formatBytes(node.UnflushedJournalBytes))
+		printLine("%s\t%s\t%s\t%d\t%d\t%s", node.Name, node.Address, state, node.RangeCount, node.ReplayingRangeCount, report)
 	}
 	for _, node := range status.DownNodes {
 		state := "down"
@@ -38,8 +41,10 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 	}
 	printLine("\nREPLICA\tADDRESS\tSTATE\tUSED\tQUOTA\tSEGMENTS")
 	for _, replica := range status.Replicas {
-		printLine("%s/%d\t%s\t%s\t%s\t%s\t%d", replica.Group, replica.Member, replica.Address, describeState(replica.Reachable, replica.Draining, replica.Rebuilding),
-			formatBytes(replica.UsedBytes), formatBytes(replica.QuotaBytes), replica.SegmentCount)
+		state := describeState(replica.Reachable, replica.Draining, replica.Rebuilding)
+		report := formatReport(replica.Reachable,
+			formatBytes(replica.UsedBytes), formatBytes(replica.QuotaBytes), strconv.Itoa(replica.SegmentCount))
+		printLine("%s/%d\t%s\t%s\t%s", replica.Group, replica.Member, replica.Address, state, report)
 	}
 	if len(status.Takeovers) > 0 {
 		printLine("\nTAKEOVER OF\tSTATE\tUNASSIGNED\tREPLAYING\tJOURNAL\tREMAINING RANGES BY NODE")
@@ -69,6 +74,14 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 		printLine("%s: %s.\n  Action: %s", strings.ToUpper(string(problem.Severity)), problem.Message, problem.Action)
 	}
 	return table.Flush()
+}
+
+// formatReport hides the zeros of an unreachable server, which would suggest that it holds no data.
+func formatReport(isReachable bool, cells ...string) string {
+	if !isReachable {
+		cells = slices.Repeat([]string{"-"}, len(cells))
+	}
+	return strings.Join(cells, "\t")
 }
 
 func formatBytes(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }

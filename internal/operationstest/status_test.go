@@ -57,13 +57,13 @@ func runStatusCheck(t *testing.T, url string, flags ...string) (string, error) {
 	return string(output), err
 }
 
-func (c *testCluster) getNodeURL(index int) string {
-	return c.getProcess(localcluster.NodeName(index)).HTTPURL
+func (c *testCluster) getFirstNodeURL() string {
+	return c.getProcess(localcluster.NodeName(0)).HTTPURL
 }
 
 func TestNoRangeIsServingWithoutAMajorityOfReplicasAndCoordinators(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1})
-	url := c.getNodeURL(0)
+	url := c.getFirstNodeURL()
 	victims := slices.Concat(coordinators[1:], c.listNames(localcluster.RoleJournal)[1:])
 	c.apply(c.Kill, victims...)
 	status := waitForStatus(t, url, "the status is stale", func(status *series.ClusterStatus) bool { return status.Stale })
@@ -73,6 +73,7 @@ func TestNoRangeIsServingWithoutAMajorityOfReplicasAndCoordinators(t *testing.T)
 	require.Error(t, err)
 	require.Contains(t, output, "is not ready. Ranges: 0 serving")
 	require.NotContains(t, output, "empty")
+	require.Regexp(t, `unreachable +- +- +-\n`, output)
 	isZero := func(value float64) bool { return value == 0 }
 	c.waitForMetric(coordinators[0], `phasordb_ranges{state="serving"}`, isZero)
 	c.waitForMetric(coordinators[0], "phasordb_config_store_available", isZero)
@@ -85,7 +86,7 @@ func TestNoRangeIsServingWithoutAMajorityOfReplicasAndCoordinators(t *testing.T)
 
 func TestNodeIsListedAsDownUnlessItWasDrainedStoppedOrForgotten(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 6})
-	url := c.getNodeURL(0)
+	url := c.getFirstNodeURL()
 	const crashed, forgotten, paused, terminated, drained = "node-1", "node-2", "node-3", "node-4", "node-5"
 	waitForDownNodes := func(liveCount int, expected ...string) {
 		t.Helper()
@@ -129,7 +130,7 @@ func TestNodeThatCannotJoinIsReported(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1})
 	startProcess(t, clustertest.Binary(t), "node", "--listen", findFreeAddress(t), "--journal-group", "absent",
 		"--etcd", strings.Join(c.EtcdEndpoints(), ","), "--object-store", localcluster.FileURL(c.getObjectDirectory()))
-	waitForStatus(t, c.getNodeURL(0), "a node is joining", func(status *series.ClusterStatus) bool {
+	waitForStatus(t, c.getFirstNodeURL(), "a node is joining", func(status *series.ClusterStatus) bool {
 		return len(status.DownNodes) == 1 && status.DownNodes[0].Reachable
 	})
 }
@@ -146,7 +147,7 @@ func TestRateIsReportedFromTheStartOfALoad(t *testing.T) {
 func TestIdleClusterReportsALostObjectStore(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1})
 	require.NoError(t, os.Rename(c.getObjectDirectory(), c.getObjectDirectory()+".unmounted"))
-	status := waitForStatus(t, c.getNodeURL(0), "the object store is unavailable", func(status *series.ClusterStatus) bool {
+	status := waitForStatus(t, c.getFirstNodeURL(), "the object store is unavailable", func(status *series.ClusterStatus) bool {
 		return len(status.Problems) > 0 && status.Problems[0].Code == "object_store_unavailable"
 	})
 	require.Zero(t, status.Ranges.Serving)
@@ -154,11 +155,10 @@ func TestIdleClusterReportsALostObjectStore(t *testing.T) {
 
 func TestSuspendedGarbageCollectionIsReportedUntilItsMarkerIsDeleted(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1, ExtraArgs: frequentFlushes})
-	url := c.getNodeURL(0)
+	url := c.getFirstNodeURL()
 	writes := startLoad(t, c.URL())
 	marker := filepath.Join(c.getObjectDirectory(), "clusters", "config-restored")
-	require.NoError(t, os.MkdirAll(filepath.Dir(marker), 0o700))
-	require.NoError(t, os.WriteFile(marker, []byte{1}, 0o600))
+	waitUntil(t, "the marker is created", func() bool { return os.WriteFile(marker, []byte{1}, 0o600) == nil })
 	require.Contains(t, waitForProblems(t, url, "gc_suspended").Problems[0].Message, "clusters/config-restored")
 	_, err := runStatusCheck(t, url)
 	require.Error(t, err)
@@ -168,6 +168,31 @@ func TestSuspendedGarbageCollectionIsReportedUntilItsMarkerIsDeleted(t *testing.
 	})
 	require.NoError(t, os.Remove(marker))
 	waitForProblems(t, url)
+	writes.verify()
+}
+
+func TestFailingGarbageCollectionIsReported(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1, ExtraArgs: frequentFlushes})
+	writes := startLoad(t, c.URL())
+	// A symbolic link to itself fails each listing of the collector's markers.
+	marker := filepath.Join(c.getObjectDirectory(), "clusters", "loop")
+	waitUntil(t, "the link is created", func() bool { return os.Symlink(marker, marker) == nil })
+	waitForProblems(t, c.getFirstNodeURL(), "gc_failing")
+	require.NoError(t, os.Remove(marker))
+	waitForProblems(t, c.getFirstNodeURL())
+	writes.verify()
+}
+
+func TestFullBufferMakesRangesUnavailable(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1,
+		ExtraArgs: map[localcluster.Role][]string{localcluster.RoleNode: {"--buffer-limit", "1MiB"}}})
+	obstacle := c.blockFlushes()
+	writes := startLoad(t, c.URL())
+	waitForStatus(t, c.getFirstNodeURL(), "the node refuses all writes", func(status *series.ClusterStatus) bool {
+		return status.Ranges.Serving == 0 && status.Problems[0].Code == "writes_refused"
+	})
+	require.NoError(t, os.Remove(obstacle))
+	waitForProblems(t, c.getFirstNodeURL())
 	writes.verify()
 }
 
