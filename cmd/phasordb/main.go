@@ -29,7 +29,7 @@ type commands struct {
 	Certs     certsCommand     `cmd:"" group:"Operations" help:"Create the certificates for TLS."`
 	Token     tokenCommand     `cmd:"" group:"Operations" help:"Create, list and revoke tokens."`
 	Drain     drainCommand     `cmd:"" group:"Operations" help:"Move all work off a node or a journal group."`
-	Forget    forgetCommand    `cmd:"" group:"Operations" help:"Stop reporting a node or a coordinator that is gone for good."`
+	Forget    forgetCommand    `cmd:"" group:"Operations" help:"Stop reporting a node or a coordinator that was removed permanently."`
 	Backup    backupCommand    `cmd:"" group:"Operations" help:"Save the config store to a file."`
 	Restore   restoreCommand   `cmd:"" group:"Operations" help:"Rebuild a lost config store from the object store, the journals and a backup."`
 	Attest    attestCommand    `cmd:"" group:"Operations" help:"Declare that a restarted journal replica's disk is intact, to unblock a takeover."`
