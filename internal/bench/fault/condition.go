@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,34 +23,35 @@ const (
 func (i *Injector) WaitFor(ctx context.Context, condition workload.Condition) error {
 	ctx, cancel := context.WithTimeout(ctx, conditionTimeout)
 	defer cancel()
-	obstacle := i.findObstacle(ctx, condition)
-	for obstacle != "" {
+	failure := i.checkPrecondition(ctx, condition)
+	for failure != nil {
 		if !clock.Sleep(ctx, conditionPollInterval) {
-			return fmt.Errorf("wait at most %s for %q: %s: %w", conditionTimeout, condition, obstacle, ctx.Err())
+			return fmt.Errorf("wait at most %s for %q: %w: %w", conditionTimeout, condition, failure, ctx.Err())
 		}
-		if latest := i.findObstacle(ctx, condition); ctx.Err() == nil {
-			obstacle = latest
+		latest := i.checkPrecondition(ctx, condition)
+		if ctx.Err() == nil {
+			failure = latest
 		}
 	}
 	return nil
 }
 
-// findObstacle returns the reason why condition does not hold, or "".
-func (i *Injector) findObstacle(ctx context.Context, condition workload.Condition) string {
+// checkPrecondition returns the reason why condition does not hold, or nil.
+func (i *Injector) checkPrecondition(ctx context.Context, condition workload.Condition) error {
 	switch condition {
 	case workload.ConditionJournalFull:
 		if !i.IsJournalFull(ctx) {
-			return "most nodes accept writes"
+			return errors.New("most nodes accept writes")
 		}
 	case workload.ConditionReassigned:
-		return i.findStoppedOwner(i.Monitor.Snapshot())
+		return i.checkReassigned(i.Monitor.Snapshot())
 	case workload.ConditionRecovered:
-		return i.findRecoveryObstacle(ctx)
+		return i.checkRecovered(ctx)
 	}
-	return ""
+	return nil
 }
 
-func (i *Injector) findStoppedOwner(state *cluster.State) string {
+func (i *Injector) checkReassigned(state *cluster.State) error {
 	stopped := map[cluster.JournalID]bool{}
 	for _, event := range i.Events() {
 		if event.EndsProcess() || (event.EndedAt.IsZero() && event.Action != workload.ActionThrottle) {
@@ -58,19 +60,19 @@ func (i *Injector) findStoppedOwner(state *cluster.State) string {
 	}
 	for _, r := range state.Ranges {
 		if stopped[r.Owner] || !state.IsOpen(r.Owner) {
-			return fmt.Sprintf("range %d belongs to the stopped journal %v", r.Index, r.Owner)
+			return fmt.Errorf("range %d belongs to the stopped journal %v", r.Index, r.Owner)
 		}
 	}
-	return ""
+	return nil
 }
 
-func (i *Injector) findRecoveryObstacle(ctx context.Context) string {
+func (i *Injector) checkRecovered(ctx context.Context) error {
 	hasFault := map[string]bool{}
 	restored := map[string]localcluster.Process{}
 	for _, event := range i.Events() {
 		switch {
 		case event.EndedAt.IsZero() && event.hasDuration:
-			return fmt.Sprintf("the fault %s %s continues", event.Action, event.Process.Name)
+			return fmt.Errorf("the fault %s %s continues", event.Action, event.Process.Name)
 		case event.EndedAt.IsZero():
 			hasFault[event.Process.Address()] = true
 		case event.Process.Name != "" && event.Action != workload.ActionReplaceReplica:
@@ -78,15 +80,15 @@ func (i *Injector) findRecoveryObstacle(ctx context.Context) string {
 		}
 	}
 	state := i.Monitor.Snapshot()
-	if obstacle := i.findStoppedOwner(state); obstacle != "" {
-		return obstacle
+	if err := i.checkReassigned(state); err != nil {
+		return err
 	}
 	if !state.IsReady() {
-		return "a slice is pending"
+		return errors.New("a slice is pending")
 	}
 	for _, process := range restored {
 		if !hasFault[process.Address()] && !i.Monitor.IsHealthy(ctx, process) {
-			return process.Name + " is not healthy"
+			return fmt.Errorf("%s is not healthy", process.Name)
 		}
 	}
 	statuses := i.Monitor.GetReplicaStatuses(ctx)
@@ -94,8 +96,8 @@ func (i *Injector) findRecoveryObstacle(ctx context.Context) string {
 	for _, replica := range i.Monitor.Snapshot().Replicas {
 		status := statuses[replica.Address]
 		if !hasFault[replica.Address] && (status == nil || replica.Rebuilding || slices.ContainsFunc(status.Journals, isBehind)) {
-			return fmt.Sprintf("replica %v has not caught up", replica.ID)
+			return fmt.Errorf("replica %v has not caught up", replica.ID)
 		}
 	}
-	return ""
+	return nil
 }
