@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,21 +37,73 @@ func TestTakeoverCompletesWithAPartitionedLeader(t *testing.T) {
 	s.finish()
 }
 
-func TestTakeoverContinuesAfterAllCoordinatorsDieDuringIt(t *testing.T) {
-	s := startScenario(t, makeConfig(frequentFlushes))
-	coordinators := s.listNames(localcluster.RoleCoordinator)
-	for index, stage := range []cluster.JournalState{cluster.Sealing, cluster.Sealed} {
-		node := localcluster.NodeName(index)
-		id := s.getJournal(node)
-		s.pause(node)
-		s.waitForState(func(state *cluster.State) bool { return state.Journals[id] == nil || state.Journals[id].State >= stage })
-		s.kill(coordinators...)
-		s.resume(node)
-		s.restart(coordinators...)
-		s.waitForTakeover(id)
-		s.waitForService()
+// blockSeals pauses a majority of the journal group, so that a takeover stays at cluster.Sealing.
+func (s *scenario) blockSeals() (unblock func()) {
+	majority := s.listNames(localcluster.RoleJournal)[:2]
+	s.pause(majority...)
+	return func() { s.resume(majority...) }
+}
+
+// blockReassignment drains every node, so that a takeover stays at cluster.Sealed.
+// The drains share one transaction, so that none of them has a target.
+func (s *scenario) blockReassignment() (unblock func()) {
+	setDraining := func(isDraining bool) {
+		decide := func(state *cluster.State) (steps []cluster.Step, _ error) {
+			for _, journal := range state.Journals {
+				if journal.State == cluster.Open && journal.Draining != isDraining {
+					next := *journal
+					next.Draining = isDraining
+					steps = append(steps, cluster.Step{Journal: &next})
+				}
+			}
+			return steps, nil
+		}
+		s.runWithTimeout(func(ctx context.Context) error {
+			_, err := s.config.Update(ctx, decide)
+			return err
+		})
 	}
-	s.finish()
+	setDraining(true)
+	return func() { setDraining(false) }
+}
+
+// requireTakeoverStage reads the state linearizably, and requires that the journal is at expected and still owns a range.
+func (s *scenario) requireTakeoverStage(id cluster.JournalID, expected cluster.JournalState) {
+	s.t.Helper()
+	var state *cluster.State
+	s.waitUntil(recoveryTimeout, func(ctx context.Context) (err error) {
+		state, err = s.config.ReadState(ctx)
+		return err
+	})
+	ownsRange := slices.ContainsFunc(state.Ranges, func(r *cluster.Range) bool { return r.Owner == id })
+	if !ownsRange || state.Journals[id].State != expected {
+		s.t.Fatalf("journal=%+v ownsRange=%t, expected a %v journal that owns a range", state.Journals[id], ownsRange, expected)
+	}
+}
+
+func TestTakeoverContinuesAfterAllCoordinatorsDieDuringIt(t *testing.T) {
+	t.Parallel()
+	for stage, block := range map[cluster.JournalState]func(*scenario) func(){
+		cluster.Sealing: (*scenario).blockSeals,
+		cluster.Sealed:  (*scenario).blockReassignment,
+	} {
+		t.Run(stage.String(), func(t *testing.T) {
+			s := startScenario(t, makeConfig(frequentFlushes))
+			coordinators := s.listNames(localcluster.RoleCoordinator)
+			id := s.getJournal(node0)
+			unblock := block(s)
+			s.pause(node0)
+			s.waitForState(func(state *cluster.State) bool { return state.Journals[id] == nil || state.Journals[id].State >= stage })
+			s.requireTakeoverStage(id, stage)
+			s.kill(coordinators...)
+			s.resume(node0)
+			s.restart(coordinators...)
+			unblock()
+			s.waitForTakeover(id)
+			s.waitForService()
+			s.finish()
+		})
+	}
 }
 
 // $PHASORDB_TEST_OUTAGE sets the duration.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/localcluster"
 )
 
@@ -24,12 +26,18 @@ func (c *testCluster) findEtcdLeader(candidates []string) string {
 }
 
 func TestExitOfTheEtcdLeaderStartsAnElectionBeforeTheTimeout(t *testing.T) {
-	c := startCluster(t, localcluster.Config{NodeCount: 1,
-		ExtraArgs: map[localcluster.Role][]string{localcluster.RoleCoordinator: {"--election-timeout=5s"}}})
+	const (
+		electionTimeout = 5 * time.Second
+		// A follower campaigns at least ten ticks after the last heartbeat. That heartbeat can
+		// precede the exit by one tick, and the first tick can follow it at once.
+		earliestElectionByTimeout = electionTimeout * 8 / 10
+	)
+	arguments := map[localcluster.Role][]string{localcluster.RoleCoordinator: {"--election-timeout=" + electionTimeout.String()}}
+	c := startCluster(t, localcluster.Config{NodeCount: 1, ExtraArgs: arguments})
 	leader := c.findEtcdLeader(coordinators)
-	c.apply(c.Kill, leader)
 	survivors := slices.DeleteFunc(slices.Clone(coordinators), func(name string) bool { return name == leader })
+	killTime := time.Now()
+	c.apply(c.Kill, leader)
 	waitUntil(t, "another member leads", func() bool { return c.findEtcdLeader(survivors) != "" })
-	const entry = "the process of the etcd leader has ended"
-	waitUntil(t, "a survivor logs its campaign", func() bool { return c.countLogEntries(survivors[0], entry)+c.countLogEntries(survivors[1], entry) > 0 })
+	require.Less(t, time.Since(killTime), earliestElectionByTimeout)
 }
