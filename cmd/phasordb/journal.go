@@ -7,6 +7,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/replica"
+	"github.com/phasordb/phasordb/internal/roles"
 	"github.com/phasordb/phasordb/internal/server"
 )
 
@@ -30,6 +31,8 @@ func (c *journalCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--group is %q, expected 1 to 64 letters, digits, dots, hyphens or underscores", c.Group)
 	}
 	config := replica.Config{ID: cluster.ReplicaID{Group: c.Group, Member: c.Member}, GroupSize: c.GroupSize,
-		DataDirectory: c.DataDir, QuotaBytes: int64(c.Quota)}
-	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error { return replica.Run(ctx, env, config) })
+		QuotaBytes: int64(c.Quota)}
+	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error {
+		return roles.RunReplica(ctx, env, c.DataDir, config)
+	})
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/peer"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/series"
 )
@@ -133,7 +135,7 @@ func (p *prober) probeNode(ctx context.Context, journal *cluster.Journal) {
 }
 
 func (p *prober) probeReplica(ctx context.Context, id cluster.ReplicaID) {
-	report, err := group.GetStatus(ctx, p.dialer, p.result.state, id)
+	report, err := (group.Client{Scheduler: task.System, Network: peer.NewNetwork(p.dialer)}).GetStatus(ctx, p.result.state, id)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err == nil {

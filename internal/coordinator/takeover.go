@@ -9,7 +9,9 @@ import (
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/group"
+	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/placement"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 const (
@@ -38,7 +40,7 @@ func (c *controller) finishSeal(ctx context.Context, id cluster.JournalID) {
 		if journal == nil || journal.State != cluster.Sealing {
 			return
 		}
-		end, err := group.Seal(ctx, c.Dialer, state, journal)
+		end, err := (group.Client{Scheduler: task.System, Network: peer.NewNetwork(c.Dialer)}).Seal(ctx, state, journal)
 		if err == nil {
 			slog.Info("sealed a journal", "node", journal.Node, "journal", id, "end", end)
 			_, _ = c.Config.Update(ctx, cluster.DecideEnd(id, end)) // It fails only when ctx ends.

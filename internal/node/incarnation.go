@@ -10,6 +10,8 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/writer"
 	"github.com/phasordb/phasordb/internal/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/peer"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -69,7 +71,7 @@ func startIncarnation(n *node, journal *cluster.Journal) *incarnation {
 		ranges: map[uint32]*ownedRange{}, version: 1, nextGroup: make(chan string, 1), producers: map[uint64]*writeSession{}}
 	inc.ctx, inc.stop = context.WithCancel(context.Background())
 	inc.storeGate = n.newStoreGate(journal.ID)
-	inc.writer = writer.Start(inc.ctx, writer.Config{Journal: journal, Dialer: n.Dialer, GetState: n.Config.Snapshot, OnSealed: inc.stop})
+	inc.writer = writer.Start(inc.ctx, writer.Config{Journal: journal, Scheduler: task.System, Network: peer.NewNetwork(n.Dialer), GetState: n.Config.Snapshot, OnSealed: inc.stop})
 	inc.flusher, inc.replay = newFlusher(inc), newReplayer(inc)
 	go n.Config.Follow(inc.ctx, inc.applyState)
 	inc.isApplyDue = clock.NewSignal()

@@ -166,6 +166,7 @@ func (s *writeSession) appendPortion(mutations []pendingMutation, size int64, ma
 	var timeout <-chan time.Time
 	for {
 		progressed, err := s.tryAppend(mutations, size)
+		s.inc.writer.SendAppended()
 		if err == nil || series.HasCode(err, series.CodeNotOwner) {
 			return err
 		}

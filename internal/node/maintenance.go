@@ -11,7 +11,9 @@ import (
 	"github.com/phasordb/phasordb/internal/gc"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 const (
@@ -94,7 +96,7 @@ func (n *node) runRetention(ctx context.Context) {
 		if settings.Retention > 0 {
 			interval = min(interval, settings.Retention/minExpiriesPerRetention)
 			n.runMaintenance(ctx, func(inc *incarnation) error {
-				clocks, err := group.ReadClocks(ctx, n.Dialer, n.Config.Snapshot(), inc.journal.Group)
+				clocks, err := (group.Client{Scheduler: task.System, Network: peer.NewNetwork(n.Dialer)}).ReadClocks(ctx, n.Config.Snapshot(), inc.journal.Group)
 				if err != nil {
 					return err
 				}

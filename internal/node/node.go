@@ -21,11 +21,13 @@ import (
 	"github.com/phasordb/phasordb/internal/gc"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/placement"
 	"github.com/phasordb/phasordb/internal/query"
 	"github.com/phasordb/phasordb/internal/server"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/internal/web"
 	"github.com/phasordb/phasordb/series"
@@ -68,7 +70,7 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 		return err
 	}
 	n := &node{Environment: env, config: config, pins: gc.NewTracker(env.Config.Snapshot), relocations: make(chan []string, 1),
-		sliceReader: group.NewSliceReader(env.Dialer)}
+		sliceReader: group.NewSliceReader(group.Client{Scheduler: task.System, Network: peer.NewNetwork(env.Dialer)})}
 	n.objects = gatedStore{config.Objects, n.getIncarnation}
 	n.trees = tree.NewStore(n.pins.GuardReads(n.objects, env.Config.ReadState), config.CacheBytes)
 	if err := n.checkObjectStore(ctx); err != nil {

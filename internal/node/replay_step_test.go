@@ -14,7 +14,9 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
@@ -58,7 +60,7 @@ func startReplay(t testing.TB, block []byte, rangeCount int, segmentCount uint64
 	for index, record := range state.Ranges {
 		state.Ranges[index] = record.Transfer(1, 0).Transfer(2, segmentCount)
 	}
-	owner := &node{sliceReader: group.NewSliceReader(dialer)}
+	owner := &node{sliceReader: group.NewSliceReader(group.Client{Scheduler: task.System, Network: peer.NewNetwork(dialer)})}
 	return newReplayer(&incarnation{node: owner, journal: &cluster.Journal{ID: 2}, ctx: t.Context()}), state
 }
 

@@ -7,6 +7,8 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/peer"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 func TestReplayStepIsShortOnlyWhileAQueryWaits(t *testing.T) {
@@ -36,7 +38,7 @@ func TestReplayStepIsShortOnlyWhileAQueryWaits(t *testing.T) {
 			for index := range state.Ranges { // An empty slice needs no replica.
 				state.Ranges[index] = &cluster.Range{Index: uint32(index), Epoch: 1, Owner: owner, Pending: []cluster.Slice{{}}}
 			}
-			r := newReplayer(&incarnation{node: &node{sliceReader: group.NewSliceReader(nil)}, journal: &cluster.Journal{ID: owner}, ctx: t.Context()})
+			r := newReplayer(&incarnation{node: &node{sliceReader: group.NewSliceReader(group.Client{Scheduler: task.System, Network: peer.NewNetwork(nil)})}, journal: &cluster.Journal{ID: owner}, ctx: t.Context()})
 			test.prepare(r, state)
 			updates := r.readStep(state, r.listPending(state))
 			hasAwaited := slices.ContainsFunc(updates, func(update writebuffer.Update) bool { return update.Base.Index == awaited })

@@ -12,6 +12,8 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/peer"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/series"
 )
@@ -22,7 +24,7 @@ func (c *testCluster) hasOnlyOpenJournals(state *cluster.State) bool {
 	defer dialer.Close()
 	isClosed := func(journal *pb.ReplicaJournalStatus) bool { return !state.IsOpen(cluster.JournalID(journal.Journal)) }
 	for id := range state.Replicas {
-		status, err := group.GetStatus(c.t.Context(), dialer, state, id)
+		status, err := (group.Client{Scheduler: task.System, Network: peer.NewNetwork(dialer)}).GetStatus(c.t.Context(), state, id)
 		if err != nil || slices.ContainsFunc(status.Journals, isClosed) {
 			return false
 		}

@@ -12,7 +12,9 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/storeidentity"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 const nodeTimeout = 3 * time.Second
@@ -42,7 +44,7 @@ func (r *restorer) checkRunningCluster(ctx context.Context, current *cluster.Sta
 	rebuildingCounts := map[string]int{}
 	runningCount := 0
 	for _, replica := range replicas {
-		if group.IsRunning(ctx, r.config.Dialer, current, replica.ID) {
+		if (group.Client{Scheduler: task.System, Network: peer.NewNetwork(r.config.Dialer)}).IsRunning(ctx, current, replica.ID) {
 			runningCount++
 		} else {
 			risks = append(risks, describeSilentReplica(replica)+"; if it cannot start, stop the other replicas")

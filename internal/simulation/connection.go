@@ -34,11 +34,15 @@ func (n *node) runMember(member int) {
 		c := &connection{node: n, replica: r, member: member,
 			requests: pipe{from: n.process, to: r.process}, responses: pipe{from: r.process, to: n.process}}
 		n.connections[member] = c
-		for _, request := range n.appender.Connect(&pb.AppendRequest_Open{
+		requests, drafts := n.appender.Connect(&pb.AppendRequest_Open{
 			Journal: uint64(n.journal.ID), Revision: n.journal.CreateRevision, Group: n.journal.Group, Member: uint32(member),
 			Target: protocol.MakeTarget(n.mirror, r.machine.id),
-		}) {
+		})
+		for _, request := range requests {
 			c.sendRequest(request)
+		}
+		for _, draft := range drafts {
+			c.sendRequest(&pb.AppendRequest{Record: draft.Encode()})
 		}
 		n.waitUntil(noTimeout, func() bool { return c.isClosedAtNode })
 		n.connections[member] = nil

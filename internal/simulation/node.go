@@ -62,7 +62,8 @@ func bootNode(p *process) {
 		p.waitUntil(time.Second, func() bool { return p.mirror.Journals[journal.ID] != nil })
 		n.journal = p.mirror.Journals[journal.ID]
 	}
-	n.appender = protocol.NewAppender(p.settings.groupSize, p.settings.maxSegmentBytes, n.broadcast)
+	n.appender = protocol.NewAppender(p.settings.groupSize, p.settings.maxSegmentBytes, protocol.Output{SendHeartbeat: n.broadcast,
+		SendRecord: func(draft *record.Draft) { n.broadcast(&pb.AppendRequest{Record: draft.Encode()}) }})
 	p.server, p.onMirror = n, n.applyState
 	for member := range n.connections {
 		p.spawn(func() { n.runMember(member) })

@@ -10,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/pb"
+	scheduling "github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/vfs"
 	"github.com/phasordb/phasordb/internal/vfs/memfs"
 	"github.com/phasordb/phasordb/series"
@@ -49,7 +50,7 @@ type replica struct {
 }
 
 func (s *simulation) makeStoreConfig(id cluster.ReplicaID) store.Config {
-	return store.Config{ID: id, QuotaBytes: s.settings.quotaBytes, LogFileBytes: s.settings.logFileBytes,
+	return store.Config{ID: id, Scheduler: scheduling.System, QuotaBytes: s.settings.quotaBytes, LogFileBytes: s.settings.logFileBytes,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0))}
 }
 

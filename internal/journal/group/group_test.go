@@ -15,6 +15,8 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/peer"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/series"
 )
@@ -58,7 +60,7 @@ func (m *mockReplica) ReadSlice(_ context.Context, request *pb.ReadSliceRequest,
 }
 
 // startGroup returns a state in which range 0 has the slice [1, 4] of journal 1 pending.
-func startGroup(t *testing.T, replicas ...*mockReplica) (*cluster.State, *transport.Dialer) {
+func startGroup(t *testing.T, replicas ...*mockReplica) (*cluster.State, Client) {
 	state, dialer := cluster.NewState(1, 1), transport.NewDialer(nil, "")
 	state.Journals[1], state.Ranges[0] = &cluster.Journal{ID: 1, Group: "a"}, state.Ranges[0].Transfer(1, 0).Transfer(2, 4)
 	for member, replica := range replicas {
@@ -70,29 +72,29 @@ func startGroup(t *testing.T, replicas ...*mockReplica) (*cluster.State, *transp
 		state.Replicas[id] = &cluster.Replica{ID: id, GroupSize: len(replicas), Address: server.Listener.Addr().String()}
 	}
 	t.Cleanup(dialer.Close)
-	return state, dialer
+	return state, Client{Scheduler: task.System, Network: peer.NewNetwork(dialer)}
 }
 
 func TestSealCopiesTheTailToAMajorityDespiteAHungReplica(t *testing.T) {
 	behind := &mockReplica{last: 3}
-	state, dialer := startGroup(t, &mockReplica{isHung: true}, &mockReplica{last: 4}, behind)
-	if end, err := Seal(t.Context(), dialer, state, state.Journals[1]); err != nil || end != 4 || behind.storedCount.Load() != 1 {
+	state, client := startGroup(t, &mockReplica{isHung: true}, &mockReplica{last: 4}, behind)
+	if end, err := client.Seal(t.Context(), state, state.Journals[1]); err != nil || end != 4 || behind.storedCount.Load() != 1 {
 		t.Fatalf("end=%d err=%v storedCount=%d, expected end=4 and one copied record", end, err, behind.storedCount.Load())
 	}
 }
 
 func TestAttestedMajorityWaitsForTheRemainingReplica(t *testing.T) {
 	for expected, remaining := range map[uint64]*mockReplica{4: {last: 4, sealDelay: 200 * time.Millisecond}, 1: {isHung: true}} {
-		state, dialer := startGroup(t, remaining, &mockReplica{last: 1, isAttested: true}, &mockReplica{last: 1, isAttested: true})
-		if end, err := Seal(t.Context(), dialer, state, state.Journals[1]); err != nil || end != expected {
+		state, client := startGroup(t, remaining, &mockReplica{last: 1, isAttested: true}, &mockReplica{last: 1, isAttested: true})
+		if end, err := client.Seal(t.Context(), state, state.Journals[1]); err != nil || end != expected {
 			t.Errorf("end=%d err=%v, expected end=%d", end, err, expected)
 		}
 	}
 }
 
 func TestSealFailsIfOnlyAMinorityStoresTheTail(t *testing.T) {
-	state, dialer := startGroup(t, &mockReplica{last: 4}, &mockReplica{last: 4, refusesTail: true}, &mockReplica{last: 4, refusesTail: true})
-	if _, err := Seal(t.Context(), dialer, state, state.Journals[1]); !errors.Is(err, protocol.ErrNoSealQuorum) {
+	state, client := startGroup(t, &mockReplica{last: 4}, &mockReplica{last: 4, refusesTail: true}, &mockReplica{last: 4, refusesTail: true})
+	if _, err := client.Seal(t.Context(), state, state.Journals[1]); !errors.Is(err, protocol.ErrNoSealQuorum) {
 		t.Fatalf("err=%v, expected %v", err, protocol.ErrNoSealQuorum)
 	}
 }
@@ -109,10 +111,10 @@ func TestSliceReadReportsExactlyThePositionThatItReached(t *testing.T) {
 		"no replica has the rest":         {[3]uint64{1, 3, 2}, 9, 3, true},
 		"no replica has a record":         {[3]uint64{0, 0, 0}, 9, 0, false},
 	} {
-		state, dialer := startGroup(t, &mockReplica{last: test.lasts[0]}, &mockReplica{last: test.lasts[1]}, &mockReplica{last: test.lasts[2]})
+		state, client := startGroup(t, &mockReplica{last: test.lasts[0]}, &mockReplica{last: test.lasts[1]}, &mockReplica{last: test.lasts[2]})
 		responseCount := 0
 		var blocks [][]byte
-		last, err := NewSliceReader(dialer).Read(t.Context(), state, 0, func(response *pb.ReadSliceResponse) bool {
+		last, err := NewSliceReader(client).Read(t.Context(), state, 0, func(response *pb.ReadSliceResponse) bool {
 			blocks = append(blocks, response.Blocks...)
 			responseCount++
 			return responseCount < test.responseLimit

@@ -11,7 +11,6 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
@@ -27,14 +26,14 @@ const (
 // SliceReader reads slices. It spreads ranges over the replicas, and avoids
 // those that failed recently. It is safe for concurrent use.
 type SliceReader struct {
-	dialer   *transport.Dialer
+	client   Client
 	mutex    sync.Mutex
 	failedAt map[cluster.ReplicaID]time.Time
 }
 
 // NewSliceReader returns a reader.
-func NewSliceReader(dialer *transport.Dialer) *SliceReader {
-	return &SliceReader{dialer: dialer, failedAt: map[cluster.ReplicaID]time.Time{}}
+func NewSliceReader(client Client) *SliceReader {
+	return &SliceReader{client: client, failedAt: map[cluster.ReplicaID]time.Time{}}
 }
 
 // Read passes the responses for the first pending slice of a range to visit, in
@@ -62,13 +61,15 @@ func (r *SliceReader) Read(ctx context.Context, state *cluster.State, index uint
 	for timeout := minReadTimeout; timeout <= maxReadTimeout && ctx.Err() == nil; timeout *= 4 {
 		err = nil
 		for _, member := range r.orderMembers(state.ListMembers(journal.Group), index) {
-			service := transport.NewClient(r.dialer, member.Address, pbconnect.NewJournalServiceClient)
-			failure := transport.ReceiveStream(ctx, timeout, service.ReadSlice, cursor.MakeRequest(), consume)
+			request := cursor.MakeRequest()
+			request.Target = protocol.MakeTarget(state, member.ID)
+			replica := r.client.Network.Replica(member.Address)
+			failure := transport.ReceiveWhileActive(ctx, r.client.Scheduler, timeout, replica.ReadSlice, request, consume)
 			if isStopped || cursor.IsDone() {
 				return cursor.Last, nil
 			}
 			r.mutex.Lock()
-			r.failedAt[member.ID] = time.Now()
+			r.failedAt[member.ID] = r.client.Scheduler.Now()
 			r.mutex.Unlock()
 			err = errors.Join(err, failure)
 		}
@@ -85,7 +86,7 @@ func (r *SliceReader) orderMembers(members []*cluster.Replica, index uint32) []*
 	var healthy, suspected []*cluster.Replica
 	for offset := range members {
 		member := members[(int(index)+offset)%len(members)]
-		if member.Rebuilding || time.Since(r.failedAt[member.ID]) < failurePenalty {
+		if member.Rebuilding || r.client.Scheduler.Since(r.failedAt[member.ID]) < failurePenalty {
 			suspected = append(suspected, member)
 		} else {
 			healthy = append(healthy, member)

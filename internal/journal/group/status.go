@@ -8,8 +8,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/pb/pbconnect"
-	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/peer"
 )
 
 const probeTimeout = 2 * time.Second
@@ -19,24 +18,23 @@ func makeStatusRequest(state *cluster.State, id cluster.ReplicaID) *pb.GetReplic
 }
 
 // GetStatus returns the status of the disk that is the member id in state.
-func GetStatus(ctx context.Context, dialer *transport.Dialer, state *cluster.State, id cluster.ReplicaID) (*pb.ReplicaStatus, error) {
-	service := transport.NewClient(dialer, state.Replicas[id].Address, pbconnect.NewJournalServiceClient)
-	return service.GetReplicaStatus(ctx, makeStatusRequest(state, id))
+func (c Client) GetStatus(ctx context.Context, state *cluster.State, id cluster.ReplicaID) (*pb.ReplicaStatus, error) {
+	return c.Network.Replica(state.Replicas[id].Address).GetReplicaStatus(ctx, makeStatusRequest(state, id))
 }
 
 // IsRunning reports whether the disk that is the member id in state answers within probeTimeout.
-func IsRunning(ctx context.Context, dialer *transport.Dialer, state *cluster.State, id cluster.ReplicaID) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+func (c Client) IsRunning(ctx context.Context, state *cluster.State, id cluster.ReplicaID) bool {
+	ctx, cancel := c.Scheduler.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	_, err := GetStatus(ctx, dialer, state, id)
+	_, err := c.GetStatus(ctx, state, id)
 	return err == nil
 }
 
 // ReadClocks returns the wall clocks of a majority of a group, in Unix nanoseconds.
-func ReadClocks(ctx context.Context, dialer *transport.Dialer, state *cluster.State, group string) (clocks []int64, err error) {
+func (c Client) ReadClocks(ctx context.Context, state *cluster.State, group string) (clocks []int64, err error) {
 	members := state.ListMembers(group)
 	makeRequest := func(id cluster.ReplicaID) *pb.GetReplicaStatusRequest { return makeStatusRequest(state, id) }
-	err = callMembers(ctx, dialer, members, pbconnect.JournalServiceClient.GetReplicaStatus, makeRequest, func(replies []*pb.ReplicaStatus, _ bool) error {
+	err = callMembers(ctx, c, members, peer.Replica.GetReplicaStatus, makeRequest, func(replies []*pb.ReplicaStatus, _ bool) error {
 		clocks = nil
 		for _, reply := range replies {
 			if reply != nil {

@@ -27,8 +27,7 @@ var (
 // are committed.
 type Appender struct {
 	*Tracker
-	// broadcast sends a request to every connected member, without blocking.
-	broadcast        func(*pb.AppendRequest)
+	output           Output
 	maxSegmentBytes  int
 	builder          record.Builder
 	completions      []func() // Of the next record.
@@ -39,8 +38,15 @@ type Appender struct {
 	requestedRound   uint64
 }
 
+// Output sends an Appender's messages to every connected member, without blocking.
+// Records keep their order, and a heartbeat may overtake them.
+type Output struct {
+	SendRecord    func(*record.Draft)
+	SendHeartbeat func(*pb.AppendRequest)
+}
+
 type sentRecord struct {
-	record      *pb.Record
+	record      *record.Draft
 	size        record.DecodedSize
 	completions []func()
 }
@@ -52,8 +58,8 @@ type Entry struct {
 }
 
 // NewAppender returns the writer of an empty journal.
-func NewAppender(groupSize, maxSegmentBytes int, broadcast func(*pb.AppendRequest)) *Appender {
-	return &Appender{Tracker: NewTracker(groupSize), maxSegmentBytes: maxSegmentBytes, broadcast: broadcast}
+func NewAppender(groupSize, maxSegmentBytes int, output Output) *Appender {
+	return &Appender{Tracker: NewTracker(groupSize), maxSegmentBytes: maxSegmentBytes, output: output}
 }
 
 // Admit decides whether size more bytes may be appended.
@@ -110,21 +116,20 @@ func (a *Appender) cut(closesSegment bool) {
 	next := a.builder.Cut(a.commit, closesSegment || a.isSegmentFull())
 	a.uncommitted = append(a.uncommitted, sentRecord{next, size, a.completions})
 	a.uncommittedSize.Add(size)
-	a.uncommittedBytes += int64(len(next.Body))
+	a.uncommittedBytes += int64(next.BodyBytes)
 	a.completions = nil
-	a.broadcast(&pb.AppendRequest{Record: next})
+	a.output.SendRecord(next)
 }
 
-// Connect returns the first requests for a new connection to a member. It sets
-// open.Commit.
-func (a *Appender) Connect(open *pb.AppendRequest_Open) []*pb.AppendRequest {
+// Connect returns the first requests for a new connection to a member, and the
+// records that must follow them. It sets open.Commit.
+func (a *Appender) Connect(open *pb.AppendRequest_Open) (requests []*pb.AppendRequest, records []*record.Draft) {
 	a.Reset(int(open.Member))
 	open.Commit = a.commit
-	requests := []*pb.AppendRequest{{Open: open}, a.makeHeartbeat()}
 	for _, sent := range a.uncommitted {
-		requests = append(requests, &pb.AppendRequest{Record: sent.record})
+		records = append(records, sent.record)
 	}
-	return requests
+	return []*pb.AppendRequest{{Open: open}, a.makeHeartbeat()}, records
 }
 
 // Receive applies a response of a member's current connection. It appends the
@@ -133,7 +138,7 @@ func (a *Appender) Receive(member int, response *pb.AppendResponse, completions 
 	a.acknowledge(member, response)
 	for len(a.uncommitted) > 0 && a.uncommitted[0].record.Sequence <= a.commit {
 		completions = append(completions, a.uncommitted[0].completions...)
-		a.uncommittedBytes -= int64(len(a.uncommitted[0].record.Body))
+		a.uncommittedBytes -= int64(a.uncommitted[0].record.BodyBytes)
 		a.uncommittedSize.Subtract(a.uncommitted[0].size)
 		a.uncommitted[0] = sentRecord{}
 		a.uncommitted = a.uncommitted[1:]
@@ -159,7 +164,7 @@ func (a *Appender) startRoundIfDue() {
 }
 
 // SendHeartbeat tells the members that the writer is alive, and its commit index.
-func (a *Appender) SendHeartbeat() { a.broadcast(a.makeHeartbeat()) }
+func (a *Appender) SendHeartbeat() { a.output.SendHeartbeat(a.makeHeartbeat()) }
 
 func (a *Appender) makeHeartbeat() *pb.AppendRequest {
 	return &pb.AppendRequest{Round: a.round, Commit: a.commit}

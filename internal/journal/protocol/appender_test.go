@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
 )
@@ -22,10 +24,9 @@ func makeLayout(columnCount int) *record.Layout {
 
 func newTestAppender(t *testing.T, groupSize int) *testAppender {
 	a := &testAppender{t: t, layout: makeLayout(1)}
-	a.Appender = NewAppender(groupSize, MaxSegmentBytes, func(request *pb.AppendRequest) {
-		if request.Record != nil {
-			a.records = append(a.records, request.Record)
-		}
+	a.Appender = NewAppender(groupSize, MaxSegmentBytes, Output{
+		SendRecord:    func(draft *record.Draft) { a.records = append(a.records, draft.Encode()) },
+		SendHeartbeat: func(*pb.AppendRequest) {},
 	})
 	return a
 }
@@ -94,8 +95,11 @@ func TestReconnectDiscardsAcknowledgementsNamesTheCommitIndexAndResendsTheRest(t
 	a.write("second")
 	a.respond(&pb.AppendResponse{Durable: 1}, 0, 1)
 	a.respond(&pb.AppendResponse{Durable: 2}, 0)
-	requests := a.Connect(&pb.AppendRequest_Open{Member: 0})
-	if requests[0].Open.Commit != 1 || requests[len(requests)-1].Record != a.records[1] {
+	requests, drafts := a.Connect(&pb.AppendRequest_Open{Member: 0})
+	for _, draft := range drafts {
+		requests = append(requests, &pb.AppendRequest{Record: draft.Encode()})
+	}
+	if requests[0].Open.Commit != 1 || !proto.Equal(requests[len(requests)-1].Record, a.records[1]) {
 		t.Fatalf("requests=%v, expected Commit=1 and then record 2", requests)
 	}
 	a.respond(&pb.AppendResponse{Durable: 2}, 1)

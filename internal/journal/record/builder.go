@@ -27,7 +27,8 @@ func NewLayout(columns []*pb.Column) *Layout {
 
 // Builder assigns sequence numbers and segments. The zero value starts a journal.
 type Builder struct {
-	body         pb.RecordBody
+	layouts      []*pb.Layout
+	mutations    []*pb.Mutation
 	bodyBytes    int
 	last         uint64
 	lastClosed   uint64 // The last sequence number of the last closed segment.
@@ -44,12 +45,12 @@ func (b *Builder) Add(layout *Layout, mutation *pb.Mutation) {
 		b.layoutCount++
 		layout.segment, layout.id = segment, b.layoutCount
 		definition := &pb.Layout{Id: layout.id, Columns: layout.columns}
-		b.body.Layouts = append(b.body.Layouts, definition)
+		b.layouts = append(b.layouts, definition)
 		b.bodyBytes += definition.SizeVT()
 		size.Add(measureLayout(len(layout.columns)))
 	}
 	mutation.Layout = layout.id
-	b.body.Mutations = append(b.body.Mutations, mutation)
+	b.mutations = append(b.mutations, mutation)
 	b.bodyBytes += mutation.SizeVT()
 	b.pendingSize.Add(size)
 	b.segmentSize.Add(size)
@@ -71,18 +72,38 @@ func (b *Builder) SegmentSize() DecodedSize { return b.segmentSize }
 func (b *Builder) Last() uint64 { return b.last }
 
 // Cut returns the next record, which may be empty.
-func (b *Builder) Cut(commit uint64, closesSegment bool) *pb.Record {
-	body, _ := b.body.MarshalVT() // The generated code has no failure path for this message.
-	clear(b.body.Layouts)
-	clear(b.body.Mutations)
-	b.body.Layouts, b.body.Mutations, b.bodyBytes = b.body.Layouts[:0], b.body.Mutations[:0], 0
-	b.pendingSize = DecodedSize{}
+func (b *Builder) Cut(commit uint64, closesSegment bool) *Draft {
 	b.last++
-	record := &pb.Record{Sequence: b.last, Commit: commit, Segment: b.lastClosed + 1, ClosesSegment: closesSegment, Body: body}
-	b.segmentBytes += record.SizeVT()
+	draft := &Draft{Sequence: b.last, BodyBytes: b.bodyBytes, commit: commit, segment: b.lastClosed + 1, closesSegment: closesSegment,
+		layouts: b.layouts, mutations: b.mutations}
+	b.segmentBytes += recordHeaderBytes + b.bodyBytes
+	b.layouts, b.mutations, b.bodyBytes = nil, nil, 0
+	b.pendingSize = DecodedSize{}
 	if closesSegment {
 		b.lastClosed, b.layoutCount, b.segmentBytes = b.last, 0, 0
 		b.segmentSize = DecodedSize{}
 	}
-	return record
+	return draft
+}
+
+// recordHeaderBytes is the typical size of a record without its body.
+const recordHeaderBytes = 16
+
+// Draft is a record that has its position, and is not encoded yet. It never changes.
+type Draft struct {
+	Sequence uint64
+	// BodyBytes is the size of the layouts and the mutations.
+	BodyBytes int
+
+	commit, segment uint64
+	closesSegment   bool
+	layouts         []*pb.Layout
+	mutations       []*pb.Mutation
+}
+
+// Encode copies the mutations into a record. It needs no access to the Builder, and so no lock.
+func (d *Draft) Encode() *pb.Record {
+	body := pb.RecordBody{Layouts: d.layouts, Mutations: d.mutations}
+	encoded, _ := body.MarshalVT() // The generated code has no failure path for this message.
+	return &pb.Record{Sequence: d.Sequence, Commit: d.commit, Segment: d.segment, ClosesSegment: d.closesSegment, Body: encoded}
 }

@@ -1,20 +1,20 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
-// serveAppends serves one connection of a journal's writer.
-func (r *replica) serveAppends(_ context.Context, conn *transport.Conn) {
+// ServeAppends serves one connection of a journal's writer.
+func (r *Replica) ServeAppends(conn transport.Stream) {
 	var first pb.AppendRequest
-	if conn.Receive(&first) != nil || first.Open == nil {
+	if !task.TryReceive(r.ready) || conn.Receive(&first) != nil || first.Open == nil {
 		return
 	}
 	id := cluster.JournalID(first.Open.Journal)
@@ -34,11 +34,12 @@ func (r *replica) serveAppends(_ context.Context, conn *transport.Conn) {
 }
 
 // receiveAppends returns nil when the connection ends.
-func (r *replica) receiveAppends(conn *transport.Conn, id cluster.JournalID, session *store.Session) (refusal error) {
-	r.detector.hear(id)
+func (r *Replica) receiveAppends(conn transport.Stream, id cluster.JournalID, session *store.Session) (refusal error) {
+	r.detector.recordHeartbeat(id)
 	_ = transport.ReceiveEach(conn, func(request *pb.AppendRequest, _ bool) error {
 		var response *pb.AppendResponse
-		switch response, refusal = r.store.Handle(session, request); {
+		response, refusal = r.store.Handle(session, request) // It never waits for the disk.
+		switch {
 		case refusal != nil:
 			return refusal
 		case response != nil:
@@ -46,7 +47,7 @@ func (r *replica) receiveAppends(conn *transport.Conn, id cluster.JournalID, ses
 		default:
 			r.hasQueued.Notify()
 		}
-		r.detector.hear(id)
+		r.detector.recordHeartbeat(id)
 		return nil
 	})
 	return refusal

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/vfs"
 )
 
@@ -25,7 +25,7 @@ const (
 // deleted data, so a restore from the newest copy finds all that it has not released.
 type checkpointWriter struct {
 	directory vfs.FS
-	mutex     sync.Mutex
+	mutex     task.Mutex
 	// saved is readable without mutex, so that no seal waits for the fsync of a checkpoint.
 	saved atomic.Pointer[cluster.State]
 }

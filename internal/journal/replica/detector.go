@@ -6,28 +6,28 @@ import (
 	"sync"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 // detector publishes the replica's view of which writers are alive.
 type detector struct {
-	hasDisconnect clock.Signal
+	hasDisconnect task.Signal
 
 	mutex       sync.Mutex
 	liveness    *protocol.Liveness
 	report      *pb.WatchWritersResponse
 	publishedAt time.Time
-	published   clock.Broadcast
+	published   task.Broadcast
 }
 
-func newDetector() *detector {
-	return &detector{hasDisconnect: clock.NewSignal(), liveness: protocol.NewLiveness(time.Now()), report: &pb.WatchWritersResponse{}}
+func newDetector(now time.Time) *detector {
+	return &detector{hasDisconnect: task.NewSignal(), liveness: protocol.NewLiveness(now), report: &pb.WatchWritersResponse{}}
 }
 
-func (d *detector) hear(id cluster.JournalID) {
+func (d *detector) recordHeartbeat(id cluster.JournalID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.liveness.Hear(id)
@@ -60,33 +60,36 @@ func (d *detector) watch() (*pb.WatchWritersResponse, <-chan struct{}) {
 }
 
 // update publishes a changed report at once, and an unchanged one as a heartbeat.
-func (d *detector) update(open []cluster.JournalID) {
+func (d *detector) update(scheduler task.Scheduler, listOpen func() []cluster.JournalID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	now := time.Now()
-	report := d.liveness.Report(now, open)
+	now := scheduler.Now()
+	report := d.liveness.Report(now, listOpen())
 	if now.Sub(d.publishedAt) >= protocol.HeartbeatInterval || !slices.Equal(report.Failed, d.report.Failed) {
 		d.report, d.publishedAt = report, now
 		d.published.Notify()
 	}
 }
 
-func (r *replica) runDetector(ctx context.Context) {
-	ticker := time.NewTicker(protocol.LivenessTickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		case <-r.detector.hasDisconnect:
-		}
-		var open []cluster.JournalID
-		for _, journal := range r.Config.Snapshot().ListJournals() {
-			if journal.Group == r.id.Group && journal.State == cluster.Open {
+// OpenPresence records a presence connection of the writer of a journal.
+func (r *Replica) OpenPresence(id cluster.JournalID) (onClose func()) {
+	return r.detector.openPresence(id)
+}
+
+// runDetector reports a closed connection without waiting for the next tick.
+func (r *Replica) runDetector(ctx context.Context) {
+	for r.scheduler.Wait(ctx, r.detector.hasDisconnect) {
+		r.reportLiveness()
+	}
+}
+
+func (r *Replica) reportLiveness() {
+	r.detector.update(r.scheduler, func() (open []cluster.JournalID) {
+		for _, journal := range r.configStore.Snapshot().ListJournals() {
+			if journal.Group == r.config.ID.Group && journal.State == cluster.Open {
 				open = append(open, journal.ID)
 			}
 		}
-		r.detector.update(open)
-	}
+		return open
+	})
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
@@ -19,10 +18,10 @@ const (
 )
 
 // repair copies the missing records of every journal from the peers.
-func (r *replica) repair(ctx context.Context) {
-	state := r.Config.Snapshot()
-	for _, peer := range state.ListMembers(r.id.Group) {
-		if peer.ID == r.id {
+func (r *Replica) repair(ctx context.Context) {
+	state := r.configStore.Snapshot()
+	for _, peer := range state.ListMembers(r.config.ID.Group) {
+		if peer.ID == r.config.ID {
 			continue
 		}
 		for _, request := range r.store.ListRepairs() {
@@ -33,16 +32,16 @@ func (r *replica) repair(ctx context.Context) {
 			}
 		}
 	}
-	if state.Replicas[r.id].Rebuilding && r.store.IsCaughtUp() {
-		ctx, cancel := context.WithTimeout(ctx, repairIdleTimeout)
+	if state.Replicas[r.config.ID].Rebuilding && r.store.IsCaughtUp() {
+		ctx, cancel := r.scheduler.WithTimeout(ctx, repairIdleTimeout)
 		defer cancel()
-		if _, err := r.Config.Update(ctx, cluster.FinishRebuild(r.id, r.diskID)); err == nil {
+		if _, err := r.configStore.Update(ctx, cluster.FinishRebuild(r.config.ID, r.diskID)); err == nil {
 			slog.Info("rebuilt the disk from the peers")
 		}
 	}
 }
 
-func (r *replica) fetch(ctx context.Context, peer *cluster.Replica, request *pb.FetchRequest) error {
+func (r *Replica) fetch(ctx context.Context, peer *cluster.Replica, request *pb.FetchRequest) error {
 	request.AcceptsParts = true
 	defer func() { r.logFailure("end a repair", r.store.EndRepair()) }()
 	var facts []*pb.JournalFact
@@ -52,8 +51,8 @@ func (r *replica) fetch(ctx context.Context, peer *cluster.Replica, request *pb.
 		facts, size = nil, 0
 		return r.checkDisk(r.store.ApplyRepair(cluster.JournalID(request.Journal), batch))
 	}
-	service := transport.NewClient(r.Dialer, peer.Address, pbconnect.NewJournalServiceClient)
-	err := transport.ReceiveStream(ctx, repairIdleTimeout, service.Fetch, request, func(fact *pb.JournalFact) error {
+	source := r.network.Replica(peer.Address)
+	err := transport.ReceiveWhileActive(ctx, r.scheduler, repairIdleTimeout, source.Fetch, request, func(fact *pb.JournalFact) error {
 		if facts, size = append(facts, fact), size+fact.SizeVT(); size >= repairBatchBytes {
 			return applyFacts()
 		}

@@ -1,26 +1,20 @@
-// Package replica is the journal role: it drives a store with goroutines, a
-// clock and the network.
+// Package replica is the journal role. It serves a store to writers, sealers and
+// readers, repairs it from its peers, and reports which writers are alive.
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/journal/presence"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/store"
-	"github.com/phasordb/phasordb/internal/pb/pbconnect"
-	"github.com/phasordb/phasordb/internal/server"
-	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/peer"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/vfs"
-	"github.com/phasordb/phasordb/series"
 )
 
 const (
@@ -36,78 +30,132 @@ const (
 
 // Config describes a replica.
 type Config struct {
-	ID            cluster.ReplicaID
-	GroupSize     int
-	DataDirectory string
-	QuotaBytes    int64
+	ID        cluster.ReplicaID
+	GroupSize int
+	// Address is where other servers reach the replica.
+	Address    string
+	QuotaBytes int64
+	// LogFileBytes defaults to 16 MiB.
+	LogFileBytes int64
 }
 
-type replica struct {
-	*server.Environment
-	id          cluster.ReplicaID
-	diskID      uint64
-	store       *store.Store
+// ConfigStore is the part of *configstore.Store that a replica uses.
+type ConfigStore interface {
+	Load(context.Context) error
+	Snapshot() *cluster.State
+	WaitUntil(context.Context, func(*cluster.State) bool) (*cluster.State, error)
+	Follow(context.Context, func(*cluster.State))
+	Update(context.Context, cluster.Decision) (*cluster.State, error)
+	ReadRestoreID(context.Context) (uint64, error)
+}
+
+// Dependencies are a replica's access to the outside.
+type Dependencies struct {
+	Scheduler task.Scheduler
+	Network   peer.Network
+	// ConfigStore must not be loaded yet: its state must be read after Directory was
+	// locked, which proves that the previous process on this disk has ended.
+	ConfigStore ConfigStore
+	Directory   vfs.FS
+}
+
+// Replica implements peer.Replica. Until it is ready, it serves only InspectDisk.
+type Replica struct {
+	config      Config
+	scheduler   task.Scheduler
+	network     peer.Network
+	configStore ConfigStore
+	directory   vfs.FS
+
 	checkpoints *checkpointWriter
 	detector    *detector
-	hasQueued   clock.Signal
-	// stop ends the process when its disk has failed or is superseded.
+	hasQueued   task.Signal
+	// inspectionMutex keeps InspectDisk from reading the disk once isLoaded is set.
+	inspectionMutex task.Mutex
+	isLoaded        bool
+
+	// The remaining fields are set before ready is closed.
+	ready  chan struct{}
+	diskID uint64
+	store  *store.Store
+	// stop ends Run when the disk has failed or is superseded.
 	stop context.CancelCauseFunc
 }
 
-// Run runs a replica until ctx ends, or its disk fails or is superseded.
-func Run(ctx context.Context, env *server.Environment, config Config) error {
-	// The lock proves that the previous process on this disk has ended, so it
-	// precedes the read of the config store.
-	directory, err := vfs.OpenDirectory(config.DataDirectory)
-	if err != nil {
-		return err
+// New returns a replica that starts with Run.
+func New(dependencies Dependencies, config Config) *Replica {
+	scheduler := dependencies.Scheduler
+	return &Replica{
+		config: config, scheduler: scheduler, network: dependencies.Network,
+		configStore: dependencies.ConfigStore, directory: dependencies.Directory,
+		checkpoints: &checkpointWriter{directory: dependencies.Directory, mutex: scheduler.NewMutex()},
+		detector:    newDetector(scheduler.Now()), hasQueued: task.NewSignal(),
+		inspectionMutex: scheduler.NewMutex(), ready: make(chan struct{}),
 	}
-	defer directory.Close()
-	storeConfig := store.Config{ID: config.ID, QuotaBytes: config.QuotaBytes, LogFileBytes: logFileBytes,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
-	if err := loadConfigStore(ctx, env, directory, storeConfig); err != nil {
-		return err
-	}
-	state, err := registerDisk(ctx, env, directory, storeConfig, config.GroupSize)
-	if err != nil {
-		return fmt.Errorf("open %s: %w", config.DataDirectory, err)
-	}
-	storeConfig.DiskID = state.Replicas[config.ID].DiskID
-	r := &replica{Environment: env, id: config.ID, diskID: storeConfig.DiskID, detector: newDetector(), hasQueued: clock.NewSignal()}
-	r.checkpoints = &checkpointWriter{directory: directory}
-	if err := r.checkpoints.save(state); err != nil {
-		return err
-	}
-	storeConfig.BeforeDelete = r.checkpoints.save
-	if r.store, err = store.Open(directory, storeConfig, state); err != nil {
-		return err
-	}
+}
+
+// Ready returns a channel that is closed once the replica has opened its disk.
+func (r *Replica) Ready() <-chan struct{} { return r.ready }
+
+// Run runs the replica until ctx ends, or its disk fails or is superseded.
+func (r *Replica) Run(ctx context.Context) error {
 	ctx, r.stop = context.WithCancelCause(ctx)
-	r.start(ctx)
-	go clock.Repeat(ctx, checkpointInterval, func() { r.logFailure("save a checkpoint", r.checkpoints.save(r.Config.Snapshot())) })
-	<-ctx.Done()
+	defer r.stop(nil)
+	if err := r.openStore(ctx); err != nil {
+		return err
+	}
+	r.startTasks(ctx)
+	close(r.ready)
+	r.scheduler.Wait(ctx, nil)
 	return context.Cause(ctx)
 }
 
-func (r *replica) start(ctx context.Context) {
-	go r.Config.Follow(ctx, r.applyState)
-	go r.runSync(ctx)
-	go clock.Repeat(ctx, maintainInterval, func() { r.logFailure("free segments", r.store.Maintain(time.Now())) })
-	go clock.Repeat(ctx, maintainInterval, r.rewriteSegments)
-	go clock.Repeat(ctx, repairInterval, func() { r.repair(ctx) })
-	go clock.Repeat(ctx, commitSampleInterval, r.store.SampleCommits)
-	go r.runScrub(ctx)
-	go r.runDetector(ctx)
-	r.Mux.Handle(transport.AppendPath, transport.FramedHandler(r.serveAppends))
-	r.Mux.Handle(presence.Pattern, presence.NewHandler(r.detector.openPresence))
-	r.Mux.Handle(pbconnect.NewJournalServiceHandler(service{r}, transport.HandlerOptions()))
-	r.ExportMetrics(r.collectMetrics)
-	r.SetReady()
+func (r *Replica) makeStoreConfig() store.Config {
+	return store.Config{ID: r.config.ID, QuotaBytes: r.config.QuotaBytes, LogFileBytes: cmp.Or(r.config.LogFileBytes, logFileBytes),
+		Random: r.scheduler.Random(), Scheduler: r.scheduler}
 }
 
-func (r *replica) applyState(state *cluster.State) {
-	r.logFailure("save a checkpoint", r.checkpoints.saveIfDisksChanged(state))
-	if err := state.CheckDisk(r.id, r.diskID); err != nil {
+func (r *Replica) openStore(ctx context.Context) error {
+	if err := r.loadConfigStore(ctx); err != nil {
+		return err
+	}
+	state, err := r.registerDisk(ctx)
+	if err != nil {
+		return err
+	}
+	r.diskID = state.Replicas[r.config.ID].DiskID
+	if err := r.checkpoints.save(state); err != nil {
+		return err
+	}
+	storeConfig := r.makeStoreConfig()
+	storeConfig.DiskID, storeConfig.BeforeDelete = r.diskID, r.checkpoints.save
+	r.store, err = store.Open(r.directory, storeConfig, state)
+	return err
+}
+
+func (r *Replica) startTasks(ctx context.Context) {
+	repeat := func(interval time.Duration, step func()) {
+		r.scheduler.Go(func() { r.scheduler.Repeat(ctx, interval, step) })
+	}
+	r.scheduler.Go(func() { r.configStore.Follow(ctx, r.applyState) })
+	r.scheduler.Go(func() { r.runSync(ctx) })
+	r.scheduler.Go(func() { r.runScrub(ctx) })
+	r.scheduler.Go(func() { r.runDetector(ctx) })
+	repeat(protocol.LivenessTickInterval, r.reportLiveness)
+	repeat(maintainInterval, func() { r.logFailure("free segments", r.store.Maintain(r.scheduler.Now())) })
+	repeat(maintainInterval, func() { r.rewriteSegments(ctx) })
+	repeat(repairInterval, func() { r.repair(ctx) })
+	repeat(commitSampleInterval, r.store.SampleCommits)
+	repeat(checkpointInterval, func() {
+		err := r.checkpoints.save(r.configStore.Snapshot())
+		r.logFailure("save a checkpoint", store.WrapDiskError(err))
+	})
+}
+
+func (r *Replica) applyState(state *cluster.State) {
+	err := r.checkpoints.saveIfDisksChanged(state)
+	r.logFailure("save a checkpoint", store.WrapDiskError(err))
+	if err := state.CheckDisk(r.config.ID, r.diskID); err != nil {
 		r.stop(err)
 		return
 	}
@@ -115,43 +163,42 @@ func (r *replica) applyState(state *cluster.State) {
 }
 
 // checkDisk stops the replica if err, an error of the store, is a disk failure.
-func (r *replica) checkDisk(err error) error {
-	if _, isTyped := errors.AsType[*series.Error](err); err != nil && !isTyped {
-		r.stop(fmt.Errorf("disk failure: %w", err))
+func (r *Replica) checkDisk(err error) error {
+	if _, isDiskError := errors.AsType[*store.DiskError](err); isDiskError {
+		r.stop(err)
 	}
 	return err
 }
 
-func (r *replica) logFailure(operation string, err error) {
+func (r *Replica) logFailure(operation string, err error) {
 	if r.checkDisk(err) != nil {
 		slog.Error("journal maintenance failed", "operation", operation, "error", err)
 	}
 }
 
-func (r *replica) runSync(ctx context.Context) {
-	for r.hasQueued.Wait(ctx) {
+func (r *Replica) runSync(ctx context.Context) {
+	for r.scheduler.Wait(ctx, r.hasQueued) {
 		acknowledge, err := r.store.Sync()
 		if r.checkDisk(err) != nil {
 			return
 		}
-		go acknowledge()
+		r.scheduler.Go(acknowledge)
 		if r.store.CountQueued() > 0 {
 			r.hasQueued.Notify()
 		}
 	}
 }
 
-func (r *replica) rewriteSegments() {
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentRewrites)
-	for _, rewrite := range r.store.ListRewrites(time.Now()) {
-		group.Go(rewrite)
-	}
-	r.logFailure("rewrite segments", group.Wait())
+func (r *Replica) rewriteSegments(ctx context.Context) {
+	rewrites := r.store.ListRewrites(r.scheduler.Now())
+	_ = r.scheduler.ForEach(ctx, len(rewrites), maxConcurrentRewrites, func(ctx context.Context, index int) error {
+		r.logFailure("rewrite a segment", rewrites[index]()) // One damaged segment must not hold up the others.
+		return ctx.Err()
+	})
 }
 
-func (r *replica) runScrub(ctx context.Context) {
-	for delay := scrubInterval; clock.Sleep(ctx, delay); {
+func (r *Replica) runScrub(ctx context.Context) {
+	for delay := scrubInterval; r.scheduler.Sleep(ctx, delay); {
 		var size int64
 		for count := 0; count < scrubBatchFiles && size < scrubBatchBytes; count++ {
 			size += r.store.Scrub()

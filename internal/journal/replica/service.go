@@ -3,88 +3,95 @@ package replica
 import (
 	"context"
 	"log/slog"
-	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
-// service implements pbconnect.JournalServiceHandler.
-type service struct{ *replica }
-
-// checkReceiver refuses a request for the replica that had this one's address before.
-func (s service) checkReceiver(expected string) error {
-	if s.id.String() != expected {
-		return series.Errorf(series.CodeUnavailable, "this is replica %v, expected %s", s.id, expected)
+// checkRequest refuses a request before the replica is ready, and one for another disk.
+// A receiver other than "" must be this member, and not one that had its address before.
+func (r *Replica) checkRequest(receiver string, target *pb.ReplicaTarget) error {
+	if !task.TryReceive(r.ready) {
+		return series.Errorf(series.CodeUnavailable, "replica %v is starting", r.config.ID)
 	}
-	return nil
+	if receiver != "" && receiver != r.config.ID.String() {
+		return series.Errorf(series.CodeUnavailable, "this is replica %v, expected %s", r.config.ID, receiver)
+	}
+	return r.store.CheckTarget(target)
 }
 
-func (s service) Seal(_ context.Context, request *pb.SealRequest) (*pb.SealResponse, error) {
-	if err := s.checkReceiver(request.Replica); err != nil {
+// Seal implements peer.Replica.
+func (r *Replica) Seal(_ context.Context, request *pb.SealRequest) (*pb.SealResponse, error) {
+	if err := r.checkRequest(request.Replica, request.Target); err != nil {
 		return nil, err
 	}
-	return s.store.Seal(request)
+	return r.store.Seal(request)
 }
 
-func (s service) StoreTail(_ context.Context, request *pb.StoreTailRequest) (*pb.StoreTailResponse, error) {
-	if err := s.checkReceiver(request.Replica); err != nil {
+// StoreTail implements peer.Replica.
+func (r *Replica) StoreTail(_ context.Context, request *pb.StoreTailRequest) (*pb.StoreTailResponse, error) {
+	if err := r.checkRequest(request.Replica, request.Target); err != nil {
 		return nil, err
 	}
-	return &pb.StoreTailResponse{}, s.checkDisk(s.store.StoreTail(request))
+	return &pb.StoreTailResponse{}, r.checkDisk(r.store.StoreTail(request))
 }
 
-func (s service) ReadSlice(ctx context.Context, request *pb.ReadSliceRequest, stream *connect.ServerStream[pb.ReadSliceResponse]) error {
-	if err := s.store.CheckTarget(request.Target); err != nil {
+// ReadSlice implements peer.Replica.
+func (r *Replica) ReadSlice(ctx context.Context, request *pb.ReadSliceRequest, send func(*pb.ReadSliceResponse) error) error {
+	if err := r.checkRequest("", request.Target); err != nil {
 		return err
 	}
 	// The store needs the journal's end to close its last segment.
-	state, err := s.Config.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= request.Revision })
+	state, err := r.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= request.Revision })
 	if err != nil {
 		return err
 	}
-	s.store.ApplyState(state)
-	return s.checkDisk(s.store.ReadSlice(request, stream.Send))
+	r.store.ApplyState(state)
+	return r.checkDisk(r.store.ReadSlice(request, send))
 }
 
-func (s service) Fetch(_ context.Context, request *pb.FetchRequest, stream *connect.ServerStream[pb.JournalFact]) error {
-	return s.store.Fetch(request, stream.Send)
+// Fetch implements peer.Replica.
+func (r *Replica) Fetch(_ context.Context, request *pb.FetchRequest, send func(*pb.JournalFact) error) error {
+	if err := r.checkRequest("", request.Target); err != nil {
+		return err
+	}
+	return r.store.Fetch(request, send)
 }
 
-func (s service) WatchWriters(ctx context.Context, request *pb.WatchWritersRequest, stream *connect.ServerStream[pb.WatchWritersResponse]) error {
-	if err := s.store.CheckTarget(request.Target); err != nil {
+// WatchWriters implements peer.Replica.
+func (r *Replica) WatchWriters(ctx context.Context, request *pb.WatchWritersRequest, send func(*pb.WatchWritersResponse) error) error {
+	if err := r.checkRequest("", request.Target); err != nil {
 		return err
 	}
 	for {
-		report, superseded := s.detector.watch()
-		if err := stream.Send(report); err != nil {
+		report, superseded := r.detector.watch()
+		if err := send(report); err != nil {
 			return err
 		}
-		select {
-		case <-superseded:
-		case <-ctx.Done():
+		if !r.scheduler.Wait(ctx, superseded) {
 			return ctx.Err()
 		}
 	}
 }
 
-func (s service) Attest(context.Context, *pb.AttestRequest) (*pb.AttestResponse, error) {
-	count := s.store.Attest()
+// Attest implements peer.Replica.
+func (r *Replica) Attest(context.Context, *pb.AttestRequest) (*pb.AttestResponse, error) {
+	if err := r.checkRequest("", nil); err != nil {
+		return nil, err
+	}
+	count := r.store.Attest()
 	slog.Warn("an operator attested that the disk is intact", "journals", count)
 	return &pb.AttestResponse{JournalCount: uint32(count)}, nil
 }
 
-func (s service) GetReplicaStatus(_ context.Context, request *pb.GetReplicaStatusRequest) (*pb.ReplicaStatus, error) {
-	if err := s.checkReceiver(request.Replica); err != nil && request.Replica != "" {
+// GetReplicaStatus implements peer.Replica.
+func (r *Replica) GetReplicaStatus(_ context.Context, request *pb.GetReplicaStatusRequest) (*pb.ReplicaStatus, error) {
+	if err := r.checkRequest(request.Replica, request.Target); err != nil {
 		return nil, err
 	}
-	if err := s.store.CheckTarget(request.Target); err != nil {
-		return nil, err
-	}
-	status := s.store.GetStatus()
-	status.Time = time.Now().UnixNano()
+	status := r.store.GetStatus()
+	status.Time = r.scheduler.Now().UnixNano()
 	return status, nil
 }

@@ -35,7 +35,7 @@ func BenchmarkBuildFromFrames(b *testing.B) {
 			}
 			block := batch.Encode(batch.Frames{Times: []int64{frame * 1e9 / 120}, Values: values, ColumnCount: columnCount}, indexes)
 			builder.Add(layout, &pb.Mutation{Points: block})
-			records = append(records, builder.Cut(0, false))
+			records = append(records, builder.Cut(0, false).Encode())
 		}
 	}
 	benchmarkBuild(b, records, collectorCount*columnCount*frameCount)
@@ -60,7 +60,7 @@ func BenchmarkBuildFromBlocks(b *testing.B) {
 					frames.Values[index] = float64(float32(7200 + rand.NormFloat64()))
 				}
 				builder.Add(layout, &pb.Mutation{Points: batch.Encode(frames, indexes)})
-				records = append(records, builder.Cut(0, false))
+				records = append(records, builder.Cut(0, false).Encode())
 			}
 			benchmarkBuild(b, records, pointCount)
 		})

@@ -28,7 +28,7 @@ func makeRecords(recordCount int, fill func(builder *record.Builder, index int))
 	records := make([]*pb.Record, recordCount)
 	for index := range records {
 		fill(&builder, index)
-		records[index] = builder.Cut(0, index == recordCount-1)
+		records[index] = builder.Cut(0, index == recordCount-1).Encode()
 	}
 	return records
 }

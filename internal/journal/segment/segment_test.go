@@ -53,10 +53,10 @@ func makeSegment(random *rand.Rand, mutationCount int) (records []*pb.Record, ex
 		}
 		mutation := makeMutation(random, start, columnSets[position], expected)
 		if builder.Add(layouts[position], mutation); random.IntN(3) == 0 {
-			records = append(records, builder.Cut(0, false))
+			records = append(records, builder.Cut(0, false).Encode())
 		}
 	}
-	return append(records, builder.Cut(0, true)), expected
+	return append(records, builder.Cut(0, true).Encode()), expected
 }
 
 func makeMutation(random *rand.Rand, start int64, indexes []int32, expected [streamCount]map[int64]float64) *pb.Mutation {

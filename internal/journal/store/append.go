@@ -150,8 +150,9 @@ func (s *Store) syncRecords(queue []queuedRecord) (acknowledge func(), err error
 		facts[position] = &pb.JournalFact{Journal: uint64(queued.journal.id), Record: queued.record}
 	}
 	file, err := s.log.Append(facts)
-	if s.logFailure = err; err != nil {
-		return nil, err
+	if err != nil {
+		s.logFailure = WrapDiskError(err)
+		return nil, s.logFailure
 	}
 
 	s.mutex.Lock()

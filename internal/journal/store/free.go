@@ -22,6 +22,13 @@ const (
 // may run at a time.
 func (s *Store) Maintain(now time.Time) error {
 	coverageError := s.computeCoverage()
+	if err := s.deleteReleased(now); err != nil {
+		return WrapDiskError(err)
+	}
+	return coverageError
+}
+
+func (s *Store) deleteReleased(now time.Time) error {
 	freed, removed, version := s.freeReleased()
 	if s.config.BeforeDelete != nil && (freed != nil || len(removed) > 0) {
 		s.mutex.Lock()
@@ -32,7 +39,7 @@ func (s *Store) Maintain(now time.Time) error {
 		}
 	}
 	if freed != nil {
-		if err := publishDurably(s.directory, freedName, freed); err != nil {
+		if err := publishDurably(s.directory, freedName, segment.EncodeEnvelope(freedMagic, freed)); err != nil {
 			return err
 		}
 		s.mutex.Lock()
@@ -44,10 +51,7 @@ func (s *Store) Maintain(now time.Time) error {
 			return err
 		}
 	}
-	if err := errors.Join(s.log.Trim(now), s.updateQuota()); err != nil {
-		return err
-	}
-	return coverageError
+	return errors.Join(s.log.Trim(now), s.updateQuota())
 }
 
 // computeCoverage decodes the complete segments that have no file yet.
@@ -78,7 +82,7 @@ func (s *Store) computeCoverage() (failure error) {
 // freeReleased applies the release rule. It returns the new contents of the
 // file of freed spans, or nil, the segments to delete once that is durable, and
 // its version.
-func (s *Store) freeReleased() (freed []byte, removed []*storedSegment, version int64) {
+func (s *Store) freeReleased() (freed *pb.FreedSpans, removed []*storedSegment, version int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var spans pb.FreedSpans
@@ -95,7 +99,7 @@ func (s *Store) freeReleased() (freed []byte, removed []*storedSegment, version 
 		spans.Journals = append(spans.Journals, &pb.JournalFact{Journal: uint64(j.id), Freed: j.freed.ToMessages()})
 	}
 	if s.freedVersion != s.durableFreedVersion {
-		freed = segment.EncodeEnvelope(freedMagic, &spans)
+		freed = &spans
 	}
 	removed, s.removed = s.removed, nil
 	return freed, removed, s.freedVersion

@@ -17,6 +17,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/vfs"
 	"github.com/phasordb/phasordb/internal/vfs/memfs"
 	"github.com/phasordb/phasordb/series"
@@ -55,7 +56,7 @@ func newFixture(t *testing.T, replicaCount int) (*fixture, []*replica) {
 	f.state.Revision = journalRevision - 1
 	for member := range replicaCount {
 		r := &replica{fixture: f, disk: memfs.New(), config: store.Config{
-			ID: cluster.ReplicaID{Group: groupName, Member: member}, QuotaBytes: 1 << 30, LogFileBytes: 1024, Random: f.random}}
+			ID: cluster.ReplicaID{Group: groupName, Member: member}, QuotaBytes: 1 << 30, LogFileBytes: 1024, Random: f.random, Scheduler: task.System}}
 		r.open()
 		f.stores = append(f.stores, r)
 	}
@@ -98,7 +99,7 @@ func (f *fixture) makeRecord(closesSegment bool, rangeIndexes ...uint32) *pb.Rec
 		frames := batch.Frames{Times: []int64{int64(f.builder.Last() + 1)}, Values: []float64{0.5}, ColumnCount: 1}
 		f.builder.Add(layout, &pb.Mutation{Points: batch.Encode(frames, []int32{0})})
 	}
-	return f.builder.Cut(f.builder.Last(), closesSegment)
+	return f.builder.Cut(f.builder.Last(), closesSegment).Encode()
 }
 
 func (r *replica) open() {

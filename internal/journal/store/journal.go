@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -11,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/journal/span"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 // journal is what a replica holds of one journal: any subset of its records.
@@ -53,7 +53,7 @@ type storedSegment struct {
 	isDamaged   bool
 	scrubNumber int64 // The value of Store.scrubCount when the file was last verified.
 	// fileMutex is held while the file is written. It precedes the store's mutex.
-	fileMutex sync.Mutex
+	fileMutex task.Mutex
 
 	hasCoverage bool
 	unreleased  []cluster.RangeEpoch
@@ -82,10 +82,10 @@ func (j *journal) searchSegments(first uint64) (int, bool) {
 }
 
 // getSegment returns the segment that starts at first, and creates it if necessary.
-func (j *journal) getSegment(first uint64) *storedSegment {
+func (s *Store) getSegment(j *journal, first uint64) *storedSegment {
 	position, ok := j.searchSegments(first)
 	if !ok {
-		j.segments = slices.Insert(j.segments, position, &storedSegment{journal: j, first: first})
+		j.segments = slices.Insert(j.segments, position, &storedSegment{journal: j, first: first, fileMutex: s.config.Scheduler.NewMutex()})
 	}
 	return j.segments[position]
 }
@@ -130,7 +130,7 @@ func (s *Store) addRecord(j *journal, record *pb.Record, file *sharedlog.File) b
 	if j.known.Contains(record.Sequence) || (j.hasEnd && record.Sequence > j.end) {
 		return false
 	}
-	stored := j.getSegment(record.Segment)
+	stored := s.getSegment(j, record.Segment)
 	if stored.index != nil {
 		return false // A seal ended the segment before this record.
 	}

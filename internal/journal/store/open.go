@@ -54,7 +54,8 @@ func Open(directory vfs.FS, config Config, state *cluster.State) (*Store, error)
 
 func recoverStore(s *Store, state *cluster.State) (*Store, error) {
 	s.config.MemoryLimitBytes = cmp.Or(s.config.MemoryLimitBytes, defaultMemoryLimitBytes)
-	s.decodeTokens = make(chan struct{}, maxConcurrentDecodes)
+	s.decodeTokens = s.config.Scheduler.NewSemaphore(maxConcurrentDecodes)
+	s.syncMutex = s.config.Scheduler.NewMutex()
 	directory, config := s.directory, s.config
 	s.startRevision, s.journals = state.Revision, map[cluster.JournalID]*journal{}
 	s.generation = state.Generation
@@ -117,7 +118,7 @@ func (s *Store) restoreSegments() error {
 			}
 			isObsolete = err != nil || s.findRecovered(index.Journal) == nil || s.journals[index.Journal].freed.Contains(index.Span.First)
 			if !isObsolete {
-				s.addFile(s.journals[index.Journal].getSegment(index.Span.First), index)
+				s.addFile(s.getSegment(s.journals[index.Journal], index.Span.First), index)
 			}
 		}
 		if isObsolete {

@@ -138,8 +138,8 @@ func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining
 // extractBlock reads the first of the remaining records of an oversized segment.
 func (s *Store) extractBlock(stored *storedSegment, records []*pb.Record, key cluster.RangeEpoch, remaining span.Span,
 ) (block []byte, last uint64, err error) {
-	release := s.acquireDecodeToken()
-	defer release()
+	s.decodeTokens.Lock()
+	defer s.decodeTokens.Unlock()
 	block, last, err = segment.ExtractBlock(records, key, remaining)
 	if err != nil {
 		return nil, 0, series.Errorf(series.CodeDataLoss, "read %s: %v", stored.getFileName(), err)

@@ -137,7 +137,7 @@ func (s *Store) repairSegment(j *journal, index *segment.Index, publish func(nam
 		s.mutex.Unlock()
 		return nil
 	}
-	stored := j.getSegment(index.Span.First)
+	stored := s.getSegment(j, index.Span.First)
 	s.mutex.Unlock()
 
 	stored.fileMutex.Lock()

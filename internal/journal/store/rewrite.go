@@ -37,12 +37,6 @@ func (s *storedSegment) awaitsRewrite() bool {
 	return s.index == nil && !s.isOversized && s.isComplete()
 }
 
-// acquireDecodeToken waits until fewer than maxConcurrentDecodes are running.
-func (s *Store) acquireDecodeToken() (release func()) {
-	s.decodeTokens <- struct{}{}
-	return func() { <-s.decodeTokens }
-}
-
 // ListRewrites returns a function for each segment that is due to move from the
 // shared log to its own file, most urgent first. They may run concurrently.
 func (s *Store) ListRewrites(now time.Time) []func() error {
@@ -143,8 +137,8 @@ func (s *Store) rewriteLocked(stored *storedSegment) error {
 	if isDone {
 		return nil
 	}
-	release := s.acquireDecodeToken()
-	defer release()
+	s.decodeTokens.Lock()
+	defer s.decodeTokens.Unlock()
 	file, err := segment.Build(stored.journal.id, records)
 	if errors.Is(err, segment.ErrTooLarge) || !s.hasSpaceFor(stored, int64(len(file))) {
 		s.mutex.Lock()
@@ -175,7 +169,7 @@ func (s *Store) hasSpaceFor(stored *storedSegment, fileBytes int64) bool {
 // deletion of a segment that is freed meanwhile.
 func (s *Store) publishSegment(stored *storedSegment, index *segment.Index, publish func(name string) error) error {
 	if err := publish(stored.getFileName()); err != nil {
-		return fmt.Errorf("write %s: %w", stored.getFileName(), err)
+		return WrapDiskError(fmt.Errorf("write %s: %w", stored.getFileName(), err))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

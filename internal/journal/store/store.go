@@ -21,6 +21,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/vfs"
 	"github.com/phasordb/phasordb/series"
 )
@@ -37,14 +38,30 @@ type Config struct {
 	// LogFileBytes is the size of one file of the shared log.
 	LogFileBytes int64
 	Random       *rand.Rand
+	// Scheduler supplies the locks that are held during disk operations.
+	Scheduler task.Scheduler
 	// BeforeDelete, if set, receives a state that justifies the frees and deletions
 	// that Maintain is about to make durable. Its error is a disk failure.
 	BeforeDelete func(*cluster.State) error
 }
 
-// Store is safe for concurrent use. An error from Sync, a rewrite, Maintain or
-// ApplyRepair that is not a *series.Error is a disk failure, after which the
-// process must stop: a failed fsync cannot be retried.
+// DiskError is a failed change of the disk. The process must stop after it,
+// because a failed fsync cannot be retried.
+type DiskError struct{ Cause error }
+
+func (e *DiskError) Error() string { return "disk failure: " + e.Cause.Error() }
+
+func (e *DiskError) Unwrap() error { return e.Cause }
+
+// WrapDiskError returns cause as a *DiskError, or nil if that is nil.
+func WrapDiskError(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return &DiskError{cause}
+}
+
+// Store is safe for concurrent use.
 type Store struct {
 	directory vfs.FS
 	config    Config
@@ -57,11 +74,11 @@ type Store struct {
 	isInspecting bool
 
 	// decodeTokens has an element for each segment that is being decoded.
-	decodeTokens chan struct{}
+	decodeTokens task.Mutex
 	// partialFileBytes is the size of the file partialFileName. Only the running repair uses it.
 	partialFileBytes int64
 
-	syncMutex  sync.Mutex // Precedes mutex.
+	syncMutex  task.Mutex // Precedes mutex.
 	logFailure error
 
 	mutex    sync.Mutex

@@ -85,12 +85,12 @@ func (s *Store) repairPart(j *journal, part *pb.FilePart) error {
 	}
 	file, err := openFile(partialFileName)
 	if err != nil {
-		return err
+		return WrapDiskError(err)
 	}
 	defer file.Close()
 	s.partialFileBytes = part.Offset + int64(len(part.Data))
 	if _, err := file.WriteAt(part.Data, part.Offset); err != nil || !part.IsLast {
-		return err
+		return WrapDiskError(err)
 	}
 	index, err := segment.CopyVerified(io.Discard, file, s.partialFileBytes)
 	if err != nil {
@@ -115,7 +115,7 @@ func (s *Store) EndRepair() error {
 	}
 	s.partialFileBytes = 0
 	if err := s.directory.Remove(partialFileName); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("delete %s: %w", partialFileName, err)
+		return WrapDiskError(fmt.Errorf("delete %s: %w", partialFileName, err))
 	}
 	return nil
 }

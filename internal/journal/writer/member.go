@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/transport"
 )
@@ -23,26 +23,53 @@ var errSealed = errors.New("the journal is sealed")
 
 // member is the connection to one replica.
 type member struct {
-	conn        *transport.Conn // Nil while disconnected.
-	diskID      uint64          // The disk to which conn leads.
+	conn        transport.Stream // Nil while disconnected.
+	diskID      uint64           // The disk to which conn leads.
 	silentTicks int
 }
 
-func (w *Writer) broadcast(request *pb.AppendRequest) {
+// outgoingRecord is a record for one connection.
+type outgoingRecord struct {
+	draft *record.Draft
+	conn  transport.Stream
+}
+
+// queueRecord requires the mutex.
+func (w *Writer) queueRecord(draft *record.Draft) {
+	for _, m := range w.members {
+		if m.conn != nil {
+			w.outbox.add(outgoingRecord{draft, m.conn})
+		}
+	}
+}
+
+func sendRecords(records []outgoingRecord) {
+	var frame []byte
+	for index, next := range records {
+		if index == 0 || next.draft != records[index-1].draft {
+			frame = transport.EncodeFrame(&pb.AppendRequest{Record: next.draft.Encode()})
+		}
+		next.conn.SendFrame(frame)
+		if next.conn.BacklogBytes() > maxBacklogBytes {
+			next.conn.Close()
+		}
+	}
+}
+
+// sendHeartbeat requires the mutex.
+func (w *Writer) sendHeartbeat(request *pb.AppendRequest) {
 	frame := transport.EncodeFrame(request)
 	for _, m := range w.members {
-		if m.conn == nil {
-			continue
-		}
-		if m.conn.SendFrame(frame); m.conn.BacklogBytes() > maxBacklogBytes {
-			m.conn.Close()
+		if m.conn != nil {
+			m.conn.SendFrame(frame)
 		}
 	}
 }
 
 func (w *Writer) runMember(index int) {
-	for ok := true; ok; ok = clock.Sleep(w.ctx, reconnectDelay) {
+	for w.ctx.Err() == nil {
 		w.runSession(index)
+		w.config.Scheduler.Sleep(w.ctx, reconnectDelay)
 	}
 }
 
@@ -53,19 +80,24 @@ func (w *Writer) runSession(index int) {
 	defer cancel()
 	journal, state := w.config.Journal, w.config.GetState()
 	replica := state.ListMembers(journal.Group)[index]
-	conn, err := w.config.Dialer.DialFramed(ctx, replica.Address, transport.AppendPath)
+	conn, err := w.config.Network.DialAppends(ctx, replica.Address)
 	if err != nil {
 		return
 	}
 	w.mutex.Lock()
 	w.members[index] = member{conn: conn, diskID: replica.DiskID}
-	for _, request := range w.appender.Connect(&pb.AppendRequest_Open{
+	requests, uncommitted := w.appender.Connect(&pb.AppendRequest_Open{
 		Journal: uint64(journal.ID), Revision: journal.CreateRevision, Group: journal.Group, Member: uint32(index),
 		Target: protocol.MakeTarget(state, replica.ID),
-	}) {
+	})
+	for _, request := range requests {
 		conn.Send(request)
 	}
+	for _, draft := range uncommitted {
+		w.outbox.add(outgoingRecord{draft, conn})
+	}
 	w.mutex.Unlock()
+	w.SendAppended()
 
 	err = transport.ReceiveEach(conn, func(response *pb.AppendResponse, _ bool) error {
 		if response.Sealed {
@@ -88,12 +120,15 @@ func (w *Writer) runSession(index int) {
 
 func (w *Writer) receive(index int, response *pb.AppendResponse) {
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	w.members[index].silentTicks = 0
 	isSmall := w.appender.UncommittedBytes() <= maxInlineCompletionBytes
-	w.completions = w.appender.Receive(index, response, w.completions)
+	w.dueCompletions = w.appender.Receive(index, response, w.dueCompletions[:0])
+	w.completions.add(w.dueCompletions...)
+	clear(w.dueCompletions)
 	w.progressed.Notify()
-	w.runCompletions(isSmall)
+	w.mutex.Unlock()
+	w.outbox.run(isSmall)
+	w.completions.run(isSmall)
 }
 
 // closeObsoleteConnections ends the sessions of silent and of superseded disks. It

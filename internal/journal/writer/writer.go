@@ -3,15 +3,16 @@
 package writer
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/peer"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -22,12 +23,15 @@ const maxSegmentTicks = 30
 
 // Config describes a journal.
 type Config struct {
-	Journal *cluster.Journal
-	Dialer  *transport.Dialer
+	Journal   *cluster.Journal
+	Scheduler task.Scheduler
+	Network   peer.Network
 	// GetState returns the latest state, for the addresses of the replicas.
 	GetState func() *cluster.State
 	// OnSealed is called when a replica reports the seal.
 	OnSealed func()
+	// MaxSegmentBytes defaults to protocol.MaxSegmentBytes.
+	MaxSegmentBytes int
 }
 
 // Writer is safe for concurrent use. Completion functions run one at a time, in
@@ -36,35 +40,51 @@ type Config struct {
 type Writer struct {
 	config Config
 	ctx    context.Context
+	// The mutex is held while items are added to the queues, which keeps them in journal order.
+	outbox      workQueue[outgoingRecord]
+	completions workQueue[func()]
 
-	mutex        sync.Mutex
-	appender     *protocol.Appender
-	members      []member
-	completions  []func()
-	isCompleting bool
-	segmentTicks int
-	stall        stallMeter
-	progressed   clock.Broadcast
+	mutex    sync.Mutex
+	appender *protocol.Appender
+	members  []member
+	// dueCompletions is reused by each response.
+	dueCompletions []func()
+	segmentTicks   int
+	stall          stallMeter
+	progressed     clock.Broadcast
 }
 
 // Start connects to the replicas, until ctx ends.
 func Start(ctx context.Context, config Config) *Writer {
 	groupSize := len(config.GetState().ListMembers(config.Journal.Group))
 	w := &Writer{config: config, ctx: ctx, members: make([]member, groupSize)}
-	w.appender = protocol.NewAppender(groupSize, protocol.MaxSegmentBytes, w.broadcast)
+	w.appender = protocol.NewAppender(groupSize, cmp.Or(config.MaxSegmentBytes, protocol.MaxSegmentBytes),
+		protocol.Output{SendRecord: w.queueRecord, SendHeartbeat: w.sendHeartbeat})
+	w.outbox = workQueue[outgoingRecord]{scheduler: config.Scheduler, process: sendRecords}
+	w.completions = workQueue[func()]{scheduler: config.Scheduler, process: runCompletions}
 	for index := range w.members {
-		go w.runMember(index)
+		config.Scheduler.Go(func() { w.runMember(index) })
 	}
-	go clock.Repeat(ctx, protocol.HeartbeatInterval, w.tick)
+	config.Scheduler.Go(func() { config.Scheduler.Repeat(ctx, protocol.HeartbeatInterval, w.tick) })
 	return w
 }
 
-// Append journals entries, which Admit has admitted.
+func runCompletions(completions []func()) {
+	for _, completion := range completions {
+		completion()
+	}
+}
+
+// Append gives entries, which Admit has admitted, their position in the journal. The caller must
+// then call SendAppended, after it has released the locks that order its calls.
 func (w *Writer) Append(entries []protocol.Entry, completion func()) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.appender.Append(entries, completion)
 }
+
+// SendAppended encodes and sends the records that are due.
+func (w *Writer) SendAppended() { w.outbox.run(true) }
 
 // Admit returns nil if size more bytes may be appended. Otherwise it returns
 // the reason, and a channel that is closed when that may have changed.
@@ -87,6 +107,7 @@ func (w *Writer) Admit(size int64) (<-chan struct{}, error) {
 
 // CloseSegment ends the current segment. It needs no quota.
 func (w *Writer) CloseSegment(completion func(last uint64)) {
+	defer w.SendAppended()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.appender.CloseSegment(completion)
@@ -97,19 +118,31 @@ func (w *Writer) CloseSegment(completion func(last uint64)) {
 // that the journal was not sealed at some time after the call.
 func (w *Writer) ConfirmOpen(ctx context.Context) error {
 	w.mutex.Lock()
-	for round := w.appender.RequestRound(); w.appender.ConfirmedRound() < round; w.mutex.Lock() {
-		progressed := w.progressed.Next()
-		w.mutex.Unlock()
-		select {
-		case <-progressed:
-		case <-w.ctx.Done():
+	round := w.appender.RequestRound()
+	w.mutex.Unlock()
+	for {
+		progressed := w.watchRound(round)
+		if progressed == nil {
+			return nil
+		}
+		w.config.Scheduler.Select(task.Channels{progressed, w.ctx.Done(), ctx.Done()})
+		if w.ctx.Err() != nil {
 			return series.Errorf(series.CodeNotOwner, "journal %v is closed", w.config.Journal.ID)
-		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
 			return series.Errorf(series.CodeUnavailable, "no majority of journal group %s confirmed the read: %v", w.config.Journal.Group, ctx.Err())
 		}
 	}
-	w.mutex.Unlock()
-	return nil
+}
+
+// watchRound returns nil if round is confirmed, and otherwise a channel that is closed at the next response.
+func (w *Writer) watchRound(round uint64) <-chan struct{} {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.appender.ConfirmedRound() >= round {
+		return nil
+	}
+	return w.progressed.Next()
 }
 
 // GetUsage returns the usage of the journal group, or nil if it is unknown.
@@ -120,50 +153,16 @@ func (w *Writer) GetUsage() *pb.JournalUsage {
 }
 
 func (w *Writer) tick() {
+	defer w.outbox.run(false) // A large record must not delay the next heartbeat.
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.appender.SendHeartbeat()
 	w.stall.sample(w.appender)
 	if !w.appender.HasOpenSegment() {
-		w.segmentTicks = rand.IntN(maxSegmentTicks)
+		w.segmentTicks = w.config.Scheduler.Random().IntN(maxSegmentTicks)
 	} else if w.segmentTicks++; w.segmentTicks >= maxSegmentTicks {
 		w.appender.CloseSegment(func(uint64) {})
-		w.segmentTicks = rand.IntN(maxSegmentTicks / 4)
+		w.segmentTicks = w.config.Scheduler.Random().IntN(maxSegmentTicks / 4)
 	}
 	w.closeObsoleteConnections()
-}
-
-// runCompletions runs the due completions, and requires the mutex. A small
-// batch runs on the goroutine that received the acknowledgement, which saves
-// the wake-up of a thread. That goroutine never stays for a second batch,
-// because other connections would go unread.
-func (w *Writer) runCompletions(isSmall bool) {
-	if w.isCompleting || len(w.completions) == 0 {
-		return
-	}
-	w.isCompleting = true
-	if isSmall {
-		w.runBatch()
-	}
-	if w.isCompleting = len(w.completions) > 0; !w.isCompleting {
-		return
-	}
-	go func() {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		for len(w.completions) > 0 {
-			w.runBatch()
-		}
-		w.isCompleting = false
-	}()
-}
-
-func (w *Writer) runBatch() {
-	due := w.completions
-	w.completions = nil
-	w.mutex.Unlock()
-	defer w.mutex.Lock()
-	for _, completion := range due {
-		completion()
-	}
 }

@@ -1,12 +1,12 @@
-package replica
+package roles
 
 import (
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/server"
 )
 
-func (r *replica) collectMetrics(samples server.Samples) {
-	status, state := r.store.GetStatus(), r.Config.Snapshot()
+func addReplicaMetrics(samples server.Samples, id cluster.ReplicaID, status *pb.ReplicaStatus, state *cluster.State) {
 	var segmentCount, missingCount, abstainingCount, pinnedCount, pinnedBytes float64
 	for _, journal := range status.Journals {
 		segmentCount += float64(journal.SegmentCount)
@@ -30,5 +30,5 @@ func (r *replica) collectMetrics(samples server.Samples) {
 	samples.AddGauge("journal_pinned_bytes", "The bytes of those segments.", pinnedBytes)
 	samples.AddGauge("journal_missing_records", "The committed records that this replica has yet to copy from its peers.", missingCount)
 	samples.AddGauge("journal_abstaining_journals", "The journals in whose seal this replica would not vote, because it restarted.", abstainingCount)
-	samples.AddFlag("journal_rebuilding", "1 if the replica has a new disk and has not caught up.", state.Replicas[r.id].Rebuilding)
+	samples.AddFlag("journal_rebuilding", "1 if the replica has a new disk and has not caught up.", state.Replicas[id].Rebuilding)
 }
