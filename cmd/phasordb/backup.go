@@ -10,9 +10,13 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/restore"
 	"github.com/phasordb/phasordb/internal/security"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/storeidentity"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/textformat"
 	"github.com/phasordb/phasordb/internal/transport"
 )
@@ -54,7 +58,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := restore.Config{Dialer: transport.NewDialer(identity.NewMutualConfig(), ""), ReplicaAddresses: c.Replica,
+	config := restore.Config{ReplicaAddresses: c.Replica,
 		ReplicaTimeout: c.ReplicaTimeout, MayReplace: c.Replace, AcceptsDataLoss: c.AcceptDataLoss}
 	if c.Backup != "" {
 		data, err := os.ReadFile(c.Backup)
@@ -65,12 +69,19 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("read --backup %s: %w", c.Backup, err)
 		}
 	}
-	if config.Objects, err = backends.Open(ctx, c.ObjectStore); err != nil {
+	objects, err := backends.Open(ctx, c.ObjectStore)
+	if err != nil {
 		return err
 	}
 	return c.withStore(ctx, func(store *configstore.Store) error {
-		config.Store = store
-		result, err := restore.Run(ctx, config)
+		dependencies := restore.Dependencies{
+			Scheduler:        task.System,
+			Network:          peer.NewNetwork(transport.NewDialer(identity.NewMutualConfig(), "")),
+			ConfigStore:      store,
+			Objects:          objects,
+			NewPresenceCheck: func() storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
+		}
+		result, err := restore.Run(ctx, dependencies, config)
 		if err != nil {
 			return err
 		}

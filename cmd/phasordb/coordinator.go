@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/coordinator"
 	"github.com/phasordb/phasordb/internal/etcdmember"
+	"github.com/phasordb/phasordb/internal/roles"
 	"github.com/phasordb/phasordb/internal/server"
 )
 
@@ -34,7 +35,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	if c.EtcdHistory < time.Second {
 		return fmt.Errorf("--etcd-history is %v, expected at least 1s", c.EtcdHistory)
 	}
-	config := coordinator.Config{RangeCount: c.Ranges, IgnoreLoad: c.IgnoreLoad}
+	config := roles.CoordinatorConfig{Coordinator: coordinator.Config{RangeCount: c.Ranges, IgnoreLoad: c.IgnoreLoad}}
 	switch {
 	case c.DataDir != "":
 		if len(c.Peers) == 0 {
@@ -48,7 +49,9 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	case len(c.Server.Etcd) == 0:
 		return fmt.Errorf("pass --data-dir to run an embedded etcd member, or --etcd to use an external etcd")
 	}
-	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error { return coordinator.Run(ctx, env, config) })
+	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error {
+		return roles.RunCoordinator(ctx, env, config)
+	})
 }
 
 // getDialAddress replaces an unspecified host, which no certificate names, with loopback.

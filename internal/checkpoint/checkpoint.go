@@ -10,11 +10,11 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 const (
@@ -90,8 +90,8 @@ func Save(ctx context.Context, objects objectstore.Store, state *cluster.State) 
 
 // NewSaver returns a Save that uploads no state unless it is newer than the last one,
 // but checks for a later generation on every call. It is safe for concurrent use.
-func NewSaver(objects objectstore.Store) func(context.Context, *cluster.State) error {
-	var mutex sync.Mutex
+func NewSaver(scheduler task.Scheduler, objects objectstore.Store) func(context.Context, *cluster.State) error {
+	mutex := scheduler.NewMutex()
 	var savedRevision int64
 	return func(ctx context.Context, state *cluster.State) error {
 		mutex.Lock()

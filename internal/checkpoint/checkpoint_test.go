@@ -11,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 func newTestState(revision int64) *cluster.State {
@@ -62,7 +63,7 @@ func TestVersion1IsReadAndEveryDamagedByteIsDetected(t *testing.T) {
 
 func TestSaverFailsAfterAFenceAlthoughTheRevisionIsUnchanged(t *testing.T) {
 	objects := memory.New()
-	save := NewSaver(objects)
+	save := NewSaver(task.System, objects)
 	for range 2 {
 		if err := save(t.Context(), newTestState(10)); err != nil {
 			t.Fatal(err)

@@ -36,7 +36,8 @@ func updateJournals(ids []JournalID, update func(*Journal)) Decision {
 		for _, id := range ids {
 			if current := state.Journals[id]; current != nil {
 				next := *current
-				if update(&next); next != *current {
+				update(&next)
+				if next != *current {
 					steps = append(steps, Step{Journal: &next})
 				}
 			}

@@ -29,7 +29,8 @@ type Settings struct {
 func SetRetention(retention time.Duration) Decision {
 	return func(state *State) ([]Step, error) {
 		next := state.Settings
-		if next.Retention = retention; next == state.Settings {
+		next.Retention = retention
+		if next == state.Settings {
 			return nil, nil
 		}
 		return []Step{{Settings: &next}}, nil

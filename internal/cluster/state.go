@@ -120,6 +120,11 @@ func (s *State) ListJournals() []*Journal {
 	return slices.SortedFunc(maps.Values(s.Journals), compareCreation)
 }
 
+// ListOpenJournals returns the open journals in the order of their creation.
+func (s *State) ListOpenJournals() []*Journal {
+	return slices.DeleteFunc(s.ListJournals(), func(journal *Journal) bool { return journal.State != Open })
+}
+
 // CompareReplicaIDs orders replicas by group, and then by member.
 func CompareReplicaIDs(a, b ReplicaID) int {
 	return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Member, b.Member))
@@ -153,7 +158,8 @@ func (s *State) ListMembers(group string) []*Replica {
 	}
 	members := make([]*Replica, first.GroupSize)
 	for index := range members {
-		if members[index] = s.Replicas[ReplicaID{group, index}]; members[index] == nil {
+		members[index] = s.Replicas[ReplicaID{group, index}]
+		if members[index] == nil {
 			return nil
 		}
 	}

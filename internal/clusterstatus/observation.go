@@ -2,14 +2,13 @@ package clusterstatus
 
 import (
 	"context"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
@@ -25,6 +24,15 @@ type ConfigStore interface {
 	WaitUntil(context.Context, func(*cluster.State) bool) (*cluster.State, error)
 	ProbeMembers(context.Context) []configstore.MemberReport
 	ReadRegistry(context.Context) (*configstore.Registry, error)
+}
+
+// Dependencies gives a status access to the cluster.
+type Dependencies struct {
+	Scheduler   task.Scheduler
+	Network     peer.Network
+	ConfigStore ConfigStore
+	// CheckHealth is transport.Dialer.CheckHealth.
+	CheckHealth func(ctx context.Context, address string) error
 }
 
 // observation is the input of a status. A server that did not answer has no entry in the maps.
@@ -72,102 +80,89 @@ func (o *observation) listNodesWithoutJournal() (nodes []configstore.Registratio
 }
 
 // ProbeCluster returns the status as this process observes it.
-func ProbeCluster(ctx context.Context, store ConfigStore, dialer *transport.Dialer) series.ClusterStatus {
-	result := observeCluster(ctx, store, dialer, nil)
+func ProbeCluster(ctx context.Context, dependencies Dependencies) series.ClusterStatus {
+	result := observeCluster(ctx, dependencies, nil)
 	if result.registry != nil && result.isStale() {
 		// A working mirror is only milliseconds behind.
-		waitContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		waitContext, cancel := dependencies.Scheduler.WithTimeout(ctx, probeTimeout)
 		defer cancel()
 		isCurrent := func(state *cluster.State) bool { return state.Revision >= result.registry.MembershipRevision }
-		if _, err := store.WaitUntil(waitContext, isCurrent); err == nil {
-			result = observeCluster(ctx, store, dialer, result.registry)
+		_, err := dependencies.ConfigStore.WaitUntil(waitContext, isCurrent)
+		if err == nil {
+			result = observeCluster(ctx, dependencies, result.registry)
 		}
 	}
 	return result.summarize()
 }
 
-// prober fills an observation concurrently.
-type prober struct {
-	dialer *transport.Dialer
-	probes sync.WaitGroup
-	mutex  sync.Mutex // It guards the maps of result.
-	result *observation
+// observeCluster reads the registry if registry is nil. Each of its concurrent probes sets its own fields of the result.
+func observeCluster(ctx context.Context, dependencies Dependencies, registry *configstore.Registry) *observation {
+	scheduler, store := dependencies.Scheduler, dependencies.ConfigStore
+	probeContext, cancel := scheduler.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	o := newObservation(store.Snapshot())
+	o.registry = registry
+	probes := []func(){
+		func() { o.members = store.ProbeMembers(probeContext) },
+		func() { o.nodes = peer.PollNodes(probeContext, scheduler, dependencies.Network, o.state) },
+		func() { o.probeReplicas(probeContext, dependencies) },
+		func() {
+			if o.registry == nil {
+				o.registry, _ = store.ReadRegistry(probeContext) // A failure makes the status stale.
+			}
+			if o.registry != nil {
+				o.probeRegisteredServers(ctx, dependencies)
+			}
+		},
+	}
+	_ = scheduler.ForEach(ctx, len(probes), len(probes), func(_ context.Context, index int) error {
+		probes[index]()
+		return nil
+	})
+	return o
 }
 
-// observeCluster reads the registry if registry is nil.
-func observeCluster(ctx context.Context, store ConfigStore, dialer *transport.Dialer, registry *configstore.Registry) *observation {
-	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	p := &prober{dialer: dialer, result: newObservation(store.Snapshot())}
-	p.probes.Go(func() { p.result.members = store.ProbeMembers(probeContext) })
-	for _, journal := range p.result.state.Journals {
-		if journal.State == cluster.Open {
-			p.probes.Go(func() { p.probeNode(probeContext, journal) })
+func (o *observation) probeReplicas(ctx context.Context, dependencies Dependencies) {
+	groups := group.Client{Scheduler: dependencies.Scheduler, Network: dependencies.Network}
+	replicas := o.state.ListReplicas()
+	calls := task.StartCalls(dependencies.Scheduler, len(replicas), func(index int) *pb.ReplicaStatus {
+		report, err := groups.GetStatus(ctx, o.state, replicas[index].ID)
+		if err != nil {
+			return nil
+		}
+		return report
+	})
+	for range replicas {
+		index, report := calls.Next()
+		if report != nil {
+			o.replicas[replicas[index].ID] = report
 		}
 	}
-	for id := range p.result.state.Replicas {
-		p.probes.Go(func() { p.probeReplica(probeContext, id) })
-	}
-	if registry == nil {
-		registry, _ = store.ReadRegistry(probeContext) // A failure makes the status stale.
-	}
-	p.result.registry = registry
-	if registry != nil {
-		p.startServerProbes(ctx, registry.Coordinators, p.isCoordinatorRunning)
-		p.startServerProbes(ctx, p.result.listNodesWithoutJournal(), p.isNodeJoining)
-	}
-	p.probes.Wait()
-	return p.result
 }
 
-func (p *prober) getNodeStatus(ctx context.Context, address string) (*pb.NodeStatus, error) {
-	service := transport.NewClient(p.dialer, address, pbconnect.NewNodeServiceClient)
-	return service.GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
-}
-
-func (p *prober) probeNode(ctx context.Context, journal *cluster.Journal) {
-	report, err := p.getNodeStatus(ctx, journal.Address)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if err == nil && cluster.JournalID(report.Journal) == journal.ID { // Not a later incarnation at the same address.
-		p.result.nodes[journal.ID] = report
+func (o *observation) probeRegisteredServers(ctx context.Context, dependencies Dependencies) {
+	ctx, cancel := dependencies.Scheduler.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	servers := slices.Concat(o.registry.Coordinators, o.listNodesWithoutJournal())
+	calls := task.StartCalls(dependencies.Scheduler, len(servers), func(index int) bool {
+		server := servers[index]
+		if server.Role == configstore.RoleCoordinator {
+			return dependencies.CheckHealth(ctx, server.Address) == nil
+		}
+		return isNodeJoining(ctx, dependencies.Network.Node(server.Address), o.state)
+	})
+	for range servers {
+		index, isRunning := calls.Next()
+		o.isRunning[servers[index]] = isRunning
 	}
 }
 
-func (p *prober) probeReplica(ctx context.Context, id cluster.ReplicaID) {
-	report, err := (group.Client{Scheduler: task.System, Network: peer.NewNetwork(p.dialer)}).GetStatus(ctx, p.result.state, id)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if err == nil {
-		p.result.replicas[id] = report
-	}
-}
-
-func (p *prober) startServerProbes(
-	ctx context.Context, servers []configstore.Registration, probe func(ctx context.Context, address string) bool,
-) {
-	for _, server := range servers {
-		p.probes.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-			defer cancel()
-			isRunning := probe(ctx, server.Address)
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			p.result.isRunning[server] = isRunning
-		})
-	}
-}
-
-// isNodeJoining reports whether a node runs at address without a journal that the
-// state shows as open. A node with such a journal has taken over the address.
-func (p *prober) isNodeJoining(ctx context.Context, address string) bool {
-	report, err := p.getNodeStatus(ctx, address)
+// isNodeJoining reports whether node runs without a journal that state shows as
+// open. A node with such a journal has taken over the address.
+func isNodeJoining(ctx context.Context, node peer.Node, state *cluster.State) bool {
+	report, err := node.GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
 	if err != nil {
 		return series.HasCode(transport.FromRPCError(err), series.CodeNotOwner)
 	}
-	return !p.result.state.IsOpen(cluster.JournalID(report.Journal))
-}
-
-func (p *prober) isCoordinatorRunning(ctx context.Context, address string) bool {
-	return p.dialer.CheckHealth(ctx, address) == nil
+	return !state.IsOpen(cluster.JournalID(report.Journal))
 }

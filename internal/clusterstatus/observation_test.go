@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 // laggingStore has a mirror that advances to nextRevision when it is awaited. The config store is at revision 2.
@@ -32,6 +33,8 @@ func (*laggingStore) ReadRegistry(context.Context) (*configstore.Registry, error
 }
 
 func TestStatusIsStaleOnlyIfTheMirrorDoesNotCatchUp(t *testing.T) {
-	require.False(t, ProbeCluster(t.Context(), &laggingStore{revision: 1, nextRevision: 2}, nil).Stale)
-	require.True(t, ProbeCluster(t.Context(), &laggingStore{revision: 1, nextRevision: 1}, nil).Stale)
+	store := &laggingStore{revision: 1, nextRevision: 2}
+	require.False(t, ProbeCluster(t.Context(), Dependencies{Scheduler: task.System, ConfigStore: store}).Stale)
+	store = &laggingStore{revision: 1, nextRevision: 1}
+	require.True(t, ProbeCluster(t.Context(), Dependencies{Scheduler: task.System, ConfigStore: store}).Stale)
 }

@@ -4,33 +4,61 @@ package clusterstatus
 
 import (
 	"context"
+	"sync"
 
 	"github.com/go-json-experiment/json"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
-	"github.com/phasordb/phasordb/internal/transport"
 )
 
 type service struct {
-	nodeName string
-	store    ConfigStore
-	dialer   *transport.Dialer
-	calls    singleflight.Group
+	dependencies Dependencies
+	nodeName     string
+
+	mutex        sync.Mutex
+	runningRound *probeRound
+}
+
+// probeRound is one round of probes, which concurrent callers share.
+type probeRound struct {
+	finished chan struct{}
+	document []byte
+	err      error
 }
 
 // NewService returns the status service of the node called nodeName.
-func NewService(nodeName string, store ConfigStore, dialer *transport.Dialer) pbconnect.StatusServiceHandler {
-	return &service{nodeName: nodeName, store: store, dialer: dialer}
+func NewService(dependencies Dependencies, nodeName string) pbconnect.StatusServiceHandler {
+	return &service{dependencies: dependencies, nodeName: nodeName}
 }
 
 func (s *service) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRequest) (*pb.GetClusterStatusResponse, error) {
-	// Concurrent callers share one round of probes.
-	document, err, _ := s.calls.Do("", func() (any, error) {
-		status := ProbeCluster(context.WithoutCancel(ctx), s.store, s.dialer)
-		status.ReportedBy = s.nodeName
-		return json.Marshal(status)
-	})
-	return &pb.GetClusterStatusResponse{Json: document.([]byte)}, err
+	round := s.joinRound(context.WithoutCancel(ctx))
+	isFinished := s.dependencies.Scheduler.Wait(ctx, round.finished)
+	if !isFinished {
+		return nil, ctx.Err()
+	}
+	return &pb.GetClusterStatusResponse{Json: round.document}, round.err
+}
+
+// joinRound returns the running round, and starts one if there is none.
+func (s *service) joinRound(ctx context.Context) *probeRound {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.runningRound == nil {
+		round := &probeRound{finished: make(chan struct{})}
+		s.runningRound = round
+		s.dependencies.Scheduler.Go(func() { s.runRound(ctx, round) })
+	}
+	return s.runningRound
+}
+
+func (s *service) runRound(ctx context.Context, round *probeRound) {
+	status := ProbeCluster(ctx, s.dependencies)
+	status.ReportedBy = s.nodeName
+	round.document, round.err = json.Marshal(status)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.runningRound = nil
+	close(round.finished)
 }

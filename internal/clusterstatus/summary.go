@@ -115,7 +115,8 @@ func (o *observation) listTakeovers() (takeovers []series.TakeoverStatus) {
 			UnassignedRangeCount: unassigned[journal.ID], Survivors: survivors[journal.ID],
 		}
 		if journal.State == cluster.Open {
-			if takeover.State = "handoff"; takeover.Survivors == nil {
+			takeover.State = "handoff"
+			if takeover.Survivors == nil {
 				continue
 			}
 		}
@@ -168,8 +169,8 @@ func (o *observation) listReplicas() (replicas []series.ReplicaStatus) {
 // listPins takes the pins of each journal from the replica that retains most of it.
 func (o *observation) listPins() (pins []series.SegmentPin) {
 	largest := map[cluster.JournalID]*pb.ReplicaJournalStatus{}
-	for _, report := range o.replicas {
-		for _, journal := range report.Journals {
+	for _, replica := range o.state.ListReplicas() {
+		for _, journal := range o.replicas[replica.ID].GetJournals() {
 			if id := cluster.JournalID(journal.Journal); journal.Bytes >= largest[id].GetBytes() {
 				largest[id] = journal
 			}

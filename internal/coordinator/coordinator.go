@@ -1,7 +1,6 @@
-// Package coordinator is the coordinator role: a member of the embedded config
-// store, and the controller that seals failed nodes and places ranges.
+// Package coordinator seals the journals of failed nodes and places ranges.
 //
-// The controller is a set of reconciliation loops made of idempotent,
+// Its controller is a set of reconciliation loops made of idempotent,
 // conditional steps. Every coordinator runs the takeover loops at once, so a
 // takeover never waits for an election among them.
 package coordinator
@@ -10,21 +9,25 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/configstore"
-	"github.com/phasordb/phasordb/internal/etcdmember"
-	"github.com/phasordb/phasordb/internal/placement"
-	"github.com/phasordb/phasordb/internal/server"
+	"github.com/phasordb/phasordb/internal/peer"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
-const registrationInterval = 10 * time.Second
+// Dependencies connects a coordinator to its process.
+type Dependencies struct {
+	Scheduler task.Scheduler
+	Network   peer.Network
+	// OpenConfigStore returns a new Store. The coordinator needs one for each
+	// generation, because it outlives a restore to keep its etcd member running.
+	OpenConfigStore func() (*configstore.Store, error)
+	// OnLoad, unless nil, runs as a task for each loaded Store. ctx ends before that is closed.
+	OnLoad func(ctx context.Context, store *configstore.Store)
+}
 
 // Config describes a coordinator.
 type Config struct {
-	// Etcd is nil if the config store is external.
-	Etcd *etcdmember.Config
 	// RangeCount applies when the cluster is created.
 	RangeCount int
 	// IgnoreLoad places ranges by count. It is off because hot ranges then stay
@@ -33,92 +36,65 @@ type Config struct {
 	IgnoreLoad bool
 }
 
-type controller struct {
-	*server.Environment
-	detector    *detector
-	ignoresLoad bool
-	// planner holds the latest measurements of the nodes.
-	planner  atomic.Pointer[placement.Planner]
-	isLeader atomic.Bool
+// Coordinator runs one Controller for each generation of the cluster.
+type Coordinator struct {
+	dependencies Dependencies
+	config       Config
+	controller   atomic.Pointer[Controller]
 }
 
-// Run runs a coordinator until ctx ends or its etcd member fails.
-func Run(ctx context.Context, env *server.Environment, config Config) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	var current atomic.Pointer[controller]
-	env.ExportMetrics(func(samples server.Samples) { collectMetrics(ctx, current.Load(), samples) })
-	if config.Etcd != nil {
-		config.Etcd.OnLeaderChange = func() {
-			if c := current.Load(); c != nil {
-				c.Config.RetryRequests()
-			}
-		}
-		stopEtcd, err := etcdmember.Start(ctx, *config.Etcd, env.Policy, stop)
+// New returns a coordinator that is not yet running.
+func New(dependencies Dependencies, config Config) *Coordinator {
+	return &Coordinator{dependencies: dependencies, config: config}
+}
+
+// Run creates the cluster if it does not exist, and controls it until ctx ends.
+func (c *Coordinator) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		store, err := c.dependencies.OpenConfigStore()
 		if err != nil {
 			return err
 		}
-		defer stopEtcd()
-	} else {
-		// The status finds a coordinator with an embedded member through that member.
-		registration := configstore.Registration{Role: configstore.RoleCoordinator, Name: env.Address, Address: env.Address}
-		stopRegistration := env.StartRegistration(ctx, registration, renewRegistration)
-		defer stopRegistration()
-	}
-	for ctx.Err() == nil {
-		if err := runController(ctx, env, config, &current); err != nil {
-			return err
-		}
+		c.runGeneration(ctx, store)
+		store.Close()
 	}
 	return context.Cause(ctx)
 }
 
-// renewRegistration repeats the registration, because an operator may have
-// deregistered the coordinator while it was cut off.
-func renewRegistration(ctx context.Context, store *configstore.Store, registration configstore.Registration) {
-	for ctx.Err() == nil {
-		_ = store.Register(ctx, registration) // It fails only when ctx ends.
-		clock.Sleep(ctx, registrationInterval)
+// runGeneration returns when ctx ends or a restore replaces the state.
+func (c *Coordinator) runGeneration(ctx context.Context, store *configstore.Store) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	store.MinimizeLag()
+	// These two calls fail only when ctx ends.
+	if err := store.CreateCluster(ctx, c.config.RangeCount); err != nil {
+		return
+	}
+	if err := store.Load(ctx); err != nil {
+		return
+	}
+	rangeCount := len(store.Snapshot().Ranges)
+	if rangeCount != c.config.RangeCount {
+		slog.Info("the cluster keeps the range count of its creation", "ranges", rangeCount)
+	}
+	scheduler := c.dependencies.Scheduler
+	c.controller.Store(startController(ctx, scheduler, c.dependencies.Network, store, c.config))
+	defer c.controller.Store(nil)
+	if c.dependencies.OnLoad != nil {
+		scheduler.Go(func() { c.dependencies.OnLoad(ctx, store) })
+	}
+	isReplaced := scheduler.Wait(ctx, store.Replaced())
+	if isReplaced {
+		slog.Warn("restarting the controller", "reason", configstore.ErrReplaced)
 	}
 }
 
-// runController returns when ctx ends or a restore replaces the state. It has its
-// own connection, because the process must outlive that to keep its member running.
-func runController(ctx context.Context, parent *server.Environment, config Config, current *atomic.Pointer[controller]) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	store, err := parent.Config.Redial()
-	if err != nil {
-		return err
+// GetController returns nil while the coordinator waits for the config store.
+func (c *Coordinator) GetController() *Controller { return c.controller.Load() }
+
+// RetryConfigStoreRequests is configstore.Store.RetryRequests.
+func (c *Coordinator) RetryConfigStoreRequests() {
+	if controller := c.GetController(); controller != nil {
+		controller.store.RetryRequests()
 	}
-	defer store.Close()
-	store.MinimizeLag()
-	if store.CreateCluster(ctx, config.RangeCount) != nil || store.Load(ctx) != nil {
-		return nil // They fail only when ctx ends.
-	}
-	if actual := len(store.Snapshot().Ranges); actual != config.RangeCount {
-		slog.Info("the cluster keeps the range count of its creation", "ranges", actual)
-	}
-	env := &server.Environment{Dialer: parent.Dialer, Config: store}
-	c := &controller{Environment: env, detector: newDetector(env), ignoresLoad: config.IgnoreLoad}
-	c.planner.Store(&placement.Planner{})
-	current.Store(c)
-	defer current.Store(nil)
-	go c.measureTakeovers(ctx)
-	go c.detector.run(ctx)
-	go c.runSeals(ctx)
-	go c.runReassignment(ctx)
-	go c.runMonitor(ctx)
-	go env.Config.Lead(ctx, configstore.ControllerElection, func(ctx context.Context) {
-		c.isLeader.Store(true)
-		defer c.isLeader.Store(false)
-		<-ctx.Done()
-	})
-	parent.SetReady()
-	select {
-	case <-ctx.Done():
-	case <-store.Replaced():
-		slog.Warn("restarting the controller", "reason", configstore.ErrReplaced)
-	}
-	return nil
 }

@@ -39,7 +39,7 @@ func (inc *incarnation) runGarbageCollector() {
 	if inc.waitUntilStoreIsConfirmed(inc.ctx) != nil {
 		return
 	}
-	saveCheckpoint := checkpoint.NewSaver(inc.config.Objects)
+	saveCheckpoint := checkpoint.NewSaver(task.System, inc.config.Objects)
 	config := gc.Config{CompactionDelay: inc.config.FlushInterval, BeforeDelete: saveCheckpoint,
 		Interval: max(min(inc.config.FlushInterval, maxCollectionInterval), minMaintenanceInterval)}
 	config.AfterCycle = inc.diagnostics.garbageCollection.recordResult

@@ -82,7 +82,10 @@ func Run(ctx context.Context, env *server.Environment, config Config) error {
 	env.Mux.Handle(pbconnect.NewNodeServiceHandler(controlService{n}, options))
 	env.Mux.Handle(pbconnect.NewStorageServiceHandler(storageService{n}, options))
 	env.Mux.Handle(pbconnect.NewQueryServiceHandler(query.NewService(snapshotSource{n}, n.trees), publicOptions))
-	env.Mux.Handle(pbconnect.NewStatusServiceHandler(clusterstatus.NewService(config.Name, env.Config, env.Dialer), publicOptions))
+	statusService := clusterstatus.NewService(clusterstatus.Dependencies{
+		Scheduler: task.System, Network: peer.NewNetwork(env.Dialer), ConfigStore: env.Config, CheckHealth: env.Dialer.CheckHealth,
+	}, config.Name)
+	env.Mux.Handle(pbconnect.NewStatusServiceHandler(statusService, publicOptions))
 
 	if err := n.checkAdvertisedAddress(ctx); err != nil {
 		return fmt.Errorf("reach this node at its advertised address: %w", err)

@@ -14,8 +14,11 @@ import (
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/internal/storeidentity"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 const (
@@ -36,7 +39,7 @@ const (
 func (n *node) checkObjectStore(ctx context.Context) error {
 	for {
 		checkContext, cancel := context.WithTimeout(ctx, checkpointTimeout)
-		err := storeidentity.CheckContents(checkContext, n.Config, n.config.Objects)
+		err := storeidentity.CheckContents(checkContext, n.makeIdentityDependencies())
 		cancel()
 		if err == nil {
 			break
@@ -69,7 +72,7 @@ type storeGate struct {
 }
 
 func (n *node) newStoreGate(journal cluster.JournalID) *storeGate {
-	confirmation := storeidentity.NewConfirmation(journal, n.Config, n.config.Objects, storeidentity.NewProbeFinder(n.Dialer))
+	confirmation := storeidentity.NewConfirmation(n.makeIdentityDependencies(), journal)
 	return &storeGate{confirmation: confirmation, confirmed: make(chan struct{})}
 }
 
@@ -91,7 +94,7 @@ func (inc *incarnation) confirmObjectStore() error {
 		hasPeerWritten := inc.storeGate.hasPeerWritten.Swap(false)
 		if delay == maxConfirmationDelay { // Earlier failures are usual while several nodes start.
 			inc.flushHealth.record(fmt.Errorf("confirm the object store: %w", err))
-			if hasPeerWritten && !errors.Is(err, storeidentity.ErrNoWitness) {
+			if hasPeerWritten && !errors.Is(err, storeidentity.ErrUnconfirmed) {
 				isolatedCount++
 			}
 		}
@@ -161,7 +164,7 @@ func (n *node) announceGroup(ctx context.Context, state *cluster.State, group st
 	saveContext, cancel := context.WithTimeout(ctx, 2*checkpointTimeout)
 	defer cancel()
 	// A new checkpoint would make an outdated copy of the store look current.
-	err := storeidentity.CheckContents(saveContext, n.Config, n.config.Objects)
+	err := storeidentity.CheckContents(saveContext, n.makeIdentityDependencies())
 	if err == nil {
 		err = checkpoint.Save(saveContext, n.config.Objects, state)
 	}
@@ -176,7 +179,7 @@ func (n *node) announceGroup(ctx context.Context, state *cluster.State, group st
 // from receiving ranges again.
 func (n *node) waitForObjectStore(ctx context.Context) {
 	for {
-		probe, err := storeidentity.WriteProbe(ctx, n.config.Objects)
+		probe, err := storeidentity.WriteProbe(ctx, task.System, n.config.Objects)
 		if err == nil {
 			probe.Delete(ctx, n.config.Objects)
 			return
@@ -185,5 +188,15 @@ func (n *node) waitForObjectStore(ctx context.Context) {
 		if !clock.Sleep(ctx, time.Second) {
 			return
 		}
+	}
+}
+
+func (n *node) makeIdentityDependencies() storeidentity.Dependencies {
+	return storeidentity.Dependencies{
+		Scheduler:        task.System,
+		Network:          peer.NewNetwork(n.Dialer),
+		ConfigStore:      n.Config,
+		Objects:          n.config.Objects,
+		NewPresenceCheck: func() storeidentity.PresenceCheck { return tree.NewPresenceCheck(n.config.Objects) },
 	}
 }

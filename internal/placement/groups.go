@@ -32,7 +32,7 @@ func PlanGroupChange(state *cluster.State, isMovable func(cluster.JournalID) boo
 	if len(groups) == 0 {
 		return nil, ""
 	}
-	open := slices.DeleteFunc(state.ListJournals(), func(journal *cluster.Journal) bool { return journal.State != cluster.Open })
+	open := state.ListOpenJournals()
 	counts := map[string]int{}
 	for _, journal := range open {
 		counts[journal.Group]++

@@ -58,9 +58,9 @@ type Diagnosis struct {
 	SlowReplays map[cluster.JournalID][]*cluster.Range
 	// Unhealthy nodes should receive no ranges.
 	Unhealthy map[cluster.JournalID]bool
-	// Witness, if not zero, is to flush now. Its success shows that a node whose
+	// ProbeNode, if not zero, is to flush now. Its success shows that a node whose
 	// replay fails is at fault, and not the object store.
-	Witness cluster.JournalID
+	ProbeNode cluster.JournalID
 }
 
 // FindExcluded returns the nodes that placement avoids: those that their replicas
@@ -119,7 +119,7 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 			diagnosis.Failed[id] = "it cannot flush: " + statuses[id].FlushError
 		}
 		if statuses[id].GetFlushFailingMs() > 0 && !isFailing && len(node.pending) > 0 {
-			diagnosis.Witness = m.chooseWitness(statuses)
+			diagnosis.ProbeNode = m.chooseProbeNode(statuses)
 		}
 		var moved []*cluster.Range
 		if failureTime >= replayFailureTimeout {
@@ -141,16 +141,16 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 	return diagnosis
 }
 
-// chooseWitness returns the node with the smallest flush that is not empty, or zero.
-func (m *HealthMonitor) chooseWitness(statuses map[cluster.JournalID]*pb.NodeStatus) (witness cluster.JournalID) {
+// chooseProbeNode returns the node with the smallest flush that is not empty, or zero.
+func (m *HealthMonitor) chooseProbeNode(statuses map[cluster.JournalID]*pb.NodeStatus) (probeNode cluster.JournalID) {
 	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
 		status := statuses[id]
 		if status.GetUnflushedJournalBytes() > 0 && status.FlushFailingMs == 0 && len(m.nodes[id].pending) == 0 &&
-			(witness == 0 || status.UnflushedJournalBytes < statuses[witness].UnflushedJournalBytes) {
-			witness = id
+			(probeNode == 0 || status.UnflushedJournalBytes < statuses[probeNode].UnflushedJournalBytes) {
+			probeNode = id
 		}
 	}
-	return witness
+	return probeNode
 }
 
 // trackRanges updates the set of nodes, and the progress of their replays.

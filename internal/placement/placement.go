@@ -91,7 +91,8 @@ func (p *plan) spread(ranges []*cluster.Range, targetCount, rangeLimit int) []cl
 			break
 		}
 		target := slices.MinFunc(available[:min(targetCount, len(available))], compareWeight)
-		if moves = append(moves, p.add(target, r)); len(target.ranges) >= rangeLimit {
+		moves = append(moves, p.add(target, r))
+		if len(target.ranges) >= rangeLimit {
 			available = slices.DeleteFunc(available, func(c *candidate) bool { return c == target })
 		}
 	}

@@ -1,9 +1,7 @@
 package restore
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -11,10 +9,8 @@ import (
 
 // listNeededReplicas returns the replicas in order, without those of drained groups.
 func listNeededReplicas(state *cluster.State) []*cluster.Replica {
-	replicas := slices.SortedFunc(maps.Values(state.Replicas), func(a, b *cluster.Replica) int {
-		return cmp.Or(cmp.Compare(a.ID.Group, b.ID.Group), cmp.Compare(a.ID.Member, b.ID.Member))
-	})
-	return slices.DeleteFunc(replicas, func(replica *cluster.Replica) bool { return state.IsGroupDrained(replica.ID.Group) })
+	isDrained := func(replica *cluster.Replica) bool { return state.IsGroupDrained(replica.ID.Group) }
+	return slices.DeleteFunc(state.ListReplicas(), isDrained)
 }
 
 func describeSilentReplica(replica *cluster.Replica) string {

@@ -7,11 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/series"
 )
@@ -53,36 +51,30 @@ func listAddresses(state *cluster.State) (addresses []string) {
 func (r *restorer) inspectReplicas(ctx context.Context, restoreID uint64) (answers []answer) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type result struct {
-		address string
-		answer
+	inspections := newInspectionSet(r.scheduler, func(address string) answer {
+		return r.inspectReplica(ctx, address, restoreID)
+	})
+	answersByAddress := map[string]answer{}
+	isPending := func(address string) bool {
+		_, isAnswered := answersByAddress[address]
+		return !isAnswered
 	}
-	results := make(chan result)
-	isAsked, answersByAddress := map[string]bool{}, map[string]answer{}
 	for {
-		isWaiting := false
-		for _, address := range slices.Concat(r.config.ReplicaAddresses, listAddresses(r.replaced), listAddresses(r.result.Base)) {
-			if !isAsked[address] {
-				isAsked[address] = true
-				go func() { results <- result{address, r.inspectReplica(ctx, address, restoreID)} }()
-			}
-			if _, isAnswered := answersByAddress[address]; !isAnswered {
-				isWaiting = true
-			}
-		}
-		if !isWaiting {
+		addresses := slices.Concat(r.config.ReplicaAddresses, listAddresses(r.replaced), listAddresses(r.result.Base))
+		if !slices.ContainsFunc(addresses, isPending) {
 			break
 		}
-		next := <-results
+		for _, address := range addresses {
+			inspections.startOnce(address)
+		}
+		next := inspections.waitForNext()
 		answersByAddress[next.address] = next.answer
 		if next.disk != nil {
 			r.offerState(next.disk.checkpoint, "replica "+next.disk.replica.String())
 		}
 	}
 	cancel()
-	for range len(isAsked) - len(answersByAddress) {
-		<-results
-	}
+	inspections.discardRemaining()
 	for _, address := range slices.Sorted(maps.Keys(answersByAddress)) {
 		answers = append(answers, answersByAddress[address])
 	}
@@ -91,12 +83,12 @@ func (r *restorer) inspectReplicas(ctx context.Context, restoreID uint64) (answe
 
 // inspectReplica retries until the timeout, because a replica restarts when the restore begins.
 func (r *restorer) inspectReplica(ctx context.Context, address string, restoreID uint64) answer {
-	ctx, cancel := context.WithTimeout(ctx, r.config.ReplicaTimeout)
+	ctx, cancel := r.scheduler.WithTimeout(ctx, r.config.ReplicaTimeout)
 	defer cancel()
-	service := transport.NewClient(r.config.Dialer, address, pbconnect.NewRestoreServiceClient)
+	replica := r.network.Replica(address)
 	var failure error
 	for {
-		inventory, err := service.InspectDisk(ctx, &pb.InspectDiskRequest{RestoreId: restoreID})
+		inventory, err := replica.InspectDisk(ctx, &pb.InspectDiskRequest{RestoreId: restoreID})
 		if err == nil {
 			return answer{disk: r.decodeInventory(address, inventory)}
 		}
@@ -104,7 +96,7 @@ func (r *restorer) inspectReplica(ctx context.Context, address string, restoreID
 		if !series.HasCode(failure, series.CodeNotOwner) {
 			failure = transport.FromRPCError(err)
 		}
-		if !clock.Sleep(ctx, inspectRetryDelay) {
+		if !r.scheduler.Sleep(ctx, inspectRetryDelay) {
 			slog.Warn("a replica did not answer", "address", address, "error", failure)
 			return answer{hasOtherConfigStore: series.HasCode(failure, series.CodeNotOwner)}
 		}

@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -58,8 +59,8 @@ func planState(base *cluster.State, answers []answer, generation uint64, placeho
 	p.mergeDisks()
 	p.planReplicas()
 	later := map[uint32][]cluster.Slice{}
-	for id, data := range p.journals {
-		for key := range data.epochs {
+	for _, id := range slices.Sorted(maps.Keys(p.journals)) {
+		for key := range p.journals[id].epochs {
 			if int(key.Range) < len(base.Ranges) && key.Epoch > base.Ranges[key.Range].Epoch {
 				later[key.Range] = append(later[key.Range], cluster.Slice{Journal: id, Epoch: key.Epoch})
 			}
@@ -94,7 +95,8 @@ func (p *planner) addRisk(format string, arguments ...any) {
 }
 
 func (p *planner) mergeDisks() {
-	for replica, current := range p.disks {
+	for _, replica := range slices.SortedFunc(maps.Keys(p.disks), cluster.CompareReplicaIDs) {
+		current := p.disks[replica]
 		if current.checkpoint == nil && len(current.journals) > 0 {
 			p.addRisk("replica %v has journals but no valid checkpoint of this cluster, so it may have freed data that the restored state needs", replica)
 		}

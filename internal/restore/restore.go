@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -24,8 +23,10 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/gc"
+	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
-	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/storeidentity"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 const (
@@ -34,12 +35,19 @@ const (
 	firstRevision = 1
 )
 
+// Dependencies gives a restore access to the cluster.
+type Dependencies struct {
+	Scheduler task.Scheduler
+	Network   peer.Network
+	// ConfigStore must not be loaded.
+	ConfigStore *configstore.Store
+	Objects     objectstore.Store
+	// NewPresenceCheck returns a check of Objects that has no cached result.
+	NewPresenceCheck func() storeidentity.PresenceCheck
+}
+
 // Config describes a restore.
 type Config struct {
-	// Store must not be loaded.
-	Store   *configstore.Store
-	Objects objectstore.Store
-	Dialer  *transport.Dialer
 	// Backup may be nil if the object store has a checkpoint.
 	Backup *cluster.State
 	// ReplicaAddresses adds to the addresses in the checkpoints.
@@ -64,7 +72,12 @@ type Result struct {
 }
 
 type restorer struct {
-	config    Config
+	scheduler        task.Scheduler
+	network          peer.Network
+	objects          objectstore.Store
+	newPresenceCheck func() storeidentity.PresenceCheck
+	config           Config
+
 	result    Result
 	clusterID uint64
 	// generation is above every generation that the restore has seen.
@@ -78,8 +91,14 @@ type restorer struct {
 }
 
 // Run replaces the contents of the config store. After an error it can run again.
-func Run(ctx context.Context, config Config) (*Result, error) {
-	r := &restorer{config: config}
+func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result, error) {
+	r := &restorer{
+		scheduler:        dependencies.Scheduler,
+		network:          dependencies.Network,
+		objects:          dependencies.Objects,
+		newPresenceCheck: dependencies.NewPresenceCheck,
+		config:           config,
+	}
 	if err := r.identifyCluster(ctx); err != nil {
 		return nil, err
 	}
@@ -87,7 +106,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err := r.readObjectStore(ctx); err != nil {
 		return nil, err
 	}
-	replacement, err := config.Store.BeginRestore(ctx, func(current *cluster.State) error { return r.acceptTarget(ctx, current) })
+	acceptTarget := func(current *cluster.State) error { return r.acceptTarget(ctx, current) }
+	replacement, err := dependencies.ConfigStore.BeginRestore(ctx, acceptTarget)
 	if err != nil {
 		return nil, err
 	}
@@ -98,10 +118,10 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err := replacement.Discard(ctx); err != nil {
 		return nil, err
 	}
-	if err := gc.RecordRestore(ctx, config.Objects, r.clusterID, len(r.result.Risks) > 0); err != nil {
+	if err := gc.RecordRestore(ctx, r.objects, r.clusterID, len(r.result.Risks) > 0); err != nil {
 		return nil, err
 	}
-	if err := checkpoint.Save(ctx, config.Objects, r.result.State); err != nil {
+	if err := checkpoint.Save(ctx, r.objects, r.result.State); err != nil {
 		return nil, err
 	}
 	return &r.result, replacement.Finish(ctx, r.result.State)
@@ -120,7 +140,7 @@ func (r *restorer) prepareState(ctx context.Context, restoreID uint64) error {
 		return err
 	}
 	r.hasFenced = true
-	if err := checkpoint.Fence(ctx, r.config.Objects, r.clusterID, r.generation); err != nil {
+	if err := checkpoint.Fence(ctx, r.objects, r.clusterID, r.generation); err != nil {
 		return err
 	}
 	// A collector that was paused may have saved a checkpoint, and deleted by it, just before the fence.
@@ -132,10 +152,10 @@ func (r *restorer) prepareState(ctx context.Context, restoreID uint64) error {
 }
 
 func (r *restorer) undoChanges(ctx context.Context, replacement *configstore.Restore) (err error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), undoTimeout)
+	ctx, cancel := r.scheduler.WithTimeout(context.WithoutCancel(ctx), undoTimeout)
 	defer cancel()
 	if r.hasFenced {
-		err = checkpoint.RemoveFence(ctx, r.config.Objects, r.clusterID, r.generation)
+		err = checkpoint.RemoveFence(ctx, r.objects, r.clusterID, r.generation)
 	}
 	// An unused config store stays suspended, so that the replicas wait for the next attempt.
 	if r.replaced != nil {
@@ -146,7 +166,7 @@ func (r *restorer) undoChanges(ctx context.Context, replacement *configstore.Res
 
 // identifyCluster sets clusterID, and a generation that no earlier restore has used.
 func (r *restorer) identifyCluster(ctx context.Context) error {
-	entries, err := checkpoint.List(ctx, r.config.Objects)
+	entries, err := checkpoint.List(ctx, r.objects)
 	if err != nil {
 		return err
 	}
@@ -177,7 +197,7 @@ func (r *restorer) offerState(state *cluster.State, source string) {
 
 // readObjectStore reads the newest checkpoint, unless it has read that one before.
 func (r *restorer) readObjectStore(ctx context.Context) error {
-	entries, err := checkpoint.List(ctx, r.config.Objects)
+	entries, err := checkpoint.List(ctx, r.objects)
 	if err != nil {
 		return err
 	}
@@ -188,7 +208,7 @@ func (r *restorer) readObjectStore(ctx context.Context) error {
 	if r.hasFenced && newest.Version.Generation >= r.generation {
 		return fmt.Errorf("object %q shows that another restore is running", newest.Name)
 	}
-	state, err := checkpoint.Read(ctx, r.config.Objects, newest)
+	state, err := checkpoint.Read(ctx, r.objects, newest)
 	switch {
 	case errors.Is(err, objectstore.ErrNotFound):
 		return r.readObjectStore(ctx) // A newer one has replaced it.
@@ -214,11 +234,12 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	} else if cluster.CompareVersions(r.storedVersion, base) > 0 {
 		risks = append(risks, "the newest checkpoint is unreadable, so objects that the restored state needs may have been collected")
 	}
-	verified, rootRisks, err := verifyRoots(ctx, r.config.Objects, base, cmp.Or(r.stored, base))
+	verified, rootRisks, err := r.verifyRoots(ctx, base, cmp.Or(r.stored, base))
 	if err != nil {
 		return fmt.Errorf("verify the roots of the restored state: %w", err)
 	}
-	state, journalRisks := planState(verified, answers, r.generation, cluster.JournalID(max(rand.Uint64(), 1)))
+	placeholder := cluster.JournalID(max(r.scheduler.Random().Uint64(), 1))
+	state, journalRisks := planState(verified, answers, r.generation, placeholder)
 	risks = slices.Concat(risks, rootRisks, journalRisks)
 	state.Revision = firstRevision
 	if len(risks) > 0 {

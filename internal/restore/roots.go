@@ -5,11 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/storage/objectstore"
-	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -18,30 +14,26 @@ const maxConcurrentRanges = 32
 // verifyRoots returns a copy of base in which each range that lacks an object has its record in
 // stored, the object store's own checkpoint. That happens if the store is a snapshot from before base.
 // A range that is incomplete in stored too stays as it is, so that its queries fail until it is repaired.
-func verifyRoots(ctx context.Context, objects objectstore.Store, base, stored *cluster.State) (_ *cluster.State, risks []string, _ error) {
+func (r *restorer) verifyRoots(ctx context.Context, base, stored *cluster.State) (_ *cluster.State, risks []string, _ error) {
 	verified := base.Clone()
-	presence := tree.NewPresenceCheck(objects)
+	presence := r.newPresenceCheck()
 	var revertedCount, damagedCount atomic.Int64
-	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(maxConcurrentRanges)
-	for index, r := range base.Ranges {
-		checks.Go(func() error {
-			fallback := stored.Ranges[index]
-			err := presence.CheckChanges(ctx, r.Root, fallback.Root)
-			if !series.HasCode(err, series.CodeDataLoss) {
-				return err
-			}
-			err = presence.CheckRoot(ctx, fallback.Root)
-			if series.HasCode(err, series.CodeDataLoss) {
-				damagedCount.Add(1)
-				return nil
-			}
-			revertedCount.Add(1)
-			verified.Ranges[index] = fallback
+	err := r.scheduler.ForEach(ctx, len(base.Ranges), maxConcurrentRanges, func(ctx context.Context, index int) error {
+		fallback := stored.Ranges[index]
+		err := presence.CheckChanges(ctx, base.Ranges[index].Root, fallback.Root)
+		if !series.HasCode(err, series.CodeDataLoss) {
 			return err
-		})
-	}
-	if err := checks.Wait(); err != nil {
+		}
+		err = presence.CheckRoot(ctx, fallback.Root)
+		if series.HasCode(err, series.CodeDataLoss) {
+			damagedCount.Add(1)
+			return nil
+		}
+		revertedCount.Add(1)
+		verified.Ranges[index] = fallback
+		return err
+	})
+	if err != nil {
 		return nil, nil, err
 	}
 	if count := revertedCount.Load(); count > 0 {

@@ -7,14 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/storeidentity"
-	"github.com/phasordb/phasordb/internal/task"
 )
 
 const nodeTimeout = 3 * time.Second
@@ -37,14 +33,16 @@ func (r *restorer) acceptTarget(ctx context.Context, current *cluster.State) err
 	return r.checkRunningCluster(ctx, current)
 }
 
-// checkRunningCluster finds, before the restore stops a cluster, the obstacles that would then make it fail.
+// checkRunningCluster checks the preconditions of the restore before that stops a running cluster.
 func (r *restorer) checkRunningCluster(ctx context.Context, current *cluster.State) error {
+	groups := group.Client{Scheduler: r.scheduler, Network: r.network}
 	replicas := listNeededReplicas(current)
 	var risks []string
 	rebuildingCounts := map[string]int{}
 	runningCount := 0
 	for _, replica := range replicas {
-		if (group.Client{Scheduler: task.System, Network: peer.NewNetwork(r.config.Dialer)}).IsRunning(ctx, current, replica.ID) {
+		isRunning := groups.IsRunning(ctx, current, replica.ID)
+		if isRunning {
 			runningCount++
 		} else {
 			risks = append(risks, describeSilentReplica(replica)+"; if it cannot start, stop the other replicas")
@@ -61,7 +59,7 @@ func (r *restorer) checkRunningCluster(ctx context.Context, current *cluster.Sta
 		return nil // Replicas that refuse the config store answer only once the restore has begun.
 	}
 	if r.stored != nil && current.CheckSucceeds(r.stored) == nil {
-		_, rootRisks, err := verifyRoots(ctx, r.config.Objects, current, r.stored)
+		_, rootRisks, err := r.verifyRoots(ctx, current, r.stored)
 		if err != nil {
 			return err
 		}
@@ -83,24 +81,21 @@ func (r *restorer) checkStoreIsUnused(ctx context.Context, answers []answer) err
 	if r.result.Base == nil || !slices.ContainsFunc(answers, func(a answer) bool { return a.hasOtherConfigStore }) {
 		return nil
 	}
-	probe, err := storeidentity.WriteProbe(ctx, r.config.Objects)
+	probe, err := storeidentity.WriteProbe(ctx, r.scheduler, r.objects)
 	if err != nil {
 		return err
 	}
-	defer probe.Delete(ctx, r.config.Objects)
-	callContext, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer probe.Delete(ctx, r.objects)
+	callContext, cancel := r.scheduler.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	findProbe := storeidentity.NewProbeFinder(r.config.Dialer)
-	var calls errgroup.Group
-	for _, journal := range r.result.Base.ListJournals() {
-		calls.Go(func() error {
-			response, _ := findProbe(callContext, journal.Address, &pb.FindProbeRequest{Probe: uint64(probe)}) // Nil after an error.
-			if response.GetIsFound() {
-				return fmt.Errorf("node %s at %s uses this object store with another config store: "+
-					"check --etcd, stop that cluster, or restore a copy of the object store", journal.Node, journal.Address)
-			}
-			return nil
-		})
-	}
-	return calls.Wait()
+	journals := r.result.Base.ListJournals()
+	return r.scheduler.ForEach(callContext, len(journals), len(journals), func(ctx context.Context, index int) error {
+		journal := journals[index]
+		response, err := r.network.Node(journal.Address).FindProbe(ctx, &pb.FindProbeRequest{Probe: uint64(probe)})
+		if err == nil && response.IsFound {
+			return fmt.Errorf("node %s at %s uses this object store with another config store: "+
+				"check --etcd, stop that cluster, or restore a copy of the object store", journal.Node, journal.Address)
+		}
+		return nil
+	})
 }

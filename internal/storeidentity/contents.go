@@ -11,12 +11,11 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/phasordb/phasordb/internal/checkpoint"
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
-	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -35,6 +34,22 @@ type ConfigStore interface {
 	Snapshot() *cluster.State
 	// ReadState returns a state that includes every change committed before the call.
 	ReadState(context.Context) (*cluster.State, error)
+}
+
+// PresenceCheck is tree.PresenceCheck.
+type PresenceCheck interface {
+	CheckRoot(ctx context.Context, root []byte) error
+	CheckChanges(ctx context.Context, root, base []byte) error
+}
+
+// Dependencies gives the checks access to the cluster and to the object store under test.
+type Dependencies struct {
+	Scheduler   task.Scheduler
+	Network     peer.Network
+	ConfigStore ConfigStore
+	Objects     objectstore.Store
+	// NewPresenceCheck returns a check of Objects that has no cached result.
+	NewPresenceCheck func() PresenceCheck
 }
 
 // RequireCheckpoint returns ErrWrongStore unless objects has a checkpoint. A
@@ -57,10 +72,10 @@ func listCheckpoints(ctx context.Context, objects objectstore.Store, isRequired 
 // CheckContents returns ErrWrongStore if objects holds data that the config store does
 // not know, which queries would silently omit, or if it lacks the latest flushes.
 // It cannot tell a current copy from the original.
-func CheckContents(ctx context.Context, config ConfigStore, objects objectstore.Store) error {
+func CheckContents(ctx context.Context, dependencies Dependencies) error {
 	const advice = "run 'phasordb restore', or give a new cluster an empty --object-store"
-	state := config.Snapshot()
-	entries, err := listCheckpoints(ctx, objects, state.IsUsed())
+	state := dependencies.ConfigStore.Snapshot()
+	entries, err := listCheckpoints(ctx, dependencies.Objects, state.IsUsed())
 	if err != nil {
 		return err
 	}
@@ -73,16 +88,16 @@ func CheckContents(ctx context.Context, config ConfigStore, objects objectstore.
 	if !isFound {
 		return nil
 	}
-	saved, err := checkpoint.Read(ctx, objects, newest)
+	saved, err := checkpoint.Read(ctx, dependencies.Objects, newest)
 	if errors.Is(err, objectstore.ErrNotFound) {
-		return CheckContents(ctx, config, objects) // A newer one has replaced it.
+		return CheckContents(ctx, dependencies) // A newer one has replaced it.
 	}
 	if errors.Is(err, checkpoint.ErrDamaged) && cluster.CompareVersions(newest.Version, state) <= 0 {
 		// Only a confirmed node replaces it, so it must not block the check.
-		return checkLaterRoots(ctx, config, objects, state, cluster.NewState(state.ClusterID, len(state.Ranges)))
+		return checkLaterRoots(ctx, dependencies, state, cluster.NewState(state.ClusterID, len(state.Ranges)))
 	}
 	if err == nil && state.CheckSucceeds(saved) != nil { // The mirror may be behind.
-		state, err = config.ReadState(ctx)
+		state, err = dependencies.ConfigStore.ReadState(ctx)
 	}
 	if err != nil {
 		return err
@@ -90,37 +105,35 @@ func CheckContents(ctx context.Context, config ConfigStore, objects objectstore.
 	if err := state.CheckSucceeds(saved); err != nil {
 		return fmt.Errorf("%w: compare with object %q: %w; %s", ErrWrongStore, newest.Name, err, advice)
 	}
-	return checkLaterRoots(ctx, config, objects, state, saved)
+	return checkLaterRoots(ctx, dependencies, state, saved)
 }
 
 // checkLaterRoots checks the roots of state that the store's own checkpoint, saved, lacks.
 // If one of the others is missing, the store is damaged, and a node must run to repair that.
-func checkLaterRoots(ctx context.Context, config ConfigStore, objects objectstore.Store, state, saved *cluster.State) error {
-	presence := tree.NewPresenceCheck(objects)
-	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(maxConcurrentRanges)
-	for index, r := range state.Ranges {
-		if bytes.Equal(r.Root, saved.Ranges[index].Root) {
-			continue
+func checkLaterRoots(ctx context.Context, dependencies Dependencies, state, saved *cluster.State) error {
+	presence := dependencies.NewPresenceCheck()
+	checkRange := func(ctx context.Context, index int) error {
+		root, savedRoot := state.Ranges[index].Root, saved.Ranges[index].Root
+		if bytes.Equal(root, savedRoot) {
+			return nil
 		}
-		checks.Go(func() error {
-			failure := presence.CheckRoot(ctx, r.Root)
-			if !series.HasCode(failure, series.CodeDataLoss) {
-				return failure
-			}
-			if series.HasCode(presence.CheckRoot(ctx, saved.Ranges[index].Root), series.CodeDataLoss) {
-				return nil // The later root can share the damaged object.
-			}
-			latest, err := config.ReadState(ctx)
-			if err != nil {
-				return err
-			}
-			if !bytes.Equal(latest.Ranges[index].Root, r.Root) {
-				return fmt.Errorf("the root of range %d was replaced during the check", index)
-			}
-			return fmt.Errorf("%w: it lacks the last flush of range %d, as an outdated copy does (%w); check --object-store, "+
-				"and if the original is lost, run 'phasordb restore --replace --accept-data-loss'", ErrWrongStore, index, failure)
-		})
+		failure := presence.CheckRoot(ctx, root)
+		if !series.HasCode(failure, series.CodeDataLoss) {
+			return failure
+		}
+		savedFailure := presence.CheckRoot(ctx, savedRoot)
+		if series.HasCode(savedFailure, series.CodeDataLoss) {
+			return nil // The later root can share the damaged object.
+		}
+		latest, err := dependencies.ConfigStore.ReadState(ctx)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(latest.Ranges[index].Root, root) {
+			return fmt.Errorf("the root of range %d was replaced during the check", index)
+		}
+		return fmt.Errorf("%w: it lacks the last flush of range %d, as an outdated copy does (%w); check --object-store, "+
+			"and if the original is lost, run 'phasordb restore --replace --accept-data-loss'", ErrWrongStore, index, failure)
 	}
-	return checks.Wait()
+	return dependencies.Scheduler.ForEach(ctx, len(state.Ranges), maxConcurrentRanges, checkRange)
 }

@@ -10,15 +10,18 @@ import (
 	"github.com/phasordb/phasordb/internal/checkpoint"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
 // testCluster is a config store, and nodes whose addresses are their journal IDs.
 type testCluster struct {
+	peer.Network
 	state *cluster.State
 	nodes map[string]*Confirmation
 	// afterAnswer, if set, runs while an answer is in transit.
@@ -28,7 +31,23 @@ type testCluster struct {
 func (c *testCluster) Snapshot() *cluster.State                          { return c.state }
 func (c *testCluster) ReadState(context.Context) (*cluster.State, error) { return c.state, nil }
 
-func (c *testCluster) findProbe(ctx context.Context, address string, request *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
+func (c *testCluster) makeDependencies(objects objectstore.Store) Dependencies {
+	return Dependencies{
+		Scheduler: task.System, Network: c, ConfigStore: c, Objects: objects,
+		NewPresenceCheck: func() PresenceCheck { return tree.NewPresenceCheck(objects) },
+	}
+}
+
+func (c *testCluster) Node(address string) peer.Node { return testNode{cluster: c, address: address} }
+
+type testNode struct {
+	peer.Node
+	cluster *testCluster
+	address string
+}
+
+func (n testNode) FindProbe(ctx context.Context, request *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
+	c, address := n.cluster, n.address
 	if c.nodes[address] == nil {
 		return nil, errors.New("connection refused")
 	}
@@ -40,7 +59,7 @@ func (c *testCluster) findProbe(ctx context.Context, address string, request *pb
 
 func (c *testCluster) addNode(id cluster.JournalID, objects objectstore.Store) *Confirmation {
 	c.state.Journals[id] = &cluster.Journal{ID: id, CreateRevision: int64(id), Address: id.String()}
-	c.nodes[id.String()] = NewConfirmation(id, c, objects, c.findProbe)
+	c.nodes[id.String()] = NewConfirmation(c.makeDependencies(objects), id)
 	return c.nodes[id.String()]
 }
 
@@ -76,8 +95,8 @@ func copyStore(t *testing.T, source objectstore.Store) objectstore.Store {
 func TestOnlyNodesOnTheStoreOfTheOldestAreConfirmed(t *testing.T) {
 	c, objects := newTestCluster(t)
 	oldest, same, onCopy := c.addNode(1, objects), c.addNode(2, objects), c.addNode(3, copyStore(t, objects))
-	require.ErrorIs(t, same.Attempt(t.Context()), ErrNoWitness)
-	require.ErrorIs(t, onCopy.Attempt(t.Context()), ErrNoWitness)
+	require.ErrorIs(t, same.Attempt(t.Context()), ErrUnconfirmed)
+	require.ErrorIs(t, onCopy.Attempt(t.Context()), ErrUnconfirmed)
 	require.NoError(t, oldest.Attempt(t.Context()))
 	require.NoError(t, same.Attempt(t.Context()))
 	require.ErrorIs(t, onCopy.Attempt(t.Context()), ErrWrongStore)
@@ -99,7 +118,7 @@ func TestOldestNodeWaitsUntilASilentOneIsSealed(t *testing.T) {
 	c, objects := newTestCluster(t)
 	oldest := c.addNode(1, objects)
 	c.state.Journals[2] = &cluster.Journal{ID: 2, CreateRevision: 2}
-	require.ErrorIs(t, oldest.Attempt(t.Context()), ErrNoWitness)
+	require.ErrorIs(t, oldest.Attempt(t.Context()), ErrUnconfirmed)
 	c.state.Journals[2].State = cluster.Sealing
 	require.NoError(t, oldest.Attempt(t.Context()))
 }
@@ -109,7 +128,7 @@ func TestLateAnswerOfASealedNodeConfirmsNothing(t *testing.T) {
 	first, second := c.addNode(1, objects), c.addNode(2, objects)
 	require.NoError(t, first.Attempt(t.Context()))
 	c.afterAnswer = func() { c.state.Journals[1].State = cluster.Sealing }
-	require.ErrorIs(t, second.Attempt(t.Context()), ErrNoWitness)
+	require.ErrorIs(t, second.Attempt(t.Context()), ErrUnconfirmed)
 }
 
 func TestCopyIsAcceptedWithoutOtherNodesOnlyIfItHasTheLastFlush(t *testing.T) {
@@ -129,7 +148,7 @@ func TestDamagedStoreIsAcceptedSoThatItCanBeRepaired(t *testing.T) {
 	for info := range objects.List(t.Context(), checkpoint.Prefix) {
 		require.NoError(t, withDamagedCheckpoint.Put(t.Context(), info.Name, []byte("damaged")))
 	}
-	require.NoError(t, CheckContents(t.Context(), c, withDamagedCheckpoint))
+	require.NoError(t, CheckContents(t.Context(), c.makeDependencies(withDamagedCheckpoint)))
 	require.NoError(t, objects.Delete(t.Context(), []string{name}))
-	require.NoError(t, CheckContents(t.Context(), c, objects))
+	require.NoError(t, CheckContents(t.Context(), c.makeDependencies(objects)))
 }

@@ -1,18 +1,20 @@
-package coordinator
+package roles
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/clusterstatus"
+	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/coordinator"
+	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/server"
+	"github.com/phasordb/phasordb/internal/task"
+	"github.com/phasordb/phasordb/internal/transport"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -24,44 +26,54 @@ var takeoverSeconds = promauto.NewHistogram(prometheus.HistogramOpts{Name: "phas
 	Buckets: []float64{0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10, 30}})
 
 // measureTakeovers observes the state, so that every coordinator reports every takeover.
-func (c *controller) measureTakeovers(ctx context.Context) {
-	startedAt := map[cluster.JournalID]time.Time{}
-	c.Config.Follow(ctx, func(state *cluster.State) {
-		if len(startedAt) == 0 && !slices.ContainsFunc(state.ListJournals(), func(journal *cluster.Journal) bool { return journal.State != cluster.Open }) {
+func measureTakeovers(ctx context.Context, store *configstore.Store) {
+	startTimes := map[cluster.JournalID]time.Time{}
+	store.Follow(ctx, func(state *cluster.State) {
+		if len(startTimes) == 0 && len(state.ListOpenJournals()) == len(state.Journals) {
 			return
 		}
-		hasRanges := map[cluster.JournalID]bool{}
+		isInTakeover := map[cluster.JournalID]bool{}
 		for _, r := range state.Ranges {
-			if r.Owner != 0 && !hasRanges[r.Owner] && !state.IsOpen(r.Owner) {
-				if hasRanges[r.Owner] = true; startedAt[r.Owner].IsZero() {
-					startedAt[r.Owner] = time.Now()
-				}
+			if r.Owner != 0 && !state.IsOpen(r.Owner) {
+				isInTakeover[r.Owner] = true
 			}
 		}
-		maps.DeleteFunc(startedAt, func(id cluster.JournalID, start time.Time) bool {
-			if !hasRanges[id] {
-				takeoverSeconds.Observe(time.Since(start).Seconds())
+		for id := range isInTakeover {
+			if startTimes[id].IsZero() {
+				startTimes[id] = time.Now()
 			}
-			return !hasRanges[id]
-		})
-		clock.Sleep(ctx, takeoverSampleDelay)
+		}
+		for id, start := range startTimes {
+			if !isInTakeover[id] {
+				takeoverSeconds.Observe(time.Since(start).Seconds())
+				delete(startTimes, id)
+			}
+		}
+		task.System.Sleep(ctx, takeoverSampleDelay)
 	})
 }
 
-// collectMetrics takes a nil controller while the coordinator waits for the config store.
-func collectMetrics(ctx context.Context, c *controller, samples server.Samples) {
+// collectCoordinatorMetrics takes a nil controller while the coordinator waits for the config store.
+func collectCoordinatorMetrics(
+	ctx context.Context, samples server.Samples, controller *coordinator.Controller, dialer *transport.Dialer,
+) {
 	isAvailable := false
-	if c != nil {
-		status := clusterstatus.ProbeCluster(ctx, c.Config, c.Dialer)
+	if controller != nil {
+		status := clusterstatus.ProbeCluster(ctx, clusterstatus.Dependencies{
+			Scheduler:   task.System,
+			Network:     peer.NewNetwork(dialer),
+			ConfigStore: controller.GetConfigStore(),
+			CheckHealth: dialer.CheckHealth,
+		})
 		isAvailable = !status.Stale
-		addStatusMetrics(samples, status)
-		c.addStateMetrics(samples)
+		addClusterStatusMetrics(samples, status)
+		addControllerMetrics(samples, controller)
 	}
 	samples.AddFlag("config_store_available",
 		"1 if this coordinator completes a linearizable read, and its copy of the state is current.", isAvailable)
 }
 
-func addStatusMetrics(samples server.Samples, status series.ClusterStatus) {
+func addClusterStatusMetrics(samples server.Samples, status series.ClusterStatus) {
 	ranges := status.Ranges
 	for state, count := range map[string]int{
 		"serving": ranges.Serving, "replaying": ranges.Replaying, "unowned": ranges.Unowned, "unavailable": ranges.Unavailable,
@@ -81,21 +93,23 @@ func addStatusMetrics(samples server.Samples, status series.ClusterStatus) {
 	}
 }
 
-func (c *controller) addStateMetrics(samples server.Samples) {
-	state := c.Config.Snapshot()
+func addControllerMetrics(samples server.Samples, controller *coordinator.Controller) {
+	state := controller.GetConfigStore().Snapshot()
 	journalCounts := map[cluster.JournalState]float64{}
 	for _, journal := range state.Journals {
 		journalCounts[journal.State]++
 	}
 	for _, journalState := range []cluster.JournalState{cluster.Open, cluster.Sealing, cluster.Sealed} {
-		samples.AddGauge("journals", "The journals by state. Each running node has one that is open.", journalCounts[journalState], "state", journalState.String())
+		samples.AddGauge("journals", "The journals by state. Each running node has one that is open.",
+			journalCounts[journalState], "state", journalState.String())
 	}
 	for id, replica := range state.Replicas {
 		if id.Member == 0 && !state.IsGroupDrained(id.Group) {
 			samples.AddGauge("group_members", "The size of a journal group.", float64(replica.GroupSize), "group", id.Group)
-			samples.AddGauge("group_healthy_members", "The members that report to this coordinator and are not rebuilding.", float64(c.countHealthyMembers(state, id.Group)), "group", id.Group)
+			samples.AddGauge("group_healthy_members", "The members that report to this coordinator and are not rebuilding.",
+				float64(controller.CountHealthyMembers(state, id.Group)), "group", id.Group)
 		}
 	}
-	samples.AddFlag("controller_leader", "1 on the coordinator that rebalances and drains.", c.isLeader.Load())
+	samples.AddFlag("controller_leader", "1 on the coordinator that rebalances and drains.", controller.IsLeader())
 	samples.AddGauge("cluster_generation", "The generation, which each restore raises.", float64(state.Generation))
 }
