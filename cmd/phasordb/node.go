@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/node"
+	"github.com/phasordb/phasordb/internal/roles"
 	"github.com/phasordb/phasordb/internal/server"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
 )
@@ -34,7 +35,10 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error {
-		return node.Run(ctx, env, node.Config{Name: cmp.Or(c.Name, env.Address), Objects: objects, JournalGroup: c.JournalGroup,
-			FlushInterval: c.FlushInterval, FlushQuotaPercent: c.FlushQuotaPercent, BufferLimitBytes: int64(c.BufferLimit), CacheBytes: int64(c.CacheSize)})
+		return roles.RunNode(ctx, env, objects, node.Config{
+			Name: cmp.Or(c.Name, env.Address), JournalGroup: c.JournalGroup,
+			FlushInterval: c.FlushInterval, FlushQuotaPercent: c.FlushQuotaPercent,
+			BufferLimitBytes: int64(c.BufferLimit), CacheBytes: int64(c.CacheSize),
+		})
 	})
 }

@@ -14,22 +14,21 @@ import (
 	"iter"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 const (
-	cacheBytes = 32 << 20
+	// CacheBytes is the cache size that Dependencies.Trees needs.
+	CacheBytes = 32 << 20
 	// maxRelocationBytes bounds the bytes that one cycle asks the nodes to copy.
 	maxRelocationBytes = 128 << 20
 )
@@ -58,12 +57,30 @@ type Config struct {
 	BeforeDelete func(context.Context, *cluster.State) error
 }
 
+// TreeStore is the part of *tree.Store that a collector uses.
+type TreeStore interface {
+	ResolveHints(ctx context.Context, info objectstore.ObjectInfo) ([]string, error)
+	ReadObjectIndex(ctx context.Context, name string) (*tree.ObjectIndex, error)
+	MeasureUsage(ctx context.Context, index *tree.ObjectIndex, getRoots func(rangeIndex uint32) [][]byte,
+		isConclusive func(tree.Usage) bool) (tree.Usage, error)
+}
+
+// Dependencies are a collector's access to the outside.
+type Dependencies struct {
+	Scheduler task.Scheduler
+	Cluster   Cluster
+	Objects   objectstore.Store
+	// Trees reads from Objects. It must not share its cache with queries.
+	Trees TreeStore
+}
+
 // Collector is not safe for concurrent use. It has no state that must survive it.
 type Collector struct {
 	config     Config
 	cluster    Cluster
 	objects    objectstore.Store
-	store      *tree.Store
+	store      TreeStore
+	scheduler  task.Scheduler
 	hasClaimed bool
 	queue      map[string]*hintedFlush // By the name of the hints.
 
@@ -73,9 +90,12 @@ type Collector struct {
 	sweepNotBefore time.Time
 }
 
-// New returns a collector of the objects of source. The caller must close it.
-func New(config Config, source Cluster, objects objectstore.Store) *Collector {
-	return &Collector{config: config, cluster: source, objects: objects, store: tree.NewStore(objects, cacheBytes), stopSweep: func() {}}
+// New returns a collector. The caller must close it.
+func New(dependencies Dependencies, config Config) *Collector {
+	return &Collector{
+		config: config, scheduler: dependencies.Scheduler, cluster: dependencies.Cluster,
+		objects: dependencies.Objects, store: dependencies.Trees, stopSweep: func() {},
+	}
 }
 
 // Close releases the listing of a running sweep.
@@ -88,7 +108,7 @@ func (c *Collector) Close() {
 // sweeps which never finish still reach every journal.
 func (c *Collector) startSweep(ctx context.Context) {
 	c.nextSwept, c.stopSweep = iter.Pull2(func(yield func(objectstore.ObjectInfo, error) bool) {
-		for _, firstByte := range rand.Perm(256) {
+		for _, firstByte := range c.scheduler.Random().Perm(256) {
 			for info, err := range c.objects.List(ctx, fmt.Sprintf("%02x", firstByte)) {
 				if !yield(info, err) {
 					return
@@ -100,20 +120,22 @@ func (c *Collector) startSweep(ctx context.Context) {
 
 // Run runs cycles until ctx ends.
 func (c *Collector) Run(ctx context.Context) {
-	for lastError := ""; ; {
-		hasMore, err := c.RunCycle(ctx, time.Now())
+	lastError := ""
+	for {
+		hasMore, err := c.RunCycle(ctx, c.scheduler.Now())
 		if c.config.AfterCycle != nil {
 			c.config.AfterCycle(err)
 		}
 		if err != nil && ctx.Err() == nil {
-			if failedCycles.Inc(); err.Error() != lastError {
+			failedCycles.Inc()
+			if err.Error() != lastError {
 				slog.Warn("garbage collection failed and will be retried", "error", err)
 			}
 			lastError = err.Error()
 		} else {
 			lastError = ""
 		}
-		if (err != nil || !hasMore) && !clock.Sleep(ctx, c.config.Interval) {
+		if (err != nil || !hasMore) && !c.scheduler.Sleep(ctx, c.config.Interval) {
 			return
 		}
 	}
@@ -133,12 +155,13 @@ func (c *Collector) RunCycle(ctx context.Context, now time.Time) (hasMore bool, 
 	if err := errors.Join(c.discoverHints(ctx), c.advanceSweep(ctx, now)); err != nil {
 		return false, err
 	}
-	if queuedFlushes.Set(float64(len(c.queue))); !c.hasDueWork(now) {
+	queuedFlushes.Set(float64(len(c.queue)))
+	if !c.hasDueWork(now) {
 		return false, nil
 	}
 	var v *view
 	if err := c.claimStore(ctx, func(ctx context.Context) (_ *cluster.State, err error) {
-		if v, err = readView(ctx, c.cluster); err != nil {
+		if v, err = c.readView(ctx); err != nil {
 			return nil, err
 		}
 		return v.state, nil
@@ -154,7 +177,7 @@ func (c *Collector) RunCycle(ctx context.Context, now time.Time) (hasMore bool, 
 		return false, err
 	}
 	selected, hasMore := c.selectCandidates(now)
-	findings, err := c.examineObjects(ctx, v, slices.Collect(maps.Keys(selected)))
+	findings, err := c.examineObjects(ctx, v, slices.Sorted(maps.Keys(selected)))
 	if err != nil {
 		return false, err
 	}
@@ -170,7 +193,8 @@ func (c *Collector) deleteUnreachable(ctx context.Context, findings []finding) e
 	var sizeBytes int64
 	for _, current := range findings {
 		if current.verdict == unreachable {
-			names, sizeBytes = append(names, current.name), sizeBytes+current.usage.Total
+			names = append(names, current.name)
+			sizeBytes += current.usage.Total
 		}
 	}
 	if len(names) == 0 {
@@ -221,23 +245,30 @@ func (c *Collector) deleteFinishedHints(ctx context.Context) error {
 	c.swept.candidates = slices.DeleteFunc(c.swept.candidates, isDone)
 	var names []string
 	for name, flush := range c.queue {
-		if flush.candidates = slices.DeleteFunc(flush.candidates, isDone); flush.isLoaded && len(flush.candidates) == 0 {
+		flush.candidates = slices.DeleteFunc(flush.candidates, isDone)
+		if flush.isLoaded && len(flush.candidates) == 0 {
 			names = append(names, name)
 			delete(c.queue, name)
 		}
 	}
-	if queuedFlushes.Set(float64(len(c.queue))); len(names) == 0 {
+	queuedFlushes.Set(float64(len(c.queue)))
+	if len(names) == 0 {
 		return nil
 	}
+	slices.Sort(names)
 	return c.objects.Delete(ctx, names)
 }
 
 func (c *Collector) requestRelocations(ctx context.Context, v *view, relocations map[cluster.JournalID][]string) error {
-	var calls sync.WaitGroup
-	failures := make([]error, len(relocations))
-	for index, owner := range slices.Collect(maps.Keys(relocations)) {
-		calls.Go(func() { failures[index] = c.cluster.Relocate(ctx, v.state.Journals[owner], relocations[owner]) })
+	owners := slices.Sorted(maps.Keys(relocations))
+	calls := task.StartCalls(c.scheduler, len(owners), func(index int) error {
+		owner := owners[index]
+		return c.cluster.Relocate(ctx, v.state.Journals[owner], relocations[owner])
+	})
+	failures := make([]error, len(owners))
+	for range owners {
+		index, err := calls.Next()
+		failures[index] = err
 	}
-	calls.Wait()
 	return errors.Join(failures...)
 }

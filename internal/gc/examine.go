@@ -5,8 +5,6 @@ import (
 	"errors"
 	"log/slog"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
@@ -38,26 +36,23 @@ type finding struct {
 
 func (c *Collector) examineObjects(ctx context.Context, v *view, names []string) ([]finding, error) {
 	findings := make([]finding, len(names))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentObjects)
-	for index, name := range names {
-		group.Go(func() (err error) {
-			result := &findings[index]
-			result.name = name
-			result.verdict, err = c.examineObject(ctx, v, result)
-			switch {
-			case errors.Is(err, objectstore.ErrNotFound):
-				result.verdict = retained
-			case series.HasCode(err, series.CodeDataLoss):
-				result.verdict = retained
-				slog.Warn("object is retained because it or a tree is unreadable; run phasordb verify", "object", name, "error", err)
-			default:
-				return err
-			}
-			return nil
-		})
-	}
-	return findings, group.Wait()
+	err := c.scheduler.ForEach(ctx, len(names), maxConcurrentObjects, func(ctx context.Context, index int) (err error) {
+		result := &findings[index]
+		result.name = names[index]
+		result.verdict, err = c.examineObject(ctx, v, result)
+		switch {
+		case errors.Is(err, objectstore.ErrNotFound):
+			result.verdict = retained
+		case series.HasCode(err, series.CodeDataLoss):
+			result.verdict = retained
+			slog.Warn("object is retained because it or a tree is unreadable; run phasordb verify",
+				"object", result.name, "error", err)
+		default:
+			return err
+		}
+		return nil
+	})
+	return findings, err
 }
 
 func (c *Collector) examineObject(ctx context.Context, v *view, result *finding) (_ verdict, err error) {

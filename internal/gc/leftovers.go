@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/checkpoint"
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storeidentity"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/vfs"
 )
 
@@ -18,9 +18,9 @@ const leftoverInterval = 10 * time.Second
 
 // CollectLeftovers deletes probes, and unfinished uploads of markers and checkpoints, until
 // ctx ends. It deletes those that two successive passes list. If one was still in use, its writer retries.
-func CollectLeftovers(ctx context.Context, objects objectstore.Store) {
+func CollectLeftovers(ctx context.Context, scheduler task.Scheduler, objects objectstore.Store) {
 	var previous []string
-	clock.Repeat(ctx, leftoverInterval, func() {
+	scheduler.Repeat(ctx, leftoverInterval, func() {
 		current, err := listLeftovers(ctx, objects)
 		abandoned := slices.DeleteFunc(previous, func(name string) bool { return !slices.Contains(current, name) })
 		previous = current

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 func TestLeftoversAreDeletedAfterTwoPasses(t *testing.T) {
@@ -25,7 +26,7 @@ func TestLeftoversAreDeletedAfterTwoPasses(t *testing.T) {
 			}
 			return names
 		}
-		go CollectLeftovers(t.Context(), objects)
+		go CollectLeftovers(t.Context(), task.System, objects)
 		time.Sleep(leftoverInterval + time.Second)
 		require.ElementsMatch(t, slices.Concat(kept, leftovers), listNames())
 		time.Sleep(leftoverInterval)

@@ -2,6 +2,8 @@ package gc
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -56,7 +58,8 @@ func (c *Collector) discoverHints(ctx context.Context) error {
 	}
 	queue := make(map[string]*hintedFlush, len(infos))
 	for _, info := range infos {
-		if queue[info.Name] = c.queue[info.Name]; queue[info.Name] == nil {
+		queue[info.Name] = c.queue[info.Name]
+		if queue[info.Name] == nil {
 			id, _, _ := parseName(info.Name)
 			queue[info.Name] = &hintedFlush{id: id, isInherited: c.queue == nil}
 		}
@@ -82,7 +85,8 @@ func (c *Collector) loadHints(ctx context.Context, v *view) error {
 				return err
 			}
 		}
-		if err = nil; flush == nil || !v.isSettled(flush.id) {
+		err = nil
+		if flush == nil || !v.isSettled(flush.id) {
 			continue
 		}
 		if len(names) == 0 {
@@ -111,7 +115,8 @@ func (c *Collector) advanceSweep(ctx context.Context, now time.Time) error {
 		info, err, ok := c.nextSwept()
 		if !ok || err != nil {
 			c.stopSweep()
-			if c.nextSwept = nil; err == nil {
+			c.nextSwept = nil
+			if err == nil {
 				c.sweepNotBefore = now.Add(sweepPause)
 			}
 			return err
@@ -142,8 +147,10 @@ func (c *Collector) selectCandidates(now time.Time) (selected map[string][]*cand
 		}
 	}
 	selectFrom(&c.swept)
-	for _, flush := range c.queue {
-		selectFrom(flush)
+	// In a fixed order, undecided candidates could keep the later flushes out of every cycle.
+	names := slices.Sorted(maps.Keys(c.queue))
+	for _, index := range c.scheduler.Random().Perm(len(names)) {
+		selectFrom(c.queue[names[index]])
 	}
 	return selected, hasMore
 }

@@ -6,25 +6,27 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/peer"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
 const callTimeout = 5 * time.Second
 
-// RemoteCluster implements Cluster with the config store and StorageService.
+// RemoteCluster implements Cluster with the config store and the nodes' RPCs.
 type RemoteCluster struct {
-	*configstore.Store
-	Dialer *transport.Dialer
+	StateReader
+	Scheduler task.Scheduler
+	Network   peer.Network
 }
 
 // GetPins implements Cluster.
 func (r RemoteCluster) GetPins(ctx context.Context, journal *cluster.Journal, revision int64) (Pins, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := r.Scheduler.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	response, err := r.getService(journal).GetPins(ctx, &pb.GetPinsRequest{Journal: uint64(journal.ID), Revision: revision})
+	request := &pb.GetPinsRequest{Journal: uint64(journal.ID), Revision: revision}
+	response, err := r.Network.Node(journal.Address).GetPins(ctx, request)
 	if err != nil {
 		return Pins{}, transport.FromRPCError(err)
 	}
@@ -40,12 +42,8 @@ func (r RemoteCluster) GetPins(ctx context.Context, journal *cluster.Journal, re
 
 // Relocate implements Cluster.
 func (r RemoteCluster) Relocate(ctx context.Context, journal *cluster.Journal, names []string) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := r.Scheduler.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, err := r.getService(journal).Relocate(ctx, &pb.RelocateRequest{Objects: names})
+	_, err := r.Network.Node(journal.Address).Relocate(ctx, &pb.RelocateRequest{Objects: names})
 	return transport.FromRPCError(err)
-}
-
-func (r RemoteCluster) getService(journal *cluster.Journal) pbconnect.StorageServiceClient {
-	return transport.NewClient(r.Dialer, journal.Address, pbconnect.NewStorageServiceClient)
 }

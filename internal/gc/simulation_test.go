@@ -17,6 +17,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -281,7 +282,7 @@ func (s *simulation) verifyRoots() *tree.Verification {
 }
 
 func (s *simulation) newCollector() *Collector {
-	collector := New(testConfig, s, s)
+	collector := New(Dependencies{Scheduler: task.System, Cluster: s, Objects: s, Trees: tree.NewStore(s, CacheBytes)}, testConfig)
 	s.Cleanup(collector.Close)
 	return collector
 }

@@ -1,9 +1,11 @@
 package gc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -86,9 +88,13 @@ func (t *Tracker) GetPins() Pins {
 	for hold := range t.holds {
 		for _, record := range hold.ranges {
 			if !isListed[record] {
-				isListed[record], pins.Roots[record.Index] = true, append(pins.Roots[record.Index], record.Root)
+				isListed[record] = true
+				pins.Roots[record.Index] = append(pins.Roots[record.Index], record.Root)
 			}
 		}
+	}
+	for _, roots := range pins.Roots {
+		slices.SortFunc(roots, bytes.Compare)
 	}
 	return pins
 }

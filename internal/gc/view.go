@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 // Pins is what a node may still read or commit.
@@ -19,12 +19,17 @@ type Pins struct {
 	Roots map[uint32][][]byte
 }
 
-// Cluster is the collector's access to the config store and the nodes.
-type Cluster interface {
+// StateReader is the collector's access to the config store.
+type StateReader interface {
 	// Snapshot returns a state that may be stale.
 	Snapshot() *cluster.State
 	// ReadState returns a state that includes every change committed before the call.
 	ReadState(ctx context.Context) (*cluster.State, error)
+}
+
+// Cluster is the collector's access to the config store and the nodes.
+type Cluster interface {
+	StateReader
 	// GetPins fails unless the answer comes from the writer of journal, after
 	// its mirror of the config store reached revision.
 	GetPins(ctx context.Context, journal *cluster.Journal, revision int64) (Pins, error)
@@ -44,52 +49,54 @@ type view struct {
 // readView depends on its order. A flush that settled before the state was read
 // is in that state or never will be. A root that the state no longer has was
 // pinned before the second round, or will never be read.
-func readView(ctx context.Context, source Cluster) (*view, error) {
+func (c *Collector) readView(ctx context.Context) (*view, error) {
 	v := &view{settledFlushes: map[cluster.JournalID]uint64{}, pinnedRoots: map[uint32][][]byte{}}
-	err := visitPins(ctx, source, source.Snapshot(), func(id cluster.JournalID, pins Pins) { v.settledFlushes[id] = pins.SettledFlushes })
+	err := c.visitPins(ctx, c.cluster.Snapshot(), func(id cluster.JournalID, pins Pins) {
+		v.settledFlushes[id] = pins.SettledFlushes
+	})
 	if err != nil {
 		return nil, err
 	}
-	if v.state, err = source.ReadState(ctx); err != nil {
+	v.state, err = c.cluster.ReadState(ctx)
+	if err != nil {
 		return nil, err
 	}
-	return v, visitPins(ctx, source, v.state, func(_ cluster.JournalID, pins Pins) {
-		for index, roots := range pins.Roots {
-			for _, root := range roots {
-				isSame := func(other []byte) bool { return bytes.Equal(root, other) }
-				if !slices.ContainsFunc(v.getCommittedRoots(index), isSame) && !slices.ContainsFunc(v.pinnedRoots[index], isSame) {
-					v.pinnedRoots[index] = append(v.pinnedRoots[index], root)
-				}
+	return v, c.visitPins(ctx, v.state, v.addPinnedRoots)
+}
+
+func (v *view) addPinnedRoots(_ cluster.JournalID, pins Pins) {
+	for index, roots := range pins.Roots {
+		for _, root := range roots {
+			isSame := func(other []byte) bool { return bytes.Equal(root, other) }
+			if !slices.ContainsFunc(v.getCommittedRoots(index), isSame) && !slices.ContainsFunc(v.pinnedRoots[index], isSame) {
+				v.pinnedRoots[index] = append(v.pinnedRoots[index], root)
 			}
 		}
-	})
+	}
 }
 
 // visitPins fails unless every node with an open journal answers. A node that
 // stays silent is fenced by the coordinators, which unblocks a later cycle.
-func visitPins(ctx context.Context, source Cluster, state *cluster.State, visit func(cluster.JournalID, Pins)) (failure error) {
-	var calls sync.WaitGroup
-	var mutex sync.Mutex
+func (c *Collector) visitPins(ctx context.Context, state *cluster.State, visit func(cluster.JournalID, Pins)) error {
 	var revision int64 // Not state.Revision, which also counts keys that mirrors do not watch.
 	for _, record := range state.Ranges {
 		revision = max(revision, record.Revision)
 	}
-	for id, journal := range state.Journals {
-		if !state.IsOpen(id) {
+	journals := state.ListOpenJournals()
+	pins := make([]Pins, len(journals))
+	calls := task.StartCalls(c.scheduler, len(journals), func(index int) (err error) {
+		pins[index], err = c.cluster.GetPins(ctx, journals[index], revision)
+		return err
+	})
+	var failure error
+	for range journals {
+		index, err := calls.Next()
+		if err != nil {
+			failure = fmt.Errorf("get the pins of node %s: %w", journals[index].Node, err)
 			continue
 		}
-		calls.Go(func() {
-			pins, err := source.GetPins(ctx, journal, revision)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				failure = fmt.Errorf("get the pins of node %s: %w", journal.Node, err)
-			} else {
-				visit(id, pins)
-			}
-		})
+		visit(journals[index].ID, pins[index])
 	}
-	calls.Wait()
 	return failure
 }
 

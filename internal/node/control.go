@@ -1,87 +1,103 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
 
-// controlService implements pbconnect.NodeServiceHandler.
-type controlService struct{ *node }
-
-func (s controlService) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.NodeStatus, error) {
-	inc, err := s.getIncarnation()
+// GetNodeStatus implements peer.Node.
+func (n *Node) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.NodeStatus, error) {
+	inc, err := n.getIncarnation()
 	if err != nil {
 		return nil, err
 	}
-	status := &pb.NodeStatus{Journal: uint64(inc.journal.ID), BufferedBytes: inc.buffers.SizeBytes(),
-		UnflushedJournalBytes: inc.flusher.unflushedBytes.Load(), ReplayedBytes: inc.replay.replayedBytes.Load(), FlushCount: inc.flushCount.Load()}
-	status.ConfigStoreBlocked = s.Config.IsBlocked()
-	status.IsGroupFixed = s.config.JournalGroup != ""
-	if duration, err := inc.flushHealth.getFailure(); err != nil {
-		status.FlushFailingMs, status.FlushError = max(duration.Milliseconds(), 1), err.Error()
-	}
-	stall, _ := inc.writer.GetStall()
-	status.WriteStallMs = stall.Milliseconds()
-	status.RecentPointsPerSecond = new(inc.getRecentRate())
-	s.diagnostics.addTo(status)
-	inc.mutex.Lock()
-	defer inc.mutex.Unlock()
-	status.Revision, status.AcceptedPointCount = inc.revision, inc.pointCount
-	for index, owned := range inc.ranges {
-		status.Ranges, status.PointsPerSecond = append(status.Ranges, index), append(status.PointsPerSecond, owned.load.getRate())
-		if owned.flushError != nil && status.FlushError == "" {
-			status.FlushError = describeSkippedRange(index, owned.flushError)
-		}
-		if owned.flushProgress.isAdvancing() {
-			status.AdvancingRanges = append(status.AdvancingRanges, index)
-		}
-	}
+	status := inc.getStatus()
+	status.ConfigStoreBlocked = n.configStore.IsBlocked()
+	status.IsGroupFixed = n.config.JournalGroup != ""
+	n.diagnostics.addTo(status)
 	return status, nil
 }
 
-func (s controlService) Flush(ctx context.Context, _ *pb.FlushRequest) (*pb.FlushResponse, error) {
-	inc, err := s.getIncarnation()
+func (inc *incarnation) getStatus() *pb.NodeStatus {
+	load := inc.sequencer.GetLoad()
+	stall, _ := inc.writer.GetStall()
+	status := &pb.NodeStatus{
+		Journal:               uint64(inc.journal.ID),
+		Revision:              load.Revision,
+		AcceptedPointCount:    load.AcceptedPointCount,
+		RecentPointsPerSecond: new(load.RecentPointsPerSecond),
+		WriteStallMs:          stall.Milliseconds(),
+		BufferedBytes:         inc.buffers.SizeBytes(),
+		UnflushedJournalBytes: inc.flusher.GetUnflushedBytes(),
+		FlushCount:            inc.committer.GetFlushCount(),
+		ReplayedBytes:         inc.replayer.GetReplayedBytes(),
+	}
+	if duration, err := inc.flushHealth.GetFailure(); err != nil {
+		status.FlushFailingMs = max(duration.Milliseconds(), 1)
+		status.FlushError = err.Error()
+	}
+	for _, owned := range load.Ranges {
+		status.Ranges = append(status.Ranges, owned.Range)
+		status.PointsPerSecond = append(status.PointsPerSecond, owned.PointsPerSecond)
+		lastFlush := inc.committer.GetRangeStatus(owned.RangeEpoch)
+		status.FlushError = cmp.Or(status.FlushError, lastFlush.Failure)
+		if lastFlush.IsAdvancing {
+			status.AdvancingRanges = append(status.AdvancingRanges, owned.Range)
+		}
+	}
+	return status
+}
+
+// GetTotalWriteStall returns the time for which records of the open journal have waited with no commit.
+func (n *Node) GetTotalWriteStall() time.Duration {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return 0
+	}
+	_, total := inc.writer.GetStall()
+	return total
+}
+
+// Flush implements peer.Node.
+func (n *Node) Flush(ctx context.Context, _ *pb.FlushRequest) (*pb.FlushResponse, error) {
+	inc, err := n.getIncarnation()
 	if err != nil {
 		return nil, err
 	}
-	return &pb.FlushResponse{}, inc.flusher.flushAll(ctx)
+	if _, err := n.configStore.WaitUntil(ctx, inc.replayer.IsFinished); err != nil {
+		return nil, err
+	}
+	return &pb.FlushResponse{}, inc.flusher.Flush(inc.ctx)
 }
 
-func (s controlService) HandOff(_ context.Context, request *pb.HandOffRequest) (*pb.HandOffResponse, error) {
-	inc, err := s.getWriterOf(cluster.JournalID(request.Source))
+// HandOff implements peer.Node.
+func (n *Node) HandOff(_ context.Context, request *pb.HandOffRequest) (*pb.HandOffResponse, error) {
+	inc, err := n.getWriterOf(cluster.JournalID(request.Source))
 	if err != nil {
 		return nil, err
 	}
 	moves := make([]cluster.Move, len(request.Moves))
 	for position, move := range request.Moves {
-		moves[position] = cluster.Move{RangeEpoch: cluster.RangeEpoch{Range: move.Range, Epoch: move.Epoch}, Target: cluster.JournalID(move.Target)}
+		key := cluster.RangeEpoch{Range: move.Range, Epoch: move.Epoch}
+		moves[position] = cluster.Move{RangeEpoch: key, Target: cluster.JournalID(move.Target)}
 	}
 	return &pb.HandOffResponse{}, inc.handOff(moves)
 }
 
-func (s controlService) ChangeGroup(_ context.Context, request *pb.ChangeGroupRequest) (*pb.ChangeGroupResponse, error) {
-	inc, err := s.getWriterOf(cluster.JournalID(request.Source))
+// ChangeGroup implements peer.Node.
+func (n *Node) ChangeGroup(_ context.Context, request *pb.ChangeGroupRequest) (*pb.ChangeGroupResponse, error) {
+	inc, err := n.getWriterOf(cluster.JournalID(request.Source))
 	if err != nil {
 		return nil, err
 	}
-	if s.config.JournalGroup != "" {
-		return nil, series.Errorf(series.CodeInvalid, "node %s was started with --journal-group %s", s.config.Name, s.config.JournalGroup)
+	if n.config.JournalGroup != "" {
+		return nil, series.Errorf(series.CodeInvalid, "node %s was started with --journal-group %s", n.config.Name, n.config.JournalGroup)
 	}
-	select {
-	case inc.nextGroup <- request.Group:
-	default: // A change has begun.
-	}
+	inc.nextGroup.offer(request.Group)
 	return &pb.ChangeGroupResponse{}, nil
-}
-
-// getWriterOf returns the running incarnation if it writes the journal id.
-func (n *node) getWriterOf(id cluster.JournalID) (*incarnation, error) {
-	inc, err := n.getIncarnation()
-	if err == nil && id != inc.journal.ID {
-		return nil, series.Errorf(series.CodeNotOwner, "node %s writes journal %v, not %v", n.config.Name, inc.journal.ID, id)
-	}
-	return inc, err
 }

@@ -7,10 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/gc"
+	"github.com/phasordb/phasordb/internal/node/ingest"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storeidentity"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -29,6 +30,8 @@ const (
 // diagnostics holds the failures that only the node itself can observe. They
 // are reported, and take no part in the decision to seal the node.
 type diagnostics struct {
+	scheduler task.Scheduler
+
 	configStore, objectStore, garbageCollection failureCounter
 	lastRefusal                                 atomic.Pointer[writeRefusal]
 }
@@ -67,28 +70,35 @@ func (c *failureCounter) getPersistentError() error {
 }
 
 // runProbe records the results of probe until ctx ends.
-func (c *failureCounter) runProbe(ctx context.Context, interval, timeout time.Duration, probe func(context.Context) error) {
+func (d *diagnostics) runProbe(
+	ctx context.Context, results *failureCounter, interval, timeout time.Duration, probe func(context.Context) error,
+) {
 	for ctx.Err() == nil {
-		probeContext, cancel := context.WithTimeout(ctx, timeout)
+		probeContext, cancel := d.scheduler.WithTimeout(ctx, timeout)
 		err := probe(probeContext)
 		cancel()
-		c.recordResult(err)
+		results.recordResult(err)
 		delay := interval
 		if err != nil {
 			delay = probeRetryDelay
 		}
-		clock.Sleep(ctx, delay)
+		d.scheduler.Sleep(ctx, delay)
 	}
 }
 
-func (n *node) startProbes(ctx context.Context) {
-	go n.diagnostics.configStore.runProbe(ctx, configStoreProbeInterval, configStoreProbeTimeout, n.Config.WaitForQuorum)
-	go n.diagnostics.objectStore.runProbe(ctx, objectStoreProbeInterval, objectStoreProbeTimeout, n.probeObjectStore)
+func (n *Node) startProbes(ctx context.Context) {
+	d := &n.diagnostics
+	n.scheduler.Go(func() {
+		d.runProbe(ctx, &d.configStore, configStoreProbeInterval, configStoreProbeTimeout, n.configStore.WaitForQuorum)
+	})
+	n.scheduler.Go(func() {
+		d.runProbe(ctx, &d.objectStore, objectStoreProbeInterval, objectStoreProbeTimeout, n.probeObjectStore)
+	})
 }
 
-func (n *node) probeObjectStore(ctx context.Context) error {
-	isUsed := n.Config.Snapshot().IsUsed()
-	err := storeidentity.RequireCheckpoint(ctx, n.config.Objects)
+func (n *Node) probeObjectStore(ctx context.Context) error {
+	isUsed := n.configStore.Snapshot().IsUsed()
+	err := storeidentity.RequireCheckpoint(ctx, n.objects)
 	if errors.Is(err, storeidentity.ErrWrongStore) && !isUsed {
 		return nil
 	}
@@ -98,7 +108,7 @@ func (n *node) probeObjectStore(ctx context.Context) error {
 // recordRefusal keeps cause if it is a lack of space.
 func (d *diagnostics) recordRefusal(cause error) {
 	if series.HasCode(cause, series.CodeJournalFull) || series.HasCode(cause, series.CodeOverloaded) {
-		d.lastRefusal.Store(&writeRefusal{cause, time.Now()})
+		d.lastRefusal.Store(&writeRefusal{cause, d.scheduler.Now()})
 	}
 }
 
@@ -115,18 +125,18 @@ func (d *diagnostics) addTo(status *pb.NodeStatus) {
 		status.IsGarbageCollectionSuspended = errors.Is(err, gc.ErrSuspended)
 	}
 	refusal := d.lastRefusal.Load()
-	if refusal != nil && time.Since(refusal.time) < rateWindow && status.GetRecentPointsPerSecond() == 0 {
+	if refusal != nil && d.scheduler.Since(refusal.time) < ingest.RateWindow && status.GetRecentPointsPerSecond() == 0 {
 		status.WriteRefusal = refusal.cause.Error()
 	}
 }
 
-// checkIsolation fails if the node reaches neither the config store nor its
+// CheckHealth fails if the node reaches neither the config store nor its
 // journal group. With either of them, it can serve or forward requests.
-func (n *node) checkIsolation(ctx context.Context) error {
+func (n *Node) CheckHealth(ctx context.Context) error {
 	if n.diagnostics.configStore.getPersistentError() == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, journalProbeTimeout)
+	ctx, cancel := n.scheduler.WithTimeout(ctx, journalProbeTimeout)
 	defer cancel()
 	inc, err := n.getIncarnation()
 	if err == nil {

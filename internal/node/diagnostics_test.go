@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/gc"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -28,7 +29,7 @@ func TestRefusalIsReportedOnlyWithoutAcceptedWrites(t *testing.T) {
 		rate       float64
 		isExpected bool
 	}{{series.CodeJournalFull, 0, true}, {series.CodeOverloaded, 1, false}, {series.CodeNotOwner, 0, false}} {
-		var d diagnostics
+		d := diagnostics{scheduler: task.System}
 		d.recordRefusal(series.Errorf(scenario.code, "cause"))
 		status := &pb.NodeStatus{RecentPointsPerSecond: &scenario.rate}
 		d.addTo(status)

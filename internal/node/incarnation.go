@@ -2,157 +2,99 @@ package node
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
-	"time"
 
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/writer"
+	"github.com/phasordb/phasordb/internal/node/flush"
+	"github.com/phasordb/phasordb/internal/node/ingest"
+	"github.com/phasordb/phasordb/internal/node/replay"
 	"github.com/phasordb/phasordb/internal/node/writebuffer"
-	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/task"
-	"github.com/phasordb/phasordb/series"
 )
 
 // incarnation is the life of one journal. It ends when the journal is sealed,
 // and all of its buffers are then discarded: survivors replay them.
 type incarnation struct {
-	*node
-	journal   *cluster.Journal
-	ctx       context.Context
-	stop      context.CancelFunc
-	writer    *writer.Writer
-	buffers   *writebuffer.Set
-	flusher   *flusher
-	replay    *replayer
-	storeGate *storeGate
+	scheduler   task.Scheduler
+	configStore ConfigStore
+	journal     *cluster.Journal
+	ctx         context.Context
+	stop        context.CancelFunc
 	// nextGroup receives the journal group to which the node is asked to move.
-	nextGroup chan string
-	// isApplyDue wakes the goroutine that calls buffers.ApplyQueued.
-	isApplyDue clock.Signal
+	nextGroup *mailbox[string]
 
-	// appliedState is the last argument of applyState, which alone uses it.
-	appliedState *cluster.State
-
-	flushCount  atomic.Int64
-	flushHealth health
-
-	// mutex makes the ownership check of a write atomic with its position in the
-	// journal. It precedes the mutexes of writer and buffers.
-	mutex    sync.Mutex
-	revision int64
-	ranges   map[uint32]*ownedRange
-	// version changes when a range stops being served or a stream is deleted,
-	// which invalidates what a boundLayout has checked.
-	version       uint64
-	rangesChanged clock.Broadcast
-	producers     map[uint64]*writeSession
-	loadTick      int
-	pointCount    int64
-	recentRate    rateMeter
+	writer      *writer.Writer
+	buffers     *writebuffer.Set
+	sequencer   *ingest.Sequencer
+	ingest      *ingest.Server
+	storeGate   *storeGate
+	flushHealth *flush.Health
+	committer   *flush.Committer
+	flusher     *flush.Flusher
+	replayer    *replay.Replayer
 }
 
-// ownedRange is one epoch of a range on this node.
-type ownedRange struct {
-	cluster.RangeEpoch
-	// buffer stops being served only with the incarnation's mutex held.
-	buffer *writebuffer.Range
-
-	// The incarnation's mutex guards these fields.
-	isDescribed   map[series.StreamID]bool
-	load          loadMeter
-	flushError    error          // The reason for which the last flush or replay step left the range out.
-	flushProgress *flushProgress // Of the last flush or replay step of the range, or nil.
-}
-
-func startIncarnation(n *node, journal *cluster.Journal) *incarnation {
-	inc := &incarnation{node: n, journal: journal, buffers: writebuffer.NewSet(n.config.BufferLimitBytes),
-		ranges: map[uint32]*ownedRange{}, version: 1, nextGroup: make(chan string, 1), producers: map[uint64]*writeSession{}}
+func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
+	inc := &incarnation{scheduler: n.scheduler, configStore: n.configStore, journal: journal, nextGroup: newMailbox[string]()}
 	inc.ctx, inc.stop = context.WithCancel(context.Background())
-	inc.storeGate = n.newStoreGate(journal.ID)
-	inc.writer = writer.Start(inc.ctx, writer.Config{Journal: journal, Scheduler: task.System, Network: peer.NewNetwork(n.Dialer), GetState: n.Config.Snapshot, OnSealed: inc.stop})
-	inc.flusher, inc.replay = newFlusher(inc), newReplayer(inc)
-	go n.Config.Follow(inc.ctx, inc.applyState)
-	inc.isApplyDue = clock.NewSignal()
-	go func() {
-		for inc.isApplyDue.Wait(inc.ctx) {
-			inc.buffers.ApplyQueued()
-		}
-	}()
-	go inc.flusher.run()
-	go inc.replay.run()
-	for member := range n.Config.Snapshot().ListMembers(journal.Group) {
-		go inc.holdPresence(member)
+	inc.writer = writer.Start(inc.ctx, writer.Config{
+		Scheduler: n.scheduler, Network: n.network, Journal: journal, GetState: n.configStore.Snapshot,
+		OnSealed: inc.stop, MaxSegmentBytes: n.config.MaxSegmentBytes,
+	})
+	n.connectComponents(inc)
+
+	n.scheduler.Go(inc.followState)
+	n.scheduler.Go(func() { inc.buffers.Run(inc.ctx) })
+	n.scheduler.Go(func() { inc.sequencer.MeasureLoad(inc.ctx) })
+	n.scheduler.Go(func() { inc.flusher.Run(inc.ctx) })
+	n.scheduler.Go(func() { inc.replayer.Run(inc.ctx) })
+	n.scheduler.Go(func() { n.runGarbageCollector(inc.ctx, journal.ID, inc.storeGate) })
+	for member := range n.configStore.Snapshot().ListMembers(journal.Group) {
+		n.scheduler.Go(func() { n.holdPresence(inc.ctx, journal, member) })
 	}
-	go inc.runGarbageCollector()
-	inc.recentRate.addSample(time.Now(), 0)
-	go clock.Repeat(inc.ctx, loadTickInterval, inc.advanceLoad)
 	return inc
 }
 
-// applyState starts to serve the ranges that were assigned to this node, and
-// drops those that it has handed off. A range accepts writes before its replay.
-func (inc *incarnation) applyState(state *cluster.State) {
-	if !state.IsOpen(inc.journal.ID) {
-		inc.stop()
-		return
-	}
-	changed := state.ListChangedRanges(inc.appliedState)
-	inc.appliedState = state
-	inc.mutex.Lock()
-	defer inc.mutex.Unlock()
-	for _, record := range changed {
-		if owned := inc.ranges[record.Index]; owned != nil && owned.Epoch != record.Epoch {
-			inc.version++
-			inc.buffers.Remove(owned.buffer)
-			delete(inc.ranges, record.Index)
-		}
-		if record.Owner != inc.journal.ID {
-			continue
-		}
-		if inc.ranges[record.Index] == nil {
-			key := cluster.RangeEpoch{Range: record.Index, Epoch: record.Epoch}
-			owned := &ownedRange{RangeEpoch: key, buffer: inc.buffers.Add(key), isDescribed: map[series.StreamID]bool{}}
-			inc.ranges[record.Index] = owned
-		}
-		if len(record.Pending) > 0 {
-			inc.replay.hasWork.Notify()
-		}
-	}
-	inc.revision = state.Revision
-	inc.rangesChanged.Notify()
-}
-
-// waitForRanges calls isSettled, with the mutex held, after each change of the
-// served ranges, until it returns true or ctx ends.
-func (inc *incarnation) waitForRanges(ctx context.Context, isSettled func() bool) {
-	inc.mutex.Lock()
-	defer inc.mutex.Unlock()
-	for !isSettled() && ctx.Err() == nil && inc.ctx.Err() == nil {
-		changed := inc.rangesChanged.Next()
-		inc.mutex.Unlock()
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		case <-inc.ctx.Done():
-		}
-		inc.mutex.Lock()
-	}
-}
-
-// closeSegment ends the journal's segment, and runs action with its last
-// sequence number, after the earlier mutations are applied and before the later ones.
-func (inc *incarnation) closeSegment(action func(last uint64)) error {
-	done := make(chan struct{})
-	inc.writer.CloseSegment(func(last uint64) {
-		action(last)
-		close(done)
+// connectComponents creates the components around the writer of inc.
+func (n *Node) connectComponents(inc *incarnation) {
+	id, getState := inc.journal.ID, n.configStore.Snapshot
+	inc.buffers = writebuffer.NewSet(n.scheduler, n.config.BufferLimitBytes, n.config.ApplyWorkerCount)
+	inc.sequencer = ingest.NewSequencer(ingest.SequencerConfig{
+		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, JournalClosed: inc.ctx.Done(),
+		Buffers: inc.buffers, GetState: getState, NodeName: n.config.Name,
 	})
-	select {
-	case <-done:
-		return nil
-	case <-inc.ctx.Done():
-		return cluster.ErrFenced
-	}
+	inc.storeGate = newStoreGate(n.identity, id, inc.ctx.Done())
+	inc.flushHealth = flush.NewHealth(n.scheduler)
+	inc.committer = flush.NewCommitter(flush.CommitterConfig{
+		Scheduler: n.scheduler, JournalID: id, Trees: n.trees, StoreGate: inc.storeGate, Pins: n.pins,
+		Health: inc.flushHealth, UpdateState: n.configStore.Update,
+	})
+	inc.flusher = flush.NewFlusher(flush.FlusherConfig{
+		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, Buffers: inc.buffers, Committer: inc.committer,
+		GetState: getState, OnEvicted: inc.sequencer.ForgetStreams,
+		Interval: n.config.FlushInterval, QuotaPercent: n.config.FlushQuotaPercent,
+	})
+	inc.replayer = replay.New(replay.Config{
+		Scheduler: n.scheduler, JournalID: id, Slices: n.sliceReader, Committer: inc.committer,
+		GetState: getState, StepBytes: n.config.ReplayStepBytes,
+	})
+	inc.ingest = ingest.NewServer(ingest.Dependencies{
+		Scheduler: n.scheduler, Journal: inc.writer, Buffers: inc.buffers, Sequencer: inc.sequencer,
+		OnCommitted: inc.flusher.CountWrite, OnRefused: n.diagnostics.recordRefusal,
+	})
+}
+
+// followState passes the changes of the ranges to the components, and ends the incarnation at its seal.
+func (inc *incarnation) followState() {
+	var applied *cluster.State
+	inc.configStore.Follow(inc.ctx, func(state *cluster.State) {
+		if !state.IsOpen(inc.journal.ID) {
+			inc.stop()
+			return
+		}
+		changed := state.ListChangedRanges(applied)
+		applied = state
+		inc.sequencer.ApplyChanges(changed, state.Revision)
+		inc.replayer.ApplyChanges(changed)
+	})
 }

@@ -13,17 +13,11 @@ type membership struct {
 	isDraining bool
 }
 
-// startRegistration keeps the node registered unless it is drained.
-func (n *node) startRegistration(ctx context.Context) (stop func()) {
-	registration := configstore.Registration{Role: configstore.RoleNode, Name: n.config.Name, Address: n.Address}
-	return n.StartRegistration(ctx, registration, n.maintainRegistration)
-}
-
-// maintainRegistration registers again with each journal, because an operator
-// may have deregistered the node while it was cut off.
-func (n *node) maintainRegistration(ctx context.Context, store *configstore.Store, registration configstore.Registration) {
+// MaintainRegistration keeps the node registered unless it is drained, until ctx ends. It registers
+// again with each journal, because an operator may have deregistered the node while it was cut off.
+func (n *Node) MaintainRegistration(ctx context.Context, registration configstore.Registration) {
 	var applied *membership
-	store.Follow(ctx, func(state *cluster.State) {
+	n.configStore.Follow(ctx, func(state *cluster.State) {
 		current := n.findMembership(state)
 		if applied != nil && *applied == current {
 			return
@@ -31,17 +25,17 @@ func (n *node) maintainRegistration(ctx context.Context, store *configstore.Stor
 		applied = &current
 		// The requests fail only when ctx ends.
 		if current.isDraining {
-			_ = store.Deregister(ctx, registration)
+			_ = n.configStore.Deregister(ctx, registration)
 		} else {
-			_ = store.Register(ctx, registration)
+			_ = n.configStore.Register(ctx, registration)
 		}
 	})
 }
 
 // findMembership describes the node's newest open journal.
-func (n *node) findMembership(state *cluster.State) (result membership) {
+func (n *Node) findMembership(state *cluster.State) (result membership) {
 	for _, journal := range state.ListJournals() {
-		if journal.State == cluster.Open && journal.Node == n.config.Name && journal.Address == n.Address {
+		if journal.State == cluster.Open && journal.Node == n.config.Name && journal.Address == n.config.Address {
 			isChangingGroup := uint64(journal.ID) == n.supersededJournal.Load()
 			result = membership{journal: journal.ID, isDraining: journal.Draining && !isChangingGroup}
 		}

@@ -4,39 +4,33 @@ import (
 	"context"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 const routeHeartbeatInterval = 100 * time.Millisecond
 
-// routingService implements pbconnect.RoutingServiceHandler.
-type routingService struct{ config *configstore.Store }
-
-func (s routingService) WatchRoutes(ctx context.Context, _ *pb.WatchRoutesRequest, stream *connect.ServerStream[pb.RouteUpdate]) error {
-	heartbeat := time.NewTicker(routeHeartbeatInterval)
-	defer heartbeat.Stop()
+// WatchRoutes passes all routes to send, and then their changes and heartbeats, until that fails or ctx ends.
+func (n *Node) WatchRoutes(ctx context.Context, _ *pb.WatchRoutesRequest, send func(*pb.RouteUpdate) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	heartbeat := task.NewSignal()
+	n.scheduler.Go(func() { n.scheduler.Repeat(ctx, routeHeartbeatInterval, heartbeat.Notify) })
 	var sent *cluster.State
-	for isDue := true; ; {
-		state, superseded := s.config.Watch()
-		if update := diffRoutes(sent, state); isDue || len(update.Owners) > 0 {
-			if err := stream.Send(update); err != nil {
+	isHeartbeatDue := true
+	for ctx.Err() == nil {
+		state, superseded := n.configStore.Watch()
+		update := diffRoutes(sent, state)
+		if isHeartbeatDue || len(update.Owners) > 0 {
+			if err := send(update); err != nil {
 				return err
 			}
 		}
 		sent = state
-		select {
-		case <-superseded:
-			isDue = false
-		case <-heartbeat.C:
-			isDue = true
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		isHeartbeatDue = n.scheduler.Select(task.Channels{heartbeat, superseded, ctx.Done()}) == 0
 	}
+	return ctx.Err()
 }
 
 // diffRoutes returns the routes of state that differ from those of previous, which may be nil.
@@ -53,9 +47,11 @@ func diffRoutes(previous, state *cluster.State) *pb.RouteUpdate {
 		routes := owners[r.Owner]
 		if routes == nil {
 			routes = &pb.OwnerRoutes{Address: state.Journals[r.Owner].Address, Node: state.Journals[r.Owner].Node}
-			owners[r.Owner], update.Owners = routes, append(update.Owners, routes)
+			owners[r.Owner] = routes
+			update.Owners = append(update.Owners, routes)
 		}
-		routes.Ranges, routes.Epochs = append(routes.Ranges, r.Index), append(routes.Epochs, r.Epoch)
+		routes.Ranges = append(routes.Ranges, r.Index)
+		routes.Epochs = append(routes.Epochs, r.Epoch)
 	}
 	return update
 }

@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/checkpoint"
@@ -18,51 +20,49 @@ const (
 	maxRelocatedObjects = 4096
 )
 
-// storageService implements pbconnect.StorageServiceHandler.
-type storageService struct{ *node }
-
-func (s storageService) GetPins(ctx context.Context, request *pb.GetPinsRequest) (*pb.GetPinsResponse, error) {
-	if _, err := s.Config.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= request.Revision }); err != nil {
+// GetPins implements peer.Node.
+func (n *Node) GetPins(ctx context.Context, request *pb.GetPinsRequest) (*pb.GetPinsResponse, error) {
+	if _, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= request.Revision }); err != nil {
 		return nil, err
 	}
-	pins := s.pins.GetPins()
+	pins := n.pins.GetPins()
 	// This check comes last: the end of an incarnation settles flushes whose outcome is unknown.
-	if _, err := s.getWriterOf(cluster.JournalID(request.Journal)); err != nil {
+	if _, err := n.getWriterOf(cluster.JournalID(request.Journal)); err != nil {
 		return nil, err
 	}
 	response := &pb.GetPinsResponse{SettledFlushes: pins.SettledFlushes}
-	for index, roots := range pins.Roots {
-		for _, root := range roots {
-			response.Ranges, response.Roots = append(response.Ranges, index), append(response.Roots, root)
+	for _, index := range slices.Sorted(maps.Keys(pins.Roots)) {
+		for _, root := range pins.Roots[index] {
+			response.Ranges = append(response.Ranges, index)
+			response.Roots = append(response.Roots, root)
 		}
 	}
 	return response, nil
 }
 
-func (s storageService) Relocate(_ context.Context, request *pb.RelocateRequest) (*pb.RelocateResponse, error) {
+// Relocate implements peer.Node.
+func (n *Node) Relocate(_ context.Context, request *pb.RelocateRequest) (*pb.RelocateResponse, error) {
 	if len(request.Objects) > maxRelocatedObjects {
 		return nil, series.Errorf(series.CodeTooLarge, "relocate %d objects: limit is %d", len(request.Objects), maxRelocatedObjects)
 	}
-	select {
-	case s.relocations <- request.Objects:
-	default: // The collector repeats its request while the objects are sparse.
-	}
+	n.relocations.offer(request.Objects) // The collector repeats its request while the objects are sparse.
 	return &pb.RelocateResponse{}, nil
 }
 
-func (s storageService) VerifyRange(ctx context.Context, request *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error) {
-	inc, err := s.getIncarnation()
+// VerifyRange implements peer.Node.
+func (n *Node) VerifyRange(ctx context.Context, request *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error) {
+	inc, err := n.getIncarnation()
 	if err != nil {
 		return nil, err
 	}
-	if rangeCount := len(s.Config.Snapshot().Ranges); int(request.Range) >= rangeCount {
+	if rangeCount := len(n.configStore.Snapshot().Ranges); int(request.Range) >= rangeCount {
 		return nil, series.Errorf(series.CodeInvalid, "verify range %d: the cluster has %d ranges", request.Range, rangeCount)
 	}
-	hold := s.pins.NewHold(inc.journal.ID)
+	hold := n.pins.NewHold(inc.journal.ID)
 	defer hold.Release()
 	root := hold.PinRange(request.Range).Ranges[request.Range].Root
 	result := tree.Verification{SkipsLeaves: request.SkipLeaves}
-	if err := s.trees.VerifyRange(ctx, request.Range, root, &result); err != nil {
+	if err := n.trees.VerifyRange(ctx, request.Range, root, &result); err != nil {
 		return nil, err
 	}
 	response := &pb.VerifyRangeResponse{StreamCount: result.StreamCount, PointCount: result.PointCount, DamageCount: uint64(len(result.Damages))}
@@ -79,21 +79,23 @@ func (s storageService) VerifyRange(ctx context.Context, request *pb.VerifyRange
 	return response, nil
 }
 
-func (s storageService) DropDamage(ctx context.Context, request *pb.DropDamageRequest) (*pb.DropDamageResponse, error) {
-	inc, err := s.getIncarnation()
+// DropDamage implements peer.Node.
+func (n *Node) DropDamage(ctx context.Context, request *pb.DropDamageRequest) (*pb.DropDamageResponse, error) {
+	inc, err := n.getIncarnation()
 	if err != nil {
 		return nil, err
 	}
 	// All data looks damaged in an unmounted store.
-	if err := storeidentity.RequireCheckpoint(ctx, s.config.Objects); err != nil {
+	if err := storeidentity.RequireCheckpoint(ctx, n.objects); err != nil {
 		return nil, err
 	}
-	return &pb.DropDamageResponse{}, inc.flusher.dropDamage(request.Range)
+	return &pb.DropDamageResponse{}, inc.flusher.DropDamage(inc.ctx, request.Range)
 }
 
-func (s storageService) MeasureStore(ctx context.Context, _ *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {
+// MeasureStore implements peer.Node.
+func (n *Node) MeasureStore(ctx context.Context, _ *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {
 	response := new(pb.MeasureStoreResponse)
-	for info, err := range s.config.Objects.List(ctx, "") {
+	for info, err := range n.objects.List(ctx, "") {
 		if err != nil {
 			return nil, err
 		}
@@ -103,27 +105,39 @@ func (s storageService) MeasureStore(ctx context.Context, _ *pb.MeasureStoreRequ
 	return response, nil
 }
 
-func (s storageService) SetRetention(ctx context.Context, request *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error) {
+// SetRetention implements peer.Node.
+func (n *Node) SetRetention(ctx context.Context, request *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error) {
 	retention := time.Duration(request.Retention)
 	if retention != 0 && retention < cluster.MinRetention {
 		return nil, series.Errorf(series.CodeInvalid, "retention is %v, expected at least %v", retention, cluster.MinRetention)
 	}
 	// A stale mirror could show the requested value after another change replaced it.
-	current, err := s.Config.ReadState(ctx)
+	current, err := n.configStore.ReadState(ctx)
 	if err == nil {
-		_, err = s.Config.WaitUntil(ctx, func(state *cluster.State) bool { return state.Settings.Revision >= current.Settings.Revision })
+		_, err = n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Settings.Revision >= current.Settings.Revision })
 	}
 	var updated *cluster.State
 	if err == nil {
-		updated, err = s.Config.Update(ctx, cluster.SetRetention(retention))
+		updated, err = n.configStore.Update(ctx, cluster.SetRetention(retention))
 	}
 	if err != nil {
 		return nil, series.Errorf(series.CodeUnavailable, "set the retention to %v: %v", retention, err)
 	}
 	slog.Info("set the retention", "retention", retention, "previous", current.Settings.Retention)
 	// A restore that brought back a shorter retention would delete points.
-	if err := checkpoint.Save(ctx, s.objects, updated); err != nil {
+	if err := n.saveCheckpoint(ctx, updated); err != nil {
 		return nil, series.Errorf(series.CodeUnavailable, "the retention is now %v, but a restore could undo that: %v", retention, err)
 	}
 	return &pb.SetRetentionResponse{}, nil
+}
+
+func (n *Node) saveCheckpoint(ctx context.Context, state *cluster.State) error {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return err
+	}
+	if err := inc.storeGate.WaitUntilConfirmed(ctx); err != nil {
+		return err
+	}
+	return checkpoint.Save(ctx, n.objects, state)
 }

@@ -29,7 +29,9 @@ func (n *node) runFlushes() {
 func (n *node) flush() {
 	var frozen *writebuffer.Frozen
 	var flushedBytes int64
-	n.closeSegment(func(last uint64) { frozen, flushedBytes = n.buffers.Freeze(n.mirror, last), n.unflushedBytes })
+	n.closeSegment(func(last uint64) {
+		frozen, flushedBytes = n.buffers.EnqueueFreeze(n.mirror, last).Wait(), n.unflushedBytes
+	})
 	for updates := frozen.ListUpdates(n.mirror); len(updates) > 0; updates = frozen.ListUpdates(n.mirror) {
 		n.commitUpdates(updates)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/placement"
+	tasks "github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -49,7 +50,7 @@ type boundLayout struct {
 
 func bootNode(p *process) {
 	p.loadMirror()
-	n := &node{process: p, buffers: writebuffer.NewSet(bufferLimitBytes),
+	n := &node{process: p, buffers: writebuffer.NewSet(tasks.System, bufferLimitBytes, 1),
 		ranges: make([]*ownedRange, p.settings.rangeCount), connections: make([]*connection, p.settings.groupSize)}
 	for n.journal == nil {
 		journal := &cluster.Journal{ID: cluster.JournalID(p.random.Uint64()), Node: p.host.name}
@@ -145,7 +146,7 @@ func (n *node) write(target *stream, op *operation, epoch uint64, generation int
 	write := &journaledWrite{journal: n.journal.ID, stream: target, operation: op, position: cluster.Position{Epoch: epoch}, appendedAt: n.now}
 	n.uncut = append(n.uncut, write)
 	n.appender.Append([]protocol.Entry{{Layout: layout.journaled, Mutation: mutation}}, func() {
-		n.buffers.Apply([]writebuffer.Mutation{{Mutation: mutation, Columns: layout.columns}}, size)
+		n.buffers.Enqueue([]writebuffer.Mutation{{Mutation: mutation, Columns: layout.columns}}, size)
 		n.unflushedBytes += size
 		n.checkAcknowledgement(write)
 		reply(&struct{}{})

@@ -1,6 +1,8 @@
 // Package writebuffer holds the committed mutations of a node that are not yet
-// in tree storage, and decides what a flush and a query see of them. It performs
-// no I/O and reads no clock.
+// in tree storage, and decides what a flush and a query see of them.
+//
+// The write path only adds to a queue: Add, Remove, Enqueue and EnqueueFreeze never
+// wait for work on the buffers. ApplyQueued does that work, and locks one range at a time.
 package writebuffer
 
 import (
@@ -9,6 +11,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -24,32 +27,47 @@ type Deltas = map[series.StreamID][]memtable.Delta
 
 // Set holds the buffers of a node's ranges. It is safe for concurrent use.
 type Set struct {
+	scheduler  task.Scheduler
 	limitBytes int64
 	// activeBytes accept mutations; frozenBytes are being flushed.
 	activeBytes atomic.Int64
 	frozenBytes atomic.Int64
-	queue       queue
+	isApplyDue  task.Signal
+	isQueueFull atomic.Bool
 
-	mutex           sync.Mutex
+	// queueMutex guards the next fields. It is the only lock that the write path takes.
+	queueMutex sync.Mutex
+	queue      queue
+	queueTaken task.Broadcast
+	// applyBytes is the size of the queue at which Run applies it. It follows the number of streams.
+	applyBytes int64
+
+	// applyMutex keeps the queue's batches in order, and guards the remaining
+	// fields. It precedes queueMutex and the mutex of a Range.
+	applyMutex      task.Mutex
 	ranges          map[*Range]bool
-	queueApplier    queueApplier
+	applier         applier
+	spareMutations  []Mutation
 	unmeasuredBytes int64
 	evictionCount   uint64
 }
 
-// Range holds the buffers of one epoch of a range. The mutex of its Set guards it.
+// Range holds the buffers of one epoch of a range.
 type Range struct {
 	cluster.RangeEpoch
+	isStopped atomic.Bool
+	// sizeBytes is frozenBytes plus the last measurement of the buffers.
+	sizeBytes atomic.Int64
+	// hasDeletion makes a flush include the range even if its buffers are empty: the deletion
+	// of an empty interval changes no buffer, but pins its segment. The Set's applyMutex guards it.
+	hasDeletion bool
+
+	// mutex guards the remaining fields, and the buffers.
+	mutex   sync.Mutex
 	streams map[series.StreamID]*memtable.Buffer
 	frozen  Deltas
 	// frozenBytes is the range's part of the frozenBytes of its Set.
 	frozenBytes int64
-	// hasDeletion makes a flush include the range even if its buffers are empty:
-	// the deletion of an empty interval changes no buffer, but pins its segment.
-	hasDeletion bool
-	isStopped   atomic.Bool
-	// sizeBytes is frozenBytes plus the last measurement of the buffers.
-	sizeBytes atomic.Int64
 }
 
 // IsServed reports whether the range accepts writes and queries.
@@ -64,13 +82,22 @@ type Columns struct {
 	ranges []*Range
 	ids    []series.StreamID
 	// buffers is valid while evictionCount equals that of the Set.
-	buffers       []*memtable.Buffer
+	buffers       []streamBuffer
 	evictionCount uint64
 }
 
-// NewSet returns a set without ranges.
-func NewSet(limitBytes int64) *Set {
-	return &Set{limitBytes: limitBytes, ranges: map[*Range]bool{}}
+// streamBuffer is the buffer of a stream, and the range whose mutex guards it.
+type streamBuffer struct {
+	buffer *memtable.Buffer
+	owner  *Range
+}
+
+// NewSet returns a set without ranges. ApplyQueued uses at most workerCount tasks.
+func NewSet(scheduler task.Scheduler, limitBytes int64, workerCount int) *Set {
+	return &Set{
+		scheduler: scheduler, limitBytes: limitBytes, isApplyDue: task.NewSignal(), applyBytes: minApplyBytes,
+		applyMutex: scheduler.NewMutex(), ranges: map[*Range]bool{}, applier: newApplier(scheduler, workerCount),
+	}
 }
 
 // LimitBytes returns the size at which writes are to be refused.
@@ -87,23 +114,30 @@ func (b *Set) SizeBytes() int64 { return b.activeBytes.Load() + b.frozenBytes.Lo
 
 // Add adds a range that was assigned to the node.
 func (b *Set) Add(key cluster.RangeEpoch) *Range {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	added := &Range{RangeEpoch: key, streams: map[series.StreamID]*memtable.Buffer{}}
-	b.ranges[added] = true
+	b.queueMutex.Lock()
+	defer b.queueMutex.Unlock()
+	b.queue.addedRanges = append(b.queue.addedRanges, added)
 	return added
 }
 
-// Remove discards a range that has a new epoch.
+// Remove stops serving a range that has a new epoch. The next ApplyQueued discards its buffers.
 func (b *Set) Remove(removed *Range) {
-	b.lock()
-	defer b.mutex.Unlock()
 	removed.StopServing()
-	delete(b.ranges, removed)
-	b.releaseFrozenBytes(removed)
+	b.queueMutex.Lock()
+	defer b.queueMutex.Unlock()
+	b.queue.removedRanges = append(b.queue.removedRanges, removed)
+	b.isApplyDue.Notify()
+}
+
+// discardRange requires applyMutex.
+func (b *Set) discardRange(r *Range) {
+	delete(b.ranges, r)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	b.releaseFrozenBytes(r)
 	// A layout of an idle connection may still refer to the buffers.
-	for _, buffer := range removed.streams {
-		b.activeBytes.Add(-int64(buffer.SizeBytes()))
+	for _, buffer := range r.streams {
 		buffer.Take()
 	}
 }
@@ -130,33 +164,48 @@ func (c *Columns) CheckShare() error {
 	return nil
 }
 
-// resolveBuffers returns the buffer of each column, and creates those that are
-// missing. It requires the mutex of the Set.
-func (c *Columns) resolveBuffers() []*memtable.Buffer {
+// resolveBuffers returns the buffer of each column. It requires the Set's applyMutex.
+func (c *Columns) resolveBuffers() []streamBuffer {
 	if c.buffers != nil && c.evictionCount == c.set.evictionCount {
 		return c.buffers
 	}
-	c.buffers, c.evictionCount = make([]*memtable.Buffer, len(c.ids)), c.set.evictionCount
+	c.evictionCount = c.set.evictionCount
+	c.buffers = make([]streamBuffer, len(c.ids))
 	for column, id := range c.ids {
-		streams := c.ranges[column].streams
-		if streams[id] == nil {
-			streams[id] = new(memtable.Buffer)
-		}
-		c.buffers[column] = streams[id]
+		c.buffers[column] = c.ranges[column].getOrCreateBuffer(id)
 	}
 	return c.buffers
 }
 
-func (b *Set) measure() {
-	var size int64
-	for r := range b.ranges {
-		var activeBytes int64
-		for _, buffer := range r.streams {
-			activeBytes += int64(buffer.SizeBytes())
-		}
-		r.sizeBytes.Store(activeBytes + r.frozenBytes)
-		size += activeBytes
+func (r *Range) getOrCreateBuffer(id series.StreamID) streamBuffer {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	buffer := r.streams[id]
+	if buffer == nil {
+		buffer = new(memtable.Buffer)
+		r.streams[id] = buffer
 	}
-	b.activeBytes.Store(size)
+	return streamBuffer{buffer, r}
+}
+
+// measureBuffers replaces the estimates of the applied mutations in activeBytes. It requires applyMutex.
+func (b *Set) measureBuffers() {
+	var activeBytes int64
+	for r := range b.ranges {
+		activeBytes += r.measureBuffers()
+	}
 	b.unmeasuredBytes = 0
+	b.queueMutex.Lock()
+	defer b.queueMutex.Unlock()
+	b.activeBytes.Store(activeBytes + b.queue.estimatedBytes)
+}
+
+func (r *Range) measureBuffers() (activeBytes int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, buffer := range r.streams {
+		activeBytes += int64(buffer.SizeBytes())
+	}
+	r.sizeBytes.Store(activeBytes + r.frozenBytes)
+	return activeBytes
 }

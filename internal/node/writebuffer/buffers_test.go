@@ -8,6 +8,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -21,7 +22,7 @@ type fixture struct {
 }
 
 func newFixture() *fixture {
-	f := &fixture{state: cluster.NewState(1, 1), set: writebuffer.NewSet(1 << 20)}
+	f := &fixture{state: cluster.NewState(1, 1), set: writebuffer.NewSet(task.System, 1<<20, 4)}
 	f.state.Ranges[0] = f.state.Ranges[0].Transfer(1, 0)
 	f.owned = f.set.Add(cluster.RangeEpoch{Epoch: 1})
 	return f
@@ -29,7 +30,7 @@ func newFixture() *fixture {
 
 func (f *fixture) apply(mutation *pb.Mutation) {
 	columns := f.set.Bind([]*writebuffer.Range{f.owned}, []series.StreamID{streamID})
-	f.set.Apply([]writebuffer.Mutation{{Mutation: mutation, Columns: columns}}, 1)
+	f.set.Enqueue([]writebuffer.Mutation{{Mutation: mutation, Columns: columns}}, 1)
 }
 
 func (f *fixture) writePoint(time int64) {
@@ -50,12 +51,12 @@ func (f *fixture) countVisibleDeltas() int {
 func TestDeletionOfEmptyIntervalIsFlushedSoThatItsSegmentIsReleased(t *testing.T) {
 	f := newFixture()
 	f.apply(&pb.Mutation{Kind: pb.Mutation_KIND_DELETE_INTERVAL, Interval: pb.NewInterval(series.Interval{Start: 5, End: 5})})
-	frozen := f.set.Freeze(f.state, 3)
+	frozen := f.set.EnqueueFreeze(f.state, 3).Wait()
 	if updates := frozen.ListUpdates(f.state); len(updates) != 1 || updates[0].Sequence != 3 {
 		t.Fatalf("updates=%v, expected one with Sequence=3", updates)
 	}
 	frozen.Drop()
-	if updates := f.set.Freeze(f.state, 4).ListUpdates(f.state); len(updates) != 0 {
+	if updates := f.set.EnqueueFreeze(f.state, 4).Wait().ListUpdates(f.state); len(updates) != 0 {
 		t.Fatalf("second flush has updates=%v, expected none", updates)
 	}
 }
@@ -63,7 +64,7 @@ func TestDeletionOfEmptyIntervalIsFlushedSoThatItsSegmentIsReleased(t *testing.T
 func TestFrozenMutationsStayVisibleAndListedUntilTheirRootIsCommitted(t *testing.T) {
 	f := newFixture()
 	f.writePoint(1)
-	frozen := f.set.Freeze(f.state, 3)
+	frozen := f.set.EnqueueFreeze(f.state, 3).Wait()
 	f.writePoint(2)
 	if actual := f.countVisibleDeltas(); actual != 2 {
 		t.Fatalf("snapshot during the flush has %d deltas, expected 2", actual)
@@ -87,13 +88,13 @@ func TestOwnWritesAreNotFlushedBeforeInheritedSlices(t *testing.T) {
 	f.state.Ranges[0] = f.state.Ranges[0].Transfer(2, 9)
 	f.owned = f.set.Add(cluster.RangeEpoch{Epoch: 2})
 	f.writePoint(1)
-	frozen := f.set.Freeze(f.state, 3)
+	frozen := f.set.EnqueueFreeze(f.state, 3).Wait()
 	if updates := frozen.ListUpdates(f.state); frozen.IsComplete || len(updates) != 0 {
 		t.Fatalf("IsComplete=%t updates=%v, expected an incomplete flush without updates", frozen.IsComplete, updates)
 	}
 	frozen.Drop()
 	f.state.Ranges[0] = f.state.Ranges[0].Advance(nil, 9)
-	if updates := f.set.Freeze(f.state, 4).ListUpdates(f.state); len(updates) != 1 {
+	if updates := f.set.EnqueueFreeze(f.state, 4).Wait().ListUpdates(f.state); len(updates) != 1 {
 		t.Fatalf("updates=%v after the replay, expected one", updates)
 	}
 }
@@ -101,7 +102,7 @@ func TestOwnWritesAreNotFlushedBeforeInheritedSlices(t *testing.T) {
 func TestFlushOmitsTransferredRange(t *testing.T) {
 	f := newFixture()
 	f.writePoint(1)
-	frozen := f.set.Freeze(f.state, 3)
+	frozen := f.set.EnqueueFreeze(f.state, 3).Wait()
 	f.state.Ranges[0] = f.state.Ranges[0].Transfer(1, 3)
 	if updates := frozen.ListUpdates(f.state); len(updates) != 0 {
 		t.Fatalf("updates=%v, expected none", updates)
@@ -112,7 +113,7 @@ func TestPostponedRangeStaysVisibleAndJoinsTheNextFlush(t *testing.T) {
 	f := newFixture()
 	for count := 1; count <= 2; count++ {
 		f.writePoint(int64(count))
-		frozen := f.set.Freeze(f.state, uint64(count))
+		frozen := f.set.EnqueueFreeze(f.state, uint64(count)).Wait()
 		frozen.Postpone(0)
 		if updates := frozen.ListUpdates(f.state); frozen.IsComplete || len(updates) != 0 {
 			t.Fatalf("IsComplete=%t updates=%v, expected an incomplete flush without updates", frozen.IsComplete, updates)
@@ -122,7 +123,7 @@ func TestPostponedRangeStaysVisibleAndJoinsTheNextFlush(t *testing.T) {
 			t.Fatalf("snapshot has %d deltas and SizeBytes=%d, expected %d deltas and their size", actual, f.set.SizeBytes(), count)
 		}
 	}
-	frozen := f.set.Freeze(f.state, 3)
+	frozen := f.set.EnqueueFreeze(f.state, 3).Wait()
 	updates := frozen.ListUpdates(f.state)
 	if len(updates) != 1 || len(updates[0].Deltas[streamID]) != 2 || updates[0].Deltas[streamID][0].DecodeTail().Times[0] != 1 {
 		t.Fatalf("updates=%v, expected both deltas, oldest first", updates)
@@ -136,12 +137,12 @@ func TestIdleStreamIsEvictedAndItsLayoutStaysUsable(t *testing.T) {
 	f := newFixture()
 	columns := f.set.Bind([]*writebuffer.Range{f.owned}, []series.StreamID{streamID})
 	for round := range 2 {
-		f.set.Apply([]writebuffer.Mutation{{Mutation: &pb.Mutation{Kind: pb.Mutation_KIND_DELETE_STREAM}, Columns: columns}}, 1)
+		f.set.Enqueue([]writebuffer.Mutation{{Mutation: &pb.Mutation{Kind: pb.Mutation_KIND_DELETE_STREAM}, Columns: columns}}, 1)
 		if actual := f.countVisibleDeltas(); actual != 1 {
 			t.Fatalf("round %d: snapshot has %d deltas, expected 1", round, actual)
 		}
 		for flush, expected := range [][]series.StreamID{nil, {streamID}, nil} {
-			frozen := f.set.Freeze(f.state, 1)
+			frozen := f.set.EnqueueFreeze(f.state, 1).Wait()
 			if frozen.Drop(); !slices.Equal(frozen.Evicted[0], expected) {
 				t.Fatalf("round %d: flush %d evicted %v, expected %v", round, flush, frozen.Evicted, expected)
 			}
@@ -153,7 +154,7 @@ func TestPostponedStreamIsNotEvicted(t *testing.T) {
 	f := newFixture()
 	f.writePoint(1)
 	for flush := range 2 {
-		frozen := f.set.Freeze(f.state, 1)
+		frozen := f.set.EnqueueFreeze(f.state, 1).Wait()
 		frozen.Postpone(0)
 		if frozen.Drop(); f.countVisibleDeltas() != 1 {
 			t.Fatalf("snapshot after flush %d has %d deltas, expected 1", flush, f.countVisibleDeltas())

@@ -28,43 +28,76 @@ type Frozen struct {
 	ranges   []*Range
 }
 
-// Freeze moves the mutations out of the buffers, to which exactly the records
-// up to sequence must have been applied. It leaves out the ranges with inherited
-// slices, which must be flushed first. The mutations stay visible to snapshots
-// until Drop.
-func (b *Set) Freeze(state *cluster.State, sequence uint64) *Frozen {
-	b.lock()
-	defer b.mutex.Unlock()
+// PendingFreeze is a position in the queue at which the mutations move out of the buffers.
+type PendingFreeze struct {
+	set      *Set
+	state    *cluster.State
+	sequence uint64
+	// mutationCount is the number of queued mutations before the freeze.
+	mutationCount int
+	result        *Frozen
+}
+
+// EnqueueFreeze begins a flush of the mutations so far, which must be exactly those of the records
+// up to sequence. The flush leaves out the ranges with inherited slices, which must be flushed
+// first. The mutations stay visible to snapshots until Frozen.Drop.
+func (b *Set) EnqueueFreeze(state *cluster.State, sequence uint64) *PendingFreeze {
+	b.queueMutex.Lock()
+	defer b.queueMutex.Unlock()
+	b.queue.freeze = &PendingFreeze{set: b, state: state, sequence: sequence, mutationCount: len(b.queue.mutations)}
+	return b.queue.freeze
+}
+
+// Wait applies the queue, and returns the input of the flush.
+func (p *PendingFreeze) Wait() *Frozen {
+	p.set.ApplyQueued()
+	return p.result
+}
+
+// freezeBuffers requires applyMutex.
+func (b *Set) freezeBuffers(state *cluster.State, sequence uint64) *Frozen {
 	frozen := &Frozen{IsComplete: true, Evicted: map[uint32][]series.StreamID{}, set: b, sequence: sequence}
 	for r := range b.ranges {
-		for id, buffer := range r.streams {
-			if buffer.IsEmpty() && r.frozen[id] == nil {
-				delete(r.streams, id)
-				b.evictionCount++
-				frozen.Evicted[r.Range] = append(frozen.Evicted[r.Range], id)
-			}
-		}
-		if len(r.streams) == 0 && !r.hasDeletion && r.frozen == nil {
-			continue
-		}
-		if state.Ranges[r.Range].Flushed.Epoch != r.Epoch {
-			frozen.IsComplete = false
-			continue
-		}
-		if r.hasDeletion = false; r.frozen == nil {
-			r.frozen = make(Deltas, len(r.streams))
-		}
-		frozen.ranges = append(frozen.ranges, r)
-		for id, buffer := range r.streams {
-			if !buffer.IsEmpty() {
-				b.frozenBytes.Add(int64(buffer.SizeBytes()))
-				r.frozenBytes += int64(buffer.SizeBytes())
-				r.frozen[id] = append(slices.Clip(r.frozen[id]), buffer.Take())
-			}
+		// The next owner replays the mutations of a range that was transferred.
+		if record := state.Ranges[r.Range]; record.Epoch <= r.Epoch {
+			b.freezeRange(r, record, frozen)
 		}
 	}
-	b.measure()
 	return frozen
+}
+
+func (b *Set) freezeRange(r *Range, record *cluster.Range, frozen *Frozen) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for id, buffer := range r.streams {
+		if buffer.IsEmpty() && r.frozen[id] == nil {
+			delete(r.streams, id)
+			b.evictionCount++
+			frozen.Evicted[r.Range] = append(frozen.Evicted[r.Range], id)
+		}
+	}
+	if len(r.streams) == 0 && !r.hasDeletion && r.frozen == nil {
+		return
+	}
+	if record.Flushed.Epoch != r.Epoch {
+		frozen.IsComplete = false
+		return
+	}
+	frozen.ranges = append(frozen.ranges, r)
+	r.hasDeletion = false
+	if r.frozen == nil {
+		r.frozen = make(Deltas, len(r.streams))
+	}
+	var movedBytes int64
+	for id, buffer := range r.streams {
+		if !buffer.IsEmpty() {
+			movedBytes += int64(buffer.SizeBytes())
+			r.frozen[id] = append(slices.Clip(r.frozen[id]), buffer.Take())
+		}
+	}
+	r.frozenBytes += movedBytes
+	b.frozenBytes.Add(movedBytes)
+	b.activeBytes.Add(-movedBytes)
 }
 
 // ListUpdates returns, in range order, the updates that state does not show as
@@ -81,7 +114,7 @@ func (f *Frozen) ListUpdates(state *cluster.State) []Update {
 }
 
 // Postpone removes a range from this flush. Its mutations stay visible to
-// snapshots, and the next Freeze includes them before the later ones.
+// snapshots, and the next flush includes them before the later ones.
 func (f *Frozen) Postpone(rangeIndex uint32) {
 	f.IsComplete = false
 	f.ranges = slices.DeleteFunc(f.ranges, func(r *Range) bool { return r.Range == rangeIndex })
@@ -89,14 +122,19 @@ func (f *Frozen) Postpone(rangeIndex uint32) {
 
 // Drop discards the mutations, once the node's mirror has no updates left.
 func (f *Frozen) Drop() {
-	f.set.mutex.Lock()
-	defer f.set.mutex.Unlock()
 	for _, r := range f.ranges {
-		r.frozen = nil
-		f.set.releaseFrozenBytes(r)
+		f.set.dropFrozen(r)
 	}
 }
 
+func (b *Set) dropFrozen(r *Range) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.frozen = nil
+	b.releaseFrozenBytes(r)
+}
+
+// releaseFrozenBytes requires the mutex of r.
 func (b *Set) releaseFrozenBytes(r *Range) {
 	b.frozenBytes.Add(-r.frozenBytes)
 	r.sizeBytes.Add(-r.frozenBytes)

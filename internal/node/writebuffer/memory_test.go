@@ -11,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -33,7 +34,7 @@ func TestCompressibleMutationsReachTheBufferLimitBeforeTheyUseTwiceAsMuch(t *tes
 	} {
 		t.Run(name, func(t *testing.T) {
 			baseBytes := journaltest.MeasureLiveBytes()
-			set := writebuffer.NewSet(limitBytes)
+			set := writebuffer.NewSet(task.System, limitBytes, 4)
 			columns := bindNewRange(set, columnCount)
 			journalBytes := int64(mutation.SizeVT())
 			for set.SizeBytes() < limitBytes {
@@ -41,7 +42,10 @@ func TestCompressibleMutationsReachTheBufferLimitBeforeTheyUseTwiceAsMuch(t *tes
 					// A node counts only the block that follows a description.
 					columns, journalBytes = bindNewRange(set, columnCount), 8<<10
 				}
-				set.Apply([]writebuffer.Mutation{{Mutation: mutation, Columns: columns}}, journalBytes)
+				set.Enqueue([]writebuffer.Mutation{{Mutation: mutation, Columns: columns}}, journalBytes)
+				if set.IsQueueFull() {
+					set.ApplyQueued()
+				}
 			}
 			set.ApplyQueued()
 			require.Less(t, journaltest.MeasureLiveBytes()-baseBytes, 2*limitBytes)
@@ -51,7 +55,7 @@ func TestCompressibleMutationsReachTheBufferLimitBeforeTheyUseTwiceAsMuch(t *tes
 }
 
 func TestApplyOfOneLongStreamRetainsNoDecodedPoints(t *testing.T) {
-	set := writebuffer.NewSet(512 << 20)
+	set := writebuffer.NewSet(task.System, 512<<20, 4)
 	owned := set.Add(cluster.RangeEpoch{Epoch: 1})
 	columns := set.Bind([]*writebuffer.Range{owned}, []series.StreamID{streamID})
 	const mutationCount, frameCount = 40, 1 << 18 // More than one transposition takes.
@@ -61,13 +65,13 @@ func TestApplyOfOneLongStreamRetainsNoDecodedPoints(t *testing.T) {
 		times := journaltest.MakeRegularTimes(int64(index*frameCount), frameCount)
 		mutations[index] = writebuffer.Mutation{Mutation: journaltest.MakeConstantPoints(times, 1), Columns: columns}
 	}
-	set.Apply(mutations, mutationCount*frameCount)
+	set.Enqueue(mutations, mutationCount*frameCount)
 	set.ApplyQueued()
 	require.Less(t, journaltest.MeasureLiveBytes()-baseBytes, 16<<20)
 
 	state := newFixture().state
 	var nextTime int64
-	for _, chunk := range set.Freeze(state, 1).ListUpdates(state)[0].Deltas[streamID][0].Chunks() {
+	for _, chunk := range set.EnqueueFreeze(state, 1).Wait().ListUpdates(state)[0].Deltas[streamID][0].Chunks() {
 		require.Equal(t, nextTime, chunk.First)
 		nextTime += int64(chunk.Count)
 	}

@@ -48,9 +48,10 @@ func (b *Set) Read(query Query) (map[uint32]tree.RangeState, error) {
 	if err := query.ConfirmOpen(); err != nil {
 		return nil, err
 	}
+	b.ApplyQueued()
 	snapshots := make(map[uint32]tree.RangeState, len(query.Ranges))
 	for _, r := range query.Ranges {
-		record, deltas := b.takeSnapshot(r, query)
+		record, deltas := r.takeSnapshot(query)
 		if !r.IsServed() || record.Epoch != r.Epoch {
 			return nil, NewNotServedError(r.Range)
 		}
@@ -61,9 +62,9 @@ func (b *Set) Read(query Query) (map[uint32]tree.RangeState, error) {
 
 // takeSnapshot returns the mutations of a range, and the record with the root
 // that they apply to. That root may already hold the frozen mutations, which is harmless.
-func (b *Set) takeSnapshot(r *Range, query Query) (*cluster.Range, Deltas) {
-	b.lock()
-	defer b.mutex.Unlock()
+func (r *Range) takeSnapshot(query Query) (*cluster.Range, Deltas) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	ids, snapshotBuffer := query.Streams[r.Range], (*memtable.Buffer).Snapshot
 	if ids == nil {
 		ids = slices.Collect(maps.Keys(r.streams))

@@ -1,14 +1,10 @@
 package writebuffer
 
 import (
-	"math"
-	"runtime"
-	"slices"
-	"sync"
+	"context"
 
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/storage/memtable"
 )
 
 // Committed mutations wait in a queue until each stream has a run of them, or
@@ -17,17 +13,13 @@ import (
 const (
 	minApplyBytes       = 256 << 10
 	applyBytesPerColumn = 256
-	// At maxQueuedBytes the writer itself applies the queue, which is backpressure.
+	// Above maxQueuedBytes, or 1/queueDivisor of the limit, the queue is full. It
+	// is a small part of the limit, because it is not yet compressed.
 	maxQueuedBytes = 32 << 20
+	queueDivisor   = 8
 	// queuedMutationBytes is what a queued mutation costs besides its encoding.
 	queuedMutationBytes = 256
-	// ApplyQueued uses one goroutine for each bytesPerWorker, up to maxApplyWorkers.
-	bytesPerWorker  = 512 << 10
-	maxApplyWorkers = 4
 )
-
-// maxTransposedSize is the decoded size at which ApplyQueued applies a part of the queue.
-var maxTransposedSize = record.DecodedSize{PointCount: math.MaxInt64, MemoryBytes: 64 << 20}
 
 // Mutation is a validated mutation and its destination.
 type Mutation struct {
@@ -35,39 +27,35 @@ type Mutation struct {
 	Columns *Columns
 }
 
+// queue is the changes that the buffers do not show yet.
 type queue struct {
-	mutex     sync.Mutex
-	mutations []Mutation
-	size      int64
-	// applyBytes follows the number of streams that ApplyQueued last saw.
-	applyBytes int64
+	addedRanges   []*Range
+	removedRanges []*Range
+	mutations     []Mutation
+	// estimatedBytes is the part of the Set's activeBytes that stands for mutations.
+	estimatedBytes int64
+	freeze         *PendingFreeze // It may be nil.
 }
 
-// queueApplier is the reusable memory of ApplyQueued. The mutex of its Set guards it.
-type queueApplier struct {
-	spare      []Mutation
-	transposer record.Transposer[*memtable.Buffer]
-	appliers   [maxApplyWorkers]record.Applier
+func (q *queue) getSizeBytes() int64 {
+	return q.estimatedBytes + queuedMutationBytes*int64(len(q.mutations))
 }
 
-// Apply makes committed mutations, which have journalBytes, visible to every
-// later read and flush. If it returns true, the caller should arrange for ApplyQueued
-// to run in the background.
-func (b *Set) Apply(mutations []Mutation, journalBytes int64) (isApplyDue bool) {
-	addedBytes := max(journalBytes, estimateBufferBytes(mutations))
-	b.activeBytes.Add(addedBytes)
-	q := &b.queue
-	q.mutex.Lock()
-	q.mutations = append(q.mutations, mutations...)
-	q.size += addedBytes + queuedMutationBytes*int64(len(mutations))
-	size, applyBytes := q.size, max(q.applyBytes, minApplyBytes)
-	q.mutex.Unlock()
-	// The queue is a small part of the limit, because it is not yet compressed.
-	if size >= min(maxQueuedBytes, b.limitBytes/8) {
-		b.ApplyQueued()
-		return false
+// Enqueue makes committed mutations, which have journalBytes, visible to every later read and flush.
+func (b *Set) Enqueue(mutations []Mutation, journalBytes int64) {
+	estimatedBytes := max(journalBytes, estimateBufferBytes(mutations))
+	b.queueMutex.Lock()
+	defer b.queueMutex.Unlock()
+	b.activeBytes.Add(estimatedBytes)
+	b.queue.estimatedBytes += estimatedBytes
+	b.queue.mutations = append(b.queue.mutations, mutations...)
+	sizeBytes := b.queue.getSizeBytes()
+	if sizeBytes > min(maxQueuedBytes, b.limitBytes/queueDivisor) {
+		b.isQueueFull.Store(true)
 	}
-	return size >= applyBytes
+	if sizeBytes >= b.applyBytes || b.IsQueueFull() {
+		b.isApplyDue.Notify()
+	}
 }
 
 // estimateBufferBytes counts a byte for each point, and the decoded size of other
@@ -84,79 +72,72 @@ func estimateBufferBytes(mutations []Mutation) (size int64) {
 	return size
 }
 
-// ApplyQueued moves the queued mutations into the buffers.
+// IsQueueFull reports whether new writes must call WaitForQueueSpace, which is backpressure.
+func (b *Set) IsQueueFull() bool { return b.isQueueFull.Load() }
+
+// WaitForQueueSpace returns when a full queue has been taken for its application, or ctx ends.
+func (b *Set) WaitForQueueSpace(ctx context.Context) {
+	b.queueMutex.Lock()
+	taken := b.queueTaken.Next()
+	b.queueMutex.Unlock()
+	if b.IsQueueFull() {
+		b.scheduler.Wait(ctx, taken)
+	}
+}
+
+// Run applies the queue whenever it is large enough, until ctx ends.
+func (b *Set) Run(ctx context.Context) {
+	for b.scheduler.Wait(ctx, b.isApplyDue) {
+		b.ApplyQueued()
+	}
+}
+
+// ApplyQueued returns when the buffers show every change that was queued before the
+// call. That can take seconds, so it must not be called from the event loop.
 func (b *Set) ApplyQueued() {
-	b.lock()
-	b.mutex.Unlock()
+	b.applyMutex.Lock()
+	defer b.applyMutex.Unlock()
+	taken := b.takeQueue()
+	for _, added := range taken.addedRanges {
+		b.ranges[added] = true
+	}
+	remaining := taken.mutations
+	if freeze := taken.freeze; freeze != nil {
+		b.applyMutations(remaining[:freeze.mutationCount], taken.getSizeBytes())
+		remaining = remaining[freeze.mutationCount:]
+		freeze.result = b.freezeBuffers(freeze.state, freeze.sequence)
+	}
+	b.applyMutations(remaining, taken.getSizeBytes())
+	for _, removed := range taken.removedRanges {
+		b.discardRange(removed)
+	}
+	b.unmeasuredBytes += taken.getSizeBytes()
+	hasShrunk := taken.freeze != nil || len(taken.removedRanges) > 0
+	if hasShrunk || b.unmeasuredBytes > b.limitBytes/measureDivisor {
+		b.measureBuffers()
+	}
+	clear(taken.mutations)
+	b.spareMutations = taken.mutations[:0]
 }
 
-// lock acquires the mutex, and brings the buffers up to date.
-func (b *Set) lock() {
-	b.mutex.Lock()
-	q, a := &b.queue, &b.queueApplier
-	q.mutex.Lock()
-	mutations, size := q.mutations, q.size
-	q.mutations, q.size = a.spare, 0
-	q.mutex.Unlock()
-	if len(mutations) > 0 {
-		streamCount := a.applyAll(mutations, int(size/bytesPerWorker))
-		q.mutex.Lock()
-		q.applyBytes = min(applyBytesPerColumn*int64(streamCount), maxQueuedBytes/4)
-		q.mutex.Unlock()
-	}
-	clear(mutations)
-	a.spare = mutations[:0]
-	if b.unmeasuredBytes += size; b.unmeasuredBytes > b.limitBytes/measureDivisor {
-		b.measure()
-	}
+// takeQueue requires applyMutex.
+func (b *Set) takeQueue() queue {
+	b.queueMutex.Lock()
+	defer b.queueMutex.Unlock()
+	taken := b.queue
+	b.queue = queue{mutations: b.spareMutations}
+	b.isQueueFull.Store(false)
+	b.queueTaken.Notify()
+	return taken
 }
 
-func (a *queueApplier) applyAll(mutations []Mutation, workerCount int) (streamCount int) {
-	for len(mutations) > 0 {
-		mutations = a.transposePrefix(mutations)
-		streamCount = max(streamCount, len(a.transposer.Streams))
-		a.applyTransposed(workerCount)
-		a.transposer.Reset()
+// applyMutations requires applyMutex.
+func (b *Set) applyMutations(mutations []Mutation, queuedBytes int64) {
+	if len(mutations) == 0 {
+		return
 	}
-	return streamCount
-}
-
-// transposePrefix adds mutations to the transposer until that is full, and returns the others.
-func (a *queueApplier) transposePrefix(mutations []Mutation) []Mutation {
-	layouts := map[*Columns]*record.Steps{}
-	for index, bound := range mutations {
-		if a.transposer.Size().Reaches(maxTransposedSize) {
-			return mutations[index:]
-		}
-		if layouts[bound.Columns] == nil {
-			layouts[bound.Columns] = a.transposer.Define(bound.Columns.resolveBuffers())
-		}
-		if err := a.transposer.Add(layouts[bound.Columns], bound.Mutation); err != nil {
-			panic("a validated mutation cannot be applied: " + err.Error())
-		}
-		if bound.Kind == pb.Mutation_KIND_DELETE_INTERVAL {
-			for _, r := range bound.Columns.ranges {
-				r.hasDeletion = true
-			}
-		}
-	}
-	return nil
-}
-
-func (a *queueApplier) applyTransposed(workerCount int) {
-	streams := a.transposer.Streams
-	workerCount = max(min(workerCount, maxApplyWorkers, runtime.GOMAXPROCS(0)/2), 1)
-	shares := slices.Collect(slices.Chunk(streams, (len(streams)+workerCount-1)/workerCount))
-	applyShare := func(worker int) {
-		a.appliers[worker].AppendRun = (*memtable.Buffer).Append
-		for _, stream := range shares[worker] {
-			a.appliers[worker].Apply(stream.Sources, stream.Key)
-		}
-	}
-	var workers sync.WaitGroup
-	for worker := 1; worker < len(shares); worker++ {
-		workers.Go(func() { applyShare(worker) })
-	}
-	applyShare(0)
-	workers.Wait()
+	streamCount := b.applier.applyAll(mutations, queuedBytes)
+	b.queueMutex.Lock()
+	defer b.queueMutex.Unlock()
+	b.applyBytes = min(max(applyBytesPerColumn*int64(streamCount), minApplyBytes), maxQueuedBytes/4)
 }

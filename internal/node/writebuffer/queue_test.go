@@ -44,8 +44,11 @@ func TestQueuedMutationsOfOverlappingLayoutsApplyInOrder(t *testing.T) {
 			}
 			mutation = &pb.Mutation{Points: batch.Encode(frames, []int32{0, 1, 2, 3, 4, 5}[:frames.ColumnCount])}
 		}
-		// A large size makes Apply itself call ApplyQueued, on several goroutines.
-		f.set.Apply([]writebuffer.Mutation{{Mutation: mutation, Columns: bound[index]}}, []int64{1, 4 << 20}[step%97/96])
+		// A large size fills the queue, which is then applied by several workers.
+		f.set.Enqueue([]writebuffer.Mutation{{Mutation: mutation, Columns: bound[index]}}, []int64{1, 4 << 20}[step%97/96])
+		if f.set.IsQueueFull() {
+			f.set.ApplyQueued()
+		}
 	}
 
 	snapshots, err := f.set.Read(f.makeQuery())

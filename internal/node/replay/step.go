@@ -1,4 +1,4 @@
-package node
+package replay
 
 import (
 	"sync"
@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// A step reads about replayStepBytes, and then flushes. This memory is apart
+	// A step reads about defaultStepBytes, and then flushes. This memory is apart
 	// from the buffer limit: new writes cannot flush before the replay ends, so
 	// they must not be able to starve it.
-	replayStepBytes = 48 << 20
+	defaultStepBytes = 48 << 20
 
 	// The estimated memory of each item of a block, once it is parsed and a flush has indexed it.
 	replayedStreamBytes   = 1024
@@ -29,6 +29,8 @@ var replayStepSize = record.DecodedSize{PointCount: 64 << 20, MemoryBytes: 96 <<
 
 // replayStep is the size of the blocks that the concurrent reads of one step have received or begun.
 type replayStep struct {
+	limitBytes int64
+
 	mutex      sync.Mutex
 	blockBytes int64
 	decoded    record.DecodedSize
@@ -51,7 +53,7 @@ func (s *replayStep) isFull() bool {
 }
 
 func (s *replayStep) isFullLocked() bool {
-	return s.blockBytes >= replayStepBytes || s.decoded.Reaches(replayStepSize)
+	return s.blockBytes >= s.limitBytes || s.decoded.Reaches(replayStepSize)
 }
 
 // rangeRead collects the deltas of one range in a step.

@@ -1,4 +1,4 @@
-package node
+package ingest
 
 import (
 	"testing"
@@ -8,7 +8,7 @@ import (
 
 func TestEvictedStreamIsForgottenAndDescribedAgain(t *testing.T) {
 	owned, id := &ownedRange{isDescribed: map[series.StreamID]bool{}}, series.IDFromName("a")
-	inc := &incarnation{ranges: map[uint32]*ownedRange{0: owned}}
+	sequencer := &Sequencer{ranges: map[uint32]*ownedRange{0: owned}}
 	isDescribing := func() bool {
 		layout := &boundLayout{ids: []series.StreamID{id}, ranges: []*ownedRange{owned}}
 		return layout.describe(1) != nil
@@ -16,7 +16,8 @@ func TestEvictedStreamIsForgottenAndDescribedAgain(t *testing.T) {
 	if !isDescribing() || isDescribing() {
 		t.Fatal("expected only the first layout to describe the stream")
 	}
-	inc.forgetEvicted(map[uint32][]series.StreamID{0: {id}, 1: {id}}) // Range 1 has moved away.
+	sequencer.ForgetStreams(0, []series.StreamID{id})
+	sequencer.ForgetStreams(1, []series.StreamID{id}) // Range 1 has moved away.
 	if len(owned.isDescribed) != 0 || !isDescribing() {
 		t.Fatalf("isDescribed=%v, expected that the next layout describes the stream again", owned.isDescribed)
 	}

@@ -1,4 +1,4 @@
-package node
+package ingest
 
 import (
 	"slices"
@@ -31,8 +31,8 @@ func TestRequestIsAdmittedInPortionsOnlyIfItDecodesToMuch(t *testing.T) {
 		for _, mutation := range slices.Repeat(test.pattern, repeatCount) {
 			mutations = append(mutations, pendingMutation{mutation: mutation, layout: layout, sizeBytes: 10})
 		}
-		portion, size := selectPortion(mutations)
-		require.Equal(t, test.expectedCount, len(portion), name)
-		require.EqualValues(t, 10*test.expectedCount, size, name)
+		actual := selectPortion(mutations)
+		require.Equal(t, test.expectedCount, len(actual.mutations), name)
+		require.EqualValues(t, 10*test.expectedCount, actual.sizeBytes, name)
 	}
 }

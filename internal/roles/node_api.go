@@ -1,4 +1,4 @@
-package node
+package roles
 
 import (
 	"context"
@@ -34,7 +34,8 @@ func (a *lazyAPI) getMux(ctx context.Context) (_ *http.ServeMux, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.client == nil {
-		if a.client, err = a.connect(ctx); err != nil {
+		a.client, err = a.connect(ctx)
+		if err != nil {
 			return nil, err
 		}
 		a.mux = http.NewServeMux()

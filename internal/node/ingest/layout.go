@@ -1,4 +1,4 @@
-package node
+package ingest
 
 import (
 	"context"
@@ -27,7 +27,7 @@ type boundLayout struct {
 	ranges    []*ownedRange
 	buffers   *writebuffer.Columns
 
-	// The incarnation's mutex guards these fields.
+	// The Sequencer's mutex guards these fields.
 	servedVersion    uint64
 	describedVersion uint64
 	frameCount       int // Not yet added to the load of the ranges.
@@ -44,11 +44,32 @@ func (e *notOwnerError) Unwrap() error {
 }
 
 // bindLayout validates a layout, and checks that the node serves its ranges.
-func (inc *incarnation) bindLayout(ctx context.Context, message *pb.Layout) (*boundLayout, error) {
-	if count, size := len(message.Columns), message.SizeVT(); count > maxLayoutColumns || size > maxLayoutBytes {
-		return nil, series.Errorf(series.CodeTooLarge, "layout %d has %d columns and %d bytes, limits are %d and %d", message.Id, count, size, maxLayoutColumns, maxLayoutBytes)
+func (s *Sequencer) bindLayout(ctx context.Context, message *pb.Layout) (*boundLayout, error) {
+	layout, err := parseLayout(message, len(s.config.GetState().Ranges))
+	if err != nil {
+		return nil, err
 	}
-	layout, rangeCount := &boundLayout{}, len(inc.Config.Snapshot().Ranges)
+	layout.ranges, err = s.resolveRanges(ctx, message.Columns)
+	if err != nil {
+		return nil, err
+	}
+	buffers := make([]*writebuffer.Range, len(layout.ranges))
+	for column, owned := range layout.ranges {
+		buffers[column] = owned.buffer
+	}
+	layout.buffers = s.config.Buffers.Bind(buffers, layout.ids)
+	layout.journaled = record.NewLayout(message.Columns)
+	return layout, nil
+}
+
+// parseLayout returns a layout that has only its streams and their IDs.
+func parseLayout(message *pb.Layout, rangeCount int) (*boundLayout, error) {
+	columnCount, sizeBytes := len(message.Columns), message.SizeVT()
+	if columnCount > maxLayoutColumns || sizeBytes > maxLayoutBytes {
+		return nil, series.Errorf(series.CodeTooLarge, "layout %d has %d columns and %d bytes, limits are %d and %d",
+			message.Id, columnCount, sizeBytes, maxLayoutColumns, maxLayoutBytes)
+	}
+	layout := new(boundLayout)
 	for _, column := range message.Columns {
 		stream := column.Stream.ToSeries()
 		if err := stream.Validate(); err != nil {
@@ -58,43 +79,42 @@ func (inc *incarnation) bindLayout(ctx context.Context, message *pb.Layout) (*bo
 			return nil, series.Errorf(series.CodeInvalid, "stream %s is in range %d, not in range %d", stream.ID, expected, column.Range)
 		}
 		column.Stream = column.Stream.Copy()
-		layout.streams, layout.ids = append(layout.streams, column.Stream), append(layout.ids, stream.ID)
+		layout.streams = append(layout.streams, column.Stream)
+		layout.ids = append(layout.ids, stream.ID)
 	}
-	if err := inc.resolveRanges(ctx, layout, message.Columns); err != nil {
-		return nil, err
-	}
-	ranges := make([]*writebuffer.Range, len(layout.ranges))
-	for column, owned := range layout.ranges {
-		ranges[column] = owned.buffer
-	}
-	layout.journaled, layout.buffers = record.NewLayout(message.Columns), inc.buffers.Bind(ranges, layout.ids)
 	return layout, nil
 }
 
-func (inc *incarnation) resolveRanges(ctx context.Context, layout *boundLayout, columns []*pb.Column) error {
-	ctx, cancel := context.WithTimeout(ctx, activationTimeout)
+// resolveRanges returns the range of each column. It waits for assignments that the node has yet to apply.
+func (s *Sequencer) resolveRanges(ctx context.Context, columns []*pb.Column) ([]*ownedRange, error) {
+	ctx, cancel := s.config.Scheduler.WithTimeout(ctx, activationTimeout)
 	defer cancel()
 	var refused []uint32
-	layout.ranges = make([]*ownedRange, len(columns))
-	inc.waitForRanges(ctx, func() bool {
-		state, isSettled := inc.Config.Snapshot(), true
+	ranges := make([]*ownedRange, len(columns))
+	s.waitForRanges(ctx, func() bool {
+		state := s.config.GetState()
+		isSettled := true
 		refused = nil
 		for position, column := range columns {
-			owned := inc.ranges[column.Range]
-			if layout.ranges[position] = owned; owned == nil || owned.Epoch != column.Epoch {
-				refused = append(refused, column.Range)
-				isSettled = isSettled && state.Ranges[column.Range].Epoch >= column.Epoch && inc.revision >= state.Ranges[column.Range].Revision
+			owned := s.ranges[column.Range]
+			ranges[position] = owned
+			if owned != nil && owned.Epoch == column.Epoch {
+				continue
+			}
+			refused = append(refused, column.Range)
+			if latest := state.Ranges[column.Range]; latest.Epoch < column.Epoch || s.revision < latest.Revision {
+				isSettled = false
 			}
 		}
 		return isSettled
 	})
 	if refused != nil {
-		return &notOwnerError{refused}
+		return nil, &notOwnerError{refused}
 	}
-	return nil
+	return ranges, nil
 }
 
-// checkServed requires the incarnation's mutex.
+// checkServed requires the Sequencer's mutex.
 func (l *boundLayout) checkServed(version uint64) error {
 	if l.servedVersion == version {
 		return nil
@@ -113,7 +133,7 @@ func (l *boundLayout) checkServed(version uint64) error {
 }
 
 // describe returns the mutation that journals the layout's metadata, or nil if
-// this node has already done so for every stream. It requires the incarnation's mutex.
+// this node has already done so for every stream. It requires the Sequencer's mutex.
 func (l *boundLayout) describe(version uint64) *pb.Mutation {
 	if l.describedVersion == version {
 		return nil
@@ -134,23 +154,9 @@ func (l *boundLayout) makeDescription() *pb.Mutation {
 	return &pb.Mutation{Kind: pb.Mutation_KIND_DESCRIBE, Streams: l.streams}
 }
 
-// forgetDescriptions follows a deletion of the layout's streams. It requires the incarnation's mutex.
+// forgetDescriptions follows a deletion of the layout's streams. It requires the Sequencer's mutex.
 func (l *boundLayout) forgetDescriptions() {
 	for column, id := range l.ids {
 		delete(l.ranges[column].isDescribed, id)
-	}
-}
-
-// forgetEvicted bounds isDescribed by the streams that have a buffer. Describing
-// a stream again is harmless.
-func (inc *incarnation) forgetEvicted(evicted map[uint32][]series.StreamID) {
-	for index, ids := range evicted {
-		inc.mutex.Lock()
-		if owned := inc.ranges[index]; owned != nil {
-			for _, id := range ids {
-				delete(owned.isDescribed, id)
-			}
-		}
-		inc.mutex.Unlock()
 	}
 }

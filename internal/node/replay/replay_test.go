@@ -1,4 +1,4 @@
-package node
+package replay
 
 import (
 	"slices"
@@ -7,29 +7,28 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/node/writebuffer"
-	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/task"
 )
 
 func TestReplayStepIsShortOnlyWhileAQueryWaits(t *testing.T) {
 	const rangeCount, owner, awaited = 4096, 1, 4000
 	for name, test := range map[string]struct {
-		prepare       func(*replayer, *cluster.State)
+		prepare       func(*Replayer, *cluster.State)
 		expectedCount int
 	}{
-		"no query":  {func(*replayer, *cluster.State) {}, rangeCount},
-		"one range": {func(r *replayer, _ *cluster.State) { r.prioritize(awaited) }, shortStepRanges},
-		"all ranges": {func(r *replayer, _ *cluster.State) {
+		"no query":  {func(*Replayer, *cluster.State) {}, rangeCount},
+		"one range": {func(r *Replayer, _ *cluster.State) { r.Prioritize(awaited) }, shortStepRanges},
+		"all ranges": {func(r *Replayer, _ *cluster.State) {
 			for index := range uint32(rangeCount) {
-				r.prioritize(index)
+				r.Prioritize(index)
 			}
 		}, rangeCount},
-		"failed range": {func(r *replayer, _ *cluster.State) {
-			r.prioritize(awaited)
+		"failed range": {func(r *Replayer, _ *cluster.State) {
+			r.Prioritize(awaited)
 			r.hasFailed[awaited] = true
 		}, rangeCount},
-		"moved range": {func(r *replayer, state *cluster.State) {
-			r.prioritize(0)
+		"moved range": {func(r *Replayer, state *cluster.State) {
+			r.Prioritize(0)
 			state.Ranges[0].Owner++
 		}, rangeCount - 1},
 	} {
@@ -38,9 +37,9 @@ func TestReplayStepIsShortOnlyWhileAQueryWaits(t *testing.T) {
 			for index := range state.Ranges { // An empty slice needs no replica.
 				state.Ranges[index] = &cluster.Range{Index: uint32(index), Epoch: 1, Owner: owner, Pending: []cluster.Slice{{}}}
 			}
-			r := newReplayer(&incarnation{node: &node{sliceReader: group.NewSliceReader(group.Client{Scheduler: task.System, Network: peer.NewNetwork(nil)})}, journal: &cluster.Journal{ID: owner}, ctx: t.Context()})
+			r := New(Config{Scheduler: task.System, JournalID: owner, Slices: group.NewSliceReader(group.Client{})})
 			test.prepare(r, state)
-			updates := r.readStep(state, r.listPending(state))
+			updates := r.readStep(t.Context(), state, r.listPending(state))
 			hasAwaited := slices.ContainsFunc(updates, func(update writebuffer.Update) bool { return update.Base.Index == awaited })
 			if len(updates) != test.expectedCount || !hasAwaited {
 				t.Fatalf("the step has %d ranges and hasAwaited=%t, expected %d and true", len(updates), hasAwaited, test.expectedCount)

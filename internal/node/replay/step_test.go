@@ -1,4 +1,4 @@
-package node
+package replay
 
 import (
 	"context"
@@ -45,7 +45,7 @@ func (m *mockReplica) ReadSlice(_ context.Context, request *pb.ReadSliceRequest,
 }
 
 // startReplay returns a replayer whose ranges have each inherited segmentCount copies of block.
-func startReplay(t testing.TB, block []byte, rangeCount int, segmentCount uint64) (*replayer, *cluster.State) {
+func startReplay(t testing.TB, block []byte, rangeCount int, segmentCount uint64) (*Replayer, *cluster.State) {
 	mux := http.NewServeMux()
 	mux.Handle(pbconnect.NewJournalServiceHandler(&mockReplica{block: block}, transport.HandlerOptions()))
 	server := httptest.NewServer(mux)
@@ -60,8 +60,8 @@ func startReplay(t testing.TB, block []byte, rangeCount int, segmentCount uint64
 	for index, record := range state.Ranges {
 		state.Ranges[index] = record.Transfer(1, 0).Transfer(2, segmentCount)
 	}
-	owner := &node{sliceReader: group.NewSliceReader(group.Client{Scheduler: task.System, Network: peer.NewNetwork(dialer)})}
-	return newReplayer(&incarnation{node: owner, journal: &cluster.Journal{ID: 2}, ctx: t.Context()}), state
+	reader := group.NewSliceReader(group.Client{Scheduler: task.System, Network: peer.NewNetwork(dialer)})
+	return New(Config{Scheduler: task.System, JournalID: 2, Slices: reader}), state
 }
 
 // makeBlock returns a block of streamCount streams, each with the mutations of fill.
@@ -97,7 +97,7 @@ func TestReplayStepIsBoundedByItsDecodedSize(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r, state := startReplay(t, block, 8, 10_000)
 			baseBytes := journaltest.MeasureLiveBytes()
-			updates := r.readStep(state, r.listPending(state))
+			updates := r.readStep(t.Context(), state, r.listPending(state))
 			require.Less(t, journaltest.MeasureLiveBytes()-baseBytes, 112<<20)
 			require.NotEmpty(t, updates)
 			var pointCount uint64
@@ -121,11 +121,11 @@ func TestNextOwnerContinuesAfterTheCommittedStep(t *testing.T) {
 	r, state := startReplay(t, makeBlock(t, 1, writeZeros(journaltest.MakeRegularTimes(0, 1<<20))), 1, segmentCount)
 	var blockCounts []int
 	for len(state.Ranges[0].Pending) > 0 && state.Ranges[0].Pending[0].Journal == 1 {
-		update := r.readStep(state, r.listPending(state))[0]
+		update := r.readStep(t.Context(), state, r.listPending(state))[0]
 		blockCounts = append(blockCounts, len(update.Deltas[journaltest.GetStreamID(0)]))
-		r.journal = &cluster.Journal{ID: r.journal.ID + 1}
-		r = newReplayer(r.incarnation)
-		state.Ranges[0] = update.Base.Advance(nil, update.Sequence).Transfer(r.journal.ID, 0)
+		r.config.JournalID++
+		r = New(r.config)
+		state.Ranges[0] = update.Base.Advance(nil, update.Sequence).Transfer(r.config.JournalID, 0)
 	}
 	require.Equal(t, []int{64, 64, 22}, blockCounts)
 }
@@ -141,7 +141,7 @@ func BenchmarkReadReplayStep(b *testing.B) {
 			r, state := startReplay(b, block, test.rangeCount, 100)
 			blockCount := 0
 			for b.Loop() {
-				for _, update := range r.readStep(state, r.listPending(state)) {
+				for _, update := range r.readStep(b.Context(), state, r.listPending(state)) {
 					blockCount += int(update.Sequence)
 				}
 			}

@@ -1,0 +1,126 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+)
+
+// The rate of a range is the lowest of its last loadWindowCount windows, so
+// that placement follows sustained load and ignores a backfill.
+const (
+	loadTickInterval = time.Second
+	loadWindowTicks  = 10
+	loadWindowCount  = 6
+)
+
+// loadMeter measures the write rate of a range.
+type loadMeter struct {
+	pointCount  int
+	windows     [loadWindowCount]float32
+	windowCount int
+}
+
+// getRate returns points a second, or -1 if the range is too new.
+func (m *loadMeter) getRate() float32 {
+	// The first window is partial.
+	if m.windowCount <= loadWindowCount {
+		return -1
+	}
+	return slices.Min(m.windows[:])
+}
+
+func (m *loadMeter) closeWindow() {
+	windowSeconds := (loadWindowTicks * loadTickInterval).Seconds()
+	m.windows[m.windowCount%loadWindowCount] = float32(m.pointCount) / float32(windowSeconds)
+	m.windowCount++
+	m.pointCount = 0
+}
+
+// RateWindow is the period of the rate that the status shows.
+const RateWindow = 3 * time.Second
+
+// rateMeter measures the recent write rate of a node from samples of its point count.
+type rateMeter struct {
+	samples []rateSample // Only the first is older than RateWindow at the time of the last.
+}
+
+type rateSample struct {
+	time       time.Time
+	pointCount int64
+}
+
+func (m *rateMeter) addSample(now time.Time, pointCount int64) {
+	m.samples = append(m.samples, rateSample{now, pointCount})
+	for len(m.samples) > 1 && now.Sub(m.samples[1].time) >= RateWindow {
+		m.samples = m.samples[1:]
+	}
+}
+
+// getRate returns the points a second since the oldest sample.
+func (m *rateMeter) getRate(now time.Time, pointCount int64) float64 {
+	oldest := m.samples[0]
+	return float64(pointCount-oldest.pointCount) / max(now.Sub(oldest.time), loadTickInterval).Seconds()
+}
+
+// Load is the owned ranges at one revision, and the rates of their writes.
+type Load struct {
+	Revision              int64
+	AcceptedPointCount    int64
+	RecentPointsPerSecond float64
+	Ranges                []RangeLoad // In the order of their indexes.
+}
+
+// RangeLoad is the sustained rate of a range, or -1 if the range is too new.
+type RangeLoad struct {
+	cluster.RangeEpoch
+	PointsPerSecond float32
+}
+
+// GetLoad returns the current load.
+func (s *Sequencer) GetLoad() Load {
+	s.mutex.Lock()
+	load := Load{Revision: s.revision, AcceptedPointCount: s.pointCount, Ranges: make([]RangeLoad, 0, len(s.ranges))}
+	load.RecentPointsPerSecond = s.recentRate.getRate(s.config.Scheduler.Now(), s.pointCount)
+	for _, owned := range s.ranges {
+		load.Ranges = append(load.Ranges, RangeLoad{owned.RangeEpoch, owned.load.getRate()})
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(load.Ranges, func(a, b RangeLoad) int { return cmp.Compare(a.Range, b.Range) })
+	return load
+}
+
+// MeasureLoad samples the rates until ctx ends.
+func (s *Sequencer) MeasureLoad(ctx context.Context) {
+	s.config.Scheduler.Repeat(ctx, loadTickInterval, s.advanceLoad)
+}
+
+// countPoints visits the layout's ranges only once for each tick. It requires the mutex.
+func (s *Sequencer) countPoints(layout *boundLayout, pointCount int) {
+	s.pointCount += int64(pointCount)
+	layout.frameCount += pointCount / len(layout.ranges)
+	if layout.loadTick == s.loadTick {
+		return
+	}
+	for _, owned := range layout.ranges {
+		owned.load.pointCount += layout.frameCount
+	}
+	layout.frameCount = 0
+	layout.loadTick = s.loadTick
+}
+
+func (s *Sequencer) advanceLoad() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.recentRate.addSample(s.config.Scheduler.Now(), s.pointCount)
+	s.loadTick++
+	if s.loadTick%loadWindowTicks != 0 {
+		return
+	}
+	for _, owned := range s.ranges {
+		owned.load.closeWindow()
+	}
+}
