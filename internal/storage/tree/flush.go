@@ -115,16 +115,20 @@ func (s *Store) FlushWithHooks(ctx context.Context, objectPrefix string, updates
 ) (roots [][]byte, err error) {
 	f := newFlush(ctx, *s, objectPrefix, updates, hooks)
 	defer f.cancel(nil)
-	results := make(chan rangeResult, len(updates))
-	go f.flushRanges(results)
-	f.collectResults(results)
+	if s.isSerial {
+		f.flushRangesSerially()
+	} else {
+		results := make(chan rangeResult, len(updates))
+		go f.flushRanges(results)
+		f.collectResults(results)
+	}
 	roots = f.uploadFinished()
 	if len(updates) > 0 && len(f.skipped) == len(updates) {
 		f.cancel(f.skipped)
 	}
 	if f.ctx.Err() != nil {
 		if len(f.uploader.names) > 0 {
-			go f.announceOrphans()
+			s.scheduler.Go(f.announceOrphans)
 		}
 		return nil, context.Cause(f.ctx)
 	}
@@ -160,15 +164,27 @@ func (f *flush) flushRanges(results chan<- rangeResult) {
 	ranges.SetLimit(maxConcurrentRanges)
 	for index := 0; index < len(f.updates) && f.ctx.Err() == nil; index++ {
 		ranges.Go(func() error {
-			root, err := f.flushRange(f.updates[index])
-			if err != nil && f.ctx.Err() == nil && f.hooks.CheckStore != nil {
-				f.storeCheck.Do(f.checkStore)
-			}
-			results <- rangeResult{index, root, err}
+			results <- f.flushUpdate(index)
 			return nil
 		})
 	}
 	_ = ranges.Wait() // Errors are in results.
+}
+
+func (f *flush) flushUpdate(index int) rangeResult {
+	root, err := f.flushRange(f.updates[index])
+	if err != nil && f.ctx.Err() == nil && f.hooks.CheckStore != nil {
+		f.storeCheck.Do(f.checkStore)
+	}
+	return rangeResult{index, root, err}
+}
+
+func (f *flush) recordResult(result rangeResult) {
+	if result.err != nil {
+		f.skipped[f.updates[result.updateIndex].Range] = result.err
+	} else {
+		f.finished = append(f.finished, result)
+	}
 }
 
 func (f *flush) checkStore() {
@@ -187,11 +203,7 @@ func (f *flush) collectResults(results <-chan rangeResult) {
 			if !isOpen {
 				return
 			}
-			if result.err != nil {
-				f.skipped[f.updates[result.updateIndex].Range] = result.err
-			} else {
-				f.finished = append(f.finished, result)
-			}
+			f.recordResult(result)
 		case <-stepTimer.C:
 			f.commitStep()
 			stepTimer.Reset(stepInterval)
@@ -232,7 +244,7 @@ func (f *flush) uploadFinished() [][]byte {
 // announceOrphans writes the hints of a failed flush again. If the node was paused
 // and fenced, the collector may have processed them before the last upload.
 func (f *flush) announceOrphans() {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(f.ctx), announceTimeout)
+	ctx, cancel := f.store.scheduler.WithTimeout(context.WithoutCancel(f.ctx), announceTimeout)
 	defer cancel()
 	var hints *garbageHints
 	if f.hasCommittedStep {

@@ -4,8 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
 )
@@ -88,7 +86,7 @@ func (f *flush) appendFlushedStreams(updated catalog, update *RangeUpdate, store
 	if err != nil {
 		return nil, err
 	}
-	var group errgroup.Group
+	group := f.store.newGroup()
 	for index := range streams {
 		f.streamTokens <- struct{}{}
 		group.Go(func() error {

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/wire"
 	"github.com/phasordb/phasordb/series"
@@ -137,7 +135,7 @@ func (s *Store) ResolveHints(ctx context.Context, info objectstore.ObjectInfo) (
 func (g *garbageHints) addDescendants(loader *loader, subtrees []droppedSubtree) error {
 	for batch := range slices.Chunk(subtrees, maxConcurrentReads) {
 		children := make([][]droppedSubtree, len(batch))
-		var group errgroup.Group
+		group := loader.store.newGroup()
 		for index := range batch {
 			if g.addBlob(&batch[index].pointer); batch[index].height == 0 {
 				continue

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/wire"
 	"github.com/phasordb/phasordb/internal/timeslice"
@@ -80,7 +78,7 @@ func (l *loader) readCoalesced(pointers []*pointer) ([][]byte, error) {
 		return cmp.Or(strings.Compare(pointers[a].object, pointers[b].object), cmp.Compare(pointers[a].offset, pointers[b].offset))
 	})
 	blobs := make([][]byte, len(pointers))
-	group, ctx := errgroup.WithContext(l.ctx)
+	group, ctx := l.store.newGroupWithContext(l.ctx)
 	group.SetLimit(maxConcurrentReads)
 	for len(order) > 0 {
 		span, count := *pointers[order[0]], 1
@@ -114,9 +112,12 @@ func (l *loader) readCoalesced(pointers []*pointer) ([][]byte, error) {
 	return blobs, group.Wait()
 }
 
-func getCached[Value any](s *Store, blob *pointer) (Value, bool) {
+func getCached[Value any](s *Store, blob *pointer) (value Value, found bool) {
+	if s.cache == nil {
+		return value, false
+	}
 	item, _ := s.cache.GetIfPresent(*blob)
-	value, found := item.value.(Value)
+	value, found = item.value.(Value)
 	return value, found
 }
 
@@ -157,7 +158,7 @@ func (l *loader) loadEntries(entries []*entry, cachesLeaves bool) ([]content, er
 		if target.height == 0 {
 			contents[index].block = blob
 			if cachesLeaves && !l.skipsCache {
-				l.store.cache.Set(target.pointer, cacheItem{bytes.Clone(blob), len(blob)})
+				l.store.putCached(target.pointer, cacheItem{bytes.Clone(blob), len(blob)})
 			}
 			continue
 		}
@@ -167,7 +168,7 @@ func (l *loader) loadEntries(entries []*entry, cachesLeaves bool) ([]content, er
 		}
 		contents[index].children = children
 		if !l.skipsCache {
-			l.store.cache.Set(target.pointer, cacheItem{children, len(children) * entryBytes})
+			l.store.putCached(target.pointer, cacheItem{children, len(children) * entryBytes})
 		}
 	}
 	return contents, nil
@@ -205,7 +206,7 @@ func loadParsed[Value any](l *loader, blob *pointer, parse func([]byte) (Value, 
 	}
 	value, sizeBytes, err := readParsed(l, blob, parse)
 	if err == nil && blob.isStored() {
-		l.store.cache.Set(*blob, cacheItem{value, sizeBytes})
+		l.store.putCached(*blob, cacheItem{value, sizeBytes})
 	}
 	return value, err
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -22,6 +23,11 @@ type PresenceCheck struct {
 // NewPresenceCheck returns a check of objects.
 func NewPresenceCheck(objects objectstore.Store) *PresenceCheck {
 	return &PresenceCheck{store: NewStore(objects, 0)}
+}
+
+// NewSerialPresenceCheck returns a check on a NewSerialStore. Only one task may use it at a time.
+func NewSerialPresenceCheck(scheduler task.Scheduler, objects objectstore.Store) *PresenceCheck {
+	return &PresenceCheck{store: NewSerialStore(scheduler, objects)}
 }
 
 func (c *PresenceCheck) checkObject(ctx context.Context, blob *pointer) error {

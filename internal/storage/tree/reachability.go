@@ -1,13 +1,11 @@
 package tree
 
 import (
+	"cmp"
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -29,6 +27,10 @@ func (u Usage) IsUnreachable() bool { return u.Examined == u.Total && u.Reachabl
 type streamKey struct {
 	rangeIndex uint32
 	id         series.StreamID
+}
+
+func compareStreamKeys(a, b streamKey) int {
+	return cmp.Or(cmp.Compare(a.rangeIndex, b.rangeIndex), compareIDs(a.id, b.id))
 }
 
 // groupExtents returns the extents of each stream. Those of catalogs and
@@ -59,11 +61,11 @@ func (s *Store) MeasureUsage(ctx context.Context, index *ObjectIndex, getRoots f
 	var usage Usage
 	groups := index.groupExtents()
 	usage.Total = extentList(index.extents).sumBytes()
-	keys := slices.Collect(maps.Keys(groups))
-	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	keys := slices.SortedFunc(maps.Keys(groups), compareStreamKeys)
+	s.scheduler.Random().Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 	for batchSize := firstSampleStreams; len(keys) > 0; batchSize = min(2*batchSize, maxConcurrentReads) {
 		var reachable, ancestors atomic.Int64
-		group, groupContext := errgroup.WithContext(ctx)
+		group, groupContext := s.newGroupWithContext(ctx)
 		batch := keys[:min(batchSize, len(keys))]
 		keys = keys[len(batch):]
 		for _, key := range batch {

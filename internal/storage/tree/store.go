@@ -12,6 +12,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -21,9 +22,12 @@ const cacheItemOverheadBytes = 192
 // Store reads and writes the trees in one object store. It is safe for
 // concurrent use.
 type Store struct {
-	objects objectstore.Store
-	cache   *otter.Cache[pointer, cacheItem]
-	shape   shape
+	objects   objectstore.Store
+	cache     *otter.Cache[pointer, cacheItem]
+	shape     shape
+	scheduler task.Scheduler
+	// isSerial is set by NewSerialStore. cache is then nil.
+	isSerial bool
 	// maxPassPoints bounds the memory of an overlapMerger.
 	maxPassPoints int
 }
@@ -46,7 +50,15 @@ func NewStore(objects objectstore.Store, cacheBytes int64) *Store {
 		MaximumWeight: uint64(max(cacheBytes, 1)),
 		Weigher:       func(_ pointer, item cacheItem) uint32 { return uint32(item.sizeBytes + cacheItemOverheadBytes) },
 	})
-	return &Store{objects: objects, cache: cache, shape: defaultShape, maxPassPoints: defaultMaxPassPoints}
+	return &Store{
+		objects: objects, scheduler: task.System, cache: cache, shape: defaultShape, maxPassPoints: defaultMaxPassPoints,
+	}
+}
+
+func (s *Store) putCached(blob pointer, item cacheItem) {
+	if s.cache != nil {
+		s.cache.Set(blob, item)
+	}
 }
 
 // CachedBytes returns the approximate memory that the cache uses.

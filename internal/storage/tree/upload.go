@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/wire"
 	"github.com/phasordb/phasordb/series"
 )
@@ -55,7 +54,7 @@ type upload struct {
 
 // uploader packs the blobs of one flush into objects, and uploads each as it fills.
 type uploader struct {
-	objects      objectstore.Store
+	store        *Store
 	prefix       string
 	objectBytes  int
 	ctx          context.Context
@@ -76,7 +75,7 @@ type uploader struct {
 }
 
 func newUploader(f *flush, objectPrefix string) *uploader {
-	u := &uploader{objects: f.store.objects, prefix: objectPrefix, objectBytes: f.store.shape.objectBytes,
+	u := &uploader{store: f.store, prefix: objectPrefix, objectBytes: f.store.shape.objectBytes,
 		ctx: f.ctx, cancel: f.cancel, onProgress: f.hooks.OnProgress,
 		uploadTokens: make(chan struct{}, maxConcurrentUploads), freeBuffers: make(chan []byte, maxConcurrentUploads)}
 	for index := range f.updates {
@@ -158,7 +157,7 @@ func (u *uploader) startUpload(name string, data []byte, rangeIndexes []uint32) 
 	result := make(chan error, 1)
 	u.uploads = append(u.uploads, upload{rangeIndexes, result})
 	u.uploadTokens <- struct{}{}
-	go func() {
+	u.store.startWork(func() {
 		defer func() { <-u.uploadTokens }()
 		u.announce.Do(func() { _ = u.putObject(HintPrefix+u.prefix, encodeHints(nil)) })
 		result <- u.putObject(name, data)
@@ -168,14 +167,14 @@ func (u *uploader) startUpload(name string, data []byte, rangeIndexes []uint32) 
 			default:
 			}
 		}
-	}()
+	})
 }
 
 func (u *uploader) putObject(name string, data []byte) error {
 	if u.ctx.Err() != nil {
 		return u.ctx.Err()
 	}
-	err := u.objects.Put(u.ctx, name, data)
+	err := u.store.objects.Put(u.ctx, name, data)
 	if err == nil {
 		u.failureCount.Store(0)
 		return nil
