@@ -21,7 +21,8 @@ func TestLeftoversAreDeletedAfterTwoPasses(t *testing.T) {
 			require.NoError(t, objects.Put(t.Context(), name, []byte{0}))
 		}
 		listNames := func() (names []string) {
-			for info := range objects.List(t.Context(), "") {
+			for info, err := range objects.List(t.Context(), "") {
+				require.NoError(t, err)
 				names = append(names, info.Name)
 			}
 			return names

@@ -26,7 +26,9 @@ func TestMarkerOfVersion1SuspendsCollectionOnlyForAnOlderConfigStore(t *testing.
 		if err := objects.Put(t.Context(), "clusters/0000000000000007", fixture); err != nil {
 			t.Fatal(err)
 		}
-		if actual := New(Dependencies{Cluster: source, Objects: objects}, Config{}).claimStore(t.Context(), source.ReadState); !errors.Is(actual, expected) {
+		collector := New(Dependencies{Cluster: source, Objects: objects}, Config{})
+		actual := collector.claimStore(t.Context(), source.ReadState)
+		if !errors.Is(actual, expected) {
 			t.Errorf("revision=%d: claimStore returned %v, expected %v", revision, actual, expected)
 		}
 	}

@@ -282,7 +282,8 @@ func (s *simulation) verifyRoots() *tree.Verification {
 }
 
 func (s *simulation) newCollector() *Collector {
-	collector := New(Dependencies{Scheduler: task.System, Cluster: s, Objects: s, Trees: tree.NewStore(s, CacheBytes)}, testConfig)
+	dependencies := Dependencies{Scheduler: task.System, Cluster: s, Objects: s, Trees: tree.NewStore(s, CacheBytes)}
+	collector := New(dependencies, testConfig)
 	s.Cleanup(collector.Close)
 	return collector
 }

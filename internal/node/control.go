@@ -96,7 +96,8 @@ func (n *Node) ChangeGroup(_ context.Context, request *pb.ChangeGroupRequest) (*
 		return nil, err
 	}
 	if n.config.JournalGroup != "" {
-		return nil, series.Errorf(series.CodeInvalid, "node %s was started with --journal-group %s", n.config.Name, n.config.JournalGroup)
+		return nil, series.Errorf(series.CodeInvalid,
+			"node %s was started with --journal-group %s", n.config.Name, n.config.JournalGroup)
 	}
 	inc.nextGroup.offer(request.Group)
 	return &pb.ChangeGroupResponse{}, nil

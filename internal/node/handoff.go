@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 	"time"
@@ -47,9 +48,16 @@ func (inc *incarnation) drain() {
 		inc.sequencer.WaitForRevision(ctx, state.Revision)
 		err = inc.handOff(moves)
 		if err == nil {
-			err = ctx.Err()
+			state, err = inc.waitForTransfers(ctx, moves)
 		}
-		state = inc.configStore.Snapshot()
 	}
 	slog.Warn("stopping without a complete drain", "error", err)
+}
+
+// waitForTransfers waits for the moves that handOff skipped because an earlier call had begun them.
+func (inc *incarnation) waitForTransfers(ctx context.Context, moves []cluster.Move) (*cluster.State, error) {
+	return inc.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
+		isPending := func(move cluster.Move) bool { return state.Ranges[move.Range].Epoch == move.Epoch }
+		return !slices.ContainsFunc(moves, isPending)
+	})
 }

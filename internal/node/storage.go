@@ -22,7 +22,10 @@ const (
 
 // GetPins implements peer.Node.
 func (n *Node) GetPins(ctx context.Context, request *pb.GetPinsRequest) (*pb.GetPinsResponse, error) {
-	if _, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= request.Revision }); err != nil {
+	_, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
+		return state.Revision >= request.Revision
+	})
+	if err != nil {
 		return nil, err
 	}
 	pins := n.pins.GetPins()
@@ -114,7 +117,9 @@ func (n *Node) SetRetention(ctx context.Context, request *pb.SetRetentionRequest
 	// A stale mirror could show the requested value after another change replaced it.
 	current, err := n.configStore.ReadState(ctx)
 	if err == nil {
-		_, err = n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Settings.Revision >= current.Settings.Revision })
+		_, err = n.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
+			return state.Settings.Revision >= current.Settings.Revision
+		})
 	}
 	var updated *cluster.State
 	if err == nil {

@@ -50,8 +50,11 @@ func (s *Sequencer) StopServing(moves []cluster.Move) (stopped []cluster.Move) {
 	s.version++
 	for _, move := range moves {
 		owned := s.ranges[move.Range]
-		if owned != nil && owned.Epoch == move.Epoch && owned.buffer.IsServed() {
-			owned.buffer.StopServing()
+		if owned == nil || owned.Epoch != move.Epoch {
+			continue
+		}
+		wasServed := owned.buffer.StopServing()
+		if wasServed {
 			stopped = append(stopped, move)
 		}
 	}
