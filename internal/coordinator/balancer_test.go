@@ -1,0 +1,103 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+)
+
+func TestDrainedNodeLosesItsRangesAndThenItsJournal(t *testing.T) {
+	runTest(t, func(t taskT, c *testCluster) {
+		c.updateState(cluster.BeginDrain(1))
+		c.advanceTime(monitorInterval)
+		require.Equal(t, rangeCounts{2: 6, 3: 6}, c.countRanges())
+		require.True(t, c.store.Snapshot().IsOpen(1))
+
+		c.getNode(1).crash()
+		c.advanceTime(settleTime)
+		require.Contains(t, c.store.Snapshot().Journals, cluster.JournalID(1), "its slices are still pending")
+		for _, r := range c.store.Snapshot().Ranges {
+			c.commitStep(cluster.Step{Range: r.Advance(nil, 0)})
+		}
+		c.advanceTime(monitorInterval)
+		require.NotContains(t, c.store.Snapshot().Journals, cluster.JournalID(1))
+	})
+}
+
+func TestDrainWaitsForANodeThatCanTakeTheRanges(t *testing.T) {
+	runTest(t, func(t taskT, c *testCluster) {
+		for _, journal := range c.store.Snapshot().ListJournals() {
+			c.updateState(cluster.BeginDrain(journal.ID))
+		}
+		c.advanceTime(settleTime)
+		require.Empty(t, c.listPendingSlices())
+		c.updateState(cluster.CancelDrain(3))
+		c.advanceTime(monitorInterval)
+		require.Equal(t, rangeCounts{3: 12}, c.countRanges())
+	})
+}
+
+func TestFollowerDrainsOnlyAfterTheLeaseOfTheLeaderExpires(t *testing.T) {
+	runTest(t, func(t taskT, c *testCluster) {
+		follower, _ := c.startCoordinator()
+		c.advanceTime(settleTime)
+		c.stopFirstCoordinator()
+		c.updateState(cluster.BeginDrain(1))
+		c.advanceTime(2 * time.Second) // This includes a round of the follower's monitor.
+		require.False(t, follower.GetController().IsLeader())
+		require.Empty(t, c.listPendingSlices())
+		c.advanceTime(settleTime)
+		require.True(t, follower.GetController().IsLeader())
+		require.Equal(t, rangeCounts{2: 6, 3: 6}, c.countRanges())
+	})
+}
+
+func TestNodesThatJoinTogetherGetTheirRangesInOneMove(t *testing.T) {
+	runTest(t, func(t taskT, c *testCluster) {
+		for _, id := range []cluster.JournalID{4, 5, 6} {
+			c.addNode(id)
+			c.advanceTime(joinSettleTime * 3 / 4)
+			require.Empty(t, c.listPendingSlices())
+		}
+		c.advanceTime(settleTime)
+		require.Equal(t, rangeCounts{1: 2, 2: 2, 3: 2, 4: 2, 5: 2, 6: 2}, c.countRanges())
+		require.Len(t, c.listPendingSlices(), 6)
+	})
+}
+
+func (c *testCluster) listGroupRequests() map[cluster.JournalID]string {
+	requests := map[cluster.JournalID]string{}
+	for id := range c.store.Snapshot().Journals {
+		if group := c.getNode(id).requestedGroup; group != "" {
+			requests[id] = group
+		}
+	}
+	return requests
+}
+
+func TestOneNodeMovesToANewGroupOnceAllOfItsMembersReport(t *testing.T) {
+	runTest(t, func(t taskT, c *testCluster) {
+		c.addGroup("b")
+		c.getReplica("b", 2).isDown = true
+		c.advanceTime(settleTime)
+		require.Empty(t, c.listGroupRequests())
+		c.getReplica("b", 2).isDown = false
+		c.advanceTime(settleTime)
+		require.Equal(t, map[cluster.JournalID]string{1: "b"}, c.listGroupRequests())
+	})
+}
+
+func TestDrainOfAGroupSkipsANodeWithAFixedGroup(t *testing.T) {
+	runTest(t, func(t taskT, c *testCluster) {
+		c.getNode(1).isGroupFixed = true
+		c.updateState(cluster.SetGroupDraining("a", true))
+		c.advanceTime(settleTime)
+		require.Empty(t, c.listGroupRequests())
+		c.addGroup("b")
+		c.advanceTime(settleTime)
+		require.Equal(t, map[cluster.JournalID]string{2: "b"}, c.listGroupRequests())
+	})
+}
