@@ -7,12 +7,14 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/s3/s3test"
@@ -70,6 +72,13 @@ func testSurvivorWithoutObjectStore(t *testing.T, storeURL string) {
 	proxy, config.ObjectStoreURL = startProxy(t, storeURL, "one-survivor")
 	s := startScenario(t, config)
 	survivor := s.getJournal(node1)
+	// Before the first rebalancing, the survivor can own so many ranges that it inherits none.
+	s.waitForState(func(state *cluster.State) bool {
+		isForeign := func(r *cluster.Range) bool { return r.Owner != survivor }
+		ownedCount := len(slices.DeleteFunc(slices.Clone(state.Ranges), isForeign))
+		survivorCount := len(s.listNames(localcluster.RoleNode)) - 1
+		return ownedCount < len(state.Ranges)/survivorCount
+	})
 	// An object's name contains the journal of its writer.
 	proxy.fault.Store(new(requestFault(func(server http.Handler, response http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut && strings.Contains(request.URL.Path, survivor.String()) {

@@ -1,6 +1,7 @@
 package operationstest
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,9 +9,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 const completeMessage = "Every acknowledged write is accounted for"
@@ -218,7 +223,30 @@ func TestReplicaRefusesAConfigStoreThatLacksTheEpochOfAStoredWrite(t *testing.T)
 	c.apply(c.Kill, replicas...)
 	c.requireRefusedRestore("did not answer", "--replace", "--replica-timeout", "200ms")
 	c.apply(c.Kill, coordinators...)
-	c.apply(c.Restart, c.listNames()...)
-	c.requireCompleteRestore("--replace")
+	c.apply(c.Restart, coordinators...)
+	// Nothing restarts a server here, and one that starts before the restore has begun exits again.
+	var output string
+	var restore errgroup.Group
+	restore.Go(func() (err error) {
+		output, err = c.runRestore("--replace")
+		return err
+	})
+	c.waitUntilRestoreBegins()
+	c.apply(c.Restart, c.listNames(localcluster.RoleJournal, localcluster.RoleNode)...)
+	require.NoError(t, restore.Wait())
+	require.Contains(t, output, completeMessage)
 	writes.verify()
+}
+
+func (c *testCluster) waitUntilRestoreBegins() {
+	c.t.Helper()
+	store, err := configstore.Open(task.System, etcdclient.NewConnector(c.EtcdEndpoints(), nil))
+	require.NoError(c.t, err)
+	defer store.Close()
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	defer cancel()
+	waitUntil(c.t, "a restore has begun", func() bool {
+		restoreID, err := store.ReadRestoreID(ctx)
+		return err == nil && restoreID != 0
+	})
 }
