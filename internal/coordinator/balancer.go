@@ -53,11 +53,12 @@ func (b *balancer) reconcilePlacement(
 		}
 	}
 	if probeNode := state.Journals[diagnosis.ProbeNode]; probeNode != nil {
-		flush := task.StartCalls(b.scheduler, 1, func(int) error {
-			_, err := b.network.Node(probeNode.Address).Flush(ctx, &pb.FlushRequest{})
-			return err
+		finished := make(chan struct{})
+		b.scheduler.Go(func() {
+			defer close(finished)
+			_, _ = b.network.Node(probeNode.Address).Flush(ctx, &pb.FlushRequest{}) // Its next status has the outcome.
 		})
-		defer flush.Next() // The next status of the node has the outcome.
+		defer b.scheduler.Select(task.Channels{finished})
 	}
 	b.requestHandoffs(ctx, state, handoffs)
 }

@@ -47,24 +47,24 @@ func (s *scenario) blockSeals() (unblock func()) {
 // blockReassignment drains every node, so that a takeover stays at cluster.Sealed.
 // The drains share one transaction, so that none of them has a target.
 func (s *scenario) blockReassignment() (unblock func()) {
-	setDraining := func(isDraining bool) {
-		decide := func(state *cluster.State) (steps []cluster.Step, _ error) {
-			for _, journal := range state.Journals {
-				if journal.State == cluster.Open && journal.Draining != isDraining {
+	s.setAllDraining(true)
+	return func() { s.setAllDraining(false) }
+}
+
+func (s *scenario) setAllDraining(isDraining bool) {
+	s.runWithTimeout(func(ctx context.Context) error {
+		_, err := s.config.Update(ctx, func(state *cluster.State) (steps []cluster.Step, _ error) {
+			for _, journal := range state.ListOpenJournals() {
+				if journal.Draining != isDraining {
 					next := *journal
 					next.Draining = isDraining
 					steps = append(steps, cluster.Step{Journal: &next})
 				}
 			}
 			return steps, nil
-		}
-		s.runWithTimeout(func(ctx context.Context) error {
-			_, err := s.config.Update(ctx, decide)
-			return err
 		})
-	}
-	setDraining(true)
-	return func() { setDraining(false) }
+		return err
+	})
 }
 
 // requireTakeoverStage reads the state linearizably, and requires that the journal is at expected and still owns a range.

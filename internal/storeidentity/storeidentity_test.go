@@ -84,7 +84,8 @@ func (c *testCluster) flush(t *testing.T, objects objectstore.Store) string {
 
 func copyStore(t *testing.T, source objectstore.Store) objectstore.Store {
 	copied := memory.New()
-	for info := range source.List(t.Context(), "") {
+	for info, err := range source.List(t.Context(), "") {
+		require.NoError(t, err)
 		data, err := source.ReadAt(t.Context(), info.Name, 0, int(info.Size))
 		require.NoError(t, err)
 		require.NoError(t, copied.Put(t.Context(), info.Name, data))
@@ -100,7 +101,8 @@ func TestOnlyNodesOnTheStoreOfTheOldestAreConfirmed(t *testing.T) {
 	require.NoError(t, oldest.Attempt(t.Context()))
 	require.NoError(t, same.Attempt(t.Context()))
 	require.ErrorIs(t, onCopy.Attempt(t.Context()), ErrWrongStore)
-	for info := range objects.List(t.Context(), ProbePrefix) {
+	for info, err := range objects.List(t.Context(), ProbePrefix) {
+		require.NoError(t, err)
 		t.Errorf("object %s remains", info.Name)
 	}
 }
@@ -145,7 +147,8 @@ func TestDamagedStoreIsAcceptedSoThatItCanBeRepaired(t *testing.T) {
 	name := c.flush(t, objects)
 	require.NoError(t, checkpoint.Save(t.Context(), objects, c.state))
 	withDamagedCheckpoint := copyStore(t, objects)
-	for info := range objects.List(t.Context(), checkpoint.Prefix) {
+	for info, err := range objects.List(t.Context(), checkpoint.Prefix) {
+		require.NoError(t, err)
 		require.NoError(t, withDamagedCheckpoint.Put(t.Context(), info.Name, []byte("damaged")))
 	}
 	require.NoError(t, CheckContents(t.Context(), c.makeDependencies(withDamagedCheckpoint)))
