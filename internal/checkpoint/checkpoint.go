@@ -63,6 +63,9 @@ func Read(ctx context.Context, objects objectstore.Store, entry Entry) (*cluster
 		return nil, err
 	}
 	state, err := configstore.DecodeCheckpoint(data)
+	if errors.Is(err, configstore.ErrUnsupportedVersion) {
+		return nil, fmt.Errorf("read object %q: %w", entry.Name, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read object %q: %w: %w", entry.Name, ErrDamaged, err)
 	}

@@ -20,6 +20,7 @@ func newTestState(revision int64) *cluster.State {
 	state.Journals[5] = &cluster.Journal{ID: 5, Node: "n", Group: "a"}
 	state.Replicas[replica] = &cluster.Replica{ID: replica, GroupSize: 1, DiskID: 3}
 	state.Ranges[1] = state.Ranges[1].Transfer(5, 0).Advance([]byte("root"), 4).Transfer(5, 9)
+	state.FormatVersion = cluster.FormatVersion1
 	return state
 }
 

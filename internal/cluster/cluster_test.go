@@ -30,7 +30,8 @@ func requireSteps(t *testing.T, state *State, decide Decision, expectedCount int
 
 func TestNewOwnerInheritsEverySliceAndFlushesThemInEpochOrder(t *testing.T) {
 	r := newTestState().Ranges[0].Advance(nil, 3).Transfer(2, 9).Transfer(1, 0).Transfer(2, 20)
-	if expected := []Slice{{1, 1, 9}, {2, 2, 0}, {1, 3, 20}}; !slices.Equal(r.Pending, expected) || r.Epoch != 4 {
+	expected := []Slice{{Journal: 1, Epoch: 1, End: 9}, {Journal: 2, Epoch: 2}, {Journal: 1, Epoch: 3, End: 20}}
+	if !slices.Equal(r.Pending, expected) || r.Epoch != 4 {
 		t.Fatalf("range=%+v, expected epoch 4 and the slices %v", r, expected)
 	}
 	for _, step := range []struct {
@@ -45,7 +46,7 @@ func TestNewOwnerInheritsEverySliceAndFlushesThemInEpochOrder(t *testing.T) {
 }
 
 func TestTransferDoesNotChangeAnotherCopyOfTheRange(t *testing.T) {
-	base := Range{Owner: 1, Epoch: 2, Pending: append(make([]Slice, 0, 4), Slice{2, 1, 5})}
+	base := Range{Owner: 1, Epoch: 2, Pending: append(make([]Slice, 0, 4), Slice{Journal: 2, Epoch: 1, End: 5})}
 	first, _ := base.Transfer(2, 7), base.Transfer(2, 8)
 	if first.Pending[1].End != 7 {
 		t.Fatalf("Pending=%v, expected End=7", first.Pending)
@@ -114,7 +115,7 @@ func TestHandOffAlwaysEndsTheEpoch(t *testing.T) {
 		state.Journals[target.ID] = &target
 		decide := HandOff(1, 5, []Move{{RangeEpoch{0, 1}, 2}})
 		step := requireSteps(t, state, decide, 1)[0]
-		if r := step.Range; r.Owner != expectedOwner || r.Epoch != 2 || !slices.Equal(r.Pending, []Slice{{1, 1, 5}}) || !slices.Contains(step.Guards, state.Journals[r.Owner]) {
+		if r := step.Range; r.Owner != expectedOwner || r.Epoch != 2 || !slices.Equal(r.Pending, []Slice{{Journal: 1, Epoch: 1, End: 5}}) || !slices.Contains(step.Guards, state.Journals[r.Owner]) {
 			t.Errorf("target=%+v gives range=%+v, expected the guarded owner %v at epoch 2", target, r, expectedOwner)
 		}
 		state.Ranges[0] = step.Range

@@ -29,6 +29,10 @@ func (s *State) CheckSucceeds(earlier *State) error {
 	if s.Generation > earlier.Generation {
 		return nil // A restore can return a range to an older root.
 	}
+	if s.FormatVersion < earlier.FormatVersion {
+		return fmt.Errorf("the config store went backward: it has format version %d, expected at least %d",
+			s.FormatVersion, earlier.FormatVersion)
+	}
 	for index, r := range s.Ranges {
 		if before := earlier.Ranges[index]; r.Epoch < before.Epoch || r.Flushed.Before(before.Flushed) {
 			return fmt.Errorf("the config store went backward: range %d has epoch %d and is flushed to %v, expected at least %d and %v",

@@ -21,6 +21,7 @@ type Slice struct {
 	Journal JournalID
 	Epoch   uint64
 	End     uint64
+	Unknown UnknownFields
 }
 
 // Range is the record of one hash range.
@@ -36,6 +37,7 @@ type Range struct {
 	Root     []byte
 	Flushed  Position
 	Pending  []Slice
+	Unknown  UnknownFields
 }
 
 // Transfer returns the range with a new owner, who inherits the previous

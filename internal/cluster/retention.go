@@ -23,6 +23,7 @@ type Settings struct {
 	Revision int64
 	// Retention is the age at which points are deleted, or 0 to keep them.
 	Retention time.Duration
+	Unknown   UnknownFields
 }
 
 // SetRetention changes Settings.Retention.

@@ -43,6 +43,7 @@ type Journal struct {
 	State          JournalState
 	End            uint64
 	Draining       bool
+	Unknown        UnknownFields
 }
 
 // ReplicaID names a member of a journal group.
@@ -62,6 +63,7 @@ type Replica struct {
 	DiskID     uint64
 	Rebuilding bool
 	Draining   bool
+	Unknown    UnknownFields
 }
 
 // State is a consistent, immutable snapshot of the config store. Successive
@@ -70,16 +72,21 @@ type State struct {
 	Revision  int64
 	ClusterID uint64
 	// Generation counts the restores. Revisions compare only within a generation.
-	Generation uint64
-	Settings   Settings
-	Ranges     []*Range
-	Journals   map[JournalID]*Journal
-	Replicas   map[ReplicaID]*Replica
+	Generation    uint64
+	FormatVersion FormatVersion
+	Settings      Settings
+	Ranges        []*Range
+	Journals      map[JournalID]*Journal
+	Replicas      map[ReplicaID]*Replica
+	// Unknown belongs to the record that has ClusterID.
+	Unknown UnknownFields
+	// UnknownKeys has the value of each key that this program does not define. It may be nil.
+	UnknownKeys map[string]string
 }
 
 // NewState returns the state of a new cluster.
 func NewState(clusterID uint64, rangeCount int) *State {
-	state := &State{ClusterID: clusterID, Ranges: make([]*Range, rangeCount),
+	state := &State{ClusterID: clusterID, FormatVersion: NewestFormatVersion, Ranges: make([]*Range, rangeCount),
 		Journals: map[JournalID]*Journal{}, Replicas: map[ReplicaID]*Replica{}}
 	for index := range state.Ranges {
 		state.Ranges[index] = &Range{Index: uint32(index)}
@@ -89,7 +96,12 @@ func NewState(clusterID uint64, rangeCount int) *State {
 
 // Clone returns a copy whose records can be replaced.
 func (s *State) Clone() *State {
-	return &State{s.Revision, s.ClusterID, s.Generation, s.Settings, slices.Clone(s.Ranges), maps.Clone(s.Journals), maps.Clone(s.Replicas)}
+	clone := *s
+	clone.Ranges = slices.Clone(s.Ranges)
+	clone.Journals = maps.Clone(s.Journals)
+	clone.Replicas = maps.Clone(s.Replicas)
+	clone.UnknownKeys = maps.Clone(s.UnknownKeys)
+	return &clone
 }
 
 // IsOpen reports whether the journal is open. An absent journal is sealed.

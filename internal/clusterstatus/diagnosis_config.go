@@ -79,7 +79,7 @@ func (o *observation) diagnoseCoordinators(problems *problemList) {
 	if o.registry == nil {
 		return
 	}
-	isAnyActive := o.registry.CoordinatorLeaseCount > 0
+	isAnyActive := len(o.registry.Candidates) > 0
 	for _, coordinator := range o.registry.Coordinators {
 		if o.isRunning[coordinator] {
 			isAnyActive = isAnyActive || o.hasNoSpaceAlarm() // etcd grants no lease under that alarm.

@@ -21,7 +21,7 @@ func makeReplicaID(member int) cluster.ReplicaID {
 func observeHealthyCluster() *observation {
 	o := newObservation(cluster.NewState(1, 2))
 	o.members = []configstore.MemberReport{{Endpoint: "c1"}, {Endpoint: "c2"}}
-	o.registry = &configstore.Registry{CoordinatorLeaseCount: 1, Nodes: []configstore.Registration{{Name: "a"}, {Name: "b"}}}
+	o.registry = &configstore.Registry{Candidates: []*pb.CandidateRecord{{}}, Nodes: []configstore.Registration{{Name: "a"}, {Name: "b"}}}
 	for index, name := range []string{"a", "b"} {
 		id := cluster.JournalID(index + 1)
 		o.state.Journals[id], o.nodes[id] = &cluster.Journal{ID: id, Node: name, Group: "g"}, &pb.NodeStatus{}
@@ -64,7 +64,7 @@ func TestProblemsNameTheCauseAndTheAction(t *testing.T) {
 			o.nodes[1].FlushError = "object store is down"
 		}, []string{"journal_full", "flush_failing"}, "node a to flush range 0"},
 		"one coordinator": {func(o *observation) { o.members[0].ReadError = context.DeadlineExceeded }, []string{"coordinator_unreachable"}, "Restart"},
-		"no coordinator":  {func(o *observation) { o.registry.CoordinatorLeaseCount = 0 }, []string{"no_coordinator"}, "Start"},
+		"no coordinator":  {func(o *observation) { o.registry.Candidates = nil }, []string{"no_coordinator"}, "Start"},
 		"corrupt etcd": {func(o *observation) { o.members[1].HasCorruptionAlarm = true },
 			[]string{"config_store_corrupt"}, "alarm list"},
 		"large etcd": {func(o *observation) { o.members[1].UsedBytes, o.members[1].QuotaBytes = 9, 10 },

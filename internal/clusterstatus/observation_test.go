@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/task"
 )
 
@@ -29,7 +30,7 @@ func (*laggingStore) ProbeMembers(context.Context) []configstore.MemberReport {
 }
 
 func (*laggingStore) ReadRegistry(context.Context) (*configstore.Registry, error) {
-	return &configstore.Registry{CoordinatorLeaseCount: 1, MembershipRevision: 2}, nil
+	return &configstore.Registry{Candidates: []*pb.CandidateRecord{{}}, MembershipRevision: 2}, nil
 }
 
 func TestStatusIsStaleOnlyIfTheMirrorDoesNotCatchUp(t *testing.T) {

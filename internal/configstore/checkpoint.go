@@ -4,11 +4,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/wire"
 )
 
@@ -21,8 +22,10 @@ const typicalEntryBytes = 128
 // reuses both slices, because a replica encodes every range before each free.
 func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		config := &pb.ClusterConfig{FormatVersion: formatVersion, Id: state.ClusterID, RangeCount: uint32(len(state.Ranges)), Generation: state.Generation}
-		ok := yield([]byte(clusterKey), []byte(marshalMessage(config)))
+		ok := yield([]byte(clusterKey), []byte(encodeClusterConfig(state)))
+		for _, key := range slices.Sorted(maps.Keys(state.UnknownKeys)) {
+			ok = ok && yield([]byte(key), []byte(state.UnknownKeys[key]))
+		}
 		ok = ok && yield([]byte(settingsKey), []byte(encodeSettings(&state.Settings)))
 		for _, journal := range state.ListJournals() {
 			ok = ok && yield([]byte(journalKey(journal.ID)), []byte(encodeJournal(journal)))
@@ -42,7 +45,7 @@ func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 
 // EncodeCheckpoint encodes state without the revisions of its records.
 func EncodeCheckpoint(state *cluster.State) []byte {
-	entryCount := 2 + len(state.Journals) + len(state.Replicas)
+	entryCount := 2 + len(state.Journals) + len(state.Replicas) + len(state.UnknownKeys)
 	for _, r := range state.Ranges {
 		entryCount += int(min(r.Epoch, 1))
 	}

@@ -3,7 +3,6 @@ package configstore
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,21 +13,24 @@ import (
 )
 
 // ErrReplaced means that the endpoints no longer continue the history that the mirror shows.
-var ErrReplaced = errors.New("the config store was replaced or restored, so this process must start again")
+var ErrReplaced = errors.New("the config store was replaced or restored, or was finalized by a later release, " +
+	"so this process must start again")
 
 // identity names one history of the config store. Revisions of two histories do
 // not compare, so a Store neither reads nor changes any history but its first.
+// A finalization continues the history for every program that supports its version.
 type identity struct {
-	etcdClusterID uint64
-	clusterValue  string
+	etcdClusterID, clusterID, generation uint64
+	rangeCount                           uint32
 }
 
-// decodeIdentity takes a read whose first key should be clusterKey.
-func decodeIdentity(response *etcd.GetResponse) identity {
-	if len(response.Entries) == 0 {
+// decodeIdentity returns the zero value unless entries has a clusterKey under which this program can run.
+func decodeIdentity(header etcd.Header, entries ...*mvccpb.KeyValue) identity {
+	config, err := decodeClusterConfig(entries)
+	if err != nil || config.RestoreId != 0 {
 		return identity{}
 	}
-	return identity{response.ClusterID, string(response.Entries[0].Value)}
+	return identity{header.ClusterID, config.Id, config.Generation, config.RangeCount}
 }
 
 // history records which history a Store uses, and whether etcd has left it.
@@ -36,6 +38,10 @@ type history struct {
 	identity     atomic.Pointer[identity]
 	replaced     chan struct{}
 	markReplaced func()
+
+	mutex sync.Mutex
+	// clusterEntry is clusterKey, at least as new as in every published state.
+	clusterEntry *mvccpb.KeyValue
 }
 
 func newHistory() *history {
@@ -43,25 +49,49 @@ func newHistory() *history {
 	return &history{replaced: replaced, markReplaced: sync.OnceFunc(func() { close(replaced) })}
 }
 
-// initializeIdentity has an effect only for the first listing of the state.
-func (h *history) initializeIdentity(listing *etcd.GetResponse) {
-	h.identity.CompareAndSwap(nil, new(decodeIdentity(listing)))
+// recordListing takes a listing that matches the identity. The first one defines that.
+func (h *history) recordListing(listing *etcd.GetResponse) {
+	h.recordClusterEntry(findClusterEntry(listing.Entries))
+	h.identity.CompareAndSwap(nil, new(decodeIdentity(listing.Header, listing.Entries...)))
+}
+
+func (h *history) recordClusterEntry(entry *mvccpb.KeyValue) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.clusterEntry == nil || entry.ModRevision > h.clusterEntry.ModRevision {
+		h.clusterEntry = entry
+	}
 }
 
 func (h *history) matchesIdentity(response *etcd.GetResponse) bool {
 	expected := h.identity.Load()
-	return expected == nil || *expected == decodeIdentity(response)
+	return expected == nil || *expected == decodeIdentity(response.Header, response.Entries...)
 }
 
-// isForeign reports whether response belongs to another history, or begins one.
-func (h *history) isForeign(response etcd.WatchResponse) bool {
-	changesClusterKey := func(event *mvccpb.Event) bool { return string(event.Kv.Key) == clusterKey }
-	return response.ClusterID != h.identity.Load().etcdClusterID || slices.ContainsFunc(response.Events, changesClusterKey)
+// recordEvents returns ErrReplaced if response belongs to another history, or begins one.
+func (h *history) recordEvents(response etcd.WatchResponse) error {
+	expected := *h.identity.Load()
+	if response.ClusterID != expected.etcdClusterID {
+		return ErrReplaced
+	}
+	for _, event := range response.Events {
+		if string(event.Kv.Key) != clusterKey {
+			continue
+		}
+		if event.Type == mvccpb.Event_DELETE || decodeIdentity(response.Header, event.Kv) != expected {
+			return ErrReplaced
+		}
+		h.recordClusterEntry(event.Kv)
+	}
+	return nil
 }
 
-// makeGuard returns a comparison that fails after a restore has begun, and in another cluster.
+// makeGuard returns a comparison that fails after a restore has begun, and in another
+// cluster. After a finalization, it fails until the mirror has received that.
 func (h *history) makeGuard() etcd.Comparison {
-	return compareClusterKey(h.identity.Load().clusterValue)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return compareClusterKey(string(h.clusterEntry.Value))
 }
 
 func compareClusterKey(expected string) etcd.Comparison {

@@ -3,6 +3,8 @@ package configstore
 import (
 	"context"
 	"time"
+
+	"github.com/phasordb/phasordb/internal/pb"
 )
 
 const (
@@ -13,10 +15,10 @@ const (
 // Lead runs work whenever this process holds the named lease, until ctx ends.
 // The context of work ends when the lease is lost. Two holders can overlap, so
 // the lease only prevents redundant work, and safety must not depend on it.
-func (s *Store) Lead(ctx context.Context, name string, work func(context.Context)) {
+func (s *Store) Lead(ctx context.Context, name string, candidate *pb.CandidateRecord, work func(context.Context)) {
 	for ctx.Err() == nil {
 		_, member := s.pool.pickMember()
-		member.Campaign(ctx, leaderPrefix+name, leaderLeaseSeconds, work)
+		member.Campaign(ctx, leaderPrefix+name, marshalMessage(candidate), leaderLeaseSeconds, work)
 		s.scheduler.Sleep(ctx, campaignRetryDelay)
 	}
 }

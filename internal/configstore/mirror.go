@@ -69,7 +69,7 @@ func (m *mirror) readState(ctx context.Context) (state *cluster.State, err error
 			m.history.markReplaced()
 			return ErrReplaced
 		}
-		m.history.initializeIdentity(listing)
+		m.history.recordListing(listing)
 		return nil
 	})
 	return state, err
@@ -96,9 +96,9 @@ func (m *mirror) followMember(ctx context.Context, index int) {
 func (m *mirror) watchMember(ctx context.Context, index int) error {
 	startRevision := m.snapshots.getReceivedRevision() + 1
 	return m.pool.members[index].Watch(ctx, statePrefix, startRevision, func(response etcd.WatchResponse) error {
-		if m.history.isForeign(response) {
+		if err := m.history.recordEvents(response); err != nil {
 			m.history.markReplaced()
-			return ErrReplaced
+			return err
 		}
 		hasAdvanced, err := m.snapshots.applyEvents(index, response.Events)
 		if hasAdvanced {

@@ -3,6 +3,7 @@ package configstore
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,8 +16,6 @@ import (
 )
 
 const (
-	formatVersion = 1
-
 	// statePrefix contains the keys that make up a cluster.State.
 	statePrefix   = "/phasordb/state/"
 	clusterKey    = statePrefix + "cluster"
@@ -51,35 +50,42 @@ func hasValue(response *etcd.GetResponse, expected string) bool {
 	return len(response.Entries) > 0 && string(response.Entries[0].Value) == expected
 }
 
+func encodeClusterConfig(state *cluster.State) string {
+	return marshalMessage(&pb.ClusterConfig{FormatVersion: uint32(state.FormatVersion), Id: state.ClusterID,
+		RangeCount: uint32(len(state.Ranges)), Generation: state.Generation}) + state.Unknown
+}
+
 func encodeRange(r *cluster.Range) string { return string(appendRange(nil, r)) }
 
 func appendRange(buffer []byte, r *cluster.Range) []byte {
 	record := pb.RangeRecord{Epoch: r.Epoch, Owner: uint64(r.Owner), Root: r.Root,
 		FlushedEpoch: r.Flushed.Epoch, FlushedSequence: r.Flushed.Sequence}
 	for _, slice := range r.Pending {
-		record.Pending = append(record.Pending, &pb.Slice{Journal: uint64(slice.Journal), Epoch: slice.Epoch, End: slice.End})
+		message := &pb.Slice{Journal: uint64(slice.Journal), Epoch: slice.Epoch, End: slice.End}
+		message.SetUnknownFields(slice.Unknown)
+		record.Pending = append(record.Pending, message)
 	}
 	start := len(buffer)
 	buffer = append(buffer, make([]byte, record.SizeVT())...)
 	_, _ = record.MarshalToSizedBufferVT(buffer[start:]) // The buffer has the right size.
-	return buffer
+	return append(buffer, r.Unknown...)
 }
 
 func encodeJournal(j *cluster.Journal) string {
 	return marshalMessage(&pb.JournalRecord{Node: j.Node, Address: j.Address, Group: j.Group,
-		State: pb.JournalState(j.State), End: j.End, Draining: j.Draining})
+		State: pb.JournalState(j.State), End: j.End, Draining: j.Draining}) + j.Unknown
 }
 
 func encodeReplica(r *cluster.Replica) string {
 	return marshalMessage(&pb.ReplicaRecord{Group: r.ID.Group, Member: uint32(r.ID.Member), GroupSize: uint32(r.GroupSize),
-		Address: r.Address, DiskId: r.DiskID, Rebuilding: r.Rebuilding, Draining: r.Draining})
+		Address: r.Address, DiskId: r.DiskID, Rebuilding: r.Rebuilding, Draining: r.Draining}) + r.Unknown
 }
 
 func encodeSettings(s *cluster.Settings) string {
-	return marshalMessage(&pb.SettingsRecord{Retention: int64(s.Retention)})
+	return marshalMessage(&pb.SettingsRecord{Retention: int64(s.Retention)}) + s.Unknown
 }
 
-// decodeState decodes a listing of statePrefix, in which clusterKey sorts first.
+// decodeState decodes a listing of statePrefix.
 func decodeState(entries []*mvccpb.KeyValue, revision int64) (*cluster.State, error) {
 	config, err := decodeClusterConfig(entries)
 	if err != nil {
@@ -88,19 +94,30 @@ func decodeState(entries []*mvccpb.KeyValue, revision int64) (*cluster.State, er
 	if config.RestoreId != 0 {
 		return nil, errors.New("a restore has begun; if it has failed, run 'phasordb restore' again")
 	}
-	return decodeRecords(config, entries[1:], revision)
+	return decodeRecords(config, entries, revision)
+}
+
+// findClusterEntry returns nil if entries lacks clusterKey.
+func findClusterEntry(entries []*mvccpb.KeyValue) *mvccpb.KeyValue {
+	index := slices.IndexFunc(entries, func(entry *mvccpb.KeyValue) bool { return string(entry.Key) == clusterKey })
+	if index < 0 {
+		return nil
+	}
+	return entries[index]
 }
 
 func decodeClusterConfig(entries []*mvccpb.KeyValue) (*pb.ClusterConfig, error) {
-	if len(entries) == 0 || string(entries[0].Key) != clusterKey {
+	entry := findClusterEntry(entries)
+	if entry == nil {
 		return nil, fmt.Errorf("key %s is absent: no coordinator has created the cluster yet", clusterKey)
 	}
 	config := new(pb.ClusterConfig)
-	if err := config.UnmarshalVT(entries[0].Value); err != nil {
+	if err := config.UnmarshalVT(entry.Value); err != nil {
 		return nil, fmt.Errorf("decode key %s: %w", clusterKey, err)
 	}
-	if config.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("config store has format version %d, this program supports %d", config.FormatVersion, formatVersion)
+	if !cluster.FormatVersion(config.FormatVersion).IsSupported() {
+		return nil, fmt.Errorf("the cluster has format version %d, and this program supports %d to %d: %w",
+			config.FormatVersion, cluster.FormatVersion1, cluster.NewestFormatVersion, ErrUnsupportedVersion)
 	}
 	return config, nil
 }
@@ -116,25 +133,65 @@ func decodeRecords(config *pb.ClusterConfig, entries []*mvccpb.KeyValue, revisio
 	return state, nil
 }
 
-// applyEntry stores one key in state. Only journal keys are ever deleted.
+func isUnknownKey(key string) bool {
+	return key != clusterKey && key != settingsKey &&
+		!strings.HasPrefix(key, rangePrefix) && !strings.HasPrefix(key, journalPrefix) && !strings.HasPrefix(key, replicaPrefix)
+}
+
+// applyEntry stores one key in state. Of the known keys, only those of journals are ever deleted.
 func applyEntry(state *cluster.State, entry *mvccpb.KeyValue, isDeleted bool) (err error) {
 	key := string(entry.Key)
-	if suffix, ok := strings.CutPrefix(key, journalPrefix); ok {
-		err = applyJournal(state, suffix, entry, isDeleted)
-	} else if isDeleted {
-		err = fmt.Errorf("the key was deleted")
-	} else if suffix, ok := strings.CutPrefix(key, rangePrefix); ok {
-		err = applyRange(state, suffix, entry)
-	} else if strings.HasPrefix(key, replicaPrefix) {
+	switch {
+	case isUnknownKey(key):
+		applyUnknownKey(state, entry, isDeleted)
+	case strings.HasPrefix(key, journalPrefix):
+		err = applyJournal(state, key[len(journalPrefix):], entry, isDeleted)
+	case isDeleted:
+		err = errors.New("the key was deleted")
+	case strings.HasPrefix(key, rangePrefix):
+		err = applyRange(state, key[len(rangePrefix):], entry)
+	case strings.HasPrefix(key, replicaPrefix):
 		err = applyReplica(state, entry)
-	} else if key == settingsKey {
-		var record pb.SettingsRecord
-		err = record.UnmarshalVT(entry.Value)
-		state.Settings = cluster.Settings{Revision: entry.ModRevision, Retention: time.Duration(record.Retention)}
+	case key == settingsKey:
+		err = applySettings(state, entry)
+	case key == clusterKey:
+		err = applyClusterConfig(state, entry)
 	}
 	if err != nil {
 		return fmt.Errorf("apply key %s at revision %d: %w", key, entry.ModRevision, err)
 	}
+	return nil
+}
+
+func applyUnknownKey(state *cluster.State, entry *mvccpb.KeyValue, isDeleted bool) {
+	if isDeleted {
+		delete(state.UnknownKeys, string(entry.Key))
+		return
+	}
+	if state.UnknownKeys == nil {
+		state.UnknownKeys = map[string]string{}
+	}
+	state.UnknownKeys[string(entry.Key)] = string(entry.Value)
+}
+
+// applyClusterConfig stores the fields that are not part of the identity.
+func applyClusterConfig(state *cluster.State, entry *mvccpb.KeyValue) error {
+	var config pb.ClusterConfig
+	if err := config.UnmarshalVT(entry.Value); err != nil {
+		return err
+	}
+	state.FormatVersion = cluster.FormatVersion(config.FormatVersion)
+	state.Unknown = config.GetUnknownFields()
+	return nil
+}
+
+func applySettings(state *cluster.State, entry *mvccpb.KeyValue) error {
+	var record pb.SettingsRecord
+	if err := record.UnmarshalVT(entry.Value); err != nil {
+		return err
+	}
+	state.Settings = cluster.Settings{Revision: entry.ModRevision, Retention: time.Duration(record.Retention),
+		Unknown: record.GetUnknownFields()}
 	return nil
 }
 
@@ -148,9 +205,11 @@ func applyRange(state *cluster.State, suffix string, entry *mvccpb.KeyValue) err
 		return err
 	}
 	r := &cluster.Range{Index: uint32(index), Revision: entry.ModRevision, Epoch: record.Epoch, Owner: cluster.JournalID(record.Owner),
-		Root: record.Root, Flushed: cluster.Position{Epoch: record.FlushedEpoch, Sequence: record.FlushedSequence}}
+		Root: record.Root, Flushed: cluster.Position{Epoch: record.FlushedEpoch, Sequence: record.FlushedSequence},
+		Unknown: record.GetUnknownFields()}
 	for _, slice := range record.Pending {
-		r.Pending = append(r.Pending, cluster.Slice{Journal: cluster.JournalID(slice.Journal), Epoch: slice.Epoch, End: slice.End})
+		r.Pending = append(r.Pending, cluster.Slice{Journal: cluster.JournalID(slice.Journal), Epoch: slice.Epoch, End: slice.End,
+			Unknown: slice.GetUnknownFields()})
 	}
 	state.Ranges[index] = r
 	return nil
@@ -172,7 +231,7 @@ func applyJournal(state *cluster.State, suffix string, entry *mvccpb.KeyValue, i
 	}
 	state.Journals[id] = &cluster.Journal{ID: id, Revision: entry.ModRevision, CreateRevision: entry.CreateRevision,
 		Node: record.Node, Address: record.Address, Group: record.Group,
-		State: cluster.JournalState(record.State), End: record.End, Draining: record.Draining}
+		State: cluster.JournalState(record.State), End: record.End, Draining: record.Draining, Unknown: record.GetUnknownFields()}
 	return nil
 }
 
@@ -183,6 +242,7 @@ func applyReplica(state *cluster.State, entry *mvccpb.KeyValue) error {
 	}
 	id := cluster.ReplicaID{Group: record.Group, Member: int(record.Member)}
 	state.Replicas[id] = &cluster.Replica{ID: id, Revision: entry.ModRevision, GroupSize: int(record.GroupSize),
-		Address: record.Address, DiskID: record.DiskId, Rebuilding: record.Rebuilding, Draining: record.Draining}
+		Address: record.Address, DiskID: record.DiskId, Rebuilding: record.Rebuilding, Draining: record.Draining,
+		Unknown: record.GetUnknownFields()}
 	return nil
 }

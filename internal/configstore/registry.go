@@ -1,6 +1,7 @@
 package configstore
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/phasordb/phasordb/internal/configstore/etcd"
+	"github.com/phasordb/phasordb/internal/pb"
 )
 
 const (
@@ -67,8 +69,9 @@ func (s *Store) Deregister(ctx context.Context, registration Registration) error
 // Registry is the result of linearizable reads.
 type Registry struct {
 	Nodes, Coordinators []Registration
-	// CoordinatorLeaseCount counts the candidates of ControllerElection.
-	CoordinatorLeaseCount int64
+	// Candidates has an element for each lease in ControllerElection, the newest first.
+	// A lease outlives its process by a few seconds.
+	Candidates []*pb.CandidateRecord
 	// MembershipRevision is the newest revision of a journal or a replica. A mirror below it is stale.
 	MembershipRevision int64
 }
@@ -78,7 +81,7 @@ func (s *Store) ReadRegistry(ctx context.Context) (*Registry, error) {
 	// These are separate reads, because etcd 3.4 refuses every transaction once it is above its quota.
 	requests := []etcd.GetRequest{
 		{Key: registryPrefix, IsPrefix: true},
-		{Key: leaderPrefix + ControllerElection + "/", IsPrefix: true, OmitsValues: true},
+		{Key: leaderPrefix + ControllerElection + "/", IsPrefix: true},
 		{Key: journalPrefix, IsPrefix: true, OmitsValues: true},
 		{Key: replicaPrefix, IsPrefix: true, OmitsValues: true},
 	}
@@ -95,9 +98,9 @@ func (s *Store) ReadRegistry(ctx context.Context) (*Registry, error) {
 	}
 	registrations, leases, journals, replicas := responses[0], responses[1], responses[2], responses[3]
 	registry := &Registry{
-		Nodes:                 decodeRegistrations(registrations.Entries, RoleNode),
-		Coordinators:          decodeRegistrations(registrations.Entries, RoleCoordinator),
-		CoordinatorLeaseCount: int64(len(leases.Entries)),
+		Nodes:        decodeRegistrations(registrations.Entries, RoleNode),
+		Coordinators: decodeRegistrations(registrations.Entries, RoleCoordinator),
+		Candidates:   decodeCandidates(leases.Entries),
 	}
 	for _, entry := range slices.Concat(journals.Entries, replicas.Entries) {
 		registry.MembershipRevision = max(registry.MembershipRevision, entry.ModRevision)
@@ -112,4 +115,14 @@ func decodeRegistrations(entries []*mvccpb.KeyValue, role Role) (registrations [
 		}
 	}
 	return registrations
+}
+
+func decodeCandidates(entries []*mvccpb.KeyValue) (candidates []*pb.CandidateRecord) {
+	compareAges := func(a, b *mvccpb.KeyValue) int { return cmp.Compare(b.CreateRevision, a.CreateRevision) }
+	for _, entry := range slices.SortedFunc(slices.Values(entries), compareAges) {
+		candidate := new(pb.CandidateRecord)
+		_ = candidate.UnmarshalVT(entry.Value) // A damaged value leaves the version unknown.
+		candidates = append(candidates, candidate)
+	}
+	return candidates
 }

@@ -30,12 +30,11 @@ func newRestoreID(scheduler task.Scheduler) uint64 { return max(scheduler.Random
 // accept returns nil, it suspends that state. Nodes and replicas then exit, and
 // every starting server waits until a restore finishes or is aborted.
 func (s *Store) BeginRestore(ctx context.Context, accept func(*cluster.State) error) (*Restore, error) {
-	var listing *etcd.GetResponse
-	err := s.pool.retry(ctx, "list the cluster state", listTimeout, func(ctx context.Context, member etcd.Member) (err error) {
-		listing, err = member.Get(ctx, etcd.GetRequest{Key: statePrefix, IsPrefix: true})
-		return err
-	})
+	listing, err := listState(ctx, s.pool)
 	if err != nil {
+		return nil, err
+	}
+	if _, err := decodeClusterConfig(listing.Entries); errors.Is(err, ErrUnsupportedVersion) {
 		return nil, err
 	}
 	config, current := decodeSuspendedState(listing)
@@ -55,16 +54,24 @@ func (s *Store) BeginRestore(ctx context.Context, accept func(*cluster.State) er
 	return r, err
 }
 
+func listState(ctx context.Context, pool *memberPool) (listing *etcd.GetResponse, err error) {
+	err = pool.retry(ctx, "list the cluster state", listTimeout, func(ctx context.Context, member etcd.Member) (err error) {
+		listing, err = member.Get(ctx, etcd.GetRequest{Key: statePrefix, IsPrefix: true})
+		return err
+	})
+	return listing, err
+}
+
 // decodeSuspendedState also decodes a state that an interrupted restore has suspended.
 // The state is nil if it is absent, discarded or damaged.
 func decodeSuspendedState(listing *etcd.GetResponse) (*pb.ClusterConfig, *cluster.State) {
 	config, err := decodeClusterConfig(listing.Entries)
 	if err == nil && config.RangeCount > 0 {
-		if state, err := decodeRecords(config, listing.Entries[1:], listing.Revision); err == nil {
+		if state, err := decodeRecords(config, listing.Entries, listing.Revision); err == nil {
 			return config, state
 		}
 	}
-	return &pb.ClusterConfig{FormatVersion: formatVersion}, nil
+	return &pb.ClusterConfig{FormatVersion: uint32(cluster.FormatVersion1)}, nil
 }
 
 // ID returns the value that ReadRestoreID returns between BeginRestore and Discard.
@@ -101,9 +108,32 @@ func (r *Restore) Discard(ctx context.Context) error {
 	}
 	// The new ID keeps a delayed duplicate from deleting a part of the restored state.
 	empty := &pb.ClusterConfig{FormatVersion: r.config.FormatVersion, RestoreId: newRestoreID(r.scheduler)}
-	err := r.replaceConfig(ctx, "discard the previous state", empty, deletions...)
+	if err := r.replaceConfig(ctx, "discard the previous state", empty, deletions...); err != nil {
+		return err
+	}
+	err := r.deleteUnknownKeys(ctx)
 	r.isDiscarded = err == nil
 	return err
+}
+
+// deleteUnknownKeys names each key, because a deletion of statePrefix would include clusterKey.
+func (r *Restore) deleteUnknownKeys(ctx context.Context) error {
+	listing, err := listState(ctx, r.pool)
+	if err != nil {
+		return err
+	}
+	var deletions []etcd.Operation
+	for _, entry := range listing.Entries {
+		if key := string(entry.Key); isUnknownKey(key) {
+			deletions = append(deletions, etcd.Operation{Kind: etcd.Delete, Key: key})
+		}
+	}
+	for batch := range slices.Chunk(deletions, maxTransactionComparisons) {
+		if err := r.commit(ctx, "discard the previous state", r.makeGuard(), batch, marshalMessage(r.config)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *Restore) replaceConfig(ctx context.Context, operation string, next *pb.ClusterConfig, operations ...etcd.Operation) error {

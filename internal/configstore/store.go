@@ -8,7 +8,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore/etcd"
-	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/task"
 )
 
@@ -56,10 +55,10 @@ func (s *Store) Close() {
 
 // CreateCluster initializes the config store, unless that was done before.
 func (s *Store) CreateCluster(ctx context.Context, rangeCount int) error {
-	config := &pb.ClusterConfig{FormatVersion: formatVersion, Id: s.scheduler.Random().Uint64(), RangeCount: uint32(rangeCount)}
+	state := cluster.NewState(s.scheduler.Random().Uint64(), rangeCount)
 	creation := etcd.Transaction{
 		If:   []etcd.Comparison{{Kind: etcd.ModRevisionEquals, Key: clusterKey, Revision: 0}},
-		Then: []etcd.Operation{makePut(clusterKey, marshalMessage(config))},
+		Then: []etcd.Operation{makePut(clusterKey, encodeClusterConfig(state))},
 	}
 	return s.pool.retry(ctx, "create the cluster", minRequestTimeout, func(ctx context.Context, member etcd.Member) error {
 		// Under a NOSPACE alarm, etcd refuses a transaction with a put in either branch.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/phasordb/phasordb/internal/buildinfo"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/journal/group"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/task"
 )
@@ -57,12 +59,13 @@ func startController(
 	scheduler.Go(func() { sealer.run(ctx) })
 	scheduler.Go(func() { reassigner.run(ctx) })
 	scheduler.Go(func() { monitor.run(ctx) })
-	scheduler.Go(func() { controller.runElection(ctx, scheduler) })
+	scheduler.Go(func() { controller.runElection(ctx, scheduler, config.Address) })
 	return controller
 }
 
-func (c *Controller) runElection(ctx context.Context, scheduler task.Scheduler) {
-	c.store.Lead(ctx, configstore.ControllerElection, func(ctx context.Context) {
+func (c *Controller) runElection(ctx context.Context, scheduler task.Scheduler, address string) {
+	candidate := &pb.CandidateRecord{Address: address, Program: buildinfo.Describe()}
+	c.store.Lead(ctx, configstore.ControllerElection, candidate, func(ctx context.Context) {
 		c.isLeader.Store(true)
 		defer c.isLeader.Store(false)
 		scheduler.Select(task.Channels{ctx.Done()})

@@ -28,6 +28,8 @@ type Dependencies struct {
 
 // Config describes a coordinator.
 type Config struct {
+	// Address names the coordinator in the status.
+	Address string
 	// RangeCount applies when the cluster is created.
 	RangeCount int
 	// IgnoreLoad places ranges by count. It is off because hot ranges then stay

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/buildinfo"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
@@ -19,6 +20,7 @@ func (n *Node) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.Nod
 	status := inc.getStatus()
 	status.ConfigStoreBlocked = n.configStore.IsBlocked()
 	status.IsGroupFixed = n.config.JournalGroup != ""
+	status.Program = buildinfo.Describe()
 	n.diagnostics.addTo(status)
 	return status, nil
 }

@@ -196,6 +196,67 @@ func (x *Error) GetMayBeStored() bool {
 	return false
 }
 
+// The build of a server. A server of the first release reports none.
+type ProgramVersion struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Version          string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Commit           string                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	MaxFormatVersion uint32                 `protobuf:"varint,3,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"` // The highest ClusterConfig.format_version that it supports.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ProgramVersion) Reset() {
+	*x = ProgramVersion{}
+	mi := &file_phasordb_v1_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgramVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgramVersion) ProtoMessage() {}
+
+func (x *ProgramVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgramVersion.ProtoReflect.Descriptor instead.
+func (*ProgramVersion) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ProgramVersion) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *ProgramVersion) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *ProgramVersion) GetMaxFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxFormatVersion
+	}
+	return 0
+}
+
 var File_phasordb_v1_common_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_common_proto_rawDesc = "" +
@@ -214,7 +275,11 @@ const file_phasordb_v1_common_proto_rawDesc = "" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\"\n" +
-	"\rmay_be_stored\x18\x03 \x01(\bR\vmayBeStoredB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
+	"\rmay_be_stored\x18\x03 \x01(\bR\vmayBeStored\"p\n" +
+	"\x0eProgramVersion\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\x12,\n" +
+	"\x12max_format_version\x18\x03 \x01(\rR\x10maxFormatVersionB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
 var (
 	file_phasordb_v1_common_proto_rawDescOnce sync.Once
@@ -228,15 +293,16 @@ func file_phasordb_v1_common_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_common_proto_rawDescData
 }
 
-var file_phasordb_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_phasordb_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_phasordb_v1_common_proto_goTypes = []any{
-	(*Stream)(nil),   // 0: phasordb.v1.Stream
-	(*Interval)(nil), // 1: phasordb.v1.Interval
-	(*Error)(nil),    // 2: phasordb.v1.Error
-	nil,              // 3: phasordb.v1.Stream.TagsEntry
+	(*Stream)(nil),         // 0: phasordb.v1.Stream
+	(*Interval)(nil),       // 1: phasordb.v1.Interval
+	(*Error)(nil),          // 2: phasordb.v1.Error
+	(*ProgramVersion)(nil), // 3: phasordb.v1.ProgramVersion
+	nil,                    // 4: phasordb.v1.Stream.TagsEntry
 }
 var file_phasordb_v1_common_proto_depIdxs = []int32{
-	3, // 0: phasordb.v1.Stream.tags:type_name -> phasordb.v1.Stream.TagsEntry
+	4, // 0: phasordb.v1.Stream.tags:type_name -> phasordb.v1.Stream.TagsEntry
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -255,7 +321,7 @@ func file_phasordb_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_common_proto_rawDesc), len(file_phasordb_v1_common_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

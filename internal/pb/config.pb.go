@@ -70,10 +70,10 @@ func (JournalState) EnumDescriptor() ([]byte, []int) {
 	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{0}
 }
 
-// Key "cluster". Only a restore changes it.
+// Key "cluster". Only a restore or a finalization changes it.
 type ClusterConfig struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"` // See docs/formats/versions.md.
 	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	RangeCount    uint32                 `protobuf:"varint,3,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // Each restore raises it.
@@ -519,11 +519,64 @@ func (x *ReplicaRecord) GetDraining() bool {
 	return false
 }
 
+// The key that a running coordinator holds in an election. The first release leaves it empty.
+type CandidateRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Program       *ProgramVersion        `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CandidateRecord) Reset() {
+	*x = CandidateRecord{}
+	mi := &file_phasordb_v1_config_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CandidateRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CandidateRecord) ProtoMessage() {}
+
+func (x *CandidateRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_config_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CandidateRecord.ProtoReflect.Descriptor instead.
+func (*CandidateRecord) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CandidateRecord) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *CandidateRecord) GetProgram() *ProgramVersion {
+	if x != nil {
+		return x.Program
+	}
+	return nil
+}
+
 var File_phasordb_v1_config_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\n" +
-	"\x18phasordb/v1/config.proto\x12\vphasordb.v1\"\xa6\x01\n" +
+	"\x18phasordb/v1/config.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"\xa6\x01\n" +
 	"\rClusterConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1f\n" +
@@ -564,7 +617,10 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"rebuilding\x18\x06 \x01(\bR\n" +
 	"rebuilding\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining*[\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\"b\n" +
+	"\x0fCandidateRecord\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
+	"\aprogram\x18\x02 \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram*[\n" +
 	"\fJournalState\x12\x16\n" +
 	"\x12JOURNAL_STATE_OPEN\x10\x00\x12\x19\n" +
 	"\x15JOURNAL_STATE_SEALING\x10\x01\x12\x18\n" +
@@ -583,24 +639,27 @@ func file_phasordb_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_phasordb_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_phasordb_v1_config_proto_goTypes = []any{
-	(JournalState)(0),      // 0: phasordb.v1.JournalState
-	(*ClusterConfig)(nil),  // 1: phasordb.v1.ClusterConfig
-	(*SettingsRecord)(nil), // 2: phasordb.v1.SettingsRecord
-	(*RangeRecord)(nil),    // 3: phasordb.v1.RangeRecord
-	(*Slice)(nil),          // 4: phasordb.v1.Slice
-	(*JournalRecord)(nil),  // 5: phasordb.v1.JournalRecord
-	(*ReplicaRecord)(nil),  // 6: phasordb.v1.ReplicaRecord
+	(JournalState)(0),       // 0: phasordb.v1.JournalState
+	(*ClusterConfig)(nil),   // 1: phasordb.v1.ClusterConfig
+	(*SettingsRecord)(nil),  // 2: phasordb.v1.SettingsRecord
+	(*RangeRecord)(nil),     // 3: phasordb.v1.RangeRecord
+	(*Slice)(nil),           // 4: phasordb.v1.Slice
+	(*JournalRecord)(nil),   // 5: phasordb.v1.JournalRecord
+	(*ReplicaRecord)(nil),   // 6: phasordb.v1.ReplicaRecord
+	(*CandidateRecord)(nil), // 7: phasordb.v1.CandidateRecord
+	(*ProgramVersion)(nil),  // 8: phasordb.v1.ProgramVersion
 }
 var file_phasordb_v1_config_proto_depIdxs = []int32{
 	4, // 0: phasordb.v1.RangeRecord.pending:type_name -> phasordb.v1.Slice
 	0, // 1: phasordb.v1.JournalRecord.state:type_name -> phasordb.v1.JournalState
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8, // 2: phasordb.v1.CandidateRecord.program:type_name -> phasordb.v1.ProgramVersion
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_config_proto_init() }
@@ -608,13 +667,14 @@ func file_phasordb_v1_config_proto_init() {
 	if File_phasordb_v1_config_proto != nil {
 		return
 	}
+	file_phasordb_v1_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_config_proto_rawDesc), len(file_phasordb_v1_config_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

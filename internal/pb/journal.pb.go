@@ -1335,6 +1335,7 @@ type ReplicaStatus struct {
 	LogBytes      int64                   `protobuf:"varint,2,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"` // The size of the shared log's files, spare files included.
 	Journals      []*ReplicaJournalStatus `protobuf:"bytes,3,rep,name=journals,proto3" json:"journals,omitempty"`
 	Time          int64                   `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"` // The replica's wall clock, in Unix nanoseconds.
+	Program       *ProgramVersion         `protobuf:"bytes,5,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1395,6 +1396,13 @@ func (x *ReplicaStatus) GetTime() int64 {
 		return x.Time
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetProgram() *ProgramVersion {
+	if x != nil {
+		return x.Program
+	}
+	return nil
 }
 
 type ReplicaJournalStatus struct {
@@ -1654,7 +1662,7 @@ var File_phasordb_v1_journal_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x19phasordb/v1/journal.proto\x12\vphasordb.v1\x1a\x17phasordb/v1/write.proto\"\x91\x01\n" +
+	"\x19phasordb/v1/journal.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x17phasordb/v1/write.proto\"\x91\x01\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\x04R\x06commit\x12\x18\n" +
@@ -1756,12 +1764,13 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\rjournal_count\x18\x01 \x01(\rR\fjournalCount\"g\n" +
 	"\x17GetReplicaStatusRequest\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\tR\areplica\x122\n" +
-	"\x06target\x18\x02 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\xb0\x01\n" +
+	"\x06target\x18\x02 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\xe7\x01\n" +
 	"\rReplicaStatus\x12/\n" +
 	"\x05usage\x18\x01 \x01(\v2\x19.phasordb.v1.JournalUsageR\x05usage\x12\x1b\n" +
 	"\tlog_bytes\x18\x02 \x01(\x03R\blogBytes\x12=\n" +
 	"\bjournals\x18\x03 \x03(\v2!.phasordb.v1.ReplicaJournalStatusR\bjournals\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x03R\x04time\"\xae\x02\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\x125\n" +
+	"\aprogram\x18\x05 \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\"\xae\x02\n" +
 	"\x14ReplicaJournalStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12#\n" +
@@ -1827,6 +1836,7 @@ var file_phasordb_v1_journal_proto_goTypes = []any{
 	(*AppendRequest_Open)(nil),      // 24: phasordb.v1.AppendRequest.Open
 	(*Layout)(nil),                  // 25: phasordb.v1.Layout
 	(*Mutation)(nil),                // 26: phasordb.v1.Mutation
+	(*ProgramVersion)(nil),          // 27: phasordb.v1.ProgramVersion
 }
 var file_phasordb_v1_journal_proto_depIdxs = []int32{
 	25, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
@@ -1850,28 +1860,29 @@ var file_phasordb_v1_journal_proto_depIdxs = []int32{
 	2,  // 18: phasordb.v1.GetReplicaStatusRequest.target:type_name -> phasordb.v1.ReplicaTarget
 	5,  // 19: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
 	22, // 20: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
-	23, // 21: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
-	6,  // 22: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
-	2,  // 23: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
-	9,  // 24: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
-	11, // 25: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
-	13, // 26: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
-	15, // 27: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
-	16, // 28: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
-	18, // 29: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
-	20, // 30: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
-	10, // 31: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
-	12, // 32: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
-	14, // 33: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
-	7,  // 34: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.JournalFact
-	17, // 35: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
-	19, // 36: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
-	21, // 37: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
-	31, // [31:38] is the sub-list for method output_type
-	24, // [24:31] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	27, // 21: phasordb.v1.ReplicaStatus.program:type_name -> phasordb.v1.ProgramVersion
+	23, // 22: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
+	6,  // 23: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
+	2,  // 24: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
+	9,  // 25: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
+	11, // 26: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
+	13, // 27: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
+	15, // 28: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
+	16, // 29: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
+	18, // 30: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
+	20, // 31: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
+	10, // 32: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
+	12, // 33: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
+	14, // 34: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
+	7,  // 35: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.JournalFact
+	17, // 36: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
+	19, // 37: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
+	21, // 38: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
+	32, // [32:39] is the sub-list for method output_type
+	25, // [25:32] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_journal_proto_init() }
@@ -1879,6 +1890,7 @@ func file_phasordb_v1_journal_proto_init() {
 	if File_phasordb_v1_journal_proto != nil {
 		return
 	}
+	file_phasordb_v1_common_proto_init()
 	file_phasordb_v1_write_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -254,7 +254,8 @@ type NodeStatus struct {
 	GarbageCollectionError       string `protobuf:"bytes,25,opt,name=garbage_collection_error,json=garbageCollectionError,proto3" json:"garbage_collection_error,omitempty"`
 	IsGarbageCollectionSuspended bool   `protobuf:"varint,26,opt,name=is_garbage_collection_suspended,json=isGarbageCollectionSuspended,proto3" json:"is_garbage_collection_suspended,omitempty"`
 	// The ranges of the flushes and replay steps that are making progress. A handoff would discard that work.
-	AdvancingRanges []uint32 `protobuf:"varint,14,rep,packed,name=advancing_ranges,json=advancingRanges,proto3" json:"advancing_ranges,omitempty"`
+	AdvancingRanges []uint32        `protobuf:"varint,14,rep,packed,name=advancing_ranges,json=advancingRanges,proto3" json:"advancing_ranges,omitempty"`
+	Program         *ProgramVersion `protobuf:"bytes,27,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -432,6 +433,13 @@ func (x *NodeStatus) GetIsGarbageCollectionSuspended() bool {
 func (x *NodeStatus) GetAdvancingRanges() []uint32 {
 	if x != nil {
 		return x.AdvancingRanges
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetProgram() *ProgramVersion {
+	if x != nil {
+		return x.Program
 	}
 	return nil
 }
@@ -748,7 +756,7 @@ var File_phasordb_v1_node_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x16phasordb/v1/node.proto\x12\vphasordb.v1\"\x14\n" +
+	"\x16phasordb/v1/node.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"\x14\n" +
 	"\x12WatchRoutesRequest\"\x7f\n" +
 	"\vRouteUpdate\x12\x1d\n" +
 	"\n" +
@@ -761,7 +769,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xb0\a\n" +
+	"\x14GetNodeStatusRequest\"\xe7\a\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -787,7 +795,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x12object_store_error\x18\x18 \x01(\tR\x10objectStoreError\x128\n" +
 	"\x18garbage_collection_error\x18\x19 \x01(\tR\x16garbageCollectionError\x12E\n" +
 	"\x1fis_garbage_collection_suspended\x18\x1a \x01(\bR\x1cisGarbageCollectionSuspended\x12)\n" +
-	"\x10advancing_ranges\x18\x0e \x03(\rR\x0fadvancingRangesB\x1b\n" +
+	"\x10advancing_ranges\x18\x0e \x03(\rR\x0fadvancingRanges\x125\n" +
+	"\aprogram\x18\x1b \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogramB\x1b\n" +
 	"\x19_recent_points_per_second\"\x0e\n" +
 	"\fFlushRequest\"\x0f\n" +
 	"\rFlushResponse\"\xac\x01\n" +
@@ -837,25 +846,27 @@ var file_phasordb_v1_node_proto_goTypes = []any{
 	(*ChangeGroupRequest)(nil),   // 9: phasordb.v1.ChangeGroupRequest
 	(*ChangeGroupResponse)(nil),  // 10: phasordb.v1.ChangeGroupResponse
 	(*HandOffRequest_Move)(nil),  // 11: phasordb.v1.HandOffRequest.Move
+	(*ProgramVersion)(nil),       // 12: phasordb.v1.ProgramVersion
 }
 var file_phasordb_v1_node_proto_depIdxs = []int32{
 	2,  // 0: phasordb.v1.RouteUpdate.owners:type_name -> phasordb.v1.OwnerRoutes
-	11, // 1: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
-	0,  // 2: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
-	3,  // 3: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
-	5,  // 4: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
-	7,  // 5: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
-	9,  // 6: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
-	1,  // 7: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
-	4,  // 8: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
-	6,  // 9: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
-	8,  // 10: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
-	10, // 11: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
-	7,  // [7:12] is the sub-list for method output_type
-	2,  // [2:7] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	12, // 1: phasordb.v1.NodeStatus.program:type_name -> phasordb.v1.ProgramVersion
+	11, // 2: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
+	0,  // 3: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
+	3,  // 4: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
+	5,  // 5: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
+	7,  // 6: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
+	9,  // 7: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
+	1,  // 8: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
+	4,  // 9: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
+	6,  // 10: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
+	8,  // 11: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
+	10, // 12: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
+	8,  // [8:13] is the sub-list for method output_type
+	3,  // [3:8] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_node_proto_init() }
@@ -863,6 +874,7 @@ func file_phasordb_v1_node_proto_init() {
 	if File_phasordb_v1_node_proto != nil {
 		return
 	}
+	file_phasordb_v1_common_proto_init()
 	file_phasordb_v1_node_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -2,6 +2,8 @@ package restore
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -32,6 +34,17 @@ type disk struct {
 	// checkpoint is nil if the disk is new or damaged.
 	checkpoint *cluster.State
 	journals   []*pb.JournalInventory
+	// versionError is set if a later release has written the checkpoint.
+	versionError error
+}
+
+func checkFormatVersions(answers []answer) error {
+	for _, next := range answers {
+		if next.disk != nil && next.disk.versionError != nil {
+			return fmt.Errorf("read the checkpoint of replica %v: %w", next.disk.replica, next.disk.versionError)
+		}
+	}
+	return nil
 }
 
 func listAddresses(state *cluster.State) (addresses []string) {
@@ -108,6 +121,8 @@ func (r *restorer) decodeInventory(address string, inventory *pb.DiskInventory) 
 	found := &disk{replica: cluster.ReplicaID{Group: inventory.Group, Member: int(inventory.Member)}, address: address, journals: inventory.Journals}
 	saved, err := configstore.DecodeCheckpoint(inventory.Checkpoint)
 	switch {
+	case errors.Is(err, configstore.ErrUnsupportedVersion):
+		found.versionError = err
 	case err != nil:
 	case saved.ClusterID == r.clusterID:
 		found.id, found.checkpoint = inventory.DiskId, saved

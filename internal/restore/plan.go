@@ -55,6 +55,7 @@ func planState(base *cluster.State, answers []answer, generation uint64, placeho
 	p := &planner{base: base, disks: chooseDisks(base, answers),
 		journals: map[cluster.JournalID]*journalData{}, next: cluster.NewState(base.ClusterID, len(base.Ranges))}
 	p.next.Generation, p.next.Settings = generation, base.Settings
+	p.next.Unknown, p.next.UnknownKeys = base.Unknown, base.UnknownKeys
 	p.next.Journals[placeholder] = &cluster.Journal{ID: placeholder, Node: "(restore)", State: cluster.Sealed}
 	p.mergeDisks()
 	p.planReplicas()
@@ -67,7 +68,8 @@ func planState(base *cluster.State, answers []answer, generation uint64, placeho
 		}
 	}
 	for index, before := range base.Ranges {
-		r := &cluster.Range{Index: before.Index, Epoch: generation << epochBits, Owner: placeholder, Root: before.Root, Flushed: before.Flushed}
+		r := &cluster.Range{Index: before.Index, Epoch: generation << epochBits, Owner: placeholder, Root: before.Root, Flushed: before.Flushed,
+			Unknown: before.Unknown}
 		for _, slice := range before.Pending {
 			slice.End = min(slice.End, p.sealJournal(slice.Journal, slice.End))
 			r.Pending = append(r.Pending, slice)

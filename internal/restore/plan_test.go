@@ -150,3 +150,21 @@ func TestPlanRegistersOnlyTheReplicasThatAnswered(t *testing.T) {
 		require.Zero(t, slice.End, "no replica can serve journal %v", slice.Journal)
 	}
 }
+
+func TestPlanKeepsUnknownFieldsAndKeys(t *testing.T) {
+	base, disks := newTestCluster()
+	base.Unknown, base.Settings.Unknown, base.UnknownKeys = "cluster", "settings", map[string]string{"key": "value"}
+	base.Ranges[0].Unknown, base.Ranges[0].Pending[0].Unknown = "range", "slice"
+	base.Journals[2].Unknown, base.Replicas[getReplicaID(0)].Unknown = "journal", "replica"
+	state, _ := planState(base, makeAnswers(disks), 1, placeholder)
+	actual := []string{state.Unknown, state.Settings.Unknown, state.UnknownKeys["key"], state.Ranges[0].Unknown,
+		state.Ranges[0].Pending[0].Unknown, state.Journals[2].Unknown, state.Replicas[getReplicaID(0)].Unknown}
+	require.Equal(t, []string{"cluster", "settings", "value", "range", "slice", "journal", "replica"}, actual)
+}
+
+func TestDiskOfALaterFormatVersionIsNotTakenForLost(t *testing.T) {
+	later := cluster.NewState(7, 1)
+	later.FormatVersion++
+	found := new(restorer).decodeInventory("address", &pb.DiskInventory{Checkpoint: configstore.EncodeCheckpoint(later)})
+	require.ErrorIs(t, checkFormatVersions([]answer{{}, {disk: found}}), configstore.ErrUnsupportedVersion)
+}

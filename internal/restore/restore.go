@@ -82,6 +82,8 @@ type restorer struct {
 	clusterID uint64
 	// generation is above every generation that the restore has seen.
 	generation uint64
+	// formatVersion is the highest one of any checkpoint that the restore has seen.
+	formatVersion cluster.FormatVersion
 	// replaced is the used state that the config store holds, or nil.
 	replaced *cluster.State
 	// storedVersion is the version of the object store's newest checkpoint, or nil.
@@ -130,6 +132,9 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 // prepareState sets the result, and fences the garbage collectors of earlier generations.
 func (r *restorer) prepareState(ctx context.Context, restoreID uint64) error {
 	answers := r.inspectReplicas(ctx, restoreID)
+	if err := checkFormatVersions(answers); err != nil {
+		return err
+	}
 	if err := r.checkStoreIsUnused(ctx, answers); err != nil {
 		return err
 	}
@@ -189,7 +194,11 @@ func (r *restorer) identifyCluster(ctx context.Context) error {
 }
 
 func (r *restorer) offerState(state *cluster.State, source string) {
-	if state != nil && (r.result.Base == nil || cluster.CompareVersions(state, r.result.Base) > 0) {
+	if state == nil {
+		return
+	}
+	r.formatVersion = max(r.formatVersion, state.FormatVersion)
+	if r.result.Base == nil || cluster.CompareVersions(state, r.result.Base) > 0 {
 		r.result.Base, r.result.Source = state, source
 		r.generation = max(r.generation, state.Generation+1)
 	}
@@ -242,6 +251,10 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	state, journalRisks := planState(verified, answers, r.generation, placeholder)
 	risks = slices.Concat(risks, rootRisks, journalRisks)
 	state.Revision = firstRevision
+	state.FormatVersion = r.formatVersion
+	if r.replaced != nil {
+		state.FormatVersion = max(state.FormatVersion, r.replaced.FormatVersion)
+	}
 	if len(risks) > 0 {
 		state.Settings.Retention = 0 // A lost state may have had a longer one.
 	}

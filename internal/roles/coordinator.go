@@ -25,6 +25,7 @@ type CoordinatorConfig struct {
 func RunCoordinator(ctx context.Context, env *server.Environment, config CoordinatorConfig) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	config.Coordinator.Address = env.Address
 	component := coordinator.New(coordinator.Dependencies{
 		Scheduler:       task.System,
 		Network:         peer.NewNetwork(env.Dialer),

@@ -32,10 +32,10 @@ type Member interface {
 	IsConnected() bool
 	// WaitForDisconnect returns true when an established connection is lost, and false when ctx ends.
 	WaitForDisconnect(context.Context) bool
-	// Campaign takes a lease, stores one key under election+"/" with it, and waits until no
+	// Campaign takes a lease, stores value in one key under election+"/" with it, and waits until no
 	// older key is left there. It then calls work with a context that ends when the lease
 	// is lost. It returns after work, or after a failure, and leaves the lease to expire.
-	Campaign(ctx context.Context, election string, leaseSeconds int, work func(context.Context))
+	Campaign(ctx context.Context, election, value string, leaseSeconds int, work func(context.Context))
 	// GetStatus is etcd's Status.
 	GetStatus(context.Context) (*etcdserverpb.StatusResponse, error)
 	// Close releases the connection.

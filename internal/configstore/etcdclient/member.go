@@ -123,7 +123,7 @@ func (m member) WaitForDisconnect(ctx context.Context) bool {
 	}
 }
 
-func (m member) Campaign(ctx context.Context, election string, leaseSeconds int, work func(context.Context)) {
+func (m member) Campaign(ctx context.Context, election, value string, leaseSeconds int, work func(context.Context)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	grantTimer := time.AfterFunc(leaseGrantTimeout, cancel)
@@ -135,7 +135,7 @@ func (m member) Campaign(ctx context.Context, election string, leaseSeconds int,
 	// The lease is left to expire: revoking it blocks while etcd is down.
 	defer session.Orphan()
 	elected := make(chan error, 1)
-	go func() { elected <- concurrency.NewElection(session, election).Campaign(ctx, "") }()
+	go func() { elected <- concurrency.NewElection(session, election).Campaign(ctx, value) }()
 	go func() {
 		<-session.Done()
 		cancel()

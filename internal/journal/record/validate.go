@@ -30,6 +30,6 @@ func (v *Validator) Validate(mutation *pb.Mutation, columnCount int) (pointCount
 		}
 		return 0, nil
 	default:
-		return 0, series.Errorf(series.CodeInvalid, "mutation has the unknown kind %d", mutation.Kind)
+		return 0, newUnknownKindError(mutation.Kind)
 	}
 }

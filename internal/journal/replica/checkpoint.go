@@ -46,11 +46,13 @@ func (w *checkpointWriter) save(state *cluster.State) error {
 	return nil
 }
 
-// saveIfDisksChanged saves state at once if a replica has another disk in it. A restore that
-// reaches only replaced disks then learns of their successors. It requires an earlier save.
-func (w *checkpointWriter) saveIfDisksChanged(state *cluster.State) error {
+// saveIfUrgent saves state at once if it has another disk of a replica, or another format version.
+// A restore that reaches only replaced disks then learns of their successors, and every restore
+// learns the version that this disk's records need. It requires an earlier save.
+func (w *checkpointWriter) saveIfUrgent(state *cluster.State) error {
+	saved := w.saved.Load()
 	hasSameDisk := func(a, b *cluster.Replica) bool { return a.DiskID == b.DiskID }
-	if maps.EqualFunc(w.saved.Load().Replicas, state.Replicas, hasSameDisk) {
+	if saved.FormatVersion == state.FormatVersion && maps.EqualFunc(saved.Replicas, state.Replicas, hasSameDisk) {
 		return nil
 	}
 	return w.save(state)

@@ -87,6 +87,9 @@ func (r *Replica) checkHistory(state *cluster.State) (*cluster.State, error) {
 		return nil, err
 	}
 	saved, err := configstore.DecodeCheckpoint(data)
+	if errors.Is(err, configstore.ErrUnsupportedVersion) {
+		return nil, fmt.Errorf("read the file %q: %w", checkpointName, err)
+	}
 	if err != nil {
 		slog.Warn("replacing a damaged file", "file", checkpointName, "error", err)
 		return nil, r.checkStoredEpochs(state)

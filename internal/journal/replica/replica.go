@@ -153,8 +153,10 @@ func (r *Replica) startTasks(ctx context.Context) {
 }
 
 func (r *Replica) applyState(state *cluster.State) {
-	err := r.checkpoints.saveIfDisksChanged(state)
-	r.logFailure("save a checkpoint", store.WrapDiskError(err))
+	if err := r.checkpoints.saveIfUrgent(state); err != nil {
+		r.logFailure("save a checkpoint", store.WrapDiskError(err))
+		return
+	}
 	if err := state.CheckDisk(r.config.ID, r.diskID); err != nil {
 		r.stop(err)
 		return

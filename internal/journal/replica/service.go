@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/phasordb/phasordb/internal/buildinfo"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/task"
@@ -48,7 +49,7 @@ func (r *Replica) ReadSlice(ctx context.Context, request *pb.ReadSliceRequest, s
 	if err != nil {
 		return err
 	}
-	r.store.ApplyState(state)
+	r.applyState(state)
 	return r.checkDisk(r.store.ReadSlice(request, send))
 }
 
@@ -93,5 +94,6 @@ func (r *Replica) GetReplicaStatus(_ context.Context, request *pb.GetReplicaStat
 	}
 	status := r.store.GetStatus()
 	status.Time = r.scheduler.Now().UnixNano()
+	status.Program = buildinfo.Describe()
 	return status, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
@@ -68,6 +69,10 @@ func (s *Store) IsCurrent(session *Session) bool {
 // other request has an immediate response. After an error, the driver closes
 // the connection.
 func (s *Store) Handle(session *Session, request *pb.AppendRequest) (*pb.AppendResponse, error) {
+	requiredVersion, err := record.FindRequiredVersion(request.Record.GetBody())
+	if err != nil {
+		return nil, err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	j, record := session.journal, request.Record
@@ -81,6 +86,9 @@ func (s *Store) Handle(session *Session, request *pb.AppendRequest) (*pb.AppendR
 		return &pb.AppendResponse{Round: request.Round, Usage: s.getUsage()}, nil
 	case record.Sequence != session.next:
 		return nil, series.Errorf(series.CodeInvalid, "journal %v sent record %d, expected %d", j.id, record.Sequence, session.next)
+	case !s.state.Permits(requiredVersion):
+		return nil, series.Errorf(series.CodeUnavailable, "journal %v sent a record of format version %d, expected at most %d",
+			j.id, requiredVersion, s.state.FormatVersion)
 	case session.queuedBytes > maxQueuedSessionBytes:
 		return nil, series.Errorf(series.CodeOverloaded, "journal %v has %d bytes queued for the disk", j.id, session.queuedBytes)
 	case s.usedBytes > s.limitBytes && len(record.Body) > 0:

@@ -22,6 +22,7 @@ var (
 // leaseRequest creates or renews a lease with one key.
 type leaseRequest struct {
 	key      string
+	value    string
 	duration time.Duration
 	isNew    bool
 }
@@ -37,7 +38,7 @@ func (s *server) extendLease(ctx context.Context, request *leaseRequest) (*struc
 	c.leaseDeadlines[request.key] = c.loop.Now() + request.duration
 	c.loop.Schedule(request.duration, func() { c.expireLease(request) })
 	if request.isNew {
-		c.commit(s, etcd.Transaction{Then: []etcd.Operation{{Kind: etcd.Put, Key: request.key}}})
+		c.commit(s, etcd.Transaction{Then: []etcd.Operation{{Kind: etcd.Put, Key: request.key, Value: request.value}}})
 	}
 	return &struct{}{}, nil
 }
@@ -55,7 +56,7 @@ func (c *Cluster) expireLease(lease *leaseRequest) {
 	c.commit(proposer, etcd.Transaction{Then: []etcd.Operation{{Kind: etcd.Delete, Key: lease.key}}})
 }
 
-func (c *client) Campaign(ctx context.Context, election string, leaseSeconds int, work func(context.Context)) {
+func (c *client) Campaign(ctx context.Context, election, value string, leaseSeconds int, work func(context.Context)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	key := fmt.Sprintf("%s/%x", election, c.scheduler.Random().Uint64())
@@ -65,7 +66,7 @@ func (c *client) Campaign(ctx context.Context, election string, leaseSeconds int
 		callContext, cancelCall := c.scheduler.WithTimeout(ctx, duration-renewalInterval)
 		defer cancelCall()
 		c.waitForConnection(callContext)
-		_, err := network.Call(callContext, c.from, c.address, (*server).extendLease, &leaseRequest{key, duration, isNew})
+		_, err := network.Call(callContext, c.from, c.address, (*server).extendLease, &leaseRequest{key, value, duration, isNew})
 		if err != nil {
 			cancel()
 		}
