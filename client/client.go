@@ -8,6 +8,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -33,6 +34,8 @@ type Options struct {
 	TLS *tls.Config
 	// Token is sent as a bearer token.
 	Token string
+	// DialContext, if not nil, opens the TCP connections, for example from a chosen local address.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -71,6 +74,7 @@ func Connect(ctx context.Context, urls string, options Options) (*Client, error)
 		}
 	}
 	c := &Client{dialer: transport.NewDialer(tlsConfig, options.Token)}
+	c.dialer.SetDialFunc(options.DialContext)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.routes = newRouteWatcher(c.dialer, seeds)
 	c.dialer.BindCluster(c.routes.getClusterID)

@@ -57,6 +57,11 @@ func (c *runCommand) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if c.URL == "" && w.HasAction(workload.ActionDegradeLink) {
+		if err := bench.EnterPrivateNetwork(ctx); err != nil {
+			return err
+		}
+	}
 	options := bench.Options{URL: c.URL, Secure: c.Secure, EtcdEndpoints: c.Etcd, Victims: c.Victim, Seed: c.Seed}
 	if options.Client.TLS, options.Client.Token, err = c.Credentials.Load(); err != nil {
 		return err

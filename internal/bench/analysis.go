@@ -88,8 +88,9 @@ func findCause(events []fault.Event, takeover monitor.Takeover) *fault.Event {
 			// TCP's retransmission backoff can keep a connection silent for as long again.
 			gracePeriod += event.EndedAt.Sub(event.StartedAt)
 		}
+		endedJournal := event.EndsProcess() && event.NodeStatus.GetJournal() == uint64(takeover.Journal)
 		if event.Process.Name == takeover.Node && event.StartedAt.Before(takeover.DetectedAt) &&
-			(event.EndedAt.IsZero() || takeover.DetectedAt.Sub(event.EndedAt) < gracePeriod) {
+			(endedJournal || event.EndedAt.IsZero() || takeover.DetectedAt.Sub(event.EndedAt) < gracePeriod) {
 			return &event
 		}
 	}
@@ -102,6 +103,7 @@ func (r *run) reportTakeovers(takeovers []monitor.Takeover) {
 		origin, action := takeover.DetectedAt, workload.Action("")
 		if cause := findCause(r.events, takeover); cause != nil {
 			origin, action = cause.StartedAt, cause.Action
+			r.report.ExpectedTakeovers++
 		} else {
 			unexpectedCount++
 		}
@@ -138,6 +140,15 @@ func (r *run) reportLatencies(results load.Results) {
 	report.ReadP50Ms, report.ReadP99Ms, report.MaxReadStallMs = reads.findQuantile(0.5), reads.findQuantile(0.99), reads.findQuantile(1)
 	report.Timeline = buildTimeline(writes)
 
+	report.Steps = r.listSteps()
+	for index := range report.Steps {
+		report.Steps[index].measureLatencies(writes, report.Steps[index+1:])
+	}
+	baselineEndMs := r.getBaselineEnd()
+	if r.local != nil {
+		report.BaselineAckP99Ms = newDistribution(selectDue(writes, 0, baselineEndMs), getLatency).findQuantile(0.99)
+	}
+
 	findUnaffectedP99 := func(startMs, endMs float64) *float64 {
 		return newDistribution(selectDue(writes, startMs, endMs), getUnaffectedLatency).findQuantile(0.99)
 	}
@@ -148,16 +159,23 @@ func (r *run) reportLatencies(results load.Results) {
 		}
 		return
 	}
-	// A call that was due just before a fault can still be in flight.
-	const marginMs = 100
-	report.FaultFreeAckP99Ms = findUnaffectedP99(0, report.Faults[0].AtMs-marginMs)
+	report.FaultFreeAckP99Ms = findUnaffectedP99(0, baselineEndMs)
 	endMs := math.Inf(1)
 	if index := slices.IndexFunc(r.events, r.affectsOtherStreams); index >= 0 {
-		endMs = report.Faults[index].AtMs - marginMs
+		endMs = report.Faults[index].AtMs - inFlightMarginMs
 	}
 	for index, applied := range report.Faults {
 		raiseMaximum(&report.UnaffectedAckP99Ms, findUnaffectedP99(applied.AtMs, min(r.getWindowEnd(index), endMs)))
 	}
+}
+
+// getBaselineEnd returns the time before which the calls were undisturbed.
+func (r *run) getBaselineEnd() float64 {
+	endMs := math.Inf(1)
+	if len(r.report.Steps) > 0 {
+		endMs = r.report.Steps[0].AtMs
+	}
+	return endMs - inFlightMarginMs
 }
 
 // affectsOtherStreams reports whether event stops streams that no victim owned at the start.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/bench/fault"
 	"github.com/phasordb/phasordb/internal/bench/host"
+	"github.com/phasordb/phasordb/internal/bench/link"
 	"github.com/phasordb/phasordb/internal/bench/monitor"
 	"github.com/phasordb/phasordb/internal/bench/workload"
 	"github.com/phasordb/phasordb/internal/localcluster"
@@ -20,7 +22,11 @@ import (
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
-const startTimeout = 3 * time.Minute
+const (
+	startTimeout = 3 * time.Minute
+	// queryClientIndex follows the indexes of the collectors.
+	queryClientIndex = fault.MaxClientCount - 1
+)
 
 // environment is the cluster under test, with the connections to it.
 type environment struct {
@@ -35,6 +41,18 @@ type environment struct {
 	local       *localcluster.Cluster
 	objectStore fault.ObjectStore
 	serverCores int
+	locations   workload.Locations
+	// hasClientAddresses is true if each client connects from its own address.
+	hasClientAddresses bool
+}
+
+// getClientOptions returns the options of the client with the given index.
+func (e *environment) getClientOptions(index int) client.Options {
+	options := e.clientOptions
+	if e.hasClientAddresses {
+		options.DialContext = fault.NewClientDialFunc(index)
+	}
+	return options
 }
 
 // open starts a cluster unless options names one, and connects to it. The
@@ -54,7 +72,7 @@ func (e *environment) open(ctx context.Context, w workload.Workload, options Opt
 		e.clientOptions = client.Options{TLS: credentials.Identity.NewAnonymousConfig(), Token: credentials.AdminToken}
 		e.dialer = transport.NewDialer(credentials.Identity.NewMutualConfig(), "")
 	}
-	if e.client, err = client.Connect(ctx, e.url, e.clientOptions); err != nil {
+	if e.client, err = client.Connect(ctx, e.url, e.getClientOptions(queryClientIndex)); err != nil {
 		return err
 	}
 	if e.local != nil && w.Cluster.Retention > 0 {
@@ -68,16 +86,35 @@ func (e *environment) open(ctx context.Context, w workload.Workload, options Opt
 	return err
 }
 
+// EnterPrivateNetwork must precede the run of a workload that degrades a link.
+// It executes this program again, as link.EnterPrivateNamespace describes.
+func EnterPrivateNetwork(ctx context.Context) error {
+	// A build in the namespace cannot download modules. Without Go or the source, there is no build.
+	_ = exec.CommandContext(ctx, "go", "list", "-deps", "github.com/phasordb/phasordb/cmd/phasordb").Run()
+	return link.EnterPrivateNamespace()
+}
+
+// checkRequirements returns an error if this process cannot apply the faults of w.
+func checkRequirements(w workload.Workload) (err error) {
+	if w.FiltersPackets() {
+		err = fault.CheckPacketFilter()
+	}
+	if err == nil && w.HasAction(workload.ActionDegradeLink) {
+		err = link.CheckSupport()
+	}
+	return err
+}
+
 func (e *environment) startCluster(ctx context.Context, w workload.Workload, options Options) error {
 	directory, err := filepath.Abs(options.DataDirectory)
 	if err != nil {
 		return err
 	}
-	if w.FiltersPackets() {
-		if err := fault.CheckPacketFilter(); err != nil {
-			return err
-		}
+	if err := checkRequirements(w); err != nil {
+		return err
 	}
+	e.locations = w.Cluster.AssignLocations()
+	e.hasClientAddresses = w.HasAction(workload.ActionBlockClients)
 	e.objectStore = fault.ObjectStore{Directory: filepath.Join(directory, localcluster.ObjectDirectoryName)}
 	if err := e.objectStore.Start(); err != nil {
 		return fmt.Errorf("create the object store: %w", err)

@@ -32,6 +32,7 @@ type Report struct {
 	AckP999Ms          float64  `json:"ack_p999_ms"`
 	UnaffectedAckP99Ms *float64 `json:"unaffected_ack_p99_ms"`
 	FaultFreeAckP99Ms  *float64 `json:"fault_free_ack_p99_ms"`
+	BaselineAckP99Ms   *float64 `json:"baseline_ack_p99_ms"`
 	SendLagP99Ms       float64  `json:"send_lag_p99_ms"`
 	MaxSendLagMs       float64  `json:"max_send_lag_ms"`
 	FirstBatchMs       float64  `json:"first_batch_ms"`
@@ -50,6 +51,7 @@ type Report struct {
 	MaxReclaimDelayMs      *float64 `json:"max_reclaim_delay_ms"`
 	MaxQuotaReclaimDelayMs *float64 `json:"max_quota_reclaim_delay_ms"`
 	FinalReplicaDiskBytes  *int64   `json:"final_replica_disk_bytes"`
+	ExpectedTakeovers      int      `json:"expected_takeovers"`
 	UnexpectedTakeovers    *int     `json:"unexpected_takeovers"`
 	MaxRecoveryMs          *float64 `json:"max_recovery_ms"`
 	ReplayedBytes          int64    `json:"replayed_bytes"`
@@ -64,10 +66,25 @@ type Report struct {
 	FailedQueries   int64 `json:"failed_queries"`
 	probe.Results
 
+	Steps     []StepReport     `json:"steps"`
 	Faults    []FaultReport    `json:"faults"`
 	Takeovers []TakeoverReport `json:"takeovers"`
 	Resources []ResourceSample `json:"resources,omitempty"`
 	Timeline  []TimelineBucket `json:"timeline"`
+}
+
+// StepReport describes the write latency in one step of the fault schedule.
+type StepReport struct {
+	Action    workload.Action `json:"action"`
+	Processes []string        `json:"processes,omitempty"`
+	AtMs      float64         `json:"at_ms"`
+	EndedAtMs *float64        `json:"ended_at_ms"`
+	// MaxWriteStallMs covers the calls until the first step that starts after the end of this one.
+	MaxWriteStallMs *float64 `json:"max_write_stall_ms"`
+	// StallAfterEndMs counts only the time after EndedAtMs.
+	StallAfterEndMs *float64 `json:"stall_after_end_ms"`
+	// SettledAckP99Ms covers the calls until EndedAtMs, except for settlingTimeMs after the start of any step.
+	SettledAckP99Ms *float64 `json:"settled_ack_p99_ms"`
 }
 
 // FaultReport describes one action on one process.

@@ -5,7 +5,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,7 +12,6 @@ import (
 	"io"
 	"log/slog"
 	"runtime/pprof"
-	"slices"
 	"sync"
 	"time"
 
@@ -29,7 +27,6 @@ import (
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/localcluster"
-	"github.com/phasordb/phasordb/internal/pb"
 )
 
 const (
@@ -98,7 +95,9 @@ func Run(ctx context.Context, w workload.Workload, options Options) (report *Rep
 	if r.local == nil {
 		prefix = fmt.Sprintf("bench-%d-%d", time.Now().UnixMilli(), options.Shard.Index)
 	}
-	r.load = load.New(w, r.client, load.Options{URL: r.url, Client: r.clientOptions, Prefix: prefix, Seed: options.Seed, Shard: options.Shard})
+	r.load = load.New(w, r.client, load.Options{
+		URL: r.url, GetClientOptions: r.getClientOptions, Prefix: prefix, Seed: options.Seed, Shard: options.Shard,
+	})
 	defer r.load.Close()
 	if r.prober, err = probe.Start(ctx, r.client, r.dialer, prefix); err != nil {
 		return nil, err
@@ -133,28 +132,7 @@ func (r *run) recordError(err error) {
 
 // prepare chooses and preloads the victims, and creates the streams.
 func (r *run) prepare(ctx context.Context) error {
-	rates, candidates := r.load.GetNodeRates(), r.client.Owners()
-	r.nodeCount = len(candidates)
-	slices.SortStableFunc(candidates, func(a, b client.Owner) int {
-		getRank := func(owner client.Owner) uint { return uint(slices.Index(r.options.Victims, owner.Node)) }
-		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(rates[b.Node], rates[a.Node]))
-	})
-	preloading, preloadContext := errgroup.WithContext(ctx)
-	for _, victim := range r.workload.Victims {
-		if victim.Count > len(candidates) {
-			return fmt.Errorf("victim %q needs %d nodes, and %d remain", victim.Name, victim.Count, len(candidates))
-		}
-		for _, node := range candidates[:victim.Count] {
-			slog.Info("chose a victim", "victim", victim.Name, "node", node.Node, "points_per_second", rates[node.Node], "preload", victim.Preload)
-			r.victims[victim.Name] = append(r.victims[victim.Name], node.Node)
-			r.load.MarkVictim(node.Node)
-			if victim.Preload > 0 {
-				preloading.Go(func() error { return r.preload(preloadContext, node, victim) })
-			}
-		}
-		candidates = candidates[victim.Count:]
-	}
-	if err := preloading.Wait(); err != nil {
+	if err := r.prepareVictims(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
@@ -162,39 +140,6 @@ func (r *run) prepare(ctx context.Context) error {
 	startedAt := time.Now()
 	err := r.load.Connect(ctx)
 	r.report.FirstBatchMs = toMilliseconds(time.Since(startedAt))
-	return err
-}
-
-// preload flushes node first, which restarts its flush timer.
-func (r *run) preload(ctx context.Context, node client.Owner, victim workload.Victim) error {
-	if err := r.flushNode(ctx, node); err != nil {
-		return err
-	}
-	flushCount := monitor.GetNodeStatus(ctx, r.dialer, node.Address).GetFlushCount()
-	r.flushCounts.Store(node.Node, flushCount)
-	inspect := func() (status *pb.NodeStatus, journalBytes int64) {
-		status = monitor.GetNodeStatus(ctx, r.dialer, node.Address)
-		if r.monitor == nil {
-			return status, status.GetUnflushedJournalBytes()
-		}
-		return status, r.monitor.GetJournalBytes(ctx, cluster.JournalID(status.GetJournal()))
-	}
-	err := r.load.Preload(ctx, node.Node, victim.Preload, func() bool {
-		if victim.PreloadJournalBytes == 0 {
-			return false
-		}
-		status, journalBytes := inspect()
-		// A node that has flushed once would do so again before its journal has that size.
-		return journalBytes >= int64(victim.PreloadJournalBytes) || status.GetFlushCount() > flushCount
-	})
-	if status, _ := inspect(); err == nil && r.monitor != nil {
-		// The preload stands for history that arrived at the live rate, which the replicas would have rewritten by now.
-		ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
-		defer cancel()
-		r.monitor.WaitForRewrites(ctx, cluster.JournalID(status.GetJournal()))
-	}
-	status, journalBytes := inspect()
-	slog.Info("preloaded", "node", node.Node, "points", status.GetAcceptedPointCount(), "journal_bytes", journalBytes, "buffered_bytes", status.GetBufferedBytes())
 	return err
 }
 
@@ -265,7 +210,7 @@ func (r *run) runFaults(ctx context.Context) {
 	if r.local != nil && len(r.workload.Faults)+len(r.workload.RandomFaults) > 0 {
 		injector := fault.NewInjector(fault.Config{
 			Cluster: r.local, Monitor: r.monitor, Dialer: r.dialer, ObjectStore: r.objectStore,
-			Victims: r.victims, IsJournalFull: r.prober.IsJournalFull, Seed: r.options.Seed,
+			Victims: r.victims, Locations: r.locations, IsJournalFull: r.prober.IsJournalFull, Seed: r.options.Seed,
 		})
 		err := injector.Run(ctx, r.workload, deadline)
 		if err == nil {

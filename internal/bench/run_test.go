@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"log"
 	"slices"
 	"strings"
 	"sync"
@@ -11,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/bench/fault"
 	"github.com/phasordb/phasordb/internal/bench/load"
 	"github.com/phasordb/phasordb/internal/bench/workload"
 	"github.com/phasordb/phasordb/internal/localcluster"
@@ -19,7 +19,12 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	if err := EnterPrivateNetwork(context.Background()); err != nil {
+		log.Printf("the tests of link faults will be skipped: %v", err)
+	}
+	clustertest.Main(m)
+}
 
 func loadSmallForm(t *testing.T, name string, scale float64, duration time.Duration) workload.Workload {
 	t.Helper()
@@ -49,6 +54,18 @@ func runAndCheck(t *testing.T, w workload.Workload, options Options) *Report {
 	return report
 }
 
+// runOnNewCluster skips the test if this machine lacks what w needs.
+func runOnNewCluster(t *testing.T, w workload.Workload) *Report {
+	options := Options{Binary: clustertest.Binary(t), DataDirectory: t.TempDir(), Seed: 1}
+	if err := checkRequirements(w); err != nil {
+		t.Skip(err)
+	}
+	defer clustertest.CheckLogs(t, options.DataDirectory)
+	report := runAndCheck(t, w, options)
+	require.NotNil(t, report)
+	return report
+}
+
 func TestSmallFormsOfTheFaultWorkloadsKeepEveryPromise(t *testing.T) {
 	for _, test := range []struct {
 		name     string
@@ -61,12 +78,14 @@ func TestSmallFormsOfTheFaultWorkloadsKeepEveryPromise(t *testing.T) {
 		{"fleet-replica", 0.003, 4 * time.Second, workload.ActionKill},
 		{"fleet-restore", 0.003, 4 * time.Second, workload.ActionKill},
 		{"fleet-partition", 0.003, 15 * time.Second, workload.ActionPartition},
+		{"fleet-host", 0.003, 4 * time.Second, workload.ActionPartition},
+		{"fleet-rack", 0.003, 10 * time.Second, workload.ActionPartition},
+		{"fleet-slow-node", 0.003, 5 * time.Second, workload.ActionRestartLoop},
 		{"slow-survivor", 0.001, 4 * time.Second, workload.ActionKill},
 		{"journal-full", 0.03, 4 * time.Second, workload.ActionKill},
 		{"irregular", 0.03, 8 * time.Second, workload.ActionKill},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			options := Options{Binary: clustertest.Binary(t), DataDirectory: t.TempDir(), Seed: 1}
 			w := loadSmallForm(t, test.name, test.scale, test.duration)
 			victim := &w.Victims[0]
 			if victim.PreloadJournalBytes > 0 {
@@ -75,22 +94,34 @@ func TestSmallFormsOfTheFaultWorkloadsKeepEveryPromise(t *testing.T) {
 			} else {
 				victim.Preload /= 10
 			}
-			if w.FiltersPackets() {
-				if err := fault.CheckPacketFilter(); err != nil {
-					t.Skip(err)
-				}
-			}
-			defer clustertest.CheckLogs(t, options.DataDirectory)
-			report := runAndCheck(t, w, options)
-			if report == nil {
-				return
-			}
+			report := runOnNewCluster(t, w)
 			if !slices.ContainsFunc(report.Takeovers, func(takeover TakeoverReport) bool { return takeover.Cause == test.takeoverCause }) {
 				t.Errorf("takeovers=%+v, expected one with cause=%s", report.Takeovers, test.takeoverCause)
 			}
 			if report.StaleWritesAnswered == 0 || report.MaxReclaimDelayMs == nil {
 				t.Errorf("stale_writes_answered=%d max_reclaim_delay_ms=%v, expected measurements", report.StaleWritesAnswered, report.MaxReclaimDelayMs)
 			}
+		})
+	}
+}
+
+// A cluster may survive these faults without a takeover.
+func TestSmallFormsOfTheHostWorkloadsApplyEachStepToItsNodes(t *testing.T) {
+	for name, expected := range map[string][]int{ // The number of processes in each step.
+		"fleet-slow-link": {2}, "fleet-lossy": {2, 2}, "fleet-unreachable": {2, 2}, "fleet-restart": {6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := loadSmallForm(t, name, 0.01, 5*time.Second)
+			w.Cluster.Nodes, w.Cluster.NodesPerHost = 6, 2
+			for index := range w.Victims {
+				w.Victims[index].Preload /= 10
+			}
+			var actual []int
+			for _, step := range runOnNewCluster(t, w).Steps {
+				actual = append(actual, len(step.Processes))
+				require.NotNil(t, step.StallAfterEndMs)
+			}
+			require.Equal(t, expected, actual)
 		})
 	}
 }
@@ -134,7 +165,10 @@ func TestVerificationDetectsChangesToStoredData(t *testing.T) {
 	c, err := client.Connect(ctx, cluster.URL(), client.Options{})
 	require.NoError(t, err)
 	defer c.Close()
-	checked := load.New(w, c, load.Options{URL: cluster.URL(), Prefix: "p", Shard: load.Shard{Count: 1}})
+	checked := load.New(w, c, load.Options{
+		URL: cluster.URL(), Prefix: "p", Shard: load.Shard{Count: 1},
+		GetClientOptions: func(int) client.Options { return client.Options{} },
+	})
 	defer checked.Close()
 	require.NoError(t, checked.Connect(ctx))
 

@@ -31,13 +31,19 @@ func (r *Report) WriteSummary(output io.Writer) {
 	for _, fault := range elections[:min(len(elections), maxSummaryLines)] {
 		printLine("election", "%s (%s at %.1f s): election_ms=%.0f", fault.Process, fault.Action, fault.AtMs/1000, *fault.ElectionMs)
 	}
+	for _, step := range r.Steps[:min(len(r.Steps), maxSummaryLines)] {
+		printLine("fault", "%s (%d processes at %.1f s): max_write_stall_ms=%s stall_after_end_ms=%s settled_ack_p99_ms=%s",
+			step.Action, len(step.Processes), step.AtMs/1000, formatOptional(step.MaxWriteStallMs, 1),
+			formatOptional(step.StallAfterEndMs, 1), formatOptional(step.SettledAckP99Ms, 2))
+	}
 	if r.UnexpectedTakeovers != nil {
-		printLine("recovery", "%d faults, %d takeovers, unexpected_takeovers=%d max_recovery_ms=%s, %s replayed",
-			len(r.Faults), len(r.Takeovers), *r.UnexpectedTakeovers, formatOptional(r.MaxRecoveryMs, 0), formatBytes(r.ReplayedBytes))
+		printLine("recovery", "%d faults, expected_takeovers=%d unexpected_takeovers=%d max_recovery_ms=%s, %s replayed",
+			len(r.Faults), r.ExpectedTakeovers, *r.UnexpectedTakeovers, formatOptional(r.MaxRecoveryMs, 0), formatBytes(r.ReplayedBytes))
 	}
 	printLine("writes", "max_write_stall_ms=%.1f (at %.1f s) ack_p50_ms=%.2f ack_p99_ms=%.2f send_lag_p99_ms=%.2f",
 		r.MaxWriteStallMs, r.MaxWriteStallAtMs/1000, r.AckP50Ms, r.AckP99Ms, r.SendLagP99Ms)
-	printLine("", "unaffected_ack_p99_ms=%s fault_free_ack_p99_ms=%s", formatOptional(r.UnaffectedAckP99Ms, 2), formatOptional(r.FaultFreeAckP99Ms, 2))
+	printLine("", "baseline_ack_p99_ms=%s unaffected_ack_p99_ms=%s fault_free_ack_p99_ms=%s",
+		formatOptional(r.BaselineAckP99Ms, 2), formatOptional(r.UnaffectedAckP99Ms, 2), formatOptional(r.FaultFreeAckP99Ms, 2))
 	printLine("reads", "max_read_stall_ms=%s read_p50_ms=%s read_p99_ms=%s", formatOptional(r.MaxReadStallMs, 1), formatOptional(r.ReadP50Ms, 2), formatOptional(r.ReadP99Ms, 2))
 	printLine("rate", "points_per_second=%.0f points_per_cpu_second=%s", r.PointsPerSecond, formatOptional(r.PointsPerCPUSecond, 0))
 	var usages []string

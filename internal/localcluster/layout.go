@@ -86,7 +86,7 @@ func (l *layout) applyConfig(config Config) error {
 	}
 	l.NodeCount = cmp.Or(config.NodeCount, l.NodeCount, defaultNodeCount)
 	l.JournalGroupCount = cmp.Or(config.JournalGroupCount, l.JournalGroupCount, 1)
-	l.JournalGroupSize = cmp.Or(config.JournalGroupSize, l.JournalGroupSize, defaultJournalGroupSize)
+	l.JournalGroupSize = cmp.Or(config.JournalGroupSize, l.JournalGroupSize, DefaultJournalGroupSize)
 	l.RangeCount = cmp.Or(config.RangeCount, l.RangeCount, defaultRangesPerNode*l.NodeCount)
 	return nil
 }
@@ -94,7 +94,7 @@ func (l *layout) applyConfig(config Config) error {
 // listenerNames returns the key in Ports of every listener.
 func (l *layout) listenerNames() []string {
 	var names []string
-	for index := range coordinatorCount {
+	for index := range CoordinatorCount {
 		name := CoordinatorName(index)
 		names = append(names, name, name+etcdSuffix, name+peerSuffix)
 	}

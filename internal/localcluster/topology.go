@@ -24,11 +24,15 @@ const (
 // Roles lists the roles in the order in which they stop.
 var Roles = []Role{RoleNode, RoleJournal, RoleCoordinator}
 
+// The sizes of the config store and, by default, of a journal group.
 const (
-	coordinatorCount        = 3
-	defaultNodeCount        = 4
-	defaultJournalGroupSize = 3
-	defaultRangesPerNode    = 256
+	CoordinatorCount        = 3
+	DefaultJournalGroupSize = 3
+)
+
+const (
+	defaultNodeCount     = 4
+	defaultRangesPerNode = 256
 
 	etcdSuffix = "/etcd"
 	peerSuffix = "/peer"
@@ -68,7 +72,7 @@ func FileURL(directory string) string { return (&url.URL{Scheme: "file", Path: d
 
 func (l *layout) etcdEndpoints() []string {
 	var endpoints []string
-	for index := range coordinatorCount {
+	for index := range CoordinatorCount {
 		endpoints = append(endpoints, l.address(CoordinatorName(index)+etcdSuffix))
 	}
 	return endpoints
@@ -96,11 +100,11 @@ func (l *layout) describeProcesses(config Config, credentials security.LocalCred
 	}
 
 	var peers []string
-	for index := range coordinatorCount {
+	for index := range CoordinatorCount {
 		name := CoordinatorName(index)
 		peers = append(peers, name+"="+l.address(name+peerSuffix))
 	}
-	for index := range coordinatorCount {
+	for index := range CoordinatorCount {
 		name := CoordinatorName(index)
 		add(RoleCoordinator, name, "--name", name, "--etcd-listen", l.address(name+etcdSuffix),
 			"--peer-listen", l.address(name+peerSuffix), "--peers", strings.Join(peers, ","),

@@ -47,6 +47,18 @@ func NewDialer(tlsConfig *tls.Config, token string) *Dialer {
 	}}
 }
 
+// SetDialFunc makes dial, unless it is nil, open the connections. Call it before the first request.
+func (d *Dialer) SetDialFunc(dial func(ctx context.Context, network, address string) (net.Conn, error)) {
+	if dial == nil {
+		return
+	}
+	d.pool.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		return dial(ctx, network, address)
+	}
+}
+
 // URL returns the base URL of the server at address.
 func (d *Dialer) URL(address string) string {
 	if d.tlsConfig != nil {

@@ -16,21 +16,15 @@ import (
 	"github.com/phasordb/phasordb/internal/localcluster"
 )
 
-// A throttled process runs for a tenth of the time, and stops too briefly to count as failed.
-const (
-	throttleStoppedTime = 90 * time.Millisecond
-	throttleRunningTime = 10 * time.Millisecond
-)
-
-// apply starts a fault. undo is nil if there is nothing to undo.
+// apply starts a fault that filters no packets. undo is nil if there is nothing to undo.
 func (i *Injector) apply(
-	ctx context.Context, action workload.Action, process localcluster.Process,
+	ctx context.Context, fault workload.Fault, process localcluster.Process,
 ) (undo func() error, err error) {
 	ctx, cancel := context.WithTimeout(ctx, conditionTimeout)
 	defer cancel()
 	name := process.Name
 	restart := func() error { return i.Cluster.Restart(name) }
-	switch action {
+	switch fault.Action {
 	case workload.ActionKill:
 		// The kernel needs seconds to end a process with gigabytes of memory, which must not delay the next fault.
 		exited := make(chan error, 1)
@@ -43,9 +37,9 @@ func (i *Injector) apply(
 	case workload.ActionPause:
 		return func() error { return ignoreExit(i.Cluster.Resume(name)) }, i.Cluster.Pause(name)
 	case workload.ActionThrottle:
-		return i.throttle(name), nil
-	case workload.ActionPartition, workload.ActionDropSent, workload.ActionDropReceived:
-		return FilterPackets(process, i.Cluster.UnixGroupID(name), action != workload.ActionDropReceived, action != workload.ActionDropSent)
+		return i.throttle(fault, process)
+	case workload.ActionRestartLoop:
+		return stopPeriodically(fault, name, i.Cluster.Kill, i.Cluster.Restart), nil
 	case workload.ActionStopObjectStore:
 		return i.ObjectStore.Start, i.ObjectStore.stop()
 	case workload.ActionEvictPageCache:
@@ -61,7 +55,7 @@ func (i *Injector) apply(
 		}
 		return nil, i.Monitor.LoadConfigStore(ctx)
 	default:
-		return nil, fmt.Errorf("unknown action=%q", action)
+		return nil, fmt.Errorf("unknown action=%q", fault.Action)
 	}
 }
 
@@ -72,15 +66,30 @@ func ignoreExit(err error) error {
 	return err
 }
 
-func (i *Injector) throttle(name string) (undo func() error) {
+func (i *Injector) throttle(fault workload.Fault, process localcluster.Process) (undo func() error, err error) {
+	var applied undoStack
+	if fault.Cores > 0 {
+		restoreCores, err := host.ConfineProcess(process.PID, fault.Cores)
+		if err != nil {
+			return nil, err
+		}
+		applied = append(applied, restoreCores)
+	}
+	applied = append(applied, stopPeriodically(fault, process.Name, i.Cluster.Pause, i.Cluster.Resume))
+	return applied.undo, nil
+}
+
+// stopPeriodically stops the named process at the start of each period of fault. It is running after undo.
+func stopPeriodically(fault workload.Fault, name string, stop, start func(name string) error) (undo func() error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() {
 		var err error
-		for err == nil && clock.Sleep(ctx, throttleRunningTime) {
-			err = i.Cluster.Pause(name)
-			clock.Sleep(ctx, throttleStoppedTime)
-			err = errors.Join(err, i.Cluster.Resume(name))
+		for err == nil && ctx.Err() == nil {
+			err = stop(name)
+			clock.Sleep(ctx, time.Duration(fault.StoppedTime))
+			err = errors.Join(err, start(name))
+			clock.Sleep(ctx, time.Duration(fault.Period-fault.StoppedTime))
 		}
 		result <- ignoreExit(err)
 	}()

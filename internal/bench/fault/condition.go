@@ -54,7 +54,7 @@ func (i *Injector) checkPrecondition(ctx context.Context, condition workload.Con
 func (i *Injector) checkReassigned(state *cluster.State) error {
 	stopped := map[cluster.JournalID]bool{}
 	for _, event := range i.Events() {
-		if event.EndsProcess() || (event.EndedAt.IsZero() && event.Action != workload.ActionThrottle) {
+		if event.EndsProcess() || (event.EndedAt.IsZero() && !event.Action.IsPartial()) {
 			stopped[cluster.JournalID(event.NodeStatus.GetJournal())] = true
 		}
 	}

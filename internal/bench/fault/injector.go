@@ -29,6 +29,8 @@ const electionTimeout = 5 * time.Second
 
 // Event is one action on one process, or on the object store or the page cache.
 type Event struct {
+	// Step is equal for the events that started together.
+	Step    int
 	Action  workload.Action
 	Process localcluster.Process // Zero for an action without targets.
 	// EndedAt is zero until the fault is undone.
@@ -57,8 +59,9 @@ type Config struct {
 	Monitor     *monitor.Monitor
 	Dialer      *transport.Dialer
 	ObjectStore ObjectStore
-	// Victims maps the name of a victim to the names of its nodes.
-	Victims map[string][]string
+	// Victims maps the name of a victim to the names of its processes.
+	Victims   map[string][]string
+	Locations workload.Locations
 	// IsJournalFull evaluates workload.ConditionJournalFull.
 	IsJournalFull func(context.Context) bool
 	Seed          uint64
@@ -67,8 +70,9 @@ type Config struct {
 // Injector runs one fault schedule.
 type Injector struct {
 	Config
-	random *rand.Rand
-	timers errgroup.Group // Undoes the faults that have a duration.
+	random    *rand.Rand
+	stepCount int
+	timers    errgroup.Group // Undoes the faults that have a duration.
 
 	mutex  sync.Mutex
 	events []*Event
@@ -114,26 +118,42 @@ func (i *Injector) runStep(ctx context.Context, fault workload.Fault) error {
 	if !clock.Sleep(ctx, time.Duration(fault.Delay)) {
 		return ctx.Err()
 	}
+	processes, err := i.resolveTargets(ctx, fault.Targets)
+	if err != nil {
+		return err
+	}
 	switch fault.Action {
 	case "":
 		return nil
 	case workload.ActionUndo:
-		return i.undoAll(func(event *Event) bool { return !event.hasDuration })
+		return i.undoAll(func(event *Event) bool {
+			isTarget := func(process localcluster.Process) bool { return process.Name == event.Process.Name }
+			return !event.hasDuration && (len(fault.Targets) == 0 || slices.ContainsFunc(processes, isTarget))
+		})
 	}
-	events, err := i.prepareEvents(ctx, fault)
-	if err != nil {
-		return err
-	}
+	i.stepCount++
+	events := i.prepareEvents(ctx, fault, processes)
 	if slices.Contains(fault.Targets, workload.TargetEtcdLeader) {
 		if err := i.measureElection(ctx, events); err != nil {
 			return err
 		}
 	}
+	// The events of a network fault share one packet filter.
+	applyToNetwork := sync.OnceValues(func() (func() error, error) {
+		undo, err := i.applyToNetwork(fault, processes)
+		return sync.OnceValue(undo), err
+	})
+	startedAt := time.Now()
 	var applying errgroup.Group
 	for _, event := range events {
 		applying.Go(func() (err error) {
-			event.StartedAt = time.Now()
-			if event.undo, err = i.apply(ctx, event.Action, event.Process); err != nil {
+			event.Step, event.StartedAt = i.stepCount, startedAt
+			if fault.Action.FiltersPackets() {
+				event.undo, err = applyToNetwork()
+			} else {
+				event.undo, err = i.apply(ctx, fault, event.Process)
+			}
+			if err != nil {
 				return err
 			}
 			slog.Info("fault", "action", event.Action, "process", event.Process.Name)
@@ -179,13 +199,9 @@ func (i *Injector) measureElection(ctx context.Context, events []*Event) error {
 	return nil
 }
 
-func (i *Injector) prepareEvents(ctx context.Context, fault workload.Fault) ([]*Event, error) {
+func (i *Injector) prepareEvents(ctx context.Context, fault workload.Fault, processes []localcluster.Process) []*Event {
 	if len(fault.Targets) == 0 {
-		return []*Event{{Action: fault.Action, hasDuration: fault.Duration > 0}}, nil
-	}
-	processes, err := i.resolveTargets(ctx, fault.Targets)
-	if err != nil {
-		return nil, err
+		return []*Event{{Action: fault.Action, hasDuration: fault.Duration > 0}}
 	}
 	var events []*Event
 	for _, process := range processes {
@@ -201,20 +217,24 @@ func (i *Injector) prepareEvents(ctx context.Context, fault workload.Fault) ([]*
 		}
 		events = append(events, event)
 	}
-	return events, nil
+	return events
 }
 
-func (i *Injector) undoAll(selects func(*Event) bool) (err error) {
+func (i *Injector) undoAll(selects func(*Event) bool) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	var undoing errgroup.Group
 	for _, event := range i.events {
 		if event.EndedAt.IsZero() && selects(event) {
-			err = errors.Join(err, event.undo())
-			event.EndedAt = time.Now()
-			slog.Info("fault undone", "action", event.Action, "process", event.Process.Name)
+			undoing.Go(func() error {
+				err := event.undo()
+				event.EndedAt = time.Now()
+				slog.Info("fault undone", "action", event.Action, "process", event.Process.Name)
+				return err
+			})
 		}
 	}
-	return err
+	return undoing.Wait()
 }
 
 // Restore undoes the remaining faults, except that it restarts no process.

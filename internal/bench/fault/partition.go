@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -27,42 +28,41 @@ func CheckPacketFilter() error {
 	return nil
 }
 
-// FilterPackets silently drops the loopback TCP packets that process sends,
-// receives, or both. The rules are in a table of their own, which the kernel
-// removes when its nft process exits, and so also if this process is killed.
-//
-// A sent packet is recognized by the Unix group of its socket. A received one
-// is recognized by the listening port, as the reverse of a sent one, or by the
-// ports of a connection that was open at the start.
+// The nftables expressions for the packets that the endpoints of a filterTable send and receive.
+const (
+	matchSent     = "ip saddr 127.0.0.1 tcp sport . tcp dport @flows"
+	matchReceived = "ip daddr 127.0.0.1 tcp dport . tcp sport @flows"
+)
+
+// endpoint is a process with the Unix group that identifies its sockets.
+type endpoint struct {
+	localcluster.Process
+	groupID uint32
+}
+
+// FilterPackets silently drops the loopback TCP packets that process sends, receives, or both.
 func FilterPackets(process localcluster.Process, groupID uint32, dropsSent, dropsReceived bool) (undo func() error, err error) {
-	_, port, err := net.SplitHostPort(process.Address())
+	return dropPackets([]endpoint{{process, groupID}}, dropsSent, dropsReceived)
+}
+
+func dropPackets(endpoints []endpoint, dropsSent, dropsReceived bool) (undo func() error, err error) {
+	table, err := newFilterTable(endpoints)
 	if err != nil {
 		return nil, err
-	}
-	table := "inet phasorbench_" + port
-	commands, err := listTableCommands(table, process, groupID)
-	if err != nil {
-		return nil, err
-	}
-	drop := func(matches ...string) {
-		for _, match := range matches {
-			commands = append(commands, fmt.Sprintf("add rule %s input iifname lo %s drop", table, match))
-		}
 	}
 	if dropsSent {
-		drop("tcp sport "+port, "tcp sport . tcp dport @flows")
+		table.addDropRule(matchSent)
 	}
 	if dropsReceived {
-		drop("tcp dport "+port, "tcp dport . tcp sport @flows")
+		table.addDropRule(matchReceived)
 	}
-	return holdTable(table, commands)
+	return table.install()
 }
 
 // FilterDestinations silently drops the loopback TCP packets that process sends
 // to the ports of addresses, and with dropsReplies those in the other direction.
 func FilterDestinations(process localcluster.Process, groupID uint32, addresses []string, dropsReplies bool) (undo func() error, err error) {
-	table := fmt.Sprintf("inet phasorbench_group_%d", groupID)
-	commands, err := listTableCommands(table, process, groupID)
+	table, err := newFilterTable([]endpoint{{process, groupID}})
 	if err != nil {
 		return nil, err
 	}
@@ -71,62 +71,93 @@ func FilterDestinations(process localcluster.Process, groupID uint32, addresses 
 		if err != nil {
 			return nil, err
 		}
-		commands = append(commands, fmt.Sprintf("add rule %s input iifname lo tcp dport %s tcp sport . tcp dport @flows drop", table, port))
+		table.addDropRule(matchSent + " tcp dport " + port)
 		if dropsReplies {
-			commands = append(commands, fmt.Sprintf("add rule %s input iifname lo tcp sport %s tcp dport . tcp sport @flows drop", table, port))
+			table.addDropRule(matchReceived + " tcp sport " + port)
 		}
 	}
-	return holdTable(table, commands)
+	return table.install()
 }
 
-// listTableCommands creates a table whose set "flows" collects the connections of a Unix group.
-func listTableCommands(table string, process localcluster.Process, groupID uint32) ([]string, error) {
-	// Packets are dropped on input. A drop on output would return an error to the sender.
-	commands := []string{
-		fmt.Sprintf("add table %s { flags owner; }", table),
-		fmt.Sprintf("add set %s flows { type inet_service . inet_service; flags dynamic; }", table),
-		fmt.Sprintf("add chain %s output { type filter hook output priority 0; }", table),
-		fmt.Sprintf("add chain %s input { type filter hook input priority 0; }", table),
-		fmt.Sprintf("add rule %s output oifname lo meta skgid %d add @flows { tcp sport . tcp dport }", table, groupID),
-	}
-	if process.PID == 0 {
-		return commands, nil
-	}
-	flows, err := listFlows(process.PID)
-	if err != nil {
-		return nil, fmt.Errorf("list the connections of %s: %w", process.Name, err)
-	}
-	if len(flows) > 0 {
-		commands = append(commands, fmt.Sprintf("add element %s flows { %s }", table, strings.Join(flows, ", ")))
-	}
-	return commands, nil
+// filterTable holds the commands that create an nftables table. The kernel removes
+// the table when its nft process exits, and so also if this process is killed.
+type filterTable struct {
+	name     string
+	commands []string
 }
 
-// listFlows returns "LOCAL_PORT . REMOTE_PORT" for each IPv4 TCP connection of process pid.
-func listFlows(pid int) (flows []string, err error) {
+func (t *filterTable) add(objectType, format string, arguments ...any) {
+	t.commands = append(t.commands, fmt.Sprintf("add %s %s %s", objectType, t.name, fmt.Sprintf(format, arguments...)))
+}
+
+// addDropRule drops packets on input. A drop on output would return an error to the sender.
+func (t *filterTable) addDropRule(match string) { t.add("rule", "input iifname lo %s drop", match) }
+
+// newFilterTable returns a table whose set "flows" collects the local and the
+// remote port of each connection of endpoints. A connection is recognized by its
+// listening port, by the Unix group of a socket that sends, or by being open at the start.
+func newFilterTable(endpoints []endpoint) (*filterTable, error) {
+	table := &filterTable{name: fmt.Sprintf("inet phasorbench_%x", rand.Uint64())}
+	table.add("table", "{ flags owner; }")
+	table.add("set", "listeners { type inet_service; }")
+	table.add("set", "flows { type inet_service . inet_service; flags dynamic; size 1048576; }")
+	table.add("chain", "output { type filter hook output priority 0; }")
+	table.add("chain", "input { type filter hook input priority 0; }")
+	table.add("rule", "output ip saddr 127.0.0.1 tcp sport @listeners add @flows { tcp sport . tcp dport }")
+	table.add("rule", "output ip daddr 127.0.0.1 tcp dport @listeners add @flows { tcp dport . tcp sport }")
+
 	fileSystem, err := procfs.NewDefaultFS()
 	if err != nil {
 		return nil, err
 	}
-	process, err := fileSystem.Proc(pid)
+	sockets, err := fileSystem.NetTCP() //nolint:staticcheck // Netlink is faster, and this runs once for each fault.
 	if err != nil {
 		return nil, err
+	}
+	for _, endpoint := range endpoints {
+		if err := table.addEndpoint(endpoint, sockets); err != nil {
+			return nil, fmt.Errorf("list the connections of %s: %w", endpoint.Name, err)
+		}
+	}
+	return table, nil
+}
+
+func (t *filterTable) addEndpoint(added endpoint, sockets procfs.NetTCP) error {
+	_, port, err := net.SplitHostPort(added.Address())
+	if err != nil {
+		return err
+	}
+	t.add("element", "listeners { %s }", port)
+	t.add("rule", "output oifname lo meta skgid %d add @flows { tcp sport . tcp dport }", added.groupID)
+	if added.PID == 0 {
+		return nil
+	}
+	process, err := procfs.NewProc(added.PID)
+	if err != nil {
+		return err
 	}
 	targets, err := process.FileDescriptorTargets()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	sockets, err := fileSystem.NetTCP() //nolint:staticcheck // Netlink is faster, and this runs once for each fault.
+	var flows []string
 	for _, socket := range sockets {
-		if socket.RemPort != 0 && slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.Inode)) {
+		switch {
+		case !slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.Inode)):
+		case socket.RemPort == 0:
+			t.add("element", "listeners { %d }", socket.LocalPort)
+		default:
 			flows = append(flows, fmt.Sprintf("%d . %d", socket.LocalPort, socket.RemPort))
 		}
 	}
-	return flows, err
+	if len(flows) > 0 {
+		t.add("element", "flows { %s }", strings.Join(flows, ", "))
+	}
+	return nil
 }
 
-// holdTable runs commands, which create table, in an nft process that lives until release.
-func holdTable(table string, commands []string) (release func() error, err error) {
+// install creates the table in an nft process that lives until release.
+func (t *filterTable) install() (release func() error, err error) {
 	command := exec.Command("nft", "--interactive")
 	input, err := command.StdinPipe()
 	if err != nil {
@@ -138,7 +169,7 @@ func holdTable(table string, commands []string) (release func() error, err error
 	}
 	command.Stderr = command.Stdout
 	if err := command.Start(); err != nil {
-		return nil, fmt.Errorf("create nftables table %s: %w", table, err)
+		return nil, fmt.Errorf("create nftables table %s: %w", t.name, err)
 	}
 	release = func() error {
 		input.Close()
@@ -146,13 +177,13 @@ func holdTable(table string, commands []string) (release func() error, err error
 		return command.Wait()
 	}
 	// One line is one transaction. The listing confirms it.
-	_, err = fmt.Fprintf(input, "%s\nlist table %s\n", strings.Join(commands, "; "), table)
+	_, err = fmt.Fprintf(input, "%s\nlist table %s\n", strings.Join(t.commands, "; "), t.name)
 	var firstLine string
 	if err == nil {
 		firstLine, err = bufio.NewReader(output).ReadString('\n')
 	}
-	if err != nil || !strings.HasPrefix(firstLine, "table "+table) {
-		return nil, errors.Join(fmt.Errorf("create nftables table %s: nft printed %q", table, firstLine), err, release())
+	if err != nil || !strings.HasPrefix(firstLine, "table "+t.name) {
+		return nil, errors.Join(fmt.Errorf("create nftables table %s: nft printed %q", t.name, firstLine), err, release())
 	}
 	return release, nil
 }

@@ -19,26 +19,52 @@ import (
 // the command prefix that confines another process to those. It returns nil if
 // this process has no more than count cores.
 func ReserveCores(count int) (commandPrefix []string, err error) {
-	self, err := procfs.Self()
-	if err != nil {
-		return nil, fmt.Errorf("list cores: %w", err)
+	cores, err := listCores(os.Getpid())
+	if err != nil || len(cores) <= count {
+		return nil, err
 	}
-	status, err := self.NewStatus()
-	if err != nil {
-		return nil, fmt.Errorf("list cores: %w", err)
+	if err := setCores(os.Getpid(), cores[count:]); err != nil {
+		return nil, err
 	}
-	var cores []string
+	return []string{"taskset", "--cpu-list", strings.Join(cores[:count], ",")}, nil
+}
+
+// ConfineProcess confines process pid to at most count of its cores, until restore.
+func ConfineProcess(pid, count int) (restore func() error, err error) {
+	cores, err := listCores(pid)
+	if err != nil {
+		return nil, err
+	}
+	restore = func() error {
+		if _, err := listCores(pid); errors.Is(err, fs.ErrNotExist) {
+			return nil // The process has exited.
+		}
+		return setCores(pid, cores)
+	}
+	return restore, setCores(pid, cores[max(0, len(cores)-count):])
+}
+
+func listCores(pid int) (cores []string, err error) {
+	var status procfs.ProcStatus
+	process, err := procfs.NewProc(pid)
+	if err == nil {
+		status, err = process.NewStatus()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("list the cores of process %d: %w", pid, err)
+	}
 	for _, core := range status.CpusAllowedList {
 		cores = append(cores, strconv.FormatUint(core, 10))
 	}
-	if len(cores) <= count {
-		return nil, nil
-	}
-	command := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", strings.Join(cores[count:], ","), strconv.Itoa(self.PID))
+	return cores, nil
+}
+
+func setCores(pid int, cores []string) error {
+	command := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", strings.Join(cores, ","), strconv.Itoa(pid))
 	if output, err := command.CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("run %s: %w: %s", command, err, output)
+		return fmt.Errorf("run %s: %w: %s", command, err, output)
 	}
-	return []string{command.Path, "--cpu-list", strings.Join(cores[:count], ",")}, nil
+	return nil
 }
 
 // visitFiles calls visit for each regular file under directory, and ignores

@@ -22,6 +22,7 @@ const maxPendingBatches = 1 << 14
 type collector struct {
 	load    *Load
 	group   workload.Group
+	options client.Options
 	seed    uint64
 	phase   float64 // The fraction of a slot by which the collector is offset.
 	ledger  *check.Ledger
@@ -57,7 +58,7 @@ func (c *collector) connect(ctx context.Context) (err error) {
 	if c.timer, err = host.NewTimer(); err != nil {
 		return err
 	}
-	if c.client, err = client.Connect(ctx, c.load.options.URL, c.load.options.Client); err != nil {
+	if c.client, err = client.Connect(ctx, c.load.options.URL, c.options); err != nil {
 		return err
 	}
 	if err := c.createParts(); err != nil {
@@ -75,7 +76,7 @@ func (c *collector) connect(ctx context.Context) (err error) {
 }
 
 func (c *collector) createParts() error {
-	newSender := newSenderFactory(c.group.Interface, c.client, c.load.options.Client)
+	newSender := newSenderFactory(c.group.Interface, c.client, c.options)
 	isAffected := func(stream *check.Stream) bool { return c.load.affected[stream.Stream.ID] }
 	streamsPerCall, valueCount := len(c.streams), 0
 	if c.group.StreamsPerCall > 0 {

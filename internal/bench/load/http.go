@@ -47,6 +47,7 @@ func (a *httpAck) CompletedAt() time.Time { return a.completedAt }
 
 func newHTTPProducer(c *client.Client, options client.Options) *httpProducer {
 	producer := &httpProducer{client: c, dialer: transport.NewDialer(options.TLS, options.Token), addresses: make(chan string, maxHTTPRequests)}
+	producer.dialer.SetDialFunc(options.DialContext)
 	address := producer.chooseAddress()
 	for range maxHTTPRequests {
 		producer.addresses <- address

@@ -34,8 +34,9 @@ func getShare(total, index, count int) (start, end int) {
 
 // Options configures a Load.
 type Options struct {
-	URL    string
-	Client client.Options
+	URL string
+	// GetClientOptions returns the options of the collector with the given index.
+	GetClientOptions func(index int) client.Options
 	// Prefix starts the name of every stream. No stream with it may exist.
 	Prefix string
 	Seed   uint64
@@ -52,6 +53,9 @@ type Sample struct {
 	// SendLagMs is the part of LatencyMs that passed before the call began.
 	SendLagMs float32
 }
+
+// GetCompletionMs returns the time at which the call completed, relative to the start of the load.
+func (s Sample) GetCompletionMs() float64 { return float64(s.DueMs) + float64(s.LatencyMs) }
 
 // Results is what a Load has observed.
 type Results struct {
@@ -109,7 +113,8 @@ func (l *Load) addGroup(group workload.Group, seed uint64, history workload.Dura
 		start, end := getShare(shardEnd-shardStart, index, collectorCount)
 		created := &collector{
 			load: l, group: group, seed: synth.Hash(^seed, uint64(shardStart+start)), phase: float64(index) / float64(collectorCount),
-			ledger: &check.Ledger{Fleet: fleet, Clock: clock, LiveIndex: liveIndex, FramesPerBatch: group.FramesPerCall, Descending: group.Descending},
+			options: l.options.GetClientOptions(len(l.collectors)),
+			ledger:  &check.Ledger{Fleet: fleet, Clock: clock, LiveIndex: liveIndex, FramesPerBatch: group.FramesPerCall, Descending: group.Descending},
 		}
 		for offset, channel := range fleet.NewChannels(shardStart+start, end-start) {
 			if group.SequentialIDs {

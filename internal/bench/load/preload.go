@@ -18,6 +18,7 @@ import (
 const (
 	preloadPointsPerCall = 16 << 10
 	preloadBufferedBytes = 4 << 20
+	maxPreloadWriters    = 16 // For each node.
 	preloadPollInterval  = 100 * time.Millisecond
 )
 
@@ -25,6 +26,7 @@ const (
 // first. It ends early once isLargeEnough, which it polls, returns true. Call it before Run.
 func (l *Load) Preload(ctx context.Context, node string, history workload.Duration, isLargeEnough func() bool) error {
 	writing, ctx := errgroup.WithContext(ctx)
+	writing.SetLimit(maxPreloadWriters)
 	var shouldStop atomic.Bool
 	go clock.Repeat(ctx, preloadPollInterval, func() {
 		if isLargeEnough() {

@@ -16,6 +16,7 @@ const (
 
 // Scale returns w with the numbers of nodes, ranges, streams, collectors and
 // queries, and the journal sizes, multiplied by factor. Enough nodes remain for its faults.
+// The bandwidth of a link keeps its proportion to the streams of a host.
 func (w Workload) Scale(factor float64) Workload {
 	if factor == 1 {
 		return w
@@ -33,7 +34,17 @@ func (w Workload) Scale(factor float64) Workload {
 	if w.Cluster.Ranges == 0 {
 		w.Cluster.Ranges = defaultRangesPerNode * w.Cluster.Nodes
 	}
-	w.Cluster.Nodes = scale(w.Cluster.Nodes, max(minNodeCount, w.countVictims()+successorCount+2))
+	// Hosts shrink to one node before their number falls below what the victims need.
+	original := w.Cluster
+	w.Cluster.NodesPerHost = 1
+	minHostCount := max(minNodeCount, w.countVictims()+successorCount+2)
+	if slices.ContainsFunc(w.Victims, func(victim Victim) bool { return victim.InLeaderRack }) {
+		minHostCount = max(minHostCount, w.countVictims()*w.Cluster.Racks)
+	}
+	w.Cluster.Nodes = scale(w.Cluster.Nodes, minHostCount)
+	w.Cluster.NodesPerHost = min(original.NodesPerHost, max(1, w.Cluster.Nodes/minHostCount))
+	hostLoadFactor := factor * w.Cluster.getHostShare() / original.getHostShare()
+	w.updateFaults(func(fault *Fault) { fault.Link.MegabitsPerSecond *= hostLoadFactor })
 	w.Cluster.Ranges = scale(w.Cluster.Ranges, minRangesPerNode*w.Cluster.Nodes)
 	w.Cluster.JournalQuota = Size(scale(int(w.Cluster.JournalQuota), minJournalQuota))
 	if factor < 1 {
@@ -50,17 +61,19 @@ func (w Workload) Scale(factor float64) Workload {
 	return w
 }
 
+// getHostShare returns the fraction of the nodes that one host has.
+func (c Cluster) getHostShare() float64 { return float64(c.NodesPerHost) / float64(c.Nodes) }
+
 // WithDuration returns w with another duration. A shorter one also shortens the
 // delays and durations of the faults in proportion.
 func (w Workload) WithDuration(duration time.Duration) Workload {
 	factor := min(1, float64(duration)/float64(w.Duration))
-	w.Duration, w.Faults, w.RandomFaults = Duration(duration), slices.Clone(w.Faults), slices.Clone(w.RandomFaults)
-	for _, faults := range [][]Fault{w.Faults, w.RandomFaults} {
-		for index, fault := range faults {
-			faults[index].Delay = Duration(float64(fault.Delay) * factor)
-			faults[index].Duration = Duration(float64(fault.Duration) * factor)
-		}
-	}
+	shorten := func(original *Duration) { *original = Duration(float64(*original) * factor) }
+	w.Duration = Duration(duration)
+	w.updateFaults(func(fault *Fault) {
+		shorten(&fault.Delay)
+		shorten(&fault.Duration)
+	})
 	return w
 }
 

@@ -15,7 +15,7 @@ const maxRateHz = 1_000_000
 var (
 	targetedActions = []Action{
 		ActionKill, ActionTerminate, ActionWipe, ActionPause, ActionThrottle, ActionPartition, ActionDropSent, ActionDropReceived,
-		ActionReplaceReplica,
+		ActionDegradeLink, ActionBlockClients, ActionRestartLoop, ActionReplaceReplica,
 	}
 	globalActions = []Action{ActionStopObjectStore, ActionEvictPageCache, ActionRestoreConfigStore, ActionUndo}
 	conditions    = []Condition{ConditionReassigned, ConditionRecovered, ConditionJournalFull}
@@ -26,6 +26,8 @@ func (w *Workload) setDefaults() {
 	w.Duration = cmp.Or(w.Duration, Duration(30*time.Second))
 	w.MaxStall = cmp.Or(w.MaxStall, Duration(30*time.Second))
 	w.Cluster.Nodes = cmp.Or(w.Cluster.Nodes, 4)
+	w.Cluster.NodesPerHost = cmp.Or(w.Cluster.NodesPerHost, 1)
+	w.Cluster.Racks = cmp.Or(w.Cluster.Racks, 1)
 	for index := range w.Groups {
 		g := &w.Groups[index]
 		g.Name = cmp.Or(g.Name, fmt.Sprintf("group-%d", index))
@@ -34,8 +36,31 @@ func (w *Workload) setDefaults() {
 		g.Interface, g.FramesPerCall = cmp.Or(g.Interface, InterfaceFrames), cmp.Or(g.FramesPerCall, 1)
 		g.Speed, g.Delay = cmp.Or(g.Speed, 1), cmp.Or(g.Delay, Duration(2*time.Second))
 	}
-	for index := range w.Victims {
-		w.Victims[index].Count = cmp.Or(w.Victims[index].Count, 1)
+	for index, victim := range w.Victims {
+		if victim.Hosts == 0 && !victim.AllRemaining {
+			w.Victims[index].Count = cmp.Or(victim.Count, 1)
+		}
+	}
+	w.updateFaults((*Fault).setDefaults)
+}
+
+// updateFaults replaces each fault of w by an updated copy.
+func (w *Workload) updateFaults(update func(*Fault)) {
+	w.Faults, w.RandomFaults = slices.Clone(w.Faults), slices.Clone(w.RandomFaults)
+	for _, faults := range [][]Fault{w.Faults, w.RandomFaults} {
+		for index := range faults {
+			update(&faults[index])
+		}
+	}
+}
+
+func (f *Fault) setDefaults() {
+	if f.Action == ActionThrottle {
+		f.Period = cmp.Or(f.Period, Duration(100*time.Millisecond))
+		f.StoppedTime = cmp.Or(f.StoppedTime, f.Period*9/10)
+	}
+	if f.Link.MegabitsPerSecond > 0 {
+		f.Link.MaxQueueDelay = cmp.Or(f.Link.MaxQueueDelay, Duration(100*time.Millisecond))
 	}
 }
 
@@ -45,6 +70,8 @@ func (w *Workload) validate() error {
 		return fmt.Errorf("duration=%s and max_stall=%s must be positive", w.Duration, w.MaxStall)
 	case len(w.Groups) == 0:
 		return errors.New("groups is empty")
+	case w.Cluster.NodesPerHost < 1 || w.Cluster.Racks < 1:
+		return fmt.Errorf("nodes_per_host=%d and racks=%d must be positive", w.Cluster.NodesPerHost, w.Cluster.Racks)
 	case w.countVictims() >= w.Cluster.Nodes:
 		return fmt.Errorf("%d victims leave none of the %d nodes", w.countVictims(), w.Cluster.Nodes)
 	}
@@ -60,6 +87,12 @@ func (w *Workload) validate() error {
 		if victim.Name == "" || victim.Count < 0 || victim.Preload < 0 {
 			return fmt.Errorf("victim name=%q count=%d preload=%s: expected a name and no negative number", victim.Name, victim.Count, victim.Preload)
 		}
+		if victim.Hosts < 0 || (victim.InLeaderRack && victim.Hosts == 0) {
+			return fmt.Errorf("victim %q: hosts=%d, expected a positive number", victim.Name, victim.Hosts)
+		}
+		if victim.AllRemaining && victim.Count+victim.Hosts > 0 {
+			return fmt.Errorf("victim %q: all_remaining excludes count and hosts", victim.Name)
+		}
 	}
 	for index, fault := range slices.Concat(w.Faults, w.RandomFaults) {
 		if err := fault.validate(); err != nil {
@@ -72,9 +105,10 @@ func (w *Workload) validate() error {
 	return w.Queries.validate()
 }
 
+// countVictims returns the number of nodes that the victims of a fixed size reserve.
 func (w *Workload) countVictims() (count int) {
 	for _, victim := range w.Victims {
-		count += victim.Count
+		count += cmp.Or(victim.Hosts*w.Cluster.NodesPerHost, victim.Count)
 	}
 	return count
 }
@@ -123,12 +157,33 @@ func (f Fault) validate() error {
 	switch {
 	case f.Action != "" && !isTargeted && !slices.Contains(globalActions, f.Action):
 		return fmt.Errorf("action=%q, expected one of %q", f.Action, slices.Concat(targetedActions, globalActions))
-	case isTargeted != (len(f.Targets) > 0):
+	case f.Action != ActionUndo && isTargeted != (len(f.Targets) > 0):
 		return fmt.Errorf("action=%q has %d targets; exactly the actions %q need targets", f.Action, len(f.Targets), targetedActions)
 	case f.WaitFor != "" && !slices.Contains(conditions, f.WaitFor):
 		return fmt.Errorf("wait_for=%q, expected one of %q", f.WaitFor, conditions)
 	case f.Delay < 0 || f.Duration < 0:
 		return fmt.Errorf("delay=%s and duration=%s must not be negative", f.Delay, f.Duration)
+	}
+	return f.validateParameters()
+}
+
+func (f Fault) validateParameters() error {
+	isPeriodic := f.Action == ActionThrottle || f.Action == ActionRestartLoop
+	switch link := f.Link; {
+	case isPeriodic && (f.StoppedTime < 0 || f.StoppedTime >= f.Period):
+		return fmt.Errorf("stopped_time=%s, expected at least 0 and less than period=%s", f.StoppedTime, f.Period)
+	case !isPeriodic && (f.Period != 0 || f.StoppedTime != 0):
+		return fmt.Errorf("action=%q takes no period or stopped_time", f.Action)
+	case f.Cores < 0 || (f.Cores > 0 && f.Action != ActionThrottle):
+		return fmt.Errorf("cores=%d, expected a positive number and action=%q", f.Cores, ActionThrottle)
+	case f.Clients < 0 || (f.Clients > 0 && f.Action != ActionBlockClients):
+		return fmt.Errorf("clients=%d, expected a positive number and action=%q", f.Clients, ActionBlockClients)
+	case (f.Action == ActionDegradeLink) == (link == Link{}):
+		return fmt.Errorf("action=%q has link=%+v; exactly the action %q needs a link", f.Action, link, ActionDegradeLink)
+	case min(link.MegabitsPerSecond, link.LossFraction) < 0 || min(link.MaxQueueDelay, link.Delay) < 0:
+		return fmt.Errorf("link=%+v must have no negative number", link)
+	case link.LossFraction > 1:
+		return fmt.Errorf("loss_fraction=%v, expected 0 to 1", link.LossFraction)
 	}
 	return nil
 }

@@ -36,6 +36,9 @@ type Cluster struct {
 	Ranges           int `json:"ranges"`
 	JournalGroups    int `json:"journal_groups"`
 	JournalGroupSize int `json:"journal_group_size"`
+	// NodesPerHost and Racks define the failure domains. See AssignLocations.
+	NodesPerHost int `json:"nodes_per_host"`
+	Racks        int `json:"racks"`
 	// ServerCores confines the servers to that many cores, and the load to the others.
 	ServerCores int `json:"server_cores"`
 	// Retention, if positive, is the age at which the cluster deletes points. Older points need not be readable.
@@ -129,73 +132,16 @@ type Query struct {
 type Victim struct {
 	Name  string `json:"name"`
 	Count int    `json:"count"`
+	// Hosts, if positive, selects that many hosts. Count then applies to each, and defaults to all of its nodes.
+	Hosts int `json:"hosts"`
+	// InLeaderRack takes the hosts from the rack of the etcd leader, and adds that rack's journal replicas.
+	InLeaderRack bool `json:"in_leader_rack"`
+	// AllRemaining selects every node that no earlier victim has taken.
+	AllRemaining bool `json:"all_remaining"`
 	// Preload is the history of their streams that the nodes receive after a flush.
 	Preload Duration `json:"preload"`
 	// PreloadJournalBytes, if positive, ends the preload when the node's journal has this size.
 	PreloadJournalBytes Size `json:"preload_journal_bytes"`
-}
-
-// Action is what a fault does.
-type Action string
-
-// The actions.
-const (
-	ActionKill            Action = "kill"
-	ActionTerminate       Action = "terminate"
-	ActionWipe            Action = "wipe"
-	ActionPause           Action = "pause"
-	ActionThrottle        Action = "throttle"
-	ActionPartition       Action = "partition"
-	ActionDropSent        Action = "drop_sent"
-	ActionDropReceived    Action = "drop_received"
-	ActionStopObjectStore Action = "stop_object_store"
-	ActionEvictPageCache  Action = "evict_page_cache"
-	// ActionReplaceReplica and ActionRestoreConfigStore are procedures of the runbook.
-	ActionReplaceReplica     Action = "replace_replica"
-	ActionRestoreConfigStore Action = "restore_config_store"
-	// ActionUndo ends every fault that has no duration.
-	ActionUndo Action = "undo"
-)
-
-// FiltersPackets reports whether the action needs a packet filter.
-func (a Action) FiltersPackets() bool {
-	return a == ActionPartition || a == ActionDropSent || a == ActionDropReceived
-}
-
-// Condition is a state of the cluster for which a fault can wait.
-type Condition string
-
-// The conditions.
-const (
-	// ConditionReassigned holds when every range has an owner that no fault has stopped.
-	ConditionReassigned Condition = "reassigned"
-	// ConditionRecovered holds when every fault with a duration has ended, no
-	// slice is pending, and the running journal replicas have caught up.
-	ConditionRecovered Condition = "recovered"
-	// ConditionJournalFull holds when most nodes refuse writes for lack of journal space.
-	ConditionJournalFull Condition = "journal_full"
-)
-
-// The targets that are resolved when their fault starts.
-const (
-	TargetEtcdLeader        = "etcd_leader"
-	TargetSuccessor         = "successor" // The node with the longest list of pending slices.
-	TargetRandomNode        = "random_node"
-	TargetRandomJournal     = "random_journal"
-	TargetRandomCoordinator = "random_coordinator"
-)
-
-// Fault is one step of the fault schedule. It waits for WaitFor, then for
-// Delay, and then applies Action to all Targets at once.
-type Fault struct {
-	WaitFor Condition `json:"wait_for"`
-	Delay   Duration  `json:"delay"`
-	Action  Action    `json:"action"`
-	// Targets holds names of victims or processes, and Target constants.
-	Targets []string `json:"targets"`
-	// Duration, if positive, is the time after which the fault is undone. The
-	// next step does not wait for it.
-	Duration Duration `json:"duration"`
 }
 
 // Duration is a time.Duration that is a string such as "1.5s" in JSON.

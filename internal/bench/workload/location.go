@@ -1,0 +1,44 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/phasordb/phasordb/internal/localcluster"
+)
+
+// Location holds the failure domains of a process.
+type Location struct{ Rack, Host string }
+
+// String returns the value of a server's --location flag.
+func (l Location) String() string { return "site/" + l.Rack + "/" + l.Host }
+
+// Locations maps the names of processes to their locations.
+type Locations map[string]Location
+
+// GetHost returns the host of the named process. One without a location is its own host.
+func (l Locations) GetHost(name string) string { return cmp.Or(l[name].Host, name) }
+
+// AssignLocations puts consecutive nodes on one host. It distributes the hosts,
+// the members of each journal group and the coordinators over the racks in turn.
+func (c Cluster) AssignLocations() Locations {
+	locations := Locations{}
+	assign := func(name, host string, hostIndex int) {
+		locations[name] = Location{Rack: fmt.Sprintf("rack-%d", hostIndex%c.Racks), Host: host}
+	}
+	for index := range c.Nodes {
+		hostIndex := index / c.NodesPerHost
+		assign(localcluster.NodeName(index), fmt.Sprintf("host-%d", hostIndex), hostIndex)
+	}
+	for group := range max(c.JournalGroups, 1) {
+		for member := range cmp.Or(c.JournalGroupSize, localcluster.DefaultJournalGroupSize) {
+			name := localcluster.JournalName(group, member)
+			assign(name, name, member)
+		}
+	}
+	for index := range localcluster.CoordinatorCount {
+		name := localcluster.CoordinatorName(index)
+		assign(name, name, index)
+	}
+	return locations
+}
