@@ -40,6 +40,7 @@ type runCommand struct {
 	DataDir    string         `group:"New cluster" type:"path" placeholder:"DIR" help:"Create the cluster's directory here. The default is the temporary directory."`
 	Keep       bool           `group:"New cluster" help:"Keep the cluster's data and logs. After a failure the logs are always kept."`
 	Secure     bool           `group:"New cluster" help:"Use TLS and tokens."`
+	S3Profile  string         `group:"New cluster" name:"s3-profile" enum:",latency,slow-down" default:"" placeholder:"NAME" help:"Use SeaweedFS behind a proxy: latency delays each request, and slow-down also refuses 30%."`
 	Nodes      int            `group:"New cluster" help:"Replace the workload's node count, with 256 ranges for each."`
 	Retention  *time.Duration `group:"New cluster" help:"Replace the workload's retention. 0 keeps all points."`
 	NodeArg    []string       `group:"New cluster" sep:"none" placeholder:"ARG" help:"Append an argument to each node's command line. Repeatable."`
@@ -121,6 +122,9 @@ func (c *runCommand) loadWorkload() (workload.Workload, error) {
 	}
 	if c.Nodes > 0 {
 		w.Cluster.Nodes, w.Cluster.Ranges = c.Nodes, 0
+	}
+	if c.S3Profile != "" {
+		w.Cluster.S3 = workload.S3Profiles[c.S3Profile]
 	}
 	if c.Retention != nil {
 		w.Cluster.Retention = workload.Duration(*c.Retention)

@@ -36,10 +36,11 @@ func (r *run) completeReport() {
 	report.WrongAnswers = results.WrongAnswers + report.StaleAnswers + report.RefusedPointsStored
 	report.FailedWrites, report.FailedQueries = results.FailedWrites, results.FailedQueries
 
-	report.AcknowledgedPoints = results.LivePoints + results.SetupPoints
-	report.PointsPerSecond = math.Round(float64(results.LivePoints) / r.end.Sub(r.start).Seconds())
+	pointCount := results.LivePoints + results.BackgroundPoints
+	report.AcknowledgedPoints = pointCount + results.SetupPoints
+	report.PointsPerSecond = math.Round(float64(pointCount) / r.end.Sub(r.start).Seconds())
 	if r.local != nil {
-		report.PointsPerCPUSecond = new(math.Round(float64(results.LivePoints) / max(report.sumServerCPUSeconds(), 0.01)))
+		report.PointsPerCPUSecond = new(math.Round(float64(pointCount) / max(report.sumServerCPUSeconds(), 0.01)))
 		report.TreeBytesPerPoint = new(float64(*report.TreeBytes) / float64(report.AcknowledgedPoints))
 	}
 	for _, event := range r.events {
@@ -53,7 +54,10 @@ func (r *run) completeReport() {
 		r.reportTakeovers(r.monitor.Takeovers())
 		r.reportReclaims(r.monitor.Reclaims())
 	}
+	sortByDueTime(results.Writes)
 	r.reportLatencies(results)
+	report.reportPhases(r.workload.Phases, results.Writes)
+	r.reportBackground(results)
 	report.Warnings = r.listWarnings()
 	report.Violations = append(report.listViolations(r.workload, results), report.Violations...)
 }
@@ -129,7 +133,6 @@ func (r *run) reportReclaims(reclaims []monitor.Reclaim) {
 
 func (r *run) reportLatencies(results load.Results) {
 	report, writes := &r.report, results.Writes
-	sortByDueTime(writes)
 	latencies, lags, reads := newDistribution(writes, getLatency), newDistribution(writes, getSendLag), newDistribution(results.Reads, getLatency)
 	report.AckP50Ms, report.AckP99Ms = latencies.getQuantile(0.5), latencies.getQuantile(0.99)
 	report.AckP999Ms, report.MaxWriteStallMs = latencies.getQuantile(0.999), latencies.getQuantile(1)
@@ -145,7 +148,7 @@ func (r *run) reportLatencies(results load.Results) {
 		report.Steps[index].measureLatencies(writes, report.Steps[index+1:])
 	}
 	baselineEndMs := r.getBaselineEnd()
-	if r.local != nil {
+	if r.local != nil || !math.IsInf(baselineEndMs, 1) { // The faults of an existing cluster are unknown.
 		report.BaselineAckP99Ms = newDistribution(selectDue(writes, 0, baselineEndMs), getLatency).findQuantile(0.99)
 	}
 
@@ -174,6 +177,12 @@ func (r *run) getBaselineEnd() float64 {
 	endMs := math.Inf(1)
 	if len(r.report.Steps) > 0 {
 		endMs = r.report.Steps[0].AtMs
+	}
+	if len(r.workload.Phases) > 1 {
+		endMs = min(endMs, toMilliseconds(time.Duration(r.workload.Phases[0].Duration)))
+	}
+	if r.workload.HasBackground() {
+		endMs = min(endMs, toMilliseconds(time.Duration(r.workload.BackgroundDelay)))
 	}
 	return endMs - inFlightMarginMs
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/phasordb/phasordb/internal/bench/host"
 	"github.com/phasordb/phasordb/internal/bench/link"
 	"github.com/phasordb/phasordb/internal/bench/monitor"
+	"github.com/phasordb/phasordb/internal/bench/s3proxy"
 	"github.com/phasordb/phasordb/internal/bench/workload"
 	"github.com/phasordb/phasordb/internal/localcluster"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -115,9 +116,9 @@ func (e *environment) startCluster(ctx context.Context, w workload.Workload, opt
 	}
 	e.locations = w.Cluster.AssignLocations()
 	e.hasClientAddresses = w.HasAction(workload.ActionBlockClients)
-	e.objectStore = fault.ObjectStore{Directory: filepath.Join(directory, localcluster.ObjectDirectoryName)}
-	if err := e.objectStore.Start(); err != nil {
-		return fmt.Errorf("create the object store: %w", err)
+	objectDirectory := filepath.Join(directory, localcluster.ObjectDirectoryName)
+	if e.objectStore, err = startObjectStore(ctx, objectDirectory, w.Cluster.S3, options.Seed); err != nil {
+		return err
 	}
 	journalArgs := w.Cluster.JournalArgs
 	if w.Cluster.JournalQuota > 0 {
@@ -145,7 +146,22 @@ func (e *environment) startCluster(ctx context.Context, w workload.Workload, opt
 	return err
 }
 
+func startObjectStore(ctx context.Context, directory string, s3 *workload.S3Profile, seed uint64) (fault.ObjectStore, error) {
+	if s3 == nil {
+		return fault.CreateDirectoryStore(directory)
+	}
+	slog.Info("starting the S3 server")
+	store, err := s3proxy.Start(ctx, directory, *s3, seed)
+	if err != nil {
+		return nil, err
+	}
+	return store, nil
+}
+
 func (e *environment) close() error {
+	if e.objectStore != nil {
+		defer e.objectStore.Close()
+	}
 	if e.monitor != nil {
 		e.monitor.Close()
 	}

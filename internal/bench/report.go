@@ -48,6 +48,14 @@ type Report struct {
 	TreeBytes          *int64                              `json:"tree_bytes"`
 	TreeBytesPerPoint  *float64                            `json:"tree_bytes_per_point"`
 
+	CapacityPointsPerSecond   float64       `json:"capacity_points_per_second,omitempty"`
+	Phases                    []PhaseReport `json:"phases,omitempty"`
+	BacklogEndedAtMs          *float64      `json:"backlog_ended_at_ms"`
+	OverloadRecoveryMs        *float64      `json:"overload_recovery_ms"`
+	BackgroundPointsPerSecond *float64      `json:"background_points_per_second"`
+	BackgroundSpareFraction   *float64      `json:"background_spare_fraction"`
+	ExportedPoints            int64         `json:"exported_points"`
+
 	MaxReclaimDelayMs      *float64 `json:"max_reclaim_delay_ms"`
 	MaxQuotaReclaimDelayMs *float64 `json:"max_quota_reclaim_delay_ms"`
 	FinalReplicaDiskBytes  *int64   `json:"final_replica_disk_bytes"`
@@ -71,6 +79,15 @@ type Report struct {
 	Takeovers []TakeoverReport `json:"takeovers"`
 	Resources []ResourceSample `json:"resources,omitempty"`
 	Timeline  []TimelineBucket `json:"timeline"`
+}
+
+// PhaseReport describes a phase: the goodput in it, and the latency of the calls that were due in it.
+type PhaseReport struct {
+	AtMs            float64 `json:"at_ms"`
+	Load            float64 `json:"load"`
+	PointsPerSecond float64 `json:"points_per_second"`
+	AckP50Ms        float64 `json:"ack_p50_ms"`
+	AckP99Ms        float64 `json:"ack_p99_ms"`
 }
 
 // StepReport describes the write latency in one step of the fault schedule.

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"runtime/pprof"
 	"sync"
 	"time"
@@ -78,6 +79,7 @@ type run struct {
 	flushCounts sync.Map
 
 	start, end time.Time // From the first due batch to the last acknowledgement.
+	stoppedAt  time.Time // No batch is due after this.
 	events     []fault.Event
 	report     Report
 }
@@ -104,6 +106,9 @@ func Run(ctx context.Context, w workload.Workload, options Options) (report *Rep
 	}
 	defer r.prober.Stop()
 	if err := r.prepare(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.calibrate(ctx); err != nil {
 		return nil, err
 	}
 
@@ -143,6 +148,23 @@ func (r *run) prepare(ctx context.Context) error {
 	return err
 }
 
+// calibrate sets the capacity. If it measures that, it flushes the points that it wrote.
+func (r *run) calibrate(ctx context.Context) error {
+	r.report.CapacityPointsPerSecond = r.workload.Capacity / float64(r.options.Shard.Count)
+	if r.workload.Capacity > 0 || r.workload.Calibration == 0 {
+		return nil
+	}
+	capacity, err := r.load.MeasureCapacity(ctx)
+	if err != nil {
+		return err
+	}
+	r.report.CapacityPointsPerSecond = math.Ceil(capacity)
+	slog.Info("measured the capacity", "points_per_second", int64(capacity))
+	r.flushAll(ctx)
+	r.report.FinalFlushMs = 0
+	return nil
+}
+
 // measure runs the load, the faults and the final flush, and meters the resources that they use.
 func (r *run) measure(ctx context.Context) {
 	replayedBefore := r.getReplayedBytes(ctx)
@@ -163,8 +185,9 @@ func (r *run) measure(ctx context.Context) {
 	}
 	stop := make(chan struct{})
 	var loading sync.WaitGroup
-	loading.Go(func() { r.load.Run(ctx, r.start, stop) })
+	loading.Go(func() { r.load.Run(ctx, r.start, r.report.CapacityPointsPerSecond, stop) })
 	r.runFaults(ctx)
+	r.stoppedAt = time.Now()
 	close(stop)
 	loading.Wait()
 	r.end = time.Now()
@@ -193,7 +216,7 @@ func (r *run) measure(ctx context.Context) {
 func (r *run) logProgress(ctx context.Context) {
 	var previousCount int64
 	for previousTime := r.start; clock.Sleep(ctx, progressInterval); previousTime = time.Now() {
-		count := r.load.CountLivePoints()
+		count := r.load.CountRunPoints()
 		attributes := []any{"points_per_second", int64(float64(count-previousCount) / time.Since(previousTime).Seconds())}
 		if r.monitor != nil {
 			attributes = append(attributes, "takeovers", len(r.monitor.Takeovers()))
@@ -251,7 +274,7 @@ func (r *run) flushAll(ctx context.Context) {
 	}
 }
 
-// flushOwners releases every segment of a local cluster, which now has no writer.
+// flushOwners flushes every node. After the load, a local cluster has no writer, so that releases every segment.
 func (r *run) flushOwners(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
 	defer cancel()
@@ -260,7 +283,7 @@ func (r *run) flushOwners(ctx context.Context) error {
 		flushing.Go(func() error {
 			status := monitor.GetNodeStatus(ctx, r.dialer, node.Address)
 			err := r.flushNode(ctx, node)
-			if err == nil && status != nil && r.local != nil {
+			if err == nil && status != nil && r.local != nil && !r.end.IsZero() {
 				r.monitor.RecordRelease(cluster.JournalID(status.Journal), time.Now())
 			}
 			return err
@@ -282,7 +305,7 @@ func (r *run) waitUntilStable(ctx context.Context) error {
 
 func (r *run) sampleResources(ctx context.Context) {
 	sample := ResourceSample{AtMs: toMilliseconds(time.Since(r.start)), Resources: r.monitor.GetResources(ctx, r.local.Processes())}
-	if size, err := host.SumFileSizes(r.objectStore.Directory, ""); err == nil { // A fault can make the directory inaccessible.
+	if size, err := r.objectStore.SumObjectSizes(ctx); err == nil { // A fault can make the store inaccessible.
 		sample.ObjectBytes = &size
 	}
 	r.report.Resources = append(r.report.Resources, sample)
@@ -291,7 +314,7 @@ func (r *run) sampleResources(ctx context.Context) {
 }
 
 func (r *run) measureDisk(ctx context.Context) error {
-	treeBytes, err := host.SumFileSizes(r.objectStore.Directory, "")
+	treeBytes, err := r.objectStore.SumObjectSizes(ctx)
 	var journalBytes int64
 	statuses := r.monitor.GetReplicaStatuses(ctx)
 	for _, replica := range r.local.Processes(localcluster.RoleJournal) {

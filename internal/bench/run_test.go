@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"log"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -124,6 +125,38 @@ func TestSmallFormsOfTheHostWorkloadsApplyEachStepToItsNodes(t *testing.T) {
 			require.Equal(t, expected, actual)
 		})
 	}
+}
+
+func TestSmallBackfillIsMeasuredApartFromTheFleet(t *testing.T) {
+	w := loadSmallForm(t, "fleet-backfill", 0.003, 3*time.Second)
+	w.Groups[2].InFlight = 1 // This bounds the time of the final check.
+	report := runOnNewCluster(t, w)
+	require.Positive(t, report.CapacityPointsPerSecond)
+	require.Positive(t, *report.BackgroundPointsPerSecond)
+	require.Positive(t, report.ExportedPoints)
+	require.Positive(t, report.ExpectedTakeovers)
+}
+
+func TestSmallOverloadOffersMultiplesOfTheCapacity(t *testing.T) {
+	w := loadSmallForm(t, "overload", 0.0025, 3*time.Second)
+	w.Capacity = 1_200_000 // 1,000 batches per second.
+	report := runOnNewCluster(t, w)
+	require.Len(t, report.Phases, 5)
+	// The phases start at 0, 200, 400, 500 and 560 ms.
+	var actual []int
+	for _, bucket := range report.Timeline[:7] {
+		actual = append(actual, bucket.CallCount)
+	}
+	require.InDeltaSlice(t, []int{50, 50, 150, 150, 300, 620, 50}, actual, 1)
+}
+
+func TestSmallFormKeepsEveryPromiseWhileS3RefusesRequests(t *testing.T) {
+	if _, err := exec.LookPath("weed"); err != nil {
+		t.Skip(err)
+	}
+	w := loadSmallForm(t, "smoke", 0.03, 3*time.Second)
+	w.Cluster.S3 = workload.S3Profiles["slow-down"]
+	require.Positive(t, *runOnNewCluster(t, w).TreeBytes)
 }
 
 func TestShardsDriveEveryShapeOnAnExistingCluster(t *testing.T) {

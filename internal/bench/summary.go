@@ -46,6 +46,21 @@ func (r *Report) WriteSummary(output io.Writer) {
 		formatOptional(r.BaselineAckP99Ms, 2), formatOptional(r.UnaffectedAckP99Ms, 2), formatOptional(r.FaultFreeAckP99Ms, 2))
 	printLine("reads", "max_read_stall_ms=%s read_p50_ms=%s read_p99_ms=%s", formatOptional(r.MaxReadStallMs, 1), formatOptional(r.ReadP50Ms, 2), formatOptional(r.ReadP99Ms, 2))
 	printLine("rate", "points_per_second=%.0f points_per_cpu_second=%s", r.PointsPerSecond, formatOptional(r.PointsPerCPUSecond, 0))
+	if r.CapacityPointsPerSecond > 0 {
+		printLine("", "capacity_points_per_second=%.0f", r.CapacityPointsPerSecond)
+	}
+	for _, phase := range r.Phases {
+		printLine("phase", "load=%v (at %.1f s): points_per_second=%.0f (%.0f%% of the capacity) ack_p99_ms=%.1f", phase.Load,
+			phase.AtMs/1000, phase.PointsPerSecond, 100*phase.PointsPerSecond/r.CapacityPointsPerSecond, phase.AckP99Ms)
+	}
+	if len(r.Phases) > 1 {
+		printLine("", "backlog_ended_at_ms=%s overload_recovery_ms=%s",
+			formatOptional(r.BacklogEndedAtMs, 0), formatOptional(r.OverloadRecoveryMs, 0))
+	}
+	if r.BackgroundPointsPerSecond != nil {
+		printLine("", "background_points_per_second=%.0f background_spare_fraction=%s exported_points=%d",
+			*r.BackgroundPointsPerSecond, formatOptional(r.BackgroundSpareFraction, 2), r.ExportedPoints)
+	}
 	var usages []string
 	for _, role := range append(localcluster.Roles, monitor.RoleGenerator) {
 		if usage, isMeasured := r.Usage[role]; isMeasured {

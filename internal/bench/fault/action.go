@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/phasordb/phasordb/internal/bench/host"
 	"github.com/phasordb/phasordb/internal/bench/workload"
@@ -41,7 +38,7 @@ func (i *Injector) apply(
 	case workload.ActionRestartLoop:
 		return stopPeriodically(fault, name, i.Cluster.Kill, i.Cluster.Restart), nil
 	case workload.ActionStopObjectStore:
-		return i.ObjectStore.Start, i.ObjectStore.stop()
+		return func() error { return i.ObjectStore.SetAvailable(true) }, i.ObjectStore.SetAvailable(false)
 	case workload.ActionEvictPageCache:
 		for _, replica := range i.Cluster.Processes(localcluster.RoleJournal) {
 			err = errors.Join(err, host.EvictPageCache(replica.DataDirectory))
@@ -97,26 +94,4 @@ func stopPeriodically(fault workload.Fault, name string, stop, start func(name s
 		cancel()
 		return <-result
 	}
-}
-
-// ObjectStore is a directory that the nodes reach through a symbolic link. In
-// an outage the link points at itself, so that every access fails, and none
-// reports a missing object.
-type ObjectStore struct{ Directory string }
-
-func (s ObjectStore) getLinkPath() string { return s.Directory + "-link" }
-
-// URL returns the value of the nodes' --object-store flag.
-func (s ObjectStore) URL() string { return localcluster.FileURL(s.getLinkPath()) }
-
-// Start creates the store, or ends an outage.
-func (s ObjectStore) Start() error {
-	if err := os.MkdirAll(s.Directory, 0o755); err != nil {
-		return err
-	}
-	return renameio.Symlink(filepath.Base(s.Directory), s.getLinkPath())
-}
-
-func (s ObjectStore) stop() error {
-	return renameio.Symlink(filepath.Base(s.getLinkPath()), s.getLinkPath())
 }

@@ -33,6 +33,8 @@ type collector struct {
 	parts  []part
 	times  []int64
 	values []float64
+	// lastSlot is the latest slot that has passed. connect uses slot 0.
+	lastSlot int64
 }
 
 // part is the streams of one call that are all affected or all unaffected. The
@@ -147,15 +149,15 @@ func (c *collector) send(ctx context.Context, batch int64, version check.Version
 
 // run sends one batch in each slot until sending ends, and waits for the
 // acknowledgements until ctx ends. Delayed batches that are not yet due are never sent.
-func (c *collector) run(ctx, sending context.Context) {
-	isClosedLoop, limit := c.group.InFlight > 0, maxPendingBatches
+func (c *collector) run(ctx, sending context.Context, start time.Time, getOffset schedule) (samples []Sample) {
+	isClosedLoop, limit := getOffset == nil, maxPendingBatches
 	if isClosedLoop {
 		limit = c.group.InFlight
 	}
 	inFlight, pending, done := make(chan struct{}, limit), make(chan sentBatch, limit), make(chan struct{})
 	go func() {
 		defer close(done)
-		c.collectAcks(ctx, pending, inFlight)
+		samples = c.collectAcks(ctx, pending, inFlight)
 	}()
 	submit := func(due time.Time, batch int64, version check.Version, values []float64) {
 		inFlight <- struct{}{}
@@ -174,7 +176,8 @@ func (c *collector) run(ctx, sending context.Context) {
 	stoppedAt := make(chan time.Time, 1)
 	context.AfterFunc(sending, func() { stoppedAt <- time.Now() })
 	var end time.Time
-	for slot := int64(1); ctx.Err() == nil; slot++ {
+	firstSlot := c.lastSlot + 1
+	for slot := firstSlot; ctx.Err() == nil; slot++ {
 		plan := planBatch(c.group, c.seed, slot)
 		c.generate(slot)
 		if plan.delaySlots > 0 {
@@ -185,9 +188,9 @@ func (c *collector) run(ctx, sending context.Context) {
 				c.values[index] = check.MakeProvisional(value)
 			}
 		}
-		due := c.load.start
+		due := start
 		if !isClosedLoop {
-			due = due.Add(getSlotOffset(c.group, float64(slot-1)+c.phase))
+			due = due.Add(getOffset(float64(slot-firstSlot) + c.phase))
 		}
 		c.timer.SleepUntil(due)
 		// An open-loop collector that has fallen behind still sends every batch that was due before the end.
@@ -204,13 +207,18 @@ func (c *collector) run(ctx, sending context.Context) {
 			submit(due, batch.batch, check.Final, batch.values)
 		}
 		delete(delayed, slot)
+		c.lastSlot = slot
 	}
 	close(pending)
 	<-done
+	return samples
 }
 
-func (c *collector) collectAcks(ctx context.Context, pending <-chan sentBatch, inFlight <-chan struct{}) {
-	var samples []Sample
+func (c *collector) collectAcks(ctx context.Context, pending <-chan sentBatch, inFlight <-chan struct{}) (samples []Sample) {
+	acknowledgedPoints := &c.load.livePoints
+	if c.group.Background {
+		acknowledgedPoints = &c.load.backgroundPoints
+	}
 	for sent := range pending {
 		var batchEnd, callEnd, unaffectedEnd time.Time
 		var failure error
@@ -237,10 +245,11 @@ func (c *collector) collectAcks(ctx context.Context, pending <-chan sentBatch, i
 		if failure != nil {
 			c.load.recordFailure(&c.load.results.FailedWrites, fmt.Errorf("write batch %d of group %q: %w", sent.batch, c.group.Name, failure))
 		} else if c.ledger.RecordAck(sent.batch, sent.version, batchEnd) {
-			c.load.livePoints.Add(int64(len(c.streams)) * c.group.FramesPerCall)
+			acknowledgedPoints.Add(int64(len(c.values)))
+			samples[len(samples)-1].NewPointCount = uint32(len(c.values))
 		}
 	}
-	c.load.updateResults(func(results *Results) { results.Writes = append(results.Writes, samples...) })
+	return samples
 }
 
 func getLater(a, b time.Time) time.Time {

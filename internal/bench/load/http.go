@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -46,17 +45,22 @@ func (a *httpAck) Wait(context.Context) error {
 func (a *httpAck) CompletedAt() time.Time { return a.completedAt }
 
 func newHTTPProducer(c *client.Client, options client.Options) *httpProducer {
-	producer := &httpProducer{client: c, dialer: transport.NewDialer(options.TLS, options.Token), addresses: make(chan string, maxHTTPRequests)}
-	producer.dialer.SetDialFunc(options.DialContext)
-	address := producer.chooseAddress()
+	producer := &httpProducer{client: c, dialer: newDialer(options), addresses: make(chan string, maxHTTPRequests)}
+	address := chooseAddress(c)
 	for range maxHTTPRequests {
 		producer.addresses <- address
 	}
 	return producer
 }
 
-func (p *httpProducer) chooseAddress() string {
-	owners := p.client.Owners()
+func newDialer(options client.Options) *transport.Dialer {
+	dialer := transport.NewDialer(options.TLS, options.Token)
+	dialer.SetDialFunc(options.DialContext)
+	return dialer
+}
+
+func chooseAddress(c *client.Client) string {
+	owners := c.Owners()
 	if len(owners) == 0 {
 		return ""
 	}
@@ -86,7 +90,7 @@ func (p *httpProducer) newSender(streams []series.Stream) (sendFunc, error) {
 				if isRetryable, pending.err = p.post(ctx, address, body); !isRetryable || !clock.Sleep(ctx, httpRetryDelay) {
 					break
 				}
-				address = p.chooseAddress()
+				address = chooseAddress(p.client)
 			}
 			pending.completedAt = time.Now()
 			close(pending.done)
@@ -104,15 +108,22 @@ func (p *httpProducer) post(ctx context.Context, address string, body []byte) (i
 		return false, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := p.dialer.Do(request)
+	return sendRequest(p.dialer, request, new(bytes.Buffer))
+}
+
+// sendRequest appends the body of the response to reply.
+func sendRequest(dialer *transport.Dialer, request *http.Request, reply *bytes.Buffer) (isRetryable bool, err error) {
+	response, err := dialer.Do(request)
 	if err != nil {
 		return true, err
 	}
 	defer response.Body.Close()
-	reply, _ := io.ReadAll(response.Body)
+	if _, err := reply.ReadFrom(response.Body); err != nil {
+		return true, err
+	}
 	if response.StatusCode == http.StatusOK {
 		return false, nil
 	}
 	isRetryable = response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable
-	return isRetryable, fmt.Errorf("POST %s: %s: %s", request.URL, response.Status, reply)
+	return isRetryable, fmt.Errorf("%s %s: %s: %s", request.Method, request.URL, response.Status, reply)
 }

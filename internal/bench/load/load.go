@@ -52,6 +52,8 @@ type Sample struct {
 	UnaffectedMs float32
 	// SendLagMs is the part of LatencyMs that passed before the call began.
 	SendLagMs float32
+	// NewPointCount is the size of a batch in the sample of its last call, unless the batch was acknowledged before.
+	NewPointCount uint32
 }
 
 // GetCompletionMs returns the time at which the call completed, relative to the start of the load.
@@ -64,6 +66,10 @@ type Results struct {
 	// LivePoints counts the distinct points that Run got acknowledged, and SetupPoints those before Run.
 	LivePoints, SetupPoints     int64
 	FailedWrites, FailedQueries int64
+	// The writes of the background groups are in neither Writes nor LivePoints.
+	BackgroundWrites []Sample
+	BackgroundPoints int64
+	ExportedPoints   int64
 	// FirstError describes the first failed call.
 	FirstError error
 }
@@ -74,11 +80,12 @@ type Load struct {
 	options    Options
 	client     *client.Client // For queries and preloading.
 	collectors []*collector
-	streams    []*check.Stream
+	// streams holds those that are not in backgroundStreams.
+	streams, backgroundStreams []*check.Stream
 	// affected holds the streams that victims owned at the start.
-	affected   map[series.StreamID]bool
-	start      time.Time
-	livePoints atomic.Int64
+	affected                     map[series.StreamID]bool
+	start                        time.Time
+	livePoints, backgroundPoints atomic.Int64
 
 	mutex   sync.Mutex
 	results Results
@@ -123,7 +130,12 @@ func (l *Load) addGroup(group workload.Group, seed uint64, history workload.Dura
 			}
 			created.streams = append(created.streams, &check.Stream{Channel: channel, Ledger: created.ledger})
 		}
-		l.collectors, l.streams = append(l.collectors, created), append(l.streams, created.streams...)
+		l.collectors = append(l.collectors, created)
+		if group.Background {
+			l.backgroundStreams = append(l.backgroundStreams, created.streams...)
+		} else {
+			l.streams = append(l.streams, created.streams...)
+		}
 	}
 }
 
@@ -131,6 +143,9 @@ func (l *Load) addGroup(group workload.Group, seed uint64, history workload.Dura
 func (l *Load) GetNodeRates() map[string]float64 {
 	rates := map[string]float64{}
 	for _, collector := range l.collectors {
+		if collector.group.Background {
+			continue
+		}
 		for _, stream := range collector.streams {
 			rates[l.client.OwnerOf(stream.Stream.ID).Node] += float64(collector.group.RateHz) * collector.group.Speed
 		}
@@ -158,8 +173,9 @@ func (l *Load) Connect(ctx context.Context) error {
 }
 
 // Run sends writes and queries from start until stop is closed. It returns when
-// they have completed, or twice the workload's MaxStall after stop.
-func (l *Load) Run(ctx context.Context, start time.Time, stop <-chan struct{}) {
+// they have completed, or twice the workload's MaxStall after stop. The workload's
+// phases are relative to capacity, which is in points per second.
+func (l *Load) Run(ctx context.Context, start time.Time, capacity float64, stop <-chan struct{}) {
 	l.start = start
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -175,8 +191,21 @@ func (l *Load) Run(ctx context.Context, start time.Time, stop <-chan struct{}) {
 		}
 	}()
 	var running sync.WaitGroup
+	backgroundStart := start.Add(time.Duration(l.workload.BackgroundDelay))
 	for _, collector := range l.collectors {
-		running.Go(func() { collector.run(ctx, sending) })
+		collectorStart, writes := start, &l.results.Writes
+		if collector.group.Background {
+			collectorStart, writes = backgroundStart, &l.results.BackgroundWrites
+		}
+		running.Go(func() {
+			samples := collector.run(ctx, sending, collectorStart, l.newSchedule(collector.group, capacity))
+			l.updateResults(func(*Results) { *writes = append(*writes, samples...) })
+		})
+	}
+	for index := range l.workload.Exports.Concurrency {
+		if index%l.options.Shard.Count == l.options.Shard.Index {
+			running.Go(func() { l.runExports(sending, backgroundStart, index) })
+		}
 	}
 	running.Go(func() { l.runQueryMix(ctx, sending) })
 	running.Go(func() { l.runVictimQueries(ctx, sending) })
@@ -187,12 +216,12 @@ func (l *Load) getTimeout() time.Duration { return 2 * time.Duration(l.workload.
 
 // Results returns the observations. No other method may be running.
 func (l *Load) Results() Results {
-	l.results.LivePoints = l.CountLivePoints()
+	l.results.LivePoints, l.results.BackgroundPoints = l.livePoints.Load(), l.backgroundPoints.Load()
 	return l.results
 }
 
-// CountLivePoints returns the distinct points that Run has got acknowledged so far.
-func (l *Load) CountLivePoints() int64 { return l.livePoints.Load() }
+// CountRunPoints returns the distinct points of all groups that Run has got acknowledged so far.
+func (l *Load) CountRunPoints() int64 { return l.livePoints.Load() + l.backgroundPoints.Load() }
 
 // Close closes the collectors' connections.
 func (l *Load) Close() {
@@ -226,4 +255,4 @@ func (l *Load) newSample(due, sentAt, completedAt time.Time) Sample {
 func toMilliseconds(duration time.Duration) float32 { return float32(duration.Seconds() * 1000) }
 
 // CountStreams returns the number of streams of this shard.
-func (l *Load) CountStreams() int { return len(l.streams) }
+func (l *Load) CountStreams() int { return len(l.streams) + len(l.backgroundStreams) }

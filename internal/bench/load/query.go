@@ -77,12 +77,7 @@ func (l *Load) runQueries(ctx, sending context.Context, perSecond float64, draw 
 		}
 		stream, query := draw()
 		running.Go(func() error {
-			frames, spanFrames := stream.Extent(), int64(time.Duration(query.Span).Seconds()*float64(stream.Ledger.Clock.RateHz))
-			if stream.Ledger.Descending {
-				frames.End = min(frames.End, frames.Start+spanFrames)
-			} else {
-				frames.Start = max(frames.Start, frames.End-spanFrames)
-			}
+			frames := getLatestFrames(stream, query.Span)
 			sentAt := time.Now()
 			completedAt := l.checkQuery(ctx, stream, frames, stream.Interval(frames), time.Duration(query.Width))
 			l.updateResults(func(results *Results) { results.Reads = append(results.Reads, l.newSample(due, sentAt, completedAt)) })
@@ -113,19 +108,36 @@ func (l *Load) checkQuery(ctx context.Context, stream *check.Stream, frames chec
 		l.recordFailure(&l.results.FailedQueries, fmt.Errorf("query %s: %w", stream.Stream.Name, err))
 		return completedAt
 	}
+	l.checkAnswer(stream, frames, startedAt, func(expected *check.Expected) check.Findings {
+		if width == 0 {
+			return expected.CompareRaw(points)
+		}
+		return expected.CompareWindows(windows, interval.Start, width)
+	})
+	return completedAt
+}
 
+// checkAnswer records the findings of compare for a query of frames that started at startedAt and has ended.
+func (l *Load) checkAnswer(
+	stream *check.Stream, frames check.Frames, startedAt time.Time, compare func(*check.Expected) check.Findings,
+) {
 	expected := expectedPool.Get().(*check.Expected)
 	defer expectedPool.Put(expected)
 	expected.Load(stream, frames, startedAt)
 	expected.AllowExpiry(l.getExpiryCutoff())
-	var findings check.Findings
-	if width == 0 {
-		findings = expected.CompareRaw(points)
-	} else {
-		findings = expected.CompareWindows(windows, interval.Start, width)
-	}
+	findings := compare(expected)
 	l.updateResults(func(results *Results) { results.Add(findings) })
-	return completedAt
+}
+
+// getLatestFrames returns the span of stream that was sent most recently.
+func getLatestFrames(stream *check.Stream, span workload.Duration) check.Frames {
+	frames, spanFrames := stream.Extent(), int64(time.Duration(span).Seconds()*float64(stream.Ledger.Clock.RateHz))
+	if stream.Ledger.Descending {
+		frames.End = min(frames.End, frames.Start+spanFrames)
+	} else {
+		frames.Start = max(frames.Start, frames.End-spanFrames)
+	}
+	return frames
 }
 
 // getExpiryCutoff returns the timestamp before which the nodes may have deleted points by now.
@@ -153,7 +165,7 @@ func (l *Load) Verify(ctx context.Context) {
 		maxFrameCount = max(maxFrameCount, min(extent.End-extent.Start, verifyChunkFrames))
 	}
 	running.SetLimit(2 * runtime.GOMAXPROCS(0) * int(verifyChunkFrames/maxFrameCount))
-	for _, stream := range l.streams {
+	for _, stream := range slices.Concat(l.streams, l.backgroundStreams) {
 		extent, cutoff := stream.Extent(), l.getExpiryCutoff()
 		expiredCount := sort.Search(int(extent.End-extent.Start), func(offset int) bool {
 			return stream.Ledger.Clock.Time(extent.Start+int64(offset)) >= cutoff

@@ -14,7 +14,7 @@ const (
 	minQueryRate     = 10
 )
 
-// Scale returns w with the numbers of nodes, ranges, streams, collectors and
+// Scale returns w with the numbers of nodes, ranges, streams, collectors, exports and
 // queries, and the journal sizes, multiplied by factor. Enough nodes remain for its faults.
 // The bandwidth of a link keeps its proportion to the streams of a host.
 func (w Workload) Scale(factor float64) Workload {
@@ -57,6 +57,8 @@ func (w Workload) Scale(factor float64) Workload {
 	for index, victim := range w.Victims {
 		w.Victims[index].PreloadJournalBytes = Size(scale(int(victim.PreloadJournalBytes), 1))
 	}
+	w.Exports.Concurrency = scale(w.Exports.Concurrency, 1)
+	w.Capacity *= factor
 	w.Queries.PerSecond = max(w.Queries.PerSecond*factor, min(w.Queries.PerSecond, minQueryRate))
 	return w
 }
@@ -65,11 +67,17 @@ func (w Workload) Scale(factor float64) Workload {
 func (c Cluster) getHostShare() float64 { return float64(c.NodesPerHost) / float64(c.Nodes) }
 
 // WithDuration returns w with another duration. A shorter one also shortens the
-// delays and durations of the faults in proportion.
+// calibration, the phases, the background delay and the fault schedule in proportion.
 func (w Workload) WithDuration(duration time.Duration) Workload {
 	factor := min(1, float64(duration)/float64(w.Duration))
 	shorten := func(original *Duration) { *original = Duration(float64(*original) * factor) }
 	w.Duration = Duration(duration)
+	shorten(&w.Calibration)
+	shorten(&w.BackgroundDelay)
+	w.Phases = slices.Clone(w.Phases)
+	for index := range w.Phases {
+		shorten(&w.Phases[index].Duration)
+	}
 	w.updateFaults(func(fault *Fault) {
 		shorten(&fault.Delay)
 		shorten(&fault.Duration)

@@ -102,7 +102,35 @@ func (w *Workload) validate() error {
 			return fmt.Errorf("fault %d: a random fault needs a positive delay", index)
 		}
 	}
-	return w.Queries.validate()
+	return errors.Join(w.Queries.validate(), w.validatePhases(), w.validateBackground(), w.Cluster.S3.validate())
+}
+
+func (w *Workload) validatePhases() error {
+	hasCapacity := w.Calibration > 0 || w.Capacity > 0
+	switch {
+	case w.Calibration < 0 || w.Capacity < 0:
+		return fmt.Errorf("calibration=%s and capacity=%v must not be negative", w.Calibration, w.Capacity)
+	case len(w.Phases) > 0 && !hasCapacity:
+		return errors.New("phases needs a calibration or a capacity")
+	case hasCapacity && !slices.ContainsFunc(w.Groups, func(group Group) bool { return group.InFlight > 0 }):
+		return errors.New("a calibration or a capacity needs a group with in_flight")
+	}
+	for index, phase := range w.Phases {
+		if phase.Load <= 0 || phase.Duration <= 0 {
+			return fmt.Errorf("phase %d: load=%v and duration=%s must be positive", index, phase.Load, phase.Duration)
+		}
+	}
+	return nil
+}
+
+func (w *Workload) validateBackground() error {
+	if w.BackgroundDelay < 0 || w.BackgroundDelay >= w.Duration {
+		return fmt.Errorf("background_delay=%s, expected at least 0 and less than duration=%s", w.BackgroundDelay, w.Duration)
+	}
+	if exports := w.Exports; exports.Concurrency < 0 || (exports.Concurrency > 0 && exports.Span <= 0) {
+		return fmt.Errorf("exports concurrency=%d and span=%s must be positive", exports.Concurrency, exports.Span)
+	}
+	return nil
 }
 
 // countVictims returns the number of nodes that the victims of a fixed size reserve.

@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -26,8 +27,35 @@ type Workload struct {
 	Faults []Fault `json:"faults"`
 	// RandomFaults are drawn one at a time after Faults, until Duration has passed.
 	RandomFaults []Fault `json:"random_faults"`
+	// Calibration, if positive, is the time for which the closed-loop groups run
+	// alone before the load, which measures the capacity of the cluster.
+	Calibration Duration `json:"calibration"`
+	// Capacity, if positive, replaces that measurement. It is in points per second.
+	Capacity float64 `json:"capacity"`
+	// Phases, if not empty, gives the closed-loop groups an open-loop schedule during the load.
+	Phases []Phase `json:"phases"`
+	// BackgroundDelay is the time after which the background groups and the exports start.
+	BackgroundDelay Duration `json:"background_delay"`
+	Exports         Exports  `json:"exports"`
 	// ResourcePeriod, if positive, is the period of the report's resource timeline.
 	ResourcePeriod Duration `json:"resource_period"`
+}
+
+// Phase is a time in which Load times the capacity is offered. The last phase continues until the load ends.
+type Phase struct {
+	Load     float64  `json:"load"`
+	Duration Duration `json:"duration"`
+}
+
+// Exports is Concurrency closed loops, each of which downloads the latest Span of one stream after another.
+type Exports struct {
+	Concurrency int      `json:"concurrency"`
+	Span        Duration `json:"span"`
+}
+
+// HasBackground reports whether w has exports or a background group.
+func (w Workload) HasBackground() bool {
+	return w.Exports.Concurrency > 0 || slices.ContainsFunc(w.Groups, func(group Group) bool { return group.Background })
 }
 
 // Cluster describes the cluster that a run starts. A zero selects the default.
@@ -43,6 +71,8 @@ type Cluster struct {
 	ServerCores int `json:"server_cores"`
 	// Retention, if positive, is the age at which the cluster deletes points. Older points need not be readable.
 	Retention Duration `json:"retention"`
+	// S3, if not nil, selects an S3 server behind a proxy in place of a directory.
+	S3 *S3Profile `json:"s3"`
 	// JournalQuota applies to each replica.
 	JournalQuota    Size     `json:"journal_quota"`
 	NodeArgs        []string `json:"node_args"`
@@ -82,6 +112,8 @@ type Group struct {
 	Speed float64 `json:"speed"`
 	// InFlight, if positive, selects a closed loop with that many unacknowledged batches for each collector.
 	InFlight int `json:"in_flight"`
+	// Background excludes the group from the latencies, the query mix and the choice of victims.
+	Background bool `json:"background"`
 	// Descending sends the batches from the newest to the oldest.
 	Descending bool `json:"descending"`
 
