@@ -24,7 +24,9 @@ const (
 type InspectDiskRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The replica refuses unless its own config store shows this restore.
-	RestoreId     uint64 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	RestoreId uint64 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// Records from the tails of other replicas, which this one first makes durable.
+	Tails         []*JournalFact `protobuf:"bytes,2,rep,name=tails,proto3" json:"tails,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -64,6 +66,13 @@ func (x *InspectDiskRequest) GetRestoreId() uint64 {
 		return x.RestoreId
 	}
 	return 0
+}
+
+func (x *InspectDiskRequest) GetTails() []*JournalFact {
+	if x != nil {
+		return x.Tails
+	}
+	return nil
 }
 
 type DiskInventory struct {
@@ -150,10 +159,11 @@ type JournalInventory struct {
 	Known   []*Span                `protobuf:"bytes,2,rep,name=known,proto3" json:"known,omitempty"` // The records that are stored or freed.
 	Commit  uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The ranges and epochs that the stored records mutate.
-	Ranges        []uint32 `protobuf:"varint,4,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
-	Epochs        []uint64 `protobuf:"varint,5,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
-	LastInFile    uint64   `protobuf:"varint,6,opt,name=last_in_file,json=lastInFile,proto3" json:"last_in_file,omitempty"` // The highest sequence number in a segment file.
-	Logged        []*Span  `protobuf:"bytes,7,rep,name=logged,proto3" json:"logged,omitempty"`                              // For each segment without a file, its start and its last stored record.
+	Ranges        []uint32  `protobuf:"varint,4,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	Epochs        []uint64  `protobuf:"varint,5,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	LastInFile    uint64    `protobuf:"varint,6,opt,name=last_in_file,json=lastInFile,proto3" json:"last_in_file,omitempty"` // The highest sequence number in a segment file.
+	Logged        []*Span   `protobuf:"bytes,7,rep,name=logged,proto3" json:"logged,omitempty"`                              // For each segment without a file, its start and its last stored record.
+	Tail          []*Record `protobuf:"bytes,8,rep,name=tail,proto3" json:"tail,omitempty"`                                  // The records after `commit`.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,14 +247,22 @@ func (x *JournalInventory) GetLogged() []*Span {
 	return nil
 }
 
+func (x *JournalInventory) GetTail() []*Record {
+	if x != nil {
+		return x.Tail
+	}
+	return nil
+}
+
 var File_phasordb_v1_restore_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x19phasordb/v1/restore.proto\x12\vphasordb.v1\x1a\x19phasordb/v1/journal.proto\"3\n" +
+	"\x19phasordb/v1/restore.proto\x12\vphasordb.v1\x1a\x19phasordb/v1/journal.proto\"c\n" +
 	"\x12InspectDiskRequest\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x01 \x01(\x06R\trestoreId\"\xb1\x01\n" +
+	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12.\n" +
+	"\x05tails\x18\x02 \x03(\v2\x18.phasordb.v1.JournalFactR\x05tails\"\xb1\x01\n" +
 	"\rDiskInventory\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1e\n" +
@@ -252,7 +270,7 @@ const file_phasordb_v1_restore_proto_rawDesc = "" +
 	"checkpoint\x18\x03 \x01(\fR\n" +
 	"checkpoint\x129\n" +
 	"\bjournals\x18\x04 \x03(\v2\x1d.phasordb.v1.JournalInventoryR\bjournals\x12\x17\n" +
-	"\adisk_id\x18\x05 \x01(\x06R\x06diskId\"\xea\x01\n" +
+	"\adisk_id\x18\x05 \x01(\x06R\x06diskId\"\x93\x02\n" +
 	"\x10JournalInventory\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12'\n" +
 	"\x05known\x18\x02 \x03(\v2\x11.phasordb.v1.SpanR\x05known\x12\x16\n" +
@@ -261,7 +279,8 @@ const file_phasordb_v1_restore_proto_rawDesc = "" +
 	"\x06epochs\x18\x05 \x03(\x04R\x06epochs\x12 \n" +
 	"\flast_in_file\x18\x06 \x01(\x04R\n" +
 	"lastInFile\x12)\n" +
-	"\x06logged\x18\a \x03(\v2\x11.phasordb.v1.SpanR\x06logged2\\\n" +
+	"\x06logged\x18\a \x03(\v2\x11.phasordb.v1.SpanR\x06logged\x12'\n" +
+	"\x04tail\x18\b \x03(\v2\x13.phasordb.v1.RecordR\x04tail2\\\n" +
 	"\x0eRestoreService\x12J\n" +
 	"\vInspectDisk\x12\x1f.phasordb.v1.InspectDiskRequest\x1a\x1a.phasordb.v1.DiskInventoryB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
@@ -282,19 +301,23 @@ var file_phasordb_v1_restore_proto_goTypes = []any{
 	(*InspectDiskRequest)(nil), // 0: phasordb.v1.InspectDiskRequest
 	(*DiskInventory)(nil),      // 1: phasordb.v1.DiskInventory
 	(*JournalInventory)(nil),   // 2: phasordb.v1.JournalInventory
-	(*Span)(nil),               // 3: phasordb.v1.Span
+	(*JournalFact)(nil),        // 3: phasordb.v1.JournalFact
+	(*Span)(nil),               // 4: phasordb.v1.Span
+	(*Record)(nil),             // 5: phasordb.v1.Record
 }
 var file_phasordb_v1_restore_proto_depIdxs = []int32{
-	2, // 0: phasordb.v1.DiskInventory.journals:type_name -> phasordb.v1.JournalInventory
-	3, // 1: phasordb.v1.JournalInventory.known:type_name -> phasordb.v1.Span
-	3, // 2: phasordb.v1.JournalInventory.logged:type_name -> phasordb.v1.Span
-	0, // 3: phasordb.v1.RestoreService.InspectDisk:input_type -> phasordb.v1.InspectDiskRequest
-	1, // 4: phasordb.v1.RestoreService.InspectDisk:output_type -> phasordb.v1.DiskInventory
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: phasordb.v1.InspectDiskRequest.tails:type_name -> phasordb.v1.JournalFact
+	2, // 1: phasordb.v1.DiskInventory.journals:type_name -> phasordb.v1.JournalInventory
+	4, // 2: phasordb.v1.JournalInventory.known:type_name -> phasordb.v1.Span
+	4, // 3: phasordb.v1.JournalInventory.logged:type_name -> phasordb.v1.Span
+	5, // 4: phasordb.v1.JournalInventory.tail:type_name -> phasordb.v1.Record
+	0, // 5: phasordb.v1.RestoreService.InspectDisk:input_type -> phasordb.v1.InspectDiskRequest
+	1, // 6: phasordb.v1.RestoreService.InspectDisk:output_type -> phasordb.v1.DiskInventory
+	6, // [6:7] is the sub-list for method output_type
+	5, // [5:6] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_restore_proto_init() }

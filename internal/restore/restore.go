@@ -150,10 +150,15 @@ func (r *restorer) prepareState(ctx context.Context, restoreID uint64) error {
 	}
 	// A collector that was paused may have saved a checkpoint, and deleted by it, just before the fence.
 	plannedVersion := r.storedVersion
-	if err := r.readObjectStore(ctx); err != nil || r.storedVersion == plannedVersion {
+	if err := r.readObjectStore(ctx); err != nil {
 		return err
 	}
-	return r.planResult(ctx, answers)
+	if r.storedVersion != plannedVersion {
+		if err := r.planResult(ctx, answers); err != nil {
+			return err
+		}
+	}
+	return r.copyTails(ctx, answers, restoreID)
 }
 
 func (r *restorer) undoChanges(ctx context.Context, replacement *configstore.Restore) (err error) {

@@ -24,6 +24,11 @@ func (r *Replica) InspectDisk(ctx context.Context, request *pb.InspectDiskReques
 	if r.isLoaded {
 		return nil, series.Errorf(series.CodeUnavailable, "replica %v has not restarted since the restore began", r.config.ID)
 	}
+	if len(request.Tails) > 0 {
+		if err := store.StoreTails(r.directory, r.makeStoreConfig(), request.Tails); err != nil {
+			return nil, err
+		}
+	}
 	inventory := &pb.DiskInventory{Group: r.config.ID.Group, Member: uint32(r.config.ID.Member)}
 	if inventory.Checkpoint, err = readCheckpoint(r.directory); err != nil {
 		return nil, err

@@ -10,7 +10,7 @@ import (
 // Inspect lists every journal on a disk that no Store has open, whether or not
 // any state of the config store knows it.
 func Inspect(directory vfs.FS, config Config) ([]*pb.JournalInventory, error) {
-	s, err := recoverStore(&Store{directory: directory, config: config, isInspecting: true}, cluster.NewState(0, 0))
+	s, err := recoverAllJournals(directory, config)
 	if err != nil {
 		return nil, err
 	}
@@ -18,6 +18,7 @@ func Inspect(directory vfs.FS, config Config) ([]*pb.JournalInventory, error) {
 	var inventories []*pb.JournalInventory
 	for _, j := range s.listJournals() {
 		inventory := &pb.JournalInventory{Journal: uint64(j.id), Known: j.known.ToMessages(), Commit: j.commit}
+		inventory.Tail = j.listTail()
 		isListed := map[cluster.RangeEpoch]bool{}
 		for _, stored := range j.segments {
 			coverage := stored.unreleased
@@ -39,6 +40,30 @@ func Inspect(directory vfs.FS, config Config) ([]*pb.JournalInventory, error) {
 		inventories = append(inventories, inventory)
 	}
 	return inventories, nil
+}
+
+// StoreTails makes the record of each fact durable on a disk that no Store has open.
+func StoreTails(directory vfs.FS, config Config, facts []*pb.JournalFact) error {
+	s, err := recoverAllJournals(directory, config)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	tails := map[*journal][]*pb.Record{}
+	for _, fact := range facts {
+		j := s.findRecovered(cluster.JournalID(fact.Journal))
+		tails[j] = append(tails[j], fact.Record)
+	}
+	for _, j := range s.listJournals() {
+		if err := s.storeRecords(j, tails[j]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func recoverAllJournals(directory vfs.FS, config Config) (*Store, error) {
+	return recoverStore(&Store{directory: directory, config: config, isInspecting: true}, cluster.NewState(0, 0))
 }
 
 // findRecovered returns the journal to which recovery adds data, or nil to discard that.

@@ -17,10 +17,16 @@ func (s *Store) Seal(request *pb.SealRequest) (*pb.SealResponse, error) {
 	j.isSealed = true
 	self := s.state.Replicas[s.config.ID]
 	response := &pb.SealResponse{Abstains: j.abstains, Attested: j.isAttested, LostDisk: self != nil && self.Rebuilding, Commit: j.commit}
-	for _, stored := range j.segments {
-		response.Tail = append(response.Tail, stored.records[stored.searchRecords(j.commit+1):]...)
-	}
+	response.Tail = j.listTail()
 	return response, nil
+}
+
+// listTail returns the durable records that the replica does not know to be committed.
+func (j *journal) listTail() (tail []*pb.Record) {
+	for _, stored := range j.segments {
+		tail = append(tail, stored.records[stored.searchRecords(j.commit+1):]...)
+	}
+	return tail
 }
 
 // StoreTail makes the records that a sealer chose durable.
