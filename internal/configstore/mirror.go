@@ -95,10 +95,17 @@ func (m *mirror) followMember(ctx context.Context, index int) {
 // watchMember applies the events of one member until its watch ends.
 func (m *mirror) watchMember(ctx context.Context, index int) error {
 	startRevision := m.snapshots.getReceivedRevision() + 1
-	return m.pool.members[index].Watch(ctx, statePrefix, startRevision, func(response etcd.WatchResponse) error {
+	member, isVerified := m.pool.members[index], false
+	return member.Watch(ctx, statePrefix, startRevision, func(response etcd.WatchResponse) error {
 		if err := m.history.recordEvents(response); err != nil {
 			m.history.markReplaced()
 			return err
+		}
+		if !isVerified && getLastRevision(response.Events) > m.snapshots.getReceivedRevision() {
+			if err := m.verifyHistory(ctx, member); err != nil {
+				return err
+			}
+			isVerified = true
 		}
 		hasAdvanced, err := m.snapshots.applyEvents(index, response.Events)
 		if hasAdvanced {
@@ -106,6 +113,18 @@ func (m *mirror) watchMember(ctx context.Context, index int) error {
 		}
 		return err
 	})
+}
+
+// verifyHistory must follow the first response of a watch. A new etcd can have the cluster ID
+// of the lost one, and a watch that starts after its restore shows no change of clusterKey.
+func (m *mirror) verifyHistory(ctx context.Context, member etcd.Member) error {
+	ctx, cancel := m.scheduler.WithTimeout(ctx, maxRequestTimeout)
+	defer cancel()
+	response, err := member.Get(ctx, etcd.GetRequest{Key: clusterKey, IsSerializable: true})
+	if err == nil && !m.history.matchesIdentity(response) {
+		return ErrReplaced // Only the linearizable read of pollIdentity proves it.
+	}
+	return err
 }
 
 // monitorIdentity polls, because a watch of a younger etcd waits silently for its start revision.

@@ -27,6 +27,7 @@ type Member interface {
 	// Watch passes consume the changes under prefix from startRevision on, or from now on
 	// if that is zero. It leaves no gap, and splits no revision between responses. It runs
 	// until ctx ends, the watch fails or consume returns an error, which it then returns.
+	// It fails with its connection, so all of its responses come from one process.
 	Watch(ctx context.Context, prefix string, startRevision int64, consume func(WatchResponse) error) error
 	// IsConnected reports whether the connection is established. It does not block.
 	IsConnected() bool

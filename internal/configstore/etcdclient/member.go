@@ -6,10 +6,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.uber.org/zap"
@@ -88,22 +88,36 @@ func (m member) Get(ctx context.Context, request etcd.GetRequest) (*etcd.GetResp
 	return &etcd.GetResponse{Header: convertHeader(response.Header), Entries: response.Kvs}, nil
 }
 
+// Watch uses a gRPC stream of its own, because etcd's client would resume it on the next connection.
 func (m member) Watch(ctx context.Context, prefix string, startRevision int64, consume func(etcd.WatchResponse) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for response := range m.client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(startRevision)) {
-		err := response.Err()
-		if errors.Is(err, rpctypes.ErrCompacted) {
-			return etcd.ErrCompacted
-		}
-		if err == nil && len(response.Events) > 0 {
+	service := etcdserverpb.NewWatchClient(m.client.ActiveConnection())
+	stream, err := service.Watch(ctx, grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	if err != nil {
+		return err
+	}
+	creation := &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: &etcdserverpb.WatchCreateRequest{
+		Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), StartRevision: startRevision,
+	}}
+	if err := stream.Send(&etcdserverpb.WatchRequest{RequestUnion: creation}); err != nil {
+		return err
+	}
+	for {
+		response, err := stream.Recv()
+		switch {
+		case err != nil:
+		case response.CompactRevision != 0:
+			err = etcd.ErrCompacted
+		case response.Canceled:
+			err = fmt.Errorf("etcd canceled the watch of %s: %s", prefix, response.CancelReason)
+		case len(response.Events) > 0:
 			err = consume(etcd.WatchResponse{Header: convertHeader(response.Header), Events: response.Events})
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return ctx.Err()
 }
 
 func (m member) IsConnected() bool {

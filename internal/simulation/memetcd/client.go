@@ -16,7 +16,7 @@ const (
 	maxReconnectDelay = time.Second
 )
 
-// client implements etcd.Member. Like etcd's own client, it waits for a connection, and resumes its watches.
+// client implements etcd.Member. Like etcd's own client, it holds a request until it has a connection.
 type client struct {
 	from      *network.Endpoint
 	scheduler task.Scheduler
@@ -91,25 +91,12 @@ func (c *client) GetStatus(ctx context.Context) (*etcdserverpb.StatusResponse, e
 }
 
 func (c *client) Watch(ctx context.Context, prefix string, startRevision int64, consume func(etcd.WatchResponse) error) error {
-	var failure error
-	handleResponse := func(response *watchResponse) error {
-		startRevision = response.nextRevision
+	c.waitForConnection(ctx)
+	request := &watchRequest{prefix, startRevision}
+	return network.CallStream(ctx, c.from, c.address, (*server).watchPrefix, request, func(response *watchResponse) error {
 		if response.isCompacted {
-			failure = etcd.ErrCompacted
-		} else if len(response.Events) > 0 {
-			failure = consume(response.WatchResponse)
+			return etcd.ErrCompacted
 		}
-		return failure
-	}
-	for {
-		c.waitForConnection(ctx)
-		request := &watchRequest{prefix, startRevision}
-		_ = network.CallStream(ctx, c.from, c.address, (*server).watchPrefix, request, handleResponse)
-		if failure != nil {
-			return failure
-		}
-		if !c.scheduler.Sleep(ctx, minReconnectDelay) {
-			return ctx.Err()
-		}
-	}
+		return consume(response.WatchResponse)
+	})
 }

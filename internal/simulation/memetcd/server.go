@@ -33,9 +33,7 @@ type watchRequest struct {
 
 type watchResponse struct {
 	etcd.WatchResponse
-	// nextRevision is the startRevision that continues the watch.
-	nextRevision int64
-	isCompacted  bool
+	isCompacted bool
 }
 
 func (s *server) isRunning() bool {
@@ -133,9 +131,6 @@ func (s *server) watchPrefix(ctx context.Context, request *watchRequest, send fu
 	nextRevision := request.startRevision
 	if nextRevision == 0 {
 		nextRevision = s.member.appliedRevision + 1
-		if err := send(&watchResponse{nextRevision: nextRevision}); err != nil {
-			return err
-		}
 	}
 	for {
 		if err := s.waitUntilApplied(ctx, nextRevision); err != nil {
@@ -155,7 +150,7 @@ func (s *server) watchPrefix(ctx context.Context, request *watchRequest, send fu
 		if len(changes.Events) == 0 {
 			continue
 		}
-		if err := send(&watchResponse{WatchResponse: changes, nextRevision: nextRevision}); err != nil {
+		if err := send(&watchResponse{WatchResponse: changes}); err != nil {
 			return err
 		}
 	}
