@@ -52,7 +52,10 @@ func (w *checkpointWriter) save(state *cluster.State) error {
 func (w *checkpointWriter) saveIfUrgent(state *cluster.State) error {
 	saved := w.saved.Load()
 	hasSameDisk := func(a, b *cluster.Replica) bool { return a.DiskID == b.DiskID }
-	if saved.FormatVersion == state.FormatVersion && maps.EqualFunc(saved.Replicas, state.Replicas, hasSameDisk) {
+	hasSameDisks := maps.EqualFunc(saved.Replicas, state.Replicas, hasSameDisk)
+	// With the checkpoint of an unused cluster, the disk would give up its ID when the coordinators are lost.
+	isFirstUse := !saved.IsUsed() && state.IsUsed()
+	if saved.FormatVersion == state.FormatVersion && hasSameDisks && !isFirstUse {
 		return nil
 	}
 	return w.save(state)

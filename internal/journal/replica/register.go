@@ -15,6 +15,9 @@ import (
 
 const registrationRetryDelay = 500 * time.Millisecond
 
+// ErrNotRestored means that the disk holds data from before a restore that has not inspected it.
+var ErrNotRestored = errors.New("did not include this disk")
+
 // registerDisk makes the disk the member of its group. It returns a state that shows this.
 func (r *Replica) registerDisk(ctx context.Context) (*cluster.State, error) {
 	state := r.configStore.Snapshot()
@@ -54,8 +57,8 @@ func checkRestoredDisk(registration cluster.Registration, state *cluster.State) 
 	if registration.Continues(record) || wasInspectedWithoutID {
 		return nil
 	}
-	return fmt.Errorf("the restore of generation %d did not include this disk of replica %v, so the writes that only it holds are missing; "+
-		"empty its directory to give them up", state.Generation, registration.ID)
+	return fmt.Errorf("the restore of generation %d %w of replica %v, so the writes that only it holds are missing; "+
+		"empty its directory to give them up", state.Generation, ErrNotRestored, registration.ID)
 }
 
 // commitRegistration waits while the disk that it replaces runs and is still needed.

@@ -8,6 +8,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
@@ -16,6 +17,9 @@ const (
 	repairIdleTimeout = 2 * time.Second
 	repairBatchBytes  = 1 << 20
 )
+
+// IsCaughtUp reports whether the replica is ready, and its disk accounts for every committed record.
+func (r *Replica) IsCaughtUp() bool { return task.TryReceive(r.ready) && r.store.IsCaughtUp() }
 
 // repair copies the missing records of every journal from the peers.
 func (r *Replica) repair(ctx context.Context) {
