@@ -144,7 +144,7 @@ func (p Planner) Reassign(state *cluster.State, waited time.Duration) []cluster.
 	if formerOwners[0] {
 		nodeCount, targetCount = max(nodeCount, len(state.Ranges)/DefaultRangesPerNode), len(state.Journals)
 	}
-	doublings := min(int(waited/limitDoublingInterval), 16)
+	doublings := min(int(max(waited, 0)/limitDoublingInterval), 16)
 	if 2*len(orphans) <= len(state.Ranges) && !formerOwners[0] {
 		doublings += 2
 	}

@@ -69,14 +69,23 @@ func (s *Sequencer) WaitForRevision(ctx context.Context, revision int64) {
 // waitForRanges calls isSettled, with the mutex held, after each change of the
 // served ranges, until it returns true, ctx ends or the journal is closed.
 func (s *Sequencer) waitForRanges(ctx context.Context, isSettled func() bool) {
+	for {
+		changed := s.watchRanges(isSettled)
+		if changed == nil || ctx.Err() != nil || task.TryReceive(s.config.JournalClosed) {
+			return
+		}
+		s.config.Scheduler.Select(task.Channels{changed, ctx.Done(), s.config.JournalClosed})
+	}
+}
+
+// watchRanges returns nil if isSettled returns true, and otherwise a channel that the next change closes.
+func (s *Sequencer) watchRanges(isSettled func() bool) <-chan struct{} {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for !isSettled() && ctx.Err() == nil && !task.TryReceive(s.config.JournalClosed) {
-		changed := s.rangesChanged.Next()
-		s.mutex.Unlock()
-		s.config.Scheduler.Select(task.Channels{changed, ctx.Done(), s.config.JournalClosed})
-		s.mutex.Lock()
+	if isSettled() {
+		return nil
 	}
+	return s.rangesChanged.Next()
 }
 
 // FindBuffers returns the buffers of the distinct ranges in indexes, in the order of their indexes.

@@ -182,7 +182,7 @@ func (r *Range) getOrCreateBuffer(id series.StreamID) streamBuffer {
 	defer r.mutex.Unlock()
 	buffer := r.streams[id]
 	if buffer == nil {
-		buffer = new(memtable.Buffer)
+		buffer = memtable.NewBuffer(id)
 		r.streams[id] = buffer
 	}
 	return streamBuffer{buffer, r}

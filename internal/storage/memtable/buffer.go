@@ -7,9 +7,10 @@ package memtable
 import (
 	"encoding/binary"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -33,6 +34,7 @@ type Buffer struct {
 	tailCount      uint16 // Including the staged points.
 	tailLimit      uint16 // The tailCount at which the tail is compressed; 0 before the first point.
 	stagedBytes    uint8
+	jitter         uint16 // A fraction of 1<<16.
 	tail           []byte
 	sealedBytes    int
 	sealed         *sealedMutations
@@ -47,6 +49,13 @@ type sealedMutations struct {
 	chunks        []Chunk
 	deletions     []Deletion
 }
+
+// NewBuffer returns an empty buffer for a live stream. Its first limit and its capacities depend
+// on id, so that streams which receive the same frames do not all compress or allocate in the same frame.
+func NewBuffer(id series.StreamID) *Buffer { return &Buffer{jitter: uint16(xxhash.Sum64(id[:]))} }
+
+// scaleJitter returns a number in [0, limit).
+func (b *Buffer) scaleJitter(limit int) int { return int(b.jitter) * limit >> 16 }
 
 // AppendPoint writes one point, in any time order.
 func (b *Buffer) AppendPoint(time int64, value float64) {
@@ -82,13 +91,11 @@ func (b *Buffer) appendShortRun(times []int64, values []float64) int {
 	return index
 }
 
-// reserveStaging makes room for one point. Streams that receive the same frames
-// get random first limits and capacities, so that they do not all compress or
-// allocate in the same frame.
+// reserveStaging makes room for one point.
 func (b *Buffer) reserveStaging() {
 	switch b.tailLimit {
 	case 0:
-		b.tailLimit = ChunkPoints - rand.N[uint16](ChunkPoints/2)
+		b.tailLimit = ChunkPoints - uint16(b.scaleJitter(ChunkPoints/2))
 	case b.tailCount:
 		b.sealTail()
 		b.tailLimit = ChunkPoints
@@ -101,7 +108,7 @@ func (b *Buffer) moveStagedBytes() {
 	if capacity := cap(b.tail); capacity-len(b.tail) < int(b.stagedBytes) {
 		if capacity < fullTailBytes {
 			capacity = max(capacity, stagingBytes)
-			capacity = min(2*capacity+rand.IntN(6*capacity), fullTailBytes)
+			capacity = min(2*capacity+b.scaleJitter(6*capacity), fullTailBytes)
 		} else {
 			capacity += capacity / 4
 		}
@@ -180,7 +187,7 @@ func (b *Buffer) DeleteInterval(interval series.Interval) {
 
 // DeleteStream deletes all earlier written points and the metadata.
 func (b *Buffer) DeleteStream() {
-	*b = Buffer{}
+	*b = Buffer{jitter: b.jitter}
 	b.getSealed().deletesStream = true
 }
 
@@ -210,7 +217,7 @@ func (b *Buffer) Snapshot() Delta {
 // Take returns the current mutations and empties the buffer, in constant time.
 func (b *Buffer) Take() Delta {
 	delta := b.buildDelta(append(b.tail, b.staging[:b.stagedBytes]...))
-	*b = Buffer{}
+	*b = Buffer{jitter: b.jitter}
 	return delta
 }
 

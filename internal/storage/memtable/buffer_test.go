@@ -139,3 +139,17 @@ func TestParseDeltaRejectsEveryCorruptOrMissingByte(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamsWithEqualFramesCompressAtDifferentCountsAfterEachTake(t *testing.T) {
+	const streamCount = 100
+	limits := map[uint16]bool{}
+	for index := range byte(streamCount) {
+		buffer := NewBuffer(series.StreamID{15: index})
+		buffer.Take()
+		buffer.AppendPoint(1, 1)
+		limits[buffer.tailLimit] = true
+	}
+	if len(limits) < streamCount/2 {
+		t.Errorf("%d streams have %d distinct limits, expected at least half as many", streamCount, len(limits))
+	}
+}
