@@ -102,13 +102,8 @@ func (s *socket) deliver(arrived message) {
 		s.host.GetLink(s.peer.host).Transmit(headerBytes, func() { s.peer.fail(errReset) })
 	case s.endpoint != nil && !s.isClosed && s.failure == nil:
 		s.received = append(s.received, arrived)
-		s.wakeReader()
+		s.endpoint.Process.Notify(s.hasInput)
 	}
-}
-
-func (s *socket) wakeReader() {
-	s.hasInput.Notify()
-	s.endpoint.Process.Wake()
 }
 
 func (s *socket) fail(err error) {
@@ -119,7 +114,7 @@ func (s *socket) fail(err error) {
 	if s.onFailure != nil {
 		s.onFailure()
 	}
-	s.wakeReader()
+	s.endpoint.Process.Notify(s.hasInput)
 }
 
 func (s *socket) sendFailure(err error) {

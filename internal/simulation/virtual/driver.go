@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/task"
@@ -29,8 +30,7 @@ func (p *Process) Go(body func()) {
 // Select implements task.Driver. Other tasks can run even if a channel is ready.
 func (p *Process) Select(channels task.Channels) int {
 	running := p.getRunningTask()
-	running.channels = channels
-	p.blockedTasks = append(p.blockedTasks, running)
+	p.blockedTasks = append(p.blockedTasks, blockedTask{channels, running})
 	running.coroutine.yield(struct{}{})
 	if p.isDead {
 		panic(taskKilled{})
@@ -66,15 +66,14 @@ func (p *Process) AfterFunc(delay time.Duration, action func()) task.Timer {
 
 // AfterDone implements task.Driver.
 func (p *Process) AfterDone(ctx context.Context, action func()) (stop func() bool) {
-	waiting := p.newTask(action)
-	waiting.channels = task.Channels{ctx.Done()}
+	waiting := blockedTask{task.Channels{ctx.Done()}, p.newTask(action)}
 	p.blockedTasks = append(p.blockedTasks, waiting)
 	return func() bool {
 		if ctx.Err() != nil {
 			return false
 		}
 		blockedCount := len(p.blockedTasks)
-		p.blockedTasks = removeTask(p.blockedTasks, waiting)
+		p.blockedTasks = slices.DeleteFunc(p.blockedTasks, func(blocked blockedTask) bool { return blocked == waiting })
 		return len(p.blockedTasks) < blockedCount
 	}
 }
@@ -83,7 +82,10 @@ func (p *Process) AfterDone(ctx context.Context, action func()) (stop func() boo
 // by context.WithCancel has the error context.Canceled, with the cause context.DeadlineExceeded.
 func (p *Process) WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
-	expiry := &timer{process: p, action: func() { cancel(context.DeadlineExceeded) }}
+	expiry := &timer{process: p, action: func() {
+		cancel(context.DeadlineExceeded)
+		p.Wake()
+	}}
 	p.loop.startTimer(expiry, timeout)
 	deadline := p.Now().Add(timeout)
 	if inherited, hasDeadline := parent.Deadline(); hasDeadline && inherited.Before(deadline) {

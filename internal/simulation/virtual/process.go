@@ -14,14 +14,16 @@ type Process struct {
 	// ClockOffset is added to the result of Now. It does not affect timers.
 	ClockOffset time.Duration
 
-	loop        *Loop
-	isDead      bool
-	isWoken     bool
+	loop    *Loop
+	isDead  bool
+	isWoken bool
+	// needsPoll means that a channel of a blocked task may be ready.
+	needsPoll   bool
 	pausedUntil time.Duration
 
 	readyTasks []*taskState
 	// blockedTasks is in the order of blocking, which is the order in which a channel serves its receivers.
-	blockedTasks []*taskState
+	blockedTasks []blockedTask
 	startedTasks []*taskState
 }
 
@@ -38,6 +40,25 @@ func (p *Process) GetScheduler() task.Scheduler { return task.Scheduler{Driver: 
 // Wake makes the process poll the channels of its blocked tasks. Whoever
 // makes one of them ready from outside the process must call it.
 func (p *Process) Wake() {
+	p.needsPoll = true
+	p.scheduleRun()
+}
+
+// Notify is signal.Notify and Wake, but is cheaper for a task that has signal as its first channel.
+func (p *Process) Notify(signal task.Signal) {
+	for index := range p.blockedTasks {
+		if blocked := &p.blockedTasks[index]; blocked.channels[0] == (chan struct{})(signal) {
+			blocked.task.selectedIndex = 0
+			p.unblockTask(index)
+			p.scheduleRun()
+			return
+		}
+	}
+	signal.Notify()
+	p.Wake()
+}
+
+func (p *Process) scheduleRun() {
 	if !p.isWoken && !p.isDead {
 		p.isWoken = true
 		p.loop.wokenProcesses = append(p.loop.wokenProcesses, p)
@@ -72,7 +93,9 @@ func (p *Process) IsDead() bool { return p.isDead }
 // runReadyTasks runs the tasks in a random order until all are blocked.
 func (p *Process) runReadyTasks() {
 	for !p.isDead && !p.IsPaused() && !p.loop.isStopped {
-		p.pollBlockedTasks()
+		if p.needsPoll {
+			p.pollBlockedTasks()
+		}
 		if len(p.readyTasks) == 0 {
 			break
 		}
@@ -81,22 +104,27 @@ func (p *Process) runReadyTasks() {
 		p.readyTasks = slices.Delete(p.readyTasks, index, index+1)
 		p.loop.recordStep(next)
 		p.loop.resumeTask(next)
+		p.needsPoll = true
 	}
 	p.isWoken = false
 }
 
 func (p *Process) pollBlockedTasks() {
+	p.needsPoll = false
 	firstIndex := uint(p.loop.random.Uint32())
 	for index := 0; index < len(p.blockedTasks); {
-		blocked := p.blockedTasks[index]
-		hasReceived := blocked.pollChannels(firstIndex)
+		hasReceived := p.blockedTasks[index].pollChannels(firstIndex)
 		if hasReceived {
-			p.blockedTasks = slices.Delete(p.blockedTasks, index, index+1)
-			p.makeReady(blocked)
+			p.unblockTask(index)
 		} else {
 			index++
 		}
 	}
+}
+
+func (p *Process) unblockTask(index int) {
+	p.makeReady(p.blockedTasks[index].task)
+	p.blockedTasks = slices.Delete(p.blockedTasks, index, index+1)
 }
 
 func (p *Process) makeReady(t *taskState) {

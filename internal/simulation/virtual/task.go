@@ -16,8 +16,7 @@ type taskState struct {
 	body    func()
 	// coroutine is nil until the task starts.
 	coroutine *coroutine
-	// channels are those on which the task is blocked, and selectedIndex is the one from which it has received.
-	channels      task.Channels
+	// selectedIndex is the result of the latest Select.
 	selectedIndex int
 }
 
@@ -42,7 +41,7 @@ func (l *Loop) takeCoroutine() *coroutine {
 		return idle
 	}
 	c := &coroutine{hasSlept: task.NewSignal()}
-	c.sleepTimer.action = c.hasSlept.Notify
+	c.sleepTimer.action = func() { c.sleepTimer.process.Notify(c.hasSlept) }
 	c.resume, c.stop = iter.Pull(func(yield func(struct{}) bool) {
 		c.yield = yield
 		for hasTask := true; hasTask; hasTask = yield(struct{}{}) {
@@ -76,12 +75,18 @@ func (l *Loop) resumeTask(t *taskState) {
 	l.runningTask = nil
 }
 
+// blockedTask has the channels inline, because polling them is the main cost of a run.
+type blockedTask struct {
+	channels task.Channels
+	task     *taskState
+}
+
 // pollChannels receives from the first ready channel, in a cyclic order that starts at firstIndex.
-func (t *taskState) pollChannels(firstIndex uint) bool {
-	for offset := range uint(len(t.channels)) {
-		index := (firstIndex + offset) % uint(len(t.channels))
-		if t.channels[index] != nil && task.TryReceive(t.channels[index]) {
-			t.selectedIndex = int(index)
+func (b *blockedTask) pollChannels(firstIndex uint) bool {
+	for offset := range uint(len(b.channels)) {
+		index := (firstIndex + offset) % uint(len(b.channels))
+		if b.channels[index] != nil && task.TryReceive(b.channels[index]) {
+			b.task.selectedIndex = int(index)
 			return true
 		}
 	}
@@ -89,8 +94,6 @@ func (t *taskState) pollChannels(firstIndex uint) bool {
 }
 
 func removeTask(tasks []*taskState, removed *taskState) []*taskState {
-	if index := slices.Index(tasks, removed); index >= 0 {
-		return slices.Delete(tasks, index, index+1)
-	}
-	return tasks
+	index := slices.Index(tasks, removed)
+	return slices.Delete(tasks, index, index+1)
 }

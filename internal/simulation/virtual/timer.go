@@ -53,7 +53,7 @@ func (l *Loop) fireNextTimer() {
 		l.startTimer(next, p.pausedUntil-l.now+l.DrawDuration(0, maxResumeJitter))
 	default:
 		next.action()
-		p.Wake()
+		p.scheduleRun()
 	}
 }
 
