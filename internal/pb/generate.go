@@ -2,4 +2,4 @@
 // its messages and the types of package series.
 package pb
 
-//go:generate go -C ../.. run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate
+//go:generate bash ../../scripts/generate-protobuf

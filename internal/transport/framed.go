@@ -78,11 +78,11 @@ func newConn(conn net.Conn, buffered *bufio.Reader) (c *Conn, err error) {
 
 // EncodeFrame returns message with its length prefix, for SendFrame.
 func EncodeFrame(message pb.Message) []byte {
-	size := message.SizeVT()
+	size := pb.Size(message)
 	frame := make([]byte, lengthPrefixBytes+size)
 	binary.LittleEndian.PutUint32(frame, uint32(size))
 	// Marshaling into a buffer of the right size cannot fail.
-	_, _ = message.MarshalToSizedBufferVT(frame[lengthPrefixBytes:])
+	pb.MarshalInto(frame[lengthPrefixBytes:], message)
 	return frame
 }
 

@@ -73,7 +73,7 @@ func FuzzReceive(f *testing.F) {
 			if receiver.Receive(pair[0]) != nil {
 				return
 			}
-			if err := newReceiver(EncodeFrame(pair[0])).Receive(pair[1]); err != nil || pair[0].SizeVT() != pair[1].SizeVT() {
+			if err := newReceiver(EncodeFrame(pair[0])).Receive(pair[1]); err != nil || pb.Size(pair[0]) != pb.Size(pair[1]) {
 				t.Fatalf("message %v became %v with err=%v", pair[0], pair[1], err)
 			}
 		}

@@ -85,7 +85,7 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 }
 
 func decodeFrame(frame []byte, message pb.Message) error {
-	if err := message.UnmarshalVTUnsafe(frame); err != nil {
+	if err := pb.UnmarshalAliasing(frame, message); err != nil {
 		return series.Errorf(series.CodeInvalid, "decode %T of %d bytes: %v", message, len(frame), err)
 	}
 	return nil

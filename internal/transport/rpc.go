@@ -7,7 +7,6 @@ import (
 	"math"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
@@ -20,7 +19,7 @@ const (
 	maxPublicRequestBytes = 1 << 20
 )
 
-// generatedCodec replaces reflection by the generated marshaling code.
+// generatedCodec uses the vtprotobuf code of the messages that have it.
 type generatedCodec struct{}
 
 func (generatedCodec) Name() string { return "proto" }
@@ -28,19 +27,17 @@ func (generatedCodec) Name() string { return "proto" }
 func (generatedCodec) Marshal(value any) ([]byte, error) {
 	message, ok := value.(pb.Message)
 	if !ok {
-		return marshalForeign(value)
+		return nil, fmt.Errorf("marshal: %T is not a protobuf message", value)
 	}
-	encoded := make([]byte, message.SizeVT())
-	_, err := message.MarshalToSizedBufferVT(encoded)
-	return encoded, err
+	return pb.Marshal(message), nil
 }
 
 func (generatedCodec) Unmarshal(encoded []byte, value any) error {
 	message, ok := value.(pb.Message)
 	if !ok {
-		return unmarshalForeign(encoded, value)
+		return fmt.Errorf("unmarshal: %T is not a protobuf message", value)
 	}
-	return message.UnmarshalVT(encoded)
+	return pb.Unmarshal(encoded, message)
 }
 
 // NewClient returns an RPC client for the server at address. construct is a
@@ -136,21 +133,4 @@ func FromRPCError(err error) error {
 		}
 	}
 	return series.AsError(err)
-}
-
-// marshalForeign encodes a message of another module, such as the gRPC status.
-func marshalForeign(value any) ([]byte, error) {
-	message, ok := value.(proto.Message)
-	if !ok {
-		return nil, fmt.Errorf("marshal: %T is not a protobuf message", value)
-	}
-	return proto.Marshal(message)
-}
-
-func unmarshalForeign(encoded []byte, value any) error {
-	message, ok := value.(proto.Message)
-	if !ok {
-		return fmt.Errorf("unmarshal: %T is not a protobuf message", value)
-	}
-	return proto.Unmarshal(encoded, message)
 }

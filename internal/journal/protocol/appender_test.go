@@ -120,7 +120,7 @@ func TestClosedSegmentIncludesExactlyTheEarlierWrites(t *testing.T) {
 	a.respond(&pb.AppendResponse{Durable: 3}, 0)
 	a.requireCompleted("first", "second", "pending", "close")
 	var body pb.RecordBody
-	if err := body.UnmarshalVT(a.records[3].Body); err != nil || end != 3 || !a.records[2].ClosesSegment || a.records[3].Segment != 4 || len(body.Layouts) != 1 {
+	if err := pb.Unmarshal(a.records[3].Body, &body); err != nil || end != 3 || !a.records[2].ClosesSegment || a.records[3].Segment != 4 || len(body.Layouts) != 1 {
 		t.Fatalf("end=%d records=%v err=%v, expected a new segment at record 4 that defines its layout again", end, a.records, err)
 	}
 }

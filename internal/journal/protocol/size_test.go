@@ -38,7 +38,7 @@ func TestRecordsAndSegmentsHaveALimitedNumberOfPoints(t *testing.T) {
 	mutationCount := 0
 	for _, sent := range a.records {
 		var body pb.RecordBody
-		require.NoError(t, body.UnmarshalVT(sent.Body))
+		require.NoError(t, pb.Unmarshal(sent.Body, &body))
 		require.LessOrEqual(t, len(body.Mutations), 2)
 		mutationCount += len(body.Mutations)
 	}

@@ -41,7 +41,7 @@ func TestTruncatedBodyIsRefusedExactlyIfItDoesNotDecode(t *testing.T) {
 	body := encodeBody(t, pb.Mutation_KIND_POINTS, pb.Mutation_KIND_DESCRIBE)
 	for length := range body {
 		_, actual := FindRequiredVersion(body[:length])
-		expected := new(pb.RecordBody).UnmarshalVT(body[:length])
+		expected := new(pb.RecordBody).UnmarshalVTUnsafe(body[:length])
 		require.Equal(t, expected == nil, actual == nil, "length=%d", length)
 	}
 }

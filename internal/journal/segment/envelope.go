@@ -21,9 +21,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // EncodeEnvelope returns message with a header. magic has 4 bytes.
 func EncodeEnvelope(magic string, message pb.Message) []byte {
-	size := message.SizeVT()
+	size := pb.Size(message)
 	envelope := make([]byte, envelopeHeaderBytes+size)
-	_, _ = message.MarshalToSizedBufferVT(envelope[envelopeHeaderBytes:]) // The buffer has the right size.
+	pb.MarshalInto(envelope[envelopeHeaderBytes:], message)
 	copy(envelope, magic)
 	binary.LittleEndian.PutUint32(envelope[4:], formatVersion)
 	binary.LittleEndian.PutUint32(envelope[8:], uint32(size))
@@ -50,7 +50,7 @@ func DecodeEnvelope(magic string, file io.ReaderAt, fileSize int64, message pb.M
 	if version != formatVersion {
 		return 0, series.Errorf(series.CodeInvalid, "%s file has format version %d, this program supports %d", magic, version, formatVersion)
 	}
-	if err := message.UnmarshalVT(encoded); err != nil {
+	if err := pb.Unmarshal(encoded, message); err != nil {
 		return 0, series.Errorf(series.CodeDataLoss, "decode %s file: %v", magic, err)
 	}
 	return envelopeHeaderBytes + size, nil

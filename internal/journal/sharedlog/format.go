@@ -30,10 +30,10 @@ func appendFileHeader(buffer []byte, salt uint64) []byte {
 }
 
 func appendEntry(buffer []byte, salt uint64, message pb.Message) []byte {
-	start, size := len(buffer), message.SizeVT()
+	start, size := len(buffer), pb.Size(message)
 	buffer = slices.Grow(buffer, entryHeaderBytes+size)[:start+entryHeaderBytes+size]
 	payload := buffer[start+entryHeaderBytes:]
-	_, _ = message.MarshalToSizedBufferVT(payload) // The buffer has the right size.
+	pb.MarshalInto(payload, message)
 	binary.LittleEndian.PutUint64(buffer[start:], salt)
 	binary.LittleEndian.PutUint32(buffer[start+8:], uint32(size))
 	binary.LittleEndian.PutUint32(buffer[start+12:], crc32.Checksum(payload, castagnoli))

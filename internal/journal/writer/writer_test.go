@@ -35,7 +35,7 @@ func (s *mockStream) Send(message pb.Message) { s.SendFrame(transport.EncodeFram
 
 func (s *mockStream) SendFrame(frame []byte) {
 	request := new(pb.AppendRequest)
-	if err := request.UnmarshalVT(frame[4:]); err != nil {
+	if err := pb.Unmarshal(frame[4:], request); err != nil {
 		panic(err)
 	}
 	s.requests <- request

@@ -18,9 +18,7 @@ func (n *Network) encodeMessage(value any) message {
 	if !hasWireFormat {
 		return message{value: value}
 	}
-	data := make([]byte, typed.SizeVT())
-	_, _ = typed.MarshalToSizedBufferVT(data) // The buffer has the right size.
-	return n.wrapData(data)
+	return n.wrapData(pb.Marshal(typed))
 }
 
 // wrapData adds data to the digest, which exposes a message whose content the seed does not determine.
@@ -34,7 +32,7 @@ func decodeMessage[T any](received message) (*T, error) {
 		return received.value.(*T), nil
 	}
 	decoded := new(T)
-	return decoded, any(decoded).(pb.Message).UnmarshalVT(received.data)
+	return decoded, pb.Unmarshal(received.data, any(decoded).(pb.Message))
 }
 
 // startCall sends request, and has the server at address run handle.

@@ -81,7 +81,7 @@ func (s *Stream) Receive(received pb.Message) error {
 	if err != nil {
 		return err
 	}
-	return received.UnmarshalVTUnsafe(frame)
+	return pb.UnmarshalAliasing(frame, received)
 }
 
 // ReadFrame implements transport.Stream. Within Serve, it does not wait.
