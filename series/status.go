@@ -14,13 +14,18 @@ type ClusterStatus struct {
 	ClusterID  string `json:"cluster_id"`
 	Revision   int64  `json:"revision"` // The config store revision that the status reflects.
 	ReportedBy string `json:"reported_by"`
+	// FormatVersion bounds what the servers store. A server that does not support it cannot run.
+	FormatVersion int `json:"format_version"`
+	// FinalizationPending is true if the reporting node supports a higher FormatVersion. It is not a problem.
+	FinalizationPending bool `json:"finalization_pending"`
 	// Retention is the age in nanoseconds at which points are deleted, or 0 if they are kept.
-	Retention int64            `json:"retention"`
-	Ranges    RangeCounts      `json:"ranges"`
-	Nodes     []NodeStatus     `json:"nodes"`
-	DownNodes []DownNode       `json:"down_nodes"`
-	Takeovers []TakeoverStatus `json:"takeovers"`
-	Replicas  []ReplicaStatus  `json:"replicas"`
+	Retention    int64               `json:"retention"`
+	Ranges       RangeCounts         `json:"ranges"`
+	Nodes        []NodeStatus        `json:"nodes"`
+	DownNodes    []DownNode          `json:"down_nodes"`
+	Takeovers    []TakeoverStatus    `json:"takeovers"`
+	Replicas     []ReplicaStatus     `json:"replicas"`
+	Coordinators []CoordinatorStatus `json:"coordinators"`
 	// Pins lists the largest groups of closed journal segments that await a release.
 	Pins []SegmentPin `json:"pins"`
 	// Problems omits those of DownNodes. ListProblems returns both.
@@ -48,6 +53,23 @@ type RangeCounts struct {
 	Unavailable int `json:"unavailable"`
 }
 
+// FirstRelease is the Version of a server that is too old to report one.
+const FirstRelease = "first-release"
+
+// ProgramVersion describes the build of a server. It is zero if the server did not answer.
+type ProgramVersion struct {
+	Version string `json:"version"`
+	Commit  string `json:"commit"`
+	// MaxFormatVersion is the highest ClusterStatus.FormatVersion that the server supports.
+	MaxFormatVersion int `json:"max_format_version"`
+}
+
+// CoordinatorStatus describes a coordinator that runs, or that stopped in the last few seconds.
+type CoordinatorStatus struct {
+	Address string `json:"address"` // It is empty for FirstRelease.
+	ProgramVersion
+}
+
 // NodeStatus describes a storage node whose journal is open. The fields after
 // Reachable are zero if it is false.
 type NodeStatus struct {
@@ -65,6 +87,7 @@ type NodeStatus struct {
 	UnflushedJournalBytes int64   `json:"unflushed_journal_bytes"`
 	ReplayedBytes         int64   `json:"replayed_bytes"`
 	FlushCount            int64   `json:"flush_count"`
+	ProgramVersion
 }
 
 // DownNode describes a node that has no open journal, and was neither drained nor stopped by SIGTERM.
@@ -107,6 +130,7 @@ type ReplicaStatus struct {
 	MissingRecordCount int64  `json:"missing_record_count"`
 	// AbstainingJournalCount counts the journals in whose seal the replica would not vote.
 	AbstainingJournalCount int `json:"abstaining_journal_count"`
+	ProgramVersion
 }
 
 // SegmentPin describes consecutive segments that wait for the release of one range.

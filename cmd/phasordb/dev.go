@@ -33,6 +33,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 		Cluster: localcluster.Config{
 			Binary: binary, DataDirectory: c.DataDir, ObjectStoreURL: c.ObjectStore, Restart: !c.NoRestart, Secure: c.Secure,
 			NodeCount: c.Nodes, JournalGroupCount: c.JournalGroups, JournalGroupSize: c.JournalGroupSize, RangeCount: c.Ranges,
+			Finalize: true,
 		},
 		Port: c.HTTPPort, Demo: c.Demo, OnReady: c.printBanner,
 	})

@@ -3,14 +3,19 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/phasordb/phasordb/internal/buildinfo"
 )
 
 type commands struct {
+	Version kong.VersionFlag `help:"Print the version and the commit."`
+
 	Dev         devCommand         `cmd:"" group:"Servers" help:"Run a whole cluster on this machine."`
 	Coordinator coordinatorCommand `cmd:"" group:"Servers" help:"Run a coordinator: a member of the config store, and the controller."`
 	Journal     journalCommand     `cmd:"" group:"Servers" help:"Run a journal replica."`
@@ -30,6 +35,7 @@ type commands struct {
 	Token     tokenCommand     `cmd:"" group:"Operations" help:"Create, list and revoke tokens."`
 	Drain     drainCommand     `cmd:"" group:"Operations" help:"Move all work off a node or a journal group."`
 	Forget    forgetCommand    `cmd:"" group:"Operations" help:"Stop reporting a node or a coordinator that was removed permanently."`
+	Finalize  finalizeCommand  `cmd:"" group:"Operations" help:"Complete a rolling upgrade. After that, no rollback is possible."`
 	Backup    backupCommand    `cmd:"" group:"Operations" help:"Save the config store to a file."`
 	Restore   restoreCommand   `cmd:"" group:"Operations" help:"Rebuild a lost config store from the object store, the journals and a backup."`
 	Attest    attestCommand    `cmd:"" group:"Operations" help:"Declare that a restarted journal replica's disk is intact, to unblock a takeover."`
@@ -39,6 +45,12 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	parsed := kong.Parse(&commands{}, kong.Name("phasordb"), kong.Description("A distributed time-series store for synchrophasor data."),
+		kong.Vars{"version": formatVersion()},
 		kong.BindTo(ctx, (*context.Context)(nil)), kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))
 	parsed.FatalIfErrorf(parsed.Run())
+}
+
+func formatVersion() string {
+	program := buildinfo.Describe()
+	return fmt.Sprintf("phasordb %s (commit %s, format version %d)", program.Version, program.Commit, program.MaxFormatVersion)
 }

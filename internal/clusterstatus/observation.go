@@ -81,6 +81,11 @@ func (o *observation) listNodesWithoutJournal() (nodes []configstore.Registratio
 
 // ProbeCluster returns the status as this process observes it.
 func ProbeCluster(ctx context.Context, dependencies Dependencies) series.ClusterStatus {
+	return observeCurrentCluster(ctx, dependencies).summarize()
+}
+
+// observeCurrentCluster repeats an observation that is stale.
+func observeCurrentCluster(ctx context.Context, dependencies Dependencies) *observation {
 	result := observeCluster(ctx, dependencies, nil)
 	if result.registry != nil && result.isStale() {
 		// A working mirror is only milliseconds behind.
@@ -92,7 +97,7 @@ func ProbeCluster(ctx context.Context, dependencies Dependencies) series.Cluster
 			result = observeCluster(ctx, dependencies, result.registry)
 		}
 	}
-	return result.summarize()
+	return result
 }
 
 // observeCluster reads the registry if registry is nil. Each of its concurrent probes sets its own fields of the result.

@@ -18,6 +18,8 @@ func (o *observation) summarize() series.ClusterStatus {
 		ClusterID: fmt.Sprintf("%016x", o.state.ClusterID), Revision: o.state.Revision, Stale: o.isStale(),
 		Retention: int64(o.state.Settings.Retention), Nodes: o.listNodes(), DownNodes: o.listDownNodes(),
 		Takeovers: o.listTakeovers(), Replicas: o.listReplicas(), Pins: o.listPins(),
+		Coordinators: o.listCoordinators(), FormatVersion: int(o.state.FormatVersion),
+		FinalizationPending: !o.state.Permits(cluster.NewestFormatVersion),
 	}
 	status.Ranges = o.countRanges(o.summarizeGroups(status.Replicas))
 	status.Ready = status.Ranges.Serving == status.Ranges.Total
@@ -88,6 +90,9 @@ func (o *observation) listNodes() (nodes []series.NodeStatus) {
 			UnflushedJournalBytes: report.GetUnflushedJournalBytes(), ReplayedBytes: report.GetReplayedBytes(), FlushCount: report.GetFlushCount(),
 			PointsPerSecond: getWriteRate(report),
 		}
+		if report != nil {
+			node.ProgramVersion = convertProgram(report.Program)
+		}
 		nodes = append(nodes, node)
 	}
 	slices.SortFunc(nodes, func(a, b series.NodeStatus) int {
@@ -157,6 +162,9 @@ func (o *observation) listReplicas() (replicas []series.ReplicaStatus) {
 			if journal.Abstains {
 				replica.AbstainingJournalCount++
 			}
+		}
+		if report != nil {
+			replica.ProgramVersion = convertProgram(report.Program)
 		}
 		replicas = append(replicas, replica)
 	}

@@ -1,6 +1,7 @@
 package clusterstatus
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -25,11 +26,12 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	printLine := func(format string, arguments ...any) { _, _ = fmt.Fprintf(table, format+"\n", arguments...) }
 
-	printLine("NODE\tADDRESS\tSTATE\tRANGES\tREPLAYING\tPOINTS/S\tBUFFERED\tUNFLUSHED JOURNAL")
+	printLine("NODE\tADDRESS\tSTATE\tRANGES\tREPLAYING\tPOINTS/S\tBUFFERED\tUNFLUSHED JOURNAL\tVERSION")
 	for _, node := range status.Nodes {
 		state := describeState(node.Reachable, node.Draining, false)
 		report := formatReport(node.Reachable,
-			fmt.Sprintf("%.0f", node.PointsPerSecond), formatBytes(node.BufferedBytes), formatBytes(node.UnflushedJournalBytes))
+			fmt.Sprintf("%.0f", node.PointsPerSecond), formatBytes(node.BufferedBytes), formatBytes(node.UnflushedJournalBytes),
+			cmp.Or(node.Version, "-"))
 		printLine("%s\t%s\t%s\t%d\t%d\t%s", node.Name, node.Address, state, node.RangeCount, node.ReplayingRangeCount, report)
 	}
 	for _, node := range status.DownNodes {
@@ -37,9 +39,9 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 		if node.Reachable {
 			state = "joining"
 		}
-		printLine("%s\t%s\t%s\t-\t-\t-\t-\t-", node.Name, node.Address, state)
+		printLine("%s\t%s\t%s\t-\t-\t-\t-\t-\t-", node.Name, node.Address, state)
 	}
-	printLine("\nREPLICA\tADDRESS\tSTATE\tUSED\tQUOTA\tSEGMENTS")
+	printLine("\nREPLICA\tADDRESS\tSTATE\tUSED\tQUOTA\tSEGMENTS\tVERSION")
 	for _, replica := range status.Replicas {
 		state := describeState(replica.Reachable, replica.Draining, replica.Rebuilding)
 		report := formatReport(replica.Reachable,
@@ -69,6 +71,10 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 		ranges.Serving, ranges.Replaying, ranges.Unowned, ranges.Unavailable, len(problems))
 	if status.Retention > 0 {
 		printLine("Points are deleted at an age of %s.", textformat.FormatDuration(time.Duration(status.Retention)))
+	}
+	if status.FinalizationPending {
+		printLine("A finalization is pending: the cluster has format version %d. "+
+			"Run `phasordb finalize` once every server is upgraded.", status.FormatVersion)
 	}
 	for _, problem := range problems {
 		printLine("%s: %s.\n  Action: %s", strings.ToUpper(string(problem.Severity)), problem.Message, problem.Action)

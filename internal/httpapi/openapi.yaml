@@ -628,7 +628,7 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [healthy, ready, stale, cluster_id, revision, reported_by, retention, ranges, nodes, down_nodes, takeovers, replicas, pins, problems]
+      required: [healthy, ready, stale, cluster_id, revision, reported_by, format_version, finalization_pending, retention, ranges, nodes, down_nodes, takeovers, replicas, coordinators, pins, problems]
       properties:
         healthy: {type: boolean, description: There is no problem and no node is down.}
         ready: {type: boolean, description: Every range is serving.}
@@ -636,12 +636,15 @@ components:
         cluster_id: {type: string}
         revision: {type: integer, format: int64}
         reported_by: {type: string}
+        format_version: {type: integer, format: int64}
+        finalization_pending: {type: boolean, description: The reporting node supports a higher format version.}
         retention: {type: integer, format: int64, description: 'The age in nanoseconds at which points are deleted, or 0 if they are kept.'}
         ranges: {$ref: '#/components/schemas/RangeCounts'}
         nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
         down_nodes: {type: array, items: {$ref: '#/components/schemas/DownNode'}}
         takeovers: {type: array, items: {$ref: '#/components/schemas/Takeover'}}
         replicas: {type: array, items: {$ref: '#/components/schemas/Replica'}}
+        coordinators: {type: array, items: {$ref: '#/components/schemas/Coordinator'}}
         pins: {type: array, items: {$ref: '#/components/schemas/SegmentPin'}}
         problems: {type: array, items: {$ref: '#/components/schemas/Problem'}}
     RangeCounts:
@@ -666,7 +669,7 @@ components:
     Node:
       type: object
       additionalProperties: false
-      required: [name, address, journal, group, draining, reachable, points_per_second, range_count, replaying_range_count, accepted_point_count, buffered_bytes, unflushed_journal_bytes, replayed_bytes, flush_count]
+      required: [name, address, journal, group, draining, reachable, points_per_second, range_count, replaying_range_count, accepted_point_count, buffered_bytes, unflushed_journal_bytes, replayed_bytes, flush_count, version, commit, max_format_version]
       properties:
         name: {type: string}
         address: {type: string}
@@ -682,6 +685,9 @@ components:
         unflushed_journal_bytes: {type: integer, format: int64}
         replayed_bytes: {type: integer, format: int64}
         flush_count: {type: integer, format: int64}
+        version: {type: string, description: 'It is first-release for a server that reports none, and empty for an unreachable one.'}
+        commit: {type: string}
+        max_format_version: {type: integer, format: int64}
     Takeover:
       type: object
       additionalProperties: false
@@ -697,7 +703,7 @@ components:
     Replica:
       type: object
       additionalProperties: false
-      required: [group, address, rebuilding, draining, reachable, member, used_bytes, quota_bytes, segment_count, missing_record_count, abstaining_journal_count]
+      required: [group, address, rebuilding, draining, reachable, member, used_bytes, quota_bytes, segment_count, missing_record_count, abstaining_journal_count, version, commit, max_format_version]
       properties:
         group: {type: string}
         address: {type: string}
@@ -710,6 +716,18 @@ components:
         segment_count: {type: integer, format: int64}
         missing_record_count: {type: integer, format: int64}
         abstaining_journal_count: {type: integer, format: int64}
+        version: {type: string}
+        commit: {type: string}
+        max_format_version: {type: integer, format: int64}
+    Coordinator:
+      type: object
+      additionalProperties: false
+      required: [address, version, commit, max_format_version]
+      properties:
+        address: {type: string, description: It is empty for the first release.}
+        version: {type: string}
+        commit: {type: string}
+        max_format_version: {type: integer, format: int64}
     SegmentPin:
       type: object
       additionalProperties: false

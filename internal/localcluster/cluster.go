@@ -65,6 +65,8 @@ type Config struct {
 	SeparateUnixGroups bool
 	// Secure turns on TLS and tokens. See Cluster.Credentials.
 	Secure bool
+	// Finalize makes Start raise the format version of data that an older release has stored.
+	Finalize bool
 	// URL is published in cluster.json. It defaults to the comma-separated URLs of the nodes.
 	URL string
 }
@@ -110,6 +112,12 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	}
 	if err := cluster.WaitUntilReady(ctx); err != nil {
 		return nil, errors.Join(err, cluster.KillAll())
+	}
+	if config.Finalize {
+		// Every process that runs has config.Binary. Nodes of an earlier start may still be registered.
+		if err := cluster.runConfigStoreCommand(ctx, "finalize", "--ignore-unreachable", "--wait", "1m"); err != nil {
+			return nil, errors.Join(err, ctx.Err(), cluster.KillAll())
+		}
 	}
 	if err := cluster.setPublished(true); err != nil {
 		return nil, errors.Join(err, cluster.KillAll())

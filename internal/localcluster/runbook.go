@@ -65,13 +65,8 @@ func (c *Cluster) WipeAndRestoreConfigStore(ctx context.Context) error {
 			}
 		}
 	}
-	args := []string{"restore", "--object-store", c.config.getObjectStoreURL(), "--etcd", strings.Join(c.EtcdEndpoints(), ",")}
-	if c.config.Secure {
-		args = append(args, "--tls-dir", c.credentials.Identity.Directory)
-	}
-	command := exec.CommandContext(ctx, c.config.Binary, args...)
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("run %s: %w\n%s", command, err, output)
+	if err := c.runConfigStoreCommand(ctx, "restore", "--object-store", c.config.getObjectStoreURL()); err != nil {
+		return err
 	}
 	for {
 		// WaitUntilReady ignores a process that is waiting for its restart.
@@ -80,4 +75,17 @@ func (c *Cluster) WipeAndRestoreConfigStore(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// runConfigStoreCommand runs a command of Config.Binary that takes --etcd.
+func (c *Cluster) runConfigStoreCommand(ctx context.Context, args ...string) error {
+	args = append(args, "--etcd", strings.Join(c.EtcdEndpoints(), ","))
+	if c.config.Secure {
+		args = append(args, "--tls-dir", c.credentials.Identity.Directory)
+	}
+	command := exec.CommandContext(ctx, c.config.Binary, args...)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("run %s: %w\n%s", command, err, output)
+	}
+	return nil
 }

@@ -74,6 +74,7 @@ func collectCoordinatorMetrics(
 }
 
 func addClusterStatusMetrics(samples server.Samples, status series.ClusterStatus) {
+	samples.AddGauge("cluster_format_version", "The format version, which a finalization raises.", float64(status.FormatVersion))
 	ranges := status.Ranges
 	for state, count := range map[string]int{
 		"serving": ranges.Serving, "replaying": ranges.Replaying, "unowned": ranges.Unowned, "unavailable": ranges.Unavailable,

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/phasordb/phasordb/internal/access"
+	"github.com/phasordb/phasordb/internal/buildinfo"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/httpreply"
@@ -150,6 +151,11 @@ func (e *Environment) registerOperationalHandlers() {
 	e.Mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, e.metrics}, promhttp.HandlerOpts{}))
 	e.ExportMetrics(func(samples Samples) {
 		samples.AddFlag("ready", "1 once the server has started its role.", e.isReady.Load())
+		program := buildinfo.Describe()
+		samples.AddGauge("build_info", "1, with the version and the commit of this server as labels.", 1,
+			"version", program.Version, "commit", program.Commit)
+		samples.AddGauge("max_format_version", "The highest format version that this server supports.",
+			float64(program.MaxFormatVersion))
 	})
 	e.Mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	e.Mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -58,7 +58,7 @@ func Binary(t testing.TB) string {
 // a temporary data directory and 64 ranges.
 func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 	t.Helper()
-	config.Binary = Binary(t)
+	config.Binary = cmp.Or(config.Binary, Binary(t))
 	config.DataDirectory = cmp.Or(config.DataDirectory, t.TempDir())
 	config.RangeCount = cmp.Or(config.RangeCount, rangeCount)
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)

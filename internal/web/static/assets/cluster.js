@@ -7,18 +7,21 @@ import { countRemaining, listTakeovers, recordStatus } from "./history.js";
 import { createBadge, createMeter, createPlaceholder, createTable, createTile } from "./widgets.js";
 
 /**
+ * @typedef {{version: string, commit: string}} Program
+ * @typedef {{address: string} & Program} Coordinator
  * @typedef {{name: string, address: string, journal: string, group: string, draining: boolean, reachable: boolean, range_count: number, replaying_range_count: number,
- *   points_per_second: number, buffered_bytes: number, unflushed_journal_bytes: number, replayed_bytes: number}} NodeStatus
+ *   points_per_second: number, buffered_bytes: number, unflushed_journal_bytes: number, replayed_bytes: number} & Program} NodeStatus
  * @typedef {{node: string, journal: string, state: string, unassigned_range_count: number, replaying_range_count: number, retained_bytes: number,
  *   survivors: Record<string, number>}} Takeover
  * @typedef {{group: string, member: number, address: string, rebuilding: boolean, draining: boolean, reachable: boolean, used_bytes: number,
- *   quota_bytes: number, segment_count: number, missing_record_count: number, abstaining_journal_count: number}} Replica
+ *   quota_bytes: number, segment_count: number, missing_record_count: number, abstaining_journal_count: number} & Program} Replica
  * @typedef {{journal: string, writer: string, first_sequence: number, last_sequence: number, segment_count: number, bytes: number, range: number, owner: string}} Pin
  * @typedef {{severity: "warning" | "critical", code: string, message: string, action: string}} Problem
  * @typedef {{name: string, address: string, reachable: boolean, problem: Problem}} DownNode
  * @typedef {{total: number, serving: number, replaying: number, unowned: number, unavailable: number}} RangeCounts
  * @typedef {{ready: boolean, stale: boolean, reported_by: string, ranges: RangeCounts, nodes: NodeStatus[],
- *   down_nodes: DownNode[], takeovers: Takeover[], replicas: Replica[], pins: Pin[], problems: Problem[]}} Status
+ *   down_nodes: DownNode[], takeovers: Takeover[], replicas: Replica[], pins: Pin[], problems: Problem[],
+ *   coordinators?: Coordinator[], format_version: number, finalization_pending: boolean}} Status
  */
 
 /** @param {Status} status */
@@ -52,7 +55,13 @@ function createSummary(status) {
       `${formatInteger(ranges.replaying)} replaying, ${formatInteger(ranges.unowned)} without an owner, ` +
       `${formatInteger(ranges.unavailable)} unavailable`),
     createTile("Ingest", formatCompact(nodes.reduce((sum, node) => sum + node.points_per_second, 0)), "points per second"),
-    createTile("Journal usage", `${(100 * usage).toFixed(1)}%`, "of the fullest replica's quota", getUsageTone(usage)));
+    createTile("Journal usage", `${(100 * usage).toFixed(1)}%`, "of the fullest replica's quota", getUsageTone(usage)),
+    ...(status.finalization_pending ? [createUpgradeTile(status)] : []));
+}
+
+/** @param {Status} status */
+function createUpgradeTile(status) {
+  return createTile("Format version", String(status.format_version), "A finalization is pending", "warning");
 }
 
 /** @param {Problem[]} problems */
@@ -95,6 +104,9 @@ function createStateBadge({ reachable, draining }, conditions) {
  */
 const showIfReachable = ({ reachable }, text) => (reachable ? text : "–");
 
+/** @param {Program} program */
+const createVersionLabel = ({ version, commit }) => (version ? createElement("span", { title: `Commit ${commit}` }, version) : "–");
+
 /** @param {NodeStatus | DownNode} node */
 function createNodeBadge(node) {
   if ("problem" in node) return node.reachable ? createBadge("joining", "warning") : createBadge("down", "critical");
@@ -116,6 +128,7 @@ function createNodeTable({ nodes, down_nodes: downNodes }) {
     "Node": (node) => node.name,
     "Address": (node) => node.address,
     "Group": (node) => ("problem" in node ? "–" : node.group),
+    "Version": (node) => ("problem" in node ? "–" : createVersionLabel(node)),
     "State": createNodeBadge,
     "Ranges": (node) => ("problem" in node ? "–" : createMeter(node.range_count / maxRangeCount, formatInteger(node.range_count))),
   }, {
@@ -131,6 +144,7 @@ function createReplicaTable(replicas) {
   return createTable(replicas, "No replica has registered.", {
     "Replica": (replica) => `${replica.group} / ${replica.member}`,
     "Address": (replica) => replica.address,
+    "Version": createVersionLabel,
     "State": (replica) => createStateBadge(replica, { rebuilding: replica.rebuilding, abstaining: replica.abstaining_journal_count > 0 }),
     "Usage": (replica) => createMeter(getUsage(replica),
       showIfReachable(replica, `${formatBytes(replica.used_bytes)} of ${formatBytes(replica.quota_bytes)}`), getUsageTone(getUsage(replica))),
@@ -138,6 +152,14 @@ function createReplicaTable(replicas) {
     "Segments": (replica) => showIfReachable(replica, formatInteger(replica.segment_count)),
     "Missing records": (replica) => showIfReachable(replica, formatInteger(replica.missing_record_count)),
   });
+}
+
+/** @param {Coordinator[]} coordinators */
+function createCoordinatorTable(coordinators) {
+  return createTable(coordinators, "No coordinator is known to run.", {
+    "Address": (coordinator) => coordinator.address || "–",
+    "Version": createVersionLabel,
+  }, {});
 }
 
 /** @param {Pin[]} pins */
@@ -160,6 +182,7 @@ export function renderCluster(status) {
   const sections = {
     summary: createSummary(status), problems: createProblemList(listProblems(status)), takeovers: createTakeoverTable(),
     nodes: createNodeTable(status), replicas: createReplicaTable(status.replicas), pins: createPinTable(status.pins),
+    coordinators: createCoordinatorTable(status.coordinators ?? []),
   };
   for (const [id, content] of Object.entries(sections)) {
     // An unchanged section keeps the user's text selection.

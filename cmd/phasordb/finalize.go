@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/clusterstatus"
+	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/peer"
+	"github.com/phasordb/phasordb/internal/security"
+	"github.com/phasordb/phasordb/internal/task"
+	"github.com/phasordb/phasordb/internal/transport"
+)
+
+const versionPollInterval = 250 * time.Millisecond
+
+type finalizeCommand struct {
+	configStoreFlags
+	IgnoreUnreachable bool          `help:"Proceed although some servers do not report their version. Those that are older will stop."`
+	Wait              time.Duration `default:"10s" help:"How long to wait until every server reports a sufficient version."`
+}
+
+func (c *finalizeCommand) Run(ctx context.Context) error {
+	return c.withStore(ctx, func(store *configstore.Store) error {
+		ctx, cancel := context.WithTimeout(ctx, c.Wait+configStoreTimeout)
+		defer cancel()
+		if err := store.Load(ctx); err != nil {
+			return err
+		}
+		previous := store.Snapshot().FormatVersion
+		if previous == cluster.NewestFormatVersion {
+			fmt.Printf("The cluster already has format version %d.\n", previous)
+			return nil
+		}
+		if err := c.waitForServers(ctx, store); err != nil {
+			return fmt.Errorf("the cluster keeps format version %d: %w", previous, err)
+		}
+		if err := store.RaiseFormatVersion(ctx, cluster.NewestFormatVersion); err != nil {
+			return fmt.Errorf("the outcome is unknown, so run the command again: %w", err)
+		}
+		fmt.Printf("Raised the format version from %d to %d. Older releases can no longer run in this cluster.\n",
+			previous, cluster.NewestFormatVersion)
+		return nil
+	})
+}
+
+// waitForServers polls, because the lease of a stopped coordinator remains for a few seconds.
+func (c *finalizeCommand) waitForServers(ctx context.Context, store *configstore.Store) error {
+	identity, err := security.LoadIdentity(c.TLSDir)
+	if err != nil {
+		return err
+	}
+	dialer := transport.NewDialer(identity.NewMutualConfig(), "")
+	defer dialer.Close()
+	dialer.BindCluster(store.ClusterID)
+	dependencies := clusterstatus.Dependencies{
+		Scheduler: task.System, Network: peer.NewNetwork(dialer), ConfigStore: store, CheckHealth: dialer.CheckHealth,
+	}
+	deadline := time.Now().Add(c.Wait)
+	for {
+		err := c.checkObstacles(clusterstatus.FindFinalizationObstacles(ctx, dependencies))
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+		if !task.System.Sleep(ctx, versionPollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *finalizeCommand) checkObstacles(obstacles clusterstatus.FinalizationObstacles) error {
+	switch {
+	case obstacles.IsStale:
+		return errors.New("the config store did not list the servers in time; run the command again")
+	case len(obstacles.Outdated) > 0:
+		return fmt.Errorf("upgrade these servers first:\n  %s", strings.Join(obstacles.Outdated, "\n  "))
+	case len(obstacles.Unreachable) > 0 && !c.IgnoreUnreachable:
+		return fmt.Errorf("start these servers, or pass --ignore-unreachable if the cluster can run without them:\n  %s",
+			strings.Join(obstacles.Unreachable, "\n  "))
+	default:
+		return nil
+	}
+}
