@@ -31,7 +31,7 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 		state := describeState(node.Reachable, node.Draining, false)
 		report := formatReport(node.Reachable,
 			fmt.Sprintf("%.0f", node.PointsPerSecond), formatBytes(node.BufferedBytes), formatBytes(node.UnflushedJournalBytes),
-			cmp.Or(node.Version, "-"))
+			node.Version)
 		printLine("%s\t%s\t%s\t%d\t%d\t%s", node.Name, node.Address, state, node.RangeCount, node.ReplayingRangeCount, report)
 	}
 	for _, node := range status.DownNodes {
@@ -45,8 +45,14 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 	for _, replica := range status.Replicas {
 		state := describeState(replica.Reachable, replica.Draining, replica.Rebuilding)
 		report := formatReport(replica.Reachable,
-			formatBytes(replica.UsedBytes), formatBytes(replica.QuotaBytes), strconv.Itoa(replica.SegmentCount))
+			formatBytes(replica.UsedBytes), formatBytes(replica.QuotaBytes), strconv.Itoa(replica.SegmentCount), replica.Version)
 		printLine("%s/%d\t%s\t%s\t%s", replica.Group, replica.Member, replica.Address, state, report)
+	}
+	if len(status.Coordinators) > 0 {
+		printLine("\nCOORDINATOR\tVERSION")
+	}
+	for _, coordinator := range status.Coordinators {
+		printLine("%s\t%s", cmp.Or(coordinator.Address, "-"), coordinator.Version)
 	}
 	if len(status.Takeovers) > 0 {
 		printLine("\nTAKEOVER OF\tSTATE\tUNASSIGNED\tREPLAYING\tJOURNAL\tREMAINING RANGES BY NODE")

@@ -1,3 +1,5 @@
+//go:build e2e
+
 package faulttest
 
 import (
@@ -9,11 +11,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
 )
 
 const releasedCommit = "89c00c8"
@@ -30,19 +34,33 @@ func runTool(t *testing.T, directory, program string, arguments ...string) strin
 	return strings.TrimSpace(string(output))
 }
 
-// buildRelease skips the test if the git history lacks releasedCommit.
-func buildRelease(t *testing.T) release {
+var (
+	releaseMutex sync.Mutex
+	builtRelease *release
+)
+
+// buildRelease builds only at the first call. It skips the test if the git history lacks releasedCommit.
+func buildRelease(t *testing.T) *release {
+	directory := filepath.Join(filepath.Dir(clustertest.Binary(t)), releasedCommit) // clustertest.Main deletes it.
 	if err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", releasedCommit+"^{commit}").Run(); err != nil {
 		t.Skipf("commit %s is unavailable: %v", releasedCommit, err)
 	}
-	directory := t.TempDir()
+	releaseMutex.Lock()
+	defer releaseMutex.Unlock()
+	if builtRelease != nil {
+		return builtRelease
+	}
+	require.NoError(t, os.CopyFS(filepath.Join(directory, "releasedclient"), os.DirFS("testdata/releasedclient")))
 	archivePath := filepath.Join(directory, "source.tar")
 	repository := runTool(t, ".", "git", "rev-parse", "--show-toplevel")
 	runTool(t, repository, "git", "archive", "--output", archivePath, releasedCommit)
 	runTool(t, directory, "tar", "-xf", archivePath)
-	require.NoError(t, os.CopyFS(filepath.Join(directory, "releasedclient"), os.DirFS("testdata/releasedclient")))
 	runTool(t, directory, "go", "build", "-buildvcs=false", "-o", "bin/", "./cmd/phasordb", "./releasedclient")
-	return release{server: filepath.Join(directory, "bin", "phasordb"), client: filepath.Join(directory, "bin", "releasedclient")}
+	builtRelease = &release{
+		server: filepath.Join(directory, "bin", "phasordb"),
+		client: filepath.Join(directory, "bin", "releasedclient"),
+	}
+	return builtRelease
 }
 
 // releasedClient is a running testdata/releasedclient.

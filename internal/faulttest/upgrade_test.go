@@ -1,3 +1,5 @@
+//go:build e2e
+
 package faulttest
 
 import (
@@ -244,4 +246,12 @@ func TestEachBinaryRecoversTheDisksOfTheOtherAndRestoresKeepTheFormatVersion(t *
 	u.waitForVersions(cluster.NewestFormatVersion)
 	u.oldClient.finish()
 	u.finish()
+}
+
+func TestLocalClusterFinalizesTheDataOfTheRelease(t *testing.T) {
+	config := localcluster.Config{Binary: buildRelease(t).server, DataDirectory: t.TempDir(), NodeCount: 1}
+	require.NoError(t, clustertest.Start(t, config).Stop())
+	s := &scenario{t: t, cluster: clustertest.Start(t, localcluster.Config{DataDirectory: config.DataDirectory, Finalize: true})}
+	s.loadConfigStore()
+	require.Equal(t, cluster.NewestFormatVersion, s.config.Snapshot().FormatVersion)
 }

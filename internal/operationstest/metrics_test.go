@@ -1,7 +1,9 @@
 package operationstest
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"regexp"
 	"strconv"
 	"strings"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/localcluster"
+	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
 )
 
 // getMetric returns -1 if the process does not export the series.
@@ -35,6 +38,15 @@ func TestMetricsFollowFaultsAndCoverTheAlertRules(t *testing.T) {
 	node, replicas := localcluster.NodeName(1), c.listNames(localcluster.RoleJournal)
 	c.waitForMetric(node, "phasordb_node_buffered_bytes", isPositive)
 	c.waitForMetric(replicas[0], "phasordb_journal_used_bytes", isPositive)
+
+	c.waitForMetric(coordinators[0], "phasordb_cluster_format_version", isPositive)
+	printed, err := exec.CommandContext(t.Context(), clustertest.Binary(t), "--version").Output()
+	require.NoError(t, err)
+	program := regexp.MustCompile(`^phasordb (\S+) \(commit (\w+),`).FindSubmatch(printed)
+	require.NotNil(t, program, "--version printed %q", printed)
+	for _, name := range c.listNames() {
+		c.waitForMetric(name, fmt.Sprintf("phasordb_build_info{commit=%q,version=%q}", program[2], program[1]), isPositive)
+	}
 
 	obstacle := c.blockFlushes()
 	c.apply(c.Kill, localcluster.NodeName(0))
