@@ -29,6 +29,8 @@ const (
 	// A node keeps at most 2^20 columns and 256 MiB of layouts for a connection.
 	maxDictionaryColumns = 1 << 19
 	maxDictionaryBytes   = 128 << 20
+	// A layout counts as this many further columns, because many small layouts cost a node more memory than a large one.
+	layoutOverheadColumns = 3
 )
 
 // link is the queue of a Writer for one node, and its connection. The Writer's
@@ -302,7 +304,7 @@ func (w *Writer) encodeRequest(ctx context.Context, l *link) (*transport.Conn, [
 		p := l.queue[l.sentCount]
 		if p.shard.dictionary != defined.number {
 			defined.layoutCount++
-			defined.columnCount += len(p.shard.columns)
+			defined.columnCount += len(p.shard.columns) + layoutOverheadColumns
 			defined.size += p.shard.size
 			p.shard.dictionary, p.shard.id = defined.number, defined.layoutCount
 			request.Layouts = append(request.Layouts, &pb.Layout{Id: p.shard.id, Columns: p.shard.columns})

@@ -62,16 +62,8 @@ func testDamagedRange(t *testing.T, isRestored bool) {
 		time.Sleep(100 * time.Millisecond)
 	}
 
-	// With one survivor, the damaged range shares its replay steps with the others.
 	c.requireNoError(c.writeRun(ctx, others, makeRun(10, 10)))
-	owner, survivor := c.client.OwnerOf(c.ids[0]).Node, ""
-	for _, process := range c.Processes(localcluster.RoleNode) {
-		if process.Name != owner && survivor == "" {
-			survivor = process.Name
-		} else {
-			c.requireNoError(c.Kill(process.Name))
-		}
-	}
+	c.killOwnerAndAllButOneNode(c.ids[0])
 	c.requireNoError(c.checkPoints(ctx, otherIDs, series.AllTime, makeRun(0, 20)))
 
 	if lost := damaged.Damages[0]; isRestored {

@@ -161,3 +161,28 @@ func TestPostponedStreamIsNotEvicted(t *testing.T) {
 		}
 	}
 }
+
+func TestRangeThatCannotFlushLeavesSpaceForTheOthers(t *testing.T) {
+	f := newFixture()
+	ids := []series.StreamID{streamID}
+	large := f.set.Bind([]*writebuffer.Range{f.owned}, ids)
+	other := f.set.Bind([]*writebuffer.Range{f.set.Add(cluster.RangeEpoch{Range: 1, Epoch: 1})}, ids)
+	for time := int64(0); large.CheckShare() == nil && f.set.SizeBytes() < f.set.LimitBytes(); time++ {
+		interval := pb.NewInterval(series.Interval{Start: time, End: time + 1})
+		f.apply(&pb.Mutation{Kind: pb.Mutation_KIND_DELETE_INTERVAL, Interval: interval})
+	}
+	f.set.Freeze(f.state, 1).Postpone(0)
+	if actual, limit := f.set.ActiveLimitBytes(), f.set.LimitBytes(); actual < limit/5 || actual > limit/3 {
+		t.Fatalf("ActiveLimitBytes=%d, expected about a quarter of %d", actual, limit)
+	}
+	for time := int64(0); large.CheckShare() == nil; time++ { // The size before Freeze was an estimate.
+		f.writePoint(time * time)
+	}
+	if err := other.CheckShare(); err != nil {
+		t.Fatalf("CheckShare of the other range returned %v, expected nil", err)
+	}
+	f.set.Freeze(f.state, 2).Drop()
+	if err := large.CheckShare(); err != nil {
+		t.Fatalf("CheckShare after the flush returned %v, expected nil", err)
+	}
+}

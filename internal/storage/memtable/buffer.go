@@ -22,6 +22,21 @@ const (
 	fullTailBytes = ChunkPoints*minPointBytes + ChunkPoints/4
 )
 
+// SizeBytes includes what a flush needs for a mutation where that exceeds the
+// mutation itself, so that a limit on the buffers also bounds their flush. See journal/bounded-flush.md.
+const (
+	// minStreamBytes covers the Buffer, its Delta, their map entries and the stream's catalog entry.
+	minStreamBytes = 1024
+	// minBlockBytes covers the entries that index a chunk during a flush.
+	minBlockBytes = 640
+	deletionBytes = 128
+	// A map of strings has at least minTagMapBytes, and up to tagBytes for each element.
+	minTagMapBytes = 336
+	tagBytes       = 80
+	// latePointBytes is added for each point of a chunk that may overlap older ones, and so must be decoded.
+	latePointBytes = 16
+)
+
 // Buffer accumulates the ordered mutations of one stream. The zero value is
 // empty. It is not safe for concurrent use.
 //
@@ -168,7 +183,10 @@ func (b *Buffer) sealTail() {
 func (b *Buffer) setChunks(chunks []Chunk) {
 	b.sealedBytes += (cap(chunks) - cap(b.sealed.chunks)) * chunkBytes
 	for index := len(b.sealed.chunks); index < len(chunks); index++ {
-		b.sealedBytes += cap(chunks[index].Block)
+		b.sealedBytes += max(cap(chunks[index].Block), minBlockBytes)
+		if index > 0 && chunks[index].First <= chunks[index-1].Last {
+			b.sealedBytes += int(chunks[index].Count) * latePointBytes
+		}
 	}
 	b.sealed.chunks = chunks
 }
@@ -182,7 +200,7 @@ func (b *Buffer) DeleteInterval(interval series.Interval) {
 	b.sealTail()
 	sealed := b.getSealed()
 	sealed.deletions = append(sealed.deletions, Deletion{Interval: interval, ChunkCount: len(sealed.chunks)})
-	b.sealedBytes += int(unsafe.Sizeof(Deletion{}))
+	b.sealedBytes += deletionBytes
 }
 
 // DeleteStream deletes all earlier written points and the metadata.
@@ -196,18 +214,32 @@ func (b *Buffer) DeleteStream() {
 func (b *Buffer) Describe(stream series.Stream) {
 	if sealed := b.getSealed(); sealed.stream == nil {
 		sealed.stream = new(stream)
-		b.sealedBytes += int(unsafe.Sizeof(stream)) + len(stream.Name)
+		b.sealedBytes += MeasureStream(stream) + len(stream.Name)
 		for key, value := range stream.Tags {
 			b.sealedBytes += len(key) + len(value)
 		}
 	}
 }
 
+// MeasureStream returns the memory of stream, apart from the bytes of its strings.
+func MeasureStream(stream series.Stream) int {
+	sizeBytes := int(unsafe.Sizeof(stream))
+	if len(stream.Tags) > 0 {
+		sizeBytes += max(len(stream.Tags)*tagBytes, minTagMapBytes)
+	}
+	return sizeBytes
+}
+
 // IsEmpty reports whether the buffer holds no mutation.
 func (b *Buffer) IsEmpty() bool { return b.tailCount == 0 && b.sealed == nil }
 
-// SizeBytes returns the memory that the mutations use, in constant time.
-func (b *Buffer) SizeBytes() int { return b.sealedBytes + cap(b.tail) + int(b.stagedBytes) }
+// SizeBytes estimates, in constant time, the memory that the mutations need until they are flushed.
+func (b *Buffer) SizeBytes() int {
+	if b.IsEmpty() {
+		return 0
+	}
+	return max(b.sealedBytes+cap(b.tail)+int(b.stagedBytes), minStreamBytes)
+}
 
 // Snapshot returns the current mutations. It copies only the tail.
 func (b *Buffer) Snapshot() Delta {

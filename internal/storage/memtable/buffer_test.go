@@ -120,7 +120,7 @@ func TestDescribeKeepsTheFirstMetadataSinceDeleteStream(t *testing.T) {
 func TestBufferWithOnePointIsSmall(t *testing.T) {
 	var buffer Buffer
 	buffer.AppendPoint(1.8e18, 0.1)
-	if actual := int(unsafe.Sizeof(buffer)) + buffer.SizeBytes(); actual > 256 {
+	if actual := int(unsafe.Sizeof(buffer)) + buffer.Snapshot().SizeBytes(); actual > 256 {
 		t.Fatalf("buffer has %d bytes, expected at most 256", actual)
 	}
 }

@@ -54,7 +54,7 @@ func (d Delta) DecodeTail() series.Points {
 	return sortPoints(times, values)
 }
 
-// SizeBytes returns the memory that the delta references.
+// SizeBytes estimates the memory of the delta.
 func (d Delta) SizeBytes() int { return d.sizeBytes }
 
 // AppendBinary appends the stored form of the delta, in which the tail is compressed.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/wire"
 	"github.com/phasordb/phasordb/series"
 )
@@ -120,12 +121,11 @@ func encodeMetadata(streams []series.Stream) []byte {
 }
 
 func parseMetadata(data []byte) (streams []series.Stream, sizeBytes int, err error) {
-	const tagMapBytes = 336 // The smallest map of strings.
 	decoder := wire.NewDecoder(data, formatVersion)
 	streams = make([]series.Stream, decoder.ReadCount(18))
 	for index := range streams {
 		streams[index] = decoder.ReadStream()
-		sizeBytes += int(unsafe.Sizeof(streams[index])) + (len(streams[index].Tags)+7)/8*tagMapBytes
+		sizeBytes += memtable.MeasureStream(streams[index])
 	}
 	return streams, sizeBytes + len(data), decoder.Finish()
 }

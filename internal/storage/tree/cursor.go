@@ -207,18 +207,6 @@ func (c *cursor) visitPieces(end int64, visit func(*piece) error) error {
 	return nil
 }
 
-// skipPoints discards the remaining points before end, and reports whether there were any.
-func (c *cursor) skipPoints(end int64) (found bool, err error) {
-	if !c.hasDataBefore(end) {
-		return false, nil
-	}
-	err = c.visitPieces(end, func(*piece) error {
-		found = true
-		return nil
-	})
-	return found, err
-}
-
 // descend replaces the first part of s by its content.
 func (c *cursor) descend(s *source) (err error) {
 	if err := timeslice.Yield(c.loader.ctx); err != nil {

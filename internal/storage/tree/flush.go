@@ -143,6 +143,7 @@ func newFlush(ctx context.Context, store Store, objectPrefix string, updates []R
 		hooks.OnProgress = func() {}
 	}
 	store.objects = flushObjects{store.objects, semaphore.NewWeighted(maxFlushReads), hooks.OnProgress}
+	store.maxConcurrentReads = maxFlushReads
 	f := &flush{
 		store:        &store,
 		updates:      updates,

@@ -79,7 +79,7 @@ func (l *loader) readCoalesced(pointers []*pointer) ([][]byte, error) {
 	})
 	blobs := make([][]byte, len(pointers))
 	group, ctx := l.store.newGroupWithContext(l.ctx)
-	group.SetLimit(maxConcurrentReads)
+	group.SetLimit(l.store.maxConcurrentReads)
 	for len(order) > 0 {
 		span, count := *pointers[order[0]], 1
 		for ; count < len(order); count++ {

@@ -3,57 +3,11 @@ package tree
 import (
 	"context"
 	"math/rand/v2"
-	"runtime"
-	"sync"
 	"testing"
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
-	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/series"
 )
-
-// discardingStore accepts uploads without storing them.
-type discardingStore struct{ objectstore.Store }
-
-func (discardingStore) Put(context.Context, string, []byte) error { return nil }
-
-func getHeapBytes() int64 {
-	runtime.GC()
-	var statistics runtime.MemStats
-	runtime.ReadMemStats(&statistics)
-	return int64(statistics.HeapAlloc)
-}
-
-// heapSampler measures the live heap in every 512th call of Value. A cursor calls
-// that before it decodes a chunk, so the samples do not depend on timing.
-type heapSampler struct {
-	context.Context
-	mutex     sync.Mutex
-	callCount int
-	peakBytes int64
-}
-
-func (s *heapSampler) Value(key any) any {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.callCount++
-	if s.callCount%512 == 0 {
-		s.peakBytes = max(s.peakBytes, getHeapBytes())
-	}
-	return s.Context.Value(key)
-}
-
-// checkHeapGrowth requires operation to succeed with at most maxBytes of additional live heap.
-func checkHeapGrowth(t *testing.T, maxBytes int64, operation func(context.Context) error) {
-	t.Helper()
-	sampler, initialBytes := &heapSampler{Context: t.Context()}, getHeapBytes()
-	if err := operation(sampler); err != nil || sampler.peakBytes == 0 {
-		t.Fatalf("operation returned %v with peakBytes=%d, expected nil and a heap sample", err, sampler.peakBytes)
-	}
-	if actual := sampler.peakBytes - initialBytes; actual > maxBytes {
-		t.Errorf("live heap grew by %d bytes, expected at most %d", actual, maxBytes)
-	}
-}
 
 // overlapPatterns give the time of each point, such that all chunks overlap.
 var overlapPatterns = map[string]func(index int) int64{

@@ -5,13 +5,22 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/phasordb/phasordb/series"
 )
 
-// firstSampleStreams is the number of streams after which MeasureUsage first may stop.
-const firstSampleStreams = 8
+const (
+	// firstSampleStreams is the number of streams after which MeasureUsage first may stop.
+	firstSampleStreams = 8
+	// After randomSampleStreams it proceeds by range, so that it parses each catalog once even if few fit in the cache.
+	randomSampleStreams = 120
+	// maxSearchCatalogBytes bounds the memory of the catalogs that it parses at once.
+	maxSearchCatalogBytes = 16 << 20
+)
 
 // Usage says how much of an object some roots reach, in bytes of blobs.
 type Usage struct {
@@ -63,28 +72,30 @@ func (s *Store) MeasureUsage(ctx context.Context, index *ObjectIndex, getRoots f
 	usage.Total = extentList(index.extents).sumBytes()
 	keys := slices.SortedFunc(maps.Keys(groups), compareStreamKeys)
 	s.scheduler.Random().Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	slices.SortFunc(keys[min(randomSampleStreams, len(keys)):], func(a, b streamKey) int {
+		return cmp.Compare(a.rangeIndex, b.rangeIndex)
+	})
+	search := &objectSearch{object: index.Name, extents: groups, catalogBytes: semaphore.NewWeighted(maxSearchCatalogBytes)}
 	for batchSize := firstSampleStreams; len(keys) > 0; batchSize = min(2*batchSize, maxConcurrentReads) {
-		var reachable, ancestors atomic.Int64
-		group, groupContext := s.newGroupWithContext(ctx)
 		batch := keys[:min(batchSize, len(keys))]
 		keys = keys[len(batch):]
+		keysByRange := map[uint32][]streamKey{}
 		for _, key := range batch {
 			usage.Examined += groups[key].sumBytes()
-			for _, root := range getRoots(key.rangeIndex) {
-				group.Go(func() error {
-					search := blobSearch{loader: s.newLoader(groupContext), object: index.Name, extents: groups[key]}
-					err := search.visitRoot(root, key.id)
-					reachable.Add(search.foundBytes)
-					ancestors.Add(search.ancestorBytes)
-					return err
-				})
+			keysByRange[key.rangeIndex] = append(keysByRange[key.rangeIndex], key)
+		}
+		group, groupContext := s.newGroupWithContext(ctx)
+		for _, rangeIndex := range slices.Sorted(maps.Keys(keysByRange)) {
+			rangeKeys := keysByRange[rangeIndex]
+			for _, root := range getRoots(rangeIndex) {
+				group.Go(func() error { return search.visitRoot(group, s.newLoader(groupContext), root, rangeKeys) })
 			}
 		}
 		if err := group.Wait(); err != nil {
 			return Usage{Total: usage.Total}, err
 		}
-		usage.Ancestors += ancestors.Load()
-		if usage.Reachable += reachable.Load(); isConclusive(usage) {
+		usage.Reachable, usage.Ancestors = search.foundBytes.Load(), search.ancestorBytes.Load()
+		if isConclusive(usage) {
 			break
 		}
 	}
@@ -96,6 +107,53 @@ func (l extentList) sumBytes() (sizeBytes int64) {
 		sizeBytes += int64(current.sizeBytes)
 	}
 	return sizeBytes
+}
+
+// objectSearch finds the pointers of many streams into one object.
+type objectSearch struct {
+	object        string
+	extents       map[streamKey]extentList
+	catalogBytes  *semaphore.Weighted
+	foundBytes    atomic.Int64
+	ancestorBytes atomic.Int64
+}
+
+// visitRoot starts the search of each of keys, which belong to the root's range, in group.
+func (o *objectSearch) visitRoot(group workGroup, loader *loader, encodedRoot []byte, keys []streamKey) error {
+	root, err := parseRoot(encodedRoot)
+	if err != nil {
+		return err
+	}
+	catalogBytes := min(catalogExpansion*int64(root.catalog.length), maxSearchCatalogBytes)
+	if err := o.catalogBytes.Acquire(loader.ctx, catalogBytes); err != nil {
+		return err
+	}
+	defer o.catalogBytes.Release(catalogBytes)
+	loadCatalog := sync.OnceValues(func() (catalog, error) { return loader.loadCatalog(&root) })
+	for _, key := range keys {
+		search := blobSearch{loader: loader, object: o.object, extents: o.extents[key]}
+		if key.id == (series.StreamID{}) {
+			search.visitPointer(&root.catalog)
+			search.visitPointer(&root.metadata)
+		}
+		var tops []entry
+		if slices.ContainsFunc(search.extents, func(candidate extent) bool { return candidate.height != rootHeight }) {
+			streams, err := loadCatalog()
+			if err != nil {
+				return err
+			}
+			if stream := streams.findStream(key.id); stream != nil {
+				tops = stream.tops
+			}
+		}
+		group.Go(func() error {
+			err := search.visitEntries(tops)
+			o.foundBytes.Add(search.foundBytes)
+			o.ancestorBytes.Add(search.ancestorBytes)
+			return err
+		})
+	}
+	return nil
 }
 
 // blobSearch finds the pointers of one stream into one object.
@@ -111,25 +169,6 @@ func (b *blobSearch) visitPointer(blob *pointer) {
 	if blob.object == b.object {
 		b.foundBytes += int64(blob.length)
 	}
-}
-
-func (b *blobSearch) visitRoot(encoded []byte, id series.StreamID) error {
-	root, err := parseRoot(encoded)
-	if err != nil {
-		return err
-	}
-	if id == (series.StreamID{}) {
-		b.visitPointer(&root.catalog)
-		b.visitPointer(&root.metadata)
-	}
-	if !slices.ContainsFunc(b.extents, func(candidate extent) bool { return candidate.height != rootHeight }) {
-		return nil
-	}
-	streams, err := b.loader.loadCatalog(&root)
-	if stream := streams.findStream(id); err == nil && stream != nil {
-		return b.visitEntries(stream.tops)
-	}
-	return err
 }
 
 func (b *blobSearch) visitEntries(entries []entry) error {

@@ -14,7 +14,8 @@ import (
 // equal requests and equal bytes, which the simulation needs to repeat a run.
 func NewSerialStore(scheduler task.Scheduler, objects objectstore.Store) *Store {
 	return &Store{
-		objects: objects, scheduler: scheduler, isSerial: true, shape: defaultShape, maxPassPoints: defaultMaxPassPoints,
+		objects: objects, scheduler: scheduler, isSerial: true, shape: defaultShape,
+		maxPassPoints: defaultMaxPassPoints, maxConcurrentReads: maxConcurrentReads,
 	}
 }
 

@@ -30,6 +30,8 @@ type Store struct {
 	isSerial bool
 	// maxPassPoints bounds the memory of an overlapMerger.
 	maxPassPoints int
+	// maxConcurrentReads limits the requests for one batch of blobs.
+	maxConcurrentReads int
 }
 
 // cacheItem is the parsed form of a blob.
@@ -51,7 +53,8 @@ func NewStore(objects objectstore.Store, cacheBytes int64) *Store {
 		Weigher:       func(_ pointer, item cacheItem) uint32 { return uint32(item.sizeBytes + cacheItemOverheadBytes) },
 	})
 	return &Store{
-		objects: objects, scheduler: task.System, cache: cache, shape: defaultShape, maxPassPoints: defaultMaxPassPoints,
+		objects: objects, scheduler: task.System, cache: cache, shape: defaultShape,
+		maxPassPoints: defaultMaxPassPoints, maxConcurrentReads: maxConcurrentReads,
 	}
 }
 

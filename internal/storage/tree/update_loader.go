@@ -2,7 +2,7 @@ package tree
 
 import (
 	"bytes"
-	"errors"
+	"slices"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -19,16 +19,17 @@ type updateLoader struct {
 	changes    *overlay
 	relocation streamRelocation
 	// getBatchLimit returns the number of entries that the next batch can have.
-	getBatchLimit func() int
-	levels        []loadedLevel // By height.
+	getBatchLimit      func() int
+	levels             []loadedLevel // By height.
+	isPrefetchDisabled bool
 }
 
 // loadedLevel is the state of an updateLoader for one height.
 type loadedLevel struct {
-	current    []entry       // The children of the node that was last returned.
-	prefetched []loadedEntry // In time order.
-	// lastPredicted is the last entry of the latest batch, or nil.
-	lastPredicted *entry
+	current []entry // The children of the node that was last returned.
+	// The entries that the update is predicted to need are prefetched, then unread, in time order.
+	prefetched []loadedEntry
+	unread     []*entry
 }
 
 type loadedEntry struct {
@@ -42,7 +43,8 @@ func (l *updateLoader) loadEntry(target *entry) (content, error) {
 		l.levels = append(l.levels, loadedLevel{})
 	}
 	level := &l.levels[target.height]
-	if level.lastPredicted == nil || target.First > level.lastPredicted.First {
+	level.dropBefore(target.First)
+	if len(level.prefetched) == 0 && !l.isPrefetchDisabled {
 		if err := l.prefetchBatch(target); err != nil {
 			return content{}, err
 		}
@@ -59,86 +61,47 @@ func (l *updateLoader) loadEntry(target *entry) (content, error) {
 	return result, nil
 }
 
-// takeContent removes the prefetched entries up to target.
-func (l *loadedLevel) takeContent(target *entry) (result content, found bool) {
-	for len(l.prefetched) > 0 && l.prefetched[0].First <= target.First {
-		result, found = l.prefetched[0].content, l.prefetched[0].pointer == target.pointer
+// dropBefore removes the predicted entries that start before time.
+func (l *loadedLevel) dropBefore(time int64) {
+	for len(l.prefetched) > 0 && l.prefetched[0].First < time {
 		l.prefetched[0] = loadedEntry{}
 		l.prefetched = l.prefetched[1:]
 	}
+	for len(l.unread) > 0 && l.unread[0].First < time {
+		l.unread = l.unread[1:]
+	}
+}
+
+// takeContent removes target, if that is the first prefetched entry.
+func (l *loadedLevel) takeContent(target *entry) (result content, found bool) {
+	if len(l.prefetched) > 0 && l.prefetched[0].pointer == target.pointer {
+		result, found = l.prefetched[0].content, true
+	}
+	l.dropBefore(target.First + 1)
 	return result, found
 }
 
-// prefetchBatch loads first and the later entries that will be needed, if there are any.
-func (l *updateLoader) prefetchBatch(first *entry) error {
-	batch, err := l.selectBatch(l.listCandidates(first))
-	if err != nil || len(batch) == 1 {
+// prefetchBatch loads first and the next predicted entries, if there are any.
+func (l *updateLoader) prefetchBatch(first *entry) (err error) {
+	level := &l.levels[first.height]
+	level.dropBefore(first.First + 1)
+	if len(level.unread) == 0 {
+		level.unread, err = l.predictEntries(first)
+	}
+	if err != nil || len(level.unread) == 0 {
 		return err
 	}
-	level := &l.levels[first.height]
-	level.prefetched, level.lastPredicted = nil, batch[len(batch)-1]
+	count := min(len(level.unread), l.getBatchLimit())
+	batch := slices.Concat([]*entry{first}, level.unread[:count])
+	level.unread = level.unread[count:]
 	contents, err := l.loader.loadEntries(batch, false)
 	if series.HasCode(err, series.CodeDataLoss) {
-		return nil // The update may not need the damaged entry.
+		l.isPrefetchDisabled = true // The update may not need the damaged entry.
+		return nil
 	}
 	for index, loaded := range contents {
 		loaded.block = bytes.Clone(loaded.block) // The response also holds the bytes between the blobs.
 		level.prefetched = append(level.prefetched, loadedEntry{batch[index], loaded})
 	}
 	return err
-}
-
-// batchCandidate is an entry whose parent is loaded.
-type batchCandidate struct {
-	*entry
-	isLastChild bool
-}
-
-// listCandidates returns first, and the later entries of its height whose parents are loaded.
-func (l *updateLoader) listCandidates(first *entry) []batchCandidate {
-	candidates := []batchCandidate{{entry: first}}
-	addChildren := func(children []entry) {
-		for index := range children {
-			if children[index].First > first.Last {
-				candidates = append(candidates, batchCandidate{&children[index], index == len(children)-1})
-			}
-		}
-	}
-	parents := &l.levels[first.height+1]
-	addChildren(parents.current)
-	for _, parent := range parents.prefetched {
-		addChildren(parent.children)
-	}
-	return candidates
-}
-
-// selectBatch returns the first candidate, and those others that the update changes.
-func (l *updateLoader) selectBatch(candidates []batchCandidate) ([]*entry, error) {
-	batch, limit := []*entry{candidates[0].entry}, l.getBatchLimit()
-	if len(candidates) == 1 {
-		return batch, nil
-	}
-	span := series.Interval{Start: candidates[0].Last + 1, End: candidates[len(candidates)-1].Last + 1}
-	writes := newCursor(l.loader, l.changes, span, acceptAll)
-	for index := 1; index < len(candidates) && len(batch) < limit; index++ {
-		candidate := candidates[index]
-		hasWriteBefore, beforeErr := writes.skipPoints(candidate.First)
-		hasWrite, err := writes.skipPoints(candidate.Last + 1)
-		if err := errors.Join(beforeErr, err); err != nil {
-			return nil, err
-		}
-		// A write between two nodes goes to either of them.
-		if previous := candidates[index-1].entry; hasWriteBefore && candidate.height > 0 {
-			hasWrite = true
-			if batch[len(batch)-1] != previous {
-				batch = append(batch, previous)
-			}
-		}
-		someDeleted, allDeleted := l.changes.deletions.findCoverage(&candidate.Summary, treePriority)
-		isMerged := candidate.height == 0 && candidate.isLastChild && candidate.Count < l.loader.store.shape.minLeafPoints
-		if !allDeleted && (hasWrite || someDeleted || isMerged || l.relocation.affectsSubtree(candidate.entry)) {
-			batch = append(batch, candidate.entry)
-		}
-	}
-	return batch, nil
 }

@@ -78,7 +78,7 @@ func TestCorrectionOfEveryLeafIsFlushedInBoundedMemory(t *testing.T) {
 	update := makeScatteredUpdate(f, memtable.ChunkPoints, writeCorrection)
 	store := NewStore(discardingStore{objects}, 0)
 	store.shape.objectBytes = 256 << 10
-	checkHeapGrowth(t, int64(objects.putBytes)/2, func(ctx context.Context) error {
+	checkHeapGrowth(t, objects.putBytes/2, func(ctx context.Context) error {
 		_, err := store.Flush(ctx, "journal/2", []RangeUpdate{update})
 		return err
 	})

@@ -1,0 +1,56 @@
+package faulttest
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"testing"
+
+	"github.com/phasordb/phasordb/internal/storage/objectstore/s3/s3test"
+)
+
+// newThrottlingFault answers the first throttledCount attempts of each request with SlowDown.
+func newThrottlingFault(throttledCount int) requestFault {
+	var mutex sync.Mutex
+	attemptCounts := map[string]int{}
+	return func(server http.Handler, response http.ResponseWriter, request *http.Request) {
+		key := request.Method + request.URL.String() + request.Header.Get("Range")
+		mutex.Lock()
+		attemptCounts[key]++
+		isThrottled := attemptCounts[key] <= throttledCount
+		mutex.Unlock()
+		if !isThrottled {
+			server.ServeHTTP(response, request)
+			return
+		}
+		_, _ = io.Copy(io.Discard, request.Body) // The client retries after any failure.
+		response.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprint(response, "<Error><Code>SlowDown</Code></Error>")
+	}
+}
+
+func TestTakeoverAndFlushCompleteWhileTheObjectStoreThrottles(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test starts server processes")
+	}
+	storeURL := s3test.StartServer(t)
+	t.Run("scenario", func(t *testing.T) { testThrottledTakeover(t, storeURL) }) // Only a subtest can be parallel.
+}
+
+func testThrottledTakeover(t *testing.T, storeURL string) {
+	config := makeConfig(noFlushes)
+	var proxy *faultyProxy
+	proxy, config.ObjectStoreURL = startProxy(t, storeURL, "throttled")
+	s := startScenario(t, config)
+	s.waitUntil(recoveryTimeout, s.flushNodes)
+	proxy.fault.Store(new(newThrottlingFault(5)))
+	s.waitForProgress()
+	s.waitUntil(recoveryTimeout, s.flushNodes)
+	if proxy.uploadCount.Load() == 0 {
+		t.Fatal("no upload was throttled")
+	}
+	s.killOwner(node0)
+	s.waitForService()
+	s.finish()
+}

@@ -1,0 +1,105 @@
+package tree
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// predictEntries returns the entries after previous that the update will need,
+// among those of its height whose parents are loaded.
+func (l *updateLoader) predictEntries(previous *entry) ([]*entry, error) {
+	candidates := candidateList{previous: previous}
+	parents := &l.levels[previous.height+1]
+	l.addCandidates(&candidates, parents.current)
+	for _, parent := range parents.prefetched {
+		l.addCandidates(&candidates, parent.children)
+	}
+	if len(candidates.entries) == 0 {
+		return nil, nil
+	}
+	if err := candidates.markWrites(l.changes.runs); err != nil {
+		return nil, err
+	}
+	var predicted []*entry
+	for index, candidate := range candidates.entries {
+		someDeleted, allDeleted := l.changes.deletions.findCoverage(&candidate.Summary, treePriority)
+		if !allDeleted && (candidates.isMarked[index] || someDeleted || l.relocation.affectsSubtree(candidate)) {
+			predicted = append(predicted, candidate)
+		}
+	}
+	return predicted, nil
+}
+
+func (l *updateLoader) addCandidates(candidates *candidateList, children []entry) {
+	for index := range children {
+		child := &children[index]
+		// See treeUpdate.keepsLeaf.
+		isSmallLastLeaf := child.height == 0 && index == len(children)-1 && child.Count < l.loader.store.shape.minLeafPoints
+		if child.First > candidates.previous.Last {
+			candidates.addEntry(child, isSmallLastLeaf)
+		}
+	}
+}
+
+// candidateList holds entries of one height in time order. The slices have one element for each.
+type candidateList struct {
+	previous  *entry // The entry before the next one to be added.
+	entries   []*entry
+	intervals []series.Interval // The times at which a write needs the entry. They are disjoint.
+	isMarked  []bool
+}
+
+func (c *candidateList) addEntry(added *entry, isMarked bool) {
+	interval := series.Interval{Start: added.First, End: added.Last + 1}
+	if added.height > 0 { // See treeUpdate.updateSiblings.
+		interval.Start = findAlignedTime(c.previous.Last, added.First)
+		if len(c.intervals) > 0 {
+			c.intervals[len(c.intervals)-1].End = interval.Start
+		}
+	}
+	c.previous = added
+	c.entries = append(c.entries, added)
+	c.intervals = append(c.intervals, interval)
+	c.isMarked = append(c.isMarked, isMarked)
+}
+
+// findInterval returns the index of the first interval that ends after time.
+func (c *candidateList) findInterval(time int64) int {
+	return sort.Search(len(c.intervals), func(index int) bool { return c.intervals[index].End > time })
+}
+
+// markWrites marks the entries that a point of runs needs. It decodes only the chunks that span an unmarked one.
+func (c *candidateList) markWrites(runs []run) (err error) {
+	decoded := getPointBuffer()
+	defer pointBuffers.Put(decoded)
+	for _, current := range runs {
+		c.markPoints(current.points)
+		for _, chunk := range current.parts {
+			end := sort.Search(len(c.intervals), func(index int) bool { return c.intervals[index].Start > chunk.Last })
+			if !slices.Contains(c.isMarked[c.findInterval(chunk.First):end], false) {
+				continue
+			}
+			if *decoded, err = chunk.decode(*decoded); err != nil {
+				return err
+			}
+			c.markPoints(*decoded)
+		}
+	}
+	return nil
+}
+
+func (c *candidateList) markPoints(points series.Points) {
+	for len(points.Times) > 0 {
+		index := c.findInterval(points.Times[0])
+		if index == len(c.intervals) {
+			return
+		}
+		nextTime := c.intervals[index].Start
+		if points.Times[0] >= nextTime {
+			c.isMarked[index], nextTime = true, c.intervals[index].End
+		}
+		points = points.Slice(points.CountThrough(nextTime-1), len(points.Times))
+	}
+}
