@@ -227,7 +227,7 @@ func (c *Collector) updateCandidates(v *view, selected map[string][]*candidate, 
 		}
 		sizeBytes += current.usage.Reachable
 		owners := map[cluster.JournalID]bool{}
-		for _, index := range current.index.ListRanges() {
+		for _, index := range current.ranges {
 			if int(index) < len(v.state.Ranges) && v.state.IsOpen(v.state.Ranges[index].Owner) {
 				owners[v.state.Ranges[index].Owner] = true
 			}

@@ -30,7 +30,7 @@ const (
 type finding struct {
 	name    string
 	verdict verdict
-	index   *tree.ObjectIndex
+	ranges  []uint32 // Those with a blob in the object.
 	usage   tree.Usage
 }
 
@@ -65,13 +65,15 @@ func (c *Collector) examineObject(ctx context.Context, v *view, result *finding)
 	case isPartial:
 		return unreachable, nil
 	}
-	if result.index, err = c.store.ReadObjectIndex(ctx, result.name); err != nil {
+	index, err := c.store.ReadObjectIndex(ctx, result.name)
+	if err != nil {
 		return retained, err
 	}
+	result.ranges = index.ListRanges()
 	isDense := func(usage tree.Usage) bool {
 		return float64(usage.Reachable) >= min(denseSampleFraction*float64(usage.Examined), sparseFraction*float64(usage.Total))
 	}
-	if result.usage, err = c.store.MeasureUsage(ctx, result.index, v.getCommittedRoots, isDense); err != nil {
+	if result.usage, err = c.store.MeasureUsage(ctx, index, v.getCommittedRoots, isDense); err != nil {
 		return retained, err
 	}
 	if !result.usage.IsUnreachable() {
@@ -81,7 +83,7 @@ func (c *Collector) examineObject(ctx context.Context, v *view, result *finding)
 		}
 		return sparse, nil
 	}
-	pinned, err := c.store.MeasureUsage(ctx, result.index, v.getPinnedRoots, func(usage tree.Usage) bool { return usage.Reachable > 0 })
+	pinned, err := c.store.MeasureUsage(ctx, index, v.getPinnedRoots, func(usage tree.Usage) bool { return usage.Reachable > 0 })
 	if series.HasCode(err, series.CodeDataLoss) {
 		return undecided, nil // Until that root is released.
 	}

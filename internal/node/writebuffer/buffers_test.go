@@ -164,24 +164,26 @@ func TestPostponedStreamIsNotEvicted(t *testing.T) {
 
 func TestRangeThatCannotFlushLeavesSpaceForTheOthers(t *testing.T) {
 	f := newFixture()
+	f.state.Ranges = append(f.state.Ranges, cluster.Range{Index: 1}.Transfer(1, 0))
 	ids := []series.StreamID{streamID}
 	large := f.set.Bind([]*writebuffer.Range{f.owned}, ids)
 	other := f.set.Bind([]*writebuffer.Range{f.set.Add(cluster.RangeEpoch{Range: 1, Epoch: 1})}, ids)
-	for time := int64(0); large.CheckShare() == nil && f.set.SizeBytes() < f.set.LimitBytes(); time++ {
+	for time := int64(0); f.set.SizeBytes() < f.set.LimitBytes()*7/8; time++ {
 		interval := pb.NewInterval(series.Interval{Start: time, End: time + 1})
 		f.apply(&pb.Mutation{Kind: pb.Mutation_KIND_DELETE_INTERVAL, Interval: interval})
+		f.set.ApplyQueued()
 	}
-	f.set.Freeze(f.state, 1).Postpone(0)
-	if actual, limit := f.set.ActiveLimitBytes(), f.set.LimitBytes(); actual < limit/5 || actual > limit/3 {
-		t.Fatalf("ActiveLimitBytes=%d, expected about a quarter of %d", actual, limit)
+	f.set.EnqueueFreeze(f.state, 1).Wait().Postpone(0)
+	if actual, limit := f.set.ActiveLimitBytes(), f.set.LimitBytes(); actual < limit/10 || actual > limit/6 {
+		t.Fatalf("ActiveLimitBytes=%d, expected about an eighth of %d", actual, limit)
 	}
-	for time := int64(0); large.CheckShare() == nil; time++ { // The size before Freeze was an estimate.
-		f.writePoint(time * time)
+	if err := large.CheckShare(); !series.HasCode(err, series.CodeOverloaded) {
+		t.Fatalf("CheckShare of the large range returned %v, expected overloaded", err)
 	}
 	if err := other.CheckShare(); err != nil {
 		t.Fatalf("CheckShare of the other range returned %v, expected nil", err)
 	}
-	f.set.Freeze(f.state, 2).Drop()
+	f.set.EnqueueFreeze(f.state, 2).Wait().Drop()
 	if err := large.CheckShare(); err != nil {
 		t.Fatalf("CheckShare after the flush returned %v, expected nil", err)
 	}

@@ -25,11 +25,11 @@ func makeOverlappingState(pointCount int, getTime func(index int) int64) RangeSt
 }
 
 func TestOverlappingChunksAreFlushedAndQueriedInBoundedMemory(t *testing.T) {
-	const pointCount, decodedPointBytes = 1 << 20, 16
+	const pointCount, decodedPointBytes = 600 << 10, 16
 	for name, getTime := range overlapPatterns {
 		t.Run(name, func(t *testing.T) {
 			store, state := NewStore(discardingStore{}, 0), makeOverlappingState(pointCount, getTime)
-			store.shape.objectBytes, store.maxPassPoints = 256<<10, 1<<15
+			store.shape.objectBytes, store.maxPassPoints = 64<<10, 1<<15
 			checkHeapGrowth(t, pointCount*decodedPointBytes/2, func(ctx context.Context) error {
 				_, err := store.Flush(ctx, "journal/1", []RangeUpdate{{RangeState: state}})
 				return err

@@ -32,7 +32,10 @@ func TestScatteredChangesReadConcurrently(t *testing.T) {
 		f.flush()
 	}
 	var names []string
-	for info := range objects.List(t.Context(), "5f3a") {
+	for info, err := range objects.List(t.Context(), "5f3a") {
+		if err != nil {
+			t.Fatal(err)
+		}
 		names = append(names, info.Name)
 	}
 	relocation, err := f.store.PlanRelocation(t.Context(), names)
