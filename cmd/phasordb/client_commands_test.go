@@ -1,7 +1,8 @@
+//go:build e2e
+
 package main
 
 import (
-	"bytes"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
@@ -17,32 +18,6 @@ import (
 	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
 	"github.com/phasordb/phasordb/series"
 )
-
-type commandRunner struct {
-	cluster   *localcluster.Cluster
-	directory string
-}
-
-func (r commandRunner) tryCommand(t *testing.T, arguments ...string) (string, error) {
-	t.Helper()
-	var standardError bytes.Buffer
-	command := exec.CommandContext(t.Context(), clustertest.Binary(t), append(arguments, "--url", r.cluster.URL())...)
-	command.Dir, command.Stderr = r.directory, &standardError
-	output, err := command.Output()
-	if err != nil {
-		err = fmt.Errorf("phasordb %q: %w: %s", arguments, err, standardError.String())
-	}
-	return string(output), err
-}
-
-func (r commandRunner) runCommand(t *testing.T, arguments ...string) string {
-	t.Helper()
-	output, err := r.tryCommand(t, arguments...)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return output
-}
 
 func (r commandRunner) killNode(t *testing.T, index int) {
 	t.Helper()

@@ -1,3 +1,5 @@
+//go:build e2e && fixture
+
 package compatibilitytest
 
 import (
@@ -27,10 +29,8 @@ const (
 )
 
 func TestGenerateFixture(t *testing.T) {
-	if *releasedBinary == "" {
-		t.Skip("-released-binary is not set")
-	}
-	require.NotEmpty(t, *fixtureName, "-released-binary requires -fixture-name")
+	require.NotEmpty(t, *releasedBinary, "-released-binary is not set")
+	require.NotEmpty(t, *fixtureName, "-fixture-name is not set")
 	archivePath := filepath.Join("testdata", *fixtureName+".tar.zst")
 	require.NoFileExists(t, archivePath, "a fixture is never regenerated")
 	description := manifest{

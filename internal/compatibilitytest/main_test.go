@@ -1,3 +1,5 @@
+//go:build e2e
+
 // Package compatibilitytest opens the data that released versions stored with the current code.
 //
 // Each archive in testdata stands for the disks of running clusters, and is never

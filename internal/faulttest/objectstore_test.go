@@ -1,3 +1,5 @@
+//go:build e2e
+
 package faulttest
 
 import (
@@ -95,9 +97,6 @@ func testSurvivorWithoutObjectStore(t *testing.T, storeURL string) {
 }
 
 func TestTakeoverLosesNothingWhileTheObjectStoreFails(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test starts server processes")
-	}
 	storeURL := s3test.StartServer(t)
 	t.Run("down-for-one-survivor", func(t *testing.T) { testSurvivorWithoutObjectStore(t, storeURL) })
 	for name, fault := range map[string]requestFault{

@@ -1,3 +1,5 @@
+//go:build e2e
+
 // Package operationstest tests the procedures of docs/runbook.md on real processes under load.
 package operationstest
 

@@ -1,3 +1,5 @@
+//go:build e2e
+
 package web_test
 
 import (
@@ -38,8 +40,8 @@ type tab struct {
 func findChromium(t *testing.T) string {
 	t.Helper()
 	path, err := exec.LookPath("chromium")
-	if err != nil || testing.Short() {
-		t.Skip("the test needs chromium on PATH, and is not short")
+	if err != nil {
+		t.Skip("the test needs chromium on PATH")
 	}
 	return path
 }

@@ -38,13 +38,9 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// Binary returns the path of a phasordb executable, which the first call
-// builds. It skips the test in short mode.
+// Binary returns the path of a phasordb executable, which the first call builds.
 func Binary(t testing.TB) string {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("the test starts server processes")
-	}
 	if binaryPath == "" {
 		t.Fatal("TestMain did not call clustertest.Main")
 	}

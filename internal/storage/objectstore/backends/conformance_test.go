@@ -16,7 +16,6 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
-	"github.com/phasordb/phasordb/internal/storage/objectstore/s3/s3test"
 )
 
 func TestMemoryConforms(t *testing.T) { runConformanceSuite(t, memory.New()) }
@@ -24,8 +23,6 @@ func TestMemoryConforms(t *testing.T) { runConformanceSuite(t, memory.New()) }
 func TestDirectoryConforms(t *testing.T) {
 	runConformanceSuite(t, openStore(t, "file://"+t.TempDir()+"/new/objects"))
 }
-
-func TestS3Conforms(t *testing.T) { runConformanceSuite(t, openStore(t, s3test.StartServer(t))) }
 
 func openStore(t *testing.T, storeURL string) objectstore.Store {
 	t.Helper()
