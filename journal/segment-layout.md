@@ -32,11 +32,11 @@ Delivering a segment of 3 s of one node (624 streams) to its readers as compress
 ## Decision
 
 Shared log, then sorted files. A slice read is 20 to 50 times cheaper, and can serve one range at a time, which gives
-replay its priorities and its memory bound for free. A block holds the same compressed chunks as a node's buffer, so a
+replay its priorities for free. A block holds the same compressed chunks as a node's buffer, so a
 survivor moves large ones into the tree without decoding them.
 
-Flushes, handoffs and seals all end a segment. So a position in etcd never points into a segment, and the sorted file needs
-no sequence numbers inside it.
+Flushes, handoffs and seals all end a segment. So the sorted file needs no sequence numbers inside it. Only the replay of a segment
+that is [too large for a file](decoded-size.md) commits positions inside a segment.
 
 The log is never read while the process runs. The records stay in memory until their rewrite, so there is no index of
 offsets. The price is memory: 1.1 to 1.3 GiB for each replica under `peer`.
@@ -60,5 +60,5 @@ whole machine under `peer`.
 
 ## Left
 
-A node that dies in the middle of a backfill still leaves segments that survivors must wait for. Nothing slows a
-writer down when rewrites fall behind, so a replica's memory is bounded only by its quota: 11 GiB was seen in a long backfill.
+A node that dies in the middle of a backfill still leaves segments that survivors must wait for.
+[Decoded sizes](decoded-size.md) bound the memory of those rewrites.

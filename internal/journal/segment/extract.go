@@ -20,7 +20,8 @@ const layoutsField protowire.Number = 1
 // ExtractBlock reads a segment that has no file. Given all its records, it
 // returns the block of key for the records from requested.First to last. It
 // chooses last so that the block is small, but takes at least one record.
-func ExtractBlock(records []*pb.Record, key cluster.RangeEpoch, requested span.Span) (block []byte, last uint64, err error) {
+func ExtractBlock(records []*pb.Record, key cluster.RangeEpoch, requested span.Span,
+) (block []byte, last uint64, err error) {
 	e := &extractor{key: key, layouts: map[uint64]*selection{}}
 	for _, stored := range records {
 		if stored.Sequence > requested.Last || e.transposer.Size().Reaches(targetExtractSize) {

@@ -77,7 +77,8 @@ func (f *fileSender) sendPart(isLast bool) error {
 // repairPart stores a part of a segment file, and installs the file after its last part.
 func (s *Store) repairPart(j *journal, part *pb.FilePart) error {
 	if part.Offset != 0 && part.Offset != s.partialFileBytes {
-		return series.Errorf(series.CodeInvalid, "segment file continues at offset %d, expected %d", part.Offset, s.partialFileBytes)
+		return series.Errorf(series.CodeInvalid, "segment file continues at offset %d, expected %d",
+			part.Offset, s.partialFileBytes)
 	}
 	openFile := s.directory.Open
 	if part.Offset == 0 {
