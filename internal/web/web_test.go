@@ -217,7 +217,8 @@ func TestClusterViewShowsReplayProgressAndProblems(t *testing.T) {
 	page := openTab(t, server.URL+"/#cluster")
 	for _, remainingCount := range []int{40, 10} {
 		replies <- fmt.Sprintf(`{"ranges": {"total": 64, "serving": 0, "replaying": 0, "unowned": 0, "unavailable": 64},
-			"down_nodes": [], "nodes": [], "replicas": [], "pins": [],
+			"down_nodes": [], "nodes": [], "replicas": [], "pins": [], "format_version": 1, "finalization_pending": true,
+			"coordinators": [{"address": "host:1", "version": "v9", "commit": "abc"}],
 			"problems": [{"severity": "critical", "message": "<i>the cause</i>", "action": "the action"}],
 			"takeovers": [{"node": "a", "journal": "1", "state": "sealed", "unassigned_range_count": 0, "replaying_range_count": %d,
 				"retained_bytes": 3145728, "survivors": {"b": %[1]d}}]}`, remainingCount)
@@ -226,6 +227,8 @@ func TestClusterViewShowsReplayProgressAndProblems(t *testing.T) {
 	page.waitForText("#problems", `critical\s+<i>the cause</i>\s+the action`)
 	page.waitForText("#health", "Degraded")
 	page.waitForText("#summary", "64 unavailable")
+	page.waitForText("#summary", `1\s+A finalization is pending`)
+	page.waitForText("#coordinators", `host:1\s+v9`)
 }
 
 func TestPageOfASecureDevClusterAsksForAToken(t *testing.T) {
