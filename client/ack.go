@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/writequeue"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -11,12 +12,16 @@ import (
 type Ack struct {
 	done chan struct{}
 
-	// The Writer's mutex guards these fields until done is closed.
-	submittedAt  time.Time
-	completedAt  time.Time
-	pendingCount int
-	mayBeStored  bool
-	failure      *series.Error
+	// The Writer's mutex guards these fields from the submission until done is closed.
+	write       writequeue.Write
+	completedAt time.Time
+}
+
+// newAck returns the Ack of an empty write.
+func (w *Writer) newAck() *Ack {
+	ack := &Ack{done: make(chan struct{})}
+	ack.write = writequeue.MakeWrite(w.routing.Load(), ack)
+	return ack
 }
 
 // Done returns a channel that is closed when the write is durable or has failed.
@@ -52,20 +57,8 @@ func (a *Ack) Err() error {
 	if !a.isDone() {
 		return &series.Error{Code: series.CodeUnavailable, Message: "the write is not acknowledged yet", MayBeStored: true}
 	}
-	if a.failure == nil {
-		return nil
-	}
-	failure := *a.failure
-	failure.MayBeStored = a.mayBeStored
-	return &failure
+	return a.write.Err()
 }
 
 // CompletedAt returns the time at which Done was closed. Call it after that.
 func (a *Ack) CompletedAt() time.Time { return a.completedAt }
-
-func (a *Ack) release() {
-	if a.pendingCount--; a.pendingCount == 0 {
-		a.completedAt = time.Now()
-		close(a.done)
-	}
-}

@@ -95,17 +95,17 @@ func (c *Client) Close() {
 func (c *Client) isClosed() bool { return c.ctx.Err() != nil }
 
 // RangeCount returns the number of hash ranges of the cluster.
-func (c *Client) RangeCount() int { return len(c.routes.table().routes) }
+func (c *Client) RangeCount() int { return len(c.routes.getTable().routes) }
 
 // OwnerOf returns the last known owner of a stream, or the zero Owner.
 func (c *Client) OwnerOf(id series.StreamID) Owner {
-	table := c.routes.table()
-	return *table.routes[series.RangeOf(id, len(table.routes))].owner
+	table := c.routes.getTable()
+	return Owner(*table.routes[series.RangeOf(id, len(table.routes))].Owner)
 }
 
 // Owners returns the nodes that own at least one range, ordered by name.
 func (c *Client) Owners() []Owner {
-	owners := c.routes.table().listOwners()
+	owners := c.routes.getTable().listOwners()
 	slices.SortFunc(owners, func(a, b Owner) int { return strings.Compare(a.Node, b.Node) })
 	return owners
 }

@@ -9,12 +9,16 @@ import (
 
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/writequeue"
 )
 
 func TestConcurrencyOfQueriesToOneNodeRisesGradually(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &Client{ctx: t.Context(), dialer: transport.NewDialer(nil, ""), routes: newRouteWatcher(nil, nil)}
-		c.routes.current.Store(&routeTable{routes: []route{{owner: &Owner{Address: "a.invalid:1"}}, {owner: &Owner{Address: "b.invalid:1"}}}})
+		c.routes.current.Store(&routeTable{routes: []writequeue.Route{
+			{Owner: &writequeue.Owner{Address: "a.invalid:1"}},
+			{Owner: &writequeue.Owner{Address: "b.invalid:1"}},
+		}})
 		var sentCount atomic.Int64
 		responses := make(chan struct{})
 		startCalls := func(ctx context.Context, rangeIndex uint32, count int) {

@@ -10,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/writequeue"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -48,7 +49,7 @@ func (r *routedCall) run(ctx context.Context) error {
 func (r *routedCall) complete(ctx context.Context, indexes []int) error {
 	var failure *series.Error
 	for delay := minQueryRetryDelay; ; delay = min(2*delay, maxQueryRetryDelay) {
-		table := r.client.routes.table()
+		table := r.client.routes.getTable()
 		if groups := r.groupByOwner(table, indexes); len(groups) != 1 {
 			calls, ctx := errgroup.WithContext(ctx)
 			calls.SetLimit(maxConcurrentCalls)
@@ -112,12 +113,12 @@ func (r *routedCall) attempt(ctx context.Context, table *routeTable, indexes []i
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(staleRouteTimeout):
+			case <-time.After(writequeue.StaleRouteTimeout):
 				r.client.routes.suspect()
 			case <-current.superseded:
-				current = r.client.routes.table()
+				current = r.client.routes.getTable()
 				if slices.ContainsFunc(indexes, func(index int) bool {
-					return current.routes[r.ranges[index]].epoch != table.routes[r.ranges[index]].epoch
+					return current.routes[r.ranges[index]].Epoch != table.routes[r.ranges[index]].Epoch
 				}) {
 					return
 				}

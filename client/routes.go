@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/writequeue"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -25,29 +26,24 @@ const (
 	routeRetryDelay     = 5 * time.Millisecond
 )
 
-type route struct {
-	owner *Owner
-	epoch uint64
-}
-
 // routeTable is an immutable map from range to owner.
 type routeTable struct {
 	clusterID uint64
-	routes    []route
+	routes    []writequeue.Route
 	// superseded is closed when a newer table exists.
 	superseded chan struct{}
 }
 
 // addressOf returns the empty string for a range that has no owner.
-func (t *routeTable) addressOf(rangeIndex uint32) string { return t.routes[rangeIndex].owner.Address }
+func (t *routeTable) addressOf(rangeIndex uint32) string { return t.routes[rangeIndex].Owner.Address }
 
 func (t *routeTable) listOwners() []Owner {
 	var owners []Owner
 	seen := map[Owner]bool{{}: true}
 	for _, route := range t.routes {
-		if !seen[*route.owner] {
-			seen[*route.owner] = true
-			owners = append(owners, *route.owner)
+		if owner := Owner(*route.Owner); !seen[owner] {
+			seen[owner] = true
+			owners = append(owners, owner)
 		}
 	}
 	return owners
@@ -60,22 +56,23 @@ func (t *routeTable) merge(update *pb.RouteUpdate) (*routeTable, error) {
 		if update.RangeCount == 0 {
 			return nil, series.Errorf(series.CodeUnavailable, "routing table has no ranges")
 		}
-		merged = &routeTable{update.ClusterId, slices.Repeat([]route{{owner: &Owner{}}}, int(update.RangeCount)), make(chan struct{})}
+		unassigned := slices.Repeat([]writequeue.Route{{Owner: &writequeue.Owner{}}}, int(update.RangeCount))
+		merged = &routeTable{update.ClusterId, unassigned, make(chan struct{})}
 	}
 	if update.ClusterId != merged.clusterID {
 		return nil, series.Errorf(series.CodeUnavailable, "server belongs to cluster %016x, expected %016x", update.ClusterId, merged.clusterID)
 	}
 	for _, routes := range update.Owners {
-		owner := &Owner{Node: routes.Node, Address: routes.Address}
+		owner := &writequeue.Owner{Node: routes.Node, Address: routes.Address}
 		for position, index := range routes.Ranges {
 			if int(index) >= len(merged.routes) || position >= len(routes.Epochs) {
 				return nil, series.Errorf(series.CodeUnavailable, "route update has an invalid entry for range %d", index)
 			}
-			if epoch := routes.Epochs[position]; epoch > merged.routes[index].epoch {
+			if epoch := routes.Epochs[position]; epoch > merged.routes[index].Epoch {
 				if merged == t {
 					merged = &routeTable{t.clusterID, slices.Clone(t.routes), make(chan struct{})}
 				}
-				merged.routes[index] = route{owner, epoch}
+				merged.routes[index] = writequeue.Route{Owner: owner, Epoch: epoch}
 			}
 		}
 	}
@@ -101,13 +98,13 @@ func newRouteWatcher(dialer *transport.Dialer, seeds []string) *routeWatcher {
 
 // getClusterID returns zero before the first table.
 func (w *routeWatcher) getClusterID() uint64 {
-	if table := w.table(); table != nil {
+	if table := w.getTable(); table != nil {
 		return table.clusterID
 	}
 	return 0
 }
 
-func (w *routeWatcher) table() *routeTable { return w.current.Load() }
+func (w *routeWatcher) getTable() *routeTable { return w.current.Load() }
 
 // suspect reports that the table may be stale. The first follower moves to another
 // node, because its source may have lost the config store.
@@ -130,7 +127,7 @@ func (w *routeWatcher) start(ctx, lifetime context.Context) (err error) {
 // chooseSource returns a random node that no follower has chosen last. Without one, the follower keeps its node.
 func (w *routeWatcher) chooseSource(follower int) string {
 	addresses := slices.Clone(w.seeds)
-	for _, owner := range w.table().listOwners() {
+	for _, owner := range w.getTable().listOwners() {
 		addresses = append(addresses, owner.Address)
 	}
 	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
@@ -165,7 +162,7 @@ func (w *routeWatcher) follow(ctx context.Context, follower int) {
 func (w *routeWatcher) apply(update *pb.RouteUpdate) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	table := w.table()
+	table := w.getTable()
 	merged, err := table.merge(update)
 	if err != nil {
 		return err
@@ -188,7 +185,7 @@ func (w *routeWatcher) watch(ctx context.Context, address string, idleTimeout ti
 		}
 		return nil
 	})
-	if err == nil && w.table() == nil {
+	if err == nil && w.getTable() == nil {
 		return series.Errorf(series.CodeUnavailable, "the route stream is empty")
 	}
 	return err

@@ -101,7 +101,7 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 func (c *Client) dropDamage(ctx context.Context, request *pb.VerifyRangeRequest) error {
 	var failure error
 	for attempt := 0; attempt < maxVerifyAttempts && (attempt == 0 || clock.Sleep(ctx, verifyRetryDelay)); attempt++ {
-		owner := transport.NewClient(c.dialer, c.routes.table().addressOf(request.Range), pbconnect.NewStorageServiceClient)
+		owner := transport.NewClient(c.dialer, c.routes.getTable().addressOf(request.Range), pbconnect.NewStorageServiceClient)
 		if _, failure = owner.DropDamage(ctx, &pb.DropDamageRequest{Range: request.Range}); failure != nil {
 			c.routes.suspect()
 			continue

@@ -1,23 +1,21 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"maps"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/batch"
 	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/writequeue"
 	"github.com/phasordb/phasordb/series"
 )
 
-const (
-	defaultMaxBufferedBytes = 256 << 20
-	maxCachedLayouts        = 1 << 20
-)
+const defaultMaxBufferedBytes = 256 << 20
 
 // WriterOptions configures a Writer. With the zero value, a write is retried
 // until it is durable or the Writer is closed.
@@ -39,28 +37,20 @@ type WriterOptions struct {
 // Each method copies its arguments, blocks only while the buffer is full, and
 // returns an Ack. If it returns an error instead, nothing is stored.
 type Writer struct {
-	client   *Client
-	options  WriterOptions
-	producer uint64
-	ctx      context.Context // Ends at Close.
-	cancel   context.CancelFunc
+	client           *Client
+	maxBufferedBytes int64
+	ctx              context.Context // Ends at Close.
+	cancel           context.CancelFunc
 
-	mutex sync.Mutex
-	// table and parkedUntil decide where parts go; version counts their changes.
-	table       *routeTable
-	parkedUntil map[uint32]time.Time
-	version     uint64
-	// Invariant: the unacknowledged parts of a stream are in one queue, in call order.
-	links         map[string]*link
-	parked        *link
-	generation    uint64
-	layouts       map[series.StreamID]*layout
-	bufferedBytes int64
-	bufferShrank  clock.Broadcast
-	failedAck     *Ack // Of the last write that failed.
-	// While isSubmitting is set, idleLinks collects the links that the caller is to send on.
-	isSubmitting bool
-	idleLinks    []*link
+	// A call encodes its points with layouts and routing, and without the mutex.
+	layouts *layoutCache
+	routing atomic.Pointer[writequeue.Routing]
+
+	mutex          sync.Mutex
+	queue          *writequeue.Queue
+	connections    map[*writequeue.Session]*writeConnection
+	hasBufferSpace clock.Broadcast
+	failedAck      *Ack // Of the last write that failed.
 }
 
 // NewWriter returns a new producer. Close it to release its connections.
@@ -68,13 +58,22 @@ func (c *Client) NewWriter(options WriterOptions) *Writer {
 	if options.MaxBufferedBytes <= 0 {
 		options.MaxBufferedBytes = defaultMaxBufferedBytes
 	}
+	config := writequeue.Config{
+		Producer:     rand.Uint64(),
+		RetryTimeout: options.RetryTimeout,
+		FailWhenFull: options.FailWhenFull,
+	}
+	table := c.routes.getTable()
 	w := &Writer{
-		client: c, options: options, producer: rand.Uint64(),
-		table: c.routes.table(), parkedUntil: map[uint32]time.Time{}, version: 1,
-		links: map[string]*link{}, parked: &link{}, layouts: map[series.StreamID]*layout{},
+		client:           c,
+		maxBufferedBytes: options.MaxBufferedBytes,
+		layouts:          newLayoutCache(len(table.routes)),
+		queue:            writequeue.New(config, table.routes),
+		connections:      map[*writequeue.Session]*writeConnection{},
 	}
 	w.ctx, w.cancel = context.WithCancel(c.ctx)
-	go w.supervise(w.table)
+	w.routing.Store(w.queue.GetRouting())
+	go w.forwardEvents(table)
 	return w
 }
 
@@ -82,7 +81,7 @@ func (c *Client) NewWriter(options WriterOptions) *Writer {
 // writes send each timestamp once and no stream IDs.
 type StreamSet struct {
 	writer *Writer
-	layout *layout
+	layout *writequeue.Layout
 }
 
 // NewStreamSet validates streams, which must be distinct.
@@ -100,22 +99,22 @@ func (w *Writer) NewStreamSet(streams []series.Stream) (*StreamSet, error) {
 		}
 		seen[stream.ID] = true
 	}
-	return &StreamSet{w, newLayout(streams, w.client.RangeCount())}, nil
+	return &StreamSet{w, writequeue.NewLayout(streams, w.client.RangeCount())}, nil
 }
 
 // Write writes one frame for each timestamp. values[frame*streamCount+column]
 // is the value of the stream with the index column.
 func (s *StreamSet) Write(ctx context.Context, times []int64, values []float64) (*Ack, error) {
-	frames := batch.Frames{Times: times, Values: values, ColumnCount: len(s.layout.columns)}
+	frames := batch.Frames{Times: times, Values: values, ColumnCount: s.layout.GetColumnCount()}
 	if len(values) != len(times)*frames.ColumnCount {
 		return nil, series.Errorf(series.CodeInvalid, "write has %d values, expected %d times x %d streams", len(values), len(times), frames.ColumnCount)
 	}
 	if err := batch.ValidateTimes(times); err != nil {
 		return nil, err
 	}
-	return s.writer.submit(ctx, func(ack *Ack) {
-		s.writer.dispatch(s.layout, operation{frames: frames}, ack)
-	})
+	ack := s.writer.newAck()
+	ack.write.AddFrames(s.layout, frames)
+	return s.writer.submitWrite(ctx, ack)
 }
 
 // Write writes any number of runs. A write to an unknown stream creates it.
@@ -126,13 +125,12 @@ func (w *Writer) Write(ctx context.Context, runs ...Run) (*Ack, error) {
 			return nil, err
 		}
 	}
-	runs = mergeRuns(runs)
-	return w.submit(ctx, func(ack *Ack) {
-		for _, run := range runs {
-			frames := batch.Frames{Times: run.Points.Times, Values: run.Points.Values, ColumnCount: 1}
-			w.dispatch(w.getLayout(run.Stream), operation{frames: frames}, ack)
-		}
-	})
+	ack := w.newAck()
+	for _, run := range mergeRuns(runs) {
+		frames := batch.Frames{Times: run.Points.Times, Values: run.Points.Values, ColumnCount: 1}
+		ack.write.AddFrames(w.layouts.getLayout(run.Stream), frames)
+	}
+	return w.submitWrite(ctx, ack)
 }
 
 // DeleteInterval deletes the points of stream in interval.
@@ -140,110 +138,50 @@ func (w *Writer) DeleteInterval(ctx context.Context, stream series.Stream, inter
 	if err := interval.Validate(); err != nil {
 		return nil, err
 	}
-	return w.submitDelete(ctx, stream, operation{kind: pb.Mutation_KIND_DELETE_INTERVAL, interval: pb.NewInterval(interval)})
+	return w.submitDelete(ctx, stream, pb.Mutation_KIND_DELETE_INTERVAL, pb.NewInterval(interval))
 }
 
 // DeleteStream deletes the points and the metadata of stream.
 func (w *Writer) DeleteStream(ctx context.Context, stream series.Stream) (*Ack, error) {
-	return w.submitDelete(ctx, stream, operation{kind: pb.Mutation_KIND_DELETE_STREAM})
+	return w.submitDelete(ctx, stream, pb.Mutation_KIND_DELETE_STREAM, nil)
 }
 
-func (w *Writer) submitDelete(ctx context.Context, stream series.Stream, deletion operation) (*Ack, error) {
+func (w *Writer) submitDelete(
+	ctx context.Context, stream series.Stream, kind pb.Mutation_Kind, interval *pb.Interval,
+) (*Ack, error) {
 	if stream.Name == "" {
 		stream.Name = stream.ID.String() // A delete never stores the name.
 	}
 	if err := stream.Validate(); err != nil {
 		return nil, err
 	}
-	return w.submit(ctx, func(ack *Ack) { w.dispatch(w.getLayout(stream), deletion, ack) })
+	ack := w.newAck()
+	ack.write.AddDeletion(w.layouts.getLayout(stream), kind, interval)
+	return w.submitWrite(ctx, ack)
 }
 
 // Flush waits until every earlier write has completed, and returns nil if all of
 // them are durable. Once a write has failed, every Flush returns an error.
 func (w *Writer) Flush(ctx context.Context) error {
-	pending := map[*Ack]bool{}
 	w.mutex.Lock()
+	writes := w.queue.ListPendingWrites()
 	if w.failedAck != nil {
-		pending[w.failedAck] = true
-	}
-	for _, link := range w.listLinks() {
-		for _, part := range link.queue {
-			if part.ack != nil {
-				pending[part.ack] = true
-			}
-		}
+		writes = append(writes, &w.failedAck.write)
 	}
 	w.mutex.Unlock()
 	var first error
-	for ack := range pending {
-		if err := ack.Wait(ctx); first == nil {
-			first = err
+	for _, write := range writes {
+		err := write.Token.(*Ack).Wait(ctx)
+		first = cmp.Or(first, err)
+		if first != nil && ctx.Err() != nil {
+			break
 		}
 	}
 	return first
 }
 
-// Close fails the pending writes. Call Flush first to wait for them.
+// Close fails the pending writes with ErrClosed. Call Flush first to wait for them.
 func (w *Writer) Close() {
 	w.cancel()
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for _, link := range w.listLinks() {
-		w.failQueue(link, newClosedError())
-	}
-}
-
-// submit waits for buffer space, and calls enqueue with the mutex held.
-func (w *Writer) submit(ctx context.Context, enqueue func(*Ack)) (*Ack, error) {
-	var idleLinks []*link
-	defer func() { w.sendOnLinks(idleLinks) }()
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for w.bufferedBytes >= w.options.MaxBufferedBytes && ctx.Err() == nil {
-		shrank := w.bufferShrank.Next()
-		w.mutex.Unlock()
-		select {
-		case <-shrank:
-		case <-ctx.Done():
-		}
-		w.mutex.Lock()
-	}
-	if w.ctx.Err() != nil {
-		return nil, newClosedError()
-	}
-	if err := ctx.Err(); err != nil {
-		return nil, w.describeContextError(err)
-	}
-	ack := &Ack{done: make(chan struct{}), submittedAt: time.Now(), pendingCount: 1}
-	w.isSubmitting = true
-	enqueue(ack)
-	idleLinks, w.idleLinks, w.isSubmitting = w.idleLinks, nil, false
-	ack.release()
-	return ack, nil
-}
-
-// describeContextError returns the failure of a write whose context ended before
-// it was queued. It requires the mutex.
-func (w *Writer) describeContextError(err error) *series.Error {
-	bufferedBytes, limit := w.bufferedBytes, w.options.MaxBufferedBytes
-	code := series.CodeUnavailable
-	if bufferedBytes >= limit && errors.Is(err, context.DeadlineExceeded) {
-		code = series.CodeOverloaded
-	}
-	return series.Errorf(code, "write not queued, with %d of %d bytes buffered: %w", bufferedBytes, limit, err)
-}
-
-// getLayout returns the layout that has stream as its only column.
-func (w *Writer) getLayout(stream series.Stream) *layout {
-	if cached := w.layouts[stream.ID]; cached != nil {
-		if known := cached.columns[0].Stream; known.Name == stream.Name && maps.Equal(known.Tags, stream.Tags) {
-			return cached
-		}
-	}
-	if len(w.layouts) >= maxCachedLayouts {
-		clear(w.layouts)
-	}
-	created := newLayout([]series.Stream{stream}, len(w.table.routes))
-	w.layouts[stream.ID] = created
-	return created
+	w.applyEvent(func() { w.queue.Abort(time.Now(), newClosedError()) })
 }

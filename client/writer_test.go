@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/batch"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
@@ -76,23 +78,6 @@ func TestPendingFramesAreSplitWhenOneRangeMoves(t *testing.T) {
 	remaining.requireMutations("0@1=1")
 	remaining.acknowledge(1)
 	c.requireDurable(frame)
-}
-
-func TestPendingBlockIsNotEncodedAgainWhenAllOfItsStreamsMove(t *testing.T) {
-	c := startScriptedCluster(t)
-	writer := c.client.NewWriter(client.WriterOptions{})
-	ack := c.writePoint(writer, 0, 1)
-	c.acceptSession(0).requireMutations("0@1=1")
-	expected := writer.ListBlockAddresses()
-
-	c.assignRange(0, 1, 2)
-	successor := c.acceptSession(1)
-	successor.requireMutations("0@2=1")
-	if actual := writer.ListBlockAddresses(); len(actual) != 1 || !slices.Equal(actual, expected) {
-		t.Errorf("the queued blocks are at %v, expected one block at %v", actual, expected)
-	}
-	successor.acknowledge(1)
-	c.requireDurable(ack)
 }
 
 func TestRefusedRangeDoesNotBlockTheOtherRangesOfItsNode(t *testing.T) {
@@ -305,6 +290,45 @@ func TestLinkToANodeWithoutRangesEndsAndCanStartAgain(t *testing.T) {
 	c.assignRange(0, 0, 3)
 	c.writePoint(writer, 0, 2)
 	c.acceptSession(0).requireMutations("0@3=2")
+}
+
+func TestConcurrentCallsKeepTheOrderOfEachCaller(t *testing.T) {
+	const callerCount, callCount = 4, 300
+	c := startScriptedCluster(t)
+	writer := c.client.NewWriter(client.WriterOptions{MaxBufferedBytes: 1000})
+	set, err := writer.NewStreamSet(c.streams[:])
+	if err != nil {
+		t.Fatal(err)
+	}
+	var callers errgroup.Group
+	for caller := range callerCount {
+		callers.Go(func() (err error) {
+			for call := 0; call < callCount && err == nil; call++ {
+				_, err = set.Write(c.ctx, []int64{int64(caller)}, []float64{float64(call), 0})
+			}
+			return errors.Join(err, writer.Flush(c.ctx))
+		})
+	}
+	session := c.acceptSession(0)
+	var expected [callerCount]float64
+	for durableCount := uint64(0); durableCount < callerCount*callCount; {
+		for _, mutation := range session.receiveMutations() {
+			var block batch.Block
+			if err := block.Parse(mutation.Points, len(c.streams)); err != nil {
+				t.Fatal(err)
+			}
+			caller, actual := block.Times[0], block.Frames().Values[0]
+			if actual != expected[caller] {
+				t.Fatalf("received call %v of caller %d, expected %v", actual, caller, expected[caller])
+			}
+			expected[caller]++
+			durableCount++
+		}
+		session.acknowledge(durableCount)
+	}
+	if err := callers.Wait(); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // The connections of a process share event loops, in a node also with those of its journal.

@@ -195,15 +195,20 @@ func (b *Block) AppendColumn(times []int64, values []float64, column int) ([]int
 	return times, values
 }
 
-// Frames decodes the values. The result aliases b.Times.
-func (b *Block) Frames() Frames {
-	frames := Frames{Times: b.Times, Values: make([]float64, b.PointCount()), ColumnCount: b.columnCount}
+// Frames decodes the given columns, or all if none is given. The result aliases b.Times.
+func (b *Block) Frames(columns ...int) Frames {
+	if len(columns) == 0 {
+		for column := range b.columnCount {
+			columns = append(columns, column)
+		}
+	}
+	frames := Frames{Times: b.Times, Values: make([]float64, len(b.Times)*len(columns)), ColumnCount: len(columns)}
 	var times []int64
 	var values []float64
-	for column := range b.columnCount {
+	for index, column := range columns {
 		times, values = b.AppendColumn(times[:0], values[:0], column)
 		for frame, value := range values {
-			frames.Values[frame*b.columnCount+column] = value
+			frames.Values[frame*len(columns)+index] = value
 		}
 	}
 	return frames

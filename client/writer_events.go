@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/writequeue"
+	"github.com/phasordb/phasordb/series"
+)
+
+// The caller of a write sends to a node with this few unacknowledged mutations
+// itself, which is cheaper than waking a goroutine. Behind a longer queue, the
+// goroutine combines mutations into fewer requests.
+const maxInlineQueueLength = 3
+
+// submitWrite waits for buffer space, and queues the encoded write of ack.
+func (w *Writer) submitWrite(ctx context.Context, ack *Ack) (*Ack, error) {
+	w.mutex.Lock()
+	if err := w.waitForBufferSpace(ctx); err != nil {
+		w.mutex.Unlock()
+		return nil, err
+	}
+	w.queue.Submit(time.Now(), &ack.write)
+	idleConnections := w.executeActions(true)
+	w.mutex.Unlock()
+	sendInline(idleConnections)
+	return ack, nil
+}
+
+// waitForBufferSpace requires the mutex, and releases it while it waits.
+func (w *Writer) waitForBufferSpace(ctx context.Context) error {
+	for w.isBufferFull() && ctx.Err() == nil {
+		hasSpace := w.hasBufferSpace.Next()
+		w.mutex.Unlock()
+		select {
+		case <-hasSpace:
+		case <-ctx.Done():
+		}
+		w.mutex.Lock()
+	}
+	if w.ctx.Err() != nil {
+		return newClosedError()
+	}
+	err := ctx.Err()
+	if err == nil {
+		return nil
+	}
+	code := series.CodeUnavailable
+	if w.isBufferFull() && errors.Is(err, context.DeadlineExceeded) {
+		code = series.CodeOverloaded
+	}
+	return series.Errorf(code, "write not queued, with %d of %d bytes buffered: %w",
+		w.queue.GetBufferedBytes(), w.maxBufferedBytes, err)
+}
+
+// isBufferFull requires the mutex.
+func (w *Writer) isBufferFull() bool { return w.queue.GetBufferedBytes() >= w.maxBufferedBytes }
+
+// applyEvent calls event with the mutex held, and executes the resulting actions.
+func (w *Writer) applyEvent(event func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	event()
+	w.executeActions(false)
+}
+
+// executeActions requires the mutex, and does no I/O. If canSendInline is set, the
+// caller must pass the result to sendInline after it has released the mutex.
+func (w *Writer) executeActions(canSendInline bool) (idleConnections []*writeConnection) {
+	actions := w.queue.TakeActions()
+	for _, action := range actions {
+		switch action.Kind {
+		case writequeue.OpenSession:
+			w.connections[action.Session] = w.startConnection(action.Session)
+		case writequeue.SendRequest:
+			connection := w.connections[action.Session]
+			if canSendInline && action.Session.CountQueuedParts() <= maxInlineQueueLength {
+				idleConnections = append(idleConnections, connection)
+			} else {
+				connection.hasRequest.Notify()
+			}
+		case writequeue.CloseSession:
+			w.connections[action.Session].cancel()
+			delete(w.connections, action.Session)
+		case writequeue.CompleteWrite:
+			w.completeWrite(action.Write.Token.(*Ack))
+		case writequeue.RefreshRoutes:
+			w.client.routes.suspect()
+		}
+	}
+	clear(actions) // They would keep completed writes in memory.
+	if routing := w.queue.GetRouting(); routing != w.routing.Load() {
+		w.routing.Store(routing)
+	}
+	if !w.isBufferFull() {
+		w.hasBufferSpace.Notify()
+	}
+	return idleConnections
+}
+
+// completeWrite requires the mutex.
+func (w *Writer) completeWrite(ack *Ack) {
+	if ack.write.Err() != nil {
+		w.failedAck = ack
+	}
+	ack.completedAt = time.Now()
+	close(ack.done)
+}
+
+// forwardEvents passes route changes and ticks to the queue until the Writer is closed.
+func (w *Writer) forwardEvents(table *routeTable) {
+	defer w.Close()
+	ticker := time.NewTicker(writequeue.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-w.ctx.Done():
+			return
+		case <-table.superseded:
+			table = w.client.routes.getTable()
+			w.applyEvent(func() { w.queue.SetRoutes(time.Now(), table.routes) })
+		case <-ticker.C:
+			w.applyEvent(func() { w.queue.Tick(time.Now()) })
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package writequeue
+
+import (
+	"time"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// link is the queue of the parts for one address. The link of noAddress never has a session.
+type link struct {
+	address string
+	// The first sentCount of parts were sent in the current session. firstUnsent follows them, or is nil.
+	parts       partList
+	sentCount   int
+	firstUnsent *part
+	index       *rangeIndex // Nil unless a route change has needed it.
+
+	session        *Session // Nil between sessions.
+	hasHadSession  bool
+	reconnectAt    time.Time
+	reconnectDelay time.Duration // It applies when the current session ends.
+	timeoutCount   int           // Sessions that timed out since all parts were last acknowledged.
+	lastFailure    *series.Error
+
+	// progressAt is the time of the last acknowledgement, or at which parts ceased to be empty.
+	progressAt time.Time
+	// No pending part was submitted before minSubmittedAt.
+	minSubmittedAt time.Time
+}
+
+func (q *Queue) getLink(address string) *link {
+	l := q.linksByAddress[address]
+	if l == nil {
+		l = &link{address: address}
+		q.linksByAddress[address] = l
+		q.links = append(q.links, l)
+	}
+	return l
+}
+
+// enqueuePart appends p to the link of its shard.
+func (q *Queue) enqueuePart(now time.Time, p *part) {
+	l := q.getLink(p.shard.address)
+	if l.parts.length == 0 {
+		l.progressAt = now
+	}
+	if l.parts.length == 0 || p.write.submittedAt.Before(l.minSubmittedAt) {
+		l.minSubmittedAt = p.write.submittedAt
+	}
+	l.parts.pushBack(p)
+	if l.firstUnsent == nil {
+		l.firstUnsent = p
+	}
+	q.scheduleLink(now, l)
+}
+
+// discardPart removes p from l, and releases it.
+func (q *Queue) discardPart(l *link, p *part) {
+	if p.isSent {
+		l.sentCount--
+	}
+	if l.firstUnsent == p {
+		l.firstUnsent = p.next
+	}
+	l.parts.remove(p)
+	if l.index != nil && l.index.partCount > 2*l.parts.length {
+		l.index = nil // Most of its entries are released parts.
+	}
+	q.releasePart(p)
+}
+
+// failParts fails all parts of a link that has no session.
+func (q *Queue) failParts(l *link, failure *series.Error) {
+	for p := l.parts.first; p != nil; p = l.parts.first {
+		p.write.failure = failure
+		q.discardPart(l, p)
+	}
+}
+
+// resetSentParts makes the sent parts of l unsent, and discards those that have expired.
+func (q *Queue) resetSentParts(l *link, mayBeStored bool) {
+	for next := l.parts.first; l.sentCount > 0; {
+		p := next
+		next = p.next
+		if p.write == nil {
+			q.discardPart(l, p)
+			continue
+		}
+		if mayBeStored {
+			p.markMayBeStored()
+		}
+		p.isSent = false
+		l.sentCount--
+	}
+	l.firstUnsent = l.parts.first
+}

@@ -1,0 +1,100 @@
+package writequeue
+
+import "github.com/phasordb/phasordb/internal/pb"
+
+// partOverheadBytes is the memory of a part besides its point block.
+const partOverheadBytes = 192
+
+// payload is the content of a mutation. The parts into which a route change
+// divides the mutation share it. Only referenceCount changes.
+type payload struct {
+	kind           pb.Mutation_Kind
+	referenceCount int32
+	interval       *pb.Interval
+	block          []byte
+	shard          *shard // The columns of block.
+}
+
+// part is one mutation of the write protocol: the columns of a payload that are in a shard.
+type part struct {
+	// payload and shard are nil once the part is released.
+	payload *payload
+	shard   *shard
+	// write is also nil if the part expired after it was sent. It then stays in its
+	// link only until the session counts it or ends.
+	write *Write
+	// sequence orders the parts of a stream. A route change preserves it.
+	sequence  uint64
+	isSent    bool // In the current session of its link.
+	isIndexed bool // In the rangeIndex of its link, if that has one.
+
+	previous, next *part
+}
+
+// estimateBlockBytes returns the approximate size of the point block that is sent for p.
+func (p *part) estimateBlockBytes() int64 {
+	size := int64(len(p.payload.block))
+	if p.shard == p.payload.shard {
+		return size
+	}
+	// The timestamps, which are not divided, count as one more column.
+	return size * int64(len(p.shard.columns)+1) / int64(len(p.payload.shard.columns)+1)
+}
+
+func (p *part) markMayBeStored() {
+	if p.write != nil {
+		p.write.mayBeStored = true
+	}
+}
+
+// derivePart returns a new part for subset, which has columns of parent.
+func (q *Queue) derivePart(parent *part, subset *shard) *part {
+	parent.write.pendingCount++
+	parent.payload.referenceCount++
+	q.bufferedBytes += partOverheadBytes
+	return &part{payload: parent.payload, shard: subset, write: parent.write, sequence: parent.sequence}
+}
+
+// releasePart removes the accounting of a part that is in no list.
+func (q *Queue) releasePart(p *part) {
+	q.bufferedBytes -= partOverheadBytes
+	p.payload.referenceCount--
+	if p.payload.referenceCount == 0 {
+		q.bufferedBytes -= int64(len(p.payload.block))
+	}
+	if p.write != nil {
+		q.releaseWrite(p.write)
+	}
+	*p = part{} // A rangeIndex can still refer to p.
+}
+
+// partList is an intrusive doubly linked list, which needs no allocation of its own.
+type partList struct {
+	first, last *part
+	length      int
+}
+
+func (l *partList) pushBack(p *part) {
+	if l.last == nil {
+		l.first = p
+	} else {
+		l.last.next = p
+	}
+	p.previous, l.last = l.last, p
+	l.length++
+}
+
+func (l *partList) remove(p *part) {
+	if p.previous == nil {
+		l.first = p.next
+	} else {
+		p.previous.next = p.next
+	}
+	if p.next == nil {
+		l.last = p.previous
+	} else {
+		p.next.previous = p.previous
+	}
+	p.previous, p.next = nil, nil
+	l.length--
+}

@@ -1,0 +1,138 @@
+package writequeue
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// suspendDuration is the time for which a range that its owner refused waits, unless its route changes.
+const suspendDuration = 100 * time.Millisecond
+
+// SetRoutes replaces the routes by newer ones of the same ranges, which must not be modified later.
+func (q *Queue) SetRoutes(now time.Time, routes []Route) {
+	var changedRanges []uint32
+	suspendedUntil := maps.Clone(q.routing.suspendedUntil)
+	for rangeID, previous := range q.routing.routes {
+		if routes[rangeID].Epoch != previous.Epoch {
+			changedRanges = append(changedRanges, uint32(rangeID))
+			delete(suspendedUntil, uint32(rangeID))
+			q.rangeCounts[previous.Owner.Address]--
+			q.rangeCounts[routes[rangeID].Owner.Address]++
+		}
+	}
+	q.applyRouting(now, &Routing{routes: routes, suspendedUntil: suspendedUntil}, changedRanges)
+	q.removeObsoleteLinks(now)
+}
+
+// removeObsoleteLinks removes the links to the nodes that own no range, which are empty.
+func (q *Queue) removeObsoleteLinks(now time.Time) {
+	maps.DeleteFunc(q.rangeCounts, func(_ string, count int) bool { return count == 0 })
+	var retained []*link
+	for _, l := range q.links {
+		if l.address == noAddress || q.rangeCounts[l.address] > 0 {
+			retained = append(retained, l)
+		} else {
+			q.endSession(now, l)
+			delete(q.linksByAddress, l.address)
+		}
+	}
+	q.links = retained
+}
+
+// suspendRanges holds back the ranges that a node refused, so that its other ranges continue.
+func (q *Queue) suspendRanges(now time.Time, refusedRanges []uint32) {
+	validRanges := slices.DeleteFunc(slices.Clone(refusedRanges), func(rangeID uint32) bool {
+		return rangeID >= uint32(len(q.routing.routes))
+	})
+	if len(validRanges) == 0 {
+		return
+	}
+	suspendedUntil := map[uint32]time.Time{}
+	maps.Copy(suspendedUntil, q.routing.suspendedUntil)
+	for _, rangeID := range validRanges {
+		suspendedUntil[rangeID] = now.Add(suspendDuration)
+	}
+	q.applyRouting(now, &Routing{routes: q.routing.routes, suspendedUntil: suspendedUntil}, validRanges)
+}
+
+// resumeRanges ends the suspensions that are over, and reports whether there was one.
+func (q *Queue) resumeRanges(now time.Time) bool {
+	var resumedRanges []uint32
+	for rangeID, deadline := range q.routing.suspendedUntil {
+		if now.After(deadline) {
+			resumedRanges = append(resumedRanges, rangeID)
+		}
+	}
+	if len(resumedRanges) == 0 {
+		return false
+	}
+	slices.Sort(resumedRanges)
+	suspendedUntil := maps.Clone(q.routing.suspendedUntil)
+	for _, rangeID := range resumedRanges {
+		delete(suspendedUntil, rangeID)
+	}
+	q.applyRouting(now, &Routing{routes: q.routing.routes, suspendedUntil: suspendedUntil}, resumedRanges)
+	return true
+}
+
+// applyRouting moves the parts of changedRanges to their destinations in next.
+// Its amortized cost depends on those parts, and not on the length of the queue.
+func (q *Queue) applyRouting(now time.Time, next *Routing, changedRanges []uint32) {
+	rangesByAddress := map[string][]uint32{}
+	for _, rangeID := range changedRanges {
+		address, epoch := q.routing.resolveRange(rangeID)
+		if nextAddress, nextEpoch := next.resolveRange(rangeID); nextAddress != address || nextEpoch != epoch {
+			rangesByAddress[address] = append(rangesByAddress[address], rangeID)
+		}
+	}
+	next.version = q.routing.version + 1
+	q.routing = next
+
+	var moved []*part
+	for _, l := range q.links {
+		for _, group := range l.takeGroups(rangesByAddress[l.address]) {
+			moved = append(moved, q.extractMovedColumns(now, l, group)...)
+		}
+	}
+	// All parts of a stream move together, but they can be in several groups.
+	slices.SortStableFunc(moved, func(a, b *part) int { return cmp.Compare(a.sequence, b.sequence) })
+	for _, p := range moved {
+		q.enqueuePart(now, p)
+	}
+	for _, l := range q.links {
+		q.scheduleLink(now, l)
+	}
+}
+
+// extractMovedColumns returns new parts for the columns of group whose destination
+// has changed. The parts of group keep their other columns, and their positions in l.
+func (q *Queue) extractMovedColumns(now time.Time, l *link, group *partGroup) (moved []*part) {
+	source := group.shard
+	remainder := &shard{layout: source.layout, address: source.address}
+	var movedColumns []int32
+	for index, column := range source.columns {
+		if q.routing.isColumnCurrent(source, index) {
+			remainder.addColumn(column, source.epochs[index])
+		} else {
+			movedColumns = append(movedColumns, column)
+		}
+	}
+	if slices.ContainsFunc(group.parts, func(p *part) bool { return p.isSent }) {
+		q.endSession(now, l) // The node may be paused, or about to refuse that part.
+	}
+	destinations := q.routing.groupColumns(source.layout, movedColumns)
+	group.shard = remainder
+	group.removeReleasedParts()
+	for _, p := range group.parts {
+		for _, destination := range destinations {
+			moved = append(moved, q.derivePart(p, destination))
+		}
+		p.shard = remainder
+		if len(remainder.columns) == 0 {
+			q.discardPart(l, p)
+		}
+	}
+	return moved
+}
