@@ -49,6 +49,9 @@ func (s *scenario) blockSeals() (unblock func()) {
 // blockReassignment drains every node, so that a takeover stays at cluster.Sealed.
 // The drains share one transaction, so that none of them has a target.
 func (s *scenario) blockReassignment() (unblock func()) {
+	// A node that registers after the drains would be a target.
+	nodeCount := len(s.listNames(localcluster.RoleNode))
+	s.waitForState(func(state *cluster.State) bool { return len(state.ListOpenJournals()) == nodeCount })
 	s.setAllDraining(true)
 	return func() { s.setAllDraining(false) }
 }
@@ -83,29 +86,40 @@ func (s *scenario) requireTakeoverStage(id cluster.JournalID, expected cluster.J
 	}
 }
 
+// testInterruptedTakeovers kills all coordinators during two consecutive takeovers of one cluster.
+// If isBlocked is set, each takeover is held at its stage. Otherwise the kill races with its next step.
+func testInterruptedTakeovers(t *testing.T, isBlocked bool) {
+	s := startScenario(t, makeConfig(frequentFlushes))
+	coordinators := s.listNames(localcluster.RoleCoordinator)
+	blockAt := map[cluster.JournalState]func() func(){cluster.Sealing: s.blockSeals, cluster.Sealed: s.blockReassignment}
+	for index, stage := range []cluster.JournalState{cluster.Sealing, cluster.Sealed} {
+		node := localcluster.NodeName(index)
+		id := s.getJournal(node)
+		unblock := func() {}
+		if isBlocked {
+			unblock = blockAt[stage]()
+		}
+		s.pause(node)
+		s.waitForState(func(state *cluster.State) bool {
+			return state.Journals[id] == nil || state.Journals[id].State >= stage
+		})
+		if isBlocked {
+			s.requireTakeoverStage(id, stage)
+		}
+		s.kill(coordinators...)
+		s.resume(node)
+		s.restart(coordinators...)
+		unblock()
+		s.waitForTakeover(id)
+		s.waitForService()
+	}
+	s.finish()
+}
+
 func TestTakeoverContinuesAfterAllCoordinatorsDieDuringIt(t *testing.T) {
 	t.Parallel()
-	for stage, block := range map[cluster.JournalState]func(*scenario) func(){
-		cluster.Sealing: (*scenario).blockSeals,
-		cluster.Sealed:  (*scenario).blockReassignment,
-	} {
-		t.Run(stage.String(), func(t *testing.T) {
-			s := startScenario(t, makeConfig(frequentFlushes))
-			coordinators := s.listNames(localcluster.RoleCoordinator)
-			id := s.getJournal(node0)
-			unblock := block(s)
-			s.pause(node0)
-			s.waitForState(func(state *cluster.State) bool { return state.Journals[id] == nil || state.Journals[id].State >= stage })
-			s.requireTakeoverStage(id, stage)
-			s.kill(coordinators...)
-			s.resume(node0)
-			s.restart(coordinators...)
-			unblock()
-			s.waitForTakeover(id)
-			s.waitForService()
-			s.finish()
-		})
-	}
+	t.Run("blocked", func(t *testing.T) { testInterruptedTakeovers(t, true) })
+	t.Run("unblocked", func(t *testing.T) { testInterruptedTakeovers(t, false) })
 }
 
 // $PHASORDB_TEST_OUTAGE sets the duration.

@@ -42,4 +42,8 @@ func TestExitOfTheEtcdLeaderStartsAnElectionBeforeTheTimeout(t *testing.T) {
 	c.apply(c.Kill, leader)
 	waitUntil(t, "another member leads", func() bool { return c.findEtcdLeader(survivors) != "" })
 	require.Less(t, time.Since(killTime), earliestElectionByTimeout)
+	const entry = "the process of the etcd leader has ended"
+	waitUntil(t, "a survivor logs its campaign", func() bool {
+		return c.countLogEntries(survivors[0], entry)+c.countLogEntries(survivors[1], entry) > 0
+	})
 }
