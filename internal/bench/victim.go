@@ -89,6 +89,7 @@ type victimChooser struct {
 // takeNodes returns the nodes of victim. Its hosts are in rack, unless that is empty.
 func (c *victimChooser) takeNodes(victim workload.Victim, rack string) (nodes []client.Owner, err error) {
 	if victim.Hosts == 0 {
+		// Count is 0 only with AllRemaining.
 		count := cmp.Or(victim.Count, len(c.candidates))
 		if count > len(c.candidates) {
 			return nil, fmt.Errorf("victim %q needs %d nodes, and %d remain", victim.Name, count, len(c.candidates))
