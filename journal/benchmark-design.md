@@ -38,6 +38,33 @@ inherited its own ranges before any replica had reported on it. The stall was 2.
 to nodes that their replicas hear, and the rules also listing the connections in `/proc`, it was 0.7 to 0.8 s. The two
 changes were not timed separately.
 
+## Degraded links
+
+A host's link needs limited bandwidth, loss and delay, in both directions and shared by its nodes. The test kernel has no `netem`.
+
+| Option | Result |
+| --- | --- |
+| A TCP proxy | Not built. It misses a node's outgoing connections, and hides loss from TCP, whose retransmission timeout causes the stall. |
+| `tbf` for bandwidth, nftables for loss, and NFQUEUE for delay | Not built. It is three mechanisms, the kernel has no `nft queue`, and a rule would drop loopback segments of up to 64 KiB in place of packets. |
+| nftables marks the host's packets, and a route sends them through a TUN device | Chosen. One function models all three, and healthy hosts stay on plain loopback. |
+
+The routing rules need a private network namespace, so the benchmark executes itself again in one. The cost is that a delay of the
+generator's process also delays the degraded host's packets.
+
+The effects were measured with the counters of the TUN devices and with `/proc`, on 6 nodes, and with two plain HTTP servers on one link:
+
+| Fault | Measured |
+| --- | --- |
+| 3 Mbit/s | 2.97 Mbit/s sent |
+| 16 Mbit/s, two transfers of 500 kB | 527 ms up, 537 ms down; the payload alone needs 500 |
+| 5% loss | 4.8% of 16,096 packets sent, 5.0% of 15,014 received |
+| 100 ms of delay, two round trips | 407 ms |
+| A tenth of one core | Stopped in 471 of 533 samples |
+
+`throttle` alone lets a node use every core of the machine in its 10 ms, so `fleet-slow-node` also confines it to one.
+
+All clients are in one process, so a Unix group cannot tell them apart. For `block_clients`, each connects from its own loopback address.
+
 ## Holding 8 GB unflushed
 
 The first two runs of `big-journal` and `slow-survivor` passed, with journals of 613 MiB and 63 MiB. The report's warning that
