@@ -37,6 +37,7 @@ plugins:
       - phasordb.v1.SegmentIndex
       - phasordb.v1.ClusterConfig
       - phasordb.v1.SettingsRecord
+      - phasordb.v1.QuarantineRecord
       - phasordb.v1.RangeRecord
       - phasordb.v1.JournalRecord
       - phasordb.v1.ReplicaRecord
@@ -62,6 +63,7 @@ plugins:
       - phasordb.v1.SegmentIndex
       - phasordb.v1.ClusterConfig
       - phasordb.v1.SettingsRecord
+      - phasordb.v1.QuarantineRecord
       - phasordb.v1.RangeRecord
       - phasordb.v1.JournalRecord
       - phasordb.v1.ReplicaRecord

@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/phasordb/phasordb/internal/access"
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/security"
 	"github.com/phasordb/phasordb/internal/server"
 )
@@ -21,6 +22,7 @@ type serverFlags struct {
 	Listen    string     `default:"${listen}" placeholder:"HOST:PORT" help:"The address to listen on (default: ${default})."`
 	Advertise string     `placeholder:"HOST:PORT" help:"The address at which other processes reach this one. The default is --listen."`
 	Etcd      []string   `env:"PHASORDB_ETCD" placeholder:"HOST:PORT" help:"The client addresses of the config store's members (default: 127.0.0.1:8379)."`
+	Location  string     `env:"PHASORDB_LOCATION" placeholder:"SITE/RACK/HOST" help:"The failure domains of this server. The default is the host name."`
 	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
 
 	ShutdownDelay time.Duration `default:"0s" help:"After SIGTERM, fail /healthz for this long before stopping, so that a load balancer notices."`
@@ -45,10 +47,24 @@ func (f *serverFlags) run(ctx context.Context, role func(context.Context, *serve
 	}
 	options := server.Options{Listen: f.Listen, Advertise: f.Advertise, EtcdEndpoints: f.Etcd, EtcdTLS: etcdIdentity.NewMutualConfig(), Policy: policy,
 		ShutdownDelay: f.ShutdownDelay}
+	if options.Location, err = f.resolveLocation(); err != nil {
+		return fmt.Errorf("--location: %w", err)
+	}
 	if len(f.Etcd) == 0 {
 		options.EtcdEndpoints = []string{defaultEtcdAddress}
 	}
 	return server.Run(ctx, options, role)
+}
+
+func (f *serverFlags) resolveLocation() (cluster.Location, error) {
+	if f.Location != "" {
+		return cluster.ParseLocation(f.Location)
+	}
+	hostName, err := os.Hostname()
+	if err != nil {
+		return "", err
+	}
+	return cluster.ParseLocation(hostName)
 }
 
 // byteSize is a flag value such as 512MiB or 8GB.

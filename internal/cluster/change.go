@@ -18,11 +18,13 @@ type Step struct {
 	ReplicaGuards []*Replica
 	SettingsGuard *Settings
 	// Exactly one of the following is set.
-	Range         *Range
-	Journal       *Journal
-	DeleteJournal *Journal
-	Replica       *Replica
-	Settings      *Settings
+	Range            *Range
+	Journal          *Journal
+	DeleteJournal    *Journal
+	Replica          *Replica
+	Settings         *Settings
+	Quarantine       *Quarantine
+	DeleteQuarantine *Quarantine
 }
 
 // A Decision computes the steps that remain to reach a goal, and none once it

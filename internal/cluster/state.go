@@ -43,6 +43,7 @@ type Journal struct {
 	State          JournalState
 	End            uint64
 	Draining       bool
+	Location       Location
 	Unknown        UnknownFields
 }
 
@@ -78,6 +79,7 @@ type State struct {
 	Ranges        []*Range
 	Journals      map[JournalID]*Journal
 	Replicas      map[ReplicaID]*Replica
+	Quarantines   map[string]*Quarantine // By node name.
 	// Unknown belongs to the record that has ClusterID.
 	Unknown UnknownFields
 	// UnknownKeys has the value of each key that this program does not define. It may be nil.
@@ -87,7 +89,7 @@ type State struct {
 // NewState returns the state of a new cluster.
 func NewState(clusterID uint64, rangeCount int) *State {
 	state := &State{ClusterID: clusterID, FormatVersion: NewestFormatVersion, Ranges: make([]*Range, rangeCount),
-		Journals: map[JournalID]*Journal{}, Replicas: map[ReplicaID]*Replica{}}
+		Journals: map[JournalID]*Journal{}, Replicas: map[ReplicaID]*Replica{}, Quarantines: map[string]*Quarantine{}}
 	for index := range state.Ranges {
 		state.Ranges[index] = &Range{Index: uint32(index)}
 	}
@@ -100,6 +102,7 @@ func (s *State) Clone() *State {
 	clone.Ranges = slices.Clone(s.Ranges)
 	clone.Journals = maps.Clone(s.Journals)
 	clone.Replicas = maps.Clone(s.Replicas)
+	clone.Quarantines = maps.Clone(s.Quarantines)
 	clone.UnknownKeys = maps.Clone(s.UnknownKeys)
 	return &clone
 }

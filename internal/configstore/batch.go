@@ -111,6 +111,10 @@ func encodeStep(step cluster.Step) (operation etcd.Operation, expectedRevision i
 		return etcd.Operation{Kind: etcd.Delete, Key: journalKey(step.DeleteJournal.ID)}, step.DeleteJournal.Revision
 	case step.Settings != nil:
 		return makePut(settingsKey, encodeSettings(step.Settings)), step.Settings.Revision
+	case step.Quarantine != nil:
+		return makePut(quarantinePrefix+step.Quarantine.Node, encodeQuarantine(step.Quarantine)), step.Quarantine.Revision
+	case step.DeleteQuarantine != nil:
+		return etcd.Operation{Kind: etcd.Delete, Key: quarantinePrefix + step.DeleteQuarantine.Node}, step.DeleteQuarantine.Revision
 	default:
 		return makePut(replicaKey(step.Replica.ID), encodeReplica(step.Replica)), step.Replica.Revision
 	}

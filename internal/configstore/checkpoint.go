@@ -33,6 +33,9 @@ func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 		for _, replica := range state.ListReplicas() {
 			ok = ok && yield([]byte(replicaKey(replica.ID)), []byte(encodeReplica(replica)))
 		}
+		for _, quarantine := range state.ListQuarantines() {
+			ok = ok && yield([]byte(quarantinePrefix+quarantine.Node), []byte(encodeQuarantine(quarantine)))
+		}
 		var key, value []byte
 		for _, r := range state.Ranges {
 			if ok && r.Epoch > 0 {
@@ -45,7 +48,7 @@ func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 
 // EncodeCheckpoint encodes state without the revisions of its records.
 func EncodeCheckpoint(state *cluster.State) []byte {
-	entryCount := 2 + len(state.Journals) + len(state.Replicas) + len(state.UnknownKeys)
+	entryCount := 2 + len(state.Journals) + len(state.Replicas) + len(state.Quarantines) + len(state.UnknownKeys)
 	for _, r := range state.Ranges {
 		entryCount += int(min(r.Epoch, 1))
 	}

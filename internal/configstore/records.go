@@ -17,12 +17,13 @@ import (
 
 const (
 	// statePrefix contains the keys that make up a cluster.State.
-	statePrefix   = "/phasordb/state/"
-	clusterKey    = statePrefix + "cluster"
-	settingsKey   = statePrefix + "settings"
-	rangePrefix   = statePrefix + "range/"
-	journalPrefix = statePrefix + "journal/"
-	replicaPrefix = statePrefix + "replica/"
+	statePrefix      = "/phasordb/state/"
+	clusterKey       = statePrefix + "cluster"
+	settingsKey      = statePrefix + "settings"
+	rangePrefix      = statePrefix + "range/"
+	journalPrefix    = statePrefix + "journal/"
+	replicaPrefix    = statePrefix + "replica/"
+	quarantinePrefix = statePrefix + "quarantine/"
 	// Every transaction that deletes a journal also writes journalDeletionKey.
 	journalDeletionKey = "/phasordb/last-journal-deletion"
 	leaderPrefix       = "/phasordb/leader/"
@@ -73,7 +74,7 @@ func appendRange(buffer []byte, r *cluster.Range) []byte {
 
 func encodeJournal(j *cluster.Journal) string {
 	return marshalMessage(&pb.JournalRecord{Node: j.Node, Address: j.Address, Group: j.Group,
-		State: pb.JournalState(j.State), End: j.End, Draining: j.Draining}) + j.Unknown
+		State: pb.JournalState(j.State), End: j.End, Draining: j.Draining, Location: string(j.Location)}) + j.Unknown
 }
 
 func encodeReplica(r *cluster.Replica) string {
@@ -134,11 +135,11 @@ func decodeRecords(config *pb.ClusterConfig, entries []*mvccpb.KeyValue, revisio
 }
 
 func isUnknownKey(key string) bool {
-	return key != clusterKey && key != settingsKey &&
+	return key != clusterKey && key != settingsKey && !strings.HasPrefix(key, quarantinePrefix) &&
 		!strings.HasPrefix(key, rangePrefix) && !strings.HasPrefix(key, journalPrefix) && !strings.HasPrefix(key, replicaPrefix)
 }
 
-// applyEntry stores one key in state. Of the known keys, only those of journals are ever deleted.
+// applyEntry stores one key in state. Of the known keys, only those of journals and quarantines are ever deleted.
 func applyEntry(state *cluster.State, entry *mvccpb.KeyValue, isDeleted bool) (err error) {
 	key := string(entry.Key)
 	switch {
@@ -146,6 +147,8 @@ func applyEntry(state *cluster.State, entry *mvccpb.KeyValue, isDeleted bool) (e
 		applyUnknownKey(state, entry, isDeleted)
 	case strings.HasPrefix(key, journalPrefix):
 		err = applyJournal(state, key[len(journalPrefix):], entry, isDeleted)
+	case strings.HasPrefix(key, quarantinePrefix):
+		err = applyQuarantine(state, key[len(quarantinePrefix):], entry, isDeleted)
 	case isDeleted:
 		err = errors.New("the key was deleted")
 	case strings.HasPrefix(key, rangePrefix):
@@ -231,7 +234,8 @@ func applyJournal(state *cluster.State, suffix string, entry *mvccpb.KeyValue, i
 	}
 	state.Journals[id] = &cluster.Journal{ID: id, Revision: entry.ModRevision, CreateRevision: entry.CreateRevision,
 		Node: record.Node, Address: record.Address, Group: record.Group,
-		State: cluster.JournalState(record.State), End: record.End, Draining: record.Draining, Unknown: record.GetUnknownFields()}
+		State: cluster.JournalState(record.State), End: record.End, Location: cluster.Location(record.Location),
+		Draining: record.Draining, Unknown: record.GetUnknownFields()}
 	return nil
 }
 
@@ -244,5 +248,25 @@ func applyReplica(state *cluster.State, entry *mvccpb.KeyValue) error {
 	state.Replicas[id] = &cluster.Replica{ID: id, Revision: entry.ModRevision, GroupSize: int(record.GroupSize),
 		Address: record.Address, DiskID: record.DiskId, Rebuilding: record.Rebuilding, Draining: record.Draining,
 		Unknown: record.GetUnknownFields()}
+	return nil
+}
+
+func encodeQuarantine(q *cluster.Quarantine) string {
+	return marshalMessage(&pb.QuarantineRecord{Host: string(q.Host), Reason: q.Reason, IsSuspicion: q.IsSuspicion,
+		Level: uint32(q.Level), Start: q.Start.UnixNano(), End: q.End.UnixNano()}) + q.Unknown
+}
+
+func applyQuarantine(state *cluster.State, node string, entry *mvccpb.KeyValue, isDeleted bool) error {
+	if isDeleted {
+		delete(state.Quarantines, node)
+		return nil
+	}
+	var record pb.QuarantineRecord
+	if err := record.UnmarshalVT(entry.Value); err != nil {
+		return err
+	}
+	state.Quarantines[node] = &cluster.Quarantine{Node: node, Revision: entry.ModRevision, Host: cluster.Location(record.Host),
+		Reason: record.Reason, IsSuspicion: record.IsSuspicion, Level: int(record.Level),
+		Start: time.Unix(0, record.Start), End: time.Unix(0, record.End), Unknown: record.GetUnknownFields()}
 	return nil
 }

@@ -103,7 +103,7 @@ func (r *Restore) Discard(ctx context.Context) error {
 		return nil
 	}
 	var deletions []etcd.Operation
-	for _, prefix := range []string{journalPrefix, rangePrefix, replicaPrefix} {
+	for _, prefix := range []string{journalPrefix, rangePrefix, replicaPrefix, quarantinePrefix} {
 		deletions = append(deletions, etcd.Operation{Kind: etcd.DeletePrefix, Key: prefix})
 	}
 	// The new ID keeps a delayed duplicate from deleting a part of the restored state.

@@ -35,7 +35,11 @@ func (b *balancer) reconcilePlacement(
 ) {
 	ctx, cancel := b.scheduler.WithTimeout(ctx, actionTimeout)
 	defer cancel()
-	b.beginSeals(ctx, diagnosis.Failed)
+	b.beginSeals(ctx, listFailures(diagnosis.Failed))
+	hasDecayed := func(quarantine *cluster.Quarantine) bool { return quarantine.GetLevel(b.scheduler.Now()) == 0 }
+	if _, err := b.store.Update(ctx, cluster.DeleteQuarantines(hasDecayed)); err != nil {
+		return
+	}
 	state, err := b.store.Update(ctx, cluster.DeleteReleasedJournals)
 	if err != nil {
 		return

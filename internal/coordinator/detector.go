@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/peer"
+	"github.com/phasordb/phasordb/internal/placement"
 	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
 )
@@ -18,7 +19,8 @@ const (
 	rewatchDelay  = 50 * time.Millisecond
 )
 
-// detector begins the seal of each journal whose replicas receive no heartbeats from its writer.
+// detector begins the seal of each journal whose replicas receive no heartbeats from its
+// writer, or receive them much later than those of other writers.
 type detector struct {
 	scheduler  task.Scheduler
 	network    peer.Network
@@ -26,8 +28,9 @@ type detector struct {
 	beginSeals beginSealsFunc
 	hasReport  task.Signal
 
-	mutex   sync.Mutex
-	reports map[cluster.ReplicaID]*pb.WatchWritersResponse
+	mutex    sync.Mutex
+	reports  map[cluster.ReplicaID]*pb.WatchWritersResponse
+	outliers []protocol.Outlier
 }
 
 func newDetector(scheduler task.Scheduler, network peer.Network, store configStore, beginSeals beginSealsFunc) *detector {
@@ -43,11 +46,31 @@ func newDetector(scheduler task.Scheduler, network peer.Network, store configSto
 
 func (d *detector) run(ctx context.Context) {
 	d.scheduler.Go(func() { d.watchReplicas(ctx) })
-	var failures protocol.FailureDetector
+	var failureDetector protocol.FailureDetector
+	var outlierDetector protocol.OutlierDetector
 	for d.scheduler.Wait(ctx, d.hasReport) {
-		reasons := failures.FindFailed(d.scheduler.Now(), d.classifyWriters())
-		d.beginSeals(ctx, reasons)
+		now, state := d.scheduler.Now(), d.store.Snapshot()
+		reasons := failureDetector.FindFailed(now, d.classifyWriters())
+		if len(reasons) > 0 {
+			d.beginSeals(ctx, listFailures(reasons))
+			continue
+		}
+		d.mutex.Lock()
+		outliers := outlierDetector.FindOutliers(now, state, d.reports)
+		d.outliers = outliers
+		d.mutex.Unlock()
+		if len(outliers) > 0 {
+			d.beginSeals(ctx, placement.ChooseSuspects(now, state, outliers, d.findRestrictions(state).Excluded))
+		}
 	}
+}
+
+// findRestrictions adds the writers that are slow now to the quarantined nodes.
+func (d *detector) findRestrictions(state *cluster.State) placement.Restrictions {
+	d.mutex.Lock()
+	outliers := d.outliers
+	d.mutex.Unlock()
+	return placement.FindRestrictions(d.scheduler.Now(), state, outliers)
 }
 
 func (d *detector) watchReplicas(ctx context.Context) {

@@ -44,9 +44,14 @@ func (m *measurements) recordStatuses(rangeCount int, statuses nodeStatuses, unh
 	m.latest.Store(&placement.Planner{PointsPerSecond: rates, HasStaleRates: hasStaleRates, Excluded: unhealthy})
 }
 
-// getPlanner also excludes the nodes whose heartbeats do not reach their replicas now.
+// getPlanner also excludes the nodes that are quarantined or slow, or whose heartbeats do not reach their replicas now.
 func (m *measurements) getPlanner() placement.Planner {
-	planner := m.getLatest()
-	planner.Excluded = placement.FindExcluded(m.store.Snapshot(), m.detector.classifyWriters(), planner.Excluded)
+	planner, state := m.getLatest(), m.store.Snapshot()
+	restrictions := m.detector.findRestrictions(state)
+	for id, isUnhealthy := range planner.Excluded {
+		restrictions.Excluded[id] = restrictions.Excluded[id] || isUnhealthy
+	}
+	planner.Excluded = placement.FindExcluded(state, m.detector.classifyWriters(), restrictions.Excluded)
+	planner.OnProbation = restrictions.OnProbation
 	return planner
 }

@@ -21,7 +21,7 @@ const (
 )
 
 // beginSealsFunc is sealer.beginSeals.
-type beginSealsFunc func(ctx context.Context, reasons map[cluster.JournalID]string)
+type beginSealsFunc func(ctx context.Context, failures []cluster.Failure)
 
 // sealer takes journals from Open through Sealing to Sealed.
 type sealer struct {
@@ -31,25 +31,30 @@ type sealer struct {
 }
 
 // beginSeals records the seals in the config store. After a failure, the caller decides again.
-func (s *sealer) beginSeals(ctx context.Context, reasons map[cluster.JournalID]string) {
-	if len(reasons) == 0 {
+func (s *sealer) beginSeals(ctx context.Context, failures []cluster.Failure) {
+	if len(failures) == 0 {
 		return
 	}
 	state := s.store.Snapshot()
-	ids := slices.Sorted(maps.Keys(reasons))
-	for _, id := range ids {
-		if state.IsOpen(id) {
-			logSeal(state, state.Journals[id], reasons[id])
+	for _, failure := range failures {
+		if state.IsOpen(failure.Journal) {
+			logSeal(state, state.Journals[failure.Journal], failure.Reason)
 		}
 	}
 	ctx, cancel := s.scheduler.WithTimeout(ctx, beginSealTimeout)
 	defer cancel()
-	_, _ = s.store.Update(ctx, cluster.BeginSeal(ids...))
+	_, _ = s.store.Update(ctx, cluster.SealAndQuarantine(s.scheduler.Now(), failures))
+}
+
+func listFailures(reasons map[cluster.JournalID]string) (failures []cluster.Failure) {
+	for _, id := range slices.Sorted(maps.Keys(reasons)) {
+		failures = append(failures, cluster.Failure{Journal: id, Reason: reasons[id]})
+	}
+	return failures
 }
 
 func logSeal(state *cluster.State, journal *cluster.Journal, reason string) {
-	isOwned := func(r *cluster.Range) bool { return r.Owner == journal.ID }
-	if journal.Draining && !slices.ContainsFunc(state.Ranges, isOwned) {
+	if journal.Draining && !state.OwnsRanges(journal.ID) {
 		slog.Info("sealing the journal of a node that left after a complete drain", "node", journal.Node, "journal", journal.ID)
 	} else {
 		slog.Warn("sealing a node's journal", "node", journal.Node, "journal", journal.ID, "reason", reason)

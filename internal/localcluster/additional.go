@@ -15,7 +15,7 @@ func (c *Cluster) StartAdditional(name, template string, flags map[string]string
 	if err != nil {
 		return err
 	}
-	values := map[string]string{"--name": name, "--data-dir": filepath.Join(c.config.DataDirectory, name)}
+	values := map[string]string{"--name": name, "--location": name, "--data-dir": filepath.Join(c.config.DataDirectory, name)}
 	for _, flag := range []string{"--listen", "--etcd-listen", "--peer-listen"} {
 		if err := c.layout.assignPort(name + flag); err != nil {
 			return err

@@ -56,6 +56,10 @@ type Config struct {
 	ObjectStoreURL string
 	// ExtraArgs is appended to the command lines of each role.
 	ExtraArgs map[Role][]string
+	// Locations has the --location of processes by name. By default, each process is a host of its own.
+	Locations map[string]string
+	// OmitsLocations is for a Binary that has no such flag.
+	OmitsLocations bool
 	// CommandPrefix precedes every command line. It must exec the remainder, as taskset does.
 	CommandPrefix []string
 	// Restart makes the cluster restart a process that exits, unless Kill or Terminate ended it.

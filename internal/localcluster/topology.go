@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"path/filepath"
@@ -93,6 +94,9 @@ func (l *layout) describeProcesses(config Config, credentials security.LocalCred
 		if role != RoleNode {
 			process.DataDirectory = filepath.Join(config.DataDirectory, name)
 			args = append(args, "--data-dir", process.DataDirectory)
+		}
+		if !config.OmitsLocations {
+			args = append(args, "--location", cmp.Or(config.Locations[name], name))
 		}
 		process.Args = slices.Concat(config.CommandPrefix,
 			[]string{config.Binary, string(role), "--listen", l.address(name)}, args, securityArgs, config.ExtraArgs[role])

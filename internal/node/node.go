@@ -35,7 +35,8 @@ const journalVisibilityTimeout = time.Second
 type Config struct {
 	Name string
 	// Address is where clients and other servers reach the node.
-	Address string
+	Address  string
+	Location cluster.Location
 	// JournalGroup is empty to choose the least used group.
 	JournalGroup  string
 	FlushInterval time.Duration
@@ -235,6 +236,9 @@ func (n *Node) tryCreateJournal(ctx context.Context) (*cluster.Journal, error) {
 	if err := n.announceGroup(ctx, state, journal.Group); err != nil {
 		return nil, err
 	}
+	if state.Permits(cluster.FormatVersion2) {
+		journal.Location = n.config.Location
+	}
 	if err := n.configStore.Commit(ctx, state, []cluster.Step{{Journal: &journal}}); err != nil {
 		return nil, err
 	}
@@ -246,6 +250,14 @@ func (n *Node) tryCreateJournal(ctx context.Context) (*cluster.Journal, error) {
 		return nil, err
 	}
 	return state.Journals[id], nil
+}
+
+// recordLocation adds the location to a journal that was opened before an upgrade was finalized.
+func (n *Node) recordLocation(ctx context.Context, journal cluster.JournalID) {
+	_, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Permits(cluster.FormatVersion2) })
+	if err == nil {
+		_, _ = n.configStore.Update(ctx, cluster.SetLocation(journal, n.config.Location)) // It fails only when ctx ends.
+	}
 }
 
 func (n *Node) chooseGroup(state *cluster.State) string {

@@ -348,6 +348,7 @@ type JournalRecord struct {
 	State         JournalState           `protobuf:"varint,4,opt,name=state,proto3,enum=phasordb.v1.JournalState" json:"state,omitempty"`
 	End           uint64                 `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`           // The last sequence number, in the state SEALED.
 	Draining      bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"` // The node accepts no further ranges.
+	Location      string                 `protobuf:"bytes,7,opt,name=location,proto3" json:"location,omitempty"`  // The node's --location. Since format version 2.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +423,13 @@ func (x *JournalRecord) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *JournalRecord) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
 }
 
 // Key "replica/GROUP/MEMBER".
@@ -572,6 +580,91 @@ func (x *CandidateRecord) GetProgram() *ProgramVersion {
 	return nil
 }
 
+// Key "quarantine/NODE". Since format version 2.
+type QuarantineRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	IsSuspicion   bool                   `protobuf:"varint,3,opt,name=is_suspicion,json=isSuspicion,proto3" json:"is_suspicion,omitempty"` // The node was running when it was sealed.
+	Level         uint32                 `protobuf:"varint,4,opt,name=level,proto3" json:"level,omitempty"`                                // Each failure raises it, which doubles the duration.
+	Start         int64                  `protobuf:"varint,5,opt,name=start,proto3" json:"start,omitempty"`                                // In Unix nanoseconds.
+	End           int64                  `protobuf:"varint,6,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuarantineRecord) Reset() {
+	*x = QuarantineRecord{}
+	mi := &file_phasordb_v1_config_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuarantineRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuarantineRecord) ProtoMessage() {}
+
+func (x *QuarantineRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_config_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuarantineRecord.ProtoReflect.Descriptor instead.
+func (*QuarantineRecord) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *QuarantineRecord) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *QuarantineRecord) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *QuarantineRecord) GetIsSuspicion() bool {
+	if x != nil {
+		return x.IsSuspicion
+	}
+	return false
+}
+
+func (x *QuarantineRecord) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *QuarantineRecord) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *QuarantineRecord) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 var File_phasordb_v1_config_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_config_proto_rawDesc = "" +
@@ -599,14 +692,15 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\x05Slice\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03end\"\xb2\x01\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\"\xce\x01\n" +
 	"\rJournalRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12/\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x19.phasordb.v1.JournalStateR\x05state\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\x04R\x03end\x12\x1a\n" +
-	"\bdraining\x18\x06 \x01(\bR\bdraining\"\xcb\x01\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x1a\n" +
+	"\blocation\x18\a \x01(\tR\blocation\"\xcb\x01\n" +
 	"\rReplicaRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1d\n" +
@@ -620,7 +714,14 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\bdraining\x18\a \x01(\bR\bdraining\"b\n" +
 	"\x0fCandidateRecord\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
-	"\aprogram\x18\x02 \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram*[\n" +
+	"\aprogram\x18\x02 \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\"\x9f\x01\n" +
+	"\x10QuarantineRecord\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
+	"\fis_suspicion\x18\x03 \x01(\bR\visSuspicion\x12\x14\n" +
+	"\x05level\x18\x04 \x01(\rR\x05level\x12\x14\n" +
+	"\x05start\x18\x05 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x06 \x01(\x03R\x03end*[\n" +
 	"\fJournalState\x12\x16\n" +
 	"\x12JOURNAL_STATE_OPEN\x10\x00\x12\x19\n" +
 	"\x15JOURNAL_STATE_SEALING\x10\x01\x12\x18\n" +
@@ -639,22 +740,23 @@ func file_phasordb_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_phasordb_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_phasordb_v1_config_proto_goTypes = []any{
-	(JournalState)(0),       // 0: phasordb.v1.JournalState
-	(*ClusterConfig)(nil),   // 1: phasordb.v1.ClusterConfig
-	(*SettingsRecord)(nil),  // 2: phasordb.v1.SettingsRecord
-	(*RangeRecord)(nil),     // 3: phasordb.v1.RangeRecord
-	(*Slice)(nil),           // 4: phasordb.v1.Slice
-	(*JournalRecord)(nil),   // 5: phasordb.v1.JournalRecord
-	(*ReplicaRecord)(nil),   // 6: phasordb.v1.ReplicaRecord
-	(*CandidateRecord)(nil), // 7: phasordb.v1.CandidateRecord
-	(*ProgramVersion)(nil),  // 8: phasordb.v1.ProgramVersion
+	(JournalState)(0),        // 0: phasordb.v1.JournalState
+	(*ClusterConfig)(nil),    // 1: phasordb.v1.ClusterConfig
+	(*SettingsRecord)(nil),   // 2: phasordb.v1.SettingsRecord
+	(*RangeRecord)(nil),      // 3: phasordb.v1.RangeRecord
+	(*Slice)(nil),            // 4: phasordb.v1.Slice
+	(*JournalRecord)(nil),    // 5: phasordb.v1.JournalRecord
+	(*ReplicaRecord)(nil),    // 6: phasordb.v1.ReplicaRecord
+	(*CandidateRecord)(nil),  // 7: phasordb.v1.CandidateRecord
+	(*QuarantineRecord)(nil), // 8: phasordb.v1.QuarantineRecord
+	(*ProgramVersion)(nil),   // 9: phasordb.v1.ProgramVersion
 }
 var file_phasordb_v1_config_proto_depIdxs = []int32{
 	4, // 0: phasordb.v1.RangeRecord.pending:type_name -> phasordb.v1.Slice
 	0, // 1: phasordb.v1.JournalRecord.state:type_name -> phasordb.v1.JournalState
-	8, // 2: phasordb.v1.CandidateRecord.program:type_name -> phasordb.v1.ProgramVersion
+	9, // 2: phasordb.v1.CandidateRecord.program:type_name -> phasordb.v1.ProgramVersion
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -674,7 +776,7 @@ func file_phasordb_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_config_proto_rawDesc), len(file_phasordb_v1_config_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

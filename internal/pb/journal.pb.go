@@ -211,8 +211,11 @@ type AppendRequest struct {
 	Open   *AppendRequest_Open    `protobuf:"bytes,1,opt,name=open,proto3" json:"open,omitempty"`
 	Record *Record                `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	// A heartbeat and read barrier round, which the replica echoes.
-	Round         uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
-	Commit        uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	Round  uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	Commit uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	// For each member, the last AppendResponse.time that the writer received, plus
+	// the time since then, up to a limit. Zero if it has received none.
+	Echoes        []int64 `protobuf:"fixed64,5,rep,packed,name=echoes,proto3" json:"echoes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +278,13 @@ func (x *AppendRequest) GetCommit() uint64 {
 	return 0
 }
 
+func (x *AppendRequest) GetEchoes() []int64 {
+	if x != nil {
+		return x.Echoes
+	}
+	return nil
+}
+
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every record of this connection up to this sequence number is durable.
@@ -283,6 +293,7 @@ type AppendResponse struct {
 	Round         uint64        `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	Sealed        bool          `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	Usage         *JournalUsage `protobuf:"bytes,4,opt,name=usage,proto3" json:"usage,omitempty"`
+	Time          int64         `protobuf:"fixed64,5,opt,name=time,proto3" json:"time,omitempty"` // The nanoseconds for which the replica has run.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +354,13 @@ func (x *AppendResponse) GetUsage() *JournalUsage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *AppendResponse) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 type JournalUsage struct {
@@ -1149,6 +1167,7 @@ type WatchWritersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Alive         []uint64               `protobuf:"fixed64,1,rep,packed,name=alive,proto3" json:"alive,omitempty"`
 	Failed        []uint64               `protobuf:"fixed64,2,rep,packed,name=failed,proto3" json:"failed,omitempty"`
+	Lags          []*WriterLag           `protobuf:"bytes,3,rep,name=lags,proto3" json:"lags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1197,6 +1216,82 @@ func (x *WatchWritersResponse) GetFailed() []uint64 {
 	return nil
 }
 
+func (x *WatchWritersResponse) GetLags() []*WriterLag {
+	if x != nil {
+		return x.Lags
+	}
+	return nil
+}
+
+// The round trip time between a replica and a writer, including the time for which a message is overdue.
+type WriterLag struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Journal        uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
+	Current        int64                  `protobuf:"varint,2,opt,name=current,proto3" json:"current,omitempty"` // In nanoseconds.
+	Peak           int64                  `protobuf:"varint,3,opt,name=peak,proto3" json:"peak,omitempty"`       // The maximum of the last 100 to 200 ms.
+	BytesPerSecond int64                  `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WriterLag) Reset() {
+	*x = WriterLag{}
+	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriterLag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriterLag) ProtoMessage() {}
+
+func (x *WriterLag) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriterLag.ProtoReflect.Descriptor instead.
+func (*WriterLag) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *WriterLag) GetJournal() uint64 {
+	if x != nil {
+		return x.Journal
+	}
+	return 0
+}
+
+func (x *WriterLag) GetCurrent() int64 {
+	if x != nil {
+		return x.Current
+	}
+	return 0
+}
+
+func (x *WriterLag) GetPeak() int64 {
+	if x != nil {
+		return x.Peak
+	}
+	return 0
+}
+
+func (x *WriterLag) GetBytesPerSecond() int64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
 type AttestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1205,7 +1300,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1312,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1325,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19}
 }
 
 type AttestResponse struct {
@@ -1242,7 +1337,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1349,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1362,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AttestResponse) GetJournalCount() uint32 {
@@ -1287,7 +1382,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1394,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1407,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{20}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetReplicaStatusRequest) GetReplica() string {
@@ -1342,7 +1437,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1449,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1462,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{21}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaStatus) GetUsage() *JournalUsage {
@@ -1421,7 +1516,7 @@ type ReplicaJournalStatus struct {
 
 func (x *ReplicaJournalStatus) Reset() {
 	*x = ReplicaJournalStatus{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1528,7 @@ func (x *ReplicaJournalStatus) String() string {
 func (*ReplicaJournalStatus) ProtoMessage() {}
 
 func (x *ReplicaJournalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1541,7 @@ func (x *ReplicaJournalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaJournalStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaJournalStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{22}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaJournalStatus) GetJournal() uint64 {
@@ -1518,7 +1613,7 @@ type SegmentPin struct {
 
 func (x *SegmentPin) Reset() {
 	*x = SegmentPin{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1625,7 @@ func (x *SegmentPin) String() string {
 func (*SegmentPin) ProtoMessage() {}
 
 func (x *SegmentPin) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1638,7 @@ func (x *SegmentPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentPin.ProtoReflect.Descriptor instead.
 func (*SegmentPin) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{23}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SegmentPin) GetSpan() *Span {
@@ -1588,7 +1683,7 @@ type AppendRequest_Open struct {
 
 func (x *AppendRequest_Open) Reset() {
 	*x = AppendRequest_Open{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1695,7 @@ func (x *AppendRequest_Open) String() string {
 func (*AppendRequest_Open) ProtoMessage() {}
 
 func (x *AppendRequest_Open) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,24 +1772,26 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x17\n" +
-	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\"\xd8\x02\n" +
+	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\"\xf0\x02\n" +
 	"\rAppendRequest\x123\n" +
 	"\x04open\x18\x01 \x01(\v2\x1f.phasordb.v1.AppendRequest.OpenR\x04open\x12+\n" +
 	"\x06record\x18\x02 \x01(\v2\x13.phasordb.v1.RecordR\x06record\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06commit\x18\x04 \x01(\x04R\x06commit\x1a\xb6\x01\n" +
+	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x16\n" +
+	"\x06echoes\x18\x05 \x03(\x10R\x06echoes\x1a\xb6\x01\n" +
 	"\x04Open\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12\x14\n" +
 	"\x05group\x18\x04 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x05 \x01(\rR\x06member\x122\n" +
-	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\x89\x01\n" +
+	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\x9d\x01\n" +
 	"\x0eAppendResponse\x12\x18\n" +
 	"\adurable\x18\x01 \x01(\x04R\adurable\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\bR\x06sealed\x12/\n" +
-	"\x05usage\x18\x04 \x01(\v2\x19.phasordb.v1.JournalUsageR\x05usage\"\x9d\x01\n" +
+	"\x05usage\x18\x04 \x01(\v2\x19.phasordb.v1.JournalUsageR\x05usage\x12\x12\n" +
+	"\x04time\x18\x05 \x01(\x10R\x04time\"\x9d\x01\n" +
 	"\fJournalUsage\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x03R\tusedBytes\x12\x1f\n" +
@@ -1755,10 +1852,16 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x06target\x18\x03 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\x12#\n" +
 	"\raccepts_parts\x18\x04 \x01(\bR\facceptsParts\"I\n" +
 	"\x13WatchWritersRequest\x122\n" +
-	"\x06target\x18\x01 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"D\n" +
+	"\x06target\x18\x01 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"p\n" +
 	"\x14WatchWritersResponse\x12\x14\n" +
 	"\x05alive\x18\x01 \x03(\x06R\x05alive\x12\x16\n" +
-	"\x06failed\x18\x02 \x03(\x06R\x06failed\"\x0f\n" +
+	"\x06failed\x18\x02 \x03(\x06R\x06failed\x12*\n" +
+	"\x04lags\x18\x03 \x03(\v2\x16.phasordb.v1.WriterLagR\x04lags\"}\n" +
+	"\tWriterLag\x12\x18\n" +
+	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x18\n" +
+	"\acurrent\x18\x02 \x01(\x03R\acurrent\x12\x12\n" +
+	"\x04peak\x18\x03 \x01(\x03R\x04peak\x12(\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x03R\x0ebytesPerSecond\"\x0f\n" +
 	"\rAttestRequest\"5\n" +
 	"\x0eAttestResponse\x12#\n" +
 	"\rjournal_count\x18\x01 \x01(\rR\fjournalCount\"g\n" +
@@ -1807,7 +1910,7 @@ func file_phasordb_v1_journal_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_journal_proto_rawDescData
 }
 
-var file_phasordb_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_phasordb_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_phasordb_v1_journal_proto_goTypes = []any{
 	(*Record)(nil),                  // 0: phasordb.v1.Record
 	(*RecordBody)(nil),              // 1: phasordb.v1.RecordBody
@@ -1827,21 +1930,22 @@ var file_phasordb_v1_journal_proto_goTypes = []any{
 	(*FetchRequest)(nil),            // 15: phasordb.v1.FetchRequest
 	(*WatchWritersRequest)(nil),     // 16: phasordb.v1.WatchWritersRequest
 	(*WatchWritersResponse)(nil),    // 17: phasordb.v1.WatchWritersResponse
-	(*AttestRequest)(nil),           // 18: phasordb.v1.AttestRequest
-	(*AttestResponse)(nil),          // 19: phasordb.v1.AttestResponse
-	(*GetReplicaStatusRequest)(nil), // 20: phasordb.v1.GetReplicaStatusRequest
-	(*ReplicaStatus)(nil),           // 21: phasordb.v1.ReplicaStatus
-	(*ReplicaJournalStatus)(nil),    // 22: phasordb.v1.ReplicaJournalStatus
-	(*SegmentPin)(nil),              // 23: phasordb.v1.SegmentPin
-	(*AppendRequest_Open)(nil),      // 24: phasordb.v1.AppendRequest.Open
-	(*Layout)(nil),                  // 25: phasordb.v1.Layout
-	(*Mutation)(nil),                // 26: phasordb.v1.Mutation
-	(*ProgramVersion)(nil),          // 27: phasordb.v1.ProgramVersion
+	(*WriterLag)(nil),               // 18: phasordb.v1.WriterLag
+	(*AttestRequest)(nil),           // 19: phasordb.v1.AttestRequest
+	(*AttestResponse)(nil),          // 20: phasordb.v1.AttestResponse
+	(*GetReplicaStatusRequest)(nil), // 21: phasordb.v1.GetReplicaStatusRequest
+	(*ReplicaStatus)(nil),           // 22: phasordb.v1.ReplicaStatus
+	(*ReplicaJournalStatus)(nil),    // 23: phasordb.v1.ReplicaJournalStatus
+	(*SegmentPin)(nil),              // 24: phasordb.v1.SegmentPin
+	(*AppendRequest_Open)(nil),      // 25: phasordb.v1.AppendRequest.Open
+	(*Layout)(nil),                  // 26: phasordb.v1.Layout
+	(*Mutation)(nil),                // 27: phasordb.v1.Mutation
+	(*ProgramVersion)(nil),          // 28: phasordb.v1.ProgramVersion
 }
 var file_phasordb_v1_journal_proto_depIdxs = []int32{
-	25, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
-	26, // 1: phasordb.v1.RecordBody.mutations:type_name -> phasordb.v1.Mutation
-	24, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
+	26, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
+	27, // 1: phasordb.v1.RecordBody.mutations:type_name -> phasordb.v1.Mutation
+	25, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
 	0,  // 3: phasordb.v1.AppendRequest.record:type_name -> phasordb.v1.Record
 	5,  // 4: phasordb.v1.AppendResponse.usage:type_name -> phasordb.v1.JournalUsage
 	0,  // 5: phasordb.v1.JournalFact.record:type_name -> phasordb.v1.Record
@@ -1857,32 +1961,33 @@ var file_phasordb_v1_journal_proto_depIdxs = []int32{
 	6,  // 15: phasordb.v1.FetchRequest.spans:type_name -> phasordb.v1.Span
 	2,  // 16: phasordb.v1.FetchRequest.target:type_name -> phasordb.v1.ReplicaTarget
 	2,  // 17: phasordb.v1.WatchWritersRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	2,  // 18: phasordb.v1.GetReplicaStatusRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	5,  // 19: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
-	22, // 20: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
-	27, // 21: phasordb.v1.ReplicaStatus.program:type_name -> phasordb.v1.ProgramVersion
-	23, // 22: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
-	6,  // 23: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
-	2,  // 24: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
-	9,  // 25: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
-	11, // 26: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
-	13, // 27: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
-	15, // 28: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
-	16, // 29: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
-	18, // 30: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
-	20, // 31: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
-	10, // 32: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
-	12, // 33: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
-	14, // 34: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
-	7,  // 35: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.JournalFact
-	17, // 36: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
-	19, // 37: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
-	21, // 38: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
-	32, // [32:39] is the sub-list for method output_type
-	25, // [25:32] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 18: phasordb.v1.WatchWritersResponse.lags:type_name -> phasordb.v1.WriterLag
+	2,  // 19: phasordb.v1.GetReplicaStatusRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	5,  // 20: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
+	23, // 21: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
+	28, // 22: phasordb.v1.ReplicaStatus.program:type_name -> phasordb.v1.ProgramVersion
+	24, // 23: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
+	6,  // 24: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
+	2,  // 25: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
+	9,  // 26: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
+	11, // 27: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
+	13, // 28: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
+	15, // 29: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
+	16, // 30: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
+	19, // 31: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
+	21, // 32: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
+	10, // 33: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
+	12, // 34: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
+	14, // 35: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
+	7,  // 36: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.JournalFact
+	17, // 37: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
+	20, // 38: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
+	22, // 39: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
+	33, // [33:40] is the sub-list for method output_type
+	26, // [26:33] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_journal_proto_init() }
@@ -1898,7 +2003,7 @@ func file_phasordb_v1_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_journal_proto_rawDesc), len(file_phasordb_v1_journal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -284,6 +284,15 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Echoes) > 0 {
+		for iNdEx := len(m.Echoes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Echoes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Echoes)*8))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.Commit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Commit))
 		i--
@@ -346,6 +355,12 @@ func (m *AppendResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Time != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Time))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.Usage != nil {
 		size, err := m.Usage.MarshalToSizedBufferVT(dAtA[:i])
@@ -792,6 +807,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.Commit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Commit))
 	}
+	if len(m.Echoes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Echoes)*8)) + len(m.Echoes)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -814,6 +832,9 @@ func (m *AppendResponse) SizeVT() (n int) {
 	if m.Usage != nil {
 		l = m.Usage.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Time != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n

@@ -23,3 +23,6 @@ func (m *ReplicaRecord) GetUnknownFields() string { return string(m.unknownField
 // SetUnknownFields takes a result of GetUnknownFields. A message that is not nested
 // needs no such method, because the fields can be appended to its encoding.
 func (m *Slice) SetUnknownFields(fields string) { m.unknownFields = []byte(fields) }
+
+// GetUnknownFields returns the encoded fields that this program does not define.
+func (m *QuarantineRecord) GetUnknownFields() string { return string(m.unknownFields) }

@@ -29,6 +29,8 @@ type Planner struct {
 	HasStaleRates bool
 	// Excluded nodes receive no ranges.
 	Excluded map[cluster.JournalID]bool
+	// One plan at most doubles the ranges of a node that is OnProbation.
+	OnProbation map[cluster.JournalID]bool
 }
 
 // candidate is a node that can receive ranges.
@@ -36,6 +38,12 @@ type candidate struct {
 	id     cluster.JournalID
 	weight float64
 	ranges []*cluster.Range
+	// probationLimit, unless it is zero, bounds the ranges of the node.
+	probationLimit int
+}
+
+func (c *candidate) isAtProbationLimit() bool {
+	return c.probationLimit > 0 && len(c.ranges) >= c.probationLimit
 }
 
 // plan is a placement in progress.
@@ -68,7 +76,20 @@ func (p Planner) newPlan(state *cluster.State) *plan {
 			result.add(owner, r)
 		}
 	}
+	result.setProbationLimits(p.OnProbation)
 	return result
+}
+
+func (p *plan) setProbationLimits(onProbation map[cluster.JournalID]bool) {
+	if !slices.ContainsFunc(p.candidates, func(c *candidate) bool { return !onProbation[c.id] }) {
+		return // No other node can take the ranges.
+	}
+	firstCount := max(len(p.weights)/len(p.candidates)/firstShareDivisor, 1)
+	for _, c := range p.candidates {
+		if onProbation[c.id] {
+			c.probationLimit = max(2*len(c.ranges), firstCount)
+		}
+	}
 }
 
 func (p *plan) add(c *candidate, r *cluster.Range) cluster.Move {
@@ -82,7 +103,8 @@ func compareWeight(a, b *candidate) int { return cmp.Compare(a.weight, b.weight)
 // spread assigns ranges, heaviest first, to the lightest of the targetCount
 // lightest nodes. A node that has rangeLimit ranges is replaced by the next.
 func (p *plan) spread(ranges []*cluster.Range, targetCount, rangeLimit int) []cluster.Move {
-	available := slices.DeleteFunc(slices.Clone(p.candidates), func(c *candidate) bool { return len(c.ranges) >= rangeLimit })
+	isFull := func(c *candidate) bool { return len(c.ranges) >= rangeLimit || c.isAtProbationLimit() }
+	available := slices.DeleteFunc(slices.Clone(p.candidates), isFull)
 	slices.SortStableFunc(available, compareWeight)
 	slices.SortStableFunc(ranges, func(a, b *cluster.Range) int { return cmp.Compare(p.weights[b.Index], p.weights[a.Index]) })
 	var moves []cluster.Move
@@ -92,7 +114,7 @@ func (p *plan) spread(ranges []*cluster.Range, targetCount, rangeLimit int) []cl
 		}
 		target := slices.MinFunc(available[:min(targetCount, len(available))], compareWeight)
 		moves = append(moves, p.add(target, r))
-		if len(target.ranges) >= rangeLimit {
+		if isFull(target) {
 			available = slices.DeleteFunc(available, func(c *candidate) bool { return c == target })
 		}
 	}

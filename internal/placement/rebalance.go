@@ -22,8 +22,11 @@ func (p Planner) Rebalance(state *cluster.State) map[cluster.JournalID][]cluster
 		return nil
 	}
 	// Moving by stale rates would make more rates stale, and never settle. Only a
-	// node that has just joined cannot wait for the measurement.
-	if p.HasStaleRates && !slices.ContainsFunc(plan.candidates, func(c *candidate) bool { return len(c.ranges) == 0 }) {
+	// node that has just joined, or is returning from quarantine, cannot wait for the measurement.
+	isReturning := func(c *candidate) bool {
+		return len(c.ranges) == 0 || (c.probationLimit > 0 && float64(len(c.ranges)*len(plan.candidates)) < (1-triggerDeviation)*float64(len(state.Ranges)))
+	}
+	if p.HasStaleRates && !slices.ContainsFunc(plan.candidates, isReturning) {
 		return nil
 	}
 	var mean float64
@@ -31,9 +34,10 @@ func (p Planner) Rebalance(state *cluster.State) map[cluster.JournalID][]cluster
 		mean += c.weight / float64(len(plan.candidates))
 	}
 	moves := map[cluster.JournalID][]cluster.Move{}
-	sources := slices.Clone(plan.candidates)
+	sources, targets := slices.Clone(plan.candidates), slices.Clone(plan.candidates)
 	for tolerance := triggerDeviation; len(sources) > 0; {
-		heaviest, lightest := slices.MaxFunc(sources, compareWeight), slices.MinFunc(plan.candidates, compareWeight)
+		targets = slices.DeleteFunc(targets, (*candidate).isAtProbationLimit)
+		heaviest, lightest := slices.MaxFunc(sources, compareWeight), slices.MinFunc(targets, compareWeight)
 		if heaviest.weight <= mean*(1+tolerance) && lightest.weight >= mean*(1-tolerance) {
 			break
 		}

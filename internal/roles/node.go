@@ -30,10 +30,11 @@ import (
 // maxApplyWorkers bounds node.Config.ApplyWorkerCount. See journal/deferred-apply.md.
 const maxApplyWorkers = 4
 
-// RunNode runs a storage node on objects. It sets config.Address and config.ApplyWorkerCount.
+// RunNode runs a storage node on objects. It sets config.Address, config.Location and config.ApplyWorkerCount.
 // When ctx ends, it hands its ranges to other nodes and returns.
 func RunNode(ctx context.Context, env *server.Environment, objects objectstore.Store, config node.Config) error {
 	config.Address = env.Address
+	config.Location = env.Location
 	config.ApplyWorkerCount = min(runtime.GOMAXPROCS(0)/2, maxApplyWorkers)
 	component, err := node.Open(ctx, node.Dependencies{
 		Scheduler: task.System, Network: peer.NewNetwork(env.Dialer), ConfigStore: env.Config, Objects: objects,

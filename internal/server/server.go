@@ -19,6 +19,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/access"
 	"github.com/phasordb/phasordb/internal/buildinfo"
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/httpreply"
@@ -32,6 +33,7 @@ type Options struct {
 	Listen string
 	// Advertise is the address at which other processes reach the server. The default is Listen.
 	Advertise     string
+	Location      cluster.Location
 	EtcdEndpoints []string
 	// EtcdTLS is nil for a config store without TLS.
 	EtcdTLS *tls.Config
@@ -42,10 +44,11 @@ type Options struct {
 
 // Environment is what a role runs in.
 type Environment struct {
-	Address string
-	Mux     *http.ServeMux
-	Dialer  *transport.Dialer
-	Policy  access.Policy
+	Address  string
+	Location cluster.Location
+	Mux      *http.ServeMux
+	Dialer   *transport.Dialer
+	Policy   access.Policy
 	// Config is connected but not loaded.
 	Config *configstore.Store
 
@@ -76,7 +79,8 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 		return err
 	}
 	defer listener.Close()
-	env := &Environment{Address: options.Advertise, Mux: http.NewServeMux(), Policy: options.Policy, listener: listener, metrics: prometheus.NewRegistry(),
+	env := &Environment{Address: options.Advertise, Location: options.Location,
+		Mux: http.NewServeMux(), Policy: options.Policy, listener: listener, metrics: prometheus.NewRegistry(),
 		Dialer: transport.NewDialer(options.Policy.Identity.NewMutualConfig(), "")}
 	if env.Address == "" {
 		if listener.Addr().(*net.TCPAddr).IP.IsUnspecified() {

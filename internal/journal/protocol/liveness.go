@@ -13,7 +13,7 @@ const (
 	// HeartbeatInterval is the longest time between two messages of a writer.
 	HeartbeatInterval = 100 * time.Millisecond
 	// LivenessTickInterval is how often a replica calls Liveness.Report.
-	LivenessTickInterval = 25 * time.Millisecond
+	LivenessTickInterval = 10 * time.Millisecond
 	// ReplicaTimeout is the silence after which a writer replaces a connection.
 	ReplicaTimeout = 2 * time.Second
 
@@ -48,6 +48,7 @@ type writerLiveness struct {
 	delay, delayedAt time.Duration
 	// Until exitedUntil, a message may be one that the process sent before it ended.
 	exitedUntil time.Duration
+	lag         lagMeter
 }
 
 // NewLiveness returns the view of a replica that starts at now.
@@ -69,6 +70,16 @@ func (l *Liveness) Hear(id cluster.JournalID) {
 		writer.delay, writer.delayedAt = silence, l.runTime
 	}
 	writer.heardAt, writer.wasHeard, writer.isConnected = l.runTime, true, true
+}
+
+// GetTime returns the value for AppendResponse.Time, which is never zero.
+func (l *Liveness) GetTime(now time.Time) time.Duration {
+	return l.runTime + min(max(now.Sub(l.lastReport), 1), maxTickGap)
+}
+
+// MeasureRequest records the echo for this replica, or zero, and the size of a request of a writer.
+func (l *Liveness) MeasureRequest(now time.Time, id cluster.JournalID, echo time.Duration, sizeBytes int) {
+	l.getWriter(id).lag.recordRequest(l.GetTime(now), echo, sizeBytes)
 }
 
 // getSilenceTimeout follows the second longest recent delay, so that one slow
@@ -117,8 +128,14 @@ func (l *Liveness) Report(now time.Time, open []cluster.JournalID) *pb.WatchWrit
 		writer := l.getWriter(id)
 		writers[id] = writer
 		silence := l.runTime - writer.heardAt
+		if lag := writer.lag.report(l.runTime); lag != nil {
+			lag.Journal = uint64(id)
+			report.Lags = append(report.Lags, lag)
+		}
+		// A writer closes a slow connection itself. Its presence connection then shows that it still runs.
+		isRunning := writer.isConnected || (writer.wasHeard && l.presenceCounts[id] > 0)
 		switch {
-		case writer.isConnected && silence <= timeout && l.runTime >= writer.exitedUntil:
+		case isRunning && silence <= timeout && l.runTime >= writer.exitedUntil:
 			report.Alive = append(report.Alive, uint64(id))
 		case l.runTime >= l.graceUntil && (writer.wasHeard || silence > connectTimeout):
 			report.Failed = append(report.Failed, uint64(id))

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/store"
@@ -18,7 +19,7 @@ func (r *Replica) ServeAppends(conn transport.Stream) {
 		return
 	}
 	id := cluster.JournalID(first.Open.Journal)
-	session, err := r.store.OpenSession(first.Open, func(response *pb.AppendResponse) { conn.Send(response) })
+	session, err := r.store.OpenSession(first.Open, func(response *pb.AppendResponse) { r.sendResponse(conn, response) })
 	if err == nil {
 		err = r.receiveAppends(conn, id, session)
 		if r.store.IsCurrent(session) {
@@ -35,7 +36,7 @@ func (r *Replica) ServeAppends(conn transport.Stream) {
 
 // receiveAppends returns nil when the connection ends.
 func (r *Replica) receiveAppends(conn transport.Stream, id cluster.JournalID, session *store.Session) (refusal error) {
-	r.detector.recordHeartbeat(id)
+	r.detector.recordRequest(id, 0, 0)
 	_ = transport.ReceiveEach(conn, func(request *pb.AppendRequest, _ bool) error {
 		var response *pb.AppendResponse
 		response, refusal = r.store.Handle(session, request) // It never waits for the disk.
@@ -43,12 +44,21 @@ func (r *Replica) receiveAppends(conn transport.Stream, id cluster.JournalID, se
 		case refusal != nil:
 			return refusal
 		case response != nil:
-			conn.Send(response)
+			r.sendResponse(conn, response)
 		default:
 			r.hasQueued.Notify()
 		}
-		r.detector.recordHeartbeat(id)
+		var echo int64
+		if r.config.ID.Member < len(request.Echoes) {
+			echo = request.Echoes[r.config.ID.Member]
+		}
+		r.detector.recordRequest(id, time.Duration(echo), len(request.Record.GetBody()))
 		return nil
 	})
 	return refusal
+}
+
+func (r *Replica) sendResponse(conn transport.Stream, response *pb.AppendResponse) {
+	response.Time = int64(r.detector.getTime())
+	conn.Send(response)
 }

@@ -14,6 +14,7 @@ import (
 
 // detector publishes the replica's view of which writers are alive.
 type detector struct {
+	scheduler     task.Scheduler
 	hasDisconnect task.Signal
 
 	mutex       sync.Mutex
@@ -23,14 +24,22 @@ type detector struct {
 	published   task.Broadcast
 }
 
-func newDetector(now time.Time) *detector {
-	return &detector{hasDisconnect: task.NewSignal(), liveness: protocol.NewLiveness(now), report: &pb.WatchWritersResponse{}}
+func newDetector(scheduler task.Scheduler) *detector {
+	return &detector{scheduler: scheduler, hasDisconnect: task.NewSignal(),
+		liveness: protocol.NewLiveness(scheduler.Now()), report: &pb.WatchWritersResponse{}}
 }
 
-func (d *detector) recordHeartbeat(id cluster.JournalID) {
+func (d *detector) recordRequest(id cluster.JournalID, echo time.Duration, sizeBytes int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.liveness.Hear(id)
+	d.liveness.MeasureRequest(d.scheduler.Now(), id, echo, sizeBytes)
+}
+
+func (d *detector) getTime() time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.liveness.GetTime(d.scheduler.Now())
 }
 
 func (d *detector) disconnect(id cluster.JournalID) {
@@ -59,13 +68,16 @@ func (d *detector) watch() (*pb.WatchWritersResponse, <-chan struct{}) {
 	return d.report, d.published.Next()
 }
 
-// update publishes a changed report at once, and an unchanged one as a heartbeat.
-func (d *detector) update(scheduler task.Scheduler, listOpen func() []cluster.JournalID) {
+// update publishes a failure or a stalled writer at once, and any other report as a heartbeat.
+func (d *detector) update(listOpen func() []cluster.JournalID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	now := scheduler.Now()
+	now := d.scheduler.Now()
 	report := d.liveness.Report(now, listOpen())
-	if now.Sub(d.publishedAt) >= protocol.HeartbeatInterval || !slices.Equal(report.Failed, d.report.Failed) {
+	hasStalledWriter := slices.ContainsFunc(report.Lags, func(lag *pb.WriterLag) bool {
+		return time.Duration(lag.Current) >= protocol.MinStalledLag
+	})
+	if hasStalledWriter || now.Sub(d.publishedAt) >= protocol.HeartbeatInterval || !slices.Equal(report.Failed, d.report.Failed) {
 		d.report, d.publishedAt = report, now
 		d.published.Notify()
 	}
@@ -84,7 +96,7 @@ func (r *Replica) runDetector(ctx context.Context) {
 }
 
 func (r *Replica) reportLiveness() {
-	r.detector.update(r.scheduler, func() (open []cluster.JournalID) {
+	r.detector.update(func() (open []cluster.JournalID) {
 		for _, journal := range r.configStore.Snapshot().ListJournals() {
 			if journal.Group == r.config.ID.Group && journal.State == cluster.Open {
 				open = append(open, journal.ID)

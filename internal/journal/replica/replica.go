@@ -89,7 +89,7 @@ func New(dependencies Dependencies, config Config) *Replica {
 		config: config, scheduler: scheduler, network: dependencies.Network,
 		configStore: dependencies.ConfigStore, directory: dependencies.Directory,
 		checkpoints: &checkpointWriter{directory: dependencies.Directory, mutex: scheduler.NewMutex()},
-		detector:    newDetector(scheduler.Now()), hasQueued: task.NewSignal(),
+		detector:    newDetector(scheduler), hasQueued: task.NewSignal(),
 		inspectionMutex: scheduler.NewMutex(), ready: make(chan struct{}),
 	}
 }

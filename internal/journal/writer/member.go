@@ -30,24 +30,35 @@ type member struct {
 
 // outgoingRecord is a record for one connection.
 type outgoingRecord struct {
-	draft *record.Draft
-	conn  transport.Stream
+	draft  *record.Draft
+	conn   transport.Stream
+	echoes []int64
 }
 
 // queueRecord requires the mutex.
 func (w *Writer) queueRecord(draft *record.Draft) {
+	var echoes []int64
+	if now := w.config.Scheduler.Now(); w.echoer.IsDue(now) {
+		echoes = w.takeEchoes(now)
+	}
 	for _, m := range w.members {
 		if m.conn != nil {
-			w.outbox.add(outgoingRecord{draft, m.conn})
+			w.outbox.add(outgoingRecord{draft, m.conn, echoes})
 		}
 	}
+}
+
+// takeEchoes requires the mutex.
+func (w *Writer) takeEchoes(now time.Time) []int64 {
+	w.idleTimer.Reset(protocol.EchoInterval)
+	return w.echoer.TakeEchoes(now)
 }
 
 func sendRecords(records []outgoingRecord) {
 	var frame []byte
 	for index, next := range records {
 		if index == 0 || next.draft != records[index-1].draft {
-			frame = transport.EncodeFrame(&pb.AppendRequest{Record: next.draft.Encode()})
+			frame = transport.EncodeFrame(&pb.AppendRequest{Record: next.draft.Encode(), Echoes: next.echoes})
 		}
 		next.conn.SendFrame(frame)
 		if next.conn.BacklogBytes() > maxBacklogBytes {
@@ -58,6 +69,7 @@ func sendRecords(records []outgoingRecord) {
 
 // sendHeartbeat requires the mutex.
 func (w *Writer) sendHeartbeat(request *pb.AppendRequest) {
+	request.Echoes = w.takeEchoes(w.config.Scheduler.Now())
 	frame := transport.EncodeFrame(request)
 	for _, m := range w.members {
 		if m.conn != nil {
@@ -94,7 +106,7 @@ func (w *Writer) runSession(index int) {
 		conn.Send(request)
 	}
 	for _, draft := range uncommitted {
-		w.outbox.add(outgoingRecord{draft, conn})
+		w.outbox.add(outgoingRecord{draft: draft, conn: conn})
 	}
 	w.mutex.Unlock()
 	w.SendAppended()
@@ -116,11 +128,13 @@ func (w *Writer) runSession(index int) {
 	defer w.mutex.Unlock()
 	w.members[index].conn = nil
 	w.appender.Reset(index)
+	w.echoer.RecordTime(w.config.Scheduler.Now(), index, 0)
 }
 
 func (w *Writer) receive(index int, response *pb.AppendResponse) {
 	w.mutex.Lock()
 	w.members[index].silentTicks = 0
+	w.echoer.RecordTime(w.config.Scheduler.Now(), index, response.Time)
 	isSmall := w.appender.UncommittedBytes() <= maxInlineCompletionBytes
 	w.dueCompletions = w.appender.Receive(index, response, w.dueCompletions[:0])
 	w.completions.add(w.dueCompletions...)

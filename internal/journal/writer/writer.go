@@ -46,22 +46,28 @@ type Writer struct {
 
 	mutex    sync.Mutex
 	appender *protocol.Appender
+	echoer   *protocol.Echoer
 	members  []member
 	// dueCompletions is reused by each response.
 	dueCompletions []func()
 	segmentTicks   int
-	stall          stallMeter
-	progressed     clock.Broadcast
+	// idleTimer is reset by each echo, so it wakes no thread while records flow.
+	idleTimer  task.Timer
+	stall      stallMeter
+	progressed clock.Broadcast
 }
 
 // Start connects to the replicas, until ctx ends.
 func Start(ctx context.Context, config Config) *Writer {
 	groupSize := len(config.GetState().ListMembers(config.Journal.Group))
-	w := &Writer{config: config, ctx: ctx, members: make([]member, groupSize)}
+	w := &Writer{config: config, ctx: ctx, members: make([]member, groupSize), echoer: protocol.NewEchoer(groupSize)}
 	w.appender = protocol.NewAppender(groupSize, cmp.Or(config.MaxSegmentBytes, protocol.MaxSegmentBytes),
 		protocol.Output{SendRecord: w.queueRecord, SendHeartbeat: w.sendHeartbeat})
 	w.outbox = workQueue[outgoingRecord]{scheduler: config.Scheduler, process: sendRecords}
 	w.completions = workQueue[func()]{scheduler: config.Scheduler, process: runCompletions}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.idleTimer = config.Scheduler.AfterFunc(protocol.EchoInterval, w.sendIdleHeartbeat)
 	for index := range w.members {
 		config.Scheduler.Go(func() { w.runMember(index) })
 	}
@@ -150,6 +156,14 @@ func (w *Writer) GetUsage() *pb.JournalUsage {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.appender.Usage()
+}
+
+func (w *Writer) sendIdleHeartbeat() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.ctx.Err() == nil {
+		w.appender.SendHeartbeat()
+	}
 }
 
 func (w *Writer) tick() {

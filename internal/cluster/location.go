@@ -1,0 +1,41 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+// Location names the failure domains of a server: HOST, RACK/HOST or SITE/RACK/HOST. It is empty if unknown.
+type Location string
+
+const maxLocationBytes = 255
+
+// ParseLocation validates text.
+func ParseLocation(text string) (Location, error) {
+	elements := strings.Split(text, "/")
+	if len(elements) > 3 || slices.Contains(elements, "") || len(text) > maxLocationBytes || !utf8.ValidString(text) {
+		return "", fmt.Errorf("location is %q, expected HOST, RACK/HOST or SITE/RACK/HOST in at most %d bytes", text, maxLocationBytes)
+	}
+	return Location(text), nil
+}
+
+// GetRack returns the location without its host, which is empty if it names no rack.
+func (l Location) GetRack() Location {
+	return l[:max(strings.LastIndexByte(string(l), '/'), 0)]
+}
+
+// GetHost returns the location of the journal's node. A node without one is a host of its own.
+func (j *Journal) GetHost() Location { return cmp.Or(j.Location, Location(j.Node)) }
+
+// SetLocation records the location of a journal's node, once the cluster's version permits that.
+func SetLocation(id JournalID, location Location) Decision {
+	return func(state *State) ([]Step, error) {
+		if !state.Permits(FormatVersion2) || !state.IsOpen(id) {
+			return nil, nil
+		}
+		return updateJournals([]JournalID{id}, func(journal *Journal) { journal.Location = location })(state)
+	}
+}

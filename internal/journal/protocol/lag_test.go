@@ -1,0 +1,37 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLagIsTheRoundTripPlusTheOverdueTime(t *testing.T) {
+	const replicaTime, oneWayDelay = time.Second, 7 * time.Millisecond
+	for name, test := range map[string]struct{ holdTime, silence, expected time.Duration }{
+		"healthy":                     {maxEchoGap, maxEchoGap, 2 * oneWayDelay},
+		"the writer is silent":        {0, maxEchoGap + time.Second, 2*oneWayDelay + time.Second},
+		"the writer receives nothing": {maxEchoGap + time.Second, 0, 2*oneWayDelay + time.Second},
+	} {
+		echoer, receivedAt := NewEchoer(2), time.Unix(500, 0)
+		echoer.RecordTime(receivedAt, 1, int64(replicaTime))
+		echoes := echoer.TakeEchoes(receivedAt.Add(test.holdTime))
+		require.Zero(t, echoes[0])
+
+		var meter lagMeter
+		require.Nil(t, meter.report(replicaTime))
+		now := replicaTime + 2*oneWayDelay + test.holdTime
+		meter.recordRequest(now, time.Duration(echoes[1]), 0)
+		require.Equal(t, test.expected, time.Duration(meter.report(now+test.silence).Current), name)
+	}
+}
+
+func TestClosedConnectionIsNoExitWhileThePresenceConnectionIsOpen(t *testing.T) {
+	l := newTestLiveness(t)
+	l.OpenPresence(1)
+	l.Hear(1)
+	l.Disconnect(1)
+	l.requireAfter(silenceTimeout-LivenessTickInterval, "alive")
+	l.requireAfter(2*LivenessTickInterval, "failed")
+}

@@ -1,0 +1,106 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+)
+
+const (
+	// Suspicion seals the nodes of one host, or else at most 1 in suspicionBudgetDivisor nodes.
+	suspicionBudgetDivisor = 10
+	// A suspected node counts against that budget for suspicionBudgetPeriod, or until its quarantine ends.
+	// A current outlier therefore takes the place of a host that has long been without ranges.
+	suspicionBudgetPeriod = 10 * time.Second
+	// Quarantine holds back one host, or else at most 1 in quarantineDivisor nodes. The others are needed for capacity.
+	quarantineDivisor = 3
+	// A node on probation first gets 1 in firstShareDivisor of its ranges. Each later step doubles them.
+	firstShareDivisor = 8
+)
+
+// ChooseSuspects returns the outliers to seal, within the budget.
+func ChooseSuspects(now time.Time, state *cluster.State, outliers []protocol.Outlier, excluded map[cluster.JournalID]bool) (failures []cluster.Failure) {
+	var hosts []cluster.Location // One element for each suspected node.
+	for _, quarantine := range state.Quarantines {
+		if quarantine.IsSuspicion && quarantine.IsActive(now) && now.Sub(quarantine.Start) < suspicionBudgetPeriod {
+			hosts = append(hosts, quarantine.Host)
+		}
+	}
+	open := state.ListOpenJournals()
+	for _, outlier := range outliers {
+		suspect := outlier.Journal
+		// Without a quarantine, the node would receive its ranges again at once.
+		if outlier.Lateness < protocol.RepeatedlySlow || !state.Permits(cluster.FormatVersion2) || !state.OwnsRanges(suspect.ID) {
+			continue
+		}
+		hasSuccessor := slices.ContainsFunc(open, func(other *cluster.Journal) bool {
+			return other.ID != suspect.ID && !other.Draining && !excluded[other.ID]
+		})
+		hasOtherHost := slices.ContainsFunc(hosts, func(host cluster.Location) bool { return host != suspect.GetHost() })
+		isWithinBudget := len(hosts) < max(len(open)/suspicionBudgetDivisor, 1) || (!hasOtherHost && hasSeveralHosts(open))
+		if hasSuccessor && isWithinBudget {
+			hosts = append(hosts, suspect.GetHost())
+			failures = append(failures, cluster.Failure{Journal: suspect.ID, Reason: describeOutlier(outlier), IsSuspicion: true})
+		}
+	}
+	return failures
+}
+
+func describeOutlier(outlier protocol.Outlier) string {
+	verb := "is"
+	if outlier.Lateness == protocol.RepeatedlySlow {
+		verb = "repeatedly reached up to"
+	}
+	return fmt.Sprintf("its round trip to its journal group %s %v, and that of other nodes about %v",
+		verb, outlier.Lag.Round(time.Millisecond), outlier.PeerLag.Round(time.Millisecond))
+}
+
+func hasSeveralHosts(journals []*cluster.Journal) bool {
+	return slices.ContainsFunc(journals, func(journal *cluster.Journal) bool { return journal.GetHost() != journals[0].GetHost() })
+}
+
+// Restrictions limit the ranges that the writers of open journals receive.
+type Restrictions struct {
+	// Excluded nodes receive no ranges, and nodes OnProbation receive them gradually.
+	Excluded, OnProbation map[cluster.JournalID]bool
+}
+
+// FindRestrictions excludes outliers, and restricts the nodes with the highest quarantine levels, as far as the capacity allows.
+// An active quarantine applies to the whole host, unless that is the only one.
+func FindRestrictions(now time.Time, state *cluster.State, outliers []protocol.Outlier) Restrictions {
+	result := Restrictions{Excluded: map[cluster.JournalID]bool{}, OnProbation: map[cluster.JournalID]bool{}}
+	quarantines, open := state.ListQuarantines(), state.ListOpenJournals()
+	slices.SortStableFunc(quarantines, func(a, b *cluster.Quarantine) int { return cmp.Compare(b.GetLevel(now), a.GetLevel(now)) })
+	unrestricted := slices.Clone(open)
+	for _, quarantine := range quarantines {
+		isActive := quarantine.IsActive(now)
+		if !isActive && !quarantine.IsOnProbation(now) {
+			continue
+		}
+		coversHost := isActive && hasSeveralHosts(open)
+		var covered, others []*cluster.Journal
+		for _, journal := range unrestricted {
+			if journal.Node == quarantine.Node || (coversHost && journal.GetHost() == quarantine.Host) {
+				covered = append(covered, journal)
+			} else {
+				others = append(others, journal)
+			}
+		}
+		isFirst := len(unrestricted) == len(open)
+		if len(others) == 0 || (!isFirst && len(open)-len(others) > len(open)/quarantineDivisor) {
+			continue
+		}
+		for _, journal := range covered {
+			result.Excluded[journal.ID], result.OnProbation[journal.ID] = isActive, !isActive
+		}
+		unrestricted = others
+	}
+	for _, outlier := range outliers {
+		result.Excluded[outlier.Journal.ID] = true
+	}
+	return result
+}
