@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/url"
 	"syscall"
@@ -18,6 +19,9 @@ import (
 
 // campaignDelay separates the campaigns of the members. The first loses if its log is not the newest.
 const campaignDelay = 50 * time.Millisecond
+
+// After maxCampaignCount early campaigns, a member leaves the election to etcd.
+const maxCampaignCount = 4
 
 // monitorLeader starts an election as soon as the leader's process has ended,
 // without waiting for the election timeout. Raft is safe whenever a member campaigns.
@@ -71,6 +75,13 @@ func startElection(ctx context.Context, server *etcdserver.EtcdServer, leader ui
 			return
 		}
 	}
-	err := server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &leader, To: &self})
-	slog.Warn("started an election, because the process of the etcd leader has ended", "error", err)
+	// If a member is delayed, two campaign at once and split the vote.
+	for attempt := range maxCampaignCount {
+		err := server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &leader, To: &self})
+		slog.Warn("started an election, because the process of the etcd leader has ended", "error", err)
+		delay := 2 * campaignDelay << attempt
+		if !clock.Sleep(ctx, delay+rand.N(delay)) {
+			return
+		}
+	}
 }
