@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -124,6 +125,10 @@ func (e *environment) startCluster(ctx context.Context, w workload.Workload, opt
 	if w.Cluster.JournalQuota > 0 {
 		journalArgs = slices.Concat([]string{"--quota", strconv.FormatInt(int64(w.Cluster.JournalQuota), 10)}, journalArgs)
 	}
+	help, err := exec.CommandContext(ctx, options.Binary, string(localcluster.RoleNode), "--help").Output()
+	if err != nil {
+		return fmt.Errorf("list the flags of %s: %w", options.Binary, err)
+	}
 	config := localcluster.Config{
 		Binary: options.Binary, DataDirectory: directory, ObjectStoreURL: e.objectStore.URL(),
 		NodeCount: w.Cluster.Nodes, RangeCount: w.Cluster.Ranges,
@@ -132,6 +137,7 @@ func (e *environment) startCluster(ctx context.Context, w workload.Workload, opt
 			localcluster.RoleNode: w.Cluster.NodeArgs, localcluster.RoleJournal: journalArgs, localcluster.RoleCoordinator: w.Cluster.CoordinatorArgs,
 		},
 		SeparateUnixGroups: w.FiltersPackets(), Secure: options.Secure,
+		Locations: e.locations.FormatFlags(), OmitsLocations: !bytes.Contains(help, []byte("--location")),
 	}
 	if w.Cluster.ServerCores > 0 {
 		if config.CommandPrefix, err = host.ReserveCores(w.Cluster.ServerCores); err != nil {
