@@ -22,7 +22,7 @@ type discardingStore struct{ objectstore.Store }
 
 func (discardingStore) Put(context.Context, string, []byte) error { return nil }
 
-// heapSampler measures the live heap in every 1,024th call of Value. A cursor calls
+// heapSampler measures the live heap in every 512th call of Value. A cursor calls
 // that before it decodes a chunk, so the samples do not depend on timing.
 type heapSampler struct {
 	context.Context
@@ -33,7 +33,7 @@ type heapSampler struct {
 
 func (s *heapSampler) Value(key any) any {
 	callCount := s.callCount.Add(1)
-	if callCount%1024 == 0 {
+	if callCount%512 == 0 {
 		s.takeSample()
 	}
 	return s.Context.Value(key)
