@@ -27,6 +27,23 @@ func (d *disk) isRegisteredAs(record *cluster.Replica) bool {
 	return cluster.Registration{StoredDiskID: d.id, Address: d.address}.Continues(record)
 }
 
+// computeRank orders the disks that answer for the member record, which may be nil. A superseded one has the lowest rank.
+func (d *disk) computeRank(record *cluster.Replica) int {
+	isAtRegisteredAddress := record != nil && record.Address == d.address
+	switch {
+	case d.isRegisteredAs(record) && isAtRegisteredAddress:
+		return 4
+	case d.isRegisteredAs(record): // It has moved, or is a copy that lacks the later writes.
+		return 3
+	case isAtRegisteredAddress:
+		return 2
+	case d.id == 0:
+		return 1
+	default:
+		return 0
+	}
+}
+
 // chooseDisks returns one disk for each member that answered. A superseded disk
 // answers too if its machine runs, and is used only if the registered one is absent.
 func chooseDisks(base *cluster.State, answers []answer) map[cluster.ReplicaID]*disk {
@@ -37,8 +54,7 @@ func chooseDisks(base *cluster.State, answers []answer) map[cluster.ReplicaID]*d
 			continue
 		}
 		chosen, record := disks[found.replica], base.Replicas[found.replica]
-		isAtRegisteredAddress := record != nil && record.Address == found.address
-		if chosen == nil || found.isRegisteredAs(record) || (isAtRegisteredAddress && !chosen.isRegisteredAs(record)) {
+		if chosen == nil || found.computeRank(record) > chosen.computeRank(record) {
 			disks[found.replica] = found
 		}
 	}
@@ -68,6 +84,10 @@ func (p *planner) planReplicas() {
 			p.addRisk("%s", describeSilentReplica(before))
 			record.Address, record.DiskID, record.Rebuilding = "", 0, true
 		case !found.isRegisteredAs(before):
+			// Only a new disk, or another one at the registered address, shows that the registered disk is lost.
+			if found.id != 0 && before.Address != "" && found.address != before.Address {
+				p.addRisk("%s", describeSilentReplica(before))
+			}
 			record.Address, record.DiskID, record.Rebuilding = found.address, found.id, true
 		case found.address != before.Address:
 			record = *cluster.Registration{StoredDiskID: found.id, Address: found.address}.Move(before)

@@ -125,6 +125,26 @@ func TestPlanIgnoresASupersededDiskBesideItsReplacement(t *testing.T) {
 	}
 }
 
+func TestPlanTakesNoSupersededDiskForItsSilentReplacement(t *testing.T) {
+	base, disks := newTestCluster()
+	id := getReplicaID(2)
+	disks[id] = &disk{address: "old", id: 99, checkpoint: base}
+	_, risks := planState(base, makeAnswers(disks), 1, placeholder)
+	require.Equal(t, []string{describeSilentReplica(base.Replicas[id])}, risks)
+
+	state, risks := planState(base, append(makeAnswers(disks), answer{disk: &disk{replica: id, address: "new"}}), 1, placeholder)
+	require.Empty(t, risks)
+	require.Equal(t, "new", state.Replicas[id].Address)
+}
+
+func TestPlanPrefersADiskToItsCopy(t *testing.T) {
+	base, disks := newTestCluster()
+	copied := answer{disk: &disk{replica: getReplicaID(2), address: "copy", id: disks[getReplicaID(2)].id, checkpoint: base}}
+	state, risks := planState(base, append(makeAnswers(disks), copied), 1, placeholder)
+	require.Empty(t, risks)
+	require.Equal(t, base.Replicas, state.Replicas)
+}
+
 // A superseded replica can save a checkpoint that names its replacement.
 func TestPlanCountsSupersededDisksAsLost(t *testing.T) {
 	base, disks := newTestCluster()
