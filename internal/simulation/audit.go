@@ -1,11 +1,11 @@
 package simulation
 
 import (
-	"cmp"
-	"math"
+	"context"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/journal/span"
 	"github.com/phasordb/phasordb/internal/journal/store"
@@ -19,24 +19,37 @@ const (
 	slowCommitTime   = 100 * time.Millisecond
 )
 
+// fetchFunc is store.Store.Fetch.
+type fetchFunc func(*pb.FetchRequest, func(*pb.JournalFact) error) error
+
 // checkFreedSpans compares what a replica has freed with the writes that no root holds.
-func (s *simulation) checkFreedSpans(r *replica) {
-	freed := map[cluster.JournalID]span.Set{}
-	for _, history := range s.ranges {
-		for _, write := range history.unflushed {
-			if _, ok := freed[write.journal]; !ok {
-				freed[write.journal] = listHeldSpans(r.store, write.journal, nil)
+func (k *checker) checkFreedSpans(r *Replica) {
+	if k.state.Replicas[r.ID] == nil {
+		return
+	}
+	fetch := func(request *pb.FetchRequest, send func(*pb.JournalFact) error) error {
+		request.Target = protocol.MakeTarget(k.state, r.ID)
+		return r.component.Fetch(context.Background(), request, send)
+	}
+	freed := map[*journalHistory]span.Set{}
+	for _, target := range k.streams {
+		flushedCount := target.countWritesUpTo(k.state.Ranges[target.rangeIndex].Flushed)
+		for _, write := range target.writes[flushedCount:] {
+			if _, isListed := freed[write.journal]; !isListed {
+				freed[write.journal] = listHeldSpans(fetch, write.journal.id, nil)
 			}
-			if freed[write.journal].Contains(write.position.Sequence) && s.isReplayed(write) {
-				s.fail(checkFree, "%s freed position %v of range %d in journal %v", r.host.name, write.position, write.stream.rangeIndex, write.journal)
+			if freed[write.journal].Contains(write.position.Sequence) && k.isReplayed(target, write) {
+				k.cluster.Fail(checkFree, "%s freed position %v of range %d in journal %v",
+					r.Name, write.position, target.rangeIndex, write.journal.id)
 			}
 		}
 	}
 }
 
 // listHeldSpans returns what a store has freed of a journal, and what it holds intact of requested.
-func listHeldSpans(source *store.Store, id cluster.JournalID, requested span.Set) (held span.Set) {
-	for _, fact := range fetchFacts(source, &pb.FetchRequest{Journal: uint64(id), Spans: requested.ToMessages()}) {
+func listHeldSpans(fetch fetchFunc, id cluster.JournalID, requested span.Set) (held span.Set) {
+	request := &pb.FetchRequest{Journal: uint64(id), Spans: requested.ToMessages()}
+	_ = fetch(request, func(fact *pb.JournalFact) error { // What a store cannot send, it does not hold.
 		for _, freed := range fact.Freed {
 			held.Add(span.FromMessage(freed))
 		}
@@ -48,47 +61,61 @@ func listHeldSpans(source *store.Store, id cluster.JournalID, requested span.Set
 				held.Add(index.Span)
 			}
 		}
-	}
+		return nil
+	})
 	return held
 }
 
-// auditDisks recovers a copy of each disk after a power loss. Each record that
-// is acknowledged or within a decided end must be stored or freed on a majority,
-// in which a damaged disk counts.
-func (s *simulation) auditDisks() {
-	s.count("disk audits")
-	stores := map[*replicaHost]*store.Store{}
-	for _, machine := range s.replicaHosts {
-		if !machine.isDamaged {
-			disk := machine.disk.Clone()
-			disk.Crash(s.random)
-			directory, err := disk.Open()
-			if err == nil {
-				stores[machine], err = store.Open(directory, s.makeStoreConfig(machine.id), s.state)
+// recoverDisk returns the store on a copy of a member's disk after a power loss, or nil if that disk is known to be incomplete.
+func (k *checker) recoverDisk(member *cluster.Replica) *store.Store {
+	c := k.cluster
+	machine := c.replicasByAddress[member.Address]
+	if member.Rebuilding || machine.isDamaged {
+		return nil
+	}
+	disk := machine.disk.Clone()
+	disk.Crash(c.random)
+	directory, _ := disk.Open() // A clone is not locked.
+	recovered, err := store.Open(directory, store.Config{
+		ID: member.ID, QuotaBytes: c.Settings.Replica.QuotaBytes, LogFileBytes: c.Settings.Replica.LogFileBytes,
+		Random: c.random, Scheduler: c.operator.Process.GetScheduler(),
+	}, k.state)
+	c.requireNoError(err)
+	return recovered
+}
+
+// auditDisks requires that each record that is acknowledged or within a decided end is stored
+// or freed on a majority of the registered disks, in which an incomplete disk counts.
+func (k *checker) auditDisks() {
+	k.cluster.count("disk audits")
+	stores := map[cluster.ReplicaID]*store.Store{}
+	for _, member := range k.state.ListReplicas() {
+		stores[member.ID] = k.recoverDisk(member)
+	}
+	for _, journal := range k.state.ListJournals() {
+		members := k.state.ListMembers(journal.Group)
+		committed := span.Span{First: 1, Last: max(journal.End, k.getJournal(journal.ID).lastAcknowledged)}
+		heldSpans := make([]span.Set, len(members))
+		for index, member := range members {
+			heldSpans[index] = span.Set{committed}
+			if recovered := stores[member.ID]; recovered != nil {
+				heldSpans[index] = listHeldSpans(recovered.Fetch, journal.ID, heldSpans[index])
 			}
-			if !s.requireNoError(err) {
-				return
+		}
+		for sequence := committed.First; sequence <= committed.Last; sequence++ {
+			if copyCount := countCopies(heldSpans, sequence); copyCount < cluster.Majority(len(members)) {
+				k.cluster.Fail(checkDurability, "record %d of journal %v is on %d of %d disks",
+					sequence, journal.ID, copyCount, len(members))
 			}
 		}
 	}
-	for _, journal := range s.state.ListJournals() {
-		history := s.journals[journal.ID]
-		copyCounts := make([]int, 1+*cmp.Or(history.end, &history.acknowledged))
-		for _, machine := range s.groups[journal.Group] {
-			held := span.Set{{First: 1, Last: math.MaxUint64}}
-			if !machine.isDamaged {
-				held = listHeldSpans(stores[machine], journal.ID, held)
-			}
-			for sequence := range copyCounts {
-				if held.Contains(uint64(sequence)) {
-					copyCounts[sequence]++
-				}
-			}
-		}
-		for sequence, copyCount := range copyCounts {
-			if sequence > 0 && copyCount < cluster.Majority(s.settings.groupSize) {
-				s.fail(checkDurability, "record %d of journal %v is on %d of %d disks", sequence, journal.ID, copyCount, s.settings.groupSize)
-			}
+}
+
+func countCopies(heldSpans []span.Set, sequence uint64) (copyCount int) {
+	for _, held := range heldSpans {
+		if held.Contains(sequence) {
+			copyCount++
 		}
 	}
+	return copyCount
 }

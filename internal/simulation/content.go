@@ -1,108 +1,132 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
-	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
 	"slices"
-	"sync"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/batch"
-	"github.com/phasordb/phasordb/internal/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/storage/memtable"
-	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+	"github.com/phasordb/phasordb/internal/simulation/model"
+	"github.com/phasordb/phasordb/internal/simulation/virtual"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
-// Timestamps are in [0, timeCount), so that writes often overwrite each other.
-const timeCount = 48
+// firstTime is the timestamp with the index 0 in a model.Content.
+var firstTime = virtual.StartTime.UnixNano()
 
-// content is the value of a stream at each timestamp, or zero for no point.
-type content [timeCount]uint16
+// stream is a stream, with what its clients and its journals have seen.
+type stream struct {
+	series.Stream
+	index      int
+	rangeIndex uint32
+	history    *model.Stream
 
-// operation is a write or a delete of one stream.
-type operation struct {
-	kind     pb.Mutation_Kind
-	times    []int64
-	value    uint16 // Unique within the stream.
-	interval series.Interval
+	// writes holds each attempt that a node has journaled, in the order of the positions.
+	writes []*journaledWrite
+	// visiblePosition is the highest that was acknowledged, or that an answer has included.
+	visiblePosition cluster.Position
+
+	acknowledgedAt time.Duration
+	// answeredAt is the start of the last query that got an answer.
+	answeredAt time.Duration
 }
 
-func (s *simulation) drawOperation(value uint16) *operation {
-	switch start := s.random.Int64N(timeCount - 8); s.random.IntN(40) {
-	case 0:
-		return &operation{kind: pb.Mutation_KIND_DELETE_STREAM, interval: series.Interval{End: timeCount}}
-	case 1, 2, 3, 4:
-		return &operation{kind: pb.Mutation_KIND_DELETE_INTERVAL, interval: series.Interval{Start: start, End: start + s.random.Int64N(8)}}
+func drawStreams(random *rand.Rand, settings Settings) (streams []*stream) {
+	for index := range settings.StreamCount {
+		named := series.Named(fmt.Sprint(random.Uint64()))
+		rangeIndex := series.RangeOf(named.ID, settings.RangeCount)
+		streams = append(streams, &stream{Stream: named, index: index, rangeIndex: rangeIndex, history: model.NewStream()})
 	}
-	op := &operation{value: value}
-	for range 1 + s.random.IntN(5) {
-		op.times = append(op.times, s.random.Int64N(timeCount))
-	}
-	return op
+	return streams
 }
 
-// apply is the specification of an operation.
-func (op *operation) apply(c content) content {
-	clear(c[op.interval.Start:op.interval.End])
-	for _, time := range op.times {
-		c[time] = op.value
+// readContent returns what the production code reads from state. A repeated timestamp is data loss.
+func readContent(ctx context.Context, trees *tree.Store, state tree.RangeState, id series.StreamID) (model.Content, error) {
+	var content model.Content
+	reader, err := trees.OpenStream(ctx, state, id)
+	if series.HasCode(err, series.CodeNotFound) {
+		return content, nil
 	}
-	return c
-}
-
-func (op *operation) makeMutation() *pb.Mutation {
-	if op.kind != pb.Mutation_KIND_POINTS {
-		return &pb.Mutation{Kind: op.kind, Interval: pb.NewInterval(op.interval)}
+	if err != nil {
+		return content, err
 	}
-	values := slices.Repeat([]float64{float64(op.value)}, len(op.times))
-	return &pb.Mutation{Points: batch.Encode(batch.Frames{Times: op.times, Values: values, ColumnCount: 1}, []int32{0})}
-}
-
-// getEmptyTrees returns a store that merges deltas over empty roots, which takes
-// no I/O and no goroutine.
-var getEmptyTrees = sync.OnceValue(func() *tree.Store { return tree.NewStore(memory.New(), 1) })
-
-// applyDeltas returns what the production query code reads from deltas over base.
-func (s *simulation) applyDeltas(base content, target *stream, deltas []memtable.Delta) (result content) {
-	if len(deltas) == 0 {
-		return base
-	}
-	var buffer memtable.Buffer
-	for time, value := range base {
-		if value != 0 {
-			buffer.AppendPoint(int64(time), float64(value))
-		}
-	}
-	state := tree.RangeState{Deltas: writebuffer.Deltas{target.ID: append([]memtable.Delta{buffer.Take()}, deltas...)}}
-	reader, err := getEmptyTrees().OpenStream(context.Background(), state, target.ID)
-	if series.HasCode(err, series.CodeNotFound) || !s.requireNoError(err) {
-		return result
-	}
-	s.requireNoError(reader.Raw(context.Background(), series.AllTime, func(points series.Points) error {
+	previousTime := firstTime - 1
+	err = reader.Raw(ctx, series.AllTime, func(points series.Points) error {
 		for index, time := range points.Times {
-			if result[time] != 0 {
-				s.fail(checkUniquePoints, "stream %d has time=%d twice", target.index, time)
+			if time <= previousTime {
+				return series.Errorf(series.CodeDataLoss, "time=%d is repeated or out of order", time-firstTime)
 			}
-			result[time] = uint16(points.Values[index])
+			content[time-firstTime], previousTime = uint32(points.Values[index]), time
 		}
 		return nil
-	}))
-	return result
+	})
+	return content, err
 }
 
-// getRoot returns the content of each stream in a root, which is an index into s.roots.
-func (s *simulation) getRoot(root []byte) []content {
-	index, _ := binary.Uvarint(root) // The empty root has the index 0.
-	return s.roots[index]
+// streamMutation is the part of a pb.Mutation that concerns one stream.
+type streamMutation struct {
+	stream   *stream
+	epoch    uint64
+	mutation model.Mutation
 }
 
-func (s *simulation) storeRoot(update writebuffer.Update) []byte {
-	contents := slices.Clone(s.getRoot(update.Base.Root))
-	for index, target := range s.streams {
-		contents[index] = s.applyDeltas(contents[index], target, update.Deltas[target.ID])
+// mutationDecoder decodes the mutations of one write session, or of one journal.
+type mutationDecoder struct {
+	streams []*stream
+	layouts map[uint64]*pb.Layout
+}
+
+func newMutationDecoder(streams []*stream) mutationDecoder {
+	return mutationDecoder{streams, map[uint64]*pb.Layout{}}
+}
+
+func (d mutationDecoder) defineLayouts(layouts []*pb.Layout) {
+	for _, layout := range layouts {
+		d.layouts[layout.Id] = layout
 	}
-	s.roots = append(s.roots, contents)
-	return binary.AppendUvarint(nil, uint64(len(s.roots)-1))
+}
+
+func (d mutationDecoder) decodeMutation(encoded *pb.Mutation) (decoded []streamMutation, _ error) {
+	columns := d.layouts[encoded.Layout].GetColumns()
+	var block batch.Block
+	var mutation model.Mutation
+	switch encoded.Kind {
+	case pb.Mutation_KIND_POINTS:
+		if err := block.Parse(encoded.Points, len(columns)); err != nil {
+			return nil, err
+		}
+		mutation.Times = makeTimeSet(block.Times)
+	case pb.Mutation_KIND_DELETE_INTERVAL:
+		mutation.Times = makeIntervalSet(encoded.Interval)
+	case pb.Mutation_KIND_DELETE_STREAM:
+		mutation.Times = model.AllTimes
+	default:
+		return nil, nil
+	}
+	for index, column := range columns {
+		if encoded.Kind == pb.Mutation_KIND_POINTS {
+			_, values := block.AppendColumn(nil, nil, index)
+			mutation.Value = uint32(values[0])
+		}
+		hasID := func(candidate *stream) bool { return bytes.Equal(candidate.ID[:], column.Stream.Id) }
+		decoded = append(decoded, streamMutation{d.streams[slices.IndexFunc(d.streams, hasID)], column.Epoch, mutation})
+	}
+	return decoded, nil
+}
+
+func makeTimeSet(times []int64) (set uint64) {
+	for _, time := range times {
+		set |= 1 << (time - firstTime)
+	}
+	return set
+}
+
+func makeIntervalSet(interval *pb.Interval) uint64 {
+	return 1<<(interval.End-firstTime) - 1<<(interval.Start-firstTime)
 }

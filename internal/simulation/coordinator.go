@@ -1,172 +1,91 @@
 package simulation
 
 import (
-	"maps"
-	"slices"
-	"time"
+	"cmp"
+	"context"
+	"fmt"
 
-	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/journal/protocol"
-	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/placement"
+	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/configstore/etcd"
+	"github.com/phasordb/phasordb/internal/coordinator"
+	"github.com/phasordb/phasordb/internal/simulation/memetcd"
+	"github.com/phasordb/phasordb/internal/simulation/network"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
-const (
-	reportTimeout   = 500 * time.Millisecond
-	sealTimeout     = time.Second
-	controllerDelay = 100 * time.Millisecond
-	monitorInterval = 700 * time.Millisecond
-)
+var etcdAddresses = []string{"etcd0", "etcd1", "etcd2"}
 
-// coordinator runs the controller. There is no leader: all coordinators compete in every step.
-type coordinator struct {
-	*process
-	reports    map[cluster.ReplicaID]*pb.WatchWritersResponse
-	reportedAt map[cluster.ReplicaID]time.Duration
-	hasFailure bool
-	isSealing  map[cluster.JournalID]bool
-	health     placement.HealthMonitor
-	unhealthy  map[cluster.JournalID]bool
+// addCoordinators makes each etcd member a process of its own, so that it can also fail alone, as an external one does.
+func (c *Cluster) addCoordinators() {
+	c.Etcd = memetcd.NewCluster(c.loop, etcdAddresses)
+	for index, address := range etcdAddresses {
+		host := c.addHost(fmt.Sprint("coordinator", index))
+		member := host.addServer(address, func(ctx context.Context, endpoint *network.Endpoint) {
+			c.Etcd.StartMember(index, endpoint)
+			endpoint.Process.Select(task.Channels{ctx.Done()})
+		})
+		c.EtcdMembers = append(c.EtcdMembers, member)
+		if index < c.Settings.CoordinatorCount {
+			c.Coordinators = append(c.Coordinators, host.addServer(host.Name, c.runCoordinator))
+		}
+	}
 }
 
-func bootCoordinator(p *process) {
-	p.loadMirror()
-	c := &coordinator{process: p, reports: map[cluster.ReplicaID]*pb.WatchWritersResponse{},
-		reportedAt: map[cluster.ReplicaID]time.Duration{}, isSealing: map[cluster.JournalID]bool{}}
-	p.server, p.onMirror = c, c.startSeals
-	c.startSeals()
-	p.spawn(c.runDetector)
-	p.spawn(c.runReassignment)
-	p.spawnLoop(monitorInterval, c.monitor)
+func (c *Cluster) runCoordinator(ctx context.Context, endpoint *network.Endpoint) {
+	dependencies := coordinator.Dependencies{
+		Scheduler:       endpoint.Process.GetScheduler(),
+		Network:         endpoint,
+		OpenConfigStore: func() (*configstore.Store, error) { return c.openConfigStore(endpoint), nil },
+	}
+	err := coordinator.New(dependencies, coordinator.Config{RangeCount: c.Settings.RangeCount}).Run(ctx)
+	if ctx.Err() == nil {
+		c.Fail(checkNoError, "%s exits: %v", endpoint.Process.Name, err)
+	}
 }
 
-func (c *coordinator) receiveReport(id cluster.ReplicaID, report *pb.WatchWritersResponse) {
-	c.reports[id], c.reportedAt[id] = report, c.now
-	c.hasFailure = c.hasFailure || len(report.Failed) > 0
-}
-
-func (c *coordinator) judgeWriters() map[cluster.JournalID]protocol.Verdict {
-	maps.DeleteFunc(c.reports, func(id cluster.ReplicaID, _ *pb.WatchWritersResponse) bool {
-		return c.now-c.reportedAt[id] > reportTimeout
+func (c *Cluster) openConfigStore(endpoint *network.Endpoint) *configstore.Store {
+	connect := c.Etcd.NewConnector(endpoint)
+	store, err := configstore.Open(endpoint.Process.GetScheduler(), func() ([]etcd.Member, error) {
+		members, err := connect()
+		for index, member := range members {
+			members[index] = countingMember{member, c}
+		}
+		return members, err
 	})
-	return protocol.JudgeCluster(c.mirror, c.reports)
+	c.requireNoError(err)
+	return store
 }
 
-func (c *coordinator) runDetector() {
-	var detector protocol.FailureDetector
-	for {
-		c.waitUntil(reportTimeout, func() bool { return c.hasFailure })
-		c.hasFailure = false
-		c.beginSeals(detector.FindFailed(c.getTime(), c.judgeWriters()))
-	}
+type countingMember struct {
+	etcd.Member
+	cluster *Cluster
 }
 
-func (c *coordinator) beginSeals(reasons map[cluster.JournalID]string) {
-	c.requireNoError(c.update(cluster.BeginSeal(slices.Sorted(maps.Keys(reasons))...)))
-}
-
-func (c *coordinator) startSeals() {
-	for _, journal := range c.mirror.ListJournals() {
-		if journal.State == cluster.Sealing && !c.isSealing[journal.ID] {
-			c.isSealing[journal.ID] = true
-			c.spawn(func() {
-				for c.mirror.Journals[journal.ID] == journal && !c.trySeal(journal) {
-					c.sleep(controllerDelay)
-				}
-				delete(c.isSealing, journal.ID)
-				c.startSeals()
-			})
-		}
-	}
-}
-
-func (c *coordinator) trySeal(journal *cluster.Journal) bool {
-	var members []*host
-	for _, member := range c.groups[journal.Group] {
-		members = append(members, member.host)
-	}
-	seal, err := protocol.DecideSeal(callAll(c.process, members, sealTimeout, func(r *replica, reply func(*pb.SealResponse)) {
-		response, _ := r.store.Seal(&pb.SealRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision}) // Nil after an error.
-		if response.GetAbstains() {
-			c.count("abstentions in seals")
-		}
-		reply(response)
-	}, func(replies []*pb.SealResponse) bool {
-		_, err := protocol.DecideSeal(replies)
-		return err == nil
-	}))
+func (m countingMember) Commit(ctx context.Context, transaction etcd.Transaction) (*etcd.TransactionResponse, error) {
+	response, err := m.Member.Commit(ctx, transaction)
 	if err != nil {
-		c.count("seal attempts without a quorum")
-		return false
+		m.cluster.count("config store requests with unknown outcome")
 	}
-	if len(seal.Tail) > 0 {
-		c.count("tail copies")
-		request := &pb.StoreTailRequest{Journal: uint64(journal.ID), Revision: journal.CreateRevision, Records: seal.Tail}
-		isStored := func(replies []*pb.StoreTailResponse) bool { return protocol.CheckTailStored(replies) == nil }
-		if !isStored(callAll(c.process, members, sealTimeout, func(r *replica, reply func(*pb.StoreTailResponse)) {
-			r.spawn(func() { r.storeTail(request, reply) })
-		}, isStored)) {
-			return false
-		}
-	}
-	c.recordProposal(journal.ID, seal.End)
-	c.requireNoError(c.update(cluster.DecideEnd(journal.ID, seal.End)))
-	return true
+	return response, err
 }
 
-func (c *coordinator) getPlanner() placement.Planner {
-	return placement.Planner{Excluded: placement.FindExcluded(c.mirror, c.judgeWriters(), c.unhealthy)}
-}
-
-func (c *coordinator) runReassignment() {
-	for state, waitingSince := c.mirror, c.now; ; state = c.mirror {
-		timeout := controllerDelay
-		if len(placement.ListOrphans(state)) == 0 {
-			timeout = noTimeout
-		} else {
-			c.commit(state, c.getPlanner().Reassign(state, c.now-waitingSince))
-		}
-		if c.waitUntil(timeout, func() bool { return c.mirror != state }); timeout == noTimeout {
-			waitingSince = c.now
-		}
+// runWithConfigStore stops role when the config store is replaced, as package server does. It returns
+// the error of role, unless that is due to ctx, to a restore, or to the empty cluster that precedes one.
+func (c *Cluster) runWithConfigStore(
+	ctx context.Context, endpoint *network.Endpoint, role func(context.Context, *configstore.Store) error,
+) error {
+	store := c.openConfigStore(endpoint)
+	endpoint.GetClusterID = store.ClusterID
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	endpoint.Process.Go(func() {
+		endpoint.Process.Select(task.Channels{store.Replaced()})
+		stop(configstore.ErrReplaced)
+	})
+	err := role(ctx, store)
+	c.Log("%s exits: %v", endpoint.Process.Name, cmp.Or(context.Cause(ctx), err))
+	if ctx.Err() != nil || store.ClusterID() != c.GetState().ClusterID {
+		return nil
 	}
-}
-
-func (c *coordinator) monitor() {
-	state := c.mirror
-	var hosts []*host
-	for _, journal := range state.ListJournals() {
-		if journal.State == cluster.Open {
-			hosts = append(hosts, c.journals[journal.ID].writer)
-		}
-	}
-	statuses := map[cluster.JournalID]*pb.NodeStatus{}
-	for _, status := range callAll(c.process, hosts, time.Second, func(n *node, reply func(*pb.NodeStatus)) {
-		reply(&pb.NodeStatus{Journal: uint64(n.journal.ID), Revision: n.status.Revision,
-			FlushCount: n.status.FlushCount, FlushFailingMs: n.status.FlushFailingMs})
-	}, nil) {
-		statuses[cluster.JournalID(status.GetJournal())] = status
-	}
-	diagnosis := c.health.Observe(c.getTime(), state, statuses)
-	c.unhealthy = diagnosis.Unhealthy
-	c.beginSeals(diagnosis.Failed)
-	c.requireNoError(c.update(cluster.DeleteReleasedJournals))
-	handoffs := map[cluster.JournalID][]cluster.Move{}
-	for source, ranges := range diagnosis.SlowReplays {
-		handoffs[source] = c.getPlanner().Evacuate(c.mirror, source, ranges)
-	}
-	if len(handoffs) == 0 && c.mirror.IsReady() {
-		handoffs = c.getPlanner().Rebalance(c.mirror)
-	}
-	for _, source := range slices.Sorted(maps.Keys(handoffs)) {
-		c.requestHandOff(source, handoffs[source])
-	}
-}
-
-func (p *process) requestHandOff(source cluster.JournalID, moves []cluster.Move) {
-	sendRequest(p, p.journals[source].writer, func(n *node, _ func(*struct{})) {
-		if n.journal.ID == source {
-			n.spawn(func() { n.handOff(moves) })
-		}
-	}, func(*struct{}) {})
+	return err
 }

@@ -1,0 +1,148 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/checkpoint"
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+)
+
+// The promised limits on a stall and on reclamation, in virtual time.
+const (
+	progressTimeout    = 30 * time.Second
+	reclamationTimeout = 60 * time.Second
+)
+
+const pollInterval = 100 * time.Millisecond
+
+// WaitForState suspends the script until the config store satisfies condition. The run fails if that takes over 30 s.
+func (c *Cluster) WaitForState(description string, condition func(*cluster.State) bool) {
+	for deadline := c.Now() + progressTimeout; !condition(c.GetState()); c.waitForChange(pollInterval) {
+		if c.Now() > deadline {
+			c.Fail(description, "not within %v", progressTimeout)
+		}
+	}
+}
+
+// WaitUntilServing suspends the script until every stream has had a write acknowledged and a query answered.
+func (c *Cluster) WaitUntilServing() {
+	start := c.Now()
+	c.requireWithin(progressTimeout, checkProgress, func() string {
+		return c.describeStalledStream(func(s *stream) bool { return s.acknowledgedAt <= start || s.answeredAt <= start })
+	})
+}
+
+// waitForChange returns at the next revision of etcd, or after timeout.
+func (c *Cluster) waitForChange(timeout time.Duration) {
+	ctx, cancel := c.operator.Process.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	c.operator.Process.GetScheduler().Wait(ctx, c.stateChanged.Next())
+}
+
+// requireWithin waits until describeObstacle returns the empty string.
+func (c *Cluster) requireWithin(timeout time.Duration, check string, describeObstacle func() string) {
+	for deadline := c.Now() + timeout; describeObstacle() != ""; c.Sleep(pollInterval) {
+		if c.Now() > deadline {
+			c.Fail(check, "after %v, %s", timeout, describeObstacle())
+		}
+	}
+}
+
+// checkRecovery waits for the end of the faults, and then checks that the cluster recovers unaided.
+func (c *Cluster) checkRecovery() {
+	c.waitUntilHealed()
+	c.Log("all faults have ended")
+	c.workload.avoidsOverload = true
+	c.WaitUntilServing()
+	c.workload.isIngestStopped = true
+	c.requireWithin(progressTimeout, checkProgress, func() string {
+		if slices.ContainsFunc(c.workload.writes, func(write *clientWrite) bool { return !write.isComplete }) {
+			return "a write is pending"
+		}
+		return c.describeStalledStream(func(s *stream) bool { return s.answeredAt <= s.acknowledgedAt })
+	})
+	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedJournal)
+	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedObject)
+	for _, target := range c.workload.streams {
+		if err := target.history.CompleteRead(target.history.BeginRead(), c.checker.readRoot(target)); err != nil {
+			c.Fail(checkQueryResult, "the last root of stream %d: %v", target.index, err)
+		}
+	}
+}
+
+func (c *Cluster) waitUntilHealed() {
+	for _, host := range c.Hosts {
+		// No time that a process has recorded may lie in its future.
+		if host.clockOffset < host.maxClockOffset {
+			host.StepClock(host.maxClockOffset - host.clockOffset)
+		}
+	}
+	for c.Now() < c.healedAt || c.runningOperationCount > 0 {
+		c.Sleep(c.healedAt - c.Now())
+		c.requireWithin(progressTimeout, checkProgress, func() string {
+			if c.runningOperationCount > 0 {
+				return "an operation of the operator has not finished"
+			}
+			return ""
+		})
+	}
+}
+
+func (c *Cluster) describeStalledStream(isStalled func(*stream) bool) string {
+	for _, target := range c.workload.streams {
+		if isStalled(target) {
+			return fmt.Sprintf("stream %d of %s is stalled", target.index, describeRange(c.GetState().Ranges[target.rangeIndex]))
+		}
+	}
+	return ""
+}
+
+// describeUnreclaimedJournal expects only open journals, and complete disks without log and segment files.
+func (c *Cluster) describeUnreclaimedJournal() string {
+	for _, journal := range c.GetState().ListJournals() {
+		if journal.State != cluster.Open {
+			return fmt.Sprintf("journal %+v remains", *journal)
+		}
+	}
+	for _, r := range c.Replicas {
+		if !r.IsRunning() || r.isDamaged || r.isJoining || !r.isCompleteMember() {
+			return r.Name + " has not recovered"
+		}
+		status, _ := r.component.GetReplicaStatus(context.Background(), &pb.GetReplicaStatusRequest{}) // It is ready.
+		if status.Usage.UsedBytes != 0 || status.LogBytes != 0 {
+			return fmt.Sprintf("%s uses %d bytes of its quota, and %d of log", r.Name, status.Usage.UsedBytes, status.LogBytes)
+		}
+		_, names := r.listFiles()
+		for _, name := range names {
+			if !slices.Contains(permanentFileNames, name) {
+				return fmt.Sprintf("%s has the file %q", r.Name, name)
+			}
+		}
+	}
+	return ""
+}
+
+// describeUnreclaimedObject expects a checkpoint of the current roots, and that the garbage of every flush is collected.
+func (c *Cluster) describeUnreclaimedObject() string {
+	ctx, objects := context.Background(), c.Bucket.Objects
+	entries, _ := checkpoint.List(ctx, objects) // Only ctx could make it fail.
+	newest, _ := checkpoint.FindNewest(entries)
+	saved, err := checkpoint.Read(ctx, objects, newest)
+	hasSameRoot := func(a, b *cluster.Range) bool { return bytes.Equal(a.Root, b.Root) }
+	if err != nil || !slices.EqualFunc(saved.Ranges, c.GetState().Ranges, hasSameRoot) {
+		return fmt.Sprintf("the newest checkpoint, %q, lacks the current roots", newest.Name)
+	}
+	if c.isCollectionSuspended {
+		return ""
+	}
+	if hints := c.Bucket.ListObjects(tree.HintPrefix); len(hints) > 0 {
+		return fmt.Sprintf("the object %q remains", hints[0].Name)
+	}
+	return ""
+}
