@@ -35,6 +35,7 @@ func startUpgradeScenario(t *testing.T, flushArgument string) *upgradeScenario {
 	require.NoError(t, renameio.Symlink(u.oldBinary, u.binaryLink))
 	config := makeConfig(flushArgument)
 	config.Binary, config.NodeCount = u.binaryLink, 3
+	config.OmitsLocations = true
 	u.scenario = startScenario(t, config)
 	u.oldClient = u.startReleasedClient(released.client)
 	u.oldClient.waitForRound()
@@ -249,7 +250,7 @@ func TestEachBinaryRecoversTheDisksOfTheOtherAndRestoresKeepTheFormatVersion(t *
 }
 
 func TestLocalClusterFinalizesTheDataOfTheRelease(t *testing.T) {
-	config := localcluster.Config{Binary: buildRelease(t).server, DataDirectory: t.TempDir(), NodeCount: 1}
+	config := localcluster.Config{Binary: buildRelease(t).server, DataDirectory: t.TempDir(), NodeCount: 1, OmitsLocations: true}
 	require.NoError(t, clustertest.Start(t, config).Stop())
 	s := &scenario{t: t, cluster: clustertest.Start(t, localcluster.Config{DataDirectory: config.DataDirectory, Finalize: true})}
 	s.loadConfigStore()
