@@ -45,7 +45,8 @@ type Client struct {
 	ctx    context.Context // Ends at Close.
 	cancel context.CancelFunc
 
-	queryServices sync.Map // From address to pbconnect.QueryServiceClient.
+	queryPaths    *queryPaths
+	queryServices sync.Map // From queryEndpoint to pbconnect.QueryServiceClient.
 	callPacers    sync.Map // From address to *callPacer.
 }
 
@@ -77,6 +78,7 @@ func Connect(ctx context.Context, urls string, options Options) (*Client, error)
 	c.dialer.SetDialFunc(options.DialContext)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.routes = newRouteWatcher(c.dialer, seeds)
+	c.queryPaths = newQueryPaths(c)
 	c.dialer.BindCluster(c.routes.getClusterID)
 	if err := c.routes.start(ctx, c.ctx); err != nil {
 		c.Close()
@@ -100,7 +102,7 @@ func (c *Client) RangeCount() int { return len(c.routes.getTable().routes) }
 // OwnerOf returns the last known owner of a stream, or the zero Owner.
 func (c *Client) OwnerOf(id series.StreamID) Owner {
 	table := c.routes.getTable()
-	return Owner(*table.routes[series.RangeOf(id, len(table.routes))].Owner)
+	return makeOwner(table.routes[series.RangeOf(id, len(table.routes))])
 }
 
 // Owners returns the nodes that own at least one range, ordered by name.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,8 @@ import (
 func TestConcurrencyOfQueriesToOneNodeRisesGradually(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &Client{ctx: t.Context(), dialer: transport.NewDialer(nil, ""), routes: newRouteWatcher(nil, nil)}
+		c.queryPaths = newQueryPaths(c)
+		c.dialer.SetDialFunc(func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed })
 		c.routes.current.Store(&routeTable{routes: []writequeue.Route{
 			{Owner: &writequeue.Owner{Address: "a.invalid:1"}},
 			{Owner: &writequeue.Owner{Address: "b.invalid:1"}},

@@ -98,8 +98,6 @@ func (r *routedCall) groupByOwner(table *routeTable, indexes []int) (groups [][]
 	return groups
 }
 
-// attempt abandons the call if one of its ranges moves, because the former
-// owner may be paused or cut off.
 func (r *routedCall) attempt(ctx context.Context, table *routeTable, indexes []int) error {
 	address := table.addressOf(r.ranges[indexes[0]])
 	if address == "" {
@@ -107,36 +105,61 @@ func (r *routedCall) attempt(ctx context.Context, table *routeTable, indexes []i
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	paths := r.client.queryPaths
+	path := paths.getPath(address)
 	go func() {
 		defer cancel()
-		for current := table; ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(writequeue.StaleRouteTimeout):
-				r.client.routes.suspect()
-			case <-current.superseded:
-				current = r.client.routes.getTable()
-				if slices.ContainsFunc(indexes, func(index int) bool {
-					return current.routes[r.ranges[index]].Epoch != table.routes[r.ranges[index]].Epoch
-				}) {
-					return
-				}
-			}
-		}
+		r.waitUntilObsolete(ctx, table, indexes, path)
 	}()
 	pacer := r.client.getCallPacer(address)
 	if err := pacer.beginCall(ctx); err != nil {
 		return err
 	}
 	defer pacer.endCall()
-	return transport.FromRPCError(r.send(ctx, r.client.getQueryService(address), indexes))
+	startedAt := time.Now()
+	err := transport.FromRPCError(r.send(ctx, r.client.getQueryService(path.endpoint), indexes))
+	if err == nil {
+		paths.recordLatency(time.Since(startedAt))
+	} else if ctx.Err() == nil && series.HasCode(err, series.CodeUnavailable) {
+		paths.reportLate(address)
+	}
+	return err
 }
 
-func (c *Client) getQueryService(address string) pbconnect.QueryServiceClient {
-	service, ok := c.queryServices.Load(address)
+// waitUntilObsolete returns when ctx ends, the owner gets another path, or a range
+// of the call moves. The former owner may be paused or cut off.
+func (r *routedCall) waitUntilObsolete(ctx context.Context, table *routeTable, indexes []int, path queryPath) {
+	endpoint, startedAt := path.endpoint, time.Now()
+	late := time.NewTicker(min(path.lateLatency, writequeue.StaleRouteTimeout))
+	defer late.Stop()
+	for current := table; path.endpoint == endpoint; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-late.C:
+			r.client.queryPaths.reportLate(endpoint.owner)
+			if time.Since(startedAt) >= writequeue.StaleRouteTimeout {
+				r.client.routes.suspect()
+			}
+		case <-path.superseded:
+			path = r.client.queryPaths.getPath(endpoint.owner)
+		case <-current.superseded:
+			current = r.client.routes.getTable()
+			if slices.ContainsFunc(indexes, func(index int) bool {
+				return current.routes[r.ranges[index]].Epoch != table.routes[r.ranges[index]].Epoch
+			}) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) getQueryService(endpoint queryEndpoint) pbconnect.QueryServiceClient {
+	service, ok := c.queryServices.Load(endpoint)
 	if !ok {
-		service, _ = c.queryServices.LoadOrStore(address, transport.NewClient(c.dialer, address, pbconnect.NewQueryServiceClient))
+		dialer := c.dialer.ForwardThrough(endpoint.forwarder)
+		service = transport.NewClient(dialer, endpoint.owner, pbconnect.NewQueryServiceClient)
+		c.queryServices.Store(endpoint, service)
 	}
 	return service.(pbconnect.QueryServiceClient)
 }

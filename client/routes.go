@@ -4,11 +4,13 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/pathselect"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/transport"
@@ -20,10 +22,11 @@ const (
 	// A node sends a heartbeat every 100 ms. routeSilenceTimeout is shorter than
 	// failure detection, so that a client which watched a paused node has moved
 	// to another one before the takeover.
-	routeSilenceTimeout = 300 * time.Millisecond
-	maxRouteTimeout     = 5 * time.Second
-	minRouteSourceAge   = 500 * time.Millisecond
-	routeRetryDelay     = 5 * time.Millisecond
+	routeSilenceTimeout  = 300 * time.Millisecond
+	maxRouteTimeout      = 5 * time.Second
+	minRouteSourceAge    = 500 * time.Millisecond
+	routeRetryDelay      = 5 * time.Millisecond
+	maxSeparatedAttempts = 3
 )
 
 // routeTable is an immutable map from range to owner.
@@ -37,16 +40,22 @@ type routeTable struct {
 // addressOf returns the empty string for a range that has no owner.
 func (t *routeTable) addressOf(rangeIndex uint32) string { return t.routes[rangeIndex].Owner.Address }
 
+func makeOwner(route writequeue.Route) Owner { return Owner{route.Owner.Node, route.Owner.Address} }
+
 func (t *routeTable) listOwners() []Owner {
 	var owners []Owner
 	seen := map[Owner]bool{{}: true}
 	for _, route := range t.routes {
-		if owner := Owner(*route.Owner); !seen[owner] {
+		if owner := makeOwner(route); !seen[owner] {
 			seen[owner] = true
 			owners = append(owners, owner)
 		}
 	}
 	return owners
+}
+
+func (t *routeTable) hasOwner(address string) bool {
+	return slices.ContainsFunc(t.routes, func(route writequeue.Route) bool { return route.Owner.Address == address })
 }
 
 // merge returns t if update contains no newer route. t is nil before the first update.
@@ -63,7 +72,7 @@ func (t *routeTable) merge(update *pb.RouteUpdate) (*routeTable, error) {
 		return nil, series.Errorf(series.CodeUnavailable, "server belongs to cluster %016x, expected %016x", update.ClusterId, merged.clusterID)
 	}
 	for _, routes := range update.Owners {
-		owner := &writequeue.Owner{Node: routes.Node, Address: routes.Address}
+		owner := &writequeue.Owner{Node: routes.Node, Address: routes.Address, Location: routes.Location}
 		for position, index := range routes.Ranges {
 			if int(index) >= len(merged.routes) || position >= len(routes.Epochs) {
 				return nil, series.Errorf(series.CodeUnavailable, "route update has an invalid entry for range %d", index)
@@ -79,8 +88,8 @@ func (t *routeTable) merge(update *pb.RouteUpdate) (*routeTable, error) {
 	return merged, nil
 }
 
-// routeWatcher keeps the routing table current by watching two nodes, so that
-// the failure of one does not delay the routes of its takeover.
+// routeWatcher keeps the routing table current by watching two nodes in different
+// failure domains, so that the failure of one does not delay the routes of its takeover.
 type routeWatcher struct {
 	dialer    *transport.Dialer
 	seeds     []string
@@ -89,7 +98,7 @@ type routeWatcher struct {
 
 	// mutex orders the updates of current, and guards sources.
 	mutex   sync.Mutex
-	sources [2]string // The address that each follower has chosen last.
+	sources [2]pathselect.Node // The node that each follower has chosen last.
 }
 
 func newRouteWatcher(dialer *transport.Dialer, seeds []string) *routeWatcher {
@@ -124,33 +133,67 @@ func (w *routeWatcher) start(ctx, lifetime context.Context) (err error) {
 	return err
 }
 
-// chooseSource returns a random node that no follower has chosen last. Without one, the follower keeps its node.
-func (w *routeWatcher) chooseSource(follower int) string {
-	addresses := slices.Clone(w.seeds)
-	for _, owner := range w.getTable().listOwners() {
-		addresses = append(addresses, owner.Address)
+// chooseSource returns a random node that no follower has chosen last. Without one, the follower keeps its
+// node. With prefersSeparation, the node shares the fewest failure domains with that of the other follower.
+func (w *routeWatcher) chooseSource(follower int, prefersSeparation bool) string {
+	nodes := writequeue.ListNodes(w.getTable().routes)
+	for _, seed := range w.seeds {
+		if !containsAddress(nodes, seed) {
+			nodes = append(nodes, pathselect.Node{Address: seed})
+		}
 	}
-	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
+	rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if index := slices.IndexFunc(addresses, func(address string) bool { return !slices.Contains(w.sources[:], address) }); index >= 0 {
-		w.sources[follower] = addresses[index]
-	} else if w.sources[follower] == "" {
-		w.sources[follower] = addresses[0]
+	if prefersSeparation {
+		other := w.sources[1-follower]
+		slices.SortStableFunc(nodes, func(a, b pathselect.Node) int {
+			return countSharedDomains(a, other) - countSharedDomains(b, other)
+		})
 	}
-	return w.sources[follower]
+	index := slices.IndexFunc(nodes, func(node pathselect.Node) bool { return !containsAddress(w.sources[:], node.Address) })
+	if index >= 0 {
+		w.sources[follower] = nodes[index]
+	} else if w.sources[follower].Address == "" {
+		w.sources[follower] = nodes[0]
+	}
+	return w.sources[follower].Address
+}
+
+func containsAddress(nodes []pathselect.Node, address string) bool {
+	return slices.ContainsFunc(nodes, func(node pathselect.Node) bool { return node.Address == address })
+}
+
+// countSharedDomains compares site, rack and host. A candidate on an unknown host may share all three.
+func countSharedDomains(candidate, other pathselect.Node) (count int) {
+	if candidate.Host == "" {
+		return 3
+	}
+	domains, otherDomains := strings.Split(candidate.Host, "/"), strings.Split(other.Host, "/")
+	for count < min(len(domains), len(otherDomains)) && domains[count] == otherDomains[count] {
+		count++
+	}
+	return count
 }
 
 func (w *routeWatcher) follow(ctx context.Context, follower int) {
 	for failureCount := 0; ; failureCount++ {
-		source, startedAt := w.chooseSource(follower), time.Now()
+		// After repeated failures, only the failure domain of the other follower may be reachable.
+		source, startedAt := w.chooseSource(follower, failureCount <= maxSeparatedAttempts), time.Now()
 		if follower == 0 {
 			w.suspected.Store(false)
 		}
 		// The whole table may need longer on a slow network.
 		timeout := min(routeSilenceTimeout*time.Duration(1+failureCount/4), maxRouteTimeout)
+		table := w.getTable()
+		wasOwner := table.hasOwner(source)
 		_ = w.watch(ctx, source, timeout, func() bool {
 			failureCount = 0
+			previous := table
+			table = w.getTable()
+			if wasOwner && table != previous && !table.hasOwner(source) {
+				return false // A node that has lost its ranges is degraded or stopping.
+			}
 			return follower != 0 || !w.suspected.Load() || time.Since(startedAt) < minRouteSourceAge
 		})
 		if !clock.Sleep(ctx, routeRetryDelay*time.Duration(min(failureCount, 40))) {

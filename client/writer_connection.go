@@ -48,7 +48,8 @@ func (c *writeConnection) runSession(ctx context.Context) (err error) {
 	if !clock.Sleep(ctx, time.Until(c.session.StartAt)) {
 		return ctx.Err()
 	}
-	c.conn, err = c.writer.client.dialer.DialFramed(ctx, c.session.Address, transport.WritePath)
+	dialer := c.writer.client.dialer.ForwardThrough(c.session.Forwarder)
+	c.conn, err = dialer.DialFramed(ctx, c.session.Address, transport.WritePath)
 	if err != nil {
 		return err
 	}

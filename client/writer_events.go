@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/pathselect"
 	"github.com/phasordb/phasordb/internal/writequeue"
 	"github.com/phasordb/phasordb/series"
 )
@@ -87,6 +88,8 @@ func (w *Writer) executeActions(canSendInline bool) (idleConnections []*writeCon
 			w.completeWrite(action.Write.Token.(*Ack))
 		case writequeue.RefreshRoutes:
 			w.client.routes.suspect()
+		case writequeue.StartProbe:
+			go w.runProbe(action.Probe)
 		}
 	}
 	clear(actions) // They would keep completed writes in memory.
@@ -97,6 +100,13 @@ func (w *Writer) executeActions(canSendInline bool) (idleConnections []*writeCon
 		w.hasBufferSpace.Notify()
 	}
 	return idleConnections
+}
+
+func (w *Writer) runProbe(probe *pathselect.Probe) {
+	isAnswered := sendProbe(w.ctx, w.client.dialer, probe)
+	if w.ctx.Err() == nil {
+		w.applyEvent(func() { w.queue.HandleProbeResult(time.Now(), probe, isAnswered) })
+	}
 }
 
 // completeWrite requires the mutex.

@@ -55,7 +55,7 @@ func TestEachPathAcceptsExactlyItsScopes(t *testing.T) {
 	policy, secrets := newSecurePolicy(t)
 	for accepted, requests := range map[string][]string{
 		"anonymous read write admin": {"GET /", "GET /assets/main.js", "GET /healthz", "GET /health", "HEAD /ping"},
-		"read write admin":           {"POST " + pbconnect.RoutingServiceWatchRoutesProcedure},
+		"read write admin":           {"POST " + pbconnect.RoutingServiceWatchRoutesProcedure, "GET " + transport.ForwardPath},
 		"read admin": {"GET /v1/raw", "POST /v1/batch/windows", "GET /v1/streams", "GET /v1/status", "GET /metrics",
 			"POST " + pbconnect.QueryServiceQueryProcedure, "GET /assets/../v1/raw"},
 		"write admin": {"POST /v1/write", "POST /v1/%77rite", "POST /write", "POST /api/v2/write", "DELETE /v1/points", "DELETE /v1/streams",

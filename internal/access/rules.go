@@ -30,6 +30,7 @@ var rules = addQueryRules(map[string]rule{
 	"GET /assets/":         public,
 
 	pbconnect.RoutingServiceWatchRoutesProcedure: clients,
+	transport.ForwardPath:                        clients, // The owner checks each request in the tunnel.
 
 	"GET /metrics":                                   readers,
 	"GET /v1/status":                                 readers,

@@ -46,7 +46,8 @@ func diffRoutes(previous, state *cluster.State) *pb.RouteUpdate {
 		}
 		routes := owners[r.Owner]
 		if routes == nil {
-			routes = &pb.OwnerRoutes{Address: state.Journals[r.Owner].Address, Node: state.Journals[r.Owner].Node}
+			owner := state.Journals[r.Owner]
+			routes = &pb.OwnerRoutes{Address: owner.Address, Node: owner.Node, Location: string(owner.Location)}
 			owners[r.Owner] = routes
 			update.Owners = append(update.Owners, routes)
 		}

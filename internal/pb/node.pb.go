@@ -126,6 +126,7 @@ type OwnerRoutes struct {
 	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	Ranges        []uint32               `protobuf:"varint,3,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
 	Epochs        []uint64               `protobuf:"varint,4,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	Location      string                 `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"` // HOST, RACK/HOST or SITE/RACK/HOST. It is empty if unknown.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +187,13 @@ func (x *OwnerRoutes) GetEpochs() []uint64 {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *OwnerRoutes) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
 }
 
 type GetNodeStatusRequest struct {
@@ -763,12 +771,13 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
 	"\vrange_count\x18\x02 \x01(\rR\n" +
 	"rangeCount\x120\n" +
-	"\x06owners\x18\x03 \x03(\v2\x18.phasordb.v1.OwnerRoutesR\x06owners\"k\n" +
+	"\x06owners\x18\x03 \x03(\v2\x18.phasordb.v1.OwnerRoutesR\x06owners\"\x87\x01\n" +
 	"\vOwnerRoutes\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
-	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\"\x16\n" +
+	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
+	"\blocation\x18\x05 \x01(\tR\blocation\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\xe7\a\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +

@@ -78,6 +78,7 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 	env.Mux.Handle(transport.WritePath, transport.FramedHandler(func(ctx context.Context, conn *transport.Conn) {
 		component.ServeWrites(ctx, conn)
 	}))
+	serveForwarding(env)
 	env.Mux.Handle(pbconnect.NewRoutingServiceHandler(routingService{component}, publicOptions))
 	env.Mux.Handle(pbconnect.NewQueryServiceHandler(query.NewService(component, trees), publicOptions))
 	env.Mux.Handle(pbconnect.NewStatusServiceHandler(status, publicOptions))

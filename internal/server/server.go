@@ -74,7 +74,7 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 		return err
 	}
 	reserveDescriptors()
-	listener, err := net.Listen("tcp", options.Listen)
+	listener, err := transport.ListenTCP(ctx, options.Listen)
 	if err != nil {
 		return err
 	}

@@ -151,9 +151,14 @@ func (c *Conn) BacklogBytes() int {
 func (c *Conn) Close() {
 	if c.socket != nil {
 		_ = c.socket.Close()
-	} else if secured, ok := c.stream.(*tls.Conn); ok {
-		_ = secured.NetConn().Close() // Closing a TLS connection writes to it.
 	} else {
-		_ = c.stream.Close()
+		_ = closeWithoutBlocking(c.stream)
 	}
+}
+
+func closeWithoutBlocking(conn io.Closer) error {
+	if secured, ok := conn.(*tls.Conn); ok {
+		return secured.NetConn().Close() // Closing a TLS connection writes to it.
+	}
+	return conn.Close()
 }

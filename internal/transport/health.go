@@ -12,18 +12,23 @@ var ErrUnhealthy = errors.New("the health check fails")
 
 // CheckHealth returns nil if the server at address passes /healthz.
 func (d *Dialer) CheckHealth(ctx context.Context, address string) error {
+	status, err := d.requestHealth(ctx, d.pool, address)
+	if err == nil && status != http.StatusOK {
+		return fmt.Errorf("%w: %s answers %d %s", ErrUnhealthy, address, status, http.StatusText(status))
+	}
+	return err
+}
+
+func (d *Dialer) requestHealth(ctx context.Context, pool *http.Transport, address string) (status int, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, d.URL(address)+"/healthz", nil)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	// The request names no cluster, because a coordinator would refuse it.
-	response, err := d.pool.RoundTrip(request)
+	response, err := pool.RoundTrip(request)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%w: %s answers %s", ErrUnhealthy, address, response.Status)
-	}
-	return nil
+	return response.StatusCode, nil
 }

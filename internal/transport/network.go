@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 )
 
@@ -32,13 +33,15 @@ type Dialer struct {
 	token        string
 	pool         *http.Transport
 	getClusterID func() uint64
+
+	forwardingDialers sync.Map // From the address of a forwarder to *Dialer.
 }
 
 // NewDialer returns a Dialer that uses TLS if tlsConfig is not nil, and sends
 // token as a bearer token if it is not empty.
 func NewDialer(tlsConfig *tls.Config, token string) *Dialer {
 	return &Dialer{tlsConfig: tlsConfig, token: token, getClusterID: func() uint64 { return 0 }, pool: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:         dialWithTimeout,
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: 2 * dialTimeout,
 		MaxIdleConnsPerHost: maxIdleConnections,
@@ -55,7 +58,11 @@ func (d *Dialer) SetDialFunc(dial func(ctx context.Context, network, address str
 	d.pool.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		return dial(ctx, network, address)
+		conn, err := dial(ctx, network, address)
+		if err == nil {
+			tuneConnection(conn)
+		}
+		return conn, err
 	}
 }
 
@@ -77,7 +84,12 @@ func (d *Dialer) Do(request *http.Request) (*http.Response, error) {
 }
 
 // Close closes the idle connections.
-func (d *Dialer) Close() { d.pool.CloseIdleConnections() }
+func (d *Dialer) Close() {
+	d.pool.CloseIdleConnections()
+	for _, forwarding := range d.forwardingDialers.Range {
+		forwarding.(*Dialer).Close()
+	}
+}
 
 func (d *Dialer) setHeaders(request *http.Request) {
 	if id := d.getClusterID(); id != 0 {

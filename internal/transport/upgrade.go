@@ -22,29 +22,43 @@ const (
 
 const (
 	upgradeProtocol = "phasordb.v1"
+	upgradeResponse = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + upgradeProtocol + "\r\n\r\n"
 	upgradeTimeout  = 2 * time.Second
 )
 
 // DialFramed opens the framed stream at path. The connection closes when ctx ends.
 func (d *Dialer) DialFramed(ctx context.Context, address, path string) (*Conn, error) {
-	socket, err := d.pool.DialContext(ctx, "tcp", address)
+	upgraded, buffered, err := d.dialUpgraded(ctx, address, path)
 	if err != nil {
 		return nil, err
 	}
-	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	conn, err := d.upgrade(socket, address, path)
+	conn, err := newConn(upgraded, buffered)
 	if err != nil {
-		_ = socket.Close()
-		return nil, fmt.Errorf("open stream %s%s: %w", address, path, err)
+		return nil, err
 	}
 	context.AfterFunc(ctx, conn.Close)
 	return conn, nil
 }
 
-func (d *Dialer) upgrade(conn net.Conn, address, path string) (*Conn, error) {
+// dialUpgraded returns a connection after its upgrade, and the reader that has read the response.
+func (d *Dialer) dialUpgraded(ctx context.Context, address, path string) (net.Conn, *bufio.Reader, error) {
+	socket, err := d.pool.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	conn, buffered, err := d.upgrade(socket, address, path)
+	if err != nil {
+		_ = socket.Close()
+		return nil, nil, fmt.Errorf("open stream %s%s: %w", address, path, err)
+	}
+	return conn, buffered, nil
+}
+
+func (d *Dialer) upgrade(conn net.Conn, address, path string) (net.Conn, *bufio.Reader, error) {
 	request, err := http.NewRequest(http.MethodGet, d.URL(address)+path, nil)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", upgradeProtocol)
@@ -58,12 +72,12 @@ func (d *Dialer) upgrade(conn net.Conn, address, path string) (*Conn, error) {
 	}
 	_ = conn.SetDeadline(time.Now().Add(upgradeTimeout))
 	if err := request.Write(conn); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	reader := bufio.NewReader(conn)
 	response, err := http.ReadResponse(reader, request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusSwitchingProtocols {
@@ -75,33 +89,42 @@ func (d *Dialer) upgrade(conn net.Conn, address, path string) (*Conn, error) {
 			code = series.CodeForbidden
 		}
 		body, _ := io.ReadAll(io.LimitReader(response.Body, 512))
-		return nil, series.Errorf(code, "%s: %s", response.Status, body)
+		return nil, nil, series.Errorf(code, "%s: %s", response.Status, body)
 	}
 	_ = conn.SetDeadline(time.Time{})
-	return newConn(conn, reader)
+	return conn, reader, nil
 }
 
 // FramedHandler returns the handler of a framed stream. The connection closes
 // when serve returns or the server stops.
 func FramedHandler(serve func(context.Context, *Conn)) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Header.Get("Upgrade") != upgradeProtocol {
-			http.Error(writer, "expected the header Upgrade: "+upgradeProtocol, http.StatusUpgradeRequired)
+		socket, buffered, isAccepted := acceptUpgrade(writer, request)
+		if !isAccepted {
 			return
 		}
-		socket, buffered, err := http.NewResponseController(writer).Hijack()
-		if err != nil {
-			http.Error(writer, "a framed stream requires HTTP/1.1: "+err.Error(), http.StatusBadRequest)
-			return
-		}
-		conn, err := newConn(socket, buffered.Reader)
+		conn, err := newConn(socket, buffered)
 		if err != nil {
 			slog.Warn("cannot accept a framed stream", "error", err)
 			return
 		}
 		defer conn.Close()
 		defer context.AfterFunc(request.Context(), conn.Close)()
-		conn.SendFrame([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + upgradeProtocol + "\r\n\r\n"))
+		conn.SendFrame([]byte(upgradeResponse))
 		serve(request.Context(), conn)
 	})
+}
+
+// acceptUpgrade takes over the connection of request, or refuses it. The caller sends upgradeResponse.
+func acceptUpgrade(writer http.ResponseWriter, request *http.Request) (_ net.Conn, _ *bufio.Reader, isAccepted bool) {
+	if request.Header.Get("Upgrade") != upgradeProtocol {
+		http.Error(writer, "expected the header Upgrade: "+upgradeProtocol, http.StatusUpgradeRequired)
+		return nil, nil, false
+	}
+	socket, buffered, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		http.Error(writer, "a framed stream requires HTTP/1.1: "+err.Error(), http.StatusBadRequest)
+		return nil, nil, false
+	}
+	return socket, buffered.Reader, true
 }

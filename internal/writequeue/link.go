@@ -24,6 +24,9 @@ type link struct {
 
 	// progressAt is the time of the last acknowledgement, or at which parts ceased to be empty.
 	progressAt time.Time
+	// The latency of the link is the time from timedSince to the release of timedPart.
+	timedPart  *part
+	timedSince time.Time
 	// No pending part was submitted before minSubmittedAt.
 	minSubmittedAt time.Time
 }
@@ -43,6 +46,7 @@ func (q *Queue) enqueuePart(now time.Time, p *part) {
 	l := q.getLink(p.shard.address)
 	if l.parts.length == 0 {
 		l.progressAt = now
+		l.timedPart, l.timedSince = p, now
 	}
 	if l.parts.length == 0 || p.write.submittedAt.Before(l.minSubmittedAt) {
 		l.minSubmittedAt = p.write.submittedAt

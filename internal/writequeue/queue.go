@@ -15,6 +15,7 @@ package writequeue
 import (
 	"time"
 
+	"github.com/phasordb/phasordb/internal/pathselect"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -44,6 +45,8 @@ const (
 	CompleteWrite
 	// RefreshRoutes fetches the routes from another node, because they may be stale.
 	RefreshRoutes
+	// StartProbe sends Probe, and passes its outcome to HandleProbeResult within pathselect.ProbeTimeout.
+	StartProbe
 )
 
 // Action is an output of a Queue.
@@ -51,6 +54,7 @@ type Action struct {
 	Kind    ActionKind
 	Session *Session
 	Write   *Write
+	Probe   *pathselect.Probe
 }
 
 // Queue holds the unacknowledged writes of a producer. It is not safe for concurrent use.
@@ -58,6 +62,7 @@ type Queue struct {
 	config      Config
 	routing     *Routing
 	rangeCounts map[string]int // By the address of the owner.
+	paths       *pathselect.Selector
 
 	links          []*link // In order of creation.
 	linksByAddress map[string]*link
@@ -76,7 +81,9 @@ func New(config Config, routes []Route) *Queue {
 		routing:        &Routing{routes: routes},
 		rangeCounts:    map[string]int{},
 		linksByAddress: map[string]*link{},
+		paths:          pathselect.New(config.Producer),
 	}
+	q.paths.SetNodes(ListNodes(routes))
 	for _, route := range routes {
 		q.rangeCounts[route.Owner.Address]++
 	}

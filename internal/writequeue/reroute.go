@@ -13,17 +13,23 @@ const suspendDuration = 100 * time.Millisecond
 // SetRoutes replaces the routes by newer ones of the same ranges, which must not be modified later.
 func (q *Queue) SetRoutes(now time.Time, routes []Route) {
 	var changedRanges []uint32
+	hasOwnerSetChanged := false
 	suspendedUntil := maps.Clone(q.routing.suspendedUntil)
 	for rangeID, previous := range q.routing.routes {
 		if routes[rangeID].Epoch != previous.Epoch {
 			changedRanges = append(changedRanges, uint32(rangeID))
 			delete(suspendedUntil, uint32(rangeID))
-			q.rangeCounts[previous.Owner.Address]--
-			q.rangeCounts[routes[rangeID].Owner.Address]++
+			source, target := previous.Owner.Address, routes[rangeID].Owner.Address
+			q.rangeCounts[source]--
+			q.rangeCounts[target]++
+			hasOwnerSetChanged = hasOwnerSetChanged || q.rangeCounts[source] == 0 || q.rangeCounts[target] == 1
 		}
 	}
 	q.applyRouting(now, &Routing{routes: routes, suspendedUntil: suspendedUntil}, changedRanges)
 	q.removeObsoleteLinks(now)
+	if hasOwnerSetChanged {
+		q.paths.SetNodes(ListNodes(routes))
+	}
 }
 
 // removeObsoleteLinks removes the links to the nodes that own no range, which are empty.

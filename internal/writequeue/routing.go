@@ -1,17 +1,43 @@
 package writequeue
 
-import "time"
+import (
+	"cmp"
+	"net"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/pathselect"
+)
 
 // Owner identifies a node. The zero value stands for no owner.
 type Owner struct {
-	Node    string
-	Address string
+	Node     string
+	Address  string
+	Location string // It is empty if unknown.
+}
+
+// GetHost returns the location of o, or else the host of its address.
+func (o *Owner) GetHost() string {
+	host, _, _ := net.SplitHostPort(o.Address)
+	return cmp.Or(o.Location, host, o.Address)
 }
 
 // Route is the assignment of a range. Owner is not nil, and changes only together with Epoch.
 type Route struct {
 	Owner *Owner
 	Epoch uint64
+}
+
+// ListNodes returns the distinct owners of routes, in the order of their first ranges.
+func ListNodes(routes []Route) []pathselect.Node {
+	var nodes []pathselect.Node
+	isListed := map[string]bool{noAddress: true}
+	for _, route := range routes {
+		if owner := route.Owner; !isListed[owner.Address] {
+			isListed[owner.Address] = true
+			nodes = append(nodes, pathselect.Node{Address: owner.Address, Host: owner.GetHost()})
+		}
+	}
+	return nodes
 }
 
 // noAddress is the destination of the ranges that are suspended or have no owner.

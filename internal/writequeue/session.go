@@ -20,8 +20,10 @@ const (
 // Session is one write connection to a node. Its exported fields do not change.
 type Session struct {
 	Address string
-	Hello   *pb.WriteHello
-	StartAt time.Time
+	// Forwarder is the address of the node through which the driver connects, or pathselect.Direct.
+	Forwarder string
+	Hello     *pb.WriteHello
+	StartAt   time.Time
 
 	link                *link // Nil once the session has ended.
 	isHandshakeComplete bool
@@ -64,6 +66,7 @@ func (q *Queue) openSession(now time.Time, l *link) {
 	q.lastGeneration++
 	s := &Session{
 		Address:     l.address,
+		Forwarder:   q.paths.GetForwarder(l.address),
 		Hello:       &pb.WriteHello{Producer: q.config.Producer, Generation: q.lastGeneration},
 		StartAt:     now,
 		link:        l,
@@ -143,6 +146,7 @@ func (q *Queue) acknowledgeParts(now time.Time, l *link, count uint64) {
 		p.markMayBeStored() // Another part of its write can still fail.
 		q.discardPart(l, p)
 	}
+	q.measureLatency(now, l)
 	l.progressAt, l.lastFailure, l.reconnectDelay = now, nil, 0
 	if l.parts.length == 0 {
 		l.timeoutCount = 0

@@ -3,12 +3,13 @@ package writequeue
 import (
 	"time"
 
+	"github.com/phasordb/phasordb/internal/pathselect"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
 	// TickInterval is the period at which the driver calls Tick.
-	TickInterval = 50 * time.Millisecond
+	TickInterval = pathselect.TickInterval
 	// StaleRouteTimeout is the time without progress after which the routes are fetched from another node.
 	StaleRouteTimeout = 300 * time.Millisecond
 	// A session without progress is replaced after sessionTimeout. The timeout then
@@ -21,7 +22,7 @@ const (
 func (q *Queue) Tick(now time.Time) {
 	mayHaveStaleRoutes := q.resumeRanges(now)
 	for _, l := range q.links {
-		if l.parts.length > 0 && now.Sub(l.progressAt) > StaleRouteTimeout {
+		if l.isStalled(now) {
 			mayHaveStaleRoutes = true
 		}
 		if l.parts.length > 0 && q.isExpired(now, l.minSubmittedAt) {
@@ -36,6 +37,11 @@ func (q *Queue) Tick(now time.Time) {
 	if mayHaveStaleRoutes {
 		q.addAction(Action{Kind: RefreshRoutes})
 	}
+	q.checkPaths(now)
+}
+
+func (l *link) isStalled(now time.Time) bool {
+	return l.parts.length > 0 && now.Sub(l.progressAt) > StaleRouteTimeout
 }
 
 func (l *link) isSessionTimedOut(now time.Time) bool {

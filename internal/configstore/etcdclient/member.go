@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/phasordb/phasordb/internal/configstore/etcd"
+	"github.com/phasordb/phasordb/internal/transport"
 )
 
 const leaseGrantTimeout = 5 * time.Second
@@ -56,7 +57,9 @@ func newClient(endpoint string, tlsConfig *tls.Config) (*clientv3.Client, error)
 		Logger:               zap.NewNop(),
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: 3 * time.Second,
-		DialOptions:          []grpc.DialOption{grpc.WithConnectParams(connectParameters)},
+		DialOptions: []grpc.DialOption{
+			grpc.WithConnectParams(connectParameters), grpc.WithContextDialer(transport.DialTCP),
+		},
 	})
 }
 

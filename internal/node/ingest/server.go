@@ -63,7 +63,8 @@ type Server struct {
 
 	mutex sync.Mutex
 	// sessions holds the running session of each producer.
-	sessions map[uint64]*session
+	sessions    map[uint64]*session
+	generations generationTable
 }
 
 // NewServer returns a server without sessions.
@@ -88,15 +89,16 @@ func (s *Server) Serve(ctx context.Context, stream transport.Stream) {
 	started.run(ctx)
 }
 
-// registerSession ends the producer's older session. A client sends mutations
-// only after the greeting, so only live sessions need to be remembered.
+// registerSession ends the producer's older session, which a paused forwarder may still hold open.
 func (s *Server) registerSession(producer uint64, added *session) (isNewest bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if previous := s.sessions[producer]; previous != nil {
-		if previous.generation >= added.generation {
-			return false
-		}
+	isNewest = s.generations.advanceGeneration(producer, added.generation)
+	previous := s.sessions[producer] // It can be older than all entries of the table.
+	if !isNewest || (previous != nil && previous.generation >= added.generation) {
+		return false
+	}
+	if previous != nil {
 		previous.supersede()
 	}
 	s.sessions[producer] = added

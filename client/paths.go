@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/pathselect"
+	"github.com/phasordb/phasordb/internal/task"
+	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/writequeue"
+)
+
+func sendProbe(ctx context.Context, dialer *transport.Dialer, probe *pathselect.Probe) (isAnswered bool) {
+	ctx, cancel := context.WithTimeout(ctx, pathselect.ProbeTimeout)
+	defer cancel()
+	err := dialer.ForwardThrough(probe.Forwarder).ProbePath(ctx, probe.Owner)
+	return err == nil
+}
+
+// queryEndpoint has the addresses of an owner, and of its forwarder or pathselect.Direct.
+type queryEndpoint struct{ owner, forwarder string }
+
+// queryPath is a snapshot of the path to an owner.
+type queryPath struct {
+	endpoint    queryEndpoint
+	lateLatency time.Duration
+	superseded  <-chan struct{} // It is closed when the path to any owner changes.
+}
+
+// queryPaths drives the selector that the queries of a Client share. The queue of each Writer has its own.
+type queryPaths struct {
+	client *Client
+
+	mutex           sync.Mutex
+	selector        *pathselect.Selector
+	table           *routeTable // The one whose owners the selector has.
+	isTickScheduled bool
+	hasChanged      task.Broadcast
+}
+
+func newQueryPaths(client *Client) *queryPaths {
+	return &queryPaths{client: client, selector: pathselect.New(rand.Uint64())}
+}
+
+func (p *queryPaths) getPath(owner string) queryPath {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	endpoint := queryEndpoint{owner, p.selector.GetForwarder(owner)}
+	return queryPath{endpoint, p.selector.GetLateLatency(), p.hasChanged.Next()}
+}
+
+func (p *queryPaths) recordLatency(latency time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.selector.RecordLatency(latency)
+}
+
+func (p *queryPaths) reportLate(owner string) {
+	p.applyEvent(func() { p.selector.ReportLate(time.Now(), owner) })
+}
+
+func (p *queryPaths) runProbe(probe *pathselect.Probe) {
+	isAnswered := sendProbe(p.client.ctx, p.client.dialer, probe)
+	p.applyEvent(func() { p.selector.HandleProbeResult(time.Now(), probe, isAnswered) })
+}
+
+func (p *queryPaths) runTick() {
+	p.applyEvent(func() {
+		p.isTickScheduled = false
+		p.selector.Tick(time.Now())
+	})
+}
+
+// applyEvent calls event with the mutex held, and executes the outputs of the selector.
+func (p *queryPaths) applyEvent(event func()) {
+	if p.client.isClosed() {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if table := p.client.routes.getTable(); table != p.table {
+		p.table = table
+		p.selector.SetNodes(writequeue.ListNodes(table.routes))
+	}
+	event()
+	for _, output := range p.selector.TakeEvents() {
+		switch output.Kind {
+		case pathselect.StartProbe:
+			go p.runProbe(output.Probe)
+		case pathselect.PathChanged:
+			p.hasChanged.Notify()
+			if output.PreviousForwarder != pathselect.Direct {
+				go p.client.dialer.ForwardThrough(output.PreviousForwarder).Close() // It releases the idle tunnels.
+			}
+		case pathselect.PathConfirmed:
+		}
+	}
+	if !p.isTickScheduled && p.selector.NeedsTicks() {
+		p.isTickScheduled = true
+		time.AfterFunc(pathselect.TickInterval, p.runTick)
+	}
+}

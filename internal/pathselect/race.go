@@ -1,0 +1,125 @@
+package pathselect
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// The first alternative starts one typical latency after the current path, within these limits.
+	minAlternativeDelay = 15 * time.Millisecond
+	maxAlternativeDelay = 100 * time.Millisecond
+	maxForwarderProbes  = 4
+	// minWinningMargin is the least time by which an alternative must precede the current path.
+	minWinningMargin = 10 * time.Millisecond
+	// The delay between races doubles while an owner stays late.
+	minRaceDelay = 40 * time.Millisecond
+	maxRaceDelay = 2 * time.Second
+)
+
+// race compares the current path to an owner with alternatives, which start at increasing intervals.
+type race struct {
+	startedAt      time.Time
+	current        *Probe   // Nil once the current path has failed.
+	alternatives   []*Probe // Those that are pending.
+	forwarders     []Node   // Those that were tried.
+	hasTriedDirect bool
+	// winner is the first alternative that was answered. It is selected at winsAt.
+	winner *Probe
+	winsAt time.Time
+}
+
+func (p *path) canStartRace(now time.Time) bool { return p.race == nil && !now.Before(p.nextRaceAt) }
+
+func (p *path) startRace(now time.Time, current *Probe) {
+	if now.Sub(p.nextRaceAt) > p.raceDelay {
+		p.raceDelay = 0
+	}
+	p.race = &race{startedAt: now, current: current}
+}
+
+func (p *path) endRace(now time.Time) {
+	p.race = nil
+	p.raceDelay = min(max(2*p.raceDelay, minRaceDelay), maxRaceDelay)
+	p.nextRaceAt = now.Add(p.raceDelay)
+}
+
+func (s *Selector) handleRaceResult(now time.Time, p *path, probe *Probe, isAnswered bool) {
+	r := p.race
+	switch index := slices.Index(r.alternatives, probe); {
+	case probe == r.current && isAnswered:
+		p.endRace(now)
+		s.events = append(s.events, Event{Kind: PathConfirmed, Probe: probe})
+		return
+	case probe == r.current:
+		r.current = nil
+	case index >= 0:
+		r.alternatives = slices.Delete(r.alternatives, index, index+1)
+		if isAnswered && r.winner == nil {
+			// An owner that resumes after a pause answers all probes at about the same time, in any order.
+			latency := now.Sub(probe.startedAt)
+			r.winner, r.winsAt = probe, now.Add(max(minWinningMargin, latency))
+			p.recovery.forwardedLatency = latency
+		}
+	}
+	s.advanceRace(now, p)
+}
+
+func (s *Selector) advanceRace(now time.Time, p *path) {
+	r := p.race
+	if r.winner != nil {
+		if r.current == nil || !now.Before(r.winsAt) {
+			s.changePath(now, p, r.winner)
+		}
+		return
+	}
+	delay := min(max(s.typicalLatency, minAlternativeDelay), maxAlternativeDelay) << len(r.forwarders)
+	if !r.hasPendingProbe() || now.Sub(r.startedAt) >= delay {
+		s.startAlternative(now, p)
+	}
+	if !r.hasPendingProbe() {
+		p.endRace(now)
+	}
+}
+
+func (r *race) hasPendingProbe() bool { return r.current != nil || len(r.alternatives) > 0 }
+
+// startAlternative probes through one more forwarder, if there is one, and the direct path once.
+func (s *Selector) startAlternative(now time.Time, p *path) {
+	r := p.race
+	if p.forwarder != Direct && !r.hasTriedDirect {
+		r.hasTriedDirect = true
+		r.alternatives = append(r.alternatives, s.startProbe(now, p, Direct))
+	}
+	if len(r.forwarders) == maxForwarderProbes {
+		return
+	}
+	start := s.nextNodeIndex % uint64(len(s.nodes))
+	candidates := slices.DeleteFunc(slices.Concat(s.nodes[start:], s.nodes[:start]), func(node Node) bool {
+		return node.Address == p.owner.Address || node.Address == p.forwarder || slices.Contains(r.forwarders, node)
+	})
+	if len(candidates) == 0 {
+		return
+	}
+	forwarder := slices.MinFunc(candidates, func(a, b Node) int { return s.rankForwarder(p, a) - s.rankForwarder(p, b) })
+	s.nextNodeIndex = uint64(s.findNode(forwarder.Address)) + 1
+	r.forwarders = append(r.forwarders, forwarder)
+	r.alternatives = append(r.alternatives, s.startProbe(now, p, forwarder.Address))
+}
+
+// rankForwarder is lower for a candidate that is less likely to share the fault of p.
+func (s *Selector) rankForwarder(p *path, candidate Node) int {
+	candidatePath := s.pathsByOwner[candidate.Address]
+	switch {
+	case candidate.Host == p.owner.Host && candidatePath != nil && candidatePath.isSuspected():
+		return 4
+	case candidate.Host == p.owner.Host:
+		return 3
+	case candidatePath != nil && candidatePath.isSuspected():
+		return 2
+	case slices.ContainsFunc(p.race.forwarders, func(tried Node) bool { return tried.Host == candidate.Host }):
+		return 1
+	default:
+		return 0
+	}
+}

@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"sync/atomic"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// ForwardPath opens a byte tunnel to the node that the query parameter "address" names.
+const ForwardPath = "/v1/stream/forward"
+
+const maxTunnels = 4096
+
+// ForwardThrough returns a Dialer whose connections pass through the node at forwarder,
+// or d if that is empty. TLS and the token still end at the server that is dialed.
+func (d *Dialer) ForwardThrough(forwarder string) *Dialer {
+	if forwarder == "" {
+		return d
+	}
+	if cached, ok := d.forwardingDialers.Load(forwarder); ok {
+		return cached.(*Dialer)
+	}
+	forwarding := NewDialer(d.tlsConfig, d.token)
+	forwarding.BindCluster(d.getClusterID)
+	forwarding.pool.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		return d.dialTunnel(ctx, forwarder, address)
+	}
+	cached, _ := d.forwardingDialers.LoadOrStore(forwarder, forwarding)
+	return cached.(*Dialer)
+}
+
+func (d *Dialer) dialTunnel(ctx context.Context, forwarder, address string) (net.Conn, error) {
+	// The reader has buffered nothing, because a server sends nothing before a request.
+	conn, _, err := d.dialUpgraded(ctx, forwarder, ForwardPath+"?address="+url.QueryEscape(address))
+	if err != nil {
+		// Only the owner can refuse permanently. A node that cannot forward answers 403 or 404.
+		return nil, series.Errorf(series.CodeUnavailable, "forward to %s: %v", address, err)
+	}
+	if d.tlsConfig != nil {
+		return securedTunnel{conn}, nil
+	}
+	return conn, nil
+}
+
+// securedTunnel is a TLS connection to a forwarder, whose Close does not block.
+type securedTunnel struct{ net.Conn }
+
+func (t securedTunnel) Close() error { return closeWithoutBlocking(t.Conn) }
+
+// ProbePath returns nil if the server at address answers on a new connection, with any status.
+func (d *Dialer) ProbePath(ctx context.Context, address string) error {
+	pool := d.pool.Clone()
+	pool.DisableKeepAlives = true
+	_, err := d.requestHealth(ctx, pool, address)
+	return err
+}
+
+// Forwarder is the handler of ForwardPath. It adds no credentials to what it copies.
+type Forwarder struct {
+	// IsPermitted reports whether a tunnel may lead to address.
+	IsPermitted func(address string) bool
+
+	tunnelCount atomic.Int64
+}
+
+// CountTunnels returns the number of open tunnels.
+func (f *Forwarder) CountTunnels() int64 { return f.tunnelCount.Load() }
+
+func (f *Forwarder) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	address := request.URL.Query().Get("address")
+	if !f.IsPermitted(address) {
+		http.Error(writer, fmt.Sprintf("address %.255q is not a current node", address), http.StatusForbidden)
+		return
+	}
+	tunnelCount := f.tunnelCount.Add(1)
+	defer f.tunnelCount.Add(-1)
+	if tunnelCount > maxTunnels {
+		http.Error(writer, fmt.Sprintf("the node is at its limit of %d tunnels", maxTunnels), http.StatusServiceUnavailable)
+		return
+	}
+	source, buffered, isAccepted := acceptUpgrade(writer, request)
+	if isAccepted {
+		runTunnel(request.Context(), source, buffered, address)
+	}
+}
+
+// runTunnel copies in both directions until either ends, and closes source. input reads from source.
+func runTunnel(ctx context.Context, source net.Conn, input io.Reader, address string) {
+	defer func() { _ = closeWithoutBlocking(source) }()
+	target, err := dialWithTimeout(ctx, "tcp", address)
+	if err != nil {
+		return
+	}
+	defer target.Close()
+	if _, err := io.WriteString(source, upgradeResponse); err != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	copyBytes := func(to io.Writer, from io.Reader) {
+		_, _ = io.Copy(to, from)
+		cancel()
+	}
+	go copyBytes(target, input)
+	go copyBytes(source, target)
+	<-ctx.Done()
+}

@@ -1,0 +1,21 @@
+package transport
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// minRetransmissionMicroseconds replaces the default of 200 ms. It is the
+// lowest value that a kernel with a 100 Hz timer accepts.
+const minRetransmissionMicroseconds = 20_000
+
+// shortenRetransmissions is a net.Dialer.Control. It ignores the refusal of an option, as by Linux before 6.15.
+func shortenRetransmissions(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(descriptor uintptr) {
+		// The kernel also keeps delayed acknowledgements below this timeout.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, minRetransmissionMicroseconds)
+		// With few packets in flight, the first six timeouts do not double.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+	})
+}
