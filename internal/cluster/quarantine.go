@@ -13,6 +13,8 @@ const (
 	maxQuarantineLevel = 10
 	// A degraded node looks healthy while it has no load, so it starts at a higher level than one that exited.
 	minDegradedLevel = 3
+	// Each failed readmission stalls the fleet, so a node that is slow again within relapsePeriod skips a level.
+	relapsePeriod = 3 * time.Second
 	// After a quarantine, its level falls by one in each levelDecayInterval.
 	levelDecayInterval = 15 * time.Second
 )
@@ -81,7 +83,11 @@ func SealAndQuarantine(now time.Time, failures []Failure) Decision {
 func extendQuarantine(now time.Time, previous *Quarantine, journal *Journal, failure Failure) *Quarantine {
 	next := *cmp.Or(previous, &Quarantine{Node: journal.Node})
 	next.Host, next.Reason, next.IsSuspicion = journal.GetHost(), failure.Reason, failure.IsSuspicion
-	next.Level = min(previous.GetLevel(now)+1, maxQuarantineLevel)
+	next.Level = previous.GetLevel(now) + 1
+	if previous != nil && failure.IsSuspicion && now.Sub(previous.End) < relapsePeriod {
+		next.Level++
+	}
+	next.Level = min(next.Level, maxQuarantineLevel)
 	if failure.IsSuspicion {
 		next.Level = max(next.Level, minDegradedLevel)
 	}

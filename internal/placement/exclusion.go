@@ -31,10 +31,13 @@ func ChooseSuspects(now time.Time, state *cluster.State, outliers []protocol.Out
 		}
 	}
 	open := state.ListOpenJournals()
-	for _, outlier := range outliers {
+	byLateness := func(a, b protocol.Outlier) int { return cmp.Compare(b.Lateness, a.Lateness) }
+	for _, outlier := range slices.SortedStableFunc(slices.Values(outliers), byLateness) {
 		suspect := outlier.Journal
+		// On a suspected host, one slow interval is enough, so that its nodes share one takeover.
+		isSuspect := outlier.Lateness >= protocol.RepeatedlySlow || (slices.Contains(hosts, suspect.GetHost()) && hasSeveralHosts(open))
 		// Without a quarantine, the node would receive its ranges again at once.
-		if outlier.Lateness < protocol.RepeatedlySlow || !state.Permits(cluster.FormatVersion2) || !state.OwnsRanges(suspect.ID) {
+		if !isSuspect || !state.Permits(cluster.FormatVersion2) || !state.OwnsRanges(suspect.ID) {
 			continue
 		}
 		hasSuccessor := slices.ContainsFunc(open, func(other *cluster.Journal) bool {

@@ -93,3 +93,16 @@ func TestNodeOnProbationDoublesItsRangesInEachStep(t *testing.T) {
 		require.Equal(t, expected, rangeCount)
 	}
 }
+
+func TestSlowNodeIsSealedWithAStalledOneOfItsHost(t *testing.T) {
+	state := newFleetState()
+	var actual []cluster.JournalID
+	for _, failure := range ChooseSuspects(exclusionTime, state, []protocol.Outlier{
+		{Journal: state.Journals[1], Lateness: protocol.RecentlySlow},
+		{Journal: state.Journals[2], Lateness: protocol.Stalled},
+		{Journal: state.Journals[5], Lateness: protocol.RecentlySlow},
+	}, nil) {
+		actual = append(actual, failure.Journal)
+	}
+	require.ElementsMatch(t, []cluster.JournalID{1, 2}, actual)
+}
