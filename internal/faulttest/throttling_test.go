@@ -33,9 +33,6 @@ func newThrottlingFault(throttledCount int) requestFault {
 }
 
 func TestTakeoverAndFlushCompleteWhileTheObjectStoreThrottles(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test starts server processes")
-	}
 	storeURL := s3test.StartServer(t)
 	t.Run("scenario", func(t *testing.T) { testThrottledTakeover(t, storeURL) }) // Only a subtest can be parallel.
 }
