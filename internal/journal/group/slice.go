@@ -11,7 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 const (
@@ -19,16 +19,22 @@ const (
 	// the next pass over the group allows four times as long.
 	minReadTimeout = 500 * time.Millisecond
 	maxReadTimeout = 10 * time.Second
-	// A replica that failed a read is asked last for this long.
+	// A replica that failed a read, or was overtaken in one, is asked last for this long.
 	failurePenalty = 5 * time.Second
+	// After minHedgeDelay without a response, a second replica is asked too. While all replicas are
+	// slow, that only adds load, so each useless hedge doubles the delay for hedgeBackoffLifetime.
+	minHedgeDelay        = 40 * time.Millisecond
+	hedgeBackoffLifetime = 2 * time.Second
 )
 
 // SliceReader reads slices. It spreads ranges over the replicas, and avoids
-// those that failed recently. It is safe for concurrent use.
+// those that were recently slow or failed. It is safe for concurrent use.
 type SliceReader struct {
-	client   Client
-	mutex    sync.Mutex
-	failedAt map[cluster.ReplicaID]time.Time
+	client             Client
+	mutex              sync.Mutex
+	failedAt           map[cluster.ReplicaID]time.Time
+	raisedHedgeDelay   time.Duration
+	hedgeDelayRaisedAt time.Time
 }
 
 // NewSliceReader returns a reader.
@@ -42,42 +48,48 @@ func NewSliceReader(client Client) *SliceReader {
 func (r *SliceReader) Read(ctx context.Context, state *cluster.State, index uint32,
 	visit func(*pb.ReadSliceResponse) (shouldContinue bool),
 ) (last uint64, err error) {
-	cursor := protocol.NewSliceCursor(state.Ranges[index])
-	if cursor.IsDone() {
-		return cursor.Last, nil
+	base := state.Ranges[index]
+	read := &hedgedRead{
+		reader: r, state: state, visit: visit, hasChanged: task.NewSignal(),
+		mutex: r.client.Scheduler.NewMutex(), cursor: *protocol.NewSliceCursor(base),
 	}
-	journal := state.Journals[state.Ranges[index].Pending[0].Journal]
-	isStopped := false
-	consume := func(response *pb.ReadSliceResponse) error {
-		if err := cursor.Advance(response); err != nil {
-			return err
-		}
-		isStopped = !visit(response)
-		if isStopped && !cursor.IsDone() {
-			return transport.ErrStopStream
-		}
-		return nil
+	if read.isFinished() {
+		return read.cursor.Last, nil
 	}
+	journal := state.Journals[base.Pending[0].Journal]
 	for timeout := minReadTimeout; timeout <= maxReadTimeout && ctx.Err() == nil; timeout *= 4 {
-		err = nil
-		for _, member := range r.orderMembers(state.ListMembers(journal.Group), index) {
-			request := cursor.MakeRequest()
-			request.Target = protocol.MakeTarget(state, member.ID)
-			replica := r.client.Network.Replica(member.Address)
-			failure := transport.ReceiveWhileActive(ctx, r.client.Scheduler, timeout, replica.ReadSlice, request, consume)
-			if isStopped || cursor.IsDone() {
-				return cursor.Last, nil
-			}
-			r.mutex.Lock()
-			r.failedAt[member.ID] = r.client.Scheduler.Now()
-			r.mutex.Unlock()
-			err = errors.Join(err, failure)
+		err = read.runPass(ctx, r.orderMembers(state.ListMembers(journal.Group), index), timeout)
+		if read.isFinished() {
+			return read.cursor.Last, nil
 		}
 	}
-	if cursor.Last > state.Ranges[index].Flushed.Sequence {
-		return cursor.Last, nil // The next read starts at the obstacle.
+	last = read.cursor.Last
+	if last > base.Flushed.Sequence {
+		return last, nil // The next read starts at the obstacle.
 	}
-	return 0, fmt.Errorf("read range %d of journal %v after record %d: %w", index, journal.ID, cursor.Last, errors.Join(ctx.Err(), err))
+	return 0, fmt.Errorf("read range %d of journal %v after record %d: %w", index, journal.ID, last, errors.Join(ctx.Err(), err))
+}
+
+func (r *SliceReader) penalizeMember(id cluster.ReplicaID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.failedAt[id] = r.client.Scheduler.Now()
+}
+
+func (r *SliceReader) getHedgeDelay() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.client.Scheduler.Since(r.hedgeDelayRaisedAt) < hedgeBackoffLifetime {
+		return r.raisedHedgeDelay
+	}
+	return minHedgeDelay
+}
+
+// raiseHedgeDelay takes the delay after which a useless hedge was started.
+func (r *SliceReader) raiseHedgeDelay(usedDelay time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.raisedHedgeDelay, r.hedgeDelayRaisedAt = min(2*usedDelay, minReadTimeout), r.client.Scheduler.Now()
 }
 
 func (r *SliceReader) orderMembers(members []*cluster.Replica, index uint32) []*cluster.Replica {
