@@ -8,12 +8,14 @@
 package etcdmember
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/url"
 	"time"
 
@@ -40,6 +42,9 @@ type Config struct {
 	QuotaBytes int64
 	// OnLeaderChange is called whenever the member learns of a new leader.
 	OnLeaderChange func()
+
+	// diskMeter defaults to one that measures the real disk.
+	diskMeter *diskMeter
 }
 
 const (
@@ -64,6 +69,8 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	if err != nil {
 		return nil, err
 	}
+	meter := cmp.Or(config.diskMeter, newDiskMeter())
+	settings.UserHandlers = map[string]http.Handler{diskLatencyPath: meter}
 	s := &starter{Config: config, settings: settings, clientTLS: policy.Identity.NewMutualConfig()}
 	member, err := s.startEtcd(ctx)
 	if err != nil {
@@ -93,6 +100,8 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	}
 	go clock.Repeat(ctx, quotaCheckInterval, func() { reclaimSpace(ctx, member.Server) })
 	go monitorLeader(ctx, member.Server, config.OnLeaderChange)
+	go meter.run(ctx, config.DataDirectory)
+	go avoidSlowLeadership(ctx, member.Server, meter, s.clientTLS)
 	return stop, nil
 }
 
