@@ -26,10 +26,13 @@ type ClusterStatus struct {
 	Takeovers    []TakeoverStatus    `json:"takeovers"`
 	Replicas     []ReplicaStatus     `json:"replicas"`
 	Coordinators []CoordinatorStatus `json:"coordinators"`
+	Quarantines  []QuarantineStatus  `json:"quarantines"`
 	// Pins lists the largest groups of closed journal segments that await a release.
 	Pins []SegmentPin `json:"pins"`
 	// Problems omits those of DownNodes. ListProblems returns both.
 	Problems []Problem `json:"problems"`
+	// Advisories are weaknesses of the cluster's layout. They do not affect Healthy.
+	Advisories []Problem `json:"advisories"`
 }
 
 // ListProblems returns Problems, followed by the problem of each node that is down.
@@ -66,27 +69,30 @@ type ProgramVersion struct {
 
 // CoordinatorStatus describes a coordinator that runs, or that stopped in the last few seconds.
 type CoordinatorStatus struct {
-	Address string `json:"address"` // It is empty for FirstRelease.
+	Address  string `json:"address"` // It is empty for FirstRelease.
+	Location string `json:"location"`
 	ProgramVersion
 }
 
 // NodeStatus describes a storage node whose journal is open. The fields after
 // Reachable are zero if it is false.
 type NodeStatus struct {
-	Name                  string  `json:"name"`
-	Address               string  `json:"address"`
-	Journal               string  `json:"journal"`
-	Group                 string  `json:"group"`
-	Draining              bool    `json:"draining"`
-	RangeCount            int     `json:"range_count"`
-	ReplayingRangeCount   int     `json:"replaying_range_count"`
-	Reachable             bool    `json:"reachable"`
-	PointsPerSecond       float64 `json:"points_per_second"`
-	AcceptedPointCount    int64   `json:"accepted_point_count"`
-	BufferedBytes         int64   `json:"buffered_bytes"`
-	UnflushedJournalBytes int64   `json:"unflushed_journal_bytes"`
-	ReplayedBytes         int64   `json:"replayed_bytes"`
-	FlushCount            int64   `json:"flush_count"`
+	Name                  string      `json:"name"`
+	Address               string      `json:"address"`
+	Location              string      `json:"location"` // It is empty at FormatVersion 1.
+	Restriction           Restriction `json:"restriction"`
+	Journal               string      `json:"journal"`
+	Group                 string      `json:"group"`
+	Draining              bool        `json:"draining"`
+	RangeCount            int         `json:"range_count"`
+	ReplayingRangeCount   int         `json:"replaying_range_count"`
+	Reachable             bool        `json:"reachable"`
+	PointsPerSecond       float64     `json:"points_per_second"`
+	AcceptedPointCount    int64       `json:"accepted_point_count"`
+	BufferedBytes         int64       `json:"buffered_bytes"`
+	UnflushedJournalBytes int64       `json:"unflushed_journal_bytes"`
+	ReplayedBytes         int64       `json:"replayed_bytes"`
+	FlushCount            int64       `json:"flush_count"`
 	ProgramVersion
 }
 
@@ -97,6 +103,33 @@ type DownNode struct {
 	// Reachable is true if the process runs, and waits to join the cluster.
 	Reachable bool    `json:"reachable"`
 	Problem   Problem `json:"problem"`
+}
+
+// Restriction limits the ranges that a node receives.
+type Restriction string
+
+// The restrictions.
+const (
+	RestrictionNone      Restriction = "none"
+	RestrictionExcluded  Restriction = "excluded"  // The node receives no ranges.
+	RestrictionProbation Restriction = "probation" // The node receives its ranges gradually.
+)
+
+// QuarantineStatus describes the recent failures of a node.
+type QuarantineStatus struct {
+	Host string `json:"host"`
+	Node string `json:"node"`
+	// State is RestrictionNone if the cluster needs the node's capacity. An exclusion covers the whole host.
+	State Restriction `json:"state"`
+	// Cause is "slow" or "failed". Reason has the details.
+	Cause  string `json:"cause"`
+	Reason string `json:"reason"`
+	// Level rises with each failure, which doubles the exclusion, and falls during the probation.
+	Level int `json:"level"`
+	// Start is the time of the last failure, and End that at which the exclusion
+	// or the probation ends, both in Unix nanoseconds.
+	Start int64 `json:"start"`
+	End   int64 `json:"end"`
 }
 
 // TakeoverStatus describes a journal whose ranges are moving to other nodes.
@@ -121,6 +154,7 @@ type ReplicaStatus struct {
 	Group              string `json:"group"`
 	Member             int    `json:"member"`
 	Address            string `json:"address"`
+	Location           string `json:"location"` // It is empty at FormatVersion 1.
 	Rebuilding         bool   `json:"rebuilding"`
 	Draining           bool   `json:"draining"`
 	Reachable          bool   `json:"reachable"`

@@ -27,6 +27,9 @@ func (l Location) GetRack() Location {
 	return l[:max(strings.LastIndexByte(string(l), '/'), 0)]
 }
 
+// GetSite returns the location without its rack and its host, which is empty if it names no site.
+func (l Location) GetSite() Location { return l.GetRack().GetRack() }
+
 // GetHost returns the location of the journal's node. A node without one is a host of its own.
 func (j *Journal) GetHost() Location { return cmp.Or(j.Location, Location(j.Node)) }
 
@@ -37,5 +40,20 @@ func SetLocation(id JournalID, location Location) Decision {
 			return nil, nil
 		}
 		return updateJournals([]JournalID{id}, func(journal *Journal) { journal.Location = location })(state)
+	}
+}
+
+// SetReplicaLocation records the location of the disk diskID, once the cluster's version permits that.
+func SetReplicaLocation(id ReplicaID, diskID uint64, location Location) Decision {
+	return func(state *State) ([]Step, error) {
+		if err := state.CheckDisk(id, diskID); err != nil {
+			return nil, err
+		}
+		next := *state.Replicas[id]
+		if !state.Permits(FormatVersion2) || next.Location == location {
+			return nil, nil
+		}
+		next.Location = location
+		return []Step{{Replica: &next}}, nil
 	}
 }

@@ -64,6 +64,7 @@ type Replica struct {
 	DiskID     uint64
 	Rebuilding bool
 	Draining   bool
+	Location   Location
 	Unknown    UnknownFields
 }
 

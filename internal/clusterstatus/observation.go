@@ -37,6 +37,7 @@ type Dependencies struct {
 
 // observation is the input of a status. A server that did not answer has no entry in the maps.
 type observation struct {
+	now      time.Time
 	state    *cluster.State
 	members  []configstore.MemberReport
 	registry *configstore.Registry // It is nil if the config store did not answer.
@@ -106,7 +107,7 @@ func observeCluster(ctx context.Context, dependencies Dependencies, registry *co
 	probeContext, cancel := scheduler.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	o := newObservation(store.Snapshot())
-	o.registry = registry
+	o.now, o.registry = scheduler.Now(), registry
 	probes := []func(){
 		func() { o.members = store.ProbeMembers(probeContext) },
 		func() { o.nodes = peer.PollNodes(probeContext, scheduler, dependencies.Network, o.state) },

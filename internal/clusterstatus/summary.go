@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/placement"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -23,7 +24,9 @@ func (o *observation) summarize() series.ClusterStatus {
 	}
 	status.Ranges = o.countRanges(o.summarizeGroups(status.Replicas))
 	status.Ready = status.Ranges.Serving == status.Ranges.Total
+	status.Quarantines = o.listQuarantines(status.Nodes)
 	status.Problems = o.diagnose(status)
+	status.Advisories = o.diagnoseLayout(status)
 	status.Healthy = len(status.ListProblems()) == 0
 	return status
 }
@@ -78,6 +81,7 @@ func (o *observation) listNodes() (nodes []series.NodeStatus) {
 		owned[record.Owner]++
 		replaying[record.Owner] += min(1, len(record.Pending))
 	}
+	restrictions := placement.FindRestrictions(o.now, o.state, nil)
 	for id, journal := range o.state.Journals {
 		if journal.State != cluster.Open {
 			continue
@@ -88,7 +92,7 @@ func (o *observation) listNodes() (nodes []series.NodeStatus) {
 			RangeCount: owned[id], ReplayingRangeCount: replaying[id], Reachable: report != nil,
 			AcceptedPointCount: report.GetAcceptedPointCount(), BufferedBytes: report.GetBufferedBytes(),
 			UnflushedJournalBytes: report.GetUnflushedJournalBytes(), ReplayedBytes: report.GetReplayedBytes(), FlushCount: report.GetFlushCount(),
-			PointsPerSecond: getWriteRate(report),
+			PointsPerSecond: getWriteRate(report), Location: string(journal.Location), Restriction: getRestriction(restrictions, id),
 		}
 		if report != nil {
 			node.ProgramVersion = convertProgram(report.Program)
@@ -155,6 +159,7 @@ func (o *observation) listReplicas() (replicas []series.ReplicaStatus) {
 		replica := series.ReplicaStatus{
 			Group: id.Group, Member: id.Member, Address: record.Address, Rebuilding: record.Rebuilding, Draining: record.Draining,
 			Reachable: report != nil, UsedBytes: report.GetUsage().GetUsedBytes(), QuotaBytes: report.GetUsage().GetQuotaBytes(),
+			Location: string(record.Location),
 		}
 		for _, journal := range report.GetJournals() {
 			replica.SegmentCount += int(journal.SegmentCount)

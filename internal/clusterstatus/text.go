@@ -26,33 +26,41 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	printLine := func(format string, arguments ...any) { _, _ = fmt.Fprintf(table, format+"\n", arguments...) }
 
-	printLine("NODE\tADDRESS\tSTATE\tRANGES\tREPLAYING\tPOINTS/S\tBUFFERED\tUNFLUSHED JOURNAL\tVERSION")
+	printLine("NODE\tADDRESS\tSTATE\tRANGES\tREPLAYING\tPOINTS/S\tBUFFERED\tUNFLUSHED JOURNAL\tVERSION\tLOCATION")
 	for _, node := range status.Nodes {
-		state := describeState(node.Reachable, node.Draining, false)
 		report := formatReport(node.Reachable,
 			fmt.Sprintf("%.0f", node.PointsPerSecond), formatBytes(node.BufferedBytes), formatBytes(node.UnflushedJournalBytes),
 			node.Version)
-		printLine("%s\t%s\t%s\t%d\t%d\t%s", node.Name, node.Address, state, node.RangeCount, node.ReplayingRangeCount, report)
+		printLine("%s\t%s\t%s\t%d\t%d\t%s\t%s", node.Name, node.Address, describeNodeState(node),
+			node.RangeCount, node.ReplayingRangeCount, report, cmp.Or(node.Location, "-"))
 	}
 	for _, node := range status.DownNodes {
 		state := "down"
 		if node.Reachable {
 			state = "joining"
 		}
-		printLine("%s\t%s\t%s\t-\t-\t-\t-\t-\t-", node.Name, node.Address, state)
+		printLine("%s\t%s\t%s\t-\t-\t-\t-\t-\t-\t-", node.Name, node.Address, state)
 	}
-	printLine("\nREPLICA\tADDRESS\tSTATE\tUSED\tQUOTA\tSEGMENTS\tVERSION")
+	printLine("\nREPLICA\tADDRESS\tSTATE\tUSED\tQUOTA\tSEGMENTS\tVERSION\tLOCATION")
 	for _, replica := range status.Replicas {
 		state := describeState(replica.Reachable, replica.Draining, replica.Rebuilding)
 		report := formatReport(replica.Reachable,
 			formatBytes(replica.UsedBytes), formatBytes(replica.QuotaBytes), strconv.Itoa(replica.SegmentCount), replica.Version)
-		printLine("%s/%d\t%s\t%s\t%s", replica.Group, replica.Member, replica.Address, state, report)
+		printLine("%s/%d\t%s\t%s\t%s\t%s",
+			replica.Group, replica.Member, replica.Address, state, report, cmp.Or(replica.Location, "-"))
 	}
 	if len(status.Coordinators) > 0 {
-		printLine("\nCOORDINATOR\tVERSION")
+		printLine("\nCOORDINATOR\tVERSION\tLOCATION")
 	}
 	for _, coordinator := range status.Coordinators {
-		printLine("%s\t%s", cmp.Or(coordinator.Address, "-"), coordinator.Version)
+		printLine("%s\t%s\t%s", cmp.Or(coordinator.Address, "-"), coordinator.Version, cmp.Or(coordinator.Location, "-"))
+	}
+	if len(status.Quarantines) > 0 {
+		printLine("\nQUARANTINED HOST\tNODE\tRESTRICTION\tUNTIL\tREASON")
+	}
+	for _, quarantine := range status.Quarantines {
+		printLine("%s\t%s\t%s\t%s\t%s",
+			quarantine.Host, quarantine.Node, quarantine.State, formatTime(quarantine.End), quarantine.Reason)
 	}
 	if len(status.Takeovers) > 0 {
 		printLine("\nTAKEOVER OF\tSTATE\tUNASSIGNED\tREPLAYING\tJOURNAL\tREMAINING RANGES BY NODE")
@@ -82,6 +90,9 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 		printLine("A finalization is pending: the cluster has format version %d. "+
 			"Run `phasordb finalize` once every server is upgraded.", status.FormatVersion)
 	}
+	for _, advisory := range status.Advisories {
+		printLine("ADVISORY: %s.\n  Action: %s", advisory.Message, advisory.Action)
+	}
 	for _, problem := range problems {
 		printLine("%s: %s.\n  Action: %s", strings.ToUpper(string(problem.Severity)), problem.Message, problem.Action)
 	}
@@ -97,6 +108,10 @@ func formatReport(isReachable bool, cells ...string) string {
 }
 
 func formatBytes(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }
+
+func formatTime(unixNanoseconds int64) string {
+	return time.Unix(0, unixNanoseconds).UTC().Format(time.RFC3339)
+}
 
 var plainArgumentPattern = regexp.MustCompile(`^[\w.:/-]+$`)
 
@@ -118,6 +133,14 @@ func describeCluster(status *series.ClusterStatus) string {
 	default:
 		return "ready"
 	}
+}
+
+func describeNodeState(node series.NodeStatus) string {
+	isRestricted := node.Restriction == series.RestrictionExcluded || node.Restriction == series.RestrictionProbation
+	if isRestricted && node.Reachable && !node.Draining {
+		return string(node.Restriction)
+	}
+	return describeState(node.Reachable, node.Draining, false)
 }
 
 func describeState(isReachable, isDraining, isRebuilding bool) string {

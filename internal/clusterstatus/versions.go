@@ -30,7 +30,9 @@ func (o *observation) listCoordinators() (coordinators []series.CoordinatorStatu
 	}
 	for _, candidate := range o.registry.Candidates {
 		if candidate.Address == "" || !containsCoordinator(coordinators, candidate.Address) {
-			coordinator := series.CoordinatorStatus{Address: candidate.Address, ProgramVersion: convertProgram(candidate.Program)}
+			coordinator := series.CoordinatorStatus{
+				Address: candidate.Address, Location: candidate.Location, ProgramVersion: convertProgram(candidate.Program),
+			}
 			coordinators = append(coordinators, coordinator)
 		}
 	}

@@ -59,12 +59,12 @@ func startController(
 	scheduler.Go(func() { sealer.run(ctx) })
 	scheduler.Go(func() { reassigner.run(ctx) })
 	scheduler.Go(func() { monitor.run(ctx) })
-	scheduler.Go(func() { controller.runElection(ctx, scheduler, config.Address) })
+	scheduler.Go(func() { controller.runElection(ctx, scheduler, config) })
 	return controller
 }
 
-func (c *Controller) runElection(ctx context.Context, scheduler task.Scheduler, address string) {
-	candidate := &pb.CandidateRecord{Address: address, Program: buildinfo.Describe()}
+func (c *Controller) runElection(ctx context.Context, scheduler task.Scheduler, config Config) {
+	candidate := &pb.CandidateRecord{Address: config.Address, Location: string(config.Location), Program: buildinfo.Describe()}
 	c.store.Lead(ctx, configstore.ControllerElection, candidate, func(ctx context.Context) {
 		c.isLeader.Store(true)
 		defer c.isLeader.Store(false)

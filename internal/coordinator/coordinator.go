@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/peer"
 	"github.com/phasordb/phasordb/internal/task"
@@ -28,8 +29,9 @@ type Dependencies struct {
 
 // Config describes a coordinator.
 type Config struct {
-	// Address names the coordinator in the status.
-	Address string
+	// Address and Location describe the coordinator in the status.
+	Address  string
+	Location cluster.Location
 	// RangeCount applies when the cluster is created.
 	RangeCount int
 	// IgnoreLoad places ranges by count. It is off because hot ranges then stay

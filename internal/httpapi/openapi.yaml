@@ -628,7 +628,7 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [healthy, ready, stale, cluster_id, revision, reported_by, format_version, finalization_pending, retention, ranges, nodes, down_nodes, takeovers, replicas, coordinators, pins, problems]
+      required: [healthy, ready, stale, cluster_id, revision, reported_by, format_version, finalization_pending, retention, ranges, nodes, down_nodes, takeovers, replicas, coordinators, quarantines, pins, problems, advisories]
       properties:
         healthy: {type: boolean, description: There is no problem and no node is down.}
         ready: {type: boolean, description: Every range is serving.}
@@ -645,8 +645,13 @@ components:
         takeovers: {type: array, items: {$ref: '#/components/schemas/Takeover'}}
         replicas: {type: array, items: {$ref: '#/components/schemas/Replica'}}
         coordinators: {type: array, items: {$ref: '#/components/schemas/Coordinator'}}
+        quarantines: {type: array, items: {$ref: '#/components/schemas/Quarantine'}}
         pins: {type: array, items: {$ref: '#/components/schemas/SegmentPin'}}
         problems: {type: array, items: {$ref: '#/components/schemas/Problem'}}
+        advisories:
+          type: array
+          description: Weaknesses of the cluster's layout. They do not affect healthy.
+          items: {$ref: '#/components/schemas/Problem'}
     RangeCounts:
       type: object
       additionalProperties: false
@@ -669,10 +674,12 @@ components:
     Node:
       type: object
       additionalProperties: false
-      required: [name, address, journal, group, draining, reachable, points_per_second, range_count, replaying_range_count, accepted_point_count, buffered_bytes, unflushed_journal_bytes, replayed_bytes, flush_count, version, commit, max_format_version]
+      required: [name, address, location, restriction, journal, group, draining, reachable, points_per_second, range_count, replaying_range_count, accepted_point_count, buffered_bytes, unflushed_journal_bytes, replayed_bytes, flush_count, version, commit, max_format_version]
       properties:
         name: {type: string}
         address: {type: string}
+        location: {type: string, description: It is empty at format version 1.}
+        restriction: {type: string, enum: [none, excluded, probation]}
         journal: {type: string}
         group: {type: string}
         draining: {type: boolean}
@@ -703,10 +710,11 @@ components:
     Replica:
       type: object
       additionalProperties: false
-      required: [group, address, rebuilding, draining, reachable, member, used_bytes, quota_bytes, segment_count, missing_record_count, abstaining_journal_count, version, commit, max_format_version]
+      required: [group, address, location, rebuilding, draining, reachable, member, used_bytes, quota_bytes, segment_count, missing_record_count, abstaining_journal_count, version, commit, max_format_version]
       properties:
         group: {type: string}
         address: {type: string}
+        location: {type: string, description: It is empty at format version 1.}
         rebuilding: {type: boolean}
         draining: {type: boolean}
         reachable: {type: boolean}
@@ -722,12 +730,26 @@ components:
     Coordinator:
       type: object
       additionalProperties: false
-      required: [address, version, commit, max_format_version]
+      required: [address, location, version, commit, max_format_version]
       properties:
         address: {type: string, description: It is empty for the first release.}
+        location: {type: string}
         version: {type: string}
         commit: {type: string}
         max_format_version: {type: integer, format: int64}
+    Quarantine:
+      type: object
+      additionalProperties: false
+      required: [host, node, state, cause, reason, level, start, end]
+      properties:
+        host: {type: string}
+        node: {type: string, description: The node that failed. An exclusion covers its whole host.}
+        state: {type: string, enum: [none, excluded, probation], description: It is none if the cluster needs the node's capacity.}
+        cause: {type: string, enum: [slow, failed]}
+        reason: {type: string}
+        level: {type: integer, format: int64, description: 'Each failure raises it, which doubles the exclusion.'}
+        start: {type: integer, format: int64, description: The time of the last failure in Unix nanoseconds.}
+        end: {type: integer, format: int64, description: The end of the exclusion or the probation in Unix nanoseconds.}
     SegmentPin:
       type: object
       additionalProperties: false

@@ -443,7 +443,8 @@ type ReplicaRecord struct {
 	// The member lost its disk and has not yet copied its data from its peers.
 	Rebuilding bool `protobuf:"varint,6,opt,name=rebuilding,proto3" json:"rebuilding,omitempty"`
 	// Nodes leave a group in which any member has this flag.
-	Draining      bool `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining      bool   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	Location      string `protobuf:"bytes,8,opt,name=location,proto3" json:"location,omitempty"` // The replica's --location. Since format version 2.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,11 +528,19 @@ func (x *ReplicaRecord) GetDraining() bool {
 	return false
 }
 
+func (x *ReplicaRecord) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
 // The key that a running coordinator holds in an election. The first release leaves it empty.
 type CandidateRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Program       *ProgramVersion        `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
+	Location      string                 `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"` // The coordinator's --location.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +587,13 @@ func (x *CandidateRecord) GetProgram() *ProgramVersion {
 		return x.Program
 	}
 	return nil
+}
+
+func (x *CandidateRecord) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
 }
 
 // Key "quarantine/NODE". Since format version 2.
@@ -700,7 +716,7 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x19.phasordb.v1.JournalStateR\x05state\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\x04R\x03end\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x1a\n" +
-	"\blocation\x18\a \x01(\tR\blocation\"\xcb\x01\n" +
+	"\blocation\x18\a \x01(\tR\blocation\"\xe7\x01\n" +
 	"\rReplicaRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1d\n" +
@@ -711,10 +727,12 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\n" +
 	"rebuilding\x18\x06 \x01(\bR\n" +
 	"rebuilding\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"b\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\x12\x1a\n" +
+	"\blocation\x18\b \x01(\tR\blocation\"~\n" +
 	"\x0fCandidateRecord\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
-	"\aprogram\x18\x02 \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\"\x9f\x01\n" +
+	"\aprogram\x18\x02 \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\x12\x1a\n" +
+	"\blocation\x18\x03 \x01(\tR\blocation\"\x9f\x01\n" +
 	"\x10QuarantineRecord\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +

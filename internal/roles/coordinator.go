@@ -26,6 +26,7 @@ func RunCoordinator(ctx context.Context, env *server.Environment, config Coordin
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	config.Coordinator.Address = env.Address
+	config.Coordinator.Location = env.Location
 	component := coordinator.New(coordinator.Dependencies{
 		Scheduler:       task.System,
 		Network:         peer.NewNetwork(env.Dialer),

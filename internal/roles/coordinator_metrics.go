@@ -67,6 +67,7 @@ func collectCoordinatorMetrics(
 		})
 		isAvailable = !status.Stale
 		addClusterStatusMetrics(samples, status)
+		addQuarantineMetrics(samples, status.Quarantines)
 		addControllerMetrics(samples, controller)
 	}
 	samples.AddFlag("config_store_available",
@@ -91,6 +92,19 @@ func addClusterStatusMetrics(samples server.Samples, status series.ClusterStatus
 	}
 	for code, count := range problemCounts {
 		samples.AddGauge("problems", "The problems of the status, by code.", count, "code", code)
+	}
+	samples.AddGauge("advisories", "The advisories of the status.", float64(len(status.Advisories)))
+}
+
+func addQuarantineMetrics(samples server.Samples, quarantines []series.QuarantineStatus) {
+	for _, quarantine := range quarantines {
+		labels := []string{
+			"host", quarantine.Host, "node", quarantine.Node, "state", string(quarantine.State), "cause", quarantine.Cause,
+		}
+		samples.AddGauge("quarantine_level", "Each failure of a node raises it, which doubles the exclusion of its host.",
+			float64(quarantine.Level), labels...)
+		samples.AddGauge("quarantine_end_timestamp_seconds", "The time at which the exclusion or the probation ends.",
+			time.Duration(quarantine.End).Seconds(), labels...)
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 	"github.com/phasordb/phasordb/internal/vfs"
 )
 
-// RunReplica runs a journal replica on dataDirectory. It sets config.Address.
+// RunReplica runs a journal replica on dataDirectory. It sets config.Address and config.Location.
 func RunReplica(ctx context.Context, env *server.Environment, dataDirectory string, config replica.Config) error {
 	directory, err := vfs.OpenDirectory(dataDirectory)
 	if err != nil {
@@ -26,6 +26,7 @@ func RunReplica(ctx context.Context, env *server.Environment, dataDirectory stri
 	}
 	defer directory.Close()
 	config.Address = env.Address
+	config.Location = env.Location
 	component := replica.New(replica.Dependencies{
 		Scheduler: task.System, Network: peer.NewNetwork(env.Dialer), ConfigStore: env.Config, Directory: directory,
 	}, config)
@@ -48,6 +49,7 @@ func serveReplica(ctx context.Context, env *server.Environment, component *repli
 		if status, err := component.GetReplicaStatus(ctx, &pb.GetReplicaStatusRequest{}); err == nil {
 			addReplicaMetrics(samples, id, status, env.Config.Snapshot())
 		}
+		addLagMetrics(samples, component.ListWriterLags(), env.Config.Snapshot())
 	})
 	env.SetReady()
 }

@@ -1,6 +1,8 @@
 package roles
 
 import (
+	"time"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/server"
@@ -31,4 +33,19 @@ func addReplicaMetrics(samples server.Samples, id cluster.ReplicaID, status *pb.
 	samples.AddGauge("journal_missing_records", "The committed records that this replica has yet to copy from its peers.", missingCount)
 	samples.AddGauge("journal_abstaining_journals", "The journals in whose seal this replica would not vote, because it restarted.", abstainingCount)
 	samples.AddFlag("journal_rebuilding", "1 if the replica has a new disk and has not caught up.", state.Replicas[id].Rebuilding)
+}
+
+func addLagMetrics(samples server.Samples, lags []*pb.WriterLag, state *cluster.State) {
+	// A node that has just restarted has two open journals.
+	peaks := map[string]time.Duration{}
+	for _, lag := range lags {
+		if id := cluster.JournalID(lag.Journal); state.IsOpen(id) {
+			node := state.Journals[id].Node
+			peaks[node] = max(peaks[node], time.Duration(lag.Peak))
+		}
+	}
+	for node, peak := range peaks {
+		samples.AddGauge("journal_writer_lag_seconds", "The recent peak of the round trip between this replica and a node.",
+			peak.Seconds(), "node", node)
+	}
 }

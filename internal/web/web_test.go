@@ -218,7 +218,9 @@ func TestClusterViewShowsReplayProgressAndProblems(t *testing.T) {
 	for _, remainingCount := range []int{40, 10} {
 		replies <- fmt.Sprintf(`{"ranges": {"total": 64, "serving": 0, "replaying": 0, "unowned": 0, "unavailable": 64},
 			"down_nodes": [], "nodes": [], "replicas": [], "pins": [], "format_version": 1, "finalization_pending": true,
-			"coordinators": [{"address": "host:1", "version": "v9", "commit": "abc"}],
+			"coordinators": [{"address": "host:1", "location": "r1/h1", "version": "v9", "commit": "abc"}],
+			"quarantines": [{"host": "r1/h2", "node": "c", "state": "excluded", "reason": "it is slow", "level": 3, "end": 1600000000000000000}],
+			"advisories": [{"severity": "warning", "message": "the layout", "action": "the remedy"}],
 			"problems": [{"severity": "critical", "message": "<i>the cause</i>", "action": "the action"}],
 			"takeovers": [{"node": "a", "journal": "1", "state": "sealed", "unassigned_range_count": 0, "replaying_range_count": %d,
 				"retained_bytes": 3145728, "survivors": {"b": %[1]d}}]}`, remainingCount)
@@ -228,7 +230,9 @@ func TestClusterViewShowsReplayProgressAndProblems(t *testing.T) {
 	page.waitForText("#health", "Degraded")
 	page.waitForText("#summary", "64 unavailable")
 	page.waitForText("#summary", `1\s+A finalization is pending`)
-	page.waitForText("#coordinators", `host:1\s+v9`)
+	page.waitForText("#coordinators", `host:1\s+r1/h1\s+v9`)
+	page.waitForText("#quarantines", `r1/h2\s+c\s+excluded\s+2020-09-13T12:26:40.000Z\s+it is slow\s+3`)
+	page.waitForText("#problems", `the layout\s+the remedy`)
 }
 
 func TestPageOfASecureDevClusterAsksForAToken(t *testing.T) {

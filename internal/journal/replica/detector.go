@@ -88,6 +88,12 @@ func (r *Replica) OpenPresence(id cluster.JournalID) (onClose func()) {
 	return r.detector.openPresence(id)
 }
 
+// ListWriterLags returns the measurements that the coordinators last received.
+func (r *Replica) ListWriterLags() []*pb.WriterLag {
+	report, _ := r.detector.watch()
+	return report.Lags
+}
+
 // runDetector reports a closed connection without waiting for the next tick.
 func (r *Replica) runDetector(ctx context.Context) {
 	for r.scheduler.Wait(ctx, r.detector.hasDisconnect) {

@@ -82,6 +82,16 @@ func (r *Replica) commitRegistration(ctx context.Context, registration cluster.R
 	}
 }
 
+// recordLocation waits until the cluster's version permits a location, which may take until an upgrade is finalized.
+func (r *Replica) recordLocation(ctx context.Context) {
+	isPermitted := func(state *cluster.State) bool { return state.Permits(cluster.FormatVersion2) }
+	if _, err := r.configStore.WaitUntil(ctx, isPermitted); err != nil {
+		return
+	}
+	// It fails only when the replica stops.
+	_, _ = r.configStore.Update(ctx, cluster.SetReplicaLocation(r.config.ID, r.diskID, r.config.Location))
+}
+
 // checkHistory fails if, by state, the replica would delete data or take freed data
 // for absent. It returns the disk's checkpoint of this cluster, or nil.
 func (r *Replica) checkHistory(state *cluster.State) (*cluster.State, error) {

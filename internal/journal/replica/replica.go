@@ -34,6 +34,7 @@ type Config struct {
 	GroupSize int
 	// Address is where other servers reach the replica.
 	Address    string
+	Location   cluster.Location
 	QuotaBytes int64
 	// LogFileBytes defaults to 16 MiB.
 	LogFileBytes int64
@@ -138,6 +139,7 @@ func (r *Replica) startTasks(ctx context.Context) {
 		r.scheduler.Go(func() { r.scheduler.Repeat(ctx, interval, step) })
 	}
 	r.scheduler.Go(func() { r.configStore.Follow(ctx, r.applyState) })
+	r.scheduler.Go(func() { r.recordLocation(ctx) })
 	r.scheduler.Go(func() { r.runSync(ctx) })
 	r.scheduler.Go(func() { r.runScrub(ctx) })
 	r.scheduler.Go(func() { r.runDetector(ctx) })

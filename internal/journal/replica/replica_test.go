@@ -91,7 +91,7 @@ func (g *testGroup) Update(_ context.Context, decide cluster.Decision) (*cluster
 
 func (g *testGroup) Replica(address string) peer.Replica {
 	replica, _ := g.replicas.Load(address)
-	return replica.(*Replica)
+	return replica.(peer.Replica)
 }
 
 func (g *testGroup) commit(decide cluster.Decision) {
@@ -104,7 +104,8 @@ func (g *testGroup) startReplica(member int, address string) testReplica {
 	r := testReplica{disk: memfs.New(), result: make(chan error, 1)}
 	directory, err := r.disk.Open()
 	require.NoError(g.t, err)
-	config := Config{ID: cluster.ReplicaID{Group: "a", Member: member}, GroupSize: 3, Address: address, QuotaBytes: 1 << 30}
+	config := Config{ID: cluster.ReplicaID{Group: "a", Member: member}, GroupSize: 3, Address: address, QuotaBytes: 1 << 30,
+		Location: cluster.Location("rack/" + address)}
 	r.Replica = New(Dependencies{Scheduler: task.System, Network: g, ConfigStore: g, Directory: directory}, config)
 	g.replicas.Store(address, r.Replica)
 	go func() { r.result <- r.Run(g.t.Context()) }()
@@ -183,5 +184,26 @@ func TestClosedPresenceConnectionIsReportedWithoutDelay(t *testing.T) {
 		synctest.Wait()
 		report, _ = r.detector.watch()
 		require.Equal(t, []uint64{journalID}, report.Failed)
+	})
+}
+
+func TestLocationIsRecordedOnlyAfterAFinalization(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &testGroup{t: t, state: cluster.NewState(1, 1)}
+		g.state.FormatVersion = cluster.FormatVersion1
+		id := g.startReplica(0, "old").config.ID
+		require.Empty(t, g.Snapshot().Replicas[id].Location)
+
+		g.commit(func(state *cluster.State) ([]cluster.Step, error) {
+			g.state = state.Clone()
+			g.state.FormatVersion = cluster.FormatVersion2
+			return nil, nil
+		})
+		require.EqualValues(t, "rack/old", g.Snapshot().Replicas[id].Location)
+
+		g.startReplica(1, "1")
+		g.startReplica(2, "2")
+		g.startReplica(0, "new")
+		require.EqualValues(t, "rack/new", g.Snapshot().Replicas[id].Location)
 	})
 }

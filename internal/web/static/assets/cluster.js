@@ -8,20 +8,24 @@ import { createBadge, createMeter, createPlaceholder, createTable, createTile } 
 
 /**
  * @typedef {{version: string, commit: string}} Program
- * @typedef {{address: string} & Program} Coordinator
+ * @typedef {{location?: string} & Program} Server
+ * @typedef {{address: string} & Server} Coordinator
  * @typedef {{name: string, address: string, journal: string, group: string, draining: boolean, reachable: boolean, range_count: number, replaying_range_count: number,
- *   points_per_second: number, buffered_bytes: number, unflushed_journal_bytes: number, replayed_bytes: number} & Program} NodeStatus
+ *   points_per_second: number, buffered_bytes: number, unflushed_journal_bytes: number, replayed_bytes: number,
+ *   restriction?: string} & Server} NodeStatus
  * @typedef {{node: string, journal: string, state: string, unassigned_range_count: number, replaying_range_count: number, retained_bytes: number,
  *   survivors: Record<string, number>}} Takeover
  * @typedef {{group: string, member: number, address: string, rebuilding: boolean, draining: boolean, reachable: boolean, used_bytes: number,
- *   quota_bytes: number, segment_count: number, missing_record_count: number, abstaining_journal_count: number} & Program} Replica
+ *   quota_bytes: number, segment_count: number, missing_record_count: number, abstaining_journal_count: number} & Server} Replica
  * @typedef {{journal: string, writer: string, first_sequence: number, last_sequence: number, segment_count: number, bytes: number, range: number, owner: string}} Pin
  * @typedef {{severity: "warning" | "critical", code: string, message: string, action: string}} Problem
  * @typedef {{name: string, address: string, reachable: boolean, problem: Problem}} DownNode
+ * @typedef {{host: string, node: string, state: string, reason: string, level: number, end: number}} Quarantine
  * @typedef {{total: number, serving: number, replaying: number, unowned: number, unavailable: number}} RangeCounts
  * @typedef {{ready: boolean, stale: boolean, reported_by: string, ranges: RangeCounts, nodes: NodeStatus[],
  *   down_nodes: DownNode[], takeovers: Takeover[], replicas: Replica[], pins: Pin[], problems: Problem[],
- *   coordinators?: Coordinator[], format_version: number, finalization_pending: boolean}} Status
+ *   coordinators?: Coordinator[], quarantines?: Quarantine[], advisories?: Problem[],
+ *   format_version: number, finalization_pending: boolean}} Status
  */
 
 /** @param {Status} status */
@@ -107,10 +111,14 @@ const showIfReachable = ({ reachable }, text) => (reachable ? text : "–");
 /** @param {Program} program */
 const createVersionLabel = ({ version, commit }) => (version ? createElement("span", { title: `Commit ${commit}` }, version) : "–");
 
+/** @param {Server} server */
+const formatLocation = (server) => server.location || "–";
+
 /** @param {NodeStatus | DownNode} node */
 function createNodeBadge(node) {
   if ("problem" in node) return node.reachable ? createBadge("joining", "warning") : createBadge("down", "critical");
   return createStateBadge(node, {
+    excluded: node.restriction === "excluded", probation: node.restriction === "probation",
     [`replaying ${node.replaying_range_count}`]: node.replaying_range_count > 0, "no ranges": node.range_count === 0,
   });
 }
@@ -127,6 +135,7 @@ function createNodeTable({ nodes, down_nodes: downNodes }) {
   return createTable([...downNodes, ...nodes], "No node is running.", {
     "Node": (node) => node.name,
     "Address": (node) => node.address,
+    "Location": (node) => ("problem" in node ? "–" : formatLocation(node)),
     "Group": (node) => ("problem" in node ? "–" : node.group),
     "Version": (node) => ("problem" in node ? "–" : createVersionLabel(node)),
     "State": createNodeBadge,
@@ -144,6 +153,7 @@ function createReplicaTable(replicas) {
   return createTable(replicas, "No replica has registered.", {
     "Replica": (replica) => `${replica.group} / ${replica.member}`,
     "Address": (replica) => replica.address,
+    "Location": formatLocation,
     "Version": createVersionLabel,
     "State": (replica) => createStateBadge(replica, { rebuilding: replica.rebuilding, abstaining: replica.abstaining_journal_count > 0 }),
     "Usage": (replica) => createMeter(getUsage(replica),
@@ -158,8 +168,22 @@ function createReplicaTable(replicas) {
 function createCoordinatorTable(coordinators) {
   return createTable(coordinators, "No coordinator is known to run.", {
     "Address": (coordinator) => coordinator.address || "–",
+    "Location": formatLocation,
     "Version": createVersionLabel,
   }, {});
+}
+
+/** @param {Quarantine[]} quarantines */
+function createQuarantineTable(quarantines) {
+  return createTable(quarantines, "No host is excluded or on probation.", {
+    "Host": (quarantine) => quarantine.host,
+    "Node": (quarantine) => quarantine.node,
+    "Restriction": ({ state }) => createBadge(state, "warning"),
+    "Until": ({ end }) => new Date(Number(end) / 1e6).toISOString(),
+    "Reason": (quarantine) => quarantine.reason,
+  }, {
+    "Level": (quarantine) => formatInteger(quarantine.level),
+  });
 }
 
 /** @param {Pin[]} pins */
@@ -180,7 +204,8 @@ function createPinTable(pins) {
 export function renderCluster(status) {
   recordStatus(status);
   const sections = {
-    summary: createSummary(status), problems: createProblemList(listProblems(status)), takeovers: createTakeoverTable(),
+    summary: createSummary(status), problems: createProblemList([...listProblems(status), ...(status.advisories ?? [])]),
+    takeovers: createTakeoverTable(), quarantines: createQuarantineTable(status.quarantines ?? []),
     nodes: createNodeTable(status), replicas: createReplicaTable(status.replicas), pins: createPinTable(status.pins),
     coordinators: createCoordinatorTable(status.coordinators ?? []),
   };
