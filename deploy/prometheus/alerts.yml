@@ -124,6 +124,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanize }} takeovers in 15 minutes"
+      - alert: PhasorDBHostExcluded
+        # Level 1 is the short exclusion after a single exit. The window bridges the attempts to readmit the host.
+        expr: >-
+          max by (host, cause) (max_over_time(phasordb_quarantine_end_timestamp_seconds{state="excluded"}[5m])
+          and max_over_time(phasordb_quarantine_level[5m]) > 1)
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.cause }} host {{ $labels.host }} is excluded until {{ $value | humanizeTimestamp }}"
+      - alert: PhasorDBMajorityInOneDomain
+        expr: max(phasordb_advisories) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "One host, rack or site holds a majority of a journal group or of the coordinators"
       - alert: PhasorDBConfigStoreLarge
         # The second condition covers an external etcd.
         expr: >-

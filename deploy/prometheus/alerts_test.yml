@@ -94,3 +94,16 @@ tests:
           - {labels: '{alertname="PhasorDBGarbageCollectionFailing"}', value: 1}
           - {labels: '{alertname="PhasorDBNodeDown"}', value: 1}
           - {labels: '{alertname="PhasorDBObjectStoreUnavailable"}', value: 1}
+  - name: an exclusion fires an alert, unless it follows a single exit
+    interval: 1m
+    input_series:
+      - {series: 'phasordb_quarantine_level{host="a", cause="slow", state="excluded"}', values: 3 stale}
+      - {series: 'phasordb_quarantine_end_timestamp_seconds{host="a", cause="slow", state="excluded"}', values: 4 stale}
+      - {series: 'phasordb_quarantine_level{host="b", cause="failed", state="excluded"}', values: 1 stale}
+      - {series: 'phasordb_quarantine_end_timestamp_seconds{host="b", cause="failed", state="excluded"}', values: 1 stale}
+    alert_rule_test:
+      - alertname: PhasorDBHostExcluded
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: a, cause: slow}
+            exp_annotations: {summary: "The slow host a is excluded until 1970-01-01 00:00:04 +0000 UTC"}

@@ -80,7 +80,7 @@ func TestMixedClusterIsHealthyAndShowsVersionsAndThePendingFinalization(t *testi
 	require.Equal(t, series.FirstRelease, status.Nodes[1].Version)
 	var text strings.Builder
 	require.NoError(t, WriteText(&text, &status))
-	for _, pattern := range []string{`^a .* v9 +-$`, `^b .* first-release$`, `^g/0 .* v9$`, `^c +v9$`, `finalization is pending`} {
+	for _, pattern := range []string{`^a .* v9 +-$`, `^b .* first-release +-$`, `^g/0 .* v9 +-$`, `^c +v9 +-$`, `finalization is pending`} {
 		require.Regexp(t, "(?m)"+pattern, text.String())
 	}
 	o.state.FormatVersion = cluster.NewestFormatVersion

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,6 +67,8 @@ func TestMetricsFollowFaultsAndCoverTheAlertRules(t *testing.T) {
 	c.waitForMetric(node, "phasordb_node_write_stall_seconds", isZero)
 	writes.verify()
 
+	c.storeLongQuarantine("a", "b", time.Now().Add(5*time.Minute))
+	c.waitForMetric(coordinators[0], `phasordb_quarantine_level{cause="slow",host="b",node="a",state="excluded"}`, isPositive)
 	var exported strings.Builder
 	for _, process := range c.Processes() {
 		exported.WriteString(getPage(process.HTTPURL + "/metrics"))

@@ -17,9 +17,8 @@ import (
 // storeLongQuarantine stores what many failures of a node leave, which would take minutes to cause.
 func (c *testCluster) storeLongQuarantine(node, host string, end time.Time) {
 	etcd := c.dialEtcd()
-	value, err := pb.Marshal(&pb.QuarantineRecord{Host: host, Reason: "the reason", IsSuspicion: true, Level: 10, End: end.UnixNano()})
-	require.NoError(c.t, err)
-	_, err = etcd.Put(c.t.Context(), "/phasordb/state/quarantine/"+node, string(value))
+	value := pb.Marshal(&pb.QuarantineRecord{Host: host, Reason: "the reason", IsSuspicion: true, Level: 10, End: end.UnixNano()})
+	_, err := etcd.Put(c.t.Context(), "/phasordb/state/quarantine/"+node, string(value))
 	require.NoError(c.t, err)
 }
 
