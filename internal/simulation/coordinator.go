@@ -18,6 +18,7 @@ var etcdAddresses = []string{"etcd0", "etcd1", "etcd2"}
 // addCoordinators makes each etcd member a process of its own, so that it can also fail alone, as an external one does.
 func (c *Cluster) addCoordinators() {
 	c.Etcd = memetcd.NewCluster(c.loop, etcdAddresses)
+	c.Etcd.SkipRevisions(c.Settings.SkippedRevisionCount)
 	for index, address := range etcdAddresses {
 		host := c.addHost(fmt.Sprint("coordinator", index))
 		member := host.addServer(address, func(ctx context.Context, endpoint *network.Endpoint) {

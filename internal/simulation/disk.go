@@ -87,7 +87,7 @@ func (r *Replica) Replace() *Replica {
 	c := r.cluster
 	replacement := c.newReplica(r.ID, fmt.Sprintf("%v#%d", r.ID, len(c.Hosts)), memfs.New())
 	c.Log("%s replaces %s", replacement.Name, r.Name)
-	r.isRetired, replacement.isJoining = true, true
+	r.isRetired = true
 	c.Replicas[slices.Index(c.Replicas, r)] = replacement
 	return replacement
 }

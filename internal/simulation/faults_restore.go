@@ -25,7 +25,11 @@ var restoreFaults = []fault{
 		c.restoreUntilSuccessful()
 	}),
 	makeRestoreFault("restore that replaces a running cluster", (*Cluster).restoreUntilSuccessful),
-	makeRestoreFault("restore with a paused node", (*Cluster).restoreWithPausedNode),
+	makeRestoreFault("restore with a paused node", func(c *Cluster) {
+		c.pauseNodeWithItsClient(c.loop.DrawDuration(time.Second, 6*time.Second))
+		c.loseConfigStoreAtRandom()
+		c.restoreUntilSuccessful()
+	}),
 	makeRestoreFault("restore just after a seal", (*Cluster).restoreAfterSeal),
 	makeRestoreFault("restore with a silent replica", (*Cluster).restoreWithSilentReplica),
 	makeRestoreFault("interrupted restore", (*Cluster).interruptRestore),
@@ -75,10 +79,9 @@ func (c *Cluster) loseConfigStoreAtRandom() {
 	}
 }
 
-// restoreWithPausedNode lets a node of the old generation continue, with a client that knows no other routes.
-func (c *Cluster) restoreWithPausedNode() {
+// pauseNodeWithItsClient lets a node continue on its old state after pause, with a client that knows no other routes.
+func (c *Cluster) pauseNodeWithItsClient(pause time.Duration) {
 	stale := cmp.Or(c.FindOwner(c.drawRange().Index), c.drawNode())
-	pause := c.loop.DrawDuration(time.Second, 6*time.Second)
 	stale.Pause(pause)
 	stale.Host.HideConfigStore(pause + time.Second)
 	staleClient := c.ClientHosts[len(c.ClientHosts)-1]
@@ -87,8 +90,6 @@ func (c *Cluster) restoreWithPausedNode() {
 			other.Host.BlockLink(staleClient, pause+time.Second)
 		}
 	}
-	c.loseConfigStoreAtRandom()
-	c.restoreUntilSuccessful()
 }
 
 // restoreAfterSeal loses the config store before a checkpoint has the end of a journal.

@@ -32,7 +32,7 @@ type Replica struct {
 	// isDamaged is set from a loss of synced data until the replica has caught up.
 	isDamaged      bool
 	hasFlippedBits bool
-	// isJoining is set on a replacement until the config store shows it as a complete member.
+	// isJoining is set until a new machine serves as a complete member. A crash before that can cost it its ID.
 	isJoining bool
 	// isRetired is set on a machine that has a replacement.
 	isRetired bool
@@ -52,7 +52,7 @@ func (c *Cluster) addReplicas() {
 }
 
 func (c *Cluster) newReplica(id cluster.ReplicaID, address string, disk *memfs.Disk) *Replica {
-	r := &Replica{ID: id, disk: disk, oldDisk: memfs.New()}
+	r := &Replica{ID: id, disk: disk, oldDisk: memfs.New(), isJoining: true}
 	r.Server = c.addHost(address).addServer(address, r.runProcess)
 	r.onPowerLoss = func() { r.disk.Crash(c.random) }
 	c.replicasByAddress[address] = r
@@ -119,9 +119,11 @@ func (r *Replica) waitForRepair(ctx context.Context) {
 		if r.isDamaged && (!r.component.IsCaughtUp() || r.hasCorruptSegmentFile()) {
 			continue
 		}
+		if r.isDamaged {
+			c.count("damaged disks repaired")
+		}
 		r.isDamaged, r.hasFlippedBits, r.isJoining = false, false, false
 		c.Log("%s has caught up", r.Name)
-		c.count("disks repaired or rebuilt")
 		c.checker.auditDisks()
 	}
 }

@@ -84,17 +84,10 @@ func TestScenarioWritesSurviveTheReplacementOfEveryRunningReplica(t *testing.T) 
 }
 
 func TestScenarioNodeFromBeforeARestoreServesNothing(t *testing.T) {
-	settings := MakeDefaultSettings()
-	settings.Node.FlushInterval = 200 * time.Millisecond
-	runScript(t, settings, func(c *Cluster) {
-		// The journals get revisions that the restored config store reaches only late.
-		c.Sleep(6 * time.Second)
-		for _, restarted := range c.Nodes {
-			restarted.Crash(0)
-		}
-		c.Sleep(time.Second)
-		c.WaitUntilServing()
-		c.restoreWithPausedNode()
+	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
+		c.pauseNodeWithItsClient(5 * time.Second)
+		c.LoseConfigStore(0)
+		c.requireNoError(c.Restore(replacingRestore, time.Minute))
 	})
 }
 

@@ -16,6 +16,8 @@ type Settings struct {
 	// CoordinatorCount is at most 3, which is the number of etcd members.
 	CoordinatorCount int
 	RangeCount       int
+	// SkippedRevisionCount makes etcd look old, so that a restored one has lower revisions for the rest of the run.
+	SkippedRevisionCount int
 
 	// Each of ProducerCount producers submits a write about every WriteInterval,
 	// while it has fewer than MaxPendingWrites. Each writes to all streams.
@@ -34,7 +36,8 @@ type Settings struct {
 func MakeDefaultSettings() Settings {
 	return Settings{
 		GroupCount: 1, GroupSize: 3, NodeCount: 3, NodesPerHost: 1, CoordinatorCount: 3, RangeCount: 8,
-		ProducerCount: 2, StreamCount: 12, WriteInterval: 50 * time.Millisecond, MaxPendingWrites: 16,
+		SkippedRevisionCount: 1000,
+		ProducerCount:        2, StreamCount: 12, WriteInterval: 50 * time.Millisecond, MaxPendingWrites: 16,
 		Node:    node.Config{FlushInterval: time.Second, BufferLimitBytes: 64 << 20},
 		Replica: replica.Config{QuotaBytes: 1 << 30, LogFileBytes: 2000},
 	}
@@ -45,16 +48,17 @@ func choose[T any](random *rand.Rand, choices ...T) T { return choices[random.In
 // drawSettings prefers limits of a few records, so that a short run reaches them.
 func drawSettings(random *rand.Rand) Settings {
 	return Settings{
-		GroupCount:       choose(random, 1, 1, 1, 1, 1, 2),
-		GroupSize:        choose(random, 3, 3, 5),
-		NodeCount:        choose(random, 1, 2, 2, 3, 3, 4),
-		NodesPerHost:     choose(random, 1, 1, 1, 2),
-		CoordinatorCount: choose(random, 2, 2, 3),
-		RangeCount:       choose(random, 1, 2, 4, 8),
-		ProducerCount:    choose(random, 1, 2, 3),
-		StreamCount:      choose(random, 2, 3, 6),
-		WriteInterval:    choose[time.Duration](random, 40, 100, 300) * time.Millisecond,
-		MaxPendingWrites: choose(random, 1, 4, 16),
+		GroupCount:           choose(random, 1, 1, 1, 1, 1, 2),
+		GroupSize:            choose(random, 3, 3, 5),
+		NodeCount:            choose(random, 1, 2, 2, 3, 3, 4),
+		NodesPerHost:         choose(random, 1, 1, 1, 2),
+		CoordinatorCount:     choose(random, 2, 2, 3),
+		RangeCount:           choose(random, 1, 2, 4, 8),
+		SkippedRevisionCount: choose(random, 0, 1000, 1000),
+		ProducerCount:        choose(random, 1, 2, 3),
+		StreamCount:          choose(random, 2, 3, 6),
+		WriteInterval:        choose[time.Duration](random, 40, 100, 300) * time.Millisecond,
+		MaxPendingWrites:     choose(random, 1, 4, 16),
 		Queue: writequeue.Config{
 			RetryTimeout: choose(random, 0, 0, 300*time.Millisecond, 2*time.Second),
 			FailWhenFull: choose(random, false, false, true),

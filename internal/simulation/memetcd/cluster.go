@@ -57,6 +57,14 @@ func (c *Cluster) DelayMember(index int, duration time.Duration) {
 	c.members[index].lagsUntil = max(c.members[index].lagsUntil, c.loop.Now()+duration)
 }
 
+// SkipRevisions adds revisions without events. No member may run.
+func (c *Cluster) SkipRevisions(count int) {
+	for range count {
+		latest := c.history.getVersion(c.history.getRevision())
+		c.history.versions = append(c.history.versions, version{revision: latest.revision + 1, entries: latest.entries})
+	}
+}
+
 // Compact discards the events before the current revision.
 func (c *Cluster) Compact() {
 	for _, compacted := range c.members {
