@@ -65,6 +65,12 @@ The effects were measured with the counters of the TUN devices and with `/proc`,
 
 All clients are in one process, so a Unix group cannot tell them apart. For `block_clients`, each connects from its own loopback address.
 
+## Measuring the capacity
+
+`overload` first measured the capacity with 16 batches in flight for each producer. On 8 nodes and 4 cores of a busy machine, that gave
+8.3 M points/s, and the tenfold phase then reached 30.6 M: latency had limited the closed loop, so the first phases were no overload.
+With 256 batches it measured 20.7 M, and the three overloaded phases reached 101 to 118% of that. Each is one run.
+
 ## Holding 8 GB unflushed
 
 The first two runs of `big-journal` and `slow-survivor` passed, with journals of 613 MiB and 63 MiB. The report's warning that

@@ -35,6 +35,9 @@ func loadSmallForm(t *testing.T, name string, scale float64, duration time.Durat
 	if err != nil {
 		t.Fatal(err)
 	}
+	for index, victim := range w.Victims {
+		w.Victims[index].Hosts = min(victim.Hosts, 2)
+	}
 	return w.Scale(scale).WithDuration(duration)
 }
 
