@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"io"
 	"testing"
 	"testing/synctest"
 
@@ -8,6 +9,8 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/task"
+	"github.com/phasordb/phasordb/internal/vfs/memfs"
 )
 
 func TestFormatVersionIsSavedAtOnceAndALaterOneIsNotTakenForDamage(t *testing.T) {
@@ -35,5 +38,25 @@ func TestDiskOfAClusterThatWasJustUsedRefusesAnotherCluster(t *testing.T) {
 		require.NoError(t, writer.saveIfUrgent(used))
 		_, err := replicas[0].checkHistory(cluster.NewState(used.ClusterID+1, 1))
 		require.ErrorContains(t, err, "phasordb restore")
+	})
+}
+
+func TestDiskJoinsAnotherClusterAfterAnyFailureOfItsStartInAnUnusedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		openStore := func(disk *memfs.Disk, clusterID uint64) error {
+			directory, err := disk.Open()
+			require.NoError(t, err)
+			defer directory.Close()
+			g := &testGroup{t: t, state: cluster.NewState(clusterID, 1)}
+			dependencies := Dependencies{Scheduler: task.System, Network: g, ConfigStore: g, Directory: directory}
+			return New(dependencies, Config{ID: cluster.ReplicaID{Group: "a"}, GroupSize: 3}).openStore(t.Context())
+		}
+		for operationNumber, hasFailed := 1, true; hasFailed; operationNumber++ {
+			disk := memfs.New()
+			disk.FailOperation(operationNumber, io.ErrShortWrite)
+			hasFailed = openStore(disk, 1) != nil
+			disk.InjectErrors(nil)
+			require.NoError(t, openStore(disk, 2), "operationNumber=%d", operationNumber)
+		}
 	})
 }

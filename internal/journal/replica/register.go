@@ -42,6 +42,10 @@ func (r *Replica) registerDisk(ctx context.Context) (*cluster.State, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The checkpoint comes first. Only by it can a later start give up the ID of a cluster that was never used.
+	if err := r.checkpoints.save(state); err != nil {
+		return nil, err
+	}
 	if diskID := state.Replicas[r.config.ID].DiskID; diskID != registration.StoredDiskID {
 		err = store.WriteDiskID(r.directory, r.config.ID, state.ClusterID, diskID)
 	}

@@ -125,9 +125,6 @@ func (r *Replica) openStore(ctx context.Context) error {
 		return err
 	}
 	r.diskID = state.Replicas[r.config.ID].DiskID
-	if err := r.checkpoints.save(state); err != nil {
-		return err
-	}
 	storeConfig := r.makeStoreConfig()
 	storeConfig.DiskID, storeConfig.BeforeDelete = r.diskID, r.checkpoints.save
 	r.store, err = store.Open(r.directory, storeConfig, state)
