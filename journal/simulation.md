@@ -1,41 +1,57 @@
 # Deterministic simulation
 
+[docs/simulation.md](../docs/simulation.md) has the commands, the faults, the checks and the limits.
+
 ## Problem
 
 The journal has its own replication protocol, and its defects need several faults within milliseconds of each other. A test of
-real processes reaches few such orders, and cannot repeat a failure. Exhaustive models had checked the rules of sealing
-and release, but not the code, and not disks, repair, quota or time.
+real processes reaches few such orders, and cannot repeat a failure. The first simulation ran the production decisions and the
+replica's store, but copies of the node, the coordinator, the replica's driver and the client. Every loss in the first release
+was in code that it did not run, and a node that acknowledged before it journaled passed it.
 
 ## Options
 
-| Option | Result |
-| --- | --- |
-| The real servers under `testing/synctest` | Rejected without a trial: the Go scheduler and `select` still choose the order, so a seed would not repeat a run |
-| Callbacks on one event queue | Rejected without a trial: a call of the store would be atomic, so no seal could arrive during an fsync |
-| Coroutines (`iter.Pull`) on one event queue | Chosen. One runs at a time, and each disk operation suspends it. A seed takes about 25 ms of CPU for 8 simulated seconds |
-| The real tree in the object store | Rejected: a flush uses goroutines, so its bytes depend on their order. A root is a table of values, which the production memtable and merge code compute |
+| Question | Option | Result |
+| --- | --- | --- |
+| Scheduling | The real servers under `testing/synctest` | Rejected without a trial: the Go scheduler and `select` still choose the order |
+| | Callbacks on one event queue | Rejected without a trial: a call of the store would be atomic, so no seal could arrive during an fsync |
+| | Coroutines that run copies of the drivers | The first version: 25 ms of CPU for a seed, but the copies diverged |
+| | Coroutines behind `task.Scheduler` | Chosen. The components keep their blocking style, and the loop polls the channels of the process that has just run |
+| Trees | A root is a table of values | The first version. It left out garbage collection, and what a restore verifies |
+| | The real tree as one atomic step | Rejected on reading: offsets in an object depend on the order of goroutines, so roots and checkpoints would differ between runs |
+| | `tree.NewSerialStore` | Chosen. The same code sends one request at a time, so each can be delayed, fail or be interrupted |
+| Crashes | Abandon the coroutines | Rejected without a trial: each seed would leak hundreds of goroutines |
+| | Unwind them with a panic | Chosen. Deferred functions run, so the network, disks and object store ignore a dead process. One function unlocked a free mutex, and was rewritten |
+| Observation | Hooks in the node | Not needed: the checker decodes the records that a node sends, and the keys at each etcd revision |
 
-The simulation replaces only I/O drivers. Four decisions were inside drivers, and moved so that both run them: what a flush
-includes (`writebuffer.Set.Freeze`), the order of replay, read barrier and snapshot (`writebuffer.Set.Read`), when to seal
-(`protocol.FailureDetector`), and which nodes receive ranges (`placement.FindExcluded`).
+The most sensitive check is the audit: it copies every disk, cuts the copy's power, recovers it with the production code, and
+counts the copies of each committed record. It finds a missing copy without waiting for the further faults that would lose the write.
 
-A seed draws the cluster (1 to 4 nodes, groups of 3 or 5, segments and quotas of a few records) and about half of the 21 kinds
-of fault. Faults run for 2 to 6 s. Writes and queries must then resume within 30 s, and every log and segment file must be gone
-within 60 s. Disks lose synced data only on a minority of a group at a time.
+The digest includes every serialized message. The only source of divergence was the global generator in the memtable's jitter,
+which now depends on the stream's ID.
 
-Each transaction, acknowledgement, query answer and pass of freeing is checked against a history that no server sees. The most
-sensitive check is the audit: it copies every disk, cuts the copy's power, recovers it with the production code, and counts the
-copies of each committed record. It finds a missing copy without waiting for the further faults that would lose the write.
+## Cost
 
-```sh
-go test ./internal/simulation                                            # 1,500 seeds; 150 under -race
-go test ./internal/simulation -run Seeds -v -timeout 1h -seeds 100000    # prints the counts below
-go test ./internal/simulation -run Seeds -first-seed 7 -seeds 1 -print-trace
-```
-
-A seed repeats a run only at the same commit.
+The goal of 0.1 s of CPU for a seed was missed. A seed takes 0.27 to 0.36 s on a machine with a load of 50 to 300 on 32 cores;
+an idle machine was not measured. It has 13 simulated seconds and 43,000 task steps. The profile is flat: allocation takes 21%, and polling
+channels 17%. Polling took 26% before timers and sockets woke their task directly. `GOGC=800` takes 25% less CPU than 200.
 
 ## Defects found
+
+In the production components:
+
+| Defect | Found by |
+| --- | --- |
+| A restore ended a journal at a record that one disk held, and did not copy it. Losing that disk before the repair would block the replay for ever | Audit, 7 of 300 seeds |
+| A watch resumed on a new etcd with the former cluster ID, and the mirror applied another history's events. A node panicked. Embedded members are not affected | 1 of 300 seeds |
+| For the first 5 s of a cluster, an idle group's disks joined the empty cluster of lost coordinators, and the restore counted them as lost | 1 of 300 seeds |
+| A restore took a superseded disk in place of a registered one that was slow to answer, and reported no risk | 1 of 1,800 seeds |
+| A restore could prefer a copy of a directory to the running original | Reading, after the previous one |
+| A replica that crashed between storing its ID and its checkpoint in that empty cluster never started again | 1 of 100 seeds |
+| A drain spun without blocking while a handoff was running | A run that did not end |
+| A backward step of the monotonic clock, which no real host has, made placement panic | 1 of 24 seeds |
+
+By the first version:
 
 | Defect | Found by |
 | --- | --- |
@@ -49,70 +65,48 @@ A seed repeats a run only at the same commit.
 | A handoff could give ranges to a draining node | Reading |
 | A segment index with valid checksums and unordered blocks caused a panic | `FuzzVerify`, in 7 s |
 
-One failure, in 1 of 4,000 seeds, changed the scenario and not the system. A replica had caught up, but crashed before it cleared
-its `rebuilding` flag. A second disk was then emptied and the writer died, so the seal saw a majority of new disks and waited for
-the operator. No server could know that the first rebuild had finished. The scenario now waits for the flag, as an operator must.
-Without that wait, 11 of 20,000 seeds stall and none violates a safety check.
+## Failures that changed the scenario
+
+| Failure | Change |
+| --- | --- |
+| A replica had caught up, but crashed before it cleared `rebuilding`. After a second disk was emptied, the seal waited for the operator | A disk counts as lost until the flag is cleared |
+| The same, after a crash in a replica's very first start, between its registration and storing its ID (2 of 1,600 seeds) | A machine counts as lost until it has served once |
+| With a quota of 1,000 bytes and a `RetryTimeout` of 300 ms, the load stayed above the capacity. Expired writes remain in their session, so later ones expired behind them: 46 were acknowledged and 2,607 failed (1 of 1,200 seeds) | Overload ends with the faults: a producer then waits for an empty queue after a failure. **The product still has this collapse** |
+
+The simulated operator passes `--accept-data-loss` if, after the faults, a restore's only obstacle is a group that an outdated checkpoint
+shows as lost. The checks still require every acknowledged write.
 
 ## The checks can fail
 
-Each rule was removed alone in a scratch copy, and seeds ran from 1. Every removal also fails at least one directed test.
+Each rule was removed alone in a scratch copy of commit 159550a, or of one just after it for the runs of 500 seeds and the tail copy's scenario.
+These seeds otherwise pass. A cell has the first failing seed, and the number of failures.
 
-| Removed | First seed | Failures in seeds 1 to 500 | First check | A directed test |
-| --- | ---: | ---: | --- | --- |
-| **The log's fsync** | 1 | 444 | Audit | `TestAcknowledgedRecordsSurviveAPowerLossAtEveryDiskOperation` |
-| The directory's fsync after a rename | 4 | 122 | Audit | The same |
-| **The seal check** | 35 | 68 | Acknowledgement past the end | `TestSealReplyFencesEveryRequestOfTheWriter` |
-| Only the seal check after the fsync | 238 | 2 | Acknowledgement past the end | `TestRecordThatIsBeingSyncedDuringTheSealIsNotAcknowledged` |
-| **The read barrier** | 19 | 29 | Query result | `TestReadFailsIfTheBarrierFails` |
-| A new barrier round for each query | 14 | 11 | Query result | `TestReadBarrierNeedsAMajorityInARoundThatBeganAfterTheRequest` |
-| A query's wait for replay | 8 | 312 | Query result | `TestReadRunsTheBarrierAfterTheReplay...` |
-| The order of replay and barrier | None in 5,000 | 0 | | The same |
-| **The coverage check** | 1 | 495 | Unreleased record freed | `TestSegmentsAreFreedInAnyOrder...` |
-| Coverage after the first range | 2 | 130 | Unreleased record freed | The same |
-| **The abstention after a restart** | 6 | 41 | Audit | `TestOldDiskCannotShortenTheJournal` |
-| The commit index on a reconnect | 69 | 1 | Audit | `TestRestartedReplicaAbstainsUntilTheWriterNamesItsCommitIndex` |
-| Discarding acknowledgements on a reconnect | None in 5,000 | 0 | | `TestReconnectDiscardsAcknowledgements...` |
-| **Deduplication of timestamps** in the merge | 1 | 499 | Timestamp returned twice | `TestBlockHoldsTheMutationsOfItsRangeAndEpochAndReplaysIdempotently` |
-| Deduplication of records on a replica | 1 | 33 | Reclamation | `TestResentRecordIsStoredOnce` |
-| The tail copy | 57 | 24 | Audit | `TestCopiedTailSurvivesTheLossOfItsOnlySource` |
-| Dropping records past the end | 162 | 2 | Content of a root | `TestRecordsPastTheEndAreNeverRead` |
-| Flushing inherited slices first | 12 | 125 | Content of a root | `TestOwnWritesAreNotFlushedBeforeInheritedSlices` |
-| A flush's comparison of its journal | 17 | 24 | Flush of a sealed node | `TestDelayedTransactionIsRefused` |
-| Flushing after an empty deletion | 208 | 2 | Reclamation | `TestDeletionOfEmptyIntervalIsFlushed...` |
+| Removed | Random seeds 1 to 100 | Its scripted scenario, seeds 1 to 10 | First check |
+| --- | --- | --- | --- |
+| **The wait for the journal before an acknowledgement** | 1: 95 | | Query result |
+| **The stop of a superseded replica**, with the disk's ID in the rebuild and in the writer | 10: 14 | 1: 10 | Audit |
+| **The refusal of a replaced replica that reboots** | 7: 43 | 1: 10 | Membership |
+| **The generation in a request to a replica** (a stale node after a restore) | 212: 1 of 500 | 1: 10 | Query result |
+| **The end of an unrecorded seal in a restore** | 350: 2 of 500 | 1: 10 | Audit |
+| The restore's verification of the roots | Not injected | 1: 10 | The restore is not refused |
+| The removal of a refused restore's fence | None | 1: 10 | Reclamation |
+| Checkpoints apart from garbage collection | 12: 10 | 1: 10 | Reclamation |
+| The checkpoint after a change of the retention | None | 1: 8 | Settings |
+| The confirmation of the object store | Not injected | 1: 10 | The node does not refuse; in most seeds, content of a root |
+| The restore's tail copy | 46: 1 | 1: 10 | Audit |
+| The log's fsync | 1: 93 | | Audit |
+| The directory's fsync after a rename | 1: 18 | | Audit |
+| The seal check | 24: 10 | | Acknowledgement past the end |
+| Only the seal check after the fsync | 304: 2 of 500 | | Acknowledgement past the end |
+| The read barrier | 4: 8 | | Query result |
+| A new barrier round for each query | 14: 2 | | Query result |
+| A query's wait for replay | 1: 64 | | Query result |
+| The abstention after a restart | 2: 6 | | Audit |
+| A seal's tail copy | 10: 6 | | Audit |
+| Coverage after the first range | 10: 23 | | Unreleased record freed |
+| The collector's pinned roots | 16: 5 | | Query result |
+| The collector's wait for a flush to settle | 4: 20 | | Unreadable root |
+| The client's `MayBeStored` after a disconnect | 24: 4 | | Query result |
 
-The first set of faults missed the reused barrier round in 5,000 seeds. One more fault, which seals a node while its replicas'
-responses are in flight, finds it at seed 14 and raised the failures without a seal check from 20 to 68. Slow disks were added at
-the same time for the stale acknowledgement, and did not find it: it needs a disk replaced and caught up while one record is
-uncommitted. The order of replay and barrier probably cannot matter here, because a replay ends with a transaction that requires
-an open journal.
-
-## Long run
-
-Seeds 1 to 100,000 passed, in about 10 minutes on 4 cores of a shared machine. They simulate 226 hours.
-
-| Covered | Count |
-| --- | ---: |
-| Runs with groups of 3, and of 5 | 66,468 and 33,532 |
-| Faults | 2,988,424 |
-| Empty, old or bit-flipped disks among them | 212,128 |
-| Disk operations that failed or were interrupted by a crash | 86,310 |
-| Sealed journals | 415,250 |
-| Competing sealers that proposed different ends | 4,261 |
-| Range takeovers, and handoffs | 637,164 and 234,116 |
-| Those during a replay | 195,988 |
-| Config store requests with an unknown outcome | 1,778,409 |
-| Writes refused for quota | 997,699 |
-| Acknowledged writes, and checked query answers | 10,930,969 and 12,482,638 |
-| Audits | 639,775 |
-
-## Not simulated
-
-- The goroutines, locks and sockets of the servers, real etcd, the tree's objects and their garbage collection, retention, and
-  the `client` package. The simulated producer has one write of one stream in flight. Tests of real processes cover these.
-- Records large enough to be split, the buffer limit, and a full disk. Directed tests cover the first, and a disk
-  without room for its reserve.
-- Overlap among freeing, rewriting, repair and slice reads on one replica, because a suspended task would hold a real mutex.
-  Each of them does overlap with appends, seals, state changes and crashes.
-- Loss on a majority of a group, the operator's attestation, draining a group, restoring the config store, and postponing the
-  flush of a damaged range.
+The stale node first failed in only 2 of 10 scripted seeds. The restored etcd soon passed the revision of the old journal, which then no longer
+looked new. Most runs now start etcd at revision 1,000.

@@ -97,6 +97,17 @@ func TestScenarioRestoreFindsTheEndOfAnUnrecordedSeal(t *testing.T) {
 	runScript(t, settings, (*Cluster).restoreAfterSeal)
 }
 
+func TestScenarioRestoreCopiesTheRecordsThatOneReplicaHolds(t *testing.T) {
+	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
+		owner := c.FindOwner(c.drawRange().Index)
+		for _, unreachable := range c.Replicas[1:] {
+			owner.Host.BlockLink(unreachable.Host, 3*time.Second)
+		}
+		c.LoseConfigStore(time.Second)
+		c.requireNoError(c.Restore(replacingRestore, time.Minute))
+	})
+}
+
 func TestScenarioRestoreRefusesAnOutdatedCopyOfTheObjectStore(t *testing.T) {
 	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
 		c.OperatorBucket = c.Bucket.Clone()
