@@ -45,8 +45,9 @@ func waitForFlushes(c *Cluster) {
 }
 
 func TestScenarioWritesStallUntilAFailedHostIsDetected(t *testing.T) {
-	const downtime = 3 * time.Second
+	const downtime = time.Second
 	settings := MakeDefaultSettings()
+	settings.WriteInterval = 5 * time.Millisecond // Some write must reach the host early in its failure.
 	settings.NodeCount, settings.NodesPerHost = 4, 2
 	for name, test := range map[string]struct {
 		inject             func(*Node)

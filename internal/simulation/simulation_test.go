@@ -151,7 +151,8 @@ func TestTraceRepeatsAndHasTheLogsAndDoesNotChangeTheRun(t *testing.T) {
 		scenario.Run(seed, &firstTrace)
 		traced, untraced := scenario.Run(seed, &secondTrace), scenario.Run(seed, nil)
 		if traced.Digest != untraced.Digest || firstTrace.String() != secondTrace.String() {
-			t.Errorf("seed=%d has the digest %x with a trace and %x without, or its traces differ", seed, traced.Digest, untraced.Digest)
+			t.Errorf("seed=%d has the digest %x with a trace and %x without, or its traces differ",
+				seed, traced.Digest, untraced.Digest)
 		}
 		if expected := `node0: level=INFO msg="opened a journal"`; !strings.Contains(firstTrace.String(), expected) {
 			t.Errorf("the trace of seed=%d lacks %q", seed, expected)

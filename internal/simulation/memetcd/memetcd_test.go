@@ -73,7 +73,8 @@ func TestNestedTransactionsCompareTheEarlierStateAndShareARevision(t *testing.T)
 			{If: []etcd.Comparison{{Kind: etcd.ValueEquals, Key: "key/3"}}, Then: makePut("key/3", "three")},
 			{Then: makePut("other", "four")},
 		}})
-		if expected := []bool{true, true, false, true}; response.Revision != 2 || !slices.Equal(response.NestedSucceeded, expected) {
+		expected := []bool{true, true, false, true}
+		if response.Revision != 2 || !slices.Equal(response.NestedSucceeded, expected) {
 			f.Errorf("Commit returned %+v, expected revision 2 and %v", response, expected)
 		}
 		f.requireValues(1, etcd.GetRequest{Key: "key/", IsPrefix: true}, "one", "two")

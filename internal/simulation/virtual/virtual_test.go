@@ -103,7 +103,8 @@ func TestPausedProcessRunsNeitherTimersNorWokenTasks(t *testing.T) {
 		signal.Notify()
 		p.Wake()
 	})
-	if err, expected := loop.Run(), []time.Duration{1010 * millisecond, 1010 * millisecond}; err != nil || !slices.Equal(actual, expected) {
+	expected := []time.Duration{1010 * millisecond, 1010 * millisecond}
+	if err := loop.Run(); err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("Run returned %v, and the tasks ran at %v, expected %v", err, actual, expected)
 	}
 }
