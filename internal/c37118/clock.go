@@ -1,5 +1,7 @@
 package c37118
 
+import "github.com/phasordb/phasordb/internal/textformat"
+
 // The leap second bits of Frame.TimeQuality.
 const (
 	leapPending  = 1 << 4
@@ -10,8 +12,6 @@ const (
 const (
 	secondsPerDay        = 86400
 	nanosecondsPerSecond = 1_000_000_000
-	// leapCompression is the factor by which an inserted second is shortened, to 100 microseconds.
-	leapCompression = 10_000
 )
 
 // Clock converts the timestamps of one data stream to Unix nanoseconds. The zero
@@ -47,7 +47,7 @@ func (c *Clock) ConvertTime(frame Frame, timeBase uint32) int64 {
 		seconds++
 	}
 	if c.isRepeated || leapFlags == leapPending && seconds%secondsPerDay == 0 {
-		nanoseconds = (nanoseconds - nanosecondsPerSecond) / leapCompression
+		nanoseconds = (nanoseconds - nanosecondsPerSecond) / textformat.LeapSecondCompression
 	}
 	return seconds*nanosecondsPerSecond + nanoseconds
 }

@@ -19,8 +19,8 @@ const (
 	YearFirst  DateOrder = "year-first"
 )
 
-// leapSecondCompression is the factor by which a leap second is shortened, to 100 microseconds.
-const leapSecondCompression = 10_000
+// LeapSecondCompression is the factor by which a leap second is shortened, to 100 microseconds.
+const LeapSecondCompression = 10_000
 
 var (
 	datePattern = regexp.MustCompile(
@@ -83,7 +83,7 @@ func (p *DateParser) ParseWithFraction(text string, fraction time.Duration) (int
 		if remainder <= 0 || remainder > time.Second {
 			return 0, fmt.Errorf("time %q has the second 60, but a leap second is at 23:59:60 UTC", text)
 		}
-		parsed = midnight.Add(-remainder / leapSecondCompression)
+		parsed = midnight.Add(-remainder / LeapSecondCompression)
 	}
 	if parsed.Before(earliestTime) || parsed.After(latestTime) {
 		return 0, fmt.Errorf("time %q is outside the years 1678 to 2261", text)
