@@ -16,14 +16,23 @@ const (
 // These patterns match the result of normalizeName.
 var (
 	sourceNamePattern = regexp.MustCompile(`^(?:` + sourceNames + `)(?:name|tag|reference|acronym)?$`)
-	sourceIDPattern   = regexp.MustCompile(
+	deviceNamePattern = regexp.MustCompile(`^(?:` + deviceNames + `)$`)
+	// A column such as "Relay" or "Station" can also contain the state or the power of that source.
+	ambiguousKeyPattern = regexp.MustCompile(`^(?:` + sourceNames + `|name|key)$`)
+	sourceIDPattern     = regexp.MustCompile(
 		`^(?:(?:` + sourceNames + `|unit|historian)(?:` + identifierSuffixes + `)|id|idcode|key|` + deviceNames + `)$`)
 	possibleIDPattern = regexp.MustCompile(
 		`(?:` + identifierSuffixes + `|` + sourceNames + `|unit|source|node|bus|feeder|phase|serial|address)$`)
-	annotationNamePattern = regexp.MustCompile(`note|comment|remark|message|state$|event$|alarm$|valid$`)
-	timePartNamePattern   = regexp.MustCompile(`^(?:hour|minute|sec(?:ond)?)s?$`)
-	unitNamePattern       = regexp.MustCompile(`^(?:(?:eng(?:ineering)?)?units?|uom)$`)
+	annotationNamePattern = regexp.MustCompile(
+		`note|comment|remark|message|(?:state|event|alarm|valid|(?:time|clock|sync)source|(?:error|fault)code)$`)
+	timePartNamePattern = regexp.MustCompile(`^(?:hour|minute|sec(?:ond)?)s?$`)
+	unitNamePattern     = regexp.MustCompile(`^(?:(?:eng(?:ineering)?)?units?|uom)$`)
 )
+
+// stateCellPattern matches the cells of a column that describes a state.
+var stateCellPattern = regexp.MustCompile(`(?i)^(?:ok|good|fair|poor|bad|weak|strong|high|low|up|down|yes|no|` +
+	`open(?:ed)?|closed?|trip(?:ped)?|fault|error|fail(?:ed)?|alarm|warning|(?:ab)?normal|(?:on|off)(?:line)?|` +
+	`(?:un)?(?:locked|synced|healthy)|(?:in)?(?:active|valid)|(?:dis)?connected|(?:en|dis)abled|running|stopped)$`)
 
 // keyCandidate is a column whose cells have the form of identifiers.
 type keyCandidate struct {
@@ -38,6 +47,8 @@ type keyCandidate struct {
 	isInBlocks    bool // At least half of the cells equal the preceding cell.
 	isSawtooth    bool // The cells increase while the time repeats, and decrease at some change of the time.
 	isSequential  bool // Most cells are the preceding cell plus 1.
+	isCyclic      bool // The identifiers recur in a fixed order.
+	isState       bool // Most cells are words such as "OK" or "closed".
 }
 
 // listKeyCandidates returns the columns that have text or integers in most rows.
@@ -67,7 +78,7 @@ func listKeyCandidates(columns []Column, rows []row) (candidates []keyCandidate)
 func (c *keyCandidate) measureCells(rows []timedRow) {
 	firstTimes := map[string]int64{}
 	var previousNumber int64
-	var incrementCount, equalCount int
+	var incrementCount, equalCount, stateCount int
 	for index, row := range rows {
 		cell := row.cell(c.index)
 		if firstTime, exists := firstTimes[cell]; exists {
@@ -77,6 +88,9 @@ func (c *keyCandidate) measureCells(rows []timedRow) {
 		}
 		if index > 0 && cell == rows[index-1].cell(c.index) {
 			equalCount++
+		}
+		if c.isText && stateCellPattern.MatchString(cell) {
+			stateCount++
 		}
 		if !c.isText {
 			number, _ := parseInteger(cell)
@@ -90,6 +104,23 @@ func (c *keyCandidate) measureCells(rows []timedRow) {
 	c.isInBlocks = 2*equalCount >= len(rows)
 	c.isSequential = 4*incrementCount >= 3*(len(rows)-1)
 	c.isSawtooth = !c.isText && isSawtooth(c.Column, rows)
+	c.isCyclic = 3*c.distinctCount <= 2*len(rows) && hasFixedOrder(c.Column, rows)
+	c.isState = 2*stateCount > len(rows)
+}
+
+// hasFixedOrder reports whether 9 in 10 cells of column are followed by another cell, the same one as before.
+func hasFixedOrder(column Column, rows []timedRow) bool {
+	successors := map[string]string{}
+	deviationCount := 0
+	for index := 1; index < len(rows); index++ {
+		previous, next := rows[index-1].cell(column.index), rows[index].cell(column.index)
+		successor, exists := successors[previous]
+		if next == previous || exists && next != successor {
+			deviationCount++
+		}
+		successors[previous] = next
+	}
+	return 10*deviationCount <= len(rows)
 }
 
 func isSawtooth(column Column, rows []timedRow) bool {
@@ -114,14 +145,21 @@ func isSawtooth(column Column, rows []timedRow) bool {
 func (c keyCandidate) isKeyByName() bool {
 	name := c.normalizedName
 	if c.isText && (sourceNamePattern.MatchString(name) || name == "name" && (c.isRecurring || c.isBesideValue)) {
-		return true
+		return !c.isState
 	}
 	return sourceIDPattern.MatchString(name) && c.isRecurring && !c.isSequential
 }
 
+// isUnambiguousKey reports whether a detected key is certain, even if the times do not overlap without it.
+func (c keyCandidate) isUnambiguousKey() bool {
+	isDeviceName := c.isText && deviceNamePattern.MatchString(c.normalizedName)
+	hasClearName := isDeviceName || c.isBesideValue || !ambiguousKeyPattern.MatchString(c.normalizedName)
+	return c.isCyclic || c.isKeyByName() && hasClearName
+}
+
 // alternatesSources reports whether a few texts alternate, as the names of signals with distinct times do.
 func (c keyCandidate) alternatesSources(rowCount int) bool {
-	isAlternating := c.isText && !c.isInBlocks && c.distinctCount > 1 && 2*c.distinctCount <= rowCount
+	isAlternating := c.isText && !c.isState && !c.isInBlocks && c.distinctCount > 1 && 2*c.distinctCount <= rowCount
 	return isAlternating && !c.isAnnotation() && (c.isBesideValue || possibleIDPattern.MatchString(c.normalizedName))
 }
 

@@ -70,7 +70,8 @@ func (g *keyGuard) checkRow(previous, next timedRow) error {
 	for index := range g.identifiers {
 		column := &g.identifiers[index]
 		if cell := next.cell(column.index); cell != g.reference[index] && !isMissing(cell) {
-			return fmt.Errorf("line %d: column %q changes from %.64q to %.64q; %s",
+			return fmt.Errorf("line %d: column %q changes from %.64q to %.64q, "+
+				"and is not in the stream names of the earlier rows; %s",
 				next.line, column.Name, g.reference[index], cell, adviseOnKey(g.keys, column.Name))
 		}
 	}

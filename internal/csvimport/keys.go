@@ -136,6 +136,24 @@ func extendKeys(keys, possibleKeys []Column, rows []timedRow) []Column {
 	return keys
 }
 
+// checkDetectedKeys returns an error if keys may describe the rows of one device, whose streams they would split.
+func checkDetectedKeys(candidates []keyCandidate, keys []Column, rows []timedRow) error {
+	var varyingKeys []keyCandidate
+	for _, candidate := range candidates {
+		if candidate.distinctCount > 1 && slices.Contains(keys, candidate.Column) {
+			varyingKeys = append(varyingKeys, candidate)
+		}
+	}
+	if len(varyingKeys) == 0 || slices.ContainsFunc(varyingKeys, keyCandidate.isUnambiguousKey) {
+		return nil
+	}
+	if countConflicts(rows, keys).overlapCount < countConflicts(rows, nil).overlapCount {
+		return nil
+	}
+	name := varyingKeys[0].Name
+	return fmt.Errorf("column %q can describe one device or distinguish several; %s", name, adviseOnKey(nil, name))
+}
+
 // checkUndecidedColumns returns an error if one of the columns of integers in candidates, which are not
 // keys, may distinguish rows that would be stored in one stream.
 func checkUndecidedColumns(candidates []keyCandidate, keys []Column, rows []timedRow) error {
@@ -201,6 +219,9 @@ func (l *layout) selectKeys(survey survey, options Options) error {
 			candidates[index].measureCells(rows)
 		}
 		l.keys = detectKeys(candidates, rows)
+		if err := checkDetectedKeys(candidates, l.keys, rows); err != nil {
+			return err
+		}
 		l.removeKeyColumns()
 		candidates = slices.DeleteFunc(candidates, func(candidate keyCandidate) bool {
 			return l.isKey(candidate.Column) || len(l.values) == 1 && l.values[0].index == candidate.index

@@ -83,6 +83,30 @@ func TestUndecidedKeyColumnIsNamedAndFlagsDecideIt(t *testing.T) {
 	checkError(t, "t,Tag,Value|@0,a,1|@0,S\xfcd,2", Options{}, "--encoding")
 }
 
+func TestColumnOfStatesDoesNotSplitTheStreams(t *testing.T) {
+	for _, text := range []string{
+		"t,Relay,Value|@0,CLOSED,5|@1,OPEN,6|@2,CLOSED,7|@3,CLOSED,8",
+		"t,PMU,Value|@0,Locked,5|@1,Locked,6|@2,Unlocked,7|@3,Locked,8",
+		"t,Sensor,Value|@0,OK,5|@1,OK,6|@2,E17,7|@3,OK,8",
+		"t,Trend,Value|@0,up,5|@1,down,6|@2,up,7|@3,down,8",
+		"t,Clock Source,Value|@0,GPS,5|@1,PTP,6|@2,GPS,7|@3,PTP,8",
+	} {
+		checkPoints(t, text, Options{}, "Value 0:5 1000:6 2000:7 3000:8")
+	}
+	checkPoints(t, "t,Signal,Value|@0,high,5|@0,low,6|@1,high,7|@1,low,8", Options{}, "high 0:5 1000:7 low 0:6 1000:8")
+}
+
+func TestAmbiguousKeyWithoutOverlappingTimesIsAnError(t *testing.T) {
+	for name, text := range map[string]string{
+		"Station":     "t,Station,f|@0,410,5|@1,410,6|@2,412,7|@3,410,8",
+		"Tag":         "t,Tag,f|@0,before,5|@1,before,6|@2,after,7|@3,after,8",
+		"Measurement": "t,Measurement,f|@0,M1,5|@1,M2,6|@2,M3,7",
+	} {
+		checkError(t, text, Options{}, fmt.Sprintf("--key-column %q, and otherwise --wide", name))
+	}
+	checkPoints(t, "t,Station,f|@0,a,5|@1,a,6|@2,b,7", Options{}, "a/f 0:5 1000:6 b/f 2000:7")
+}
+
 func TestStatusSignalHasItsOwnRadix(t *testing.T) {
 	const text = "t,Signal,Value|@0,f,50.5|@0,north status,21e0"
 	checkError(t, text, Options{}, `--radix "north status=16"`)

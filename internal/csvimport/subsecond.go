@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"regexp"
@@ -19,7 +20,9 @@ var (
 		time.Microsecond: regexp.MustCompile(`^(?:time|frac(?:tion)?)?(?:[uµμ]s|[uµμ]secs?|micro(?:sec(?:ond)?)?s?)$`),
 		time.Nanosecond:  regexp.MustCompile(`^(?:time|frac(?:tion)?)?(?:ns|nsecs?|nano(?:sec(?:ond)?)?s?)$`),
 	}
-	counterNamePattern = regexp.MustCompile(
+	// These also name measurements, such as a latency in ms or the power flow "NS".
+	ambiguousFractionPattern = regexp.MustCompile(`^(?:[muµμn]s|frac|fraction|fractional)$`)
+	counterNamePattern       = regexp.MustCompile(
 		`^(?:(?:(?:sub)?sample|smp|frame|seq(?:uence)?|conv)` +
 			`(?:n[or]?|num(?:ber)?|index|idx?|count(?:er)?|cnt)?|index|idx|counter)$`)
 )
@@ -80,8 +83,17 @@ func detectSubsecond(sample sample, parser timeParser, options Options) (*Subsec
 		}
 		if unit := findFractionUnit(column.Name); unit != 0 {
 			result := &Subsecond{Column: column.Name, Last: int64(time.Second/unit) - 1, index: column.index}
-			if result.fitsMostRows(rows) {
+			if !result.fitsMostRows(rows) {
+				continue
+			}
+			if !ambiguousFractionPattern.MatchString(normalizeName(column.Name)) || result.ordersRows(rows) {
 				return result, nil
+			}
+			// --wide cannot be combined with --key-column, so the column is then a measurement.
+			if len(options.KeyColumns) == 0 && (unit == time.Second || hasMostlyIntegers(column, rows)) {
+				return nil, fmt.Errorf("column %q can be a part of the time or a measurement; "+
+					"if it divides the second, pass --subsecond %q, and otherwise --wide",
+					column.Name, fmt.Sprintf("%s=0..%d", column.Name, result.Last))
 			}
 		} else if counterNamePattern.MatchString(normalizeName(column.Name)) {
 			if result := detectSampleNumbers(column, rows); result != nil {
@@ -94,6 +106,9 @@ func detectSubsecond(sample sample, parser timeParser, options Options) (*Subsec
 
 // findFractionUnit returns the unit of a column whose name denotes a fraction of a second, or 0.
 func findFractionUnit(name string) time.Duration {
+	if strings.Contains(name, "/") { // A rate, such as "m/s".
+		return 0
+	}
 	name = normalizeName(name)
 	for unit, pattern := range fractionNamePatterns {
 		if pattern.MatchString(name) {
@@ -111,6 +126,31 @@ func (s *Subsecond) fitsMostRows(rows []timedRow) bool {
 		}
 	}
 	return 2*validCount > len(rows)
+}
+
+func hasMostlyIntegers(column Column, rows []timedRow) bool {
+	integerCount := 0
+	for _, row := range rows {
+		if _, isInteger := parseInteger(row.cell(column.index)); isInteger {
+			integerCount++
+		}
+	}
+	return 2*integerCount > len(rows)
+}
+
+// ordersRows reports whether the fractions change within seconds, 9 times in 10 in the same direction.
+// It is also true if all rows have the same time and fraction.
+func (s *Subsecond) ordersRows(rows []timedRow) bool {
+	stepCounts := map[int]int{}
+	for index := 1; index < len(rows); index++ {
+		previous, previousError := s.parseFraction(rows[index-1].row)
+		next, nextError := s.parseFraction(rows[index].row)
+		if previousError == nil && nextError == nil && rows[index].time == rows[index-1].time {
+			stepCounts[cmp.Compare(next, previous)]++
+		}
+	}
+	increaseCount, decreaseCount := stepCounts[1], stepCounts[-1]
+	return increaseCount > 9*decreaseCount || decreaseCount > 9*increaseCount || stepCounts[0] == len(rows)-1
 }
 
 // detectSampleNumbers returns the range of a column that counts from 0 or 1 in each second, or nil.

@@ -37,7 +37,7 @@ func TestFormsOfTimesGiveTheSamePoints(t *testing.T) {
 		"Date,Time,Milliseconds,a|2024-01-31,12:00:00,500,1|2024-01-31,12:00:01,000,2": {},
 		"usec;a;t|500000;1;1706702400|0;2;1706702401":                                  {},
 		"t,Nanos,a|@0,500000000,1|@1,0,2":                                              {},
-		"t,Fraction,a|@0,0.5,1|@1,0.0,2":                                               {},
+		"t,Fraction,a|@0,0.5,1|@1,0.0,2":                                               {Subsecond: &Subsecond{Column: "Fraction"}},
 		"SOC,FRACSEC,a|1706702400,8388608,1|1706702401,0,2":                            {Subsecond: &Subsecond{Column: "FRACSEC", Last: 1<<24 - 1}},
 
 		"t,a|31-01-2024 12:00:00:500,1|31-01-2024 12:00:01:000,2": {},
@@ -81,6 +81,15 @@ func TestAmbiguousTimesGetAnErrorThatNamesTheCause(t *testing.T) {
 		checkError(t, text, Options{}, expected)
 	}
 	checkError(t, "When,a|41:07.0,1", Options{TimeColumn: "When"}, "has no date or hour")
+}
+
+func TestMeasurementWithTheNameOfATimeUnitIsNotAddedToTheTimes(t *testing.T) {
+	checkPoints(t, "t,m/s,a|@0,5,1|@1,7,2", Options{}, "m/s 0:5 1000:7 a 0:1 1000:2")
+	checkPoints(t, "t,US,EU|@0,60.01,50|@1,59.99,49", Options{}, "US 0:60.01 1000:59.99 EU 0:50 1000:49")
+	checkError(t, "t,ms,a|@0,31,1|@1,12,2", Options{}, `--subsecond "ms=0..999", and otherwise --wide`)
+	checkError(t, "t,Fraction,a|@0,0.5,1|@1,0.0,2", Options{}, `--subsecond "Fraction=0..0", and otherwise --wide`)
+	checkPoints(t, "t,ms,a|@0,0,1|@0,500,2|@1,0,3", Options{}, "a 0:1 500:2 1000:3")
+	checkPoints(t, "t,Fraction,a|@0,0.0,1|@0,0.5,2|@1,0.0,3", Options{}, "a 0:1 500:2 1000:3")
 }
 
 func TestNanosecondsOf1990AreNotTicksIfTheUnitIsStated(t *testing.T) {
