@@ -38,7 +38,7 @@ func startController(
 	detector := newDetector(scheduler, network, store, sealer.beginSeals)
 	controller := &Controller{store: store, detector: detector}
 	measurements := &measurements{store: store, detector: detector, ignoresLoad: config.IgnoreLoad}
-	reassigner := &reassigner{scheduler: scheduler, store: store, getPlanner: measurements.getPlanner, isLeader: controller.IsLeader}
+	reassigner := &reassigner{scheduler: scheduler, store: store, getPlanner: measurements.getPlanner}
 	balancer := &balancer{
 		scheduler:           scheduler,
 		network:             network,
