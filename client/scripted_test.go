@@ -69,6 +69,8 @@ func startScriptedCluster(t *testing.T) *scriptedCluster {
 				<-ctx.Done()
 			}
 		}))
+		// An answered probe would replace a connection whose greeting the test delays.
+		mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 		server := httptest.NewServer(mux)
 		t.Cleanup(server.Close)
 		node.address = server.Listener.Addr().String()

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,16 +66,32 @@ func startScenarioWithUnreachableNode(t *testing.T) (*scenario, *blackhole) {
 	return s, path
 }
 
+func (s *scenario) sendHTTPRequest(ctx context.Context, node, method, path, body string) (status int, reply string) {
+	url := s.dialer.URL(s.getProcess(node).Address()) + path
+	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
+	s.require(err)
+	response, err := s.dialer.Do(request)
+	s.require(err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	s.require(err)
+	return response.StatusCode, string(content)
+}
+
+// postPoints writes to enough streams to involve every owner.
+func (s *scenario) postPoints(node string) (status int, reply string) {
+	var body strings.Builder
+	for index := range 64 {
+		fmt.Fprintf(&body, "posted%d value=1 1\n", index)
+	}
+	return s.sendHTTPRequest(s.t.Context(), node, http.MethodPost, "/write", body.String())
+}
+
 // listForwarders returns the nodes that have a tunnel.
 func (s *scenario) listForwarders(ctx context.Context) (names []string) {
 	for _, node := range s.listRunning(localcluster.RoleNode) {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.dialer.URL(node.Address())+"/metrics", nil)
-		s.require(err)
-		response, err := s.dialer.Do(request)
-		s.require(err)
-		metrics, err := io.ReadAll(response.Body)
-		s.require(errors.Join(err, response.Body.Close()))
-		if !strings.Contains(string(metrics), "\nphasordb_node_forwarded_connections 0\n") {
+		_, metrics := s.sendHTTPRequest(ctx, node.Name, http.MethodGet, "/metrics", "")
+		if !strings.Contains(metrics, "\nphasordb_node_forwarded_connections 0\n") {
 			names = append(names, node.Name)
 		}
 	}
@@ -154,4 +171,34 @@ func TestRefusedOwnerIsServedThroughAnotherNodeWithTLSAndAToken(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
+}
+
+func TestHTTPRequestsBypassAFaultyPathBetweenTwoNodes(t *testing.T) {
+	s := startCluster(t, enablePartitions(t, makeConfig()))
+	s.disconnect(node0, s.getProcess(node1).Address())
+	status, reply := s.postPoints(node0)
+	require.Equal(t, http.StatusNoContent, status, reply)
+	status, reply = s.sendHTTPRequest(t.Context(), node0, http.MethodGet, "/v1/streams", "")
+	require.Equal(t, http.StatusOK, status, reply)
+	require.Contains(t, reply, "posted63")
+}
+
+func TestIsolatedNodeEndsItsHTTPRequests(t *testing.T) {
+	s := startCluster(t, enablePartitions(t, makeConfig()))
+	addresses := s.cluster.EtcdEndpoints()
+	for _, name := range s.listNames() {
+		if name != node0 {
+			addresses = append(addresses, s.getProcess(name).Address())
+		}
+	}
+	s.disconnect(node0, addresses...)
+	startedAt := time.Now()
+	status, reply := s.postPoints(node0)
+	t.Logf("the write failed after %v", time.Since(startedAt))
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	require.Contains(t, reply, "retry on another node")
+	require.Contains(t, reply, `"may_be_stored":true`)
+	status, reply = s.sendHTTPRequest(t.Context(), node0, http.MethodGet, "/v1/streams", "")
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	require.Contains(t, reply, "retry on another node")
 }

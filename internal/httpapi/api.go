@@ -5,6 +5,7 @@ package httpapi
 import (
 	"context"
 	_ "embed"
+	"errors"
 	"net/http"
 	"time"
 
@@ -71,9 +72,14 @@ type handlerFunc func(http.ResponseWriter, *http.Request) error
 func (f handlerFunc) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	response.Header().Set("X-Content-Type-Options", "nosniff")
 	response.Header().Set("Cache-Control", "no-store")
-	if err := f(response, request); err != nil {
-		httpreply.WriteRequestError(response, request, err)
+	err := f(response, request)
+	if err == nil {
+		return
 	}
+	if cause, ok := errors.AsType[*series.Error](context.Cause(request.Context())); ok {
+		err = series.AsError(err).WithPrefix("%s", cause.Message)
+	}
+	httpreply.WriteRequestError(response, request, err)
 }
 
 // acquire waits at most queueTimeout for weight units of resource.

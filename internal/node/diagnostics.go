@@ -136,14 +136,28 @@ func (n *Node) CheckHealth(ctx context.Context) error {
 	if n.diagnostics.configStore.getPersistentError() == nil {
 		return nil
 	}
-	ctx, cancel := n.scheduler.WithTimeout(ctx, journalProbeTimeout)
-	defer cancel()
-	inc, err := n.getIncarnation()
-	if err == nil {
-		err = inc.writer.ConfirmOpen(ctx)
-	}
-	if err != nil {
+	if err := n.probeJournal(ctx); err != nil {
 		return errors.New("the node reaches neither the config store nor a majority of its journal group")
 	}
 	return nil
+}
+
+// CheckConnectivity is like CheckHealth, but fails at the first timeout of the config store.
+func (n *Node) CheckConnectivity(ctx context.Context) error {
+	if err := n.probeJournal(ctx); err == nil {
+		return nil
+	}
+	ctx, cancel := n.scheduler.WithTimeout(ctx, journalProbeTimeout)
+	defer cancel()
+	return n.configStore.WaitForQuorum(ctx)
+}
+
+func (n *Node) probeJournal(ctx context.Context) error {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := n.scheduler.WithTimeout(ctx, journalProbeTimeout)
+	defer cancel()
+	return inc.writer.ConfirmOpen(ctx)
 }

@@ -53,7 +53,7 @@ func RunNode(ctx context.Context, env *server.Environment, objects objectstore.S
 	}
 	api := &lazyAPI{connect: func(ctx context.Context) (*client.Client, error) { return connectToSelf(ctx, env) }}
 	defer api.close()
-	env.Mux.Handle("/", api)
+	env.Mux.Handle("/", &isolationGuard{env: env, node: component, next: api})
 	web.Register(env.Mux)
 	env.SetHealthCheck(component.CheckHealth)
 	env.SetReady()

@@ -28,7 +28,10 @@ type Node struct {
 }
 
 // nodeService receives the calls to a node.
-type nodeService struct{ *node.Node }
+type nodeService struct {
+	*node.Node
+	endpoint *network.Endpoint
+}
 
 func (c *Cluster) addNodes() {
 	var host *Host
@@ -70,7 +73,7 @@ func (n *Node) runProcess(ctx context.Context, endpoint *network.Endpoint) {
 func (n *Node) runComponent(
 	ctx context.Context, endpoint *network.Endpoint, store *configstore.Store, objects objectstore.Store,
 ) (err error) {
-	scheduler, service := endpoint.Process.GetScheduler(), new(nodeService)
+	scheduler, service := endpoint.Process.GetScheduler(), &nodeService{endpoint: endpoint}
 	dependencies := node.Dependencies{
 		Scheduler:   scheduler,
 		Network:     tappedNetwork{endpoint, n.cluster.checker},

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/pathselect"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/simulation/network"
 	"github.com/phasordb/phasordb/internal/task"
@@ -99,7 +100,7 @@ func (p *producer) watchRoutes(ctx context.Context, address string) {
 func (p *producer) applyRoutes(update *pb.RouteUpdate) error {
 	routes := slices.Clone(p.routes)
 	for _, owned := range update.Owners {
-		owner := &writequeue.Owner{Node: owned.Node, Address: owned.Address}
+		owner := &writequeue.Owner{Node: owned.Node, Address: owned.Address, Location: owned.Location}
 		for position, index := range owned.Ranges {
 			if owned.Epochs[position] > routes[index].Epoch {
 				routes[index] = writequeue.Route{Owner: owner, Epoch: owned.Epochs[position]}
@@ -121,6 +122,8 @@ func (p *producer) executeActions() {
 			p.openSession(action.Session)
 		case writequeue.SendRequest:
 			p.scheduler.Go(func() { p.sendRequest(action.Session) })
+		case writequeue.StartProbe:
+			p.scheduler.Go(func() { p.runProbe(action.Probe) })
 		case writequeue.CloseSession:
 			p.connections[action.Session].cancel()
 			delete(p.connections, action.Session)
@@ -136,6 +139,10 @@ func (p *producer) openSession(session *writequeue.Session) {
 	ctx, cancel := context.WithCancel(context.Background())
 	connection := &writeConnection{cancel: cancel, decoder: newMutationDecoder(p.workload.streams)}
 	p.connections[session] = connection
+	p.workload.forwarders[session.Address] = session.Forwarder
+	if session.Forwarder != pathselect.Direct {
+		p.cluster.count("forwarded sessions")
+	}
 	delay := session.StartAt.Sub(p.scheduler.Now())
 	p.scheduler.AfterFunc(delay, func() {
 		err := p.runSession(ctx, session, connection)
@@ -145,7 +152,7 @@ func (p *producer) openSession(session *writequeue.Session) {
 }
 
 func (p *producer) runSession(ctx context.Context, session *writequeue.Session, connection *writeConnection) (err error) {
-	connection.stream, err = network.DialStream(ctx, p.endpoint, session.Address, (*nodeService).serveWriteStream)
+	connection.stream, err = p.dialOwner(ctx, session.Address, session.Forwarder, (*nodeService).serveWriteStream)
 	if err != nil {
 		return err
 	}

@@ -32,6 +32,8 @@ type workload struct {
 	// a load above what a small quota admits would make every later write expire too.
 	avoidsOverload  bool
 	isIngestStopped bool
+	// forwarders has the forwarder of the last session to each address.
+	forwarders map[string]string
 }
 
 // clientWrite is one call of a producer.
@@ -52,7 +54,7 @@ type streamSet struct {
 }
 
 func startWorkload(c *Cluster, streams []*stream) *workload {
-	w := &workload{cluster: c, streams: streams, pendingQueryCounts: map[string]int{}}
+	w := &workload{cluster: c, streams: streams, pendingQueryCounts: map[string]int{}, forwarders: map[string]string{}}
 	for index := range c.Settings.ProducerCount {
 		host := c.addHost(fmt.Sprint("client", index))
 		host.addServer(fmt.Sprint("producer", index), func(ctx context.Context, endpoint *network.Endpoint) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/batch"
+	"github.com/phasordb/phasordb/internal/pathselect"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
@@ -22,6 +23,7 @@ type fixture struct {
 	connections  []*connection // In order of opening.
 	isComplete   map[*Write]bool
 	refreshCount int
+	probes       []*pathselect.Probe
 }
 
 // connection is the driver's state of a Session.
@@ -74,6 +76,8 @@ func (f *fixture) executeActions() {
 			f.isComplete[action.Write] = true
 		case RefreshRoutes:
 			f.refreshCount++
+		case StartProbe:
+			f.probes = append(f.probes, action.Probe)
 		}
 	}
 }

@@ -1,0 +1,26 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/writequeue"
+)
+
+func TestRouteSourcesAreInDifferentFailureDomains(t *testing.T) {
+	for _, locations := range [][]string{{"h1", "h1", "h1", "h2"}, {"r1/h1", "r1/h2", "r1/h3", "r2/h4"}} {
+		table := new(routeTable)
+		for index, location := range locations {
+			owner := &writequeue.Owner{Address: string(rune('a' + index)), Location: location}
+			table.routes = append(table.routes, writequeue.Route{Owner: owner})
+		}
+		for range 50 {
+			watcher := newRouteWatcher(nil, []string{"alias"})
+			watcher.current.Store(table)
+			sources := []string{watcher.chooseSource(0, true), watcher.chooseSource(1, true)}
+			require.Contains(t, sources, "d")
+			require.NotContains(t, sources, "alias")
+		}
+	}
+}
