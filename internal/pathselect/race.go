@@ -27,6 +27,8 @@ type race struct {
 	// winner is the first alternative that was answered. It is selected at winsAt.
 	winner *Probe
 	winsAt time.Time
+	// repetition tests the current path again before winsAt, because one lost SYN delays a probe by 1 s.
+	repetition *Probe
 }
 
 func (p *path) canStartRace(now time.Time) bool { return p.race == nil && !now.Before(p.nextRaceAt) }
@@ -47,7 +49,7 @@ func (p *path) endRace(now time.Time) {
 func (s *Selector) handleRaceResult(now time.Time, p *path, probe *Probe, isAnswered bool) {
 	r := p.race
 	switch index := slices.Index(r.alternatives, probe); {
-	case probe == r.current && isAnswered:
+	case isAnswered && (probe == r.current || probe == r.repetition):
 		p.endRace(now)
 		s.events = append(s.events, Event{Kind: PathConfirmed, Probe: probe})
 		return
@@ -60,6 +62,9 @@ func (s *Selector) handleRaceResult(now time.Time, p *path, probe *Probe, isAnsw
 			latency := now.Sub(probe.startedAt)
 			r.winner, r.winsAt = probe, now.Add(max(minWinningMargin, latency))
 			p.recovery.forwardedLatency = latency
+			if r.current != nil {
+				r.repetition = s.startProbe(now, p, p.forwarder)
+			}
 		}
 	}
 	s.advanceRace(now, p)

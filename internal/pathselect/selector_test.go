@@ -153,3 +153,12 @@ func TestDirectPathThatFailsRepeatedlyMustWorkForLonger(t *testing.T) {
 		require.Equal(t, Direct, f.GetForwarder(owner))
 	}
 }
+
+func TestOneLostProbeDoesNotChangeThePath(t *testing.T) {
+	f := newFixture(0, fast, fast)
+	f.advanceClock(time.Millisecond, true)
+	f.pending = nil
+	f.advanceClock(time.Second, false)
+	require.Zero(t, f.changeCount)
+	require.False(t, f.NeedsTicks())
+}
