@@ -27,7 +27,7 @@ type race struct {
 	// winner is the first alternative that was answered. It is selected at winsAt.
 	winner *Probe
 	winsAt time.Time
-	// repetition tests the current path again before winsAt, because one lost SYN delays a probe by 1 s.
+	// repetition tests the current path again before winsAt, because one lost packet can delay a probe.
 	repetition *Probe
 }
 

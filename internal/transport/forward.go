@@ -93,7 +93,7 @@ func (f *Forwarder) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 // runTunnel copies in both directions until either ends, and closes source. input reads from source.
 func runTunnel(ctx context.Context, source net.Conn, input io.Reader, address string) {
 	defer func() { _ = closeWithoutBlocking(source) }()
-	target, err := dialWithTimeout(ctx, "tcp", address)
+	target, err := DialTCP(ctx, address)
 	if err != nil {
 		return
 	}

@@ -41,7 +41,7 @@ type Dialer struct {
 // token as a bearer token if it is not empty.
 func NewDialer(tlsConfig *tls.Config, token string) *Dialer {
 	return &Dialer{tlsConfig: tlsConfig, token: token, getClusterID: func() uint64 { return 0 }, pool: &http.Transport{
-		DialContext:         dialWithTimeout,
+		DialContext:         dialDefault,
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: 2 * dialTimeout,
 		MaxIdleConnsPerHost: maxIdleConnections,
@@ -55,15 +55,13 @@ func (d *Dialer) SetDialFunc(dial func(ctx context.Context, network, address str
 	if dial == nil {
 		return
 	}
-	d.pool.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-		defer cancel()
+	d.pool.DialContext = hedgeDials(func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if err == nil {
 			tuneConnection(conn)
 		}
 		return conn, err
-	}
+	})
 }
 
 // URL returns the base URL of the server at address.

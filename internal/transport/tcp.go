@@ -3,18 +3,51 @@ package transport
 import (
 	"context"
 	"net"
+	"time"
 )
+
+// TCP repeats a lost SYN only after 1 s, so a dial starts another attempt after dialHedgeDelay, which then doubles.
+const dialHedgeDelay = 40 * time.Millisecond
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+var dialDefault = hedgeDials((&net.Dialer{Control: shortenRetransmissions}).DialContext)
 
 // DialTCP connects to a server, with fast retransmissions where the system has them.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Control: shortenRetransmissions}
-	return dialer.DialContext(ctx, "tcp", address)
+	return dialDefault(ctx, "tcp", address)
 }
 
-func dialWithTimeout(ctx context.Context, _, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	return DialTCP(ctx, address)
+// hedgeDials returns a function that has the first result of several calls of dial, within dialTimeout.
+func hedgeDials(dial dialFunc) dialFunc {
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		results, hasReturned := make(chan result), make(chan struct{})
+		defer close(hasReturned)
+		runAttempt := func() {
+			conn, err := dial(ctx, network, address)
+			select {
+			case results <- result{conn, err}:
+			case <-hasReturned:
+				if err == nil {
+					_ = conn.Close()
+				}
+			}
+		}
+		for delay := dialHedgeDelay; ; delay *= 2 {
+			go runAttempt()
+			select {
+			case first := <-results:
+				return first.conn, first.err
+			case <-time.After(delay):
+			}
+		}
+	}
 }
 
 // ListenTCP returns a listener whose connections have the options of DialTCP.

@@ -55,7 +55,7 @@ func (q *Queue) applyPathEvents(now time.Time) {
 			}
 			q.replaceSession(now, l)
 		case pathselect.PathConfirmed:
-			// TCP repeats a lost SYN only after 1 s.
+			// The handshake may have lost packets. It has sent no mutation, so a new one is cheap.
 			if s := l.session; s != nil && !s.isHandshakeComplete && event.Probe.HasOvertaken(now, s.StartAt) {
 				q.replaceSession(now, l)
 			}
