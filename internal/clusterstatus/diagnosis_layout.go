@@ -84,7 +84,9 @@ func (q quorum) diagnoseDomains(advisories *problemList, allLocations []cluster.
 }
 
 // findLargestDomain ignores the servers whose domain is unknown.
-func (q quorum) findLargestDomain(getDomain func(cluster.Location) cluster.Location) (largest cluster.Location, serverCount int) {
+func (q quorum) findLargestDomain(
+	getDomain func(cluster.Location) cluster.Location,
+) (largest cluster.Location, serverCount int) {
 	counts := map[cluster.Location]int{}
 	for _, location := range q.locations {
 		domain := getDomain(location)

@@ -34,6 +34,8 @@ type workload struct {
 	isIngestStopped bool
 	// forwarders has the forwarder of the last session to each address.
 	forwarders map[string]string
+	// hotRowCount is the number of rows that every write adds to the first stream.
+	hotRowCount int
 }
 
 // clientWrite is one call of a producer.
@@ -68,17 +70,27 @@ func startWorkload(c *Cluster, streams []*stream) *workload {
 
 // GetMaxWriteLatency returns the longest time from submission to result among the writes
 // that had no result at start. A pending write counts with its age.
-func (c *Cluster) GetMaxWriteLatency(start time.Duration) (latency time.Duration) {
+func (c *Cluster) GetMaxWriteLatency(start time.Duration) time.Duration {
+	return c.GetWriteLatencyQuantile(start, 1)
+}
+
+// GetWriteLatencyQuantile is GetMaxWriteLatency for a quantile between 0 and 1.
+func (c *Cluster) GetWriteLatencyQuantile(start time.Duration, quantile float64) time.Duration {
+	var latencies []time.Duration
 	for _, write := range c.workload.writes {
 		end := c.Now()
 		if write.isComplete {
 			end = write.completedAt
 		}
 		if end >= start {
-			latency = max(latency, end-write.submittedAt)
+			latencies = append(latencies, end-write.submittedAt)
 		}
 	}
-	return latency
+	if len(latencies) == 0 {
+		return 0
+	}
+	slices.Sort(latencies)
+	return latencies[int(quantile*float64(len(latencies)-1))]
 }
 
 // drawStreamSets returns a set for each single stream, then one of all streams, and then a random one.
@@ -108,6 +120,16 @@ func (w *workload) drawWrite(producerIndex int, sets []streamSet, routing *write
 		write.streams = append(write.streams, target)
 		write.modelWrites = append(write.modelWrites, target.history.SubmitWrite(producerIndex, mutation))
 	}
+	addFrames := func(set streamSet, rowCount int) {
+		frames := w.drawFrames(len(set.streams), rowCount)
+		write.queued.AddFrames(set.layout, frames)
+		for column, target := range set.streams {
+			submit(target, model.Mutation{Times: makeTimeSet(frames.Times), Value: uint32(frames.Values[column])})
+		}
+	}
+	if w.hotRowCount > 0 {
+		addFrames(sets[0], w.hotRowCount)
+	}
 	for range choose(random, 1, 1, 2) {
 		single := sets[random.IntN(len(w.streams))]
 		switch random.IntN(40) {
@@ -121,25 +143,21 @@ func (w *workload) drawWrite(producerIndex int, sets []streamSet, routing *write
 			submit(single.streams[0], model.Mutation{Times: makeIntervalSet(interval)})
 		default:
 			set := choose(random, single, choose(random, sets[len(w.streams):]...))
-			frames := w.drawFrames(len(set.streams))
-			write.queued.AddFrames(set.layout, frames)
-			for column, target := range set.streams {
-				submit(target, model.Mutation{Times: makeTimeSet(frames.Times), Value: uint32(frames.Values[column])})
-			}
+			addFrames(set, 1+random.IntN(5))
 		}
 	}
 	return write
 }
 
 // drawFrames gives each column one value, which no other write has.
-func (w *workload) drawFrames(columnCount int) batch.Frames {
+func (w *workload) drawFrames(columnCount, rowCount int) batch.Frames {
 	random, frames := w.cluster.random, batch.Frames{ColumnCount: columnCount}
 	var row []float64
 	for range columnCount {
 		w.lastValue++
 		row = append(row, float64(w.lastValue))
 	}
-	for range 1 + random.IntN(5) {
+	for range rowCount {
 		frames.Times = append(frames.Times, firstTime+random.Int64N(model.TimeCount))
 		frames.Values = append(frames.Values, row...)
 	}

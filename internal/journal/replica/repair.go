@@ -72,7 +72,9 @@ func (r *Replica) repairFromQuickPeers(ctx context.Context, state *cluster.State
 	return failedPeers
 }
 
-func (r *Replica) fetchMissing(ctx context.Context, state *cluster.State, peer *cluster.Replica, idleTimeout time.Duration) error {
+func (r *Replica) fetchMissing(
+	ctx context.Context, state *cluster.State, peer *cluster.Replica, idleTimeout time.Duration,
+) error {
 	for _, request := range r.store.ListRepairs() {
 		request.Target = protocol.MakeTarget(state, peer.ID)
 		if err := r.fetch(ctx, peer, request, idleTimeout); err != nil {
@@ -82,7 +84,9 @@ func (r *Replica) fetchMissing(ctx context.Context, state *cluster.State, peer *
 	return nil
 }
 
-func (r *Replica) fetch(ctx context.Context, peer *cluster.Replica, request *pb.FetchRequest, idleTimeout time.Duration) error {
+func (r *Replica) fetch(
+	ctx context.Context, peer *cluster.Replica, request *pb.FetchRequest, idleTimeout time.Duration,
+) error {
 	request.AcceptsParts = true
 	defer func() { r.logFailure("end a repair", r.store.EndRepair()) }()
 	var facts []*pb.JournalFact
