@@ -75,9 +75,7 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 		CheckHealth: env.Dialer.CheckHealth,
 	}, config.Name)
 	options, publicOptions := transport.HandlerOptions(), transport.PublicHandlerOptions()
-	env.Mux.Handle(transport.WritePath, transport.FramedHandler(func(ctx context.Context, conn *transport.Conn) {
-		component.ServeWrites(ctx, conn)
-	}))
+	env.Mux.Handle(transport.WritePath, newWriteHandler(component))
 	serveForwarding(env)
 	env.Mux.Handle(pbconnect.NewRoutingServiceHandler(routingService{component}, publicOptions))
 	env.Mux.Handle(pbconnect.NewQueryServiceHandler(query.NewService(component, trees), publicOptions))

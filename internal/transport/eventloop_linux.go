@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,7 +19,9 @@ const (
 	socketsPerLoop    = 128
 	processorsPerLoop = 4
 	maxEventsPerPoll  = 128
-	hangupEvents      = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+	// After maxPollDuration, the remaining sockets of a poll continue on their own goroutines.
+	maxPollDuration = 5 * time.Millisecond
+	hangupEvents    = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 )
 
 // eventLoop serves the sockets that are ready, one after another, on one
@@ -105,6 +108,7 @@ func (l *eventLoop) poll(events []unix.EpollEvent) (hasMore bool) {
 	if errno != 0 {
 		return errno == syscall.EINTR
 	}
+	deadline := time.Now().Add(maxPollDuration)
 	for _, event := range events[:count] {
 		eventLoops.mutex.RLock()
 		s := l.sockets[event.Fd]
@@ -119,7 +123,7 @@ func (l *eventLoop) poll(events []unix.EpollEvent) (hasMore bool) {
 			s.isWritable.Notify()
 		}
 		if event.Events&(unix.EPOLLIN|hangupEvents) != 0 {
-			s.handleInput()
+			s.handleInput(deadline)
 		}
 	}
 	return int(count) == len(events)

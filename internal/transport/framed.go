@@ -46,8 +46,8 @@ type Conn struct {
 	// records sends the output of stream, if that is TLS and has the fast path.
 	records *Conn
 
-	reader       *bufio.Reader
-	partialFrame []byte // Its capacity is the size of the frame.
+	reader *bufio.Reader
+	input  frameInput
 
 	mutex        sync.Mutex
 	backlog      net.Buffers

@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"encoding/binary"
+	"bytes"
 	"errors"
 	"io"
 	"time"
@@ -57,38 +57,37 @@ func (c *Conn) Serve(receive func(mayBlock bool) error) error {
 	if c.socket == nil {
 		return receive(true)
 	}
-	return c.socket.serve(receive)
-}
-
-// ReadFrame resumes a frame whose read has failed for lack of input.
-func (c *Conn) ReadFrame() ([]byte, error) {
-	if c.partialFrame == nil {
-		prefix, err := c.reader.Peek(lengthPrefixBytes)
-		if err != nil {
-			return nil, err
-		}
-		size := binary.LittleEndian.Uint32(prefix)
-		if size > MaxFrameBytes {
-			return nil, series.Errorf(series.CodeTooLarge, "frame has %d bytes, limit is %d", size, MaxFrameBytes)
-		}
-		_, _ = c.reader.Discard(lengthPrefixBytes)
-		c.partialFrame = make([]byte, 0, size)
-	}
-	frame := c.partialFrame
-	count, err := io.ReadFull(c.reader, frame[len(frame):cap(frame)])
-	if frame = frame[:len(frame)+count]; err != nil {
-		c.partialFrame = frame
-		return nil, err
-	}
-	c.partialFrame = nil
-	return frame, nil
+	return c.socket.serve(func(mayBlock bool) error {
+		c.input.isOnLoop = !mayBlock
+		defer func() { c.input.isOnLoop = false }()
+		return receive(mayBlock)
+	})
 }
 
 func decodeFrame(frame []byte, message pb.Message) error {
 	if err := pb.UnmarshalAliasing(frame, message); err != nil {
 		return series.Errorf(series.CodeInvalid, "decode %T of %d bytes: %v", message, len(frame), err)
 	}
+	if request, isWrite := message.(*pb.WriteRequest); isWrite {
+		detachPoints(request, len(frame))
+	}
 	return nil
+}
+
+// detachPoints copies the point blocks of a request if they are a small part of
+// its frame of frameBytes. They would keep all of it in memory until they are applied.
+func detachPoints(request *pb.WriteRequest, frameBytes int) {
+	const allowanceBytes = 128 // Of a mutation, for its other fields.
+	var usedBytes int
+	for _, mutation := range request.Mutations {
+		usedBytes += len(mutation.Points) + allowanceBytes
+	}
+	if frameBytes <= 2*usedBytes {
+		return
+	}
+	for _, mutation := range request.Mutations {
+		mutation.Points = bytes.Clone(mutation.Points)
+	}
 }
 
 // DiscardInput reads until the peer closes the connection or timeout passes.

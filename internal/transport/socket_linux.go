@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -44,6 +45,8 @@ type socket struct {
 	isServing  bool
 	isDrained  bool
 	readBudget int
+	// deadline is the end of the current poll of the loop. It is zero on another goroutine.
+	deadline time.Time
 }
 
 // newSocket takes over conn if that is plain TCP, and otherwise returns nil.
@@ -94,7 +97,7 @@ func (s *socket) wait(isReady clock.Signal) {
 
 // Read blocks, except during serve.
 func (s *socket) Read(data []byte) (int, error) {
-	if s.isServing && (s.isDrained || s.readBudget <= 0) {
+	if s.isServing && (s.isDrained || s.isTurnOver()) {
 		return 0, errNoInput
 	}
 	count, err := s.invoke(syscall.SYS_READ, data)
@@ -109,6 +112,10 @@ func (s *socket) Read(data []byte) (int, error) {
 	s.isDrained = errors.Is(err, errNoInput) || (err == nil && count < len(data) && !s.hasHangup.Load())
 	s.readBudget -= count
 	return count, err
+}
+
+func (s *socket) isTurnOver() bool {
+	return s.readBudget <= 0 || (!s.deadline.IsZero() && time.Until(s.deadline) <= 0)
 }
 
 // tryWrite returns the number of bytes that the socket accepts at once. It
@@ -149,7 +156,7 @@ func (s *socket) serve(receive func(mayBlock bool) error) error {
 	s.isServing = true
 	defer func() { s.isServing = false }()
 	for {
-		s.isDrained, s.readBudget = false, math.MaxInt
+		s.isDrained, s.readBudget, s.deadline = false, math.MaxInt, time.Time{}
 		err := receive(true)
 		if errors.Is(err, errNoInput) {
 			err = s.delegateToLoop(receive)
@@ -182,14 +189,14 @@ func (s *socket) delegateToLoop(receive func(mayBlock bool) error) error {
 }
 
 // handleInput runs on the loop.
-func (s *socket) handleInput() {
+func (s *socket) handleInput(deadline time.Time) {
 	s.receiveMutex.Lock()
 	defer s.receiveMutex.Unlock()
 	if s.receive == nil {
 		s.isReadable.Notify()
 		return
 	}
-	s.isDrained, s.readBudget = false, maxLoopReadBytes
+	s.isDrained, s.readBudget, s.deadline = false, maxLoopReadBytes, deadline
 	err := s.receive(false)
 	if errors.Is(err, errNoInput) {
 		if s.isDrained {

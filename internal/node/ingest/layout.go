@@ -26,6 +26,8 @@ type boundLayout struct {
 	ids       []series.StreamID
 	ranges    []*ownedRange
 	buffers   *writebuffer.Columns
+	// memoryBytes is the result of measureLayout.
+	memoryBytes int64
 
 	// The Sequencer's mutex guards these fields.
 	servedVersion    uint64

@@ -60,6 +60,7 @@ type Dependencies struct {
 // Server serves the write streams of one journal. It is safe for concurrent use.
 type Server struct {
 	dependencies Dependencies
+	layoutMemory *layoutMemory
 
 	mutex sync.Mutex
 	// sessions holds the running session of each producer.
@@ -69,7 +70,8 @@ type Server struct {
 
 // NewServer returns a server without sessions.
 func NewServer(dependencies Dependencies) *Server {
-	return &Server{dependencies: dependencies, sessions: map[uint64]*session{}}
+	memory := &layoutMemory{limitBytes: max(dependencies.Buffers.LimitBytes()/2, minLayoutLimitBytes)}
+	return &Server{dependencies: dependencies, layoutMemory: memory, sessions: map[uint64]*session{}}
 }
 
 // Serve handles the requests of one stream, until it fails, a request is refused, or ctx ends.
@@ -80,7 +82,7 @@ func (s *Server) Serve(ctx context.Context, stream transport.Stream) {
 	if err := stream.Receive(&hello); err != nil {
 		return
 	}
-	started := newSession(s.dependencies, stream, hello.Generation)
+	started := newSession(s.dependencies, s.layoutMemory, stream, hello.Generation)
 	isNewest := s.registerSession(hello.Producer, started)
 	if !isNewest {
 		return

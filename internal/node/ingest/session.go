@@ -3,6 +3,8 @@ package ingest
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,8 +17,11 @@ import (
 )
 
 const (
-	maxSessionColumns     = 1 << 20
-	maxSessionLayoutBytes = 256 << 20
+	// The mutations of a layout above maxLoopLayoutBytes are not handled on the
+	// event loop, because any of them may have to journal its metadata.
+	maxLoopLayoutBytes = 4 << 20
+	// maxUnreadResponseBytes bounds the responses that the producer's socket has not accepted.
+	maxUnreadResponseBytes = 64 << 10
 	// A refusal follows the acknowledgements of the accepted mutations, unless
 	// they take outcomeTimeout. A shorter wait would make the clients of a slow
 	// journal resend what it has accepted, and never make progress.
@@ -39,10 +44,9 @@ type session struct {
 	generation   uint64
 	isSuperseded atomic.Bool
 
-	layouts     map[uint64]*boundLayout
-	columnCount int
-	layoutBytes int
-	validator   record.Validator
+	layouts       map[uint64]*boundLayout
+	layoutMemory  *layoutMemory
+	layoutAccount layoutAccount
 
 	acceptedCount   uint64
 	durableCount    atomic.Uint64
@@ -57,11 +61,17 @@ type pendingMutation struct {
 	sizeBytes  int64
 }
 
-func newSession(dependencies Dependencies, stream transport.Stream, generation uint64) *session {
+// isSlow reports whether journaling the mutation can take too long for the event loop.
+func (p pendingMutation) isSlow() bool {
+	return p.mutation.Kind != pb.Mutation_KIND_POINTS || p.layout.memoryBytes > maxLoopLayoutBytes
+}
+
+func newSession(dependencies Dependencies, memory *layoutMemory, stream transport.Stream, generation uint64) *session {
 	return &session{
 		scheduler: dependencies.Scheduler, journal: dependencies.Journal, buffers: dependencies.Buffers,
 		sequencer: dependencies.Sequencer, onCommitted: dependencies.OnCommitted, onRefused: dependencies.OnRefused,
 		stream: stream, generation: generation, layouts: map[uint64]*boundLayout{}, hasAcknowledged: task.NewSignal(),
+		layoutMemory: memory, layoutAccount: layoutAccount{endSession: stream.Close},
 	}
 }
 
@@ -71,6 +81,7 @@ func (s *session) run(ctx context.Context) {
 	err := transport.ReceiveEach(s.stream, func(request *pb.WriteRequest, mayBlock bool) error {
 		return s.handleRequest(ctx, request, mayBlock)
 	})
+	s.resetLayouts()
 	if _, isRefusal := errors.AsType[*series.Error](err); isRefusal {
 		s.sendRefusal(ctx, err)
 	}
@@ -87,16 +98,18 @@ func (s *session) handleRequest(ctx context.Context, request *pb.WriteRequest, m
 	if !mayBlock && (request.ResetLayouts || len(request.Layouts) > 0) {
 		return transport.ErrWouldBlock
 	}
+	if unreadBytes := s.stream.BacklogBytes(); unreadBytes > maxUnreadResponseBytes {
+		return series.Errorf(series.CodeOverloaded, "the producer has not read %d bytes of responses", unreadBytes)
+	}
 	if err := s.defineLayouts(ctx, request); err != nil {
 		return err
 	}
-	mutations := make([]pendingMutation, len(request.Mutations))
-	for position, received := range request.Mutations {
-		validated, err := s.validateMutation(received)
-		if err != nil {
-			return err
-		}
-		mutations[position] = validated
+	mutations, err := s.validateMutations(request.Mutations)
+	if err != nil {
+		return err
+	}
+	if !mayBlock && slices.ContainsFunc(mutations, pendingMutation.isSlow) {
+		return transport.ErrWouldBlock
 	}
 	for len(mutations) > 0 {
 		next := selectPortion(mutations)
@@ -113,32 +126,51 @@ func (s *session) handleRequest(ctx context.Context, request *pb.WriteRequest, m
 
 func (s *session) defineLayouts(ctx context.Context, request *pb.WriteRequest) error {
 	if request.ResetLayouts {
-		clear(s.layouts)
-		s.columnCount, s.layoutBytes = 0, 0
+		s.resetLayouts()
 	}
 	for _, message := range request.Layouts {
-		s.columnCount += max(len(message.Columns), 1)
-		s.layoutBytes += message.SizeVT()
-		if s.columnCount > maxSessionColumns || s.layoutBytes > maxSessionLayoutBytes {
-			return series.Errorf(series.CodeTooLarge, "connection has layouts of %d columns and %d bytes, limits are %d and %d",
-				s.columnCount, s.layoutBytes, maxSessionColumns, maxSessionLayoutBytes)
+		memoryBytes := measureLayout(message)
+		if err := s.layoutMemory.reserveBytes(&s.layoutAccount, memoryBytes); err != nil {
+			return err
 		}
 		layout, err := s.sequencer.bindLayout(ctx, message)
 		if err != nil {
 			return err
 		}
+		layout.memoryBytes = memoryBytes
 		s.layouts[message.Id] = layout
 	}
 	return nil
 }
 
-func (s *session) validateMutation(received *pb.Mutation) (pendingMutation, error) {
+func (s *session) resetLayouts() {
+	s.layouts = map[uint64]*boundLayout{}
+	s.layoutMemory.releaseAccount(&s.layoutAccount)
+}
+
+// validators are shared by all sessions, because each keeps up to 2 MiB of timestamps.
+var validators = sync.Pool{New: func() any { return new(record.Validator) }}
+
+func (s *session) validateMutations(received []*pb.Mutation) (mutations []pendingMutation, err error) {
+	validator := validators.Get().(*record.Validator)
+	defer validators.Put(validator)
+	mutations = make([]pendingMutation, len(received))
+	for position, mutation := range received {
+		mutations[position], err = s.validateMutation(validator, mutation)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return mutations, nil
+}
+
+func (s *session) validateMutation(validator *record.Validator, received *pb.Mutation) (pendingMutation, error) {
 	layout := s.layouts[received.Layout]
 	if layout == nil || received.Kind == pb.Mutation_KIND_DESCRIBE || received.Streams != nil {
 		return pendingMutation{}, series.Errorf(series.CodeInvalid,
 			"mutation of kind %v uses the undefined layout %d or carries metadata", received.Kind, received.Layout)
 	}
-	pointCount, err := s.validator.Validate(received, len(layout.ids))
+	pointCount, err := validator.Validate(received, len(layout.ids))
 	if err != nil {
 		return pendingMutation{}, err
 	}

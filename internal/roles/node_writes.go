@@ -1,0 +1,27 @@
+package roles
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/budget"
+	"github.com/phasordb/phasordb/internal/node"
+	"github.com/phasordb/phasordb/internal/node/ingest"
+	"github.com/phasordb/phasordb/internal/transport"
+)
+
+var writeRequestMemory = budget.Config{
+	Purpose: "write requests", LimitBytes: 64 << 20, SmallBytes: 256 << 10,
+	StallTimeout: 2 * time.Second, QueueTimeout: 30 * time.Second,
+}
+
+// newWriteHandler serves the write streams of a node, whose requests share writeRequestMemory.
+func newWriteHandler(component *node.Node) http.Handler {
+	limit := &transport.InputLimit{Pool: budget.NewPool(writeRequestMemory), MeasureFrame: ingest.MeasureRequest}
+	return transport.FramedHandler(func(ctx context.Context, conn *transport.Conn) {
+		release := conn.LimitInput(ctx, limit)
+		defer release()
+		component.ServeWrites(ctx, conn)
+	})
+}
