@@ -12,6 +12,9 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
 )
 
+// minNodeMemoryBytes has room for the requests in progress, whose limits are fixed.
+const minNodeMemoryBytes = 1 << 30
+
 type nodeCommand struct {
 	Server            serverFlags   `embed:"" set:"listen=127.0.0.1:8420"`
 	Name              string        `help:"The name of the node in status reports. The default is its address."`
@@ -34,6 +37,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.Server.memoryLimitBytes = max(2*int64(c.BufferLimit+c.CacheSize), minNodeMemoryBytes)
 	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error {
 		return roles.RunNode(ctx, env, objects, node.Config{
 			Name: cmp.Or(c.Name, env.Address), JournalGroup: c.JournalGroup,

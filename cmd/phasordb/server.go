@@ -31,6 +31,8 @@ type serverFlags struct {
 	TokensFile string `env:"PHASORDB_TOKENS_FILE" placeholder:"FILE" help:"The file from 'phasordb token create'."`
 	EtcdTLSDir string `name:"etcd-tls-dir" placeholder:"DIR" help:"The ca.crt, tls.crt and tls.key for an external etcd. The default is --tls-dir."`
 	Insecure   bool   `help:"Permit addresses other than loopback without TLS and tokens."`
+
+	memoryLimitBytes int64 // A role derives it from its own flags.
 }
 
 const defaultEtcdAddress = "127.0.0.1:8379"
@@ -46,7 +48,7 @@ func (f *serverFlags) run(ctx context.Context, role func(context.Context, *serve
 		return err
 	}
 	options := server.Options{Listen: f.Listen, Advertise: f.Advertise, EtcdEndpoints: f.Etcd, EtcdTLS: etcdIdentity.NewMutualConfig(), Policy: policy,
-		ShutdownDelay: f.ShutdownDelay}
+		ShutdownDelay: f.ShutdownDelay, MemoryLimitBytes: f.memoryLimitBytes}
 	if options.Location, err = f.resolveLocation(); err != nil {
 		return fmt.Errorf("--location: %w", err)
 	}

@@ -7,7 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 const (
@@ -16,6 +16,8 @@ const (
 	heapPeakLifetime = 30 * time.Second
 	minGCPercent     = 40
 	minHeapGoalBytes = 48 << 20
+	// unmanagedBytes covers the executable, and what is allocated during a collection.
+	unmanagedBytes = 128 << 20
 )
 
 // holdHeapGoal keeps the garbage collector's heap goal at its recent peak. The
@@ -30,7 +32,7 @@ func holdHeapGoal(ctx context.Context) {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	var peak, previousPeak, lastLive uint64
 	rotatedAt := time.Now()
-	clock.Repeat(ctx, heapCheckInterval, func() {
+	task.System.Repeat(ctx, heapCheckInterval, func() {
 		if time.Since(rotatedAt) > heapPeakLifetime {
 			peak, previousPeak, lastLive, rotatedAt = 0, peak, 0, time.Now()
 		}
@@ -38,6 +40,24 @@ func holdHeapGoal(ctx context.Context) {
 		if live := sample[0].Value.Uint64(); live != lastLive && live > 0 {
 			peak, lastLive = max(peak, live+live*minGCPercent/100), live
 			debug.SetGCPercent(int(100*max(peak, previousPeak, minHeapGoalBytes)/live) - 100)
+		}
+	})
+}
+
+// limitGarbage makes the collector keep the process within limitBytes. It always leaves a quarter of
+// the live memory for garbage, because a server that collects continuously would be taken for failed.
+func limitGarbage(ctx context.Context, limitBytes int64) {
+	if limitBytes <= 0 || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	var appliedBytes int64
+	task.System.Repeat(ctx, heapCheckInterval, func() {
+		metrics.Read(samples)
+		liveBytes := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+		if nextBytes := max(limitBytes-unmanagedBytes, liveBytes+liveBytes/4); nextBytes != appliedBytes {
+			appliedBytes = nextBytes
+			debug.SetMemoryLimit(appliedBytes)
 		}
 	})
 }

@@ -40,6 +40,8 @@ type Options struct {
 	Policy  access.Policy
 	// ShutdownDelay is the time for which /healthz fails before the role is asked to stop.
 	ShutdownDelay time.Duration
+	// MemoryLimitBytes, if positive, is the resident memory that garbage must not make the process exceed.
+	MemoryLimitBytes int64
 }
 
 // Environment is what a role runs in.
@@ -104,6 +106,7 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 	roleContext, stopRole := env.delayStop(ctx, options.ShutdownDelay)
 	defer stopRole(nil)
 	go holdHeapGoal(roleContext)
+	go limitGarbage(roleContext, options.MemoryLimitBytes)
 	handler := options.Policy.Guard(transport.RequireCluster(env.Config.ClusterID, http.HandlerFunc(env.route)), options.Listen, env.Address)
 	go func() { stopRole(transport.Serve(serveContext, options.Policy.WrapListener(listener), handler)) }()
 	go func() {

@@ -36,6 +36,8 @@ type Config struct {
 	Address    string
 	Location   cluster.Location
 	QuotaBytes int64
+	// MemoryLimitBytes is the size of the process. It defaults to 2 GiB.
+	MemoryLimitBytes int64
 	// LogFileBytes defaults to 16 MiB.
 	LogFileBytes int64
 }
@@ -113,7 +115,8 @@ func (r *Replica) Run(ctx context.Context) error {
 
 func (r *Replica) makeStoreConfig() store.Config {
 	return store.Config{ID: r.config.ID, QuotaBytes: r.config.QuotaBytes, LogFileBytes: cmp.Or(r.config.LogFileBytes, logFileBytes),
-		Random: r.scheduler.Random(), Scheduler: r.scheduler}
+		MemoryLimitBytes: store.GetRecordMemoryLimit(r.config.MemoryLimitBytes),
+		Random:           r.scheduler.Random(), Scheduler: r.scheduler}
 }
 
 func (r *Replica) openStore(ctx context.Context) error {

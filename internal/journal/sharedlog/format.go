@@ -29,6 +29,8 @@ func appendFileHeader(buffer []byte, salt uint64) []byte {
 	return binary.LittleEndian.AppendUint32(append(buffer, header...), crc32.Checksum(header, castagnoli))
 }
 
+func getSalt(file []byte) uint64 { return binary.LittleEndian.Uint64(file[8:]) }
+
 func appendEntry(buffer []byte, salt uint64, message pb.Message) []byte {
 	start, size := len(buffer), pb.Size(message)
 	buffer = slices.Grow(buffer, entryHeaderBytes+size)[:start+entryHeaderBytes+size]

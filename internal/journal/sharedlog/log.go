@@ -1,11 +1,11 @@
 // Package sharedlog is the write-ahead log of a journal replica. All journals
-// share it, so one fdatasync commits a record of each of them. It is read only
-// at start-up.
+// share it, so one fdatasync commits a record of each of them. It is read at
+// start-up, and for the records that do not fit in memory.
 //
 // Entries are idempotent facts, so their order is irrelevant. A file whose
 // entries are all released is overwritten in place, because an fdatasync that
 // changes no file size needs no file system transaction. Writes bypass the page
-// cache, which would take new memory for data that is never read.
+// cache, which would take new memory for data that is rarely read.
 package sharedlog
 
 import (
@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -29,8 +30,8 @@ const (
 	spareLifetime = 2 * time.Second
 )
 
-// File is a file of the log. It is retained while it has unreleased entries.
-type File struct {
+// logFile is a file of the log. It is retained while it has unreleased entries.
+type logFile struct {
 	name      string
 	handle    vfs.File
 	size      int64
@@ -56,16 +57,17 @@ type Log struct {
 	salt      uint64
 	offset    int64
 	alignment int // Of the active file.
+	sizeBytes atomic.Int64
 
 	mutex      sync.Mutex
-	files      []*File
-	active     *File
+	files      []*logFile
+	active     *logFile
 	nextNumber int
 }
 
 // Open calls restore for each intact entry. If restore returns true, the entry
 // is live until the caller releases it.
-func Open(directory vfs.FS, config Config, restore func(*pb.JournalFact, *File) bool) (*Log, error) {
+func Open(directory vfs.FS, config Config, restore func(*pb.JournalFact, Entry) bool) (*Log, error) {
 	names, err := directory.List()
 	if err != nil {
 		return nil, err
@@ -83,7 +85,7 @@ func Open(directory vfs.FS, config Config, restore func(*pb.JournalFact, *File) 
 	return l, nil
 }
 
-func (l *Log) restoreFile(name string, restore func(*pb.JournalFact, *File) bool) error {
+func (l *Log) restoreFile(name string, restore func(*pb.JournalFact, Entry) bool) error {
 	data, err := vfs.ReadFile(l.directory, name)
 	if err != nil {
 		return err
@@ -96,11 +98,14 @@ func (l *Log) restoreFile(name string, restore func(*pb.JournalFact, *File) bool
 	if err != nil {
 		return err
 	}
-	file := &File{name: name, handle: handle, size: int64(len(data))}
+	file := &logFile{name: name, handle: handle, size: int64(len(data))}
 	l.files = append(l.files, file)
+	l.sizeBytes.Add(file.size)
 	for _, payload := range payloads {
+		offset := cap(data) - cap(payload) - entryHeaderBytes // A payload is a slice of data.
+		entry := Entry{file, getSalt(data), int64(offset), int64(len(payload))}
 		fact := new(pb.JournalFact)
-		if fact.UnmarshalVT(payload) == nil && restore(fact, file) {
+		if fact.UnmarshalVT(payload) == nil && restore(fact, entry) {
 			file.liveCount++
 		}
 	}
@@ -110,7 +115,7 @@ func (l *Log) restoreFile(name string, restore func(*pb.JournalFact, *File) bool
 
 // Append makes facts durable. Each of them is live until the caller releases it.
 // After an error the contents of the log are unknown, and it must not be used.
-func (l *Log) Append(facts []*pb.JournalFact) (*File, error) {
+func (l *Log) Append(facts []*pb.JournalFact) ([]Entry, error) {
 	file, isFresh := l.acquireFile(len(facts))
 	isCreated := file.handle == nil
 	if isCreated {
@@ -123,7 +128,7 @@ func (l *Log) Append(facts []*pb.JournalFact) (*File, error) {
 	if isFresh {
 		l.salt, l.offset, l.alignment = l.config.Random.Uint64(), 0, file.handle.BypassCache()
 	}
-	l.encode(facts)
+	entries := l.encode(file, facts)
 	_, err := file.handle.WriteAt(l.buffer, l.offset)
 	if err == nil {
 		err = file.handle.Sync()
@@ -137,12 +142,13 @@ func (l *Log) Append(facts []*pb.JournalFact) (*File, error) {
 	l.offset += int64(len(l.buffer))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.sizeBytes.Add(max(l.offset-file.size, 0))
 	file.size = max(file.size, l.offset)
-	return file, nil
+	return entries, nil
 }
 
 // encode sets the buffer to the next write, with zeros up to the alignment.
-func (l *Log) encode(facts []*pb.JournalFact) {
+func (l *Log) encode(file *logFile, facts []*pb.JournalFact) []Entry {
 	capacity := fileHeaderBytes + 2*l.alignment
 	for _, fact := range facts {
 		capacity += entryHeaderBytes + fact.SizeVT()
@@ -155,23 +161,27 @@ func (l *Log) encode(facts []*pb.JournalFact) {
 	if l.offset == 0 {
 		l.buffer = appendFileHeader(l.buffer, l.salt)
 	}
-	for _, fact := range facts {
+	entries := make([]Entry, len(facts))
+	for index, fact := range facts {
+		offset := len(l.buffer)
 		l.buffer = appendEntry(l.buffer, l.salt, fact)
+		entries[index] = Entry{file, l.salt, l.offset + int64(offset), int64(len(l.buffer) - offset - entryHeaderBytes)}
 	}
 	l.buffer = append(l.buffer, make([]byte, getPadding(len(l.buffer), l.alignment))...)
+	return entries
 }
 
 func getPadding(size, alignment int) int { return (alignment - size%alignment) % alignment }
 
 // acquireFile returns the file for entryCount entries, and whether they start it.
-func (l *Log) acquireFile(entryCount int) (file *File, isFresh bool) {
+func (l *Log) acquireFile(entryCount int) (file *logFile, isFresh bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if isFresh = l.active == nil || l.offset >= l.config.FileBytes; isFresh {
-		index := slices.IndexFunc(l.files, func(file *File) bool { return file.liveCount == 0 })
+		index := slices.IndexFunc(l.files, func(file *logFile) bool { return file.liveCount == 0 })
 		if index < 0 {
 			index = len(l.files)
-			l.files = append(l.files, &File{name: namePrefix + strconv.Itoa(l.nextNumber)})
+			l.files = append(l.files, &logFile{name: namePrefix + strconv.Itoa(l.nextNumber)})
 			l.nextNumber++
 		}
 		l.active = l.files[index]
@@ -181,53 +191,49 @@ func (l *Log) acquireFile(entryCount int) (file *File, isFresh bool) {
 	return l.active, isFresh
 }
 
-// Release declares that entries are no longer needed after a crash. files has
-// one element for each entry.
-func (l *Log) Release(files ...*File) {
+// Release declares that entries are no longer needed after a crash.
+func (l *Log) Release(entries ...Entry) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, file := range files {
-		file.liveCount--
+	for _, entry := range entries {
+		entry.file.liveCount--
 	}
 }
 
-// Trim deletes the files without live entries that are not worth keeping for reuse.
-func (l *Log) Trim(now time.Time) (err error) {
-	var expired []*File
+// Trim deletes the files without live entries that are not worth keeping for reuse,
+// and as many of the others as the log needs to shrink by excessBytes.
+func (l *Log) Trim(now time.Time, excessBytes int64) (err error) {
+	var expired []*logFile
 	var spareBytes int64
 	l.mutex.Lock()
-	l.files = slices.DeleteFunc(l.files, func(file *File) bool {
+	l.files = slices.DeleteFunc(l.files, func(file *logFile) bool {
 		if file.liveCount > 0 {
 			return false
 		}
 		if file.idleSince.IsZero() || now.Before(file.idleSince) {
 			file.idleSince = now
 		}
-		if spareBytes += file.size; spareBytes <= l.config.MaxSpareBytes && now.Sub(file.idleSince) < spareLifetime {
+		spareBytes += file.size
+		if excessBytes <= 0 && spareBytes <= l.config.MaxSpareBytes && now.Sub(file.idleSince) < spareLifetime {
 			return false
 		}
 		if file == l.active {
 			l.active = nil
 		}
 		expired = append(expired, file)
+		excessBytes -= file.size
 		return true
 	})
 	l.mutex.Unlock()
 	for _, file := range expired {
 		err = errors.Join(err, file.handle.Close(), l.directory.Remove(file.name))
+		l.sizeBytes.Add(-file.size)
 	}
 	return err
 }
 
 // SizeBytes returns the total size of the files.
-func (l *Log) SizeBytes() (size int64) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, file := range l.files {
-		size += file.size
-	}
-	return size
-}
+func (l *Log) SizeBytes() int64 { return l.sizeBytes.Load() }
 
 // Close closes the files. No other call may be running.
 func (l *Log) Close() {

@@ -20,7 +20,7 @@ func openLog(t *testing.T, disk *memfs.Disk, fileBytes int64) (log *Log, ids []u
 	disk.Crash(random)
 	directory, err := disk.Open()
 	if err == nil {
-		log, err = Open(directory, Config{FileBytes: fileBytes, MaxSpareBytes: 1 << 20, Random: random}, func(fact *pb.JournalFact, _ *File) bool {
+		log, err = Open(directory, Config{FileBytes: fileBytes, MaxSpareBytes: 1 << 20, Random: random}, func(fact *pb.JournalFact, _ Entry) bool {
 			ids = append(ids, fact.Journal)
 			return true
 		})
@@ -31,17 +31,17 @@ func openLog(t *testing.T, disk *memfs.Disk, fileBytes int64) (log *Log, ids []u
 	return log, ids
 }
 
-func appendIDs(t *testing.T, log *Log, ids ...uint64) *File {
+func appendIDs(t *testing.T, log *Log, ids ...uint64) []Entry {
 	t.Helper()
 	var facts []*pb.JournalFact
 	for _, id := range ids {
 		facts = append(facts, &pb.JournalFact{Journal: id})
 	}
-	file, err := log.Append(facts)
+	entries, err := log.Append(facts)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return file
+	return entries
 }
 
 func TestReusedFileShowsNoEntryOfItsEarlierUse(t *testing.T) {
@@ -49,9 +49,9 @@ func TestReusedFileShowsNoEntryOfItsEarlierUse(t *testing.T) {
 	log, _ := openLog(t, disk, 1)
 	released := appendIDs(t, log, 1, 2, 3)
 	appendIDs(t, log, 4)
-	log.Release(released, released, released)
-	if reused := appendIDs(t, log, 5); reused != released {
-		t.Fatalf("appended to %s, expected the released file %s", reused.name, released.name)
+	log.Release(released...)
+	if reused := appendIDs(t, log, 5); reused[0].file != released[0].file {
+		t.Fatalf("appended to %s, expected the released file %s", reused[0].file.name, released[0].file.name)
 	}
 	if _, actual := openLog(t, disk, 1); !slices.Equal(actual, []uint64{5, 4}) {
 		t.Fatalf("ids=%v, expected [5 4]", actual)
@@ -62,11 +62,11 @@ func TestTrimDeletesOnlyFilesThatStayWithoutLiveEntries(t *testing.T) {
 	disk := memfs.New()
 	log, _ := openLog(t, disk, 1)
 	partlyLive := appendIDs(t, log, 1, 2)
-	log.Release(partlyLive, appendIDs(t, log, 3))
+	log.Release(partlyLive[0], appendIDs(t, log, 3)[0])
 	// The clock steps backward after the first call.
 	offsets := []time.Duration{time.Hour, 0, spareLifetime}
-	for position, expected := range []int64{log.SizeBytes(), log.SizeBytes(), partlyLive.size} {
-		if err := log.Trim(time.Unix(1, 0).Add(offsets[position])); err != nil || disk.UsedBytes() != expected {
+	for position, expected := range []int64{log.SizeBytes(), log.SizeBytes(), partlyLive[0].file.size} {
+		if err := log.Trim(time.Unix(1, 0).Add(offsets[position]), 0); err != nil || disk.UsedBytes() != expected {
 			t.Fatalf("call %d left %d bytes with err=%v, expected %d", position, disk.UsedBytes(), err, expected)
 		}
 	}

@@ -42,6 +42,18 @@ func (s *Set) Add(added Span) {
 	*s = slices.Replace(*s, start, end, added)
 }
 
+// Remove removes one sequence number.
+func (s *Set) Remove(sequence uint64) {
+	found, isFound := s.Find(sequence)
+	if !isFound {
+		return
+	}
+	parts := []Span{{found.First, sequence - 1}, {sequence + 1, found.Last}}
+	parts = slices.DeleteFunc(parts, func(part Span) bool { return part.First > part.Last })
+	index := s.search(sequence)
+	*s = slices.Replace(*s, index, index+1, parts...)
+}
+
 // Find returns the span that contains sequence.
 func (s Set) Find(sequence uint64) (Span, bool) {
 	if index := s.search(sequence); index < len(s) && s[index].First <= sequence {

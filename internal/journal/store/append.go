@@ -157,7 +157,7 @@ func (s *Store) syncRecords(queue []queuedRecord) (acknowledge func(), err error
 	for position, queued := range queue {
 		facts[position] = &pb.JournalFact{Journal: uint64(queued.journal.id), Record: queued.record}
 	}
-	file, err := s.log.Append(facts)
+	entries, err := s.log.Append(facts)
 	if err != nil {
 		s.logFailure = WrapDiskError(err)
 		return nil, s.logFailure
@@ -165,10 +165,10 @@ func (s *Store) syncRecords(queue []queuedRecord) (acknowledge func(), err error
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, queued := range queue {
+	for position, queued := range queue {
 		s.memoryBytes -= int64(len(queued.record.Body))
-		if s.journals[queued.journal.id] != queued.journal || !s.addRecord(queued.journal, queued.record, file) {
-			s.log.Release(file)
+		if s.journals[queued.journal.id] != queued.journal || !s.addRecord(queued.journal, queued.record, entries[position]) {
+			s.log.Release(entries[position])
 		}
 		if queued.session != nil {
 			queued.session.durable = queued.record.Sequence

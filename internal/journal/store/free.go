@@ -2,26 +2,22 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/journal/segment"
+	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
-)
-
-// Disk space outside the quota, for tail copies, repair, rewrites and the
-// writes that are in flight when the quota fills.
-const (
-	minReserveBytes = 32 << 20
-	maxReserveBytes = 2 << 30
 )
 
 // Maintain frees the released segments and returns their space. Only one call
 // may run at a time.
 func (s *Store) Maintain(now time.Time) error {
 	coverageError := s.computeCoverage()
+	s.evictRecords()
 	if err := s.deleteReleased(now); err != nil {
 		return WrapDiskError(err)
 	}
@@ -51,32 +47,49 @@ func (s *Store) deleteReleased(now time.Time) error {
 			return err
 		}
 	}
-	return errors.Join(s.log.Trim(now), s.updateQuota())
+	s.mutex.Lock()
+	excessBytes := s.getExcessLogBytes()
+	s.mutex.Unlock()
+	return errors.Join(s.log.Trim(now, excessBytes), s.updateQuota())
 }
 
 // computeCoverage decodes the complete segments that have no file yet.
 func (s *Store) computeCoverage() (failure error) {
-	records := map[*storedSegment][]*pb.Record{}
+	var segments []*storedSegment
+	var records [][]loggedRecord
 	s.mutex.Lock()
-	for _, j := range s.journals {
+	for _, j := range s.listJournals() {
 		for _, stored := range j.segments {
 			if !stored.hasCoverage && stored.isComplete() {
-				records[stored] = stored.records
+				segments, records = append(segments, stored), append(records, stored.records)
 			}
 		}
 	}
 	s.mutex.Unlock()
-	for stored, segmentRecords := range records {
-		coverage, err := segment.ComputeCoverage(segmentRecords)
-		if err != nil {
-			failure = series.Errorf(series.CodeDataLoss, "compute coverage of %s: %v", stored.getFileName(), err)
-			continue
+	for index, stored := range segments {
+		if err := s.computeSegmentCoverage(stored, records[index]); err != nil {
+			failure = err
 		}
-		s.mutex.Lock()
-		stored.hasCoverage, stored.unreleased = true, coverage
-		s.mutex.Unlock()
 	}
 	return failure
+}
+
+func (s *Store) computeSegmentCoverage(stored *storedSegment, logged []loggedRecord) error {
+	records, err := s.loadRecords(stored, logged)
+	if errors.Is(err, sharedlog.ErrEntryLost) {
+		return nil // The segment has a file now, or awaits repair.
+	}
+	if err != nil {
+		return fmt.Errorf("compute coverage of %s: %w", stored.getFileName(), err)
+	}
+	coverage, err := segment.ComputeCoverage(records)
+	if err != nil {
+		return series.Errorf(series.CodeDataLoss, "compute coverage of %s: %v", stored.getFileName(), err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stored.hasCoverage, stored.unreleased = true, coverage
+	return nil
 }
 
 // freeReleased applies the release rule. It returns the new contents of the
@@ -115,22 +128,7 @@ func (s *Store) deleteSegment(stored *storedSegment) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.releaseRecords(stored, 0)
+	s.releaseRecords(stored, 0, len(stored.records))
 	s.resize(stored, 0)
-	return nil
-}
-
-// updateQuota lowers the quota to what the disk can hold.
-func (s *Store) updateQuota() error {
-	freeBytes, err := s.directory.FreeBytes()
-	if err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	capacity := s.usedBytes + freeBytes
-	reserve := min(max(min(capacity, s.config.QuotaBytes)/4, minReserveBytes), maxReserveBytes)
-	s.quotaBytes = max(min(s.config.QuotaBytes, capacity-reserve), 0)
-	s.limitBytes = min(s.config.QuotaBytes+maxReserveBytes, capacity-reserve/2)
 	return nil
 }

@@ -26,7 +26,11 @@ func Inspect(directory vfs.FS, config Config) ([]*pb.JournalInventory, error) {
 				inventory.LastInFile = stored.index.Span.Last
 			} else {
 				inventory.Logged = append(inventory.Logged, stored.getSpan().ToMessage())
-				if coverage, err = segment.ComputeCoverage(stored.records); err != nil {
+				records, err := s.loadRecords(stored, stored.records)
+				if err == nil {
+					coverage, err = segment.ComputeCoverage(records)
+				}
+				if err != nil {
 					return nil, err
 				}
 			}

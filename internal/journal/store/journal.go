@@ -35,7 +35,7 @@ type journal struct {
 	freed    span.Set
 }
 
-// storedSegment is first a list of records, which are in memory and in the
+// storedSegment is first a list of records, which are in the
 // shared log, and later a segment file.
 type storedSegment struct {
 	journal *journal
@@ -43,8 +43,7 @@ type storedSegment struct {
 	last    uint64 // Zero until the segment is known to be closed.
 	size    int64
 
-	records     []*pb.Record // Ordered by sequence number.
-	logFiles    []*sharedlog.File
+	records     []loggedRecord // Ordered by sequence number.
 	firstSeenAt time.Time
 	// isOversized is set if a rewrite found that the file would be too large. The records then stay.
 	isOversized bool
@@ -67,13 +66,13 @@ func (s *storedSegment) isComplete() bool {
 
 func (s *storedSegment) getSpan() span.Span {
 	if s.last == 0 && len(s.records) > 0 {
-		return span.Span{First: s.first, Last: s.records[len(s.records)-1].Sequence}
+		return span.Span{First: s.first, Last: s.records[len(s.records)-1].sequence}
 	}
 	return span.Span{First: s.first, Last: s.last}
 }
 
 func (s *storedSegment) searchRecords(sequence uint64) int {
-	position, _ := slices.BinarySearchFunc(s.records, sequence, func(r *pb.Record, sequence uint64) int { return cmp.Compare(r.Sequence, sequence) })
+	position, _ := slices.BinarySearchFunc(s.records, sequence, func(r loggedRecord, sequence uint64) int { return cmp.Compare(r.sequence, sequence) })
 	return position
 }
 
@@ -126,7 +125,7 @@ func (j *journal) getMissingThrough(last uint64) span.Set {
 }
 
 // addRecord indexes a durable record. It returns false if the record is redundant.
-func (s *Store) addRecord(j *journal, record *pb.Record, file *sharedlog.File) bool {
+func (s *Store) addRecord(j *journal, record *pb.Record, entry sharedlog.Entry) bool {
 	if j.known.Contains(record.Sequence) || (j.hasEnd && record.Sequence > j.end) {
 		return false
 	}
@@ -137,20 +136,20 @@ func (s *Store) addRecord(j *journal, record *pb.Record, file *sharedlog.File) b
 	j.known.Add(span.Span{First: record.Sequence, Last: record.Sequence})
 	j.commit = max(j.commit, record.Commit)
 	position := stored.searchRecords(record.Sequence)
-	stored.records = slices.Insert(stored.records, position, record)
-	stored.logFiles = slices.Insert(stored.logFiles, position, file)
+	logged := loggedRecord{record.Sequence, entry, record}
+	stored.records = slices.Insert(stored.records, position, logged)
 	if record.ClosesSegment || (j.hasEnd && record.Sequence == j.end) {
 		stored.last = record.Sequence
 	}
-	size := int64(record.SizeVT())
-	s.memoryBytes += size
-	s.resize(stored, stored.size+size)
+	s.memoryBytes += logged.getMemoryBytes()
+	s.loggedBytes += entry.SizeBytes
+	s.resize(stored, stored.size+entry.SizeBytes)
 	return true
 }
 
 // addFile indexes a durable segment file, which replaces the segment's records.
 func (s *Store) addFile(stored *storedSegment, index *segment.Index) {
-	s.releaseRecords(stored, 0)
+	s.releaseRecords(stored, 0, len(stored.records))
 	stored.index, stored.last, stored.isDamaged = index, index.Span.Last, false
 	if !stored.hasCoverage {
 		stored.hasCoverage, stored.unreleased = true, index.Coverage
@@ -189,26 +188,25 @@ func (s *Store) setEnd(j *journal, end uint64) {
 		return
 	}
 	stored := j.segments[start-1]
-	s.releaseRecords(stored, stored.searchRecords(end+1))
-	if stored.last > end || (len(stored.records) > 0 && stored.records[len(stored.records)-1].Sequence == end) {
+	s.releaseRecords(stored, stored.searchRecords(end+1), len(stored.records))
+	if stored.last > end || (len(stored.records) > 0 && stored.records[len(stored.records)-1].sequence == end) {
 		stored.last = end
 	}
 }
 
-// releaseRecords drops the records of a segment from the index position on.
-func (s *Store) releaseRecords(stored *storedSegment, position int) {
-	if position == len(stored.records) {
+// releaseRecords drops stored.records[start:end].
+func (s *Store) releaseRecords(stored *storedSegment, start, end int) {
+	if start == end {
 		return
 	}
-	s.log.Release(stored.logFiles[position:]...)
-	size := stored.size
-	for _, record := range stored.records[position:] {
-		size -= int64(record.SizeVT())
+	for _, logged := range stored.records[start:end] {
+		s.log.Release(logged.entry)
+		s.memoryBytes -= logged.getMemoryBytes()
+		s.loggedBytes -= logged.entry.SizeBytes
+		s.resize(stored, stored.size-logged.entry.SizeBytes)
 	}
-	s.memoryBytes -= stored.size - size
-	s.resize(stored, size)
-	// Copies, because a running rewrite may be reading the old list.
-	stored.records, stored.logFiles = slices.Clone(stored.records[:position]), slices.Clone(stored.logFiles[:position])
+	// A copy, because a running rewrite may be reading the old list.
+	stored.records = slices.Concat(stored.records[:start], stored.records[end:])
 }
 
 func (s *Store) resize(stored *storedSegment, size int64) {

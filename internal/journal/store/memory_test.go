@@ -2,9 +2,11 @@ package store_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
@@ -56,4 +58,53 @@ func TestRepairStaysWithinTheMemoryLimit(t *testing.T) {
 		t.Fatalf("after the repair, %v is missing and %d bytes are in memory, expected nothing and at most %d", r.ListRepairs(), r.getMemoryBytes(), memoryLimitBytes*5/4)
 	}
 	r.requireTimes(0, last.Sequence, last.Sequence, recordCount)
+}
+
+// appendEvicted appends three segments of ten records, of which the last is open. It rewrites none.
+func (r *replica) appendEvicted() (records []*pb.Record, times []int64) {
+	for sequence := int64(1); sequence <= 30; sequence++ {
+		next := r.fixture.makeRecord(sequence == 10 || sequence == 20, 0)
+		records, times = append(records, next), append(times, sequence)
+		r.append(next)
+		require.NoError(r.fixture.t, r.Maintain(time.Unix(1, 0)))
+		require.LessOrEqual(r.fixture.t, r.getMemoryBytes(), int64(memoryLimitBytes/2))
+	}
+	require.Empty(r.fixture.t, r.ListRewrites(time.Unix(1, 0)))
+	return records, times
+}
+
+func TestEvictedRecordsAreReadFromTheLog(t *testing.T) {
+	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			f, replicas := newFixture(t, 2)
+			r, peer := replicas[0], replicas[1]
+			r.limitMemory()
+			_, times := r.appendEvicted()
+			if restarts {
+				r.restart()
+				require.LessOrEqual(t, r.getMemoryBytes(), int64(memoryLimitBytes))
+			}
+			requireEnd(t, 30, r.seal())
+			f.setJournalState(cluster.Sealed, 30)
+			peer.repairFrom(r)
+			peer.requireTimes(0, 1, 30, times...)
+			r.requireTimes(0, 1, 30, times...)
+			f.release(0, 30)
+			r.requireNoUsage()
+			require.Zero(t, r.getMemoryBytes())
+		})
+	}
+}
+
+func TestDamagedEvictedRecordIsRepaired(t *testing.T) {
+	_, replicas := newFixture(t, 2)
+	r, peer := replicas[0], replicas[1]
+	r.limitMemory()
+	records, times := r.appendEvicted()
+	peer.append(records...)
+	require.NoError(t, r.disk.FlipBit("log-0", 8*50)) // In the first record.
+	_, err := r.readTimes(0, 1, 20)
+	require.True(t, series.HasCode(err, series.CodeUnavailable), "err=%v", err)
+	r.repairFrom(peer)
+	r.requireTimes(0, 1, 20, times[:20]...)
 }

@@ -24,6 +24,8 @@ const (
 	segmentPrefix = "segment-"
 
 	maxSpareLogBytes = 512 << 20
+	// A log file has at most 1/logFileDivisor of the directory, because one live record retains all of it.
+	logFileDivisor = 64
 )
 
 func (s *storedSegment) getFileName() string {
@@ -53,7 +55,7 @@ func Open(directory vfs.FS, config Config, state *cluster.State) (*Store, error)
 }
 
 func recoverStore(s *Store, state *cluster.State) (*Store, error) {
-	s.config.MemoryLimitBytes = cmp.Or(s.config.MemoryLimitBytes, defaultMemoryLimitBytes)
+	s.config.MemoryLimitBytes = cmp.Or(s.config.MemoryLimitBytes, GetRecordMemoryLimit(DefaultProcessMemoryBytes))
 	s.decodeTokens = s.config.Scheduler.NewSemaphore(maxConcurrentDecodes)
 	s.syncMutex = s.config.Scheduler.NewMutex()
 	directory, config := s.directory, s.config
@@ -69,11 +71,10 @@ func recoverStore(s *Store, state *cluster.State) (*Store, error) {
 		err = s.restoreSegments()
 	}
 	if err == nil {
-		logConfig := sharedlog.Config{FileBytes: config.LogFileBytes, MaxSpareBytes: min(maxSpareLogBytes, config.QuotaBytes/8), Random: config.Random}
-		s.log, err = sharedlog.Open(directory, logConfig, func(fact *pb.JournalFact, file *sharedlog.File) bool {
-			j := s.findRecovered(cluster.JournalID(fact.Journal))
-			return j != nil && validateRecord(fact.Record) == nil && s.addRecord(j, fact.Record, file)
-		})
+		s.log, err = sharedlog.Open(directory, sharedlog.Config{
+			FileBytes:     min(config.LogFileBytes, max(config.QuotaBytes, minDirectoryBytes)/logFileDivisor),
+			MaxSpareBytes: min(maxSpareLogBytes, config.QuotaBytes/8), Random: config.Random,
+		}, s.restoreRecord)
 	}
 	if err == nil {
 		err = s.updateQuota()
@@ -82,6 +83,18 @@ func recoverStore(s *Store, state *cluster.State) (*Store, error) {
 		return nil, fmt.Errorf("recover replica %v: %w", config.ID, err)
 	}
 	return s, nil
+}
+
+// restoreRecord reports whether the store needs the entry.
+func (s *Store) restoreRecord(fact *pb.JournalFact, entry sharedlog.Entry) bool {
+	if s.memoryBytes > s.config.MemoryLimitBytes/4*3 {
+		s.evictRecords()
+	}
+	j := s.findRecovered(cluster.JournalID(fact.Journal))
+	if j == nil || validateRecord(fact.Record) != nil {
+		return false
+	}
+	return s.addRecord(j, fact.Record, entry)
 }
 
 func (s *Store) restoreFreed() error {

@@ -97,7 +97,7 @@ func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining
 	freed, isFreed := j.freed.Find(remaining.First)
 	stored := j.findSegment(remaining.First)
 	var index *segment.Index
-	var records []*pb.Record
+	var records []loggedRecord
 	var isOversized bool
 	if stored != nil {
 		index, records, isOversized = stored.index, stored.records, stored.isOversized
@@ -136,10 +136,14 @@ func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining
 }
 
 // extractBlock reads the first of the remaining records of an oversized segment.
-func (s *Store) extractBlock(stored *storedSegment, records []*pb.Record, key cluster.RangeEpoch, remaining span.Span,
+func (s *Store) extractBlock(stored *storedSegment, logged []loggedRecord, key cluster.RangeEpoch, remaining span.Span,
 ) (block []byte, last uint64, err error) {
 	s.decodeTokens.Lock()
 	defer s.decodeTokens.Unlock()
+	records, err := s.loadRecords(stored, logged)
+	if err != nil {
+		return nil, 0, series.Errorf(series.CodeUnavailable, "read %s: %v", stored.getFileName(), err)
+	}
 	block, last, err = segment.ExtractBlock(records, key, remaining)
 	if err != nil {
 		return nil, 0, series.Errorf(series.CodeDataLoss, "read %s: %v", stored.getFileName(), err)

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"errors"
 	"io"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/segment"
+	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/journal/span"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
@@ -34,9 +36,17 @@ func (s *Store) Fetch(request *pb.FetchRequest, send func(*pb.JournalFact) error
 	if err := s.CheckTarget(request.Target); err != nil {
 		return err
 	}
-	facts, files := s.collectFacts(request)
-	for _, fact := range facts {
-		if err := send(fact); err != nil {
+	freed, logged, files := s.collectFacts(request)
+	if freed != nil {
+		if err := send(freed); err != nil {
+			return series.AsError(err)
+		}
+	}
+	for _, selected := range logged {
+		err := s.visitRecords(selected.stored, selected.records, func(record *pb.Record) error {
+			return send(&pb.JournalFact{Journal: request.Journal, Record: record})
+		})
+		if err != nil && !errors.Is(err, sharedlog.ErrEntryLost) {
 			return series.AsError(err)
 		}
 	}
@@ -48,18 +58,25 @@ func (s *Store) Fetch(request *pb.FetchRequest, send func(*pb.JournalFact) error
 	return nil
 }
 
-func (s *Store) collectFacts(request *pb.FetchRequest) (facts []*pb.JournalFact, files []*storedSegment) {
+// recordSelection is some records of one segment.
+type recordSelection struct {
+	stored  *storedSegment
+	records []loggedRecord
+}
+
+func (s *Store) collectFacts(request *pb.FetchRequest,
+) (freed *pb.JournalFact, logged []recordSelection, files []*storedSegment) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	j := s.journals[cluster.JournalID(request.Journal)]
 	if j == nil {
-		return nil, nil
+		return nil, nil, nil
 	}
 	isRequested := func(held span.Span) bool {
 		return slices.ContainsFunc(request.Spans, func(message *pb.Span) bool { return span.FromMessage(message).Overlaps(held) })
 	}
 	if len(j.freed) > 0 {
-		facts = append(facts, &pb.JournalFact{Journal: request.Journal, Freed: j.freed.ToMessages(), Revision: s.state.Revision})
+		freed = &pb.JournalFact{Journal: request.Journal, Freed: j.freed.ToMessages(), Revision: s.state.Revision}
 	}
 	for _, stored := range j.segments {
 		if !isRequested(stored.getSpan()) {
@@ -68,13 +85,12 @@ func (s *Store) collectFacts(request *pb.FetchRequest) (facts []*pb.JournalFact,
 		if stored.index != nil {
 			files = append(files, stored)
 		}
-		for _, record := range stored.records {
-			if isRequested(span.Span{First: record.Sequence, Last: record.Sequence}) {
-				facts = append(facts, &pb.JournalFact{Journal: request.Journal, Record: record})
-			}
-		}
+		records := slices.DeleteFunc(slices.Clone(stored.records), func(r loggedRecord) bool {
+			return !isRequested(span.Span{First: r.sequence, Last: r.sequence})
+		})
+		logged = append(logged, recordSelection{stored, records})
 	}
-	return facts, files
+	return freed, logged, files
 }
 
 // ApplyRepair stores facts about one journal that a peer's Fetch sent. Calls
@@ -106,7 +122,8 @@ func (s *Store) ApplyRepair(id cluster.JournalID, facts []*pb.JournalFact) error
 	if err := s.storeRecords(j, records); err != nil {
 		return err
 	}
-	return s.rewriteExcess(j)
+	s.evictRecords()
+	return nil
 }
 
 func (s *Store) repairFreed(j *journal, fact *pb.JournalFact) {

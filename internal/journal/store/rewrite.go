@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/journal/segment"
+	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -21,9 +22,8 @@ const (
 	rewriteDelay     = 4 * time.Second
 	busyRewriteDelay = 20 * time.Second
 	// A journal is busy while it has a large segment younger than busyDuration.
-	busyDuration            = 6 * time.Second
-	largeSegmentBytes       = 8 << 20
-	defaultMemoryLimitBytes = 4 << 30
+	busyDuration      = 6 * time.Second
+	largeSegmentBytes = 8 << 20
 	// readAheadSegments is the number of segments of one journal that its readers rewrite at once.
 	readAheadSegments = 4
 	// maxConcurrentDecodes bounds the rewrites and the reads of oversized segments
@@ -63,6 +63,7 @@ func (s *Store) ListRewrites(now time.Time) []func() error {
 		}
 	}
 	slices.SortStableFunc(waiting, func(a, b *storedSegment) int { return a.firstSeenAt.Compare(b.firstSeenAt) })
+	targetBytes := min(maxLoggedBytes/2, s.quotaBytes/2, recordBytes-s.getExcessLogBytes())
 	var urgent, due []func() error
 	for _, stored := range waiting {
 		rewrite := func() error { return s.rewrite(stored) }
@@ -72,33 +73,12 @@ func (s *Store) ListRewrites(now time.Time) []func() error {
 		}
 		if stored.journal.hasEnd {
 			urgent = append(urgent, rewrite) // Survivors are about to read it.
-		} else if now.Sub(stored.firstSeenAt) >= delay || recordBytes > min(s.config.MemoryLimitBytes, s.quotaBytes)/2 {
+		} else if now.Sub(stored.firstSeenAt) >= delay || recordBytes > targetBytes {
 			due = append(due, rewrite)
 			recordBytes -= stored.size
 		}
 	}
 	return append(urgent, due...)
-}
-
-// rewriteExcess rewrites complete segments of j while the replica is out of
-// memory. That slows the caller, and cannot block it: a repair may be what completes them.
-func (s *Store) rewriteExcess(j *journal) error {
-	for {
-		s.mutex.Lock()
-		var next *storedSegment
-		if s.isOutOfMemory() {
-			if index := slices.IndexFunc(j.segments, (*storedSegment).awaitsRewrite); index >= 0 {
-				next = j.segments[index]
-			}
-		}
-		s.mutex.Unlock()
-		if next == nil {
-			return nil
-		}
-		if err := s.rewrite(next); err != nil {
-			return err
-		}
-	}
 }
 
 // rewriteForRead is rewrite for a reader that needs the records up to last. All
@@ -132,13 +112,20 @@ func (s *Store) rewrite(stored *storedSegment) error {
 // rewriteLocked requires stored.fileMutex.
 func (s *Store) rewriteLocked(stored *storedSegment) error {
 	s.mutex.Lock()
-	records, isDone := stored.records, stored.index != nil || stored.isOversized || stored.isRemoved
+	logged, isDone := stored.records, !stored.awaitsRewrite() || stored.isRemoved
 	s.mutex.Unlock()
 	if isDone {
 		return nil
 	}
 	s.decodeTokens.Lock()
 	defer s.decodeTokens.Unlock()
+	records, err := s.loadRecords(stored, logged)
+	if errors.Is(err, sharedlog.ErrEntryLost) {
+		return nil // The segment is incomplete until its repair.
+	}
+	if err != nil {
+		return series.Errorf(series.CodeUnavailable, "rewrite %s: %v", stored.getFileName(), err)
+	}
 	file, err := segment.Build(stored.journal.id, records)
 	if errors.Is(err, segment.ErrTooLarge) || !s.hasSpaceFor(stored, int64(len(file))) {
 		s.mutex.Lock()
@@ -162,7 +149,8 @@ func (s *Store) hasSpaceFor(stored *storedSegment, fileBytes int64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	growthBytes := fileBytes - stored.size
-	return growthBytes <= smallGrowthBytes || s.usedBytes+maxConcurrentDecodes*growthBytes <= s.limitBytes
+	freeBytes := min(s.limitBytes-s.usedBytes, s.getDirectoryFreeBytes())
+	return growthBytes <= smallGrowthBytes || maxConcurrentDecodes*growthBytes <= freeBytes
 }
 
 // publishSegment requires stored.fileMutex, which makes Maintain wait with the

@@ -24,7 +24,9 @@ func (s *Store) Seal(request *pb.SealRequest) (*pb.SealResponse, error) {
 // listTail returns the durable records that the replica does not know to be committed.
 func (j *journal) listTail() (tail []*pb.Record) {
 	for _, stored := range j.segments {
-		tail = append(tail, stored.records[stored.searchRecords(j.commit+1):]...)
+		for _, logged := range stored.records[stored.searchRecords(j.commit+1):] {
+			tail = append(tail, logged.cached)
+		}
 	}
 	return tail
 }

@@ -28,12 +28,12 @@ import (
 
 // Config describes a replica.
 type Config struct {
-	ID         cluster.ReplicaID
-	DiskID     uint64
+	ID     cluster.ReplicaID
+	DiskID uint64
+	// QuotaBytes bounds the directory.
 	QuotaBytes int64
-	// MemoryLimitBytes bounds the records that are in no segment file yet. Rewrites
-	// lose their delay at half of it, writers wait at it, and the replica refuses
-	// appends at 5/4 of it. Zero means 4 GiB.
+	// MemoryLimitBytes bounds the records in memory. They are evicted above half of it, writers wait
+	// at it, and the replica refuses appends at 5/4 of it. Zero suits DefaultProcessMemoryBytes.
 	MemoryLimitBytes int64
 	// LogFileBytes is the size of one file of the shared log.
 	LogFileBytes int64
@@ -92,8 +92,11 @@ type Store struct {
 
 	scrubCount  int64
 	usedBytes   int64
-	memoryBytes int64 // The records in queue and in segments.
-	// quotaBytes is the configured quota, or less on a small disk.
+	loggedBytes int64 // The part of usedBytes that is in no segment file.
+	memoryBytes int64 // The records in queue, and the cached ones of segments.
+	// directoryLimitBytes is the size of the directory at which writers wait.
+	directoryLimitBytes int64
+	// quotaBytes is the usage at which writers refuse writes.
 	quotaBytes  int64
 	limitBytes  int64 // The usage at which the replica itself refuses appends.
 	writerCount int64
@@ -165,15 +168,6 @@ func (s *Store) findJournal(target *pb.ReplicaTarget, id cluster.JournalID, revi
 func (s *Store) listJournals() []*journal {
 	return slices.SortedFunc(maps.Values(s.journals), func(a, b *journal) int { return cmp.Compare(a.id, b.id) })
 }
-
-func (s *Store) getUsage() *pb.JournalUsage {
-	return &pb.JournalUsage{UsedBytes: s.usedBytes, QuotaBytes: s.quotaBytes, WriterCount: s.writerCount,
-		FreeMemoryBytes: s.config.MemoryLimitBytes - s.memoryBytes}
-}
-
-// isOutOfMemory is true only for a replica that is slower than its group,
-// because writers wait at the limit of a majority.
-func (s *Store) isOutOfMemory() bool { return s.memoryBytes > s.config.MemoryLimitBytes/4*5 }
 
 // IsCaughtUp reports whether the replica abstains for no journal, and its disk
 // accounts for every committed record.

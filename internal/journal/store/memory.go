@@ -1,0 +1,121 @@
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/journal/sharedlog"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// A record without a segment file is always in the shared log, and in memory while there is
+// space. Evicting it costs nothing unless it is needed again. See journal/replica-memory.md.
+const (
+	// DefaultProcessMemoryBytes is the default size of a replica's process.
+	DefaultProcessMemoryBytes = 2 << 30
+	// recordOverheadBytes is the memory of a record besides its body.
+	recordOverheadBytes = 160
+)
+
+// GetRecordMemoryLimit returns the Config.MemoryLimitBytes of a process of
+// processBytes. It leaves half to rewrites, reads and the garbage collector.
+func GetRecordMemoryLimit(processBytes int64) int64 { return processBytes / 2 / 5 * 4 }
+
+// loggedRecord is a record in the shared log.
+type loggedRecord struct {
+	sequence uint64
+	entry    sharedlog.Entry
+	// cached is nil after an eviction, which happens only to committed records.
+	cached *pb.Record
+}
+
+func (r *loggedRecord) getMemoryBytes() int64 {
+	if r.cached == nil {
+		return 0
+	}
+	return int64(len(r.cached.Body)) + recordOverheadBytes
+}
+
+// isOutOfMemory is true only for a replica that is slower than its group,
+// because writers wait at the limit of a majority.
+func (s *Store) isOutOfMemory() bool { return s.memoryBytes > s.config.MemoryLimitBytes/4*5 }
+
+// evictRecords reduces the records in memory to half of the limit. It starts
+// with the segments that can be freed without being decoded again.
+func (s *Store) evictRecords() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, takesAny := range []bool{false, true} {
+		for _, j := range s.listJournals() {
+			for _, stored := range j.segments {
+				if s.memoryBytes <= s.config.MemoryLimitBytes/2 {
+					return
+				}
+				if takesAny || (stored.hasCoverage && !stored.isOversized) {
+					s.evictSegment(stored)
+				}
+			}
+		}
+	}
+}
+
+// evictSegment requires the mutex.
+func (s *Store) evictSegment(stored *storedSegment) {
+	committedCount := stored.searchRecords(stored.journal.commit + 1)
+	if !slices.ContainsFunc(stored.records[:committedCount], func(r loggedRecord) bool { return r.cached != nil }) {
+		return
+	}
+	stored.records = slices.Clone(stored.records) // A running rewrite may be reading the old list.
+	for index := range committedCount {
+		s.memoryBytes -= stored.records[index].getMemoryBytes()
+		stored.records[index].cached = nil
+	}
+}
+
+// visitRecords passes records, which stored had at some time, to visit. It reads the evicted ones
+// from the log. It fails with sharedlog.ErrEntryLost if one is damaged or has been released.
+func (s *Store) visitRecords(stored *storedSegment, records []loggedRecord, visit func(*pb.Record) error) error {
+	reader := s.log.NewReader()
+	defer reader.Close()
+	for _, logged := range records {
+		record := logged.cached
+		if record == nil {
+			fact, err := reader.ReadFact(logged.entry)
+			if errors.Is(err, sharedlog.ErrEntryLost) {
+				s.discardRecord(stored, logged)
+			}
+			if err != nil {
+				return err
+			}
+			record = fact.Record
+		}
+		if err := visit(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadRecords collects the results of visitRecords.
+func (s *Store) loadRecords(stored *storedSegment, records []loggedRecord) ([]*pb.Record, error) {
+	loaded := make([]*pb.Record, 0, len(records))
+	err := s.visitRecords(stored, records, func(record *pb.Record) error {
+		loaded = append(loaded, record)
+		return nil
+	})
+	return loaded, err
+}
+
+// discardRecord makes repair replace a record that the log has lost, unless that was released.
+func (s *Store) discardRecord(stored *storedSegment, lost loggedRecord) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	position := slices.Index(stored.records, lost)
+	if position < 0 || stored.isRemoved {
+		return
+	}
+	slog.Warn("discarding a damaged record", "journal", stored.journal.id, "sequence", lost.sequence)
+	s.releaseRecords(stored, position, position+1)
+	stored.journal.known.Remove(lost.sequence)
+}
