@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/budget"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/timeslice"
 	"github.com/phasordb/phasordb/series"
@@ -84,7 +85,8 @@ func (j *joiner) readRows(ctx context.Context) error {
 	for index, cells := range j.rows.Columns {
 		j.rows.Columns[index] = series.Cells{Values: cells.Values[:0], Present: cells.Present[:0]}
 	}
-	for rowLimit := max(joinBatchCells/max(len(j.inputs), 1), minJoinBatchRows); len(j.rows.Times) < rowLimit; {
+	cellLimit := budget.ScaleBatch(ctx, joinBatchCells)
+	for rowLimit := max(cellLimit/max(len(j.inputs), 1), minJoinBatchRows); len(j.rows.Times) < rowLimit; {
 		// Each row takes at most one point of a stream, so rowCount rows need no refill.
 		rowCount, isExhausted := rowLimit-len(j.rows.Times), true
 		for index := range j.inputs {
@@ -152,5 +154,6 @@ func (j *joiner) fetchRound(ctx context.Context) error {
 		}
 	}
 	timeslice.Release(ctx)
-	return j.client.fetchPages(ctx, rawQuery, selected, max(roundBytes/len(j.inputs), minJoinPageBytes))
+	pageBytes := max(budget.ScaleBatch(ctx, roundBytes)/len(j.inputs), minJoinPageBytes)
+	return j.client.fetchPages(ctx, rawQuery, selected, pageBytes)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 
+	"github.com/phasordb/phasordb/internal/budget"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/series"
@@ -107,8 +108,8 @@ func (c *Client) scanPages(ctx context.Context, query *pb.QueryRequest, ids []se
 			defer close(rounds)
 			cursors := newCursors(ids, interval)
 			for head := 0; head < len(cursors) && err == nil; {
-				selected := selectRound(cursors[head:])
-				err = c.fetchPages(ctx, query, selected, max(roundBytes/len(selected), minPageBytes))
+				selected := selectRound(ctx, cursors[head:])
+				err = c.fetchPages(ctx, query, selected, max(budget.ScaleBatch(ctx, roundBytes)/len(selected), minPageBytes))
 				var ready []Part[*pb.Page]
 				for ; head < len(cursors) && err == nil; head++ {
 					for len(cursors[head].pages) > 0 {
@@ -139,13 +140,13 @@ func (c *Client) scanPages(ctx context.Context, query *pb.QueryRequest, ids []se
 }
 
 // selectRound returns cursors[0], which needs a page, and the cursors for which to read ahead.
-func selectRound(cursors []*cursor) (selected []*cursor) {
+func selectRound(ctx context.Context, cursors []*cursor) (selected []*cursor) {
 	if !cursors[0].isStarted {
-		return cursors[:min(len(cursors), firstRoundStreamCount)]
+		return cursors[:min(len(cursors), budget.ScaleBatch(ctx, firstRoundStreamCount))]
 	}
-	unfinishedCount := 0
+	unfinishedCount, maxUnfinishedCount := 0, budget.ScaleBatch(ctx, readAheadStreamCount)
 	for _, current := range cursors {
-		if !current.isStarted || unfinishedCount == readAheadStreamCount {
+		if !current.isStarted || unfinishedCount == maxUnfinishedCount {
 			break
 		}
 		if current.remainder != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 
+	"github.com/phasordb/phasordb/internal/budget"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/codec"
 	"github.com/phasordb/phasordb/internal/timeslice"
@@ -60,7 +61,7 @@ func (c *Client) ScanRaw(ctx context.Context, ids []series.StreamID, interval se
 		for page, err := range c.scanPages(ctx, rawQuery, ids, interval) {
 			for chunks := page.Data.GetChunks(); len(chunks) > 0 && err == nil; {
 				var batch []*pb.Chunk
-				batch, chunks = splitChunks(chunks, scanBatchPoints)
+				batch, chunks = splitChunks(chunks, budget.ScaleBatch(ctx, scanBatchPoints))
 				if points, err = decodeChunks(batch, points); err == nil && !yield(Part[series.Points]{page.StreamIndex, points}, nil) {
 					return
 				}

@@ -67,7 +67,7 @@ func (c *Client) NewWriter(options WriterOptions) *Writer {
 	w := &Writer{
 		client:           c,
 		maxBufferedBytes: options.MaxBufferedBytes,
-		layouts:          newLayoutCache(len(table.routes)),
+		layouts:          newLayoutCache(len(table.routes), options.MaxBufferedBytes),
 		queue:            writequeue.New(config, table.routes),
 		connections:      map[*writequeue.Session]*writeConnection{},
 	}

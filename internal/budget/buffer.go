@@ -1,5 +1,10 @@
 package budget
 
+import (
+	"bytes"
+	"slices"
+)
+
 // A buffer has at most bufferGrowthFactor times the bytes that have arrived, or MinBufferBytes.
 const (
 	// MinBufferBytes is the capacity that needs no input.
@@ -15,4 +20,17 @@ func SelectCapacity(receivedBytes, totalBytes int) int {
 		capacity /= bufferGrowthFactor
 	}
 	return capacity
+}
+
+// maxCopyBytes bounds one copy, which the runtime cannot preempt. A copy of 16 MiB to new
+// memory can take 100 ms of page faults, during which a garbage collection delays heartbeats.
+const maxCopyBytes = 256 << 10
+
+// EnlargeBuffer returns a copy of buffer with the given capacity.
+func EnlargeBuffer(buffer []byte, capacity int) []byte {
+	enlarged := bytes.NewBuffer(make([]byte, 0, capacity))
+	for part := range slices.Chunk(buffer, maxCopyBytes) {
+		enlarged.Write(part) // Unlike append, a function call is a preemption point.
+	}
+	return enlarged.Bytes()
 }

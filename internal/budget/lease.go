@@ -60,11 +60,9 @@ func (l *Lease) Grow(ctx context.Context, extraBytes int64) error {
 	}
 	p.enqueueLease(l, sizeBytes)
 	p.mutex.Unlock()
-	select {
-	case <-l.dequeued:
-	case <-ctx.Done():
-	case <-time.After(p.config.QueueTimeout):
-	}
+	ctx, cancel := p.scheduler.WithTimeout(ctx, p.config.QueueTimeout)
+	p.scheduler.Wait(ctx, l.dequeued)
+	cancel()
 	p.mutex.Lock()
 	if l.requestedBytes > 0 {
 		p.dequeueLease(l)
@@ -101,7 +99,7 @@ func (l *Lease) Release() {
 func (l *Lease) BeginTransfer() {
 	l.pool.mutex.Lock()
 	defer l.pool.mutex.Unlock()
-	l.blockedSince, l.transferredBytes = time.Now(), 0
+	l.blockedSince, l.transferredBytes = l.pool.scheduler.Now(), 0
 }
 
 // RecordTransfer counts bytes that the peer has sent or accepted.

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/phasordb/phasordb/internal/task"
 )
 
 // Config describes a Pool.
@@ -31,7 +33,8 @@ type Config struct {
 
 // Pool is safe for concurrent use.
 type Pool struct {
-	config Config
+	scheduler task.Scheduler
+	config    Config
 
 	mutex sync.Mutex
 	// usedBytes and its part largeBytes omit overdraft.
@@ -44,8 +47,8 @@ type Pool struct {
 }
 
 // NewPool returns a pool without leases.
-func NewPool(config Config) *Pool {
-	return &Pool{config: config, leases: map[*Lease]struct{}{}}
+func NewPool(scheduler task.Scheduler, config Config) *Pool {
+	return &Pool{scheduler: scheduler, config: config, leases: map[*Lease]struct{}{}}
 }
 
 // The remaining methods require the mutex, apart from checkStalls.
@@ -97,7 +100,7 @@ func (p *Pool) tryGrow(l *Lease, sizeBytes int64, mayOverdraw bool) bool {
 }
 
 func (p *Pool) enqueueLease(l *Lease, sizeBytes int64) {
-	l.requestedBytes, l.dequeued, l.blockedSince = sizeBytes, make(chan struct{}), time.Now()
+	l.requestedBytes, l.dequeued, l.blockedSince = sizeBytes, make(chan struct{}), p.scheduler.Now()
 	index, _ := slices.BinarySearchFunc(p.waiting, l, func(a, b *Lease) int { return cmp.Compare(a.sequence, b.sequence) })
 	p.waiting = slices.Insert(p.waiting, index, l)
 	p.scheduleCheck()
@@ -125,7 +128,7 @@ func (p *Pool) grantWaiting() {
 func (p *Pool) scheduleCheck() {
 	if !p.isCheckScheduled && len(p.waiting) > 0 {
 		p.isCheckScheduled = true
-		time.AfterFunc(p.config.StallTimeout/10, p.checkStalls)
+		p.scheduler.AfterFunc(p.config.StallTimeout/10, p.checkStalls)
 	}
 }
 
@@ -158,7 +161,7 @@ func (p *Pool) checkStalls() {
 func (p *Pool) listStalled() (stalled []*Lease) {
 	isSmallWaiting := slices.ContainsFunc(p.waiting, func(l *Lease) bool { return !p.isLarge(l.requestedBytes) })
 	for l := range p.leases {
-		isBlocked := l.sizeBytes > 0 && !l.blockedSince.IsZero() && time.Since(l.blockedSince) >= p.config.StallTimeout
+		isBlocked := l.sizeBytes > 0 && !l.blockedSince.IsZero() && p.scheduler.Since(l.blockedSince) >= p.config.StallTimeout
 		if isBlocked && (l.requestedBytes == 0 || (isSmallWaiting && p.isLarge(l.requestedBytes))) {
 			stalled = append(stalled, l)
 		}

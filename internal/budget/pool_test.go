@@ -8,12 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
 func runWithPool(t *testing.T, test func(*testing.T, *Pool)) {
 	synctest.Test(t, func(t *testing.T) {
-		test(t, NewPool(Config{LimitBytes: 100, SmallBytes: 5, StallTimeout: time.Second, QueueTimeout: time.Minute}))
+		test(t, NewPool(task.System, Config{LimitBytes: 100, SmallBytes: 5, StallTimeout: time.Second, QueueTimeout: time.Minute}))
 	})
 }
 

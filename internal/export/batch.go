@@ -11,9 +11,9 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// Short tables are held until they have groupRowCount rows in total, and are
+// Short tables are held until they have maxGroupRows rows in total, and are
 // then encoded in parallel. A table that has as many by itself is streamed.
-const groupRowCount = 64 << 10
+const maxGroupRows = 64 << 10
 
 // writeBatch writes the table of each stream: as a JSON list, or as one CSV table.
 func (r *Request) writeBatch(ctx context.Context, open func(context.Context) (streamTables, error)) error {
@@ -29,9 +29,9 @@ func (r *Request) writeBatch(ctx context.Context, open func(context.Context) (st
 	r.writeJSON(r.Output, `{"streams":[`)
 	for start := 0; start < len(result.streams); {
 		var group [][]series.Rows // By stream, from start.
-		for rowCount := 0; rowCount < groupRowCount && start+len(group) < len(result.streams); rowCount++ {
+		for rowCount := 0; rowCount < result.groupRowCount && start+len(group) < len(result.streams); rowCount++ {
 			var held []series.Rows
-			for ; isCurrent(start+len(group)) && partError == nil && rowCount < groupRowCount; part, partError, hasPart = next() {
+			for ; isCurrent(start+len(group)) && partError == nil && rowCount < result.groupRowCount; part, partError, hasPart = next() {
 				held, rowCount = append(held, cloneRows(part.Data)), rowCount+len(part.Data.Times)
 			}
 			if group = append(group, held); partError != nil {

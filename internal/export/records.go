@@ -84,6 +84,10 @@ func (r *Request) writeExcursions(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	ctx, err = r.reserveScan(ctx, streams)
+	if err != nil {
+		return err
+	}
 	writer := r.newRecordWriter(table.RecordSchema{Name: "excursions", Fields: []string{"name", "first", "last", "count", "extreme"}})
 	for part, err := range r.Client.ScanExcursions(ctx, listIDs(streams), interval, threshold) {
 		for _, excursion := range part.Data {
@@ -115,6 +119,9 @@ func (r *Request) writeCompleteness(ctx context.Context) error {
 	}
 	if r.Parameters.Get("end") == "" && interval.End > interval.Start && rate > 0 { // The last point covers one period.
 		interval.End += min(int64(min(1e9/rate, 1e18))-1, series.EndOfTime-max(interval.End, 0))
+	}
+	if err := r.reserveMemory(ctx, len(ids)*maxGaps*gapBytes); err != nil {
+		return err
 	}
 	reports, err := r.Client.Completeness(ctx, ids, interval, rate, maxGaps)
 	if err != nil {
@@ -170,7 +177,7 @@ func (r *Request) listStreams(ctx context.Context) (streams []series.Stream, mat
 			return nil, 0, err
 		}
 	}
-	streams, matchCount, err = r.Client.FindStreams(ctx, filter, limit)
+	streams, matchCount, err = r.findMatches(ctx, filter, limit)
 	if matchCount > len(streams) && r.Format.Name == "csv" && !r.Parameters.Has("limit") { // CSV has no match_count.
 		return nil, 0, series.Errorf(series.CodeTooLarge, "%d streams match, more than the default of %d; pass limit", matchCount, limit)
 	}

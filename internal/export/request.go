@@ -25,6 +25,8 @@ type Request struct {
 	Parameters url.Values
 	Format     table.Format
 	Output     io.Writer
+	// Memory is nil if there is no limit.
+	Memory *Memory
 	// IsCommand selects the behavior of the CLI: an unknown stream is an error
 	// instead of an empty result, and a list of streams has no default limit.
 	IsCommand bool

@@ -100,7 +100,7 @@ func (r *Request) findStreams(ctx context.Context, mustExist bool) ([]series.Str
 	if err != nil {
 		return nil, err
 	}
-	streams, matchCount, err := r.Client.FindStreams(ctx, filter, maxSelectedStreams)
+	streams, matchCount, err := r.findMatches(ctx, filter, maxSelectedStreams)
 	switch {
 	case err != nil:
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/budget"
 	"github.com/phasordb/phasordb/internal/table"
 	"github.com/phasordb/phasordb/series"
 )
@@ -22,6 +23,8 @@ type streamTables struct {
 	streams []series.Stream
 	schema  table.Schema
 	parts   iter.Seq2[client.Part[series.Rows], error]
+	// groupRowCount is at most maxGroupRows.
+	groupRowCount int
 }
 
 func (r *Request) writeRaw(ctx context.Context) error { return r.writeSingle(ctx, r.openRaw) }
@@ -46,6 +49,13 @@ func convertParts[T any](parts iter.Seq2[client.Part[T], error], convert func(T)
 
 func (r *Request) openRaw(ctx context.Context) (streamTables, error) {
 	streams, interval, err := r.selectData(ctx, false)
+	if err != nil {
+		return streamTables{}, err
+	}
+	ctx, err = r.reserveScan(ctx, streams)
+	if err != nil {
+		return streamTables{}, err
+	}
 	column := table.Column{Name: "value"}
 	if r.Format.Name == "json" {
 		column.Name = "values"
@@ -53,11 +63,16 @@ func (r *Request) openRaw(ctx context.Context) (streamTables, error) {
 	parts := convertParts(r.Client.ScanRaw(ctx, listIDs(streams), interval), func(points series.Points) series.Rows {
 		return series.Rows{Times: points.Times, Columns: []series.Cells{{Values: points.Values}}}
 	})
-	return streamTables{streams, table.Schema{Columns: []table.Column{column}, IntegerTimes: r.hasIntegerTimes()}, parts}, err
+	schema := table.Schema{Columns: []table.Column{column}, IntegerTimes: r.hasIntegerTimes()}
+	return streamTables{streams, schema, parts, budget.ScaleBatch(ctx, maxGroupRows)}, nil
 }
 
 func (r *Request) openWindows(ctx context.Context) (streamTables, error) {
 	streams, interval, err := r.selectData(ctx, false)
+	if err != nil {
+		return streamTables{}, err
+	}
+	ctx, err = r.reserveScan(ctx, streams)
 	if err != nil {
 		return streamTables{}, err
 	}
@@ -67,7 +82,8 @@ func (r *Request) openWindows(ctx context.Context) (streamTables, error) {
 	if r.Parameters.Has("max_windows") {
 		schema.WindowWidth = int64(width)
 	}
-	return streamTables{streams, schema, convertParts(r.Client.ScanWindows(ctx, ids, interval, width), toWindowRows)}, err
+	parts := convertParts(r.Client.ScanWindows(ctx, ids, interval, width), toWindowRows)
+	return streamTables{streams, schema, parts, budget.ScaleBatch(ctx, maxGroupRows)}, err
 }
 
 func (r *Request) chooseWindows(ctx context.Context, ids []series.StreamID, interval series.Interval) (series.Interval, time.Duration, error) {
@@ -144,6 +160,13 @@ func (r *Request) writeJoin(ctx context.Context) error {
 	}
 	if len(streams) > client.MaxJoinStreams {
 		return series.Errorf(series.CodeTooLarge, "%d streams are selected, the limit of a join is %d", len(streams), client.MaxJoinStreams)
+	}
+	if err := r.reserveMemory(ctx, len(streams)*joinedStreamBytes); err != nil {
+		return err
+	}
+	ctx, err = r.reserveScan(ctx, streams)
+	if err != nil {
+		return err
 	}
 	schema := table.Schema{IsJoin: true, IntegerTimes: r.hasIntegerTimes()}
 	for _, stream := range streams {

@@ -9,40 +9,52 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/budget"
 	"github.com/phasordb/phasordb/internal/export"
 	"github.com/phasordb/phasordb/internal/httpreply"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
 	// writeTimeout is the time for which a write waits out a takeover.
 	writeTimeout        = 30 * time.Second
-	maxWriteBufferBytes = 128 << 20
-	// maxConcurrentQueries bounds the memory of replies in progress.
-	maxConcurrentQueries = 64
-	// A request that gets no memory or no query slot within queueTimeout is refused.
+	maxWriteBufferBytes = 64 << 20
+	// A request that gets no memory within queueTimeout is refused.
 	queueTimeout = 10 * time.Second
+)
+
+// The memory of the requests in progress. See journal/request-memory.md.
+var (
+	writeMemory = budget.Config{
+		Purpose: "HTTP writes", LimitBytes: 128 << 20, SmallBytes: 2 << 20, StallTimeout: time.Second, QueueTimeout: queueTimeout,
+	}
+	queryMemory = budget.Config{
+		Purpose: "queries", LimitBytes: 320 << 20, SmallBytes: 16 << 20, StallTimeout: 5 * time.Second, QueueTimeout: queueTimeout,
+	}
+	readAheadMemory = budget.Config{LimitBytes: 160 << 20, SmallBytes: 160 << 20}
 )
 
 //go:embed openapi.yaml
 var openAPIDocument []byte
 
 type api struct {
-	client     *client.Client
-	writer     *client.Writer
-	bodyBytes  *semaphore.Weighted
-	querySlots *semaphore.Weighted
+	client *client.Client
+	// Nodes share their capacity among producers, so large requests have their own.
+	writer, bulkWriter *client.Writer
+
+	writePool, queryPool, readAheadPool *budget.Pool
 }
 
 // Register adds the routes of the API to mux. They work until c is closed.
 func Register(mux *http.ServeMux, c *client.Client) {
+	options := client.WriterOptions{MaxBufferedBytes: maxWriteBufferBytes, RetryTimeout: writeTimeout, FailWhenFull: true}
 	a := &api{
-		client:    c,
-		writer:    c.NewWriter(client.WriterOptions{MaxBufferedBytes: maxWriteBufferBytes, RetryTimeout: writeTimeout, FailWhenFull: true}),
-		bodyBytes: semaphore.NewWeighted(maxConcurrentBodyBytes), querySlots: semaphore.NewWeighted(maxConcurrentQueries),
+		client: c,
+		writer: c.NewWriter(options), bulkWriter: c.NewWriter(options),
+		writePool: budget.NewPool(task.System, writeMemory), queryPool: budget.NewPool(task.System, queryMemory),
+		readAheadPool: budget.NewPool(task.System, readAheadMemory),
 	}
 	for pattern, handler := range a.listRoutes() {
 		mux.Handle(pattern, handler)
@@ -80,19 +92,6 @@ func (f handlerFunc) ServeHTTP(response http.ResponseWriter, request *http.Reque
 		err = series.AsError(err).WithPrefix("%s", cause.Message)
 	}
 	httpreply.WriteRequestError(response, request, err)
-}
-
-// acquire waits at most queueTimeout for weight units of resource.
-func acquire(ctx context.Context, resource *semaphore.Weighted, weight int64, description string) error {
-	if resource.TryAcquire(weight) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
-	defer cancel()
-	if err := resource.Acquire(ctx, weight); err != nil {
-		return series.Errorf(series.CodeOverloaded, "this server is at its limit of %s: %v", description, err)
-	}
-	return nil
 }
 
 func (a *api) handleStatus(response http.ResponseWriter, request *http.Request) error {

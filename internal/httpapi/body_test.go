@@ -11,9 +11,10 @@ import (
 	"testing"
 
 	"github.com/go-json-experiment/json"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/phasordb/phasordb/internal/budget"
 	"github.com/phasordb/phasordb/internal/table"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -25,7 +26,7 @@ func TestBodyLimitAppliesAfterDecompression(t *testing.T) {
 	for memberCount, isTooLarge := range map[int]bool{1: false, 3: false, maxBodyBytes>>20 + 1: true} {
 		request := httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(bytes.Repeat(megabyte.Bytes(), memberCount)))
 		request.Header.Set("Content-Encoding", "gzip")
-		body, _, err := (&api{bodyBytes: semaphore.NewWeighted(maxBodyBytes)}).readBody(httptest.NewRecorder(), request)
+		body, err := readBody(httptest.NewRecorder(), request, budget.NewPool(task.System, writeMemory).NewLease(nil))
 		if series.HasCode(err, series.CodeTooLarge) != isTooLarge || !isTooLarge && len(body) != memberCount<<20 {
 			t.Errorf("a body of %d MiB returned %d bytes, %v", memberCount, len(body), err)
 		}
@@ -34,7 +35,7 @@ func TestBodyLimitAppliesAfterDecompression(t *testing.T) {
 
 func TestFailureAfterTheStatusLineFailsTheTransfer(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-		body := &replyBody{response: response, format: table.Formats["csv"]}
+		body := &replyBody{response: response, format: table.Formats["csv"], lease: budget.NewPool(task.System, queryMemory).NewLease(nil)}
 		_, _ = io.WriteString(body, "time,value\n1,2\n")
 		body.abort(series.Errorf(series.CodeDataLoss, "checksum mismatch"))
 	}))

@@ -27,9 +27,10 @@ type lineParser struct {
 
 	runs       []client.Run
 	runIndexes map[series.StreamID]int
-	// droppedCount counts lines and fields.
-	droppedCount    int
-	firstDropReason string
+	dropReport
+
+	meter                       *writeMeter
+	runMetadata, seriesMetadata metadataCount
 
 	section     lineSection
 	entryNumber int
@@ -38,6 +39,12 @@ type lineParser struct {
 	series map[string]*lineSeries
 	key    []byte
 	fields []lineField // The fields that await the time of the current line.
+}
+
+type dropReport struct {
+	// droppedCount counts lines and fields.
+	droppedCount    int
+	firstDropReason string
 }
 
 type lineSeries struct {
@@ -51,8 +58,9 @@ type lineField struct {
 	value    float64
 }
 
-func newLineParser(precision time.Duration, now time.Time) *lineParser {
-	return &lineParser{precision: precision, defaultTime: now.Truncate(precision).UnixNano(), runIndexes: map[series.StreamID]int{}}
+func newLineParser(precision time.Duration, now time.Time, meter *writeMeter) *lineParser {
+	return &lineParser{precision: precision, defaultTime: now.Truncate(precision).UnixNano(), meter: meter,
+		runIndexes: map[series.StreamID]int{}}
 }
 
 // parseSections returns valid runs, each with at least one point.
@@ -65,8 +73,8 @@ func (p *lineParser) parseSections(sections []lineSection) ([]client.Run, error)
 			if err := p.parseLine(decoder); err != nil {
 				p.recordDrop(err)
 			}
-			if len(p.runs) > maxStreamsPerWrite || len(p.series) > maxStreamsPerWrite {
-				return nil, series.Errorf(series.CodeTooLarge, "the request has more than %d streams; split it", maxStreamsPerWrite)
+			if p.meter.failure != nil {
+				return nil, p.meter.failure
 			}
 		}
 	}
@@ -90,7 +98,7 @@ func (p *lineParser) parseLine(decoder *lineprotocol.Decoder) error {
 	if err != nil {
 		return err
 	}
-	for p.fields = p.fields[:0]; len(p.runs) <= maxStreamsPerWrite; {
+	for p.fields = p.fields[:0]; p.meter.failure == nil; {
 		field, value, err := decoder.NextField()
 		if err != nil {
 			return err
@@ -125,6 +133,7 @@ func (p *lineParser) addField(current *lineSeries, field []byte, value lineproto
 		}
 		current.runIndexes[string(field)] = index
 	}
+	p.meter.addBytes(pointBytes)
 	p.fields = append(p.fields, lineField{index, number})
 	return nil
 }
@@ -138,6 +147,7 @@ func (p *lineParser) findRun(name string, tags map[string]string) (int, error) {
 	if !ok {
 		index, p.runs = len(p.runs), append(p.runs, client.Run{Stream: stream})
 		p.runIndexes[stream.ID] = index
+		p.meter.addStream(&p.runMetadata, name, tags)
 	}
 	return index, nil
 }
@@ -183,6 +193,7 @@ func (p *lineParser) parseSeries(decoder *lineprotocol.Decoder) (*lineSeries, er
 		return nil, fmt.Errorf("the stream name has more than %d bytes", series.MaxNameBytes)
 	}
 	p.series[string(p.key)] = created
+	p.meter.addStream(&p.seriesMetadata, created.prefix, created.tags)
 	return created, nil
 }
 

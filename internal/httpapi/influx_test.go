@@ -124,7 +124,7 @@ func getStreamName(t *testing.T, query, line string) string {
 	parameters, err := url.ParseQuery(query)
 	require.NoError(t, err)
 	section := lineSection{bucket: parseBucket(parameters), lines: []byte(line)}
-	runs, err := newLineParser(1, time.Now()).parseSections([]lineSection{section})
+	runs, err := newLineParser(1, time.Now(), new(writeMeter)).parseSections([]lineSection{section})
 	require.NoError(t, err)
 	require.Len(t, runs, 1, line)
 	return runs[0].Stream.Name
@@ -167,7 +167,7 @@ func FuzzLineProtocolYieldsValidRuns(f *testing.F) {
 	f.Add("# CONTEXT-DATABASE:d\nm x=1,y=\"a\"\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		sections, _ := splitSections([]byte(text), influxBucket{})
-		runs, _ := newLineParser(time.Second, time.Now()).parseSections(sections)
+		runs, _ := newLineParser(time.Second, time.Now(), new(writeMeter)).parseSections(sections)
 		for _, run := range runs {
 			require.NoError(t, run.Stream.Validate())
 			require.NoError(t, batch.ValidateTimes(run.Points.Times))

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/phasordb/phasordb/internal/budget"
 	"github.com/phasordb/phasordb/internal/export"
 	"github.com/phasordb/phasordb/internal/httpreply"
 	"github.com/phasordb/phasordb/internal/table"
@@ -23,26 +25,33 @@ const (
 	// A failure within the first replyBufferBytes of a reply gets an error status.
 	replyBufferBytes = 256 << 10
 	// sendTimeout ends a reply whose receiver has stopped reading.
-	sendTimeout = time.Minute
+	sendTimeout   = time.Minute
+	minQueryBytes = 1 << 20
+	// maxFormBytes is the limit of http.Request.ParseForm.
+	maxFormBytes = 10 << 20
+	// A stream parameter of 10 bytes leads to a cursor, a page and a record.
+	parameterSizeFactor = 32
 )
 
 var replyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, replyBufferBytes) }}
 
 func (a *api) newQueryHandler(kind export.Kind) handlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) error {
-		if err := request.ParseForm(); err != nil {
-			return series.Errorf(series.CodeInvalid, "parse the parameters: %v", err)
+		memory := &export.Memory{
+			Required: a.queryPool.NewLease(func() { interruptConnection(response) }),
+			Optional: a.readAheadPool.NewLease(nil),
+		}
+		defer memory.Required.Release()
+		defer memory.Optional.Release()
+		if err := parseParameters(request, memory.Required); err != nil {
+			return err
 		}
 		format, err := table.FindFormat(cmp.Or(request.Form.Get("format"), findAcceptedFormat(request.Header.Get("Accept"))))
 		if err != nil {
 			return err
 		}
-		if err := acquire(request.Context(), a.querySlots, 1, "concurrent queries"); err != nil {
-			return err
-		}
-		defer a.querySlots.Release(1)
 
-		body := &replyBody{response: response, format: format}
+		body := &replyBody{response: response, format: format, lease: memory.Required}
 		buffer := replyBuffers.Get().(*bufio.Writer)
 		buffer.Reset(body)
 		defer func() {
@@ -50,7 +59,8 @@ func (a *api) newQueryHandler(kind export.Kind) handlerFunc {
 			replyBuffers.Put(buffer)
 		}()
 		// The wrapper keeps encoders from adopting the buffer and flushing it.
-		err = kind.Run(request.Context(), &export.Request{Client: a.client, Parameters: request.Form, Format: format, Output: struct{ io.Writer }{buffer}})
+		err = kind.Run(request.Context(), &export.Request{Client: a.client, Parameters: request.Form, Format: format,
+			Memory: memory, Output: struct{ io.Writer }{buffer}})
 		if err == nil {
 			err = buffer.Flush()
 		}
@@ -59,6 +69,33 @@ func (a *api) newQueryHandler(kind export.Kind) handlerFunc {
 		}
 		return err
 	}
+}
+
+func interruptConnection(response http.ResponseWriter) {
+	controller := http.NewResponseController(response)
+	_ = controller.SetReadDeadline(time.Now())
+	_ = controller.SetWriteDeadline(time.Now())
+}
+
+// parseParameters reserves the memory that any query needs, and sets request.Form.
+func parseParameters(request *http.Request, lease *budget.Lease) error {
+	formBytes := min(request.ContentLength, maxFormBytes)
+	if formBytes < 0 {
+		formBytes = maxFormBytes
+	}
+	parameterBytes := formBytes + int64(len(request.URL.RawQuery))
+	if err := lease.Grow(request.Context(), minQueryBytes+parameterBytes*parameterSizeFactor); err != nil {
+		return err
+	}
+	lease.BeginTransfer()
+	parseError := request.ParseForm()
+	if err := lease.EndTransfer(); err != nil {
+		return err
+	}
+	if parseError != nil {
+		return series.Errorf(series.CodeInvalid, "parse the parameters: %v", parseError)
+	}
+	return nil
 }
 
 // findAcceptedFormat returns the format of the first media type in an Accept header.
@@ -75,6 +112,7 @@ func findAcceptedFormat(accept string) string {
 type replyBody struct {
 	response  http.ResponseWriter
 	format    table.Format
+	lease     *budget.Lease
 	isStarted bool
 }
 
@@ -91,7 +129,18 @@ func (b *replyBody) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	defer controller.SetWriteDeadline(time.Time{}) //nolint:errcheck // The same call has just succeeded.
-	return b.response.Write(data)
+	b.lease.BeginTransfer()
+	defer b.lease.EndTransfer() //nolint:errcheck // A revocation makes a write fail.
+	writtenBytes := 0
+	for part := range slices.Chunk(data, replyBufferBytes) {
+		count, err := b.response.Write(part)
+		writtenBytes += count
+		if err != nil {
+			return writtenBytes, err
+		}
+		b.lease.RecordTransfer(count)
+	}
+	return writtenBytes, nil
 }
 
 // abort ends a reply that has the status 200. The appended text makes the body

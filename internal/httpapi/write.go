@@ -1,27 +1,16 @@
 package httpapi
 
 import (
-	"bytes"
-	"compress/gzip"
 	"context"
-	"errors"
-	"io"
 	"net/http"
 	"time"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/httpreply"
-	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/internal/timeslice"
 )
 
-const (
-	// maxBodyBytes applies before and after decompression.
-	maxBodyBytes           = 64 << 20
-	maxConcurrentBodyBytes = 4 * maxBodyBytes
-	// A body of unknown size is first counted as smallBodyBytes.
-	smallBodyBytes = 1 << 20
-	receiveTimeout = time.Minute
-)
+const maxUnconfinedBytes = 128 << 10
 
 func (a *api) handleWrite(response http.ResponseWriter, request *http.Request) error {
 	pointCount, err := a.writeBody(response, request, parseWriteRequest)
@@ -31,74 +20,56 @@ func (a *api) handleWrite(response http.ResponseWriter, request *http.Request) e
 	return err
 }
 
+// parseFunc converts a body to runs, and reports their memory to meter.
+type parseFunc func(body []byte, meter *writeMeter) ([]client.Run, error)
+
 // writeBody parses the whole body before it stores anything, and returns when
 // every point is durable.
-func (a *api) writeBody(response http.ResponseWriter, request *http.Request, parse func([]byte) ([]client.Run, error)) (pointCount int, err error) {
+func (a *api) writeBody(response http.ResponseWriter, request *http.Request, parse parseFunc) (pointCount int, err error) {
 	ctx, cancel := context.WithTimeout(request.Context(), receiveTimeout+queueTimeout+writeTimeout)
 	defer cancel()
-	ack, err := func() (*client.Ack, error) {
-		body, reservedBytes, err := a.readBody(response, request)
-		defer a.bodyBytes.Release(reservedBytes)
+	lease := a.writePool.NewLease(func() { _ = http.NewResponseController(response).SetReadDeadline(time.Now()) })
+	defer lease.Release()
+	body, err := readBody(response, request, lease)
+	if err != nil {
+		return 0, err
+	}
+	meter := &writeMeter{lease: lease}
+	var ack *client.Ack
+	err = confineWork(ctx, len(body), func(ctx context.Context) error {
+		meter.ctx = ctx
+		runs, err := parse(body, meter)
 		if err != nil {
-			return nil, err
-		}
-		runs, err := parse(body)
-		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, run := range runs {
 			pointCount += len(run.Points.Times)
 		}
-		ctx, cancel := context.WithTimeout(ctx, queueTimeout)
-		defer cancel()
-		return a.writer.Write(ctx, runs...)
-	}()
+		ack, err = a.submitRuns(ctx, runs, lease.SizeBytes())
+		return err
+	})
 	if err != nil {
 		return 0, err
 	}
+	lease.ShrinkTo(meter.streamBytes)
 	return pointCount, ack.Wait(ctx)
 }
 
-// readBody also returns the amount that it acquired of bodyBytes, even if it fails.
-func (a *api) readBody(response http.ResponseWriter, request *http.Request) (body []byte, reservedBytes int64, err error) {
-	errTooLarge := series.Errorf(series.CodeTooLarge, "the body exceeds the limit of %d bytes; split the request", maxBodyBytes)
-	if request.ContentLength > maxBodyBytes {
-		return nil, 0, errTooLarge
+// submitRuns keeps a request of few memoryBytes from queueing behind large ones.
+func (a *api) submitRuns(ctx context.Context, runs []client.Run, memoryBytes int64) (*client.Ack, error) {
+	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	if memoryBytes > writeMemory.SmallBytes {
+		return a.bulkWriter.Write(ctx, runs...)
 	}
-	controller := http.NewResponseController(response)
-	_ = controller.SetReadDeadline(time.Now().Add(receiveTimeout))
-	defer controller.SetReadDeadline(time.Time{}) //nolint:errcheck // Without deadlines, there is none to clear.
+	return a.writer.Write(ctx, runs...)
+}
 
-	var input io.Reader = http.MaxBytesReader(response, request.Body, maxBodyBytes)
-	limits := []int64{smallBodyBytes, maxBodyBytes}
-	switch encoding := request.Header.Get("Content-Encoding"); encoding {
-	case "", "identity":
-		if request.ContentLength >= 0 {
-			limits = []int64{request.ContentLength}
-		}
-	case "gzip":
-		if input, err = gzip.NewReader(input); err != nil {
-			return nil, 0, series.Errorf(series.CodeInvalid, "read the gzip header: %v", err)
-		}
-	default:
-		return nil, 0, series.Errorf(series.CodeInvalid, "Content-Encoding is %.32q, expected gzip or none", encoding)
+// confineWork calls work, which processes sizeBytes. Above maxUnconfinedBytes, it
+// shares the processors of queries, so that the node still answers its journal group.
+func confineWork(ctx context.Context, sizeBytes int, work func(context.Context) error) error {
+	if sizeBytes <= maxUnconfinedBytes {
+		return work(ctx)
 	}
-	var buffer bytes.Buffer
-	for _, limit := range limits {
-		if err := acquire(request.Context(), a.bodyBytes, limit-reservedBytes, "memory for request bodies"); err != nil {
-			return nil, reservedBytes, err
-		}
-		reservedBytes = limit
-		buffer.Grow(int(max(request.ContentLength, 0)) + bytes.MinRead)
-		_, err := buffer.ReadFrom(io.LimitReader(input, limit+1-int64(buffer.Len())))
-		if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-			break
-		} else if err != nil {
-			return nil, reservedBytes, series.Errorf(series.CodeInvalid, "read the body: %v", err)
-		}
-		if int64(buffer.Len()) <= limit {
-			return buffer.Bytes(), reservedBytes, nil
-		}
-	}
-	return nil, reservedBytes, errTooLarge
+	return timeslice.Run(ctx, 1, func(ctx context.Context, _ int) error { return work(ctx) })
 }

@@ -30,24 +30,28 @@ func (a *api) handleLineProtocol(response http.ResponseWriter, request *http.Req
 	if !ok {
 		return series.Errorf(series.CodeInvalid, "precision=%.32q, expected ns, us, ms, s, m or h", parameters.Get("precision"))
 	}
-	parser := newLineParser(precision, time.Now())
-	pointCount, err := a.writeBody(response, request, func(body []byte) ([]client.Run, error) {
+	now := time.Now()
+	var drops dropReport
+	pointCount, err := a.writeBody(response, request, func(body []byte, meter *writeMeter) ([]client.Run, error) {
 		sections, err := splitSections(body, parseBucket(parameters))
 		if err != nil {
 			return nil, err
 		}
-		return parser.parseSections(sections)
+		parser := newLineParser(precision, now, meter)
+		runs, err := parser.parseSections(sections)
+		drops = parser.dropReport
+		return runs, err
 	})
 	switch {
 	case err != nil:
 		return err
-	case parser.droppedCount == 0:
+	case drops.droppedCount == 0:
 		response.WriteHeader(http.StatusNoContent)
 		return nil
 	case pointCount == 0:
-		return series.Errorf(series.CodeInvalid, "%s dropped=%d", parser.firstDropReason, parser.droppedCount)
+		return series.Errorf(series.CodeInvalid, "%s dropped=%d", drops.firstDropReason, drops.droppedCount)
 	default:
-		failure := series.Errorf(series.CodeInvalid, "partial write: %s dropped=%d", parser.firstDropReason, parser.droppedCount)
+		failure := series.Errorf(series.CodeInvalid, "partial write: %s dropped=%d", drops.firstDropReason, drops.droppedCount)
 		failure.MayBeStored = true
 		return failure
 	}

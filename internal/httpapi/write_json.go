@@ -16,26 +16,30 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// maxStreamsPerWrite bounds the memory of a body that consists of tiny elements.
-const maxStreamsPerWrite = 200_000
-
 var nonFiniteValues = map[string]float64{
 	`"NaN"`: textformat.QuietNaN, `"Infinity"`: math.Inf(1), `"-Infinity"`: math.Inf(-1),
 	`"Inf"`: math.Inf(1), `"+Inf"`: math.Inf(1), `"-Inf"`: math.Inf(-1),
 }
 
 type writeRequest struct {
-	Streams *runList `json:"streams"`
+	Streams runList `json:"streams"`
 }
 
-type runList []client.Run
+type runList struct {
+	meter     *writeMeter
+	isPresent bool
+	runs      []client.Run
+}
+
+// tagMap refuses excess tags before it has decoded them.
+type tagMap map[string]string
 
 type streamWrite struct {
-	Name   string            `json:"name"`
-	ID     *uuid.UUID        `json:"id"`
-	Tags   map[string]string `json:"tags"`
-	Times  timeArray         `json:"times"`
-	Values valueArray        `json:"values"`
+	Name   string     `json:"name"`
+	ID     *uuid.UUID `json:"id"`
+	Tags   tagMap     `json:"tags"`
+	Times  timeArray  `json:"times"`
+	Values valueArray `json:"values"`
 }
 
 // The arrays bypass reflection, which would cost more than parsing the numbers.
@@ -45,14 +49,18 @@ type (
 )
 
 // parseWriteRequest leaves the validation of the runs to client.Writer.
-func parseWriteRequest(body []byte) ([]client.Run, error) {
-	var request writeRequest
+func parseWriteRequest(body []byte, meter *writeMeter) ([]client.Run, error) {
+	meter.addBytes(int64(bytes.Count(body, []byte(","))) * pointBytes / 2)
+	if meter.failure != nil {
+		return nil, meter.failure
+	}
+	request := writeRequest{Streams: runList{meter: meter}}
 	err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\ufeff")), &request, json.RejectUnknownMembers(true))
-	if err == nil && request.Streams == nil {
+	if err == nil && !request.Streams.isPresent {
 		err = errors.New(`the member "streams" is missing`)
 	}
 	if err == nil {
-		return *request.Streams, nil
+		return request.Streams.runs, nil
 	}
 	if failure, ok := errors.AsType[*series.Error](err); ok {
 		return nil, failure
@@ -86,16 +94,19 @@ func (l *runList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	} else if token.Kind() != '[' {
 		return errors.New("expected an array")
 	}
+	l.isPresent = true
+	var count metadataCount
 	for decoder.PeekKind() != ']' {
-		if len(*l) == maxStreamsPerWrite {
-			return series.Errorf(series.CodeTooLarge, "the request has more than %d streams; split it", maxStreamsPerWrite)
-		}
 		var element streamWrite
 		if err := json.UnmarshalDecode(decoder, &element); err != nil {
 			return err
 		}
 		if element.Name == "" {
-			return series.Errorf(series.CodeInvalid, "streams[%d] has no name", len(*l))
+			return series.Errorf(series.CodeInvalid, "streams[%d] has no name", len(l.runs))
+		}
+		l.meter.addStream(&count, element.Name, element.Tags)
+		if l.meter.failure != nil {
+			return l.meter.failure
 		}
 		stream := series.Stream{Name: element.Name, Tags: element.Tags}
 		if element.ID != nil {
@@ -103,7 +114,32 @@ func (l *runList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		} else {
 			stream.ID = series.IDFromName(element.Name)
 		}
-		*l = append(*l, client.Run{Stream: stream, Points: series.Points{Times: element.Times, Values: element.Values}})
+		l.runs = append(l.runs, client.Run{Stream: stream, Points: series.Points{Times: element.Times, Values: element.Values}})
+	}
+	_, err := decoder.ReadToken()
+	return err
+}
+
+func (m *tagMap) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if decoder.PeekKind() != '{' {
+		return json.UnmarshalDecode(decoder, (*map[string]string)(m))
+	}
+	if _, err := decoder.ReadToken(); err != nil {
+		return err
+	}
+	*m = tagMap{}
+	var key, value string
+	for decoder.PeekKind() != '}' {
+		if len(*m) == series.MaxTagCount {
+			return fmt.Errorf("expected at most %d tags", series.MaxTagCount)
+		}
+		if err := json.UnmarshalDecode(decoder, &key); err != nil {
+			return err
+		}
+		if err := json.UnmarshalDecode(decoder, &value); err != nil {
+			return err
+		}
+		(*m)[key] = value
 	}
 	_, err := decoder.ReadToken()
 	return err

@@ -1,12 +1,11 @@
 // Package query serves the read path of a storage node. Each call takes a
 // snapshot, computes a bounded page, and releases the snapshot, so a slow or
-// dead client holds nothing on the node. See journal/query-pages.md.
+// dead client holds only its response. See journal/query-pages.md.
 package query
 
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/google/uuid"
 	"golang.org/x/sync/semaphore"
@@ -25,8 +24,9 @@ const (
 	// bounds the memory of scans without making a short query wait for them.
 	maxLargeResponses  = 16
 	smallResponseBytes = 128 << 10
-	// A response counts as large until it is sent, or until a slow client has had sendTimeout.
-	sendTimeout = 2 * time.Second
+	// Reports of gaps and lists of streams have no pages, so their calls wait for memory.
+	maxConcurrentGaps  = pb.MaxReportedGaps
+	maxConcurrentLists = 8
 )
 
 var errOverloaded = series.Errorf(series.CodeOverloaded, "the node has reached its limit of %d pending queries", maxPendingCalls)
@@ -46,11 +46,17 @@ type service struct {
 	store          *tree.Store
 	pendingCalls   *semaphore.Weighted
 	largeResponses *semaphore.Weighted
+	gaps           *semaphore.Weighted
+	lists          *semaphore.Weighted
 }
 
 // NewService returns the query service of a node.
 func NewService(source Source, store *tree.Store) pbconnect.QueryServiceHandler {
-	return &service{source: source, store: store, pendingCalls: semaphore.NewWeighted(maxPendingCalls), largeResponses: semaphore.NewWeighted(maxLargeResponses)}
+	return &service{
+		source: source, store: store,
+		pendingCalls: semaphore.NewWeighted(maxPendingCalls), largeResponses: semaphore.NewWeighted(maxLargeResponses),
+		gaps: semaphore.NewWeighted(maxConcurrentGaps), lists: semaphore.NewWeighted(maxConcurrentLists),
+	}
 }
 
 func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
@@ -67,12 +73,18 @@ func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.Quer
 		return nil, err
 	}
 	defer release()
+	response := &pb.QueryResponse{Pages: make([]*pb.Page, len(ids))}
 	responseBytes := smallResponseBytes
 	if s.largeResponses.TryAcquire(1) {
 		responseBytes = pb.MaxResponseBytes
-		defer s.releaseAfterSend(ctx)
+		defer releaseAfterSend(ctx, response, s.largeResponses, 1)
 	}
-	response := &pb.QueryResponse{Pages: make([]*pb.Page, len(ids))}
+	if gapCount := int64(len(ids)) * int64(request.GetCompleteness().GetMaxGaps()); gapCount > 0 {
+		if err := s.gaps.Acquire(ctx, gapCount); err != nil {
+			return nil, err
+		}
+		defer releaseAfterSend(ctx, response, s.gaps, gapCount)
+	}
 	return response, timeslice.Run(ctx, len(ids), func(ctx context.Context, index int) error {
 		reader, err := s.store.OpenStream(ctx, states[index], ids[index])
 		exists := err == nil
@@ -87,13 +99,14 @@ func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.Quer
 	})
 }
 
-// releaseAfterSend relies on the server, which ends ctx once it has written the response.
-func (s *service) releaseAfterSend(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
-	context.AfterFunc(ctx, func() {
-		cancel()
-		s.largeResponses.Release(1)
-	})
+// releaseAfterSend relies on the server, which ends ctx once it has written the
+// response, or once the client has stopped reading it.
+func releaseAfterSend(ctx context.Context, response pb.Message, resource *semaphore.Weighted, weight int64) {
+	if pb.Size(response) <= smallResponseBytes {
+		resource.Release(weight)
+		return
+	}
+	context.AfterFunc(ctx, func() { resource.Release(weight) })
 }
 
 // validateQuery leaves the parameters of each kind to the tree.
@@ -137,6 +150,11 @@ func (s *service) ListStreams(ctx context.Context, request *pb.ListStreamsReques
 		return nil, err
 	}
 	defer release()
+	if err := s.lists.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	response := new(pb.ListStreamsResponse)
+	defer releaseAfterSend(ctx, response, s.lists, 1)
 	filter := series.StreamFilter{Prefix: request.Prefix, Contains: request.Contains, Tags: request.Tags, After: request.After.ToSeries()}
 	byRange := make([][]series.Stream, len(states))
 	err = timeslice.Run(ctx, len(states), func(ctx context.Context, index int) (err error) {
@@ -147,7 +165,7 @@ func (s *service) ListStreams(ctx context.Context, request *pb.ListStreamsReques
 		return nil, err
 	}
 	matches := slices.Concat(byRange...)
-	response := &pb.ListStreamsResponse{MatchCount: uint64(len(matches))}
+	response.MatchCount = uint64(len(matches))
 	for _, stream := range series.SortStreams(matches, int(request.Limit)) {
 		response.Streams = append(response.Streams, pb.NewStream(stream))
 	}

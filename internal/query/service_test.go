@@ -300,8 +300,8 @@ func TestResponsesAreSmallWhileManyLargeOnesAreUnsent(t *testing.T) {
 		synctest.Wait()
 		afterSend := countCompleteResponses(t.Context())
 		time.Sleep(time.Minute)
-		if afterTimeout := countCompleteResponses(t.Context()); first != 16 || afterSend != 16 || afterTimeout != 16 {
-			t.Errorf("%d, %d and %d of 20 responses were complete, expected 16 each time", first, afterSend, afterTimeout)
+		if whileUnsent := countCompleteResponses(t.Context()); first != 16 || afterSend != 16 || whileUnsent != 0 {
+			t.Errorf("%d, %d and %d of 20 responses were complete, expected 16, 16 and 0", first, afterSend, whileUnsent)
 		}
 	})
 }

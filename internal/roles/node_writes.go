@@ -8,6 +8,7 @@ import (
 	"github.com/phasordb/phasordb/internal/budget"
 	"github.com/phasordb/phasordb/internal/node"
 	"github.com/phasordb/phasordb/internal/node/ingest"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/internal/transport"
 )
 
@@ -18,7 +19,7 @@ var writeRequestMemory = budget.Config{
 
 // newWriteHandler serves the write streams of a node, whose requests share writeRequestMemory.
 func newWriteHandler(component *node.Node) http.Handler {
-	limit := &transport.InputLimit{Pool: budget.NewPool(writeRequestMemory), MeasureFrame: ingest.MeasureRequest}
+	limit := &transport.InputLimit{Pool: budget.NewPool(task.System, writeRequestMemory), MeasureFrame: ingest.MeasureRequest}
 	return transport.FramedHandler(func(ctx context.Context, conn *transport.Conn) {
 		release := conn.LimitInput(ctx, limit)
 		defer release()

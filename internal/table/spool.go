@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	spoolMemoryBytes = 8 << 20
+	spoolMemoryBytes = 2 << 20
 	maxSpoolBytes    = 4 << 30
 )
 

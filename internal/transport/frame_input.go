@@ -111,7 +111,7 @@ func (c *Conn) growBuffer() error {
 			return err
 		}
 	}
-	input.received = append(make([]byte, 0, capacity), input.received...)
+	input.received = budget.EnlargeBuffer(input.received, capacity)
 	if input.lease != nil {
 		input.lease.BeginTransfer()
 	}

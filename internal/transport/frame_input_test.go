@@ -10,13 +10,14 @@ import (
 
 	"github.com/phasordb/phasordb/internal/budget"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/task"
 	"github.com/phasordb/phasordb/series"
 )
 
 // newTestLimit admits one frame at a time.
 func newTestLimit(decodedBytes int64, refusal error) *InputLimit {
 	return &InputLimit{
-		Pool:         budget.NewPool(budget.Config{StallTimeout: time.Second, QueueTimeout: time.Minute}),
+		Pool:         budget.NewPool(task.System, budget.Config{StallTimeout: time.Second, QueueTimeout: time.Minute}),
 		MeasureFrame: func([]byte) (int64, error) { return decodedBytes, refusal },
 	}
 }
@@ -67,7 +68,7 @@ func TestRefusedFrameIsNotDecoded(t *testing.T) {
 func TestFrameOfLargeDecodedSizeLeavesTheEventLoop(t *testing.T) {
 	sender, receiver := connectPair(t)
 	limit := newTestLimit(maxLoopFrameBytes, nil)
-	limit.Pool = budget.NewPool(budget.Config{LimitBytes: 1 << 30})
+	limit.Pool = budget.NewPool(task.System, budget.Config{LimitBytes: 1 << 30})
 	receiver.LimitInput(t.Context(), limit)
 	time.AfterFunc(10*time.Millisecond, func() { sender.Send(&pb.Record{Sequence: 1}) })
 	var mayHaveBlocked bool
