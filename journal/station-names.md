@@ -15,3 +15,6 @@ asks every range for each device.
 
 A station that changes its IDCODE cannot be told from another station that takes its name. Both get new streams: two parts of a history
 can be joined later, but the points of two stations in one stream cannot be separated.
+
+Channels with one name had the same defect, and have no IDCODE. Their suffix includes their count, as in `VA#1of2`, so adding or removing one
+starts new streams. That needs no state, and renames only such channels. Exchanging two of the same name and type remains undetectable.

@@ -33,6 +33,7 @@ func appendStationStreams(streams []series.Stream, prefix string, stationTags ma
 		streams = append(streams, newStream(prefix+names.claim(name), mergeTags(stationTags, tagPairs...)))
 	}
 	addStream("status", "kind", "status")
+	phasorSuffixes, analogSuffixes := numberRepeatedPhasors(station.Phasors), numberRepeatedAnalogs(station.Analogs)
 	for index, phasor := range station.Phasors {
 		channel, quantity, unit := cmp.Or(cleanName(phasor.Name), fmt.Sprint("phasor", index+1)), "voltage", "V"
 		if phasor.IsCurrent {
@@ -47,7 +48,8 @@ func appendStationStreams(streams []series.Stream, prefix string, stationTags ma
 			unapplied = []string{"scale", formatUnlessEqual(phasor.Scale.Multiplier, 1), "angle_offset", formatUnlessEqual(phasor.AngleOffset, 0)}
 		}
 		for part, kind := range kinds {
-			addStream(channel+"."+kind, append(unapplied, "kind", kind, "unit", units[part], "channel", channel, "quantity", quantity)...)
+			name := channel + phasorSuffixes[index] + "." + kind
+			addStream(name, append(unapplied, "kind", kind, "unit", units[part], "channel", channel, "quantity", quantity)...)
 		}
 	}
 	addStream("frequency", "kind", "frequency", "unit", "Hz")
@@ -58,7 +60,7 @@ func appendStationStreams(streams []series.Stream, prefix string, stationTags ma
 		if station.Format&c37118.FormatFloatAnalogs != 0 {
 			tagPairs = append(tagPairs, "scale", formatUnlessEqual(analog.Scale.Multiplier, 1), "offset", formatUnlessEqual(analog.Scale.Offset, 0))
 		}
-		addStream(channel, tagPairs...)
+		addStream(channel+analogSuffixes[index], tagPairs...)
 	}
 	for index, bitNames := range station.Digitals {
 		tagPairs := []string{"kind", "digital"}
@@ -68,6 +70,44 @@ func appendStationStreams(streams []series.Stream, prefix string, stationTags ma
 		addStream(fmt.Sprint("digital", index+1), tagPairs...)
 	}
 	return streams
+}
+
+// numberRepeatedPhasors numbers voltages before currents, so that their relative order in the frame does not matter.
+func numberRepeatedPhasors(phasors []c37118.Phasor) []string {
+	indexesByName := map[string][]int{}
+	for _, isCurrent := range []bool{false, true} {
+		for index, phasor := range phasors {
+			if phasor.IsCurrent == isCurrent {
+				name := cleanName(phasor.Name)
+				indexesByName[name] = append(indexesByName[name], index)
+			}
+		}
+	}
+	return formatRepeatSuffixes(indexesByName, len(phasors))
+}
+
+func numberRepeatedAnalogs(analogs []c37118.Analog) []string {
+	indexesByName := map[string][]int{}
+	for index, analog := range analogs {
+		name := cleanName(analog.Name)
+		indexesByName[name] = append(indexesByName[name], index)
+	}
+	return formatRepeatSuffixes(indexesByName, len(analogs))
+}
+
+// formatRepeatSuffixes returns a suffix such as "#1of2" for each channel that shares its name, and "" for the others.
+// A configuration does not say which of them was added or removed, so another count must give other streams.
+func formatRepeatSuffixes(indexesByName map[string][]int, channelCount int) []string {
+	suffixes := make([]string, channelCount)
+	for name, indexes := range indexesByName {
+		if name == "" || len(indexes) == 1 {
+			continue
+		}
+		for offset, index := range indexes {
+			suffixes[index] = fmt.Sprintf("#%dof%d", offset+1, len(indexes))
+		}
+	}
+	return suffixes
 }
 
 func newStream(name string, tags map[string]string) series.Stream {

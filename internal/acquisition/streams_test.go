@@ -32,7 +32,8 @@ func TestAwkwardChannelNamesBecomeDistinctValidStreams(t *testing.T) {
 		actual = append(actual, strings.TrimPrefix(stream.Name, "site/Bus 1_2"))
 	}
 	expected := []string{
-		"site/time_quality", "/status", "/IA.magnitude", "/IA.angle", "/IA.magnitude#2", "/IA.angle#2", "/phasor3.magnitude", "/phasor3.angle",
+		"site/time_quality", "/status", "/IA#2of2.magnitude", "/IA#2of2.angle", "/IA#1of2.magnitude", "/IA#1of2.angle",
+		"/phasor3.magnitude", "/phasor3.angle",
 		"/frequency", "/rocof", "/status#2", "/status#2#2", "/T _C_", "/digital1", "#2/status", "#2/V.real", "#2/V.imaginary", "#2/frequency", "#2/rocof",
 	}
 	if !slices.Equal(actual, expected) {
@@ -45,6 +46,30 @@ func TestAwkwardChannelNamesBecomeDistinctValidStreams(t *testing.T) {
 	if !maps.Equal(streams[2].Tags, expectedTags) || streams[3].Tags["unit"] != "rad" || streams[13].Tags["bit15"] != "Breaker" || streams[15].Tags["scale"] != "2.5" {
 		t.Errorf("the tags are %v, %v, %v and %v", streams[2].Tags, streams[3].Tags, streams[13].Tags, streams[15].Tags)
 	}
+}
+
+func TestChannelsWithOneNameNeverShareAStream(t *testing.T) {
+	// The factor identifies a channel for the test. Channel 3 is a current.
+	factorsByStream := map[string]string{}
+	for _, factors := range [][]int32{{2, 3, 4}, {3, 2, 4}, {3, 4}, {4, 3}, {4}} {
+		station := c37118.Station{Name: "PMU", Format: c37118.FormatFloatPhasors}
+		for _, factor := range factors {
+			scale := c37118.Scale{Multiplier: float64(factor)}
+			station.Phasors = append(station.Phasors, c37118.Phasor{Name: "LINE", IsCurrent: factor == 3, Scale: scale})
+			if factor != 3 {
+				station.Analogs = append(station.Analogs, c37118.Analog{Name: "MW", UserFactor: factor})
+			}
+		}
+		for _, stream := range appendStationStreams(nil, "site/PMU/", nil, &station) {
+			factor := stream.Tags["scale"] + stream.Tags["user_factor"]
+			if expected, exists := factorsByStream[stream.Name]; exists {
+				require.Equal(t, expected, factor, stream.Name)
+			}
+			factorsByStream[stream.Name] = factor
+		}
+	}
+	require.Equal(t, "4", factorsByStream["site/PMU/MW#2of2"])
+	require.Equal(t, "3", factorsByStream["site/PMU/LINE#3of3.real"])
 }
 
 func TestVersion1SpoolFixtureDecodes(t *testing.T) {
