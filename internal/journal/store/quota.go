@@ -42,7 +42,7 @@ func (s *Store) getDirectoryFreeBytes() int64 {
 }
 
 // getExcessLogBytes returns how much the log should shrink, so that writers need not wait. It can be negative.
-func (s *Store) getExcessLogBytes() int64 { return s.directoryLimitBytes/8 - s.getDirectoryFreeBytes() }
+func (s *Store) getExcessLogBytes() int64 { return s.directoryLimitBytes/4 - s.getDirectoryFreeBytes() }
 
 // getUsage reports as FreeMemoryBytes the smallest of the limits that rewrites relieve without a flush.
 func (s *Store) getUsage() *pb.JournalUsage {
