@@ -109,6 +109,7 @@ func (s *fakeStream) Send(message pb.Message)              { s.SendFrame(transpo
 func (s *fakeStream) SendFrame(frame []byte)               { s.consume(frame[lengthPrefixBytes:]) }
 func (s *fakeStream) BacklogBytes() int                    { return 0 }
 func (s *fakeStream) Serve(receive func(bool) error) error { return receive(true) }
+func (s *fakeStream) HasBufferedFrame() bool               { return len(s.input) > 0 }
 func (s *fakeStream) DiscardInput(time.Duration)           {}
 func (s *fakeStream) Close()                               { s.cancel() }
 func (s *fakeStream) isClosed() bool                       { return s.ctx.Err() != nil }
@@ -149,7 +150,10 @@ type fakeJournal struct {
 	lastRound    uint64
 }
 
-type journalBehavior struct{ isSilent, isSealed, isFull bool }
+type journalBehavior struct {
+	isSilent, isSealed, isFull bool
+	freeBytes                  int64 // What remains of the quota if isFull.
+}
 
 func (j *fakeJournal) HoldPresence(context.Context, string, cluster.JournalID) error {
 	return errors.ErrUnsupported
@@ -181,7 +185,7 @@ func (j *fakeJournal) sendResponse() {
 	}
 	usage := &pb.JournalUsage{QuotaBytes: 1 << 30, FreeMemoryBytes: 1 << 30}
 	if j.behavior.isFull {
-		usage.UsedBytes = usage.QuotaBytes
+		usage.UsedBytes = usage.QuotaBytes - j.behavior.freeBytes
 	}
 	j.stream.input <- &pb.AppendResponse{
 		Durable: j.lastSequence, Round: j.lastRound, Sealed: j.behavior.isSealed, Usage: usage,

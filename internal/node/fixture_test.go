@@ -133,13 +133,17 @@ type producer struct {
 
 // connectProducer defines the layout of testStream at epoch.
 func (f *fixture) connectProducer(generation, epoch uint64) *producer {
+	return f.connectWithHello(&pb.WriteHello{Producer: 1, Generation: generation}, epoch)
+}
+
+func (f *fixture) connectWithHello(hello *pb.WriteHello, epoch uint64) *producer {
 	p := &producer{fakeStream: newFakeStream(f.t.Context())}
 	p.consume = func(encoded []byte) { p.lastResponse.Store(decodeMessage(encoded, new(pb.WriteResponse))) }
 	go func() {
 		defer p.Close()
 		f.node.ServeWrites(f.t.Context(), p.fakeStream)
 	}()
-	p.input <- &pb.WriteHello{Producer: 1, Generation: generation}
+	p.input <- hello
 	column := &pb.Column{Stream: pb.NewStream(testStream), Epoch: epoch}
 	p.input <- &pb.WriteRequest{Layouts: []*pb.Layout{{Id: 1, Columns: []*pb.Column{column}}}}
 	synctest.Wait()

@@ -79,3 +79,16 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyACompleteFrameCountsAsBuffered(t *testing.T) {
+	frame := EncodeFrame(&pb.WriteResponse{DurableCount: 1})
+	for extraBytes := range len(frame) {
+		receiver := newReceiver(bytes.Repeat(frame, 3)[:2*len(frame)+extraBytes])
+		for _, expected := range []bool{true, false} {
+			_, err := receiver.ReadFrame()
+			if actual := HasBufferedFrame(receiver); err != nil || actual != expected {
+				t.Fatalf("HasBufferedFrame=%v and err=%v with extraBytes=%d, expected %v", actual, err, extraBytes, expected)
+			}
+		}
+	}
+}

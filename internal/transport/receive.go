@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"time"
@@ -62,6 +63,21 @@ func (c *Conn) Serve(receive func(mayBlock bool) error) error {
 		defer func() { c.input.isOnLoop = false }()
 		return receive(mayBlock)
 	})
+}
+
+// HasBufferedFrame reports whether the next message of stream is known to be in memory already.
+func HasBufferedFrame(stream Stream) bool {
+	buffered, ok := stream.(interface{ HasBufferedFrame() bool })
+	return ok && buffered.HasBufferedFrame()
+}
+
+// HasBufferedFrame reports whether the read buffer holds all of the next frame.
+func (c *Conn) HasBufferedFrame() bool {
+	if c.input.hasPrefix || c.reader.Buffered() < lengthPrefixBytes {
+		return false
+	}
+	prefix, _ := c.reader.Peek(lengthPrefixBytes)
+	return int64(binary.LittleEndian.Uint32(prefix)) <= int64(c.reader.Buffered()-lengthPrefixBytes)
 }
 
 func decodeFrame(frame []byte, message pb.Message) error {

@@ -204,3 +204,23 @@ func TestFlushIsNeededAboveAFairShareOfHalfTheQuota(t *testing.T) {
 		}
 	}
 }
+
+func TestReserveCoversEveryWriterUpToAPartOfTheQuota(t *testing.T) {
+	for _, test := range []struct {
+		usedBytes, freeMemoryBytes, reservedBytes int64
+		expected                                  Admission
+	}{
+		{7599, 5000, 100, Admit}, {7600, 5000, 100, QuotaFull},
+		{6999, 5000, 9000, Admit}, {7000, 5000, 9000, QuotaFull},
+		{0, 41, 10, Admit}, {0, 40, 10, MemoryFull}, {0, 126, 100, Admit},
+	} {
+		a := newTestAppender(t, 3)
+		usage := &pb.JournalUsage{UsedBytes: test.usedBytes, QuotaBytes: 8000, WriterCount: 4, FreeMemoryBytes: test.freeMemoryBytes}
+		for member := range 3 {
+			a.respond(&pb.AppendResponse{Usage: usage}, member)
+		}
+		if actual := a.CheckReserve(test.reservedBytes); actual != test.expected {
+			t.Errorf("CheckReserve=%d for %+v", actual, test)
+		}
+	}
+}

@@ -107,12 +107,43 @@ const (
 	NoMajority           // Wait for a replica.
 )
 
+// A reserve has at most 1/MaxReserveDivisor of a limit. IsFlushNeeded is true before a write reaches it.
+const MaxReserveDivisor = 8
+
+// The reserve of a replica's memory is less than what its rewrites free, whatever its quota.
+const (
+	maxMemoryReserveBytes = 64 << 20
+	memoryReserveDivisor  = 64 // Of the quota.
+)
+
+// CheckReserve decides whether a producer may write that must leave reservedBytes to others. A
+// producer's streams are spread over all nodes, so it assumes the same reserve for each writer of the group.
+func (t *Tracker) CheckReserve(reservedBytes int64) Admission {
+	usage := t.Usage()
+	if usage == nil {
+		return NoMajority
+	}
+	groupBytes := min(reservedBytes*max(usage.WriterCount, 1), usage.QuotaBytes/MaxReserveDivisor)
+	switch {
+	case getFreeBytes(usage) <= groupBytes:
+		return QuotaFull
+	case t.getFreeMemoryBytes() <= min(groupBytes, usage.QuotaBytes/memoryReserveDivisor, maxMemoryReserveBytes):
+		return MemoryFull
+	default:
+		return Admit
+	}
+}
+
+func (t *Tracker) getFreeMemoryBytes() int64 {
+	return int64(t.reachedByMajority(func(m member) uint64 { return uint64(max(m.usage.GetFreeMemoryBytes(), 0)) }))
+}
+
 // admit decides whether size more bytes may be journaled while uncommittedBytes
 // are in flight. The journal's credit is an equal share of the free quota and
 // memory. One request may exceed it, so that a small remainder cannot block a large request.
 func (t *Tracker) admit(uncommittedBytes, size int64) Admission {
 	usage := t.Usage()
-	freeMemoryBytes := int64(t.reachedByMajority(func(m member) uint64 { return uint64(max(m.usage.GetFreeMemoryBytes(), 0)) }))
+	freeMemoryBytes := t.getFreeMemoryBytes()
 	switch {
 	case usage == nil:
 		return NoMajority

@@ -26,6 +26,7 @@ type member struct {
 	conn        transport.Stream // Nil while disconnected.
 	diskID      uint64           // The disk to which conn leads.
 	silentTicks int
+	usage       *pb.JournalUsage // The last report on conn.
 }
 
 // outgoingRecord is a record for one connection.
@@ -134,6 +135,7 @@ func (w *Writer) runSession(index int) {
 func (w *Writer) receive(index int, response *pb.AppendResponse) {
 	w.mutex.Lock()
 	w.members[index].silentTicks = 0
+	w.recordUsage(&w.members[index], response.Usage)
 	w.echoer.RecordTime(w.config.Scheduler.Now(), index, response.Time)
 	isSmall := w.appender.UncommittedBytes() <= maxInlineCompletionBytes
 	w.dueCompletions = w.appender.Receive(index, response, w.dueCompletions[:0])
@@ -143,6 +145,15 @@ func (w *Writer) receive(index int, response *pb.AppendResponse) {
 	w.mutex.Unlock()
 	w.outbox.run(isSmall)
 	w.completions.run(isSmall)
+}
+
+// recordUsage wakes the writes that wait for space, unless m has gained none. It requires the mutex.
+func (w *Writer) recordUsage(m *member, usage *pb.JournalUsage) {
+	if usage.GetUsedBytes() < m.usage.GetUsedBytes() || usage.GetQuotaBytes() > m.usage.GetQuotaBytes() ||
+		usage.GetFreeMemoryBytes() > m.usage.GetFreeMemoryBytes() {
+		w.spaceFreed.Notify()
+	}
+	m.usage = usage
 }
 
 // closeObsoleteConnections ends the sessions of silent and of superseded disks. It

@@ -54,6 +54,7 @@ type Writer struct {
 	// idleTimer is reset by each echo, so it wakes no thread while records flow.
 	idleTimer  task.Timer
 	stall      stallMeter
+	spaceFreed task.Broadcast
 	progressed clock.Broadcast
 }
 
@@ -92,12 +93,15 @@ func (w *Writer) Append(entries []protocol.Entry, completion func()) {
 // SendAppended encodes and sends the records that are due.
 func (w *Writer) SendAppended() { w.outbox.run(true) }
 
-// Admit returns nil if size more bytes may be appended. Otherwise it returns
-// the reason, and a channel that is closed when that may have changed.
-func (w *Writer) Admit(size int64) (<-chan struct{}, error) {
+// Admit returns nil if size more bytes may be appended by a producer that must leave reservedBytes
+// free. Otherwise it returns the reason, and a channel that is closed when that may have changed.
+func (w *Writer) Admit(size, reservedBytes int64) (<-chan struct{}, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	admission := w.appender.Admit(size)
+	if admission == protocol.Admit && reservedBytes > 0 {
+		admission = w.appender.CheckReserve(reservedBytes)
+	}
 	if admission == protocol.Admit {
 		return nil, nil
 	}
@@ -107,6 +111,9 @@ func (w *Writer) Admit(size int64) (<-chan struct{}, error) {
 		refusal = series.Errorf(series.CodeJournalFull, "journal group %s uses %d bytes of a quota of %d", group, usage.UsedBytes, usage.QuotaBytes)
 	} else if admission == protocol.MemoryFull {
 		refusal = series.Errorf(series.CodeOverloaded, "a majority of journal group %s is at its memory limit until it has written segment files", group)
+	}
+	if refusal.Code != series.CodeUnavailable {
+		return w.spaceFreed.Next(), refusal
 	}
 	return w.progressed.Next(), refusal
 }

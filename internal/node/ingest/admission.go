@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/journal/record"
@@ -15,30 +16,26 @@ const (
 	// A write waits this long for space before it is refused, so that a short
 	// shortage is backpressure and not a reconnect.
 	admissionTimeout = time.Second
-	memoryPollDelay  = 2 * time.Millisecond
+	// The polls for memory slow down, so that they leave the processors to the flush.
+	minPollDelay = 2 * time.Millisecond
+	maxPollDelay = 64 * time.Millisecond
 )
 
-// maxPortionSize is the decoded size at which the rest of a request needs another admission.
-var maxPortionSize = record.DecodedSize{PointCount: 4 << 20, MemoryBytes: 16 << 20}
-
-// portion is consecutive mutations of a request, of which the journal takes all or none.
+// portion is consecutive mutations of a session, of which the journal takes all or none.
 type portion struct {
 	mutations []pendingMutation
 	sizeBytes int64 // Encoded.
+	// costBytes is the size by which producers share. It exceeds sizeBytes if the mutations compress very well.
+	costBytes int64
 }
 
-// selectPortion returns the prefix of mutations that is admitted at once.
-func selectPortion(mutations []pendingMutation) portion {
-	var sizeBytes int64
+// selectPortion returns the longest prefix of mutations within maxCostBytes, or else the first mutation.
+func selectPortion(mutations []pendingMutation, maxCostBytes int64) (selected portion) {
 	var decoded record.DecodedSize
 	followsStreamDeletion := false
 	for index, pending := range mutations {
-		if decoded.Reaches(maxPortionSize) {
-			return portion{mutations[:index], sizeBytes}
-		}
-		sizeBytes += pending.sizeBytes
 		columnCount := len(pending.layout.ids)
-		decoded.Add(record.MeasureMutation(pending.mutation, columnCount))
+		decoded.Add(pending.decoded)
 		switch kind := pending.mutation.Kind; {
 		case kind == pb.Mutation_KIND_DELETE_STREAM:
 			followsStreamDeletion = true
@@ -46,19 +43,35 @@ func selectPortion(mutations []pendingMutation) portion {
 			// The node may journal the metadata of the whole layout again.
 			decoded.Add(record.MeasureMutation(pending.layout.makeDescription(), columnCount))
 		}
+		sizeBytes := selected.sizeBytes + pending.sizeBytes
+		costBytes := max(sizeBytes, decoded.PointCount, decoded.MemoryBytes)
+		if index > 0 && costBytes > maxCostBytes {
+			break
+		}
+		selected = portion{mutations[:index+1], sizeBytes, costBytes}
 	}
-	return portion{mutations, sizeBytes}
+	return selected
 }
 
-// admitPortion waits for space, and journals next.
-func (s *session) admitPortion(ctx context.Context, next portion, mayBlock bool) error {
-	if s.buffers.IsQueueFull() {
+// admitPending journals the pending mutations, and waits for space if mayBlock.
+func (s *session) admitPending(ctx context.Context, mayBlock bool) error {
+	for len(s.pending) > 0 {
+		if err := s.admitPortion(ctx, mayBlock); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) admitPortion(ctx context.Context, mayBlock bool) error {
+	if !s.sequencer.hasQueueSpace(s.source) {
 		if !mayBlock {
 			return transport.ErrWouldBlock
 		}
+		s.sequencer.window.stopWaiting(s.source.flow)
 		s.buffers.WaitForQueueSpace(ctx)
 	}
-	_, err := s.tryAppend(next)
+	_, err := s.tryAppend()
 	if !isShortage(err) {
 		return err
 	}
@@ -66,7 +79,7 @@ func (s *session) admitPortion(ctx context.Context, next portion, mayBlock bool)
 		return transport.ErrWouldBlock
 	}
 	for {
-		err = s.retryAppend(ctx, next)
+		err = s.retryAppend(ctx)
 		if ctx.Err() != nil || !s.isJournalOnlySlow(err) {
 			return err
 		}
@@ -87,18 +100,19 @@ func (s *session) isJournalOnlySlow(err error) bool {
 }
 
 // retryAppend repeats tryAppend during a shortage, for at most admissionTimeout.
-func (s *session) retryAppend(ctx context.Context, next portion) error {
+func (s *session) retryAppend(ctx context.Context) error {
 	ctx, cancel := s.scheduler.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
-	for {
-		progressed, err := s.tryAppend(next)
+	for pollDelay := minPollDelay; ; {
+		progressed, err := s.tryAppend()
 		if !isShortage(err) {
 			return err
 		}
 		if progressed != nil {
 			s.scheduler.Wait(ctx, progressed)
 		} else {
-			s.scheduler.Sleep(ctx, memoryPollDelay)
+			s.scheduler.Sleep(ctx, pollDelay)
+			pollDelay = min(2*pollDelay, maxPollDelay)
 		}
 		if ctx.Err() != nil {
 			return err
@@ -106,17 +120,24 @@ func (s *session) retryAppend(ctx context.Context, next portion) error {
 	}
 }
 
-// tryAppend has the results of Sequencer.appendPortion.
-func (s *session) tryAppend(next portion) (progressed <-chan struct{}, err error) {
+// tryAppend journals the next portion of the pending mutations. It has the results of Sequencer.appendPortion.
+func (s *session) tryAppend() (progressed <-chan struct{}, err error) {
+	next := selectPortion(s.pending, s.sequencer.window.portionBytes.Load())
 	acceptedCount := s.acceptedCount + uint64(len(next.mutations))
 	sizeBytes := next.sizeBytes
-	progressed, err = s.sequencer.appendPortion(next, &s.isSuperseded, func(journaled []writebuffer.Mutation) func() {
-		return func() { s.acknowledge(journaled, sizeBytes, acceptedCount) }
+	progressed, err = s.sequencer.appendPortion(next, s.source, func(journaled []writebuffer.Mutation, granted grant) func() {
+		return func() {
+			s.sequencer.window.release(granted)
+			s.acknowledge(journaled, sizeBytes, acceptedCount)
+		}
 	})
 	if err != nil {
+		if !errors.Is(err, errWindowFull) {
+			s.sequencer.window.stopWaiting(s.source.flow)
+		}
 		return progressed, err
 	}
-	s.acceptedCount = acceptedCount
+	s.pending, s.acceptedCount = s.pending[len(next.mutations):], acceptedCount
 	s.journal.SendAppended()
 	return nil, nil
 }

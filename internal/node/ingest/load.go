@@ -116,6 +116,7 @@ func (s *Sequencer) advanceLoad() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.recentRate.addSample(s.config.Scheduler.Now(), s.pointCount)
+	s.volumes.decayVolumes()
 	s.loadTick++
 	if s.loadTick%loadWindowTicks != 0 {
 		return

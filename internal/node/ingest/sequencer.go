@@ -12,6 +12,8 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+var errWindowFull = series.Errorf(series.CodeUnavailable, "the node's journal group has not committed its earlier writes")
+
 // SequencerConfig describes a Sequencer.
 type SequencerConfig struct {
 	Scheduler task.Scheduler
@@ -29,6 +31,7 @@ type SequencerConfig struct {
 // the changes of that ownership. It is safe for concurrent use.
 type Sequencer struct {
 	config SequencerConfig
+	window *window
 
 	// mutex makes the ownership check of a write atomic with its position in the journal. Every
 	// write needs it, so it is never held while mutations are encoded or the buffers are changed.
@@ -42,24 +45,57 @@ type Sequencer struct {
 	loadTick      int
 	pointCount    int64
 	recentRate    rateMeter
+	volumes       volumeTable
+}
+
+// source is the Sequencer's view of a session.
+type source struct {
+	producer     uint64
+	isSuperseded atomic.Bool
+	flow         *flow
+	volume       *producerVolume // The Sequencer's mutex guards it.
 }
 
 // NewSequencer returns a sequencer without ranges.
 func NewSequencer(config SequencerConfig) *Sequencer {
 	s := &Sequencer{config: config, ranges: map[uint32]*ownedRange{}, version: 1}
 	s.recentRate.addSample(config.Scheduler.Now(), 0)
+	s.window = newWindow(config.Scheduler.Now, func() int64 { return config.Journal.GetUsage().GetWriterCount() })
 	return s
+}
+
+func (s *Sequencer) addSource(added *source) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	added.volume = s.volumes.addSession(added.producer)
+}
+
+func (s *Sequencer) removeSource(removed *source) {
+	s.window.stopWaiting(removed.flow)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	removed.volume.sessionCount--
+}
+
+// hasQueueSpace reports whether the buffers' queue can take a write of from.
+func (s *Sequencer) hasQueueSpace(from *source) bool {
+	if !s.config.Buffers.IsQueueFull() {
+		return true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.volumes.isLight(from.volume) && s.config.Buffers.HasQueueReserve()
 }
 
 // appendPortion checks ownership and space, and gives next its position in the journal. makeCompletion
 // receives the journaled mutations, which include descriptions, and returns what to run at their
-// commit. With a refusal for journal space, progressed is closed when that may have changed.
+// commit. With a refusal for journal space, progressed is ready when that may have changed.
 func (s *Sequencer) appendPortion(
-	next portion, isSuperseded *atomic.Bool, makeCompletion func([]writebuffer.Mutation) func(),
+	next portion, from *source, makeCompletion func([]writebuffer.Mutation, grant) func(),
 ) (progressed <-chan struct{}, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if isSuperseded.Load() {
+	if from.isSuperseded.Load() {
 		return nil, series.Errorf(series.CodeNotOwner, "the producer has a newer connection")
 	}
 	for _, pending := range next.mutations {
@@ -67,23 +103,34 @@ func (s *Sequencer) appendPortion(
 			return nil, err
 		}
 	}
-	if err := s.checkBufferSpace(next); err != nil {
+	reservedBytes := s.volumes.getReservedBytes(from.volume)
+	if err := s.checkBufferSpace(next, reservedBytes); err != nil {
 		return nil, err
 	}
-	progressed, err = s.config.Journal.Admit(next.sizeBytes)
+	progressed, err = s.config.Journal.Admit(next.sizeBytes, reservedBytes)
 	if err != nil {
 		return progressed, err
 	}
+	granted, ok := s.window.tryAcquire(from.flow, next.costBytes)
+	if !ok {
+		return from.flow.mayProceed, errWindowFull
+	}
+	from.volume.sizeBytes += granted.sizeBytes
 	entries, journaled := s.makeEntries(next.mutations)
-	s.config.Journal.Append(entries, makeCompletion(journaled))
+	s.config.Journal.Append(entries, makeCompletion(journaled, granted))
 	return nil, nil
 }
 
-func (s *Sequencer) checkBufferSpace(next portion) error {
+func (s *Sequencer) checkBufferSpace(next portion, reservedBytes int64) error {
 	sizeBytes, limitBytes := s.config.Buffers.SizeBytes(), s.config.Buffers.LimitBytes()
 	if sizeBytes >= limitBytes {
 		return series.Errorf(series.CodeOverloaded,
 			"node %s buffers %d unflushed bytes, limit is %d", s.config.NodeName, sizeBytes, limitBytes)
+	}
+	if sizeBytes >= limitBytes-min(reservedBytes, limitBytes/protocol.MaxReserveDivisor) {
+		return series.Errorf(series.CodeOverloaded,
+			"node %s buffers %d unflushed bytes, and the rest of its limit of %d is reserved for producers that write less",
+			s.config.NodeName, sizeBytes, limitBytes)
 	}
 	for _, pending := range next.mutations {
 		if err := pending.layout.buffers.CheckShare(); err != nil {

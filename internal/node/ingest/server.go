@@ -3,7 +3,8 @@
 //
 //  1. layout.go binds its new layouts to the owned ranges.
 //  2. session.go validates its mutations.
-//  3. admission.go divides them into portions, and waits until each has space.
+//  3. admission.go divides them into portions, and waits until each has space. window.go shares
+//     the journal's window, which delay.go sizes, and reserve.go keeps space for light producers.
 //  4. sequencer.go checks a portion's ownership, and gives it its position in the journal.
 //  5. Once that is committed, session.go makes it visible, and acknowledges it.
 //
@@ -39,10 +40,11 @@ func init() {
 
 // Journal is the part of *writer.Writer that the write path uses.
 type Journal interface {
-	Admit(sizeBytes int64) (progressed <-chan struct{}, err error)
+	Admit(sizeBytes, reservedBytes int64) (progressed <-chan struct{}, err error)
 	Append(entries []protocol.Entry, completion func())
 	SendAppended()
 	GetStall() (current, total time.Duration)
+	GetUsage() *pb.JournalUsage
 }
 
 // Dependencies connect a Server to the other components of its node. The functions must not block.
@@ -82,7 +84,7 @@ func (s *Server) Serve(ctx context.Context, stream transport.Stream) {
 	if err := stream.Receive(&hello); err != nil {
 		return
 	}
-	started := newSession(s.dependencies, s.layoutMemory, stream, hello.Generation)
+	started := newSession(s.dependencies, s.layoutMemory, stream, &hello)
 	isNewest := s.registerSession(hello.Producer, started)
 	if !isNewest {
 		return

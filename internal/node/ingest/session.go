@@ -22,6 +22,9 @@ const (
 	maxLoopLayoutBytes = 4 << 20
 	// maxUnreadResponseBytes bounds the responses that the producer's socket has not accepted.
 	maxUnreadResponseBytes = 64 << 10
+	// Only a small request is joined with the next, because reading that ends its memory lease.
+	maxJoinedBytes     = 16 << 10
+	maxJoinedMutations = 128
 	// A refusal follows the acknowledgements of the accepted mutations, unless
 	// they take outcomeTimeout. A shorter wait would make the clients of a slow
 	// journal resend what it has accepted, and never make progress.
@@ -40,13 +43,18 @@ type session struct {
 	onCommitted func(journalBytes int64)
 	onRefused   func(cause error)
 
-	stream       transport.Stream
-	generation   uint64
-	isSuperseded atomic.Bool
+	stream     transport.Stream
+	generation uint64
+	source     *source
 
 	layouts       map[uint64]*boundLayout
 	layoutMemory  *layoutMemory
 	layoutAccount layoutAccount
+
+	// pending holds the validated mutations that await their admission.
+	pending []pendingMutation
+	// isRequestPending means that the next call of handleRequest repeats a request that is in pending.
+	isRequestPending bool
 
 	acceptedCount   uint64
 	durableCount    atomic.Uint64
@@ -59,6 +67,7 @@ type pendingMutation struct {
 	layout     *boundLayout
 	pointCount int
 	sizeBytes  int64
+	decoded    record.DecodedSize
 }
 
 // isSlow reports whether journaling the mutation can take too long for the event loop.
@@ -66,11 +75,12 @@ func (p pendingMutation) isSlow() bool {
 	return p.mutation.Kind != pb.Mutation_KIND_POINTS || p.layout.memoryBytes > maxLoopLayoutBytes
 }
 
-func newSession(dependencies Dependencies, memory *layoutMemory, stream transport.Stream, generation uint64) *session {
+func newSession(dependencies Dependencies, memory *layoutMemory, stream transport.Stream, hello *pb.WriteHello) *session {
 	return &session{
 		scheduler: dependencies.Scheduler, journal: dependencies.Journal, buffers: dependencies.Buffers,
 		sequencer: dependencies.Sequencer, onCommitted: dependencies.OnCommitted, onRefused: dependencies.OnRefused,
-		stream: stream, generation: generation, layouts: map[uint64]*boundLayout{}, hasAcknowledged: task.NewSignal(),
+		stream: stream, generation: hello.Generation, source: &source{producer: hello.Producer, flow: newFlow()},
+		layouts: map[uint64]*boundLayout{}, hasAcknowledged: task.NewSignal(),
 		layoutMemory: memory, layoutAccount: layoutAccount{endSession: stream.Close},
 	}
 }
@@ -78,9 +88,15 @@ func newSession(dependencies Dependencies, memory *layoutMemory, stream transpor
 // run greets the producer, and handles its requests.
 func (s *session) run(ctx context.Context) {
 	s.stream.Send(&pb.WriteResponse{})
+	s.sequencer.addSource(s.source)
 	err := transport.ReceiveEach(s.stream, func(request *pb.WriteRequest, mayBlock bool) error {
 		return s.handleRequest(ctx, request, mayBlock)
 	})
+	// The requests that arrived together with a rejected one precede it.
+	if earlierError := s.admitPending(ctx, true); earlierError != nil {
+		err = earlierError
+	}
+	s.sequencer.removeSource(s.source)
 	s.resetLayouts()
 	if _, isRefusal := errors.AsType[*series.Error](err); isRefusal {
 		s.sendRefusal(ctx, err)
@@ -89,12 +105,31 @@ func (s *session) run(ctx context.Context) {
 
 // supersede ends the session. No mutation of it can follow one that is journaled after the call.
 func (s *session) supersede() {
-	s.isSuperseded.Store(true)
+	s.source.isSuperseded.Store(true)
 	s.stream.Close()
 }
 
-// handleRequest validates all mutations of a request, and then journals them in order.
+// handleRequest journals the mutations of a request in order. Requests that have arrived together
+// share portions and acknowledgements, so a backlog lowers the cost of a point.
 func (s *session) handleRequest(ctx context.Context, request *pb.WriteRequest, mayBlock bool) error {
+	if !s.isRequestPending {
+		if err := s.addPending(ctx, request, mayBlock); err != nil {
+			return err
+		}
+		if transport.HasBufferedFrame(s.stream) && len(s.pending) < maxJoinedMutations && request.SizeVT() <= maxJoinedBytes {
+			return nil
+		}
+	}
+	err := s.admitPending(ctx, mayBlock)
+	s.isRequestPending = errors.Is(err, transport.ErrWouldBlock)
+	if !s.isRequestPending {
+		s.pending = nil
+	}
+	return err
+}
+
+// addPending adds all mutations of a request to s.pending, or none if one is invalid.
+func (s *session) addPending(ctx context.Context, request *pb.WriteRequest, mayBlock bool) error {
 	if !mayBlock && (request.ResetLayouts || len(request.Layouts) > 0) {
 		return transport.ErrWouldBlock
 	}
@@ -111,16 +146,10 @@ func (s *session) handleRequest(ctx context.Context, request *pb.WriteRequest, m
 	if !mayBlock && slices.ContainsFunc(mutations, pendingMutation.isSlow) {
 		return transport.ErrWouldBlock
 	}
-	for len(mutations) > 0 {
-		next := selectPortion(mutations)
-		mutations = mutations[len(next.mutations):]
-		if len(mutations) > 0 && !mayBlock {
-			return transport.ErrWouldBlock // Before the first portion, because the request is handled again.
-		}
-		if err := s.admitPortion(ctx, next, mayBlock); err != nil {
-			return err
-		}
+	if len(s.pending) > 0 {
+		mutations = append(s.pending, mutations...)
 	}
+	s.pending = mutations
 	return nil
 }
 
@@ -179,7 +208,8 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 		return pendingMutation{}, series.Errorf(series.CodeTooLarge,
 			"mutation has %d bytes, limit is %d", sizeBytes, maxLayoutBytes)
 	}
-	return pendingMutation{received, layout, pointCount, int64(sizeBytes)}, nil
+	decoded := record.MeasureMutation(received, len(layout.ids))
+	return pendingMutation{received, layout, pointCount, int64(sizeBytes), decoded}, nil
 }
 
 // acknowledge makes committed mutations visible, and then reports them. It can run on the event loop.

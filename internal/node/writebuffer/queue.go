@@ -50,7 +50,7 @@ func (b *Set) Enqueue(mutations []Mutation, journalBytes int64) {
 	b.queue.estimatedBytes += estimatedBytes
 	b.queue.mutations = append(b.queue.mutations, mutations...)
 	sizeBytes := b.queue.getSizeBytes()
-	if sizeBytes > min(maxQueuedBytes, b.limitBytes/queueDivisor) {
+	if sizeBytes > b.getQueueLimitBytes() {
 		b.isQueueFull.Store(true)
 	}
 	if sizeBytes >= b.applyBytes || b.IsQueueFull() {
@@ -74,6 +74,15 @@ func estimateBufferBytes(mutations []Mutation) (size int64) {
 
 // IsQueueFull reports whether new writes must call WaitForQueueSpace, which is backpressure.
 func (b *Set) IsQueueFull() bool { return b.isQueueFull.Load() }
+
+// HasQueueReserve reports whether a full queue can still take the writes of light producers.
+func (b *Set) HasQueueReserve() bool {
+	b.queueMutex.Lock()
+	defer b.queueMutex.Unlock()
+	return b.queue.getSizeBytes() <= 2*b.getQueueLimitBytes()
+}
+
+func (b *Set) getQueueLimitBytes() int64 { return min(maxQueuedBytes, b.limitBytes/queueDivisor) }
 
 // WaitForQueueSpace returns when a full queue has been taken for its application, or ctx ends.
 func (b *Set) WaitForQueueSpace(ctx context.Context) {

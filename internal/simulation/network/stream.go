@@ -93,6 +93,9 @@ func (s *Stream) ReadFrame() ([]byte, error) {
 	return received.data, err
 }
 
+// HasBufferedFrame serves transport.HasBufferedFrame.
+func (s *Stream) HasBufferedFrame() bool { return len(s.socket.received) > 0 }
+
 // Serve implements transport.Stream. Like the event loop of a real process, it first forbids receive to block.
 func (s *Stream) Serve(receive func(mayBlock bool) error) error {
 	s.isServing = true
