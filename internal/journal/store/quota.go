@@ -11,6 +11,8 @@ const (
 	maxReserveBytes = 2 << 30
 	// maxLoggedBytes bounds the records without a segment file, and so the rewrites that a takeover needs.
 	maxLoggedBytes = 4 << 30
+	// maxHeadroomBytes is the free space of a large directory at which rewrites lose their delay.
+	maxHeadroomBytes = 512 << 20
 )
 
 // updateQuota derives the limits from the configured quota, and from what the disk can hold.
@@ -42,7 +44,9 @@ func (s *Store) getDirectoryFreeBytes() int64 {
 }
 
 // getExcessLogBytes returns how much the log should shrink, so that writers need not wait. It can be negative.
-func (s *Store) getExcessLogBytes() int64 { return s.directoryLimitBytes/4 - s.getDirectoryFreeBytes() }
+func (s *Store) getExcessLogBytes() int64 {
+	return min(s.directoryLimitBytes/4, maxHeadroomBytes) - s.getDirectoryFreeBytes()
+}
 
 // getUsage reports as FreeMemoryBytes the smallest of the limits that rewrites relieve without a flush.
 func (s *Store) getUsage() *pb.JournalUsage {
