@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ func (a *api) newQueryHandler(kind export.Kind) handlerFunc {
 		}
 		defer memory.Required.Release()
 		defer memory.Optional.Release()
-		if err := parseParameters(request, memory.Required); err != nil {
+		if err := parseParameters(response, request, memory.Required); err != nil {
 			return err
 		}
 		format, err := table.FindFormat(cmp.Or(request.Form.Get("format"), findAcceptedFormat(request.Header.Get("Accept"))))
@@ -78,22 +79,18 @@ func interruptConnection(response http.ResponseWriter) {
 }
 
 // parseParameters reserves the memory that any query needs, and sets request.Form.
-func parseParameters(request *http.Request, lease *budget.Lease) error {
-	formBytes := min(request.ContentLength, maxFormBytes)
-	if formBytes < 0 {
-		formBytes = maxFormBytes
+func parseParameters(response http.ResponseWriter, request *http.Request, lease *budget.Lease) error {
+	form, err := readBody(response, request, lease)
+	if err != nil {
+		return err
 	}
-	parameterBytes := formBytes + int64(len(request.URL.RawQuery))
+	parameterBytes := int64(min(len(form), maxFormBytes) + len(request.URL.RawQuery))
 	if err := lease.Grow(request.Context(), minQueryBytes+parameterBytes*parameterSizeFactor); err != nil {
 		return err
 	}
-	lease.BeginTransfer()
-	parseError := request.ParseForm()
-	if err := lease.EndTransfer(); err != nil {
-		return err
-	}
-	if parseError != nil {
-		return series.Errorf(series.CodeInvalid, "parse the parameters: %v", parseError)
+	request.Body = io.NopCloser(bytes.NewReader(form))
+	if err := request.ParseForm(); err != nil {
+		return series.Errorf(series.CodeInvalid, "parse the parameters: %v", err)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"testing/synctest"
 	"time"
 
@@ -91,6 +92,8 @@ func (c *fakeConfigStore) Update(_ context.Context, decide cluster.Decision) (*c
 
 // fakeStream is the node's end of a stream.
 type fakeStream struct {
+	backlogBytes atomic.Int64
+
 	ctx    context.Context
 	cancel context.CancelFunc
 	input  chan pb.Message
@@ -107,7 +110,7 @@ func newFakeStream(ctx context.Context) *fakeStream {
 
 func (s *fakeStream) Send(message pb.Message)              { s.SendFrame(transport.EncodeFrame(message)) }
 func (s *fakeStream) SendFrame(frame []byte)               { s.consume(frame[lengthPrefixBytes:]) }
-func (s *fakeStream) BacklogBytes() int                    { return 0 }
+func (s *fakeStream) BacklogBytes() int                    { return int(s.backlogBytes.Load()) }
 func (s *fakeStream) Serve(receive func(bool) error) error { return receive(true) }
 func (s *fakeStream) HasBufferedFrame() bool               { return len(s.input) > 0 }
 func (s *fakeStream) DiscardInput(time.Duration)           {}
