@@ -27,10 +27,10 @@ func newFleetState() *cluster.State {
 	return state
 }
 
-func addQuarantine(state *cluster.State, id cluster.JournalID, start, end time.Duration) {
+func addQuarantine(state *cluster.State, id cluster.JournalID, start time.Duration) {
 	journal := state.Journals[id]
 	state.Quarantines[journal.Node] = &cluster.Quarantine{Node: journal.Node, Host: journal.GetHost(), IsSuspicion: true, Level: 7,
-		Start: exclusionTime.Add(start), End: exclusionTime.Add(end)}
+		Start: exclusionTime.Add(start), End: exclusionTime.Add(time.Minute)}
 }
 
 func countSuspects(state *cluster.State, first, last cluster.JournalID) int {
@@ -49,11 +49,11 @@ func TestSuspicionStaysWithinItsBudget(t *testing.T) {
 	state := newFleetState()
 	require.Equal(t, 6, countSuspects(state, 1, 20))
 	for id := cluster.JournalID(1); id <= 4; id++ {
-		addQuarantine(state, id, -time.Second, time.Minute)
+		addQuarantine(state, id, -time.Second)
 	}
 	require.Equal(t, 2, countSuspects(state, 5, 8))
 	for id := cluster.JournalID(1); id <= 4; id++ {
-		addQuarantine(state, id, -suspicionBudgetPeriod, time.Minute)
+		addQuarantine(state, id, -suspicionBudgetPeriod)
 	}
 	require.Equal(t, 4, countSuspects(state, 5, 8), "a current outlier displaces an earlier one")
 
@@ -65,14 +65,14 @@ func TestSuspicionStaysWithinItsBudget(t *testing.T) {
 
 func TestQuarantineCoversTheHostUnlessItsCapacityIsNeeded(t *testing.T) {
 	state := newFleetState()
-	addQuarantine(state, 2, 0, time.Minute)
+	addQuarantine(state, 2, 0)
 	require.Equal(t, []cluster.JournalID{1, 2, 3, 4}, listSet(FindRestrictions(exclusionTime, state, nil).Excluded))
 	later := FindRestrictions(exclusionTime.Add(time.Minute), state, nil)
 	require.Empty(t, listSet(later.Excluded))
 	require.Equal(t, []cluster.JournalID{2}, listSet(later.OnProbation))
 
 	for id := range state.Journals {
-		addQuarantine(state, id, 0, time.Minute)
+		addQuarantine(state, id, 0)
 	}
 	require.Len(t, listSet(FindRestrictions(exclusionTime, state, nil).Excluded), 20)
 }
@@ -105,4 +105,19 @@ func TestSlowNodeIsSealedWithAStalledOneOfItsHost(t *testing.T) {
 		actual = append(actual, failure.Journal)
 	}
 	require.ElementsMatch(t, []cluster.JournalID{1, 2}, actual)
+}
+
+func TestOneNodeOfAReturningHostGrowsAtATime(t *testing.T) {
+	state := newFleetState()
+	for _, id := range []cluster.JournalID{98, 99} {
+		state.Journals[id] = &cluster.Journal{ID: id, Location: "returning"}
+	}
+	state.Ranges[0] = state.Ranges[0].Transfer(98, 0).Advance(nil, 0)
+	targets := map[cluster.JournalID]bool{}
+	for _, moves := range (Planner{OnProbation: map[cluster.JournalID]bool{98: true, 99: true}}).Rebalance(state) {
+		for _, move := range moves {
+			targets[move.Target] = true
+		}
+	}
+	require.Equal(t, []cluster.JournalID{99}, listSet(targets))
 }

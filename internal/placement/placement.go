@@ -38,12 +38,14 @@ type candidate struct {
 	id     cluster.JournalID
 	weight float64
 	ranges []*cluster.Range
-	// probationLimit, unless it is zero, bounds the ranges of the node.
+	host   cluster.Location
+	// probationLimit bounds the ranges of a node that isOnProbation.
+	isOnProbation  bool
 	probationLimit int
 }
 
 func (c *candidate) isAtProbationLimit() bool {
-	return c.probationLimit > 0 && len(c.ranges) >= c.probationLimit
+	return c.isOnProbation && len(c.ranges) >= c.probationLimit
 }
 
 // plan is a placement in progress.
@@ -67,7 +69,7 @@ func (p Planner) newPlan(state *cluster.State) *plan {
 	byID := map[cluster.JournalID]*candidate{}
 	for _, journal := range state.ListJournals() {
 		if journal.State == cluster.Open && !journal.Draining && !p.Excluded[journal.ID] {
-			byID[journal.ID] = &candidate{id: journal.ID}
+			byID[journal.ID] = &candidate{id: journal.ID, host: journal.GetHost()}
 			result.candidates = append(result.candidates, byID[journal.ID])
 		}
 	}
@@ -85,8 +87,13 @@ func (p *plan) setProbationLimits(onProbation map[cluster.JournalID]bool) {
 		return // No other node can take the ranges.
 	}
 	firstCount := max(len(p.weights)/len(p.candidates)/firstShareDivisor, 1)
-	for _, c := range p.candidates {
-		if onProbation[c.id] {
+	// Only the emptiest node of each host grows, because the replays of several would make the host slow.
+	isGrowing := map[cluster.Location]bool{}
+	byRangeCount := func(a, b *candidate) int { return cmp.Compare(len(a.ranges), len(b.ranges)) }
+	for _, c := range slices.SortedStableFunc(slices.Values(p.candidates), byRangeCount) {
+		c.isOnProbation, c.probationLimit = onProbation[c.id], len(c.ranges)
+		if c.isOnProbation && !isGrowing[c.host] {
+			isGrowing[c.host] = true
 			c.probationLimit = max(2*len(c.ranges), firstCount)
 		}
 	}

@@ -17,6 +17,8 @@ const (
 	minSlowLag = 30 * time.Millisecond
 	// Both also require outlierFactor times the lag of the writer's peers.
 	outlierFactor = 4
+	// A replay takes the processors of its host, so that needs replayFactor times the lag.
+	replayFactor = 2
 	// A writer with minSlowIntervals among the last historyIntervals is an outlier too.
 	outlierInterval  = 250 * time.Millisecond
 	historyIntervals = 12
@@ -87,16 +89,30 @@ func (h *lagHistory) countSlowIntervals(intervalCount int) (count int) {
 // FindOutliers takes the current report of each replica, and returns the outliers in the order of their journals.
 func (d *OutlierDetector) FindOutliers(now time.Time, state *cluster.State, reports map[cluster.ReplicaID]*pb.WatchWritersResponse) (outliers []Outlier) {
 	histories := d.recordReports(now, state, reports)
+	var isReplaying map[cluster.Location]bool
 	for _, history := range histories {
 		if history.getMaxima(historyIntervals).peak < minSlowLag {
 			continue
 		}
-		outlier := history.classify(selectPeers(histories, history))
+		if isReplaying == nil {
+			isReplaying = findReplayingHosts(state)
+		}
+		outlier := history.classify(selectPeers(histories, history), isReplaying[history.journal.GetHost()])
 		if outlier.Lateness != Punctual {
 			outliers = append(outliers, outlier)
 		}
 	}
 	return outliers
+}
+
+func findReplayingHosts(state *cluster.State) map[cluster.Location]bool {
+	isReplaying := map[cluster.Location]bool{}
+	for _, r := range state.Ranges {
+		if len(r.Pending) > 0 && state.IsOpen(r.Owner) {
+			isReplaying[state.Journals[r.Owner].GetHost()] = true
+		}
+	}
+	return isReplaying
 }
 
 // recordReports returns the histories of the writers that a majority of their group measures.
@@ -166,7 +182,7 @@ func selectPeers(histories []*lagHistory, subject *lagHistory) []*lagHistory {
 }
 
 // classify also marks the running interval if that is slow.
-func (h *lagHistory) classify(peers []*lagHistory) Outlier {
+func (h *lagHistory) classify(peers []*lagHistory, isReplaying bool) Outlier {
 	outlier := Outlier{Journal: h.journal}
 	if len(peers) == 0 {
 		return outlier
@@ -179,9 +195,13 @@ func (h *lagHistory) classify(peers []*lagHistory) Outlier {
 	}
 	outlier.Lag = own.peak
 	outlier.PeerLag = selectRank(peers, upperQuartile, func(peer *lagHistory) time.Duration { return peer.getMaxima(historyIntervals).peak })
-	h.intervals[0].isSlow = h.intervals[0].peak >= max(minSlowLag, outlierFactor*outlier.PeerLag)
+	tolerance := time.Duration(1)
+	if isReplaying {
+		tolerance = replayFactor
+	}
+	h.intervals[0].isSlow = h.intervals[0].peak >= tolerance*max(minSlowLag, outlierFactor*outlier.PeerLag)
 	switch {
-	case h.currentLag >= max(MinStalledLag, outlierFactor*outlier.PeerLag):
+	case h.currentLag >= tolerance*max(MinStalledLag, outlierFactor*outlier.PeerLag):
 		outlier.Lateness = Stalled
 	case h.intervals[0].isSlow && h.countSlowIntervals(historyIntervals) >= minSlowIntervals:
 		outlier.Lateness = RepeatedlySlow

@@ -13,7 +13,7 @@ import (
 
 type lagModel func(elapsed time.Duration, journal cluster.JournalID, member int) (lag time.Duration, bytesPerSecond int64)
 
-// findWorstLateness runs a detector for 5 s on journals 1 to 8, two on each host.
+// findWorstLateness runs a detector for 5 s on journals 1 to 8, two on each host. Journal 8 is replaying.
 func findWorstLateness(model lagModel) map[cluster.JournalID]Lateness {
 	state := cluster.NewState(1, 1)
 	for member := range 3 {
@@ -23,6 +23,7 @@ func findWorstLateness(model lagModel) map[cluster.JournalID]Lateness {
 	for id := cluster.JournalID(1); id <= 8; id++ {
 		state.Journals[id] = &cluster.Journal{ID: id, Group: "a", Location: cluster.Location(fmt.Sprint((id + 1) / 2))}
 	}
+	state.Ranges[0] = state.Ranges[0].Transfer(99, 0).Transfer(8, 1)
 	var detector OutlierDetector
 	worst := map[cluster.JournalID]Lateness{}
 	for elapsed := time.Duration(0); elapsed < 5*time.Second; elapsed += 50 * time.Millisecond {
@@ -65,5 +66,17 @@ func TestOnlyAWriterThatIsSlowerThanItsPeersIsAnOutlier(t *testing.T) {
 			return time.Millisecond, 0
 		})
 		require.Equal(t, test.expected, actual, name)
+	}
+}
+
+func TestReplayingHostNeedsTwiceTheLag(t *testing.T) {
+	for hostLag, isStalled := range map[time.Duration]bool{MinStalledLag: false, 2 * MinStalledLag: true} {
+		actual := findWorstLateness(func(_ time.Duration, journal cluster.JournalID, _ int) (time.Duration, int64) {
+			if journal == 7 {
+				return hostLag, 0
+			}
+			return time.Millisecond, 0
+		})
+		require.Equal(t, isStalled, actual[7] == Stalled, "lag %v", hostLag)
 	}
 }
