@@ -106,18 +106,3 @@ func TestSlowNodeIsSealedWithAStalledOneOfItsHost(t *testing.T) {
 	}
 	require.ElementsMatch(t, []cluster.JournalID{1, 2}, actual)
 }
-
-func TestOneNodeOfAReturningHostGrowsAtATime(t *testing.T) {
-	state := newFleetState()
-	for _, id := range []cluster.JournalID{98, 99} {
-		state.Journals[id] = &cluster.Journal{ID: id, Location: "returning"}
-	}
-	state.Ranges[0] = state.Ranges[0].Transfer(98, 0).Advance(nil, 0)
-	targets := map[cluster.JournalID]bool{}
-	for _, moves := range (Planner{OnProbation: map[cluster.JournalID]bool{98: true, 99: true}}).Rebalance(state) {
-		for _, move := range moves {
-			targets[move.Target] = true
-		}
-	}
-	require.Equal(t, []cluster.JournalID{99}, listSet(targets))
-}

@@ -38,14 +38,12 @@ type candidate struct {
 	id     cluster.JournalID
 	weight float64
 	ranges []*cluster.Range
-	host   cluster.Location
-	// probationLimit bounds the ranges of a node that isOnProbation.
-	isOnProbation  bool
+	// probationLimit, unless it is zero, bounds the ranges of the node.
 	probationLimit int
 }
 
 func (c *candidate) isAtProbationLimit() bool {
-	return c.isOnProbation && len(c.ranges) >= c.probationLimit
+	return c.probationLimit > 0 && len(c.ranges) >= c.probationLimit
 }
 
 // plan is a placement in progress.
@@ -69,7 +67,7 @@ func (p Planner) newPlan(state *cluster.State) *plan {
 	byID := map[cluster.JournalID]*candidate{}
 	for _, journal := range state.ListJournals() {
 		if journal.State == cluster.Open && !journal.Draining && !p.Excluded[journal.ID] {
-			byID[journal.ID] = &candidate{id: journal.ID, host: journal.GetHost()}
+			byID[journal.ID] = &candidate{id: journal.ID}
 			result.candidates = append(result.candidates, byID[journal.ID])
 		}
 	}
@@ -87,13 +85,8 @@ func (p *plan) setProbationLimits(onProbation map[cluster.JournalID]bool) {
 		return // No other node can take the ranges.
 	}
 	firstCount := max(len(p.weights)/len(p.candidates)/firstShareDivisor, 1)
-	// Only the emptiest node of each host grows, because the replays of several would make the host slow.
-	isGrowing := map[cluster.Location]bool{}
-	byRangeCount := func(a, b *candidate) int { return cmp.Compare(len(a.ranges), len(b.ranges)) }
-	for _, c := range slices.SortedStableFunc(slices.Values(p.candidates), byRangeCount) {
-		c.isOnProbation, c.probationLimit = onProbation[c.id], len(c.ranges)
-		if c.isOnProbation && !isGrowing[c.host] {
-			isGrowing[c.host] = true
+	for _, c := range p.candidates {
+		if onProbation[c.id] {
 			c.probationLimit = max(2*len(c.ranges), firstCount)
 		}
 	}

@@ -24,7 +24,7 @@ func (p Planner) Rebalance(state *cluster.State) map[cluster.JournalID][]cluster
 	// Moving by stale rates would make more rates stale, and never settle. Only a
 	// node that has just joined, or is returning from quarantine, cannot wait for the measurement.
 	isReturning := func(c *candidate) bool {
-		return len(c.ranges) == 0 || (c.isOnProbation && float64(len(c.ranges)*len(plan.candidates)) < (1-triggerDeviation)*float64(len(state.Ranges)))
+		return len(c.ranges) == 0 || (c.probationLimit > 0 && float64(len(c.ranges)*len(plan.candidates)) < (1-triggerDeviation)*float64(len(state.Ranges)))
 	}
 	if p.HasStaleRates && !slices.ContainsFunc(plan.candidates, isReturning) {
 		return nil
