@@ -17,6 +17,8 @@ const (
 	minSlowLag = 30 * time.Millisecond
 	// Both also require outlierFactor times the lag of the writer's peers.
 	outlierFactor = 4
+	// Once the peers reach maxPeerLag, the cluster is overloaded, and no writer is an outlier.
+	maxPeerLag = 50 * time.Millisecond
 	// A replay takes the processors of its host, so that needs replayFactor times the lag.
 	replayFactor = 2
 	// A writer with minSlowIntervals among the last historyIntervals is an outlier too.
@@ -195,6 +197,9 @@ func (h *lagHistory) classify(peers []*lagHistory, isReplaying bool) Outlier {
 	}
 	outlier.Lag = own.peak
 	outlier.PeerLag = selectRank(peers, upperQuartile, func(peer *lagHistory) time.Duration { return peer.getMaxima(historyIntervals).peak })
+	if outlier.PeerLag >= maxPeerLag {
+		return outlier
+	}
 	tolerance := time.Duration(1)
 	if isReplaying {
 		tolerance = replayFactor

@@ -80,3 +80,12 @@ func TestReplayingHostNeedsTwiceTheLag(t *testing.T) {
 		require.Equal(t, isStalled, actual[7] == Stalled, "lag %v", hostLag)
 	}
 }
+
+func TestNoWriterIsAnOutlierUnderOverload(t *testing.T) {
+	require.Empty(t, findWorstLateness(func(_ time.Duration, journal cluster.JournalID, _ int) (time.Duration, int64) {
+		if journal == 1 {
+			return 10 * maxPeerLag, 0
+		}
+		return maxPeerLag, 0
+	}))
+}
