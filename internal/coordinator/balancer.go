@@ -18,6 +18,9 @@ const (
 	actionTimeout = 3 * time.Second
 	// A range takes no writes until its handoff commits, so handoffs must not queue in etcd.
 	maxConcurrentHandoffs = 4
+	// A handoff pins its source's segments until the replay, so rebalancing waits for
+	// journal space. It waits only this long, because added nodes may be what ends the shortage.
+	maxShortageDelay = time.Minute
 )
 
 // balancer does the leader's work: it seals unhealthy nodes, and requests handoffs and group changes.
@@ -28,6 +31,25 @@ type balancer struct {
 	beginSeals          beginSealsFunc
 	getPlanner          func() placement.Planner
 	countHealthyMembers func(state *cluster.State, group string) int
+
+	// shortageStart is zero unless a journal group is nearly full.
+	shortageStart time.Time
+}
+
+// observeShortage reports whether rebalancing must wait for journal space.
+func (b *balancer) observeShortage(statuses nodeStatuses) (mustWait bool) {
+	isShort := false
+	for _, status := range statuses {
+		isShort = isShort || status.IsJournalNearlyFull
+	}
+	if !isShort {
+		b.shortageStart = time.Time{}
+		return false
+	}
+	if b.shortageStart.IsZero() {
+		b.shortageStart = b.scheduler.Now()
+	}
+	return b.scheduler.Since(b.shortageStart) < maxShortageDelay
 }
 
 func (b *balancer) reconcilePlacement(
@@ -49,9 +71,12 @@ func (b *balancer) reconcilePlacement(
 	for source, ranges := range diagnosis.SlowReplays {
 		handoffs[source] = planner.Evacuate(state, source, ranges)
 	}
+	awaitsJournalSpace := b.observeShortage(statuses)
 	// A takeover has priority, and changes the weights.
 	if len(handoffs) == 0 && mayRebalance && state.IsReady() {
-		handoffs = planner.Rebalance(state)
+		if !awaitsJournalSpace {
+			handoffs = planner.Rebalance(state)
+		}
 		if len(handoffs) == 0 {
 			b.changeGroup(ctx, state, statuses)
 		}

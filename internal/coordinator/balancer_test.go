@@ -68,6 +68,23 @@ func TestNodesThatJoinTogetherGetTheirRangesInOneMove(t *testing.T) {
 	})
 }
 
+func TestRebalancingWaitsForJournalSpaceForALimitedTime(t *testing.T) {
+	for _, isPermanent := range []bool{false, true} {
+		runTest(t, func(t taskT, c *testCluster) {
+			c.getNode(1).isJournalNearlyFull = true
+			c.addNode(4)
+			c.advanceTime(maxShortageDelay / 2)
+			require.Empty(t, c.listPendingSlices())
+			c.getNode(1).isJournalNearlyFull = isPermanent
+			if isPermanent {
+				c.advanceTime(maxShortageDelay / 2)
+			}
+			c.advanceTime(settleTime)
+			require.Equal(t, rangeCounts{1: 3, 2: 3, 3: 3, 4: 3}, c.countRanges())
+		})
+	}
+}
+
 func (c *testCluster) listGroupRequests() map[cluster.JournalID]string {
 	requests := map[cluster.JournalID]string{}
 	for id := range c.store.Snapshot().Journals {

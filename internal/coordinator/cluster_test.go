@@ -160,6 +160,7 @@ type fakeNode struct {
 	journal cluster.JournalID
 
 	omitsHeartbeats, refusesRequests, isGroupFixed bool
+	isJournalNearlyFull                            bool
 	requestedGroup                                 string
 }
 
@@ -173,7 +174,8 @@ func (n *fakeNode) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb
 		return nil, errConnectionRefused
 	}
 	revision := n.store.Snapshot().Revision
-	return &pb.NodeStatus{Journal: uint64(n.journal), Revision: revision, IsGroupFixed: n.isGroupFixed}, nil
+	return &pb.NodeStatus{Journal: uint64(n.journal), Revision: revision, IsGroupFixed: n.isGroupFixed,
+		IsJournalNearlyFull: n.isJournalNearlyFull}, nil
 }
 
 func (n *fakeNode) HandOff(ctx context.Context, request *pb.HandOffRequest) (*pb.HandOffResponse, error) {

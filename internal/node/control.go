@@ -7,6 +7,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/buildinfo"
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
@@ -34,6 +35,7 @@ func (inc *incarnation) getStatus() *pb.NodeStatus {
 		AcceptedPointCount:    load.AcceptedPointCount,
 		RecentPointsPerSecond: new(load.RecentPointsPerSecond),
 		WriteStallMs:          stall.Milliseconds(),
+		IsJournalNearlyFull:   protocol.IsNearlyFull(inc.writer.GetUsage()),
 		BufferedBytes:         inc.buffers.SizeBytes(),
 		UnflushedJournalBytes: inc.flusher.GetUnflushedBytes(),
 		FlushCount:            inc.committer.GetFlushCount(),

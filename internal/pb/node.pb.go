@@ -262,10 +262,11 @@ type NodeStatus struct {
 	GarbageCollectionError       string `protobuf:"bytes,25,opt,name=garbage_collection_error,json=garbageCollectionError,proto3" json:"garbage_collection_error,omitempty"`
 	IsGarbageCollectionSuspended bool   `protobuf:"varint,26,opt,name=is_garbage_collection_suspended,json=isGarbageCollectionSuspended,proto3" json:"is_garbage_collection_suspended,omitempty"`
 	// The ranges of the flushes and replay steps that are making progress. A handoff would discard that work.
-	AdvancingRanges []uint32        `protobuf:"varint,14,rep,packed,name=advancing_ranges,json=advancingRanges,proto3" json:"advancing_ranges,omitempty"`
-	Program         *ProgramVersion `protobuf:"bytes,27,opt,name=program,proto3" json:"program,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	AdvancingRanges     []uint32        `protobuf:"varint,14,rep,packed,name=advancing_ranges,json=advancingRanges,proto3" json:"advancing_ranges,omitempty"`
+	Program             *ProgramVersion `protobuf:"bytes,27,opt,name=program,proto3" json:"program,omitempty"`
+	IsJournalNearlyFull bool            `protobuf:"varint,28,opt,name=is_journal_nearly_full,json=isJournalNearlyFull,proto3" json:"is_journal_nearly_full,omitempty"` // Its journal group is close to the quota.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -450,6 +451,13 @@ func (x *NodeStatus) GetProgram() *ProgramVersion {
 		return x.Program
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetIsJournalNearlyFull() bool {
+	if x != nil {
+		return x.IsJournalNearlyFull
+	}
+	return false
 }
 
 type FlushRequest struct {
@@ -778,7 +786,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
 	"\blocation\x18\x05 \x01(\tR\blocation\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xe7\a\n" +
+	"\x14GetNodeStatusRequest\"\x9c\b\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -805,7 +813,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x18garbage_collection_error\x18\x19 \x01(\tR\x16garbageCollectionError\x12E\n" +
 	"\x1fis_garbage_collection_suspended\x18\x1a \x01(\bR\x1cisGarbageCollectionSuspended\x12)\n" +
 	"\x10advancing_ranges\x18\x0e \x03(\rR\x0fadvancingRanges\x125\n" +
-	"\aprogram\x18\x1b \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogramB\x1b\n" +
+	"\aprogram\x18\x1b \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\x123\n" +
+	"\x16is_journal_nearly_full\x18\x1c \x01(\bR\x13isJournalNearlyFullB\x1b\n" +
 	"\x19_recent_points_per_second\"\x0e\n" +
 	"\fFlushRequest\"\x0f\n" +
 	"\rFlushResponse\"\xac\x01\n" +

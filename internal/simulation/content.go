@@ -20,6 +20,9 @@ import (
 // firstTime is the timestamp with the index 0 in a model.Content.
 var firstTime = virtual.StartTime.UnixNano()
 
+// bulkStream only causes load. It has more points than a model.Content, so the checker ignores it.
+var bulkStream = series.Named("bulk")
+
 // stream is a stream, with what its clients and its journals have seen.
 type stream struct {
 	series.Stream
@@ -94,6 +97,9 @@ func (d mutationDecoder) defineLayouts(layouts []*pb.Layout) {
 
 func (d mutationDecoder) decodeMutation(encoded *pb.Mutation) (decoded []streamMutation, _ error) {
 	columns := d.layouts[encoded.Layout].GetColumns()
+	if len(columns) == 1 && bytes.Equal(columns[0].Stream.Id, bulkStream.ID[:]) {
+		return nil, nil
+	}
 	var block batch.Block
 	var mutation model.Mutation
 	switch encoded.Kind {

@@ -64,11 +64,20 @@ func NewAppender(groupSize, maxSegmentBytes int, output Output) *Appender {
 
 // Admit decides whether size more bytes may be appended.
 func (a *Appender) Admit(size int64) Admission {
-	admission := a.admit(a.uncommittedBytes+int64(a.builder.PendingBytes()), size)
+	admission := a.admit(a.getAdmittedBytes(), size)
 	if admission == Admit && a.uncommittedSize.Reaches(maxWindowSize) {
 		return WindowFull
 	}
 	return admission
+}
+
+// CheckReserve decides whether a producer may write that must leave reservedBytes to others.
+func (a *Appender) CheckReserve(reservedBytes int64) Admission {
+	return a.checkReserve(a.getAdmittedBytes(), reservedBytes)
+}
+
+func (a *Appender) getAdmittedBytes() int64 {
+	return a.uncommittedBytes + int64(a.builder.PendingBytes())
 }
 
 // Append journals entries, which must not be empty.

@@ -89,7 +89,12 @@ func getFreeBytes(usage *pb.JournalUsage) int64 { return usage.QuotaBytes - usag
 // their share of that half flush. Near the quota, all do. usage may be nil.
 func IsFlushNeeded(usage *pb.JournalUsage, unflushedBytes int64) bool {
 	return usage != nil && usage.UsedBytes >= usage.QuotaBytes/2 &&
-		(unflushedBytes >= usage.QuotaBytes/2/max(usage.WriterCount, 1) || usage.UsedBytes >= usage.QuotaBytes/10*8)
+		(unflushedBytes >= usage.QuotaBytes/2/max(usage.WriterCount, 1) || IsNearlyFull(usage))
+}
+
+// IsNearlyFull reports whether a group is close to its quota. usage may be nil.
+func IsNearlyFull(usage *pb.JournalUsage) bool {
+	return usage != nil && usage.UsedBytes >= usage.QuotaBytes/10*8
 }
 
 // MaxWindowBytes bounds the uncommitted bytes of a journal.
@@ -116,19 +121,24 @@ const (
 	memoryReserveDivisor  = 64 // Of the quota.
 )
 
-// CheckReserve decides whether a producer may write that must leave reservedBytes to others. A
-// producer's streams are spread over all nodes, so it assumes the same reserve for each writer of the group.
-func (t *Tracker) CheckReserve(reservedBytes int64) Admission {
+// checkReserve assumes the same arguments for each writer of the group, because a
+// producer's streams are spread over all nodes.
+func (t *Tracker) checkReserve(uncommittedBytes, reservedBytes int64) Admission {
 	usage := t.Usage()
 	if usage == nil {
 		return NoMajority
 	}
-	groupBytes := min(reservedBytes*max(usage.WriterCount, 1), usage.QuotaBytes/MaxReserveDivisor)
+	writerCount := max(usage.WriterCount, 1)
+	quotaReserveBytes := min(reservedBytes*writerCount, usage.QuotaBytes/MaxReserveDivisor)
+	memoryReserveBytes := min(quotaReserveBytes, usage.QuotaBytes/memoryReserveDivisor, maxMemoryReserveBytes)
+	quotaBytes, memoryBytes := getFreeBytes(usage)-quotaReserveBytes, t.getFreeMemoryBytes()-memoryReserveBytes
 	switch {
-	case getFreeBytes(usage) <= groupBytes:
+	case quotaBytes <= 0:
 		return QuotaFull
-	case t.getFreeMemoryBytes() <= min(groupBytes, usage.QuotaBytes/memoryReserveDivisor, maxMemoryReserveBytes):
+	case memoryBytes <= 0:
 		return MemoryFull
+	case uncommittedBytes*writerCount >= min(quotaBytes, memoryBytes):
+		return WindowFull
 	default:
 		return Admit
 	}
