@@ -3,7 +3,6 @@ package access
 import (
 	"net/http"
 
-	"github.com/phasordb/phasordb/internal/export"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/security"
 	"github.com/phasordb/phasordb/internal/transport"
@@ -50,8 +49,12 @@ var rules = addQueryRules(map[string]rule{
 	"/": admins,
 })
 
+// queryNames are the queries of the HTTP API. One that is missing here needs the scope admin.
+var queryNames = []string{"raw", "windows", "join", "batch/raw", "batch/windows", "earliest", "latest", "nearest",
+	"excursions", "completeness", "streams"}
+
 func addQueryRules(table map[string]rule) map[string]rule {
-	for name := range export.Kinds {
+	for _, name := range queryNames {
 		table["/v1/"+name] = readers
 	}
 	return table

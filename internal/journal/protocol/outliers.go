@@ -71,8 +71,8 @@ type lagInterval struct {
 	isSlow         bool
 }
 
-func (h *lagHistory) getMaxima(intervalCount int) (maxima lagInterval) {
-	for _, interval := range h.intervals[:intervalCount] {
+func (h *lagHistory) getMaxima() (maxima lagInterval) {
+	for _, interval := range h.intervals {
 		maxima.peak = max(maxima.peak, interval.peak)
 		maxima.bytesPerSecond = max(maxima.bytesPerSecond, interval.bytesPerSecond)
 	}
@@ -93,7 +93,7 @@ func (d *OutlierDetector) FindOutliers(now time.Time, state *cluster.State, repo
 	histories := d.recordReports(now, state, reports)
 	var isReplaying map[cluster.Location]bool
 	for _, history := range histories {
-		if history.getMaxima(historyIntervals).peak < minSlowLag {
+		if history.getMaxima().peak < minSlowLag {
 			continue
 		}
 		if isReplaying == nil {
@@ -190,13 +190,13 @@ func (h *lagHistory) classify(peers []*lagHistory, isReplaying bool) Outlier {
 		return outlier
 	}
 	median, upperQuartile := len(peers)/2, len(peers)-1-len(peers)/4
-	own := h.getMaxima(historyIntervals)
-	peerRate := selectRank(peers, median, func(peer *lagHistory) int64 { return peer.getMaxima(historyIntervals).bytesPerSecond })
+	own := h.getMaxima()
+	peerRate := selectRank(peers, median, func(peer *lagHistory) int64 { return peer.getMaxima().bytesPerSecond })
 	if own.bytesPerSecond >= max(minHotBytesPerSecond, outlierFactor*peerRate) {
 		return outlier
 	}
 	outlier.Lag = own.peak
-	outlier.PeerLag = selectRank(peers, upperQuartile, func(peer *lagHistory) time.Duration { return peer.getMaxima(historyIntervals).peak })
+	outlier.PeerLag = selectRank(peers, upperQuartile, func(peer *lagHistory) time.Duration { return peer.getMaxima().peak })
 	if outlier.PeerLag >= maxPeerLag {
 		return outlier
 	}
