@@ -63,5 +63,5 @@ it took 4.4 to 5.2 s before, and 4.3 to 4.5 s after. A restart of 64 nodes was n
 | --- | --- |
 | Credits | A response sets `Session.windowBytes`, which already gates every request. |
 | Numbered mutations | `part.sequence` survives resends and route changes. The parts of a divided mutation share it, so its scope is a range. |
-| Forwarding | `openSession` chooses `Session.Address`. The link keeps the owner's address, and generations are unique across links. |
+| Forwarding | `openSession` sets `Session.Forwarder`; see [forwarding.md](forwarding.md). |
 | A session for inherited ranges | `Routing.resolveRange` alone decides the link of a range, and `applyRouting` moves parts in order. A node keeps one connection for each producer, so the second session needs its own producer ID. |
