@@ -49,7 +49,6 @@ func TestScenarioWritesStallUntilAFailedHostIsDetected(t *testing.T) {
 	settings := MakeDefaultSettings()
 	settings.WriteInterval = 5 * time.Millisecond // Some write must reach the host early in its failure.
 	settings.NodeCount, settings.NodesPerHost = 4, 2
-	settings.WriteInterval = 10 * time.Millisecond // By default, a whole takeover can fall between two writes.
 	for name, test := range map[string]struct {
 		inject             func(*Node)
 		minStall, maxStall time.Duration
