@@ -62,13 +62,20 @@ func TestMirrorWatchesOneMemberAndReplacesItWhenItFails(t *testing.T) {
 			require.NoError(t, mirror.Load(t.Context()))
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
-			flushAndWait := func(sequence uint64) {
+			var sequence uint64
+			flushAndWait := func() {
+				sequence++
 				s.update(cluster.CommitFlushes(1, []cluster.Flush{{Base: s.Snapshot().Ranges[0], Root: make([]byte, rootBytes), Sequence: sequence}}))
 				_, err := mirror.WaitUntil(ctx, func(state *cluster.State) bool { return state.Ranges[0].Flushed.Sequence == sequence })
 				require.NoError(t, err)
 			}
-			for sequence := range uint64(flushCount) {
-				flushAndWait(sequence + 1)
+			// etcd can delay the first events of a watch by 100 ms, and only an event shows that it is redundant.
+			for proxies[0].receivedBytes.Load() < rootBytes || proxies[1].receivedBytes.Load() < rootBytes {
+				flushAndWait()
+				time.Sleep(50 * time.Millisecond)
+			}
+			for range flushCount {
+				flushAndWait()
 			}
 			if actual, limit := proxies[0].receivedBytes.Load()+proxies[1].receivedBytes.Load(), int64(2*flushCount*rootBytes); actual >= limit {
 				t.Errorf("the mirror received %d bytes, expected less than the %d of two watches", actual, limit)
@@ -76,7 +83,7 @@ func TestMirrorWatchesOneMemberAndReplacesItWhenItFails(t *testing.T) {
 			mirror.snapshots.mutex.Lock()
 			breakMember(proxies[mirror.snapshots.sourceMember])
 			mirror.snapshots.mutex.Unlock()
-			flushAndWait(flushCount + 1)
+			flushAndWait()
 		})
 	}
 }

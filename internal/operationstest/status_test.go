@@ -75,7 +75,7 @@ func TestNoRangeIsServingWithoutAMajorityOfReplicasAndCoordinators(t *testing.T)
 	require.Error(t, err)
 	require.Contains(t, output, "is not ready. Ranges: 0 serving")
 	require.NotContains(t, output, "empty")
-	require.Regexp(t, `unreachable +- +- +-\n`, output)
+	require.Regexp(t, `unreachable +- +- +- +- +journal-0-1\n`, output)
 	isZero := func(value float64) bool { return value == 0 }
 	c.waitForMetric(coordinators[0], `phasordb_ranges{state="serving"}`, isZero)
 	c.waitForMetric(coordinators[0], "phasordb_config_store_available", isZero)

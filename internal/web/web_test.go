@@ -187,7 +187,7 @@ func TestPageOfANode(t *testing.T) {
 		status.waitForText("#takeovers", `(?s)`+victim+`.*finished\s+[1-9]\d / [1-9]\d`)
 		status.waitForText("#summary", `Nodes\s+2\s(?s:.*)64 / 64`)
 		status.waitForText("#health", "^1 node down$")
-		status.waitForText("#nodes", victim+`\s+\S+\s+–\s+down`)
+		status.waitForText("#nodes", victim+`\s+\S+(\s+–){3}\s+down`)
 		status.waitForText("#problems", "phasordb forget --node "+victim)
 
 		killNode(survivor.Name)
