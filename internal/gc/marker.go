@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -17,6 +18,8 @@ const (
 	markerPrefix     = "clusters/"
 	markerVersion    = 1
 	markerNameLength = len(markerPrefix) + 16
+	// generationMarkerNameLength includes a hyphen and the generation.
+	generationMarkerNameLength = markerNameLength + 17
 	// restoredMarker belongs to no cluster, so it suspends collection until it is deleted.
 	restoredMarker = markerPrefix + "config-restored"
 )
@@ -27,6 +30,19 @@ var ErrSuspended = errors.New("garbage collection is suspended")
 
 func formatMarkerName(clusterID uint64) string {
 	return fmt.Sprintf("%s%016x", markerPrefix, clusterID)
+}
+
+func formatGenerationMarkerName(state *cluster.State) string {
+	return fmt.Sprintf("%s-%016x", formatMarkerName(state.ClusterID), state.Generation)
+}
+
+// selectMarkerName gives each restored generation its own marker. Revisions of different generations are
+// not comparable, and a collector of an earlier one can write its marker after RecordRestore.
+func selectMarkerName(state *cluster.State) string {
+	if state.Generation == 0 || !state.Permits(cluster.FormatVersion2) {
+		return formatMarkerName(state.ClusterID)
+	}
+	return formatGenerationMarkerName(state)
 }
 
 // RecordRestore prepares the markers for a restored config store, whose revisions
@@ -44,23 +60,27 @@ func RecordRestore(ctx context.Context, objects objectstore.Store, clusterID uin
 // store is older than an earlier collection. It updates the marker with the
 // result of readState, which must be linearizable.
 func (c *Collector) claimStore(ctx context.Context, readState func(context.Context) (*cluster.State, error)) error {
-	ownName := formatMarkerName(c.cluster.Snapshot().ClusterID)
+	snapshot := c.cluster.Snapshot()
+	ownName := selectMarkerName(snapshot)
 	var foreignName string
 	var revision uint64
 	for info, err := range c.objects.List(ctx, markerPrefix) {
 		switch {
 		case err != nil:
 			return err
-		case info.Name == ownName:
+		case info.Name == ownName, info.Name == formatGenerationMarkerName(snapshot):
+			// The names differ if the config store has returned to a state before its finalization.
 			data, err := c.objects.ReadAt(ctx, info.Name, 0, int(info.Size))
 			if err != nil {
 				return err
 			}
 			decoder := wire.NewCheckedDecoder(data, markerVersion)
-			if revision = decoder.ReadUint64(); decoder.Finish() != nil {
+			if revision = max(revision, decoder.ReadUint64()); decoder.Finish() != nil {
 				return fmt.Errorf("%w: object %q is corrupt: %w", ErrSuspended, info.Name, decoder.Finish())
 			}
-		case len(info.Name) == markerNameLength || info.Name == restoredMarker:
+		case strings.HasPrefix(info.Name, formatMarkerName(snapshot.ClusterID)):
+			// It belongs to another generation. The checkpoints fence the collectors of the earlier one.
+		case len(info.Name) == markerNameLength, len(info.Name) == generationMarkerNameLength, info.Name == restoredMarker:
 			foreignName = info.Name
 		}
 	}

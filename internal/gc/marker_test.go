@@ -6,6 +6,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 )
@@ -31,5 +33,30 @@ func TestMarkerOfVersion1SuspendsCollectionOnlyForAnOlderConfigStore(t *testing.
 		if !errors.Is(actual, expected) {
 			t.Errorf("revision=%d: claimStore returned %v, expected %v", revision, actual, expected)
 		}
+	}
+}
+
+func TestMarkerRevisionsAreComparedOnlyWithinAGeneration(t *testing.T) {
+	restored := cluster.State{ClusterID: 7, Generation: 2, Revision: 30, FormatVersion: cluster.FormatVersion2}
+	for name, suspended := range map[string]cluster.State{
+		"older revision":      {ClusterID: 7, Generation: 2, Revision: 29, FormatVersion: cluster.FormatVersion2},
+		"before finalization": {ClusterID: 7, Generation: 2, Revision: 29, FormatVersion: cluster.FormatVersion1},
+		"another cluster":     {ClusterID: 8, Revision: 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			objects := memory.New()
+			claimStore := func(state cluster.State) error {
+				source := fixedCluster{state: &state}
+				return New(Dependencies{Cluster: source, Objects: objects}, Config{}).claimStore(t.Context(), source.ReadState)
+			}
+			for generation := range restored.Generation {
+				stale := restored
+				stale.Generation, stale.Revision = generation, 1000
+				require.NoError(t, claimStore(stale))
+				require.NoError(t, claimStore(restored), "after a delayed marker of generation %d", generation)
+			}
+			require.NoError(t, objects.Delete(t.Context(), []string{formatMarkerName(restored.ClusterID)}))
+			require.ErrorIs(t, claimStore(suspended), ErrSuspended)
+		})
 	}
 }
