@@ -29,6 +29,9 @@ type link struct {
 	timedSince time.Time
 	// No pending part was submitted before minSubmittedAt.
 	minSubmittedAt time.Time
+
+	// lateSince is the time since which the session has acknowledged only expired parts, or zero.
+	lateSince time.Time
 }
 
 func (q *Queue) getLink(address string) *link {

@@ -66,6 +66,7 @@ type Queue struct {
 
 	links          []*link // In order of creation.
 	linksByAddress map[string]*link
+	abandoned      partList // Parts that are never sent again, until they expire.
 	bufferedBytes  int64
 	actions        []Action
 
@@ -128,6 +129,9 @@ func (q *Queue) Submit(now time.Time, write *Write) {
 // ListPendingWrites returns the write of each unacknowledged part, so a write can appear repeatedly.
 func (q *Queue) ListPendingWrites() []*Write {
 	var writes []*Write
+	for p := q.abandoned.first; p != nil; p = p.next {
+		writes = append(writes, p.write)
+	}
 	for _, l := range q.links {
 		for p := l.parts.first; p != nil; p = p.next {
 			if p.write != nil {
@@ -143,6 +147,10 @@ func (q *Queue) Abort(now time.Time, failure *series.Error) {
 	for _, l := range q.links {
 		q.endSession(now, l)
 		q.failParts(l, failure)
+	}
+	for p := q.abandoned.first; p != nil; p = q.abandoned.first {
+		p.write.failure = failure
+		q.discardAbandonedPart(p)
 	}
 }
 

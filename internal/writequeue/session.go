@@ -91,6 +91,7 @@ func (q *Queue) endSession(now time.Time, l *link) {
 	q.addAction(Action{Kind: CloseSession, Session: l.session})
 	l.session.link = nil
 	l.session = nil
+	l.lateSince = time.Time{}
 	l.reconnectAt = now.Add(l.reconnectDelay)
 	l.reconnectDelay = min(max(2*l.reconnectDelay, minReconnectDelay), maxReconnectDelay)
 }
@@ -135,6 +136,9 @@ func (q *Queue) HandleResponse(now time.Time, s *Session, response *pb.WriteResp
 		q.failSession(now, l, refusal)
 		q.suspendRanges(now, response.RefusedRanges)
 	}
+	if q.isOverloaded(l) {
+		q.abandonParts(now, l)
+	}
 	q.scheduleLink(now, l)
 }
 
@@ -142,6 +146,7 @@ func (q *Queue) acknowledgeParts(now time.Time, l *link, count uint64) {
 	l.session.durableCount += count
 	for range count {
 		p := l.parts.first
+		l.recordLateness(now, p)
 		l.session.windowBytes += 2 * (p.estimateBlockBytes() + partOverheadBytes)
 		p.markMayBeStored() // Another part of its write can still fail.
 		q.discardPart(l, p)

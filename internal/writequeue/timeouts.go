@@ -20,6 +20,7 @@ const (
 
 // Tick applies the timeouts.
 func (q *Queue) Tick(now time.Time) {
+	q.expireAbandonedParts(now)
 	mayHaveStaleRoutes := q.resumeRanges(now)
 	for _, l := range q.links {
 		if l.isStalled(now) {

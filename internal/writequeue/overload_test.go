@@ -1,0 +1,77 @@
+package writequeue
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+// runOverloadStep submits writeCount writes in 10 ms, in which the node acknowledges one mutation.
+func (f *fixture) runOverloadStep(layout *Layout, writeCount int) (writes []*Write) {
+	for range writeCount {
+		writes = append(writes, f.submitFrame(layout, 0))
+	}
+	c := f.completeHandshake("a")
+	f.takeMessage(c)
+	f.advanceClock(10 * time.Millisecond)
+	f.deliverResponse(c, &pb.WriteResponse{DurableCount: c.session.durableCount + 1})
+	return writes
+}
+
+func TestOverloadedNodeKeepsAcknowledgingWritesBeforeTheyExpire(t *testing.T) {
+	const stepCount = 2000
+	for _, loadFactor := range []int{2, 10} {
+		f := newFixture(t, Config{RetryTimeout: 300 * time.Millisecond}, 1)
+		layout := f.newLayout(0)
+		var writes []*Write
+		for range stepCount {
+			writes = append(writes, f.runOverloadStep(layout, loadFactor)...)
+		}
+		f.advanceClock(time.Second)
+		acknowledgedCount := 0
+		for _, write := range writes {
+			require.True(t, f.isComplete[write])
+			if write.Err() == nil {
+				acknowledgedCount++
+			}
+		}
+		t.Logf("loadFactor=%d: %d writes succeeded, of a capacity of %d", loadFactor, acknowledgedCount, stepCount)
+		require.Greater(t, acknowledgedCount, stepCount/2)
+	}
+}
+
+func TestAbandonedWriteIsNotSentAgainAndFailsAtItsTimeoutOrAtAbort(t *testing.T) {
+	for name, complete := range map[string]func(*fixture){
+		"timeout": func(f *fixture) { f.advanceClock(200 * time.Millisecond) },
+		"abort": func(f *fixture) {
+			f.queue.Abort(f.now, series.Errorf(series.CodeUnavailable, "closed"))
+			f.executeActions()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, Config{RetryTimeout: 300 * time.Millisecond}, 1)
+			layout := f.newLayout(0)
+			abandoned := f.submitFrame(layout, 0)
+			for step := 0; !f.connections[0].isClosed; step++ {
+				require.Less(t, step, 100)
+				abandoned = f.runOverloadStep(layout, 2)[1]
+			}
+			f.submitFrame(layout, 10)
+			f.moveRange(0, "b")
+			f.requirePoints(f.completeHandshake("b"), point{0, 2, 10})
+			f.deliverResponse(f.getConnection("b"), &pb.WriteResponse{DurableCount: 1})
+			f.advanceClock(200 * time.Millisecond)
+			require.Contains(t, f.queue.ListPendingWrites(), abandoned)
+			require.False(t, f.isComplete[abandoned])
+
+			complete(f)
+			require.True(t, f.isComplete[abandoned])
+			require.True(t, series.AsError(abandoned.Err()).MayBeStored)
+			require.Zero(t, f.queue.GetBufferedBytes())
+		})
+	}
+}
