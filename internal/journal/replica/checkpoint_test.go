@@ -4,6 +4,7 @@ import (
 	"io"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,5 +59,17 @@ func TestDiskJoinsAnotherClusterAfterAnyFailureOfItsStartInAnUnusedOne(t *testin
 			disk.InjectErrors(nil)
 			require.NoError(t, openStore(disk, 2), "operationNumber=%d", operationNumber)
 		}
+	})
+}
+
+func TestEndOfARebuildIsSavedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, replicas := startGroup(t)
+		replacement := g.startReplica(0, "new")
+		id, writer := replacement.config.ID, replicas[1].checkpoints
+		require.True(t, writer.saved.Load().Replicas[id].Rebuilding)
+		time.Sleep(2 * time.Second) // The next periodic checkpoint is then 4 s later.
+		g.commit(cluster.FinishRebuild(id, replacement.diskID))
+		require.False(t, writer.saved.Load().Replicas[id].Rebuilding)
 	})
 }
