@@ -26,7 +26,9 @@ type InspectDiskRequest struct {
 	// The replica refuses unless its own config store shows this restore.
 	RestoreId uint64 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// Records from the tails of other replicas, which this one first makes durable.
-	Tails         []*JournalFact `protobuf:"bytes,2,rep,name=tails,proto3" json:"tails,omitempty"`
+	Tails []*JournalFact `protobuf:"bytes,2,rep,name=tails,proto3" json:"tails,omitempty"`
+	// The disk that lacks the tails. The replica refuses to store them on any other.
+	DiskId        uint64 `protobuf:"fixed64,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +75,13 @@ func (x *InspectDiskRequest) GetTails() []*JournalFact {
 		return x.Tails
 	}
 	return nil
+}
+
+func (x *InspectDiskRequest) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
 }
 
 type DiskInventory struct {
@@ -258,11 +267,12 @@ var File_phasordb_v1_restore_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x19phasordb/v1/restore.proto\x12\vphasordb.v1\x1a\x19phasordb/v1/journal.proto\"c\n" +
+	"\x19phasordb/v1/restore.proto\x12\vphasordb.v1\x1a\x19phasordb/v1/journal.proto\"|\n" +
 	"\x12InspectDiskRequest\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12.\n" +
-	"\x05tails\x18\x02 \x03(\v2\x18.phasordb.v1.JournalFactR\x05tails\"\xb1\x01\n" +
+	"\x05tails\x18\x02 \x03(\v2\x18.phasordb.v1.JournalFactR\x05tails\x12\x17\n" +
+	"\adisk_id\x18\x03 \x01(\x06R\x06diskId\"\xb1\x01\n" +
 	"\rDiskInventory\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1e\n" +

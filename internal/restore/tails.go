@@ -18,7 +18,8 @@ func (r *restorer) copyTails(ctx context.Context, answers []answer, restoreID ui
 		if disks[target.ID] == nil || target.Rebuilding {
 			return nil // It counts as a lost disk until it has every record.
 		}
-		request := &pb.InspectDiskRequest{RestoreId: restoreID, Tails: listMissingTails(r.result.State, disks, target.ID)}
+		request := &pb.InspectDiskRequest{RestoreId: restoreID, DiskId: disks[target.ID].id,
+			Tails: listMissingTails(r.result.State, disks, target.ID)}
 		if len(request.Tails) == 0 {
 			return nil
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/configstore"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/journal/store"
+	"github.com/phasordb/phasordb/series"
 )
 
 const registrationRetryDelay = 500 * time.Millisecond
@@ -27,7 +28,7 @@ func (r *Replica) registerDisk(ctx context.Context) (*cluster.State, error) {
 	}
 	registration := cluster.Registration{ID: r.config.ID, GroupSize: r.config.GroupSize, Address: r.config.Address,
 		RandomDiskID: max(r.scheduler.Random().Uint64(), 1)}
-	if registration.StoredDiskID, err = store.ReadDiskID(r.directory, r.config.ID, state.ClusterID); err != nil {
+	if registration.StoredDiskID, err = r.readDiskID(state.ClusterID, saved); err != nil {
 		return nil, err
 	}
 	if saved != nil && saved.Generation < state.Generation {
@@ -50,6 +51,21 @@ func (r *Replica) registerDisk(ctx context.Context) (*cluster.State, error) {
 		err = store.WriteDiskID(r.directory, r.config.ID, state.ClusterID, diskID)
 	}
 	return state, err
+}
+
+// readDiskID returns the disk's ID in the cluster clusterID. saved is the disk's valid checkpoint, or nil.
+func (r *Replica) readDiskID(clusterID uint64, saved *cluster.State) (uint64, error) {
+	diskID, err := store.ReadDiskID(r.directory, r.config.ID, clusterID)
+	if saved != nil || !errors.Is(err, store.ErrIdentityMismatch) {
+		return diskID, err
+	}
+	journals, inspectionError := store.Inspect(r.directory, r.makeStoreConfig())
+	if inspectionError != nil || len(journals) > 0 {
+		return 0, errors.Join(err, inspectionError)
+	}
+	// Only the checkpoint could show that the other cluster was never used, so the operator must decide.
+	return 0, series.Errorf(series.CodeDataLoss, "%v; the directory has no journal and no valid checkpoint: "+
+		"if it is this replica's own and the restore has finished, delete the file \"identity\" and start again", err)
 }
 
 // checkRestoredDisk refuses a disk of an earlier generation that the restore has not

@@ -100,7 +100,7 @@ func (g *testGroup) commit(decide cluster.Decision) {
 	time.Sleep(time.Second)
 }
 
-func (g *testGroup) startReplica(member int, address string) testReplica {
+func (g *testGroup) newReplica(member int, address string) testReplica {
 	r := testReplica{disk: memfs.New(), result: make(chan error, 1)}
 	directory, err := r.disk.Open()
 	require.NoError(g.t, err)
@@ -108,6 +108,11 @@ func (g *testGroup) startReplica(member int, address string) testReplica {
 		Location: cluster.Location("rack/" + address)}
 	r.Replica = New(Dependencies{Scheduler: task.System, Network: g, ConfigStore: g, Directory: directory}, config)
 	g.replicas.Store(address, r.Replica)
+	return r
+}
+
+func (g *testGroup) startReplica(member int, address string) testReplica {
+	r := g.newReplica(member, address)
 	go func() { r.result <- r.Run(g.t.Context()) }()
 	time.Sleep(time.Second)
 	return r
@@ -124,13 +129,17 @@ func startGroup(t *testing.T) (*testGroup, []testReplica) {
 	return g, replicas
 }
 
-// storeRecord gives r the first record of the journal.
-func (g *testGroup) storeRecord(r testReplica) error {
+func newFirstRecord() *pb.Record {
 	var builder record.Builder
 	layout := record.NewLayout([]*pb.Column{{Stream: pb.NewStream(series.Named("a")), Epoch: 1}})
 	builder.Add(layout, &pb.Mutation{Kind: pb.Mutation_KIND_DELETE_STREAM})
+	return builder.Cut(0, true).Encode()
+}
+
+// storeRecord gives r the first record of the journal.
+func (g *testGroup) storeRecord(r testReplica) error {
 	_, err := r.StoreTail(g.t.Context(), &pb.StoreTailRequest{Journal: journalID,
-		Revision: g.Snapshot().Journals[journalID].CreateRevision, Records: []*pb.Record{builder.Cut(0, true).Encode()}})
+		Revision: g.Snapshot().Journals[journalID].CreateRevision, Records: []*pb.Record{newFirstRecord()}})
 	return err
 }
 

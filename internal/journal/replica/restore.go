@@ -24,17 +24,22 @@ func (r *Replica) InspectDisk(ctx context.Context, request *pb.InspectDiskReques
 	if r.isLoaded {
 		return nil, series.Errorf(series.CodeUnavailable, "replica %v has not restarted since the restore began", r.config.ID)
 	}
-	if len(request.Tails) > 0 {
-		if err := store.StoreTails(r.directory, r.makeStoreConfig(), request.Tails); err != nil {
-			return nil, err
-		}
-	}
 	inventory := &pb.DiskInventory{Group: r.config.ID.Group, Member: uint32(r.config.ID.Member)}
 	if inventory.Checkpoint, err = readCheckpoint(r.directory); err != nil {
 		return nil, err
 	}
 	if saved, err := configstore.DecodeCheckpoint(inventory.Checkpoint); err == nil {
 		inventory.DiskId, _ = store.ReadDiskID(r.directory, r.config.ID, saved.ClusterID) // Without an ID, the disk counts as lost.
+	}
+	if len(request.Tails) > 0 {
+		// Records on a disk without a checkpoint would make every later restore report a risk.
+		if inventory.DiskId != request.DiskId {
+			return nil, series.Errorf(series.CodeUnavailable, "replica %v is the disk %016x, expected the inspected disk %016x",
+				r.config.ID, inventory.DiskId, request.DiskId)
+		}
+		if err := store.StoreTails(r.directory, r.makeStoreConfig(), request.Tails); err != nil {
+			return nil, err
+		}
 	}
 	inventory.Journals, err = store.Inspect(r.directory, r.makeStoreConfig())
 	return inventory, err

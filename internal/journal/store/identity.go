@@ -17,6 +17,9 @@ const (
 	identityMagic = "PHID"
 )
 
+// ErrIdentityMismatch means that a directory has the identity of another cluster or member.
+var ErrIdentityMismatch = errors.New("identity mismatch")
+
 // ReadDiskID returns the ID of the disk, or zero if it has none. It refuses the
 // disk of another cluster or member.
 func ReadDiskID(directory vfs.FS, id cluster.ReplicaID, clusterID uint64) (uint64, error) {
@@ -30,9 +33,9 @@ func ReadDiskID(directory vfs.FS, id cluster.ReplicaID, clusterID uint64) (uint6
 	}
 	stored := cluster.ReplicaID{Group: identity.Group, Member: int(identity.Member)}
 	if stored != id || identity.ClusterId != clusterID {
-		return 0, fmt.Errorf("data directory belongs to replica %v of cluster %016x, expected replica %v of cluster %016x; "+
+		return 0, fmt.Errorf("%w: data directory belongs to replica %v of cluster %016x, expected replica %v of cluster %016x; "+
 			"if the coordinators lost their disks, run 'phasordb restore'",
-			stored, identity.ClusterId, id, clusterID)
+			ErrIdentityMismatch, stored, identity.ClusterId, id, clusterID)
 	}
 	return identity.DiskId, nil
 }
