@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/checkpoint"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -69,6 +68,8 @@ func (c *Cluster) checkRecovery() {
 	})
 	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedJournal)
 	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedObject)
+	// A write that failed with MayBeStored can arrive during that wait. No root holds it before its flush.
+	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedJournal)
 	for _, target := range c.workload.streams {
 		if err := target.history.CompleteRead(target.history.BeginRead(), c.checker.readRoot(target)); err != nil {
 			c.Fail(checkQueryResult, "the last root of stream %d: %v", target.index, err)
@@ -130,10 +131,7 @@ func (c *Cluster) describeUnreclaimedJournal() string {
 
 // describeUnreclaimedObject expects a checkpoint of the current roots, and that the garbage of every flush is collected.
 func (c *Cluster) describeUnreclaimedObject() string {
-	ctx, objects := context.Background(), c.Bucket.Objects
-	entries, _ := checkpoint.List(ctx, objects) // Only ctx could make it fail.
-	newest, _ := checkpoint.FindNewest(entries)
-	saved, err := checkpoint.Read(ctx, objects, newest)
+	newest, saved, err := c.readNewestCheckpoint()
 	hasSameRoot := func(a, b *cluster.Range) bool { return bytes.Equal(a.Root, b.Root) }
 	if err != nil || !slices.EqualFunc(saved.Ranges, c.GetState().Ranges, hasSameRoot) {
 		return fmt.Sprintf("the newest checkpoint, %q, lacks the current roots", newest.Name)

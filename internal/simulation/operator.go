@@ -72,6 +72,11 @@ func (c *Cluster) SetRetention(receiver *Node, retention time.Duration) error {
 // LoseConfigStore kills the coordinators and the etcd members. They start with empty disks after downtime.
 func (c *Cluster) LoseConfigStore(downtime time.Duration) {
 	c.Log("the config store is lost")
+	for _, r := range c.Replicas {
+		if r.isRegisteredIn(c.GetState()) {
+			r.isUnrecorded = !slices.ContainsFunc(c.listOtherCheckpoints(r), r.isRegisteredIn)
+		}
+	}
 	for _, server := range slices.Concat(c.Coordinators, c.EtcdMembers) {
 		server.Crash(downtime)
 	}
@@ -91,10 +96,16 @@ func (c *Cluster) Restore(config restore.Config, timeout time.Duration) error {
 			Scheduler: scheduler, Network: endpoint, ConfigStore: c.openConfigStore(endpoint), Objects: objects,
 			NewPresenceCheck: func() storeidentity.PresenceCheck { return presenceCheck{scheduler, objects} },
 		}, config)
-		if err == nil && len(result.Risks) > 0 {
+		if err != nil {
+			return err
+		}
+		for _, r := range c.Replicas {
+			r.isUnrecorded = r.isUnrecorded && !r.isRegisteredIn(result.State)
+		}
+		if len(result.Risks) > 0 {
 			c.count("restores with an accepted risk")
 			c.isCollectionSuspended = true
 		}
-		return err
+		return nil
 	})
 }

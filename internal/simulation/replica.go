@@ -36,6 +36,8 @@ type Replica struct {
 	isJoining bool
 	// isRetired is set on a machine that has a replacement.
 	isRetired bool
+	// isUnrecorded is set if the config store was lost before any other checkpoint had this machine's address.
+	isUnrecorded bool
 
 	slowUntil time.Duration
 	// diskFaultCountdown, if positive, is the number of disk operations up to the one that fails.
@@ -88,9 +90,9 @@ func (r *Replica) handleExit(err error, directory vfs.FS) {
 	case isRefused && r.isRetired:
 		r.cluster.count("exits of superseded replicas")
 		r.isDisabled = r.isDisabled || r.cluster.loop.DrawChance(0.3)
-	case isRefused && (r.isDamaged || r.isJoining):
+	case isRefused && (r.isDamaged || r.isJoining), r.isUnrecorded && errors.Is(err, replica.ErrNotRestored):
 		r.cluster.Log("the operator empties the directory of %s", r.Name)
-		r.disk, r.isDamaged = memfs.New(), true
+		r.disk, r.isDamaged, r.isUnrecorded = memfs.New(), true, false
 	case series.HasCode(err, series.CodeDataLoss) && r.hasFlippedBits:
 		_ = store.RemoveDiskID(directory) // After an injected error, the next process fails in the same way.
 	default:

@@ -1,0 +1,48 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+)
+
+// moveReplicaWithoutCheckpoint loses the config store while only the moved replica's own checkpoint has its address.
+func moveReplicaWithoutCheckpoint(c *Cluster) *Replica {
+	const outage = 2 * time.Second
+	for _, node := range c.Nodes {
+		node.Crash(outage)
+	}
+	for _, peer := range c.Replicas[1:] {
+		peer.Host.HideConfigStore(outage)
+	}
+	original := c.Replicas[0]
+	original.Crash(outage)
+	moved := original.ReplaceByCopy()
+	moved.isDamaged = false // The copy of a stopped replica is complete.
+	c.WaitForState("the moved replica serves", func(*cluster.State) bool { return !moved.isJoining })
+	for _, member := range c.EtcdMembers {
+		member.Host.LosePower(0) // The watch events behind the partitions are lost too.
+	}
+	c.LoseConfigStore(0)
+	c.Sleep(outage)
+	return moved
+}
+
+func TestScenarioRestoreIncludesAReplicaThatNoCheckpointNamesOnlyByItsAddress(t *testing.T) {
+	for name, passesAddress := range map[string]bool{"with the address": true, "without the address": false} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, MakeDefaultSettings(), func(c *Cluster) {
+				moved := moveReplicaWithoutCheckpoint(c)
+				config := replacingRestore
+				if passesAddress {
+					config.ReplicaAddresses = []string{moved.Name}
+				}
+				c.requireNoError(c.Restore(config, time.Minute))
+				if isIncluded := moved.isRegisteredIn(c.GetState()); isIncluded != passesAddress {
+					c.Fail("a restore includes the disks that it can find", "isIncluded=%v", isIncluded)
+				}
+			})
+		})
+	}
+}
