@@ -48,6 +48,8 @@ In the production components:
 | A restore took a superseded disk in place of a registered one that was slow to answer, and reported no risk | 1 of 1,800 seeds |
 | A restore could prefer a copy of a directory to the running original | Reading, after the previous one |
 | A replica that crashed between storing its ID and its checkpoint in that empty cluster never started again | 1 of 100 seeds |
+| A restore copied tails to a disk that was emptied after its inspection. That disk had journals and no checkpoint, so every later restore was refused. The request now names the disk | 4 of 100,000 seeds |
+| A new disk joined the empty cluster of lost coordinators, and its checkpoint was then damaged. It rightly refused the restored cluster, but advised only a restore, which could not help. The error now names the file to delete | 1 of 100,000 seeds |
 | A drain spun without blocking while a handoff was running | A run that did not end |
 | A backward step of the monotonic clock, which no real host has, made placement panic | 1 of 24 seeds |
 
@@ -71,6 +73,8 @@ By the first version:
 | --- | --- |
 | A replica had caught up, but crashed before it cleared `rebuilding`. After a second disk was emptied, the seal waited for the operator | A disk counts as lost until the flag is cleared |
 | The same, after a crash in a replica's very first start, between its registration and storing its ID (2 of 1,600 seeds) | A machine counts as lost until it has served once |
+| The last root had an overwritten value. Writes that had failed with `MayBeStored` reached the node 3 s late, after the check for empty journals. A query returned them, and the root was read before their flush. Every answer was right (1 of 100,000 seeds) | The journals must be empty again at the moment at which the roots are read |
+| A replica moved or first registered, and the config store was lost at most 0.2 s later, before any other checkpoint had its address. The restore could not find it, and it refused the restored state. The refusal stays: nothing else shows that a restore has missed a disk (2 of 100,000 seeds) | The operator empties that directory, only if no other checkpoint had its address. The runbook says to pass `--replica` |
 | With a quota of 1,000 bytes and a `RetryTimeout` of 300 ms, the load stayed above the capacity. Expired writes remain in their session, so later ones expired behind them: 46 were acknowledged and 2,607 failed (1 of 1,200 seeds) | Overload ends with the faults: a producer then waits for an empty queue after a failure. **The product still has this collapse** |
 
 The simulated operator passes `--accept-data-loss` if, after the faults, a restore's only obstacle is a group that an outdated checkpoint
