@@ -69,7 +69,7 @@ func TestEndOfARebuildIsSavedAtOnce(t *testing.T) {
 		id, writer := replacement.config.ID, replicas[1].checkpoints
 		require.True(t, writer.saved.Load().Replicas[id].Rebuilding)
 		time.Sleep(2 * time.Second) // The next periodic checkpoint is then 4 s later.
-		g.commit(cluster.FinishRebuild(id, replacement.diskID))
+		g.commit(cluster.FinishRebuild(id, g.Snapshot().Replicas[id].DiskID))
 		require.False(t, writer.saved.Load().Replicas[id].Rebuilding)
 	})
 }

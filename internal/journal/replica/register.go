@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,9 @@ func (r *Replica) registerDisk(ctx context.Context) (*cluster.State, error) {
 			return nil, err
 		}
 	}
+	if err := r.applyCandidateID(&registration, state.Replicas[r.config.ID]); err != nil {
+		return nil, err
+	}
 	state, err = r.commitRegistration(ctx, registration)
 	if errors.Is(err, cluster.ErrSuperseded) {
 		return nil, fmt.Errorf("%w; to replace that disk by this one, delete the file \"identity\" and start again", err)
@@ -48,9 +52,32 @@ func (r *Replica) registerDisk(ctx context.Context) (*cluster.State, error) {
 		return nil, err
 	}
 	if diskID := state.Replicas[r.config.ID].DiskID; diskID != registration.StoredDiskID {
-		err = store.WriteDiskID(r.directory, r.config.ID, state.ClusterID, diskID)
+		if err := store.WriteDiskID(r.directory, r.config.ID, state.ClusterID, diskID); err != nil {
+			return nil, err
+		}
 	}
-	return state, err
+	return state, store.RemoveCandidateID(r.directory)
+}
+
+// applyCandidateID lets the first disk of a member continue its registration after a crash that
+// precedes WriteDiskID. It would otherwise count as lost. current is the member's record, or nil.
+func (r *Replica) applyCandidateID(registration *cluster.Registration, current *cluster.Replica) error {
+	if registration.StoredDiskID != 0 {
+		return nil
+	}
+	candidateID, err := store.ReadCandidateID(r.directory)
+	if err != nil {
+		return err
+	}
+	if current == nil {
+		// The transaction of an earlier process can still commit.
+		registration.RandomDiskID = cmp.Or(candidateID, registration.RandomDiskID)
+		return store.WriteCandidateID(r.directory, registration.RandomDiskID)
+	}
+	if candidateID != 0 && current.DiskID == candidateID && current.Address == registration.Address {
+		registration.RandomDiskID = candidateID
+	}
+	return nil
 }
 
 // readDiskID returns the disk's ID in the cluster clusterID. saved is the disk's valid checkpoint, or nil.
