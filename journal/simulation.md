@@ -50,6 +50,10 @@ In the production components:
 | A replica that crashed between storing its ID and its checkpoint in that empty cluster never started again | 1 of 100 seeds |
 | A restore copied tails to a disk that was emptied after its inspection. That disk had journals and no checkpoint, so every later restore was refused. The request now names the disk | 4 of 100,000 seeds |
 | A new disk joined the empty cluster of lost coordinators, and its checkpoint was then damaged. It rightly refused the restored cluster, but advised only a restore, which could not help. The error now names the file to delete | 1 of 100,000 seeds |
+| Two replicas crashed in their first start, between their registration and storing their IDs. They returned as lost disks, which blocked every seal. A first disk now stores the ID that it proposes | 7 of 100,000 seeds |
+| A restore counted a rebuilt disk as lost, because the end of a rebuild waited up to 5 s for a checkpoint. One more replacement blocked every seal | 1 of 100,000 seeds |
+| A collector of the previous generation wrote its marker after the restore had deleted it. The restored revisions looked old, which suspended collection. From format version 2, each generation has its own marker | 9 of 100,000 seeds |
+| Under overload with a `RetryTimeout`, new writes expired behind expired ones: 46 were acknowledged and 2,607 failed. Producers that backed off hid this at first. The queue now abandons the backlog; in its unit test, successful writes use 78% of the capacity at twice the load, and 66% at ten times | 1 of 1,200 seeds |
 | A drain spun without blocking while a handoff was running | A run that did not end |
 | A backward step of the monotonic clock, which no real host has, made placement panic | 1 of 24 seeds |
 
@@ -72,13 +76,15 @@ By the first version:
 | Failure | Change |
 | --- | --- |
 | A replica had caught up, but crashed before it cleared `rebuilding`. After a second disk was emptied, the seal waited for the operator | A disk counts as lost until the flag is cleared |
-| The same, after a crash in a replica's very first start, between its registration and storing its ID (2 of 1,600 seeds) | A machine counts as lost until it has served once |
+| The same, after a crash in a replica's very first start, between its registration and storing its ID (2 of 1,600 seeds) | A machine counts as lost until it has served once. That hid a defect in restarts, listed above. The rule remains because a restore still counts a disk without `identity` as lost |
 | The last root had an overwritten value. Writes that had failed with `MayBeStored` reached the node 3 s late, after the check for empty journals. A query returned them, and the root was read before their flush. Every answer was right (1 of 100,000 seeds) | The journals must be empty again at the moment at which the roots are read |
 | A replica moved or first registered, and the config store was lost at most 0.2 s later, before any other checkpoint had its address. The restore could not find it, and it refused the restored state. The refusal stays: nothing else shows that a restore has missed a disk (2 of 100,000 seeds) | The operator empties that directory, only if no other checkpoint had its address. The runbook says to pass `--replica` |
-| With a quota of 1,000 bytes and a `RetryTimeout` of 300 ms, the load stayed above the capacity. Expired writes remain in their session, so later ones expired behind them: 46 were acknowledged and 2,607 failed (1 of 1,200 seeds) | Overload ends with the faults: a producer then waits for an empty queue after a failure. **The product still has this collapse** |
 
 The simulated operator passes `--accept-data-loss` if, after the faults, a restore's only obstacle is a group that an outdated checkpoint
-shows as lost. The checks still require every acknowledged write.
+shows as lost. The checks still require every acknowledged write. That remains possible if the config store is lost between the end of a
+rebuild and its first checkpoint.
+
+The simulation disables a replaced machine that gives up the ID of an unused cluster. As a new disk, it would replace its replacement.
 
 ## The checks can fail
 

@@ -57,7 +57,6 @@ func (c *Cluster) requireWithin(timeout time.Duration, check string, describeObs
 func (c *Cluster) checkRecovery() {
 	c.waitUntilHealed()
 	c.Log("all faults have ended")
-	c.workload.avoidsOverload = true
 	c.WaitUntilServing()
 	c.workload.isIngestStopped = true
 	c.requireWithin(progressTimeout, checkProgress, func() string {

@@ -31,8 +31,6 @@ type producer struct {
 	routes       []writequeue.Route
 	connections  map[*writequeue.Session]*writeConnection
 	pendingCount int
-	// isBackingOff is set from a failed write until the queue is empty.
-	isBackingOff bool
 }
 
 // writeConnection is the connection of a session.
@@ -72,8 +70,7 @@ func (p *producer) run(ctx context.Context) {
 	})
 	settings, sets := p.cluster.Settings, p.workload.drawStreamSets()
 	for p.scheduler.Sleep(ctx, p.drawWriteDelay()) {
-		p.isBackingOff = p.isBackingOff && p.queue.GetBufferedBytes() > 0
-		if p.pendingCount < settings.MaxPendingWrites && !p.isBackingOff && !p.workload.isIngestStopped {
+		if p.pendingCount < settings.MaxPendingWrites && !p.workload.isIngestStopped {
 			write := p.workload.drawWrite(p.index, sets, p.queue.GetRouting())
 			p.pendingCount++
 			p.queue.Submit(p.scheduler.Now(), &write.queued)
@@ -129,7 +126,6 @@ func (p *producer) executeActions() {
 			delete(p.connections, action.Session)
 		case writequeue.CompleteWrite:
 			p.pendingCount--
-			p.isBackingOff = p.isBackingOff || (p.workload.avoidsOverload && action.Write.Err() != nil)
 			p.workload.completeWrite(action.Write.Token.(*clientWrite))
 		}
 	}

@@ -55,8 +55,8 @@ func TestScenarioWritesStallUntilAFailedHostIsDetected(t *testing.T) {
 	}{
 		"drain":      {func(n *Node) { n.Terminate(downtime) }, 0, 100 * time.Millisecond},
 		"crash":      {func(n *Node) { n.Crash(downtime) }, 0, 100 * time.Millisecond},
-		"pause":      {func(n *Node) { n.Host.Pause(downtime) }, 30 * time.Millisecond, 700 * time.Millisecond},
-		"power loss": {func(n *Node) { n.Host.LosePower(downtime) }, 30 * time.Millisecond, 700 * time.Millisecond},
+		"pause":      {func(n *Node) { n.Host.Pause(downtime) }, 80 * time.Millisecond, 700 * time.Millisecond},
+		"power loss": {func(n *Node) { n.Host.LosePower(downtime) }, 80 * time.Millisecond, 700 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, settings, func(c *Cluster) {

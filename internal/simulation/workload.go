@@ -28,10 +28,7 @@ type workload struct {
 	writes    []*clientWrite
 	// pendingQueryCounts is indexed by the address of the node.
 	pendingQueryCounts map[string]int
-	// avoidsOverload is set once the faults have ended. A write that expires stays in its session, so
-	// a load above what a small quota admits would make every later write expire too.
-	avoidsOverload  bool
-	isIngestStopped bool
+	isIngestStopped    bool
 	// forwarders has the forwarder of the last session to each address.
 	forwarders map[string]string
 	// hotRowCount is the number of rows that every write adds to the first stream.
