@@ -6,6 +6,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - misspell
     - modernize
@@ -13,6 +14,149 @@ linters:
     - unconvert
     - unparam
     - wastedassign
+  settings:
+    depguard:
+      # Each layer may import only the listed parts of the project.
+      rules:
+        platform:
+          list-mode: lax
+          files: ["${base-path}/internal/platform/**", "!$test"]
+          deny: &project [{pkg: github.com/phasordb/phasordb/, desc: docs/architecture.md has the layers}]
+          allow:
+            - github.com/phasordb/phasordb/internal/platform
+            - github.com/phasordb/phasordb/series
+            - github.com/phasordb/phasordb/internal/pb
+        cluster:
+          list-mode: lax
+          files: ["${base-path}/internal/cluster/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/phasordb/phasordb/internal/cluster
+            - github.com/phasordb/phasordb/series
+            - github.com/phasordb/phasordb/internal/pb
+            - github.com/phasordb/phasordb/internal/platform
+        storage:
+          list-mode: lax
+          files: ["${base-path}/internal/storage/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/phasordb/phasordb/internal/storage
+            - github.com/phasordb/phasordb/series
+            - github.com/phasordb/phasordb/internal/pb
+            - github.com/phasordb/phasordb/internal/platform
+        journal:
+          list-mode: lax
+          files: ["${base-path}/internal/journal/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/phasordb/phasordb/internal/journal
+            - github.com/phasordb/phasordb/series
+            - github.com/phasordb/phasordb/internal/pb
+            - github.com/phasordb/phasordb/internal/platform
+            - github.com/phasordb/phasordb/internal/cluster
+            - github.com/phasordb/phasordb/internal/storage
+        formats:
+          list-mode: lax
+          files: ["${base-path}/internal/formats/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/phasordb/phasordb/internal/formats
+            - github.com/phasordb/phasordb/series
+            - github.com/phasordb/phasordb/internal/pb
+            - github.com/phasordb/phasordb/internal/platform
+        client:
+          list-mode: lax
+          files: ["${base-path}/client/**", "${base-path}/internal/clientcore/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/phasordb/phasordb/client$
+            - github.com/phasordb/phasordb/internal/clientcore
+            - github.com/phasordb/phasordb/series
+            - github.com/phasordb/phasordb/internal/pb
+            - github.com/phasordb/phasordb/internal/platform
+            - github.com/phasordb/phasordb/internal/storage
+            - github.com/phasordb/phasordb/internal/journal/record
+        control:
+          list-mode: lax
+          files: ["${base-path}/internal/control/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/phasordb/phasordb/internal/control
+            - github.com/phasordb/phasordb/series
+            - github.com/phasordb/phasordb/internal/pb
+            - github.com/phasordb/phasordb/internal/platform
+            - github.com/phasordb/phasordb/internal/cluster
+            - github.com/phasordb/phasordb/internal/storage
+            - github.com/phasordb/phasordb/internal/journal
+            - github.com/phasordb/phasordb/internal/formats/textformat
+        server:
+          list-mode: lax
+          files: ["${base-path}/internal/server/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/phasordb/phasordb/internal/server
+            - github.com/phasordb/phasordb/series
+            - github.com/phasordb/phasordb/internal/pb
+            - github.com/phasordb/phasordb/internal/platform
+            - github.com/phasordb/phasordb/internal/cluster
+            - github.com/phasordb/phasordb/internal/storage
+            - github.com/phasordb/phasordb/internal/journal
+            - github.com/phasordb/phasordb/internal/control
+        gateway:
+          list-mode: lax
+          files: ["${base-path}/internal/gateway/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/phasordb/phasordb/internal/gateway
+            - github.com/phasordb/phasordb/series
+            - github.com/phasordb/phasordb/internal/pb
+            - github.com/phasordb/phasordb/internal/platform
+            - github.com/phasordb/phasordb/internal/formats
+            - github.com/phasordb/phasordb/client$
+            - github.com/phasordb/phasordb/internal/journal/record
+        input:
+          list-mode: lax
+          files: ["${base-path}/internal/input/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/phasordb/phasordb/internal/input
+            - github.com/phasordb/phasordb/series
+            - github.com/phasordb/phasordb/internal/pb
+            - github.com/phasordb/phasordb/internal/platform
+            - github.com/phasordb/phasordb/internal/formats
+            - github.com/phasordb/phasordb/client$
+        process:
+          list-mode: lax
+          files: ["${base-path}/internal/process/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/phasordb/phasordb/internal/process
+            - github.com/phasordb/phasordb/series
+            - github.com/phasordb/phasordb/internal/pb
+            - github.com/phasordb/phasordb/internal/platform
+            - github.com/phasordb/phasordb/internal/cluster
+            - github.com/phasordb/phasordb/internal/storage
+            - github.com/phasordb/phasordb/internal/control
+            - github.com/phasordb/phasordb/internal/server
+            - github.com/phasordb/phasordb/client$
+            - github.com/phasordb/phasordb/internal/gateway
+        dev:
+          list-mode: lax
+          files: ["${base-path}/internal/dev/**", "!$test"]
+          deny: *project
+          allow:
+            - github.com/phasordb/phasordb/internal/dev
+            - github.com/phasordb/phasordb/series
+            - github.com/phasordb/phasordb/internal/pb
+            - github.com/phasordb/phasordb/internal/platform
+            - github.com/phasordb/phasordb/internal/cluster
+            - github.com/phasordb/phasordb/internal/control
+            - github.com/phasordb/phasordb/client$
+            - github.com/phasordb/phasordb/internal/gateway
+            - github.com/phasordb/phasordb/internal/process
+        command:
+          files: ["${base-path}/cmd/phasordb/**", "!$test"]
+          deny: [{pkg: github.com/phasordb/phasordb/test/, desc: the product contains no test system}]
   exclusions:
     presets:
       - std-error-handling

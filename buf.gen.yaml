@@ -33,7 +33,7 @@ plugins:
       - phasordb.v1.ListStreamsRequest
       - phasordb.v1.ListStreamsResponse
       - phasordb.v1.ReadSliceResponse
-      - phasordb.v1.JournalFact
+      - phasordb.v1.ReplicationEntry
       - phasordb.v1.SegmentIndex
       - phasordb.v1.ClusterConfig
       - phasordb.v1.SettingsRecord
@@ -59,7 +59,7 @@ plugins:
       - phasordb.v1.ListStreamsRequest
       - phasordb.v1.ListStreamsResponse
       - phasordb.v1.ReadSliceResponse
-      - phasordb.v1.JournalFact
+      - phasordb.v1.ReplicationEntry
       - phasordb.v1.SegmentIndex
       - phasordb.v1.ClusterConfig
       - phasordb.v1.SettingsRecord

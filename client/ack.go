@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/writequeue"
+	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/series"
 )
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/batch"
+	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
 

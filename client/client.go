@@ -13,7 +13,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
 )
 

@@ -3,8 +3,8 @@ package client
 import (
 	"sync"
 
+	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/journal/record"
-	"github.com/phasordb/phasordb/internal/writequeue"
 	"github.com/phasordb/phasordb/series"
 )
 

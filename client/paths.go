@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/pathselect"
-	"github.com/phasordb/phasordb/internal/task"
-	"github.com/phasordb/phasordb/internal/transport"
-	"github.com/phasordb/phasordb/internal/writequeue"
+	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
+	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 )
 
 func sendProbe(ctx context.Context, dialer *transport.Dialer, probe *pathselect.Probe) (isAnswered bool) {

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/budget"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/timeslice"
+	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
 	"github.com/phasordb/phasordb/series"
 )
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"iter"
 
-	"github.com/phasordb/phasordb/internal/budget"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/series"
 )
 

@@ -4,10 +4,10 @@ import (
 	"context"
 	"iter"
 
-	"github.com/phasordb/phasordb/internal/budget"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
 	"github.com/phasordb/phasordb/internal/storage/codec"
-	"github.com/phasordb/phasordb/internal/timeslice"
 	"github.com/phasordb/phasordb/series"
 )
 

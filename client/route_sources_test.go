@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/internal/writequeue"
+	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 )
 
 func TestRouteSourcesAreInDifferentFailureDomains(t *testing.T) {

@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clock"
-	"github.com/phasordb/phasordb/internal/pathselect"
+	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
+	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
-	"github.com/phasordb/phasordb/internal/transport"
-	"github.com/phasordb/phasordb/internal/writequeue"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -196,7 +196,7 @@ func (w *routeWatcher) follow(ctx context.Context, follower int) {
 			}
 			return follower != 0 || !w.suspected.Load() || time.Since(startedAt) < minRouteSourceAge
 		})
-		if !clock.Sleep(ctx, routeRetryDelay*time.Duration(min(failureCount, 40))) {
+		if !task.System.Sleep(ctx, routeRetryDelay*time.Duration(min(failureCount, 40))) {
 			return
 		}
 	}

@@ -12,10 +12,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
-	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -26,7 +26,7 @@ type routeSource struct {
 }
 
 func (s *routeSource) WatchRoutes(ctx context.Context, _ *pb.WatchRoutesRequest, stream *connect.ServerStream[pb.RouteUpdate]) (err error) {
-	for ok := true; ok && err == nil; ok = clock.Sleep(ctx, 10*time.Millisecond) {
+	for ok := true; ok && err == nil; ok = task.System.Sleep(ctx, 10*time.Millisecond) {
 		err = stream.Send(&pb.RouteUpdate{ClusterId: 1, RangeCount: 1,
 			Owners: []*pb.OwnerRoutes{{Address: s.address, Ranges: []uint32{0}, Epochs: []uint64{s.epoch.Load()}}}})
 	}
@@ -57,7 +57,7 @@ func TestClientTakesARouteFromEitherOfTwoNodes(t *testing.T) {
 		source := sources[epoch%2]
 		source.epoch.Store(epoch + 2)
 		for c.OwnerOf(series.StreamID{}).Address != source.address {
-			if !clock.Sleep(ctx, time.Millisecond) {
+			if !task.System.Sleep(ctx, time.Millisecond) {
 				t.Fatalf("the client did not receive epoch %d from %s", epoch+2, source.address)
 			}
 		}

@@ -3,7 +3,7 @@ package client
 import (
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/batch"
+	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
 

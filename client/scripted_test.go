@@ -13,11 +13,11 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/batch"
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
-	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -96,7 +96,7 @@ func (c *scriptedCluster) assignRange(rangeIndex uint32, node int, epoch uint64)
 }
 
 func (c *scriptedCluster) WatchRoutes(ctx context.Context, _ *pb.WatchRoutesRequest, stream *connect.ServerStream[pb.RouteUpdate]) (err error) {
-	for ok := true; ok && err == nil; ok = clock.Sleep(ctx, 10*time.Millisecond) {
+	for ok := true; ok && err == nil; ok = task.System.Sleep(ctx, 10*time.Millisecond) {
 		c.mutex.Lock()
 		routes := c.routes
 		c.mutex.Unlock()

@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
-	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -100,7 +100,7 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 // dropDamage repeats until the range is undamaged, because a change of owner discards an attempt.
 func (c *Client) dropDamage(ctx context.Context, request *pb.VerifyRangeRequest) error {
 	var failure error
-	for attempt := 0; attempt < maxVerifyAttempts && (attempt == 0 || clock.Sleep(ctx, verifyRetryDelay)); attempt++ {
+	for attempt := 0; attempt < maxVerifyAttempts && (attempt == 0 || task.System.Sleep(ctx, verifyRetryDelay)); attempt++ {
 		owner := transport.NewClient(c.dialer, c.routes.getTable().addressOf(request.Range), pbconnect.NewStorageServiceClient)
 		if _, failure = owner.DropDamage(ctx, &pb.DropDamageRequest{Range: request.Range}); failure != nil {
 			c.routes.suspect()
@@ -136,7 +136,7 @@ func callAnyNode[Request, Response any](ctx context.Context, c *Client, firstNod
 ) (response Response, err error) {
 	err = series.Errorf(series.CodeUnavailable, "no node owns a range")
 	for attempt := 0; attempt < maxVerifyAttempts && series.AsError(err).Retryable(); attempt++ {
-		if attempt > 0 && !clock.Sleep(ctx, verifyRetryDelay) {
+		if attempt > 0 && !task.System.Sleep(ctx, verifyRetryDelay) {
 			return response, series.AsError(ctx.Err())
 		}
 		if c.isClosed() {
@@ -148,7 +148,7 @@ func callAnyNode[Request, Response any](ctx context.Context, c *Client, firstNod
 		}
 		owner := owners[(firstNode+attempt)%len(owners)]
 		callContext, cancel := context.WithCancel(ctx)
-		go clock.Repeat(callContext, time.Second, func() {
+		go task.System.Repeat(callContext, time.Second, func() {
 			if !slices.Contains(c.Owners(), owner) {
 				cancel()
 			}

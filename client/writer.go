@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/batch"
-	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/writequeue"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -49,7 +49,7 @@ type Writer struct {
 	mutex          sync.Mutex
 	queue          *writequeue.Queue
 	connections    map[*writequeue.Session]*writeConnection
-	hasBufferSpace clock.Broadcast
+	hasBufferSpace task.Broadcast
 	failedAck      *Ack // Of the last write that failed.
 }
 

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clock"
+	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/transport"
-	"github.com/phasordb/phasordb/internal/writequeue"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -23,7 +23,7 @@ type writeConnection struct {
 	writer     *Writer
 	session    *writequeue.Session
 	cancel     context.CancelFunc
-	hasRequest clock.Signal
+	hasRequest task.Signal
 	conn       *transport.Conn // It is set before the first response, and so before the first request.
 
 	// sendMutex guards request, and keeps requests in order. It precedes the Writer's mutex.
@@ -33,7 +33,7 @@ type writeConnection struct {
 
 func (w *Writer) startConnection(session *writequeue.Session) *writeConnection {
 	ctx, cancel := context.WithCancel(w.ctx)
-	c := &writeConnection{writer: w, session: session, cancel: cancel, hasRequest: clock.NewSignal()}
+	c := &writeConnection{writer: w, session: session, cancel: cancel, hasRequest: task.NewSignal()}
 	go func() {
 		err := c.runSession(ctx)
 		if ctx.Err() == nil {
@@ -45,7 +45,7 @@ func (w *Writer) startConnection(session *writequeue.Session) *writeConnection {
 
 // runSession connects, and processes responses until the connection fails or ctx ends.
 func (c *writeConnection) runSession(ctx context.Context) (err error) {
-	if !clock.Sleep(ctx, time.Until(c.session.StartAt)) {
+	if !task.System.Sleep(ctx, time.Until(c.session.StartAt)) {
 		return ctx.Err()
 	}
 	dialer := c.writer.client.dialer.ForwardThrough(c.session.Forwarder)
@@ -74,10 +74,10 @@ func (c *writeConnection) handleResponse(response *pb.WriteResponse, mayBlock bo
 }
 
 func (c *writeConnection) sendRequests(ctx context.Context) {
-	for c.hasRequest.Wait(ctx) {
+	for task.System.Wait(ctx, c.hasRequest) {
 		// What is encoded ahead of the socket is wasted if the node refuses.
 		for c.conn.BacklogBytes() > writequeue.TargetRequestBytes {
-			if !clock.Sleep(ctx, backlogPollDelay) {
+			if !task.System.Sleep(ctx, backlogPollDelay) {
 				return
 			}
 		}

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/pathselect"
-	"github.com/phasordb/phasordb/internal/writequeue"
+	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
+	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/series"
 )
 

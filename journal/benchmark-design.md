@@ -13,7 +13,7 @@ The main figure is the worst write stall, and it counts only if the same run los
 | A count and a checksum for each stream | Small | Not built. It cannot check a live query, a window or an overwritten point, or say what is missing. |
 | Values as a function of stream and frame index, and one record for each batch | 24 bytes a batch | Chosen. |
 
-One core generates a float32 signal in 7.9 ns a point and a random walk in 3.2 ns (`go test ./internal/bench/synth -bench .`,
+One core generates a float32 signal in 7.9 ns a point and a random walk in 3.2 ns (`go test ./internal/dev/synth -bench .`,
 with other work on the machine). The walk has no random access, so a check replays it from its start. The final check read
 and compared 190 million points in about 6 s.
 

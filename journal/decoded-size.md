@@ -74,7 +74,7 @@ segments, they are now oversized. They were readable 7.4 s after a restart of al
 
 ## The cost for ordinary data
 
-`go test -bench . ./internal/journal/segment ./internal/node`, in ns for each point, as the range of four alternating runs:
+`go test -bench . ./internal/journal/segment ./internal/server/node`, in ns for each point, as the range of four alternating runs:
 
 | Benchmark | Before | After |
 | --- | --- | --- |

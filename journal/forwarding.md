@@ -7,7 +7,7 @@ With 5% packet loss, TCP waited 200 ms for a lost packet, and 1 s for a lost SYN
 
 ## Design
 
-`internal/pathselect` is a state machine. Each write queue has one, and the queries of a client share another.
+`internal/clientcore/pathselect` is a state machine. Each write queue has one, and the queries of a client share another.
 
 - A late response only starts a race of probes, which the owner answers without a commit. A slow, paused or dead owner behaves alike on all
   paths, so it keeps its session and gets no resend.

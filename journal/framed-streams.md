@@ -19,8 +19,8 @@ Both used the same generated marshaling code, one stream on each connection, and
 bandwidth probes. The commit "Benchmark framed streams against gRPC streams" has both sides; only the framed one remains.
 
 ```sh
-GOMAXPROCS=4 go test ./internal/transport -run '^$' -bench Streams/paced -benchtime 3000x
-GOMAXPROCS=4 go test ./internal/transport -run '^$' -bench Streams/closed -benchtime 15000x
+GOMAXPROCS=4 go test ./internal/platform/transport -run '^$' -bench Streams/paced -benchtime 3000x
+GOMAXPROCS=4 go test ./internal/platform/transport -run '^$' -bench Streams/closed -benchtime 15000x
 ```
 
 Client and server were two processes on loopback, on a 32-core AMD EPYC virtual machine. Other work kept its load average above 100,

@@ -22,7 +22,7 @@ mostly reachable object is recognized from a sample of 8 streams; only a deletio
 ## Ordering
 
 A cycle lists candidates, asks for the settled flushes, reads the roots, and then asks for the pinned roots. The simulation in
-`internal/gc` lets the nodes take random steps at every call of the collector. Each of these changes makes it fail:
+`internal/control/gc` lets the nodes take random steps at every call of the collector. Each of these changes makes it fail:
 
 | Change | Failing seeds of 16 |
 | --- | --- |

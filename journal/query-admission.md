@@ -11,11 +11,11 @@ waits for a preemption, which takes up to 10 ms.
    GOMAXPROCS/4 bulk slots until it ended; later pages and threshold scans were bulk. This was expected to be enough and was not. The tree runs one window query
    on 8 goroutines, which multiplied the limit. Encoding an HTTP reply happened outside any slot. The first page of a long query counted as interactive.
 2. **Low-priority threads.** Not built: a descheduled thread would delay every pause of the garbage collector.
-3. **Time slices** (`internal/timeslice`, chosen). Tree traversal, block decoding, joining and encoding all draw from one pool of GOMAXPROCS/2 slots. A slot expires
+3. **Time slices** (`internal/platform/timeslice`, chosen). Tree traversal, block decoding, joining and encoding all draw from one pool of GOMAXPROCS/2 slots. A slot expires
    after 10 ms, which also covers a holder that waits for the object store. Work whose slot has expired is bulk, and can hold only three quarters of the slots. No query
    needs to be classified in advance.
 
-`go test ./internal/httpapi -bench LongStream/Interference -benchtime 3s` times one-point writes and 120-point reads on a node that serves 32 long HTTP queries.
+`go test ./internal/gateway/httpapi -bench LongStream/Interference -benchtime 3s` times one-point writes and 120-point reads on a node that serves 32 long HTTP queries.
 Two alternating runs on a shared 32-core host with a load average of about 20; p50 / p99 in ms:
 
 | Long queries | Design | Write | Short read |

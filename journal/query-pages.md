@@ -18,7 +18,7 @@ read barrier for each page (a whole one-page query takes 1.1 ms), and that a res
 
 ## Blocks instead of columns
 
-Measured on a 32-core host that other jobs kept at a load average of 45 to 70; three alternating runs of `go test ./internal/httpapi -bench 'LongStream/ScanRaw'`,
+Measured on a 32-core host that other jobs kept at a load average of 45 to 70; three alternating runs of `go test ./internal/gateway/httpapi -bench 'LongStream/ScanRaw'`,
 with `AcceptsBlocks` switched in `client/query_raw.go`.
 
 | What the node sends | 100 M points, M points/s |

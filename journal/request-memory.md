@@ -8,7 +8,7 @@ size, so four stalled uploads blocked all others.
 
 ## Design
 
-Each kind of request has a pool in `internal/budget`. The alternatives were rejected by reasoning, and not built.
+Each kind of request has a pool in `internal/platform/budget`. The alternatives were rejected by reasoning, and not built.
 
 - **Reserve as the bytes arrive.** Reserving the announced size lets a four-byte prefix take 64 MiB. Requests that grow in steps can deadlock,
   so one at a time may overdraw. That also admits a valid request that exceeds its pool.

@@ -10,7 +10,7 @@ The queue was spread over `client.Writer`, with its goroutines and its clock, so
 
 ## Design
 
-`internal/writequeue` takes events and the time, and returns actions. Its methods only move pointers.
+`internal/clientcore/writequeue` takes events and the time, and returns actions. Its methods only move pointers.
 
 - A caller encodes its blocks before it takes the mutex, for an immutable snapshot of the routes. If that snapshot is outdated
   at the submission, the write is divided as in a route change.

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/clock"
-	"github.com/phasordb/phasordb/internal/history"
-	"github.com/phasordb/phasordb/internal/history/recorder"
-	"github.com/phasordb/phasordb/internal/security"
+	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/test/history"
+	"github.com/phasordb/phasordb/test/history/recorder"
 )
 
 type historyCommand struct {
@@ -37,7 +37,7 @@ func (c *historyCommand) Run(ctx context.Context) error {
 	}
 	defer clients.Close()
 	slog.Info("recording", "duration", c.Duration)
-	clock.Sleep(ctx, c.Duration) // An interrupt shortens the recording, which is still checked.
+	task.System.Sleep(ctx, c.Duration) // An interrupt shortens the recording, which is still checked.
 
 	runWithTimeout := func(step func(context.Context)) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.Timeout)

@@ -14,7 +14,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/phasordb/phasordb/internal/bench/workload"
+	"github.com/phasordb/phasordb/test/bench/workload"
 )
 
 var errPromiseBroken = errors.New("a promise is broken")

@@ -14,11 +14,11 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/bench"
-	"github.com/phasordb/phasordb/internal/bench/load"
-	"github.com/phasordb/phasordb/internal/bench/workload"
-	"github.com/phasordb/phasordb/internal/localcluster"
-	"github.com/phasordb/phasordb/internal/security"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/test/bench"
+	"github.com/phasordb/phasordb/test/bench/load"
+	"github.com/phasordb/phasordb/test/bench/workload"
 )
 
 // A garbage collection in the generator delays batches. The ballast, which is

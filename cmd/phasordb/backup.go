@@ -9,16 +9,16 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/phasordb/phasordb/internal/configstore"
-	"github.com/phasordb/phasordb/internal/peer"
-	"github.com/phasordb/phasordb/internal/restore"
-	"github.com/phasordb/phasordb/internal/security"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/control/restore"
+	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
 	"github.com/phasordb/phasordb/internal/storage/tree"
-	"github.com/phasordb/phasordb/internal/storeidentity"
-	"github.com/phasordb/phasordb/internal/task"
-	"github.com/phasordb/phasordb/internal/textformat"
-	"github.com/phasordb/phasordb/internal/transport"
 )
 
 type backupCommand struct {

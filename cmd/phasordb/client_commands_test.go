@@ -14,9 +14,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/phasordb/phasordb/internal/localcluster"
-	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/clustertest"
 )
 
 func (r commandRunner) killNode(t *testing.T, index int) {

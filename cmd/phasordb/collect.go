@@ -13,10 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/phasordb/phasordb/internal/access"
-	"github.com/phasordb/phasordb/internal/acquisition"
-	"github.com/phasordb/phasordb/internal/transport"
-	"github.com/phasordb/phasordb/internal/vfs"
+	"github.com/phasordb/phasordb/internal/input/acquisition"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/internal/process/access"
 	"github.com/phasordb/phasordb/series"
 )
 

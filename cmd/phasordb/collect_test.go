@@ -18,11 +18,11 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/c37118"
-	"github.com/phasordb/phasordb/internal/c37118/c37118test"
-	"github.com/phasordb/phasordb/internal/localcluster"
-	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/formats/c37118/c37118test"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/clustertest"
 )
 
 const (

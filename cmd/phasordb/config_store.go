@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/configstore"
-	"github.com/phasordb/phasordb/internal/configstore/etcdclient"
-	"github.com/phasordb/phasordb/internal/security"
-	"github.com/phasordb/phasordb/internal/task"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/control/configstore/etcdclient"
+	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
 const configStoreTimeout = 10 * time.Second

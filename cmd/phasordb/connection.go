@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/security"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/series"
 )
 

@@ -6,10 +6,10 @@ import (
 	"net"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/coordinator"
-	"github.com/phasordb/phasordb/internal/etcdmember"
-	"github.com/phasordb/phasordb/internal/roles"
-	"github.com/phasordb/phasordb/internal/server"
+	"github.com/phasordb/phasordb/internal/process/etcdmember"
+	"github.com/phasordb/phasordb/internal/process/roles"
+	"github.com/phasordb/phasordb/internal/process/server"
+	"github.com/phasordb/phasordb/internal/server/coordinator"
 )
 
 const maxRangeCount = 1 << 17

@@ -8,7 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/security"
+	"github.com/phasordb/phasordb/internal/platform/security"
 )
 
 type certsCommand struct {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/export"
-	"github.com/phasordb/phasordb/internal/textformat"
+	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/internal/gateway/export"
 	"github.com/phasordb/phasordb/series"
 )
 

@@ -6,9 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/phasordb/phasordb/internal/devserver"
-	"github.com/phasordb/phasordb/internal/localcluster"
-	"github.com/phasordb/phasordb/internal/security"
+	"github.com/phasordb/phasordb/internal/dev/devserver"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/platform/security"
 )
 
 type devCommand struct {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/control/configstore"
 )
 
 type drainCommand struct {

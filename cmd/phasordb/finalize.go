@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/clusterstatus"
-	"github.com/phasordb/phasordb/internal/configstore"
-	"github.com/phasordb/phasordb/internal/peer"
-	"github.com/phasordb/phasordb/internal/security"
-	"github.com/phasordb/phasordb/internal/task"
-	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/control/clusterstatus"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 )
 
 const versionPollInterval = 250 * time.Millisecond
@@ -62,7 +62,7 @@ func (c *finalizeCommand) waitForServers(ctx context.Context, store *configstore
 	}
 	deadline := time.Now().Add(c.Wait)
 	for {
-		err := c.checkObstacles(clusterstatus.FindFinalizationObstacles(ctx, dependencies))
+		err := c.checkBlockers(clusterstatus.FindFinalizationBlockers(ctx, dependencies))
 		if err == nil || time.Now().After(deadline) {
 			return err
 		}
@@ -72,15 +72,15 @@ func (c *finalizeCommand) waitForServers(ctx context.Context, store *configstore
 	}
 }
 
-func (c *finalizeCommand) checkObstacles(obstacles clusterstatus.FinalizationObstacles) error {
+func (c *finalizeCommand) checkBlockers(blockers clusterstatus.FinalizationBlockers) error {
 	switch {
-	case obstacles.IsStale:
+	case blockers.IsStale:
 		return errors.New("the config store did not list the servers in time; run the command again")
-	case len(obstacles.Outdated) > 0:
-		return fmt.Errorf("upgrade these servers first:\n  %s", strings.Join(obstacles.Outdated, "\n  "))
-	case len(obstacles.Unreachable) > 0 && !c.IgnoreUnreachable:
+	case len(blockers.Outdated) > 0:
+		return fmt.Errorf("upgrade these servers first:\n  %s", strings.Join(blockers.Outdated, "\n  "))
+	case len(blockers.Unreachable) > 0 && !c.IgnoreUnreachable:
 		return fmt.Errorf("start these servers, or pass --ignore-unreachable if the cluster can run without them:\n  %s",
-			strings.Join(obstacles.Unreachable, "\n  "))
+			strings.Join(blockers.Unreachable, "\n  "))
 	default:
 		return nil
 	}

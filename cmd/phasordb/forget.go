@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/configstore"
+	"github.com/phasordb/phasordb/internal/control/configstore"
 )
 
 type forgetCommand struct {

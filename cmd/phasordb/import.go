@@ -11,9 +11,9 @@ import (
 	"unicode/utf8"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/csvimport"
-	"github.com/phasordb/phasordb/internal/export"
-	"github.com/phasordb/phasordb/internal/textformat"
+	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/internal/gateway/export"
+	"github.com/phasordb/phasordb/internal/input/csvimport"
 )
 
 // commandWriteTimeout is the time for which a command retries a write.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/phasordb/phasordb/internal/localcluster"
-	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/test/clustertest"
 )
 
 func TestImportReportsWhatExportReturns(t *testing.T) {

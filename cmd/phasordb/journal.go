@@ -6,10 +6,10 @@ import (
 	"regexp"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/journal/replica"
 	"github.com/phasordb/phasordb/internal/journal/store"
-	"github.com/phasordb/phasordb/internal/roles"
-	"github.com/phasordb/phasordb/internal/server"
+	"github.com/phasordb/phasordb/internal/process/roles"
+	"github.com/phasordb/phasordb/internal/process/server"
+	"github.com/phasordb/phasordb/internal/server/replica"
 )
 
 // A group name is part of config store keys, of GROUP/MEMBER and of metric labels.

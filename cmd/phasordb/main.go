@@ -10,7 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/phasordb/phasordb/internal/buildinfo"
+	"github.com/phasordb/phasordb/internal/cluster/buildinfo"
 )
 
 type commands struct {

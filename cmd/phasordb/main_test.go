@@ -6,8 +6,8 @@ import (
 	"os/exec"
 	"testing"
 
-	"github.com/phasordb/phasordb/internal/localcluster"
-	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/test/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

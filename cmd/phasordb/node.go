@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/node"
-	"github.com/phasordb/phasordb/internal/roles"
-	"github.com/phasordb/phasordb/internal/server"
+	"github.com/phasordb/phasordb/internal/process/roles"
+	"github.com/phasordb/phasordb/internal/process/server"
+	"github.com/phasordb/phasordb/internal/server/node"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
 )
 

@@ -6,8 +6,8 @@ import (
 	"os"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/export"
-	"github.com/phasordb/phasordb/internal/table"
+	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/gateway/export"
 )
 
 type queryCommand struct {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/textformat"
+	"github.com/phasordb/phasordb/internal/formats/textformat"
 )
 
 type retentionCommand struct {

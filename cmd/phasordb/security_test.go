@@ -17,12 +17,12 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/clock"
-	"github.com/phasordb/phasordb/internal/localcluster"
-	"github.com/phasordb/phasordb/internal/localcluster/clustertest"
-	"github.com/phasordb/phasordb/internal/security"
-	"github.com/phasordb/phasordb/internal/transport"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/clustertest"
 )
 
 // runBinary returns the standard output and the standard error of phasordb.
@@ -216,7 +216,7 @@ func TestSecureCluster(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
 		var err error
-		for err == nil && clock.Sleep(ctx, 50*time.Millisecond) {
+		for err == nil && task.System.Sleep(ctx, 50*time.Millisecond) {
 			err = writeAsProducer(4)
 		}
 		if !series.HasCode(err, series.CodeUnauthorized) {

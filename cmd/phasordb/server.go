@@ -11,10 +11,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/phasordb/phasordb/internal/access"
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/security"
-	"github.com/phasordb/phasordb/internal/server"
+	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/internal/process/access"
+	"github.com/phasordb/phasordb/internal/process/server"
 )
 
 // serverFlags are the flags of every server role.

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/clusterstatus"
+	"github.com/phasordb/phasordb/internal/control/clusterstatus"
 )
 
 type statusCommand struct {

@@ -485,8 +485,8 @@ func (x *Span) GetLast() uint64 {
 	return 0
 }
 
-// A fact about a journal. Replicas exchange facts and store them in their log.
-type JournalFact struct {
+// An entry about a journal. Replicas exchange entries and store them in their log.
+type ReplicationEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Journal       uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
 	Record        *Record                `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
@@ -498,20 +498,20 @@ type JournalFact struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *JournalFact) Reset() {
-	*x = JournalFact{}
+func (x *ReplicationEntry) Reset() {
+	*x = ReplicationEntry{}
 	mi := &file_phasordb_v1_journal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *JournalFact) String() string {
+func (x *ReplicationEntry) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*JournalFact) ProtoMessage() {}
+func (*ReplicationEntry) ProtoMessage() {}
 
-func (x *JournalFact) ProtoReflect() protoreflect.Message {
+func (x *ReplicationEntry) ProtoReflect() protoreflect.Message {
 	mi := &file_phasordb_v1_journal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -523,54 +523,54 @@ func (x *JournalFact) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use JournalFact.ProtoReflect.Descriptor instead.
-func (*JournalFact) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReplicationEntry.ProtoReflect.Descriptor instead.
+func (*ReplicationEntry) Descriptor() ([]byte, []int) {
 	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *JournalFact) GetJournal() uint64 {
+func (x *ReplicationEntry) GetJournal() uint64 {
 	if x != nil {
 		return x.Journal
 	}
 	return 0
 }
 
-func (x *JournalFact) GetRecord() *Record {
+func (x *ReplicationEntry) GetRecord() *Record {
 	if x != nil {
 		return x.Record
 	}
 	return nil
 }
 
-func (x *JournalFact) GetFreed() []*Span {
+func (x *ReplicationEntry) GetFreed() []*Span {
 	if x != nil {
 		return x.Freed
 	}
 	return nil
 }
 
-func (x *JournalFact) GetSegmentFile() []byte {
+func (x *ReplicationEntry) GetSegmentFile() []byte {
 	if x != nil {
 		return x.SegmentFile
 	}
 	return nil
 }
 
-func (x *JournalFact) GetRevision() int64 {
+func (x *ReplicationEntry) GetRevision() int64 {
 	if x != nil {
 		return x.Revision
 	}
 	return 0
 }
 
-func (x *JournalFact) GetSegmentPart() *FilePart {
+func (x *ReplicationEntry) GetSegmentPart() *FilePart {
 	if x != nil {
 		return x.SegmentPart
 	}
 	return nil
 }
 
-// The parts of one file are consecutive facts. A damaged file has no last part.
+// The parts of one file are consecutive entries. A damaged file has no last part.
 type FilePart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -1056,7 +1056,7 @@ type FetchRequest struct {
 	Journal       uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
 	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	Target        *ReplicaTarget         `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
-	AcceptsParts  bool                   `protobuf:"varint,4,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"` // Allows `segment_part` in the facts.
+	AcceptsParts  bool                   `protobuf:"varint,4,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"` // Allows `segment_part` in the entries.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1801,8 +1801,8 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x11free_memory_bytes\x18\x04 \x01(\x03R\x0ffreeMemoryBytes\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xf6\x01\n" +
-	"\vJournalFact\x12\x18\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xfb\x01\n" +
+	"\x10ReplicationEntry\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12+\n" +
 	"\x06record\x18\x02 \x01(\v2\x13.phasordb.v1.RecordR\x06record\x12'\n" +
 	"\x05freed\x18\x03 \x03(\v2\x11.phasordb.v1.SpanR\x05freed\x12!\n" +
@@ -1888,12 +1888,12 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12#\n" +
 	"\rsegment_count\x18\x02 \x01(\rR\fsegmentCount\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x14\n" +
-	"\x05range\x18\x04 \x01(\rR\x05range2\x97\x04\n" +
+	"\x05range\x18\x04 \x01(\rR\x05range2\x9c\x04\n" +
 	"\x0eJournalService\x12;\n" +
 	"\x04Seal\x12\x18.phasordb.v1.SealRequest\x1a\x19.phasordb.v1.SealResponse\x12J\n" +
 	"\tStoreTail\x12\x1d.phasordb.v1.StoreTailRequest\x1a\x1e.phasordb.v1.StoreTailResponse\x12L\n" +
-	"\tReadSlice\x12\x1d.phasordb.v1.ReadSliceRequest\x1a\x1e.phasordb.v1.ReadSliceResponse0\x01\x12>\n" +
-	"\x05Fetch\x12\x19.phasordb.v1.FetchRequest\x1a\x18.phasordb.v1.JournalFact0\x01\x12U\n" +
+	"\tReadSlice\x12\x1d.phasordb.v1.ReadSliceRequest\x1a\x1e.phasordb.v1.ReadSliceResponse0\x01\x12C\n" +
+	"\x05Fetch\x12\x19.phasordb.v1.FetchRequest\x1a\x1d.phasordb.v1.ReplicationEntry0\x01\x12U\n" +
 	"\fWatchWriters\x12 .phasordb.v1.WatchWritersRequest\x1a!.phasordb.v1.WatchWritersResponse0\x01\x12A\n" +
 	"\x06Attest\x12\x1a.phasordb.v1.AttestRequest\x1a\x1b.phasordb.v1.AttestResponse\x12T\n" +
 	"\x10GetReplicaStatus\x12$.phasordb.v1.GetReplicaStatusRequest\x1a\x1a.phasordb.v1.ReplicaStatusB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
@@ -1919,7 +1919,7 @@ var file_phasordb_v1_journal_proto_goTypes = []any{
 	(*AppendResponse)(nil),          // 4: phasordb.v1.AppendResponse
 	(*JournalUsage)(nil),            // 5: phasordb.v1.JournalUsage
 	(*Span)(nil),                    // 6: phasordb.v1.Span
-	(*JournalFact)(nil),             // 7: phasordb.v1.JournalFact
+	(*ReplicationEntry)(nil),        // 7: phasordb.v1.ReplicationEntry
 	(*FilePart)(nil),                // 8: phasordb.v1.FilePart
 	(*SealRequest)(nil),             // 9: phasordb.v1.SealRequest
 	(*SealResponse)(nil),            // 10: phasordb.v1.SealResponse
@@ -1948,9 +1948,9 @@ var file_phasordb_v1_journal_proto_depIdxs = []int32{
 	25, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
 	0,  // 3: phasordb.v1.AppendRequest.record:type_name -> phasordb.v1.Record
 	5,  // 4: phasordb.v1.AppendResponse.usage:type_name -> phasordb.v1.JournalUsage
-	0,  // 5: phasordb.v1.JournalFact.record:type_name -> phasordb.v1.Record
-	6,  // 6: phasordb.v1.JournalFact.freed:type_name -> phasordb.v1.Span
-	8,  // 7: phasordb.v1.JournalFact.segment_part:type_name -> phasordb.v1.FilePart
+	0,  // 5: phasordb.v1.ReplicationEntry.record:type_name -> phasordb.v1.Record
+	6,  // 6: phasordb.v1.ReplicationEntry.freed:type_name -> phasordb.v1.Span
+	8,  // 7: phasordb.v1.ReplicationEntry.segment_part:type_name -> phasordb.v1.FilePart
 	2,  // 8: phasordb.v1.SealRequest.target:type_name -> phasordb.v1.ReplicaTarget
 	0,  // 9: phasordb.v1.SealResponse.tail:type_name -> phasordb.v1.Record
 	0,  // 10: phasordb.v1.StoreTailRequest.records:type_name -> phasordb.v1.Record
@@ -1979,7 +1979,7 @@ var file_phasordb_v1_journal_proto_depIdxs = []int32{
 	10, // 33: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
 	12, // 34: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
 	14, // 35: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
-	7,  // 36: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.JournalFact
+	7,  // 36: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.ReplicationEntry
 	17, // 37: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
 	20, // 38: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
 	22, // 39: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus

@@ -93,7 +93,7 @@ func (x *DiskIdentity) GetDiskId() uint64 {
 // The file "freed".
 type FreedSpans struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Journals      []*JournalFact         `protobuf:"bytes,1,rep,name=journals,proto3" json:"journals,omitempty"`
+	Journals      []*ReplicationEntry    `protobuf:"bytes,1,rep,name=journals,proto3" json:"journals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,7 +128,7 @@ func (*FreedSpans) Descriptor() ([]byte, []int) {
 	return file_phasordb_v1_journal_files_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *FreedSpans) GetJournals() []*JournalFact {
+func (x *FreedSpans) GetJournals() []*ReplicationEntry {
 	if x != nil {
 		return x.Journals
 	}
@@ -284,10 +284,10 @@ const file_phasordb_v1_journal_files_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\rR\x06member\x12\x17\n" +
-	"\adisk_id\x18\x04 \x01(\x06R\x06diskId\"B\n" +
+	"\adisk_id\x18\x04 \x01(\x06R\x06diskId\"G\n" +
 	"\n" +
-	"FreedSpans\x124\n" +
-	"\bjournals\x18\x01 \x03(\v2\x18.phasordb.v1.JournalFactR\bjournals\"\xc9\x01\n" +
+	"FreedSpans\x129\n" +
+	"\bjournals\x18\x01 \x03(\v2\x1d.phasordb.v1.ReplicationEntryR\bjournals\"\xc9\x01\n" +
 	"\fSegmentIndex\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12\x16\n" +
@@ -316,15 +316,15 @@ func file_phasordb_v1_journal_files_proto_rawDescGZIP() []byte {
 
 var file_phasordb_v1_journal_files_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_phasordb_v1_journal_files_proto_goTypes = []any{
-	(*DiskIdentity)(nil), // 0: phasordb.v1.DiskIdentity
-	(*FreedSpans)(nil),   // 1: phasordb.v1.FreedSpans
-	(*SegmentIndex)(nil), // 2: phasordb.v1.SegmentIndex
-	(*RangeBlock)(nil),   // 3: phasordb.v1.RangeBlock
-	(*JournalFact)(nil),  // 4: phasordb.v1.JournalFact
-	(*Span)(nil),         // 5: phasordb.v1.Span
+	(*DiskIdentity)(nil),     // 0: phasordb.v1.DiskIdentity
+	(*FreedSpans)(nil),       // 1: phasordb.v1.FreedSpans
+	(*SegmentIndex)(nil),     // 2: phasordb.v1.SegmentIndex
+	(*RangeBlock)(nil),       // 3: phasordb.v1.RangeBlock
+	(*ReplicationEntry)(nil), // 4: phasordb.v1.ReplicationEntry
+	(*Span)(nil),             // 5: phasordb.v1.Span
 }
 var file_phasordb_v1_journal_files_proto_depIdxs = []int32{
-	4, // 0: phasordb.v1.FreedSpans.journals:type_name -> phasordb.v1.JournalFact
+	4, // 0: phasordb.v1.FreedSpans.journals:type_name -> phasordb.v1.ReplicationEntry
 	5, // 1: phasordb.v1.SegmentIndex.span:type_name -> phasordb.v1.Span
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type

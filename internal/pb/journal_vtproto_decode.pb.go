@@ -270,7 +270,7 @@ func (m *Span) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *JournalFact) UnmarshalVT(dAtA []byte) error {
+func (m *ReplicationEntry) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -293,10 +293,10 @@ func (m *JournalFact) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: JournalFact: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReplicationEntry: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: JournalFact: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReplicationEntry: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

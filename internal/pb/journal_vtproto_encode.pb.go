@@ -491,7 +491,7 @@ func (m *Span) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *JournalFact) MarshalVT() (dAtA []byte, err error) {
+func (m *ReplicationEntry) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -504,12 +504,12 @@ func (m *JournalFact) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *JournalFact) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReplicationEntry) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *JournalFact) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReplicationEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -878,7 +878,7 @@ func (m *Span) SizeVT() (n int) {
 	return n
 }
 
-func (m *JournalFact) SizeVT() (n int) {
+func (m *ReplicationEntry) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}

@@ -26,7 +26,7 @@ type InspectDiskRequest struct {
 	// The replica refuses unless its own config store shows this restore.
 	RestoreId uint64 `protobuf:"fixed64,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	// Records from the tails of other replicas, which this one first makes durable.
-	Tails []*JournalFact `protobuf:"bytes,2,rep,name=tails,proto3" json:"tails,omitempty"`
+	Tails []*ReplicationEntry `protobuf:"bytes,2,rep,name=tails,proto3" json:"tails,omitempty"`
 	// The disk that lacks the tails. The replica refuses to store them on any other.
 	DiskId        uint64 `protobuf:"fixed64,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -70,7 +70,7 @@ func (x *InspectDiskRequest) GetRestoreId() uint64 {
 	return 0
 }
 
-func (x *InspectDiskRequest) GetTails() []*JournalFact {
+func (x *InspectDiskRequest) GetTails() []*ReplicationEntry {
 	if x != nil {
 		return x.Tails
 	}
@@ -267,11 +267,11 @@ var File_phasordb_v1_restore_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x19phasordb/v1/restore.proto\x12\vphasordb.v1\x1a\x19phasordb/v1/journal.proto\"|\n" +
+	"\x19phasordb/v1/restore.proto\x12\vphasordb.v1\x1a\x19phasordb/v1/journal.proto\"\x81\x01\n" +
 	"\x12InspectDiskRequest\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x01 \x01(\x06R\trestoreId\x12.\n" +
-	"\x05tails\x18\x02 \x03(\v2\x18.phasordb.v1.JournalFactR\x05tails\x12\x17\n" +
+	"restore_id\x18\x01 \x01(\x06R\trestoreId\x123\n" +
+	"\x05tails\x18\x02 \x03(\v2\x1d.phasordb.v1.ReplicationEntryR\x05tails\x12\x17\n" +
 	"\adisk_id\x18\x03 \x01(\x06R\x06diskId\"\xb1\x01\n" +
 	"\rDiskInventory\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
@@ -311,12 +311,12 @@ var file_phasordb_v1_restore_proto_goTypes = []any{
 	(*InspectDiskRequest)(nil), // 0: phasordb.v1.InspectDiskRequest
 	(*DiskInventory)(nil),      // 1: phasordb.v1.DiskInventory
 	(*JournalInventory)(nil),   // 2: phasordb.v1.JournalInventory
-	(*JournalFact)(nil),        // 3: phasordb.v1.JournalFact
+	(*ReplicationEntry)(nil),   // 3: phasordb.v1.ReplicationEntry
 	(*Span)(nil),               // 4: phasordb.v1.Span
 	(*Record)(nil),             // 5: phasordb.v1.Record
 }
 var file_phasordb_v1_restore_proto_depIdxs = []int32{
-	3, // 0: phasordb.v1.InspectDiskRequest.tails:type_name -> phasordb.v1.JournalFact
+	3, // 0: phasordb.v1.InspectDiskRequest.tails:type_name -> phasordb.v1.ReplicationEntry
 	2, // 1: phasordb.v1.DiskInventory.journals:type_name -> phasordb.v1.JournalInventory
 	4, // 2: phasordb.v1.JournalInventory.known:type_name -> phasordb.v1.Span
 	4, // 3: phasordb.v1.JournalInventory.logged:type_name -> phasordb.v1.Span

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/peer"
-	"github.com/phasordb/phasordb/internal/task"
+	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
 // delayedReplica holds one record for each delay, which precedes its response.

@@ -11,7 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/task"
+	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
 const (

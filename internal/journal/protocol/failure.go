@@ -10,10 +10,10 @@ import (
 // An isolated writer has this long to reach a majority again.
 const isolationTimeout = 2 * time.Second
 
-// JudgeCluster returns the verdict on the writer of each open journal, from the
+// ClassifyAllWriters returns the status on the writer of each open journal, from the
 // current reports of all groups.
-func JudgeCluster(state *cluster.State, reports map[cluster.ReplicaID]*pb.WatchWritersResponse) map[cluster.JournalID]Verdict {
-	verdicts := map[cluster.JournalID]Verdict{}
+func ClassifyAllWriters(state *cluster.State, reports map[cluster.ReplicaID]*pb.WatchWritersResponse) map[cluster.JournalID]WriterStatus {
+	statuses := map[cluster.JournalID]WriterStatus{}
 	for id := range state.Replicas {
 		if id.Member != 0 {
 			continue
@@ -22,25 +22,25 @@ func JudgeCluster(state *cluster.State, reports map[cluster.ReplicaID]*pb.WatchW
 		for _, member := range state.ListMembers(id.Group) {
 			groupReports = append(groupReports, reports[member.ID])
 		}
-		for journal, verdict := range JudgeWriters(groupReports) {
+		for journal, status := range ClassifyWriters(groupReports) {
 			if state.IsOpen(journal) {
-				verdicts[journal] = verdict
+				statuses[journal] = status
 			}
 		}
 	}
-	return verdicts
+	return statuses
 }
 
-// FailureDetector turns successive verdicts into decisions to seal. The zero value is ready.
+// FailureDetector turns successive statuses into decisions to seal. The zero value is ready.
 type FailureDetector struct {
 	isolatedSince map[cluster.JournalID]time.Time
 }
 
 // FindFailed returns the journals to seal, with the reason for each.
-func (d *FailureDetector) FindFailed(now time.Time, verdicts map[cluster.JournalID]Verdict) map[cluster.JournalID]string {
+func (d *FailureDetector) FindFailed(now time.Time, statuses map[cluster.JournalID]WriterStatus) map[cluster.JournalID]string {
 	failed, isolatedSince := map[cluster.JournalID]string{}, map[cluster.JournalID]time.Time{}
-	for id, verdict := range verdicts {
-		switch verdict {
+	for id, status := range statuses {
+		switch status {
 		case Failed:
 			failed[id] = "a majority of its journal group does not hear it"
 		case Isolated:

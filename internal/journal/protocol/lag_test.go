@@ -30,7 +30,7 @@ func TestLagIsTheRoundTripPlusTheOverdueTime(t *testing.T) {
 func TestClosedConnectionIsNoExitWhileThePresenceConnectionIsOpen(t *testing.T) {
 	l := newTestLiveness(t)
 	l.OpenPresence(1)
-	l.Hear(1)
+	l.RecordHeartbeat(1)
 	l.Disconnect(1)
 	l.requireAfter(silenceTimeout-LivenessTickInterval, "alive")
 	l.requireAfter(2*LivenessTickInterval, "failed")

@@ -41,9 +41,9 @@ type Liveness struct {
 }
 
 type writerLiveness struct {
-	heardAt     time.Duration // Or when the journal was first seen.
-	wasHeard    bool
-	isConnected bool
+	lastHeartbeatAt time.Duration // Or when the journal was first seen.
+	hasHeartbeat    bool
+	isConnected     bool
 	// delay is the longest recent silence that a message ended, at delayedAt.
 	delay, delayedAt time.Duration
 	// Until exitedUntil, a message may be one that the process sent before it ended.
@@ -58,18 +58,18 @@ func NewLiveness(now time.Time) *Liveness {
 
 func (l *Liveness) getWriter(id cluster.JournalID) *writerLiveness {
 	if l.writers[id] == nil {
-		l.writers[id] = &writerLiveness{heardAt: l.runTime}
+		l.writers[id] = &writerLiveness{lastHeartbeatAt: l.runTime}
 	}
 	return l.writers[id]
 }
 
-// Hear records a message of a writer.
-func (l *Liveness) Hear(id cluster.JournalID) {
+// RecordHeartbeat records a message of a writer.
+func (l *Liveness) RecordHeartbeat(id cluster.JournalID) {
 	writer := l.getWriter(id)
-	if silence := l.runTime - writer.heardAt; writer.isConnected && (silence >= writer.delay || l.runTime-writer.delayedAt > delayLifetime) {
+	if silence := l.runTime - writer.lastHeartbeatAt; writer.isConnected && (silence >= writer.delay || l.runTime-writer.delayedAt > delayLifetime) {
 		writer.delay, writer.delayedAt = silence, l.runTime
 	}
-	writer.heardAt, writer.wasHeard, writer.isConnected = l.runTime, true, true
+	writer.lastHeartbeatAt, writer.hasHeartbeat, writer.isConnected = l.runTime, true, true
 }
 
 // GetTime returns the value for AppendResponse.Time, which is never zero.
@@ -127,17 +127,17 @@ func (l *Liveness) Report(now time.Time, open []cluster.JournalID) *pb.WatchWrit
 	for _, id := range open {
 		writer := l.getWriter(id)
 		writers[id] = writer
-		silence := l.runTime - writer.heardAt
+		silence := l.runTime - writer.lastHeartbeatAt
 		if lag := writer.lag.report(l.runTime); lag != nil {
 			lag.Journal = uint64(id)
 			report.Lags = append(report.Lags, lag)
 		}
 		// A writer closes a slow connection itself. Its presence connection then shows that it still runs.
-		isRunning := writer.isConnected || (writer.wasHeard && l.presenceCounts[id] > 0)
+		isRunning := writer.isConnected || (writer.hasHeartbeat && l.presenceCounts[id] > 0)
 		switch {
 		case isRunning && silence <= timeout && l.runTime >= writer.exitedUntil:
 			report.Alive = append(report.Alive, uint64(id))
-		case l.runTime >= l.graceUntil && (writer.wasHeard || silence > connectTimeout):
+		case l.runTime >= l.graceUntil && (writer.hasHeartbeat || silence > connectTimeout):
 			report.Failed = append(report.Failed, uint64(id))
 		}
 	}
@@ -145,13 +145,13 @@ func (l *Liveness) Report(now time.Time, open []cluster.JournalID) *pb.WatchWrit
 	return report
 }
 
-// Verdict is the group's opinion of a writer.
-type Verdict int
+// WriterStatus is the group's opinion of a writer.
+type WriterStatus int
 
-// The verdicts.
+// The statuses.
 const (
 	// Undecided means that too few replicas have an opinion. Sealing would not succeed, or not help.
-	Undecided Verdict = iota
+	Undecided WriterStatus = iota
 	// Alive means that a majority hears the writer.
 	Alive
 	// Isolated means that a majority has an opinion, but no majority hears the writer.
@@ -160,9 +160,9 @@ const (
 	Failed
 )
 
-// JudgeWriters combines the current reports of a group, indexed by member, with
+// ClassifyWriters combines the current reports of a group, indexed by member, with
 // nil for a member that does not report.
-func JudgeWriters(reports []*pb.WatchWritersResponse) map[cluster.JournalID]Verdict {
+func ClassifyWriters(reports []*pb.WatchWritersResponse) map[cluster.JournalID]WriterStatus {
 	aliveCounts, failedCounts := map[uint64]int{}, map[uint64]int{}
 	for _, report := range reports {
 		for _, id := range report.GetAlive() {
@@ -173,18 +173,18 @@ func JudgeWriters(reports []*pb.WatchWritersResponse) map[cluster.JournalID]Verd
 		}
 	}
 	majority := cluster.Majority(len(reports))
-	verdicts := map[cluster.JournalID]Verdict{}
+	statuses := map[cluster.JournalID]WriterStatus{}
 	for id, aliveCount := range aliveCounts {
 		if aliveCount >= majority {
-			verdicts[cluster.JournalID(id)] = Alive
+			statuses[cluster.JournalID(id)] = Alive
 		}
 	}
 	for id, failedCount := range failedCounts {
 		if failedCount >= majority {
-			verdicts[cluster.JournalID(id)] = Failed
+			statuses[cluster.JournalID(id)] = Failed
 		} else if aliveCounts[id] < majority && aliveCounts[id]+failedCount >= majority {
-			verdicts[cluster.JournalID(id)] = Isolated
+			statuses[cluster.JournalID(id)] = Isolated
 		}
 	}
-	return verdicts
+	return statuses
 }

@@ -36,10 +36,10 @@ func TestWriterFailsBySilenceOrByDisconnect(t *testing.T) {
 	l := newTestLiveness(t)
 	l.requireAfter(connectTimeout-LivenessTickInterval, "unknown")
 	l.requireAfter(2*LivenessTickInterval, "failed")
-	l.Hear(1)
+	l.RecordHeartbeat(1)
 	l.requireAfter(silenceTimeout-LivenessTickInterval, "alive")
 	l.requireAfter(2*LivenessTickInterval, "failed")
-	l.Hear(1)
+	l.RecordHeartbeat(1)
 	l.Disconnect(1)
 	l.requireAfter(0, "failed")
 }
@@ -47,25 +47,25 @@ func TestWriterFailsBySilenceOrByDisconnect(t *testing.T) {
 func TestPauseOfTheReplicaOrAClockStepIsNoEvidenceAgainstAWriter(t *testing.T) {
 	for _, step := range []time.Duration{time.Hour, -time.Hour} {
 		l := newTestLiveness(t)
-		l.Hear(1)
+		l.RecordHeartbeat(1)
 		l.now = l.now.Add(step)
 		l.requireAfter(0, "alive")
 	}
 	l := newTestLiveness(t)
-	l.Hear(1)
+	l.RecordHeartbeat(1)
 	l.now = l.now.Add(time.Hour)
 	l.Disconnect(1)
 	l.requireAfter(connectTimeout/2, "unknown")
 	l.requireAfter(connectTimeout, "failed")
 }
 
-func TestVerdictNeedsAMajorityWithAnOpinion(t *testing.T) {
+func TestStatusNeedsAMajorityWithAnOpinion(t *testing.T) {
 	alive, failed := &pb.WatchWritersResponse{Alive: []uint64{1}}, &pb.WatchWritersResponse{Failed: []uint64{1}}
-	for expected, reports := range map[Verdict][]*pb.WatchWritersResponse{
+	for expected, reports := range map[WriterStatus][]*pb.WatchWritersResponse{
 		Alive: {alive, failed, alive}, Failed: {failed, failed, alive}, Isolated: {alive, failed, nil}, Undecided: {failed, {}, nil},
 	} {
-		if actual := JudgeWriters(reports)[1]; actual != expected {
-			t.Errorf("reports=%v give the verdict %d, expected %d", reports, actual, expected)
+		if actual := ClassifyWriters(reports)[1]; actual != expected {
+			t.Errorf("reports=%v give the status %d, expected %d", reports, actual, expected)
 		}
 	}
 }
@@ -74,11 +74,11 @@ func TestIsolatedWriterIsSealedOnlyAfterAnUninterruptedTimeout(t *testing.T) {
 	var detector FailureDetector
 	now := time.Unix(1, 0)
 	for position, step := range []struct {
-		verdict       Verdict
+		status        WriterStatus
 		expectedCount int
 	}{{Isolated, 0}, {Alive, 0}, {Isolated, 0}, {Isolated, 0}, {Isolated, 1}, {Undecided, 0}, {Failed, 1}} {
 		now = now.Add(isolationTimeout * 3 / 4)
-		if failed := detector.FindFailed(now, map[cluster.JournalID]Verdict{1: step.verdict}); len(failed) != step.expectedCount {
+		if failed := detector.FindFailed(now, map[cluster.JournalID]WriterStatus{1: step.status}); len(failed) != step.expectedCount {
 			t.Fatalf("step %d returned %v, expected %d journals", position, failed, step.expectedCount)
 		}
 	}
@@ -91,7 +91,7 @@ func TestSilenceTimeoutRisesOnlyWhileSeveralWritersAreLate(t *testing.T) {
 	run := func(duration time.Duration, heard ...cluster.JournalID) (failed []uint64) {
 		for deadline := now.Add(duration); now.Before(deadline); now = now.Add(LivenessTickInterval) {
 			for _, id := range heard {
-				liveness.Hear(id)
+				liveness.RecordHeartbeat(id)
 			}
 			failed = liveness.Report(now, open).Failed
 		}
@@ -121,16 +121,16 @@ func TestCloseOfTheLastPresenceConnectionOutweighsBufferedMessages(t *testing.T)
 	l.OpenPresence(1)
 	l.Report(l.now, nil) // The replica does not know the journal yet.
 	l.OpenPresence(1)
-	l.Hear(1)
+	l.RecordHeartbeat(1)
 	l.ClosePresence(1)
 	l.requireAfter(0, "alive")
 	l.ClosePresence(1)
-	l.Hear(1)
+	l.RecordHeartbeat(1)
 	l.requireAfter(0, "failed")
 	l.OpenPresence(1)
 	l.requireAfter(0, "alive")
 	l.ClosePresence(1)
 	l.requireAfter(silenceTimeout-LivenessTickInterval, "failed")
-	l.Hear(1)
+	l.RecordHeartbeat(1)
 	l.requireAfter(LivenessTickInterval, "alive")
 }

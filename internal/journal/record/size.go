@@ -1,8 +1,8 @@
 package record
 
 import (
-	"github.com/phasordb/phasordb/internal/batch"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/batch"
 )
 
 // The estimated memory of each decoded item, including the spare capacity of lists and maps.

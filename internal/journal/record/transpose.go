@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/batch"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 )
 

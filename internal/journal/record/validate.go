@@ -1,8 +1,8 @@
 package record
 
 import (
-	"github.com/phasordb/phasordb/internal/batch"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
 

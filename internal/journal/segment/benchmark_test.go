@@ -6,10 +6,10 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/phasordb/phasordb/internal/batch"
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
 

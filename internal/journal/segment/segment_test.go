@@ -12,10 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/internal/batch"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -176,7 +176,7 @@ func TestUnorderedIndexIsRefused(t *testing.T) {
 }
 
 func FuzzDecodeEnvelope(f *testing.F) {
-	f.Add(EncodeEnvelope("TEST", &pb.FreedSpans{Journals: []*pb.JournalFact{{Journal: 1, Freed: []*pb.Span{{First: 1, Last: 2}}}}}))
+	f.Add(EncodeEnvelope("TEST", &pb.FreedSpans{Journals: []*pb.ReplicationEntry{{Journal: 1, Freed: []*pb.Span{{First: 1, Last: 2}}}}}))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		size, err := DecodeEnvelope("TEST", bytes.NewReader(correctChecksum(file)), int64(len(file)), &pb.FreedSpans{})
 		if err == nil && (size < envelopeHeaderBytes || size > int64(len(file))) {

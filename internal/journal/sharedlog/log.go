@@ -2,7 +2,7 @@
 // share it, so one fdatasync commits a record of each of them. It is read at
 // start-up, and for the records that do not fit in memory.
 //
-// Entries are idempotent facts, so their order is irrelevant. A file whose
+// Entries are idempotent, so their order is irrelevant. A file whose
 // entries are all released is overwritten in place, because an fdatasync that
 // changes no file size needs no file system transaction. Writes bypass the page
 // cache, which would take new memory for data that is rarely read.
@@ -21,7 +21,7 @@ import (
 	"unsafe"
 
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/vfs"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 )
 
 const (
@@ -67,7 +67,7 @@ type Log struct {
 
 // Open calls restore for each intact entry. If restore returns true, the entry
 // is live until the caller releases it.
-func Open(directory vfs.FS, config Config, restore func(*pb.JournalFact, Entry) bool) (*Log, error) {
+func Open(directory vfs.FS, config Config, restore func(*pb.ReplicationEntry, Entry) bool) (*Log, error) {
 	names, err := directory.List()
 	if err != nil {
 		return nil, err
@@ -85,7 +85,7 @@ func Open(directory vfs.FS, config Config, restore func(*pb.JournalFact, Entry) 
 	return l, nil
 }
 
-func (l *Log) restoreFile(name string, restore func(*pb.JournalFact, Entry) bool) error {
+func (l *Log) restoreFile(name string, restore func(*pb.ReplicationEntry, Entry) bool) error {
 	data, err := vfs.ReadFile(l.directory, name)
 	if err != nil {
 		return err
@@ -104,8 +104,8 @@ func (l *Log) restoreFile(name string, restore func(*pb.JournalFact, Entry) bool
 	for _, payload := range payloads {
 		offset := cap(data) - cap(payload) - entryHeaderBytes // A payload is a slice of data.
 		entry := Entry{file, getSalt(data), int64(offset), int64(len(payload))}
-		fact := new(pb.JournalFact)
-		if fact.UnmarshalVT(payload) == nil && restore(fact, entry) {
+		message := new(pb.ReplicationEntry)
+		if message.UnmarshalVT(payload) == nil && restore(message, entry) {
 			file.liveCount++
 		}
 	}
@@ -113,10 +113,10 @@ func (l *Log) restoreFile(name string, restore func(*pb.JournalFact, Entry) bool
 	return handle.Sync()
 }
 
-// Append makes facts durable. Each of them is live until the caller releases it.
+// Append makes messages durable. Each of them is live until the caller releases it.
 // After an error the contents of the log are unknown, and it must not be used.
-func (l *Log) Append(facts []*pb.JournalFact) ([]Entry, error) {
-	file, isFresh := l.acquireFile(len(facts))
+func (l *Log) Append(messages []*pb.ReplicationEntry) ([]Entry, error) {
+	file, isFresh := l.acquireFile(len(messages))
 	isCreated := file.handle == nil
 	if isCreated {
 		handle, err := l.directory.Create(file.name)
@@ -128,7 +128,7 @@ func (l *Log) Append(facts []*pb.JournalFact) ([]Entry, error) {
 	if isFresh {
 		l.salt, l.offset, l.alignment = l.config.Random.Uint64(), 0, file.handle.BypassCache()
 	}
-	entries := l.encode(file, facts)
+	entries := l.encode(file, messages)
 	_, err := file.handle.WriteAt(l.buffer, l.offset)
 	if err == nil {
 		err = file.handle.Sync()
@@ -148,10 +148,10 @@ func (l *Log) Append(facts []*pb.JournalFact) ([]Entry, error) {
 }
 
 // encode sets the buffer to the next write, with zeros up to the alignment.
-func (l *Log) encode(file *logFile, facts []*pb.JournalFact) []Entry {
+func (l *Log) encode(file *logFile, messages []*pb.ReplicationEntry) []Entry {
 	capacity := fileHeaderBytes + 2*l.alignment
-	for _, fact := range facts {
-		capacity += entryHeaderBytes + fact.SizeVT()
+	for _, message := range messages {
+		capacity += entryHeaderBytes + message.SizeVT()
 	}
 	if cap(l.buffer) < capacity {
 		l.buffer = make([]byte, 0, 2*capacity)
@@ -161,10 +161,10 @@ func (l *Log) encode(file *logFile, facts []*pb.JournalFact) []Entry {
 	if l.offset == 0 {
 		l.buffer = appendFileHeader(l.buffer, l.salt)
 	}
-	entries := make([]Entry, len(facts))
-	for index, fact := range facts {
+	entries := make([]Entry, len(messages))
+	for index, message := range messages {
 		offset := len(l.buffer)
-		l.buffer = appendEntry(l.buffer, l.salt, fact)
+		l.buffer = appendEntry(l.buffer, l.salt, message)
 		entries[index] = Entry{file, l.salt, l.offset + int64(offset), int64(len(l.buffer) - offset - entryHeaderBytes)}
 	}
 	l.buffer = append(l.buffer, make([]byte, getPadding(len(l.buffer), l.alignment))...)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/vfs/memfs"
+	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 )
 
 // openLog follows a power loss, and returns the journal ID of each entry.
@@ -20,8 +20,8 @@ func openLog(t *testing.T, disk *memfs.Disk, fileBytes int64) (log *Log, ids []u
 	disk.Crash(random)
 	directory, err := disk.Open()
 	if err == nil {
-		log, err = Open(directory, Config{FileBytes: fileBytes, MaxSpareBytes: 1 << 20, Random: random}, func(fact *pb.JournalFact, _ Entry) bool {
-			ids = append(ids, fact.Journal)
+		log, err = Open(directory, Config{FileBytes: fileBytes, MaxSpareBytes: 1 << 20, Random: random}, func(message *pb.ReplicationEntry, _ Entry) bool {
+			ids = append(ids, message.Journal)
 			return true
 		})
 	}
@@ -33,11 +33,11 @@ func openLog(t *testing.T, disk *memfs.Disk, fileBytes int64) (log *Log, ids []u
 
 func appendIDs(t *testing.T, log *Log, ids ...uint64) []Entry {
 	t.Helper()
-	var facts []*pb.JournalFact
+	var messages []*pb.ReplicationEntry
 	for _, id := range ids {
-		facts = append(facts, &pb.JournalFact{Journal: id})
+		messages = append(messages, &pb.ReplicationEntry{Journal: id})
 	}
-	entries, err := log.Append(facts)
+	entries, err := log.Append(messages)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -76,7 +76,7 @@ func encodeFile(ids ...uint64) []byte {
 	const salt = 0x0123456789abcdef
 	file := appendFileHeader(nil, salt)
 	for _, id := range ids {
-		file = appendEntry(file, salt, &pb.JournalFact{Journal: id})
+		file = appendEntry(file, salt, &pb.ReplicationEntry{Journal: id})
 	}
 	return file
 }

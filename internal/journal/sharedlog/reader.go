@@ -9,13 +9,13 @@ import (
 	"io/fs"
 
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/vfs"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 )
 
 // ErrEntryLost means that an entry is damaged, or was released and then deleted or overwritten.
 var ErrEntryLost = errors.New("the log entry is damaged or released")
 
-// Entry is the position of a fact in the log.
+// Entry is the position of a message in the log.
 type Entry struct {
 	file   *logFile
 	salt   uint64
@@ -34,8 +34,8 @@ type Reader struct {
 // NewReader returns a reader, which the caller must close.
 func (l *Log) NewReader() *Reader { return &Reader{directory: l.directory} }
 
-// ReadFact returns the fact of entry.
-func (r *Reader) ReadFact(entry Entry) (*pb.JournalFact, error) {
+// ReadMessage returns the message of entry.
+func (r *Reader) ReadMessage(entry Entry) (*pb.ReplicationEntry, error) {
 	data, err := r.readBytes(entry)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
 		return nil, ErrEntryLost
@@ -48,8 +48,8 @@ func (r *Reader) ReadFact(entry Entry) (*pb.JournalFact, error) {
 	if salt != entry.salt || checksum != crc32.Checksum(payload, castagnoli) {
 		return nil, ErrEntryLost
 	}
-	fact := new(pb.JournalFact)
-	return fact, pb.UnmarshalAliasing(payload, fact)
+	message := new(pb.ReplicationEntry)
+	return message, pb.UnmarshalAliasing(payload, message)
 }
 
 func (r *Reader) readBytes(entry Entry) ([]byte, error) {

@@ -153,11 +153,11 @@ func (s *Store) syncRecords(queue []queuedRecord) (acknowledge func(), err error
 	if len(queue) == 0 {
 		return func() {}, nil
 	}
-	facts := make([]*pb.JournalFact, len(queue))
+	messages := make([]*pb.ReplicationEntry, len(queue))
 	for position, queued := range queue {
-		facts[position] = &pb.JournalFact{Journal: uint64(queued.journal.id), Record: queued.record}
+		messages[position] = &pb.ReplicationEntry{Journal: uint64(queued.journal.id), Record: queued.record}
 	}
-	entries, err := s.log.Append(facts)
+	entries, err := s.log.Append(messages)
 	if err != nil {
 		s.logFailure = WrapDiskError(err)
 		return nil, s.logFailure

@@ -10,8 +10,8 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/store"
-	"github.com/phasordb/phasordb/internal/vfs"
-	"github.com/phasordb/phasordb/internal/vfs/memfs"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 )
 
 var newFixtureDirectory = flag.String("new-fixture", "", "a directory to create with the files of the current format version")

@@ -109,7 +109,7 @@ func (s *Store) freeReleased() (freed *pb.FreedSpans, removed []*storedSegment, 
 				s.addFreed(j, stored.getSpan())
 			}
 		}
-		spans.Journals = append(spans.Journals, &pb.JournalFact{Journal: uint64(j.id), Freed: j.freed.ToMessages()})
+		spans.Journals = append(spans.Journals, &pb.ReplicationEntry{Journal: uint64(j.id), Freed: j.freed.ToMessages()})
 	}
 	if s.freedVersion != s.durableFreedVersion {
 		freed = &spans

@@ -8,7 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/vfs/memfs"
+	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 	"github.com/phasordb/phasordb/series"
 )
 

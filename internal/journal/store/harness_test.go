@@ -9,17 +9,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/internal/batch"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/journal/span"
 	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
+	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
-	"github.com/phasordb/phasordb/internal/task"
-	"github.com/phasordb/phasordb/internal/vfs"
-	"github.com/phasordb/phasordb/internal/vfs/memfs"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -182,8 +182,8 @@ func (r *replica) maintain() { require.NoError(r.fixture.t, r.tryMaintain()) }
 
 func (r *replica) repairFrom(peer *replica) {
 	for _, request := range r.ListRepairs() {
-		require.NoError(r.fixture.t, peer.Fetch(request, func(fact *pb.JournalFact) error {
-			return r.ApplyRepair(journalID, []*pb.JournalFact{fact})
+		require.NoError(r.fixture.t, peer.Fetch(request, func(entry *pb.ReplicationEntry) error {
+			return r.ApplyRepair(journalID, []*pb.ReplicationEntry{entry})
 		}))
 	}
 }

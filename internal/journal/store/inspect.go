@@ -4,7 +4,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/vfs"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 )
 
 // Inspect lists every journal on a disk that no Store has open, whether or not
@@ -46,17 +46,17 @@ func Inspect(directory vfs.FS, config Config) ([]*pb.JournalInventory, error) {
 	return inventories, nil
 }
 
-// StoreTails makes the record of each fact durable on a disk that no Store has open.
-func StoreTails(directory vfs.FS, config Config, facts []*pb.JournalFact) error {
+// StoreTails makes the record of each entry durable on a disk that no Store has open.
+func StoreTails(directory vfs.FS, config Config, entries []*pb.ReplicationEntry) error {
 	s, err := recoverAllJournals(directory, config)
 	if err != nil {
 		return err
 	}
 	defer s.Close()
 	tails := map[*journal][]*pb.Record{}
-	for _, fact := range facts {
-		j := s.findRecovered(cluster.JournalID(fact.Journal))
-		tails[j] = append(tails[j], fact.Record)
+	for _, entry := range entries {
+		j := s.findRecovered(cluster.JournalID(entry.Journal))
+		tails[j] = append(tails[j], entry.Record)
 	}
 	for _, j := range s.listJournals() {
 		if err := s.storeRecords(j, tails[j]); err != nil {

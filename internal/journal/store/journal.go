@@ -10,7 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/journal/span"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/task"
+	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
 // journal is what a replica holds of one journal: any subset of its records.
@@ -160,7 +160,7 @@ func (s *Store) addFile(stored *storedSegment, index *segment.Index) {
 }
 
 // addFreed records that every range has released the whole segments in freed.
-// Their bytes stay until Maintain has made that fact durable.
+// Their bytes stay until Maintain has made that durable.
 func (s *Store) addFreed(j *journal, freed span.Span) {
 	j.freed.Add(freed)
 	j.known.Add(freed)

@@ -81,14 +81,14 @@ func (s *Store) visitRecords(stored *storedSegment, records []loggedRecord, visi
 	for _, logged := range records {
 		record := logged.cached
 		if record == nil {
-			fact, err := reader.ReadFact(logged.entry)
+			message, err := reader.ReadMessage(logged.entry)
 			if errors.Is(err, sharedlog.ErrEntryLost) {
 				s.discardRecord(stored, logged)
 			}
 			if err != nil {
 				return err
 			}
-			record = fact.Record
+			record = message.Record
 		}
 		if err := visit(record); err != nil {
 			return err

@@ -14,7 +14,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/journal/span"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/vfs"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -86,15 +86,15 @@ func recoverStore(s *Store, state *cluster.State) (*Store, error) {
 }
 
 // restoreRecord reports whether the store needs the entry.
-func (s *Store) restoreRecord(fact *pb.JournalFact, entry sharedlog.Entry) bool {
+func (s *Store) restoreRecord(message *pb.ReplicationEntry, entry sharedlog.Entry) bool {
 	if s.memoryBytes > s.config.MemoryLimitBytes/4*3 {
 		s.evictRecords()
 	}
-	j := s.findRecovered(cluster.JournalID(fact.Journal))
-	if j == nil || validateRecord(fact.Record) != nil {
+	j := s.findRecovered(cluster.JournalID(message.Journal))
+	if j == nil || validateRecord(message.Record) != nil {
 		return false
 	}
-	return s.addRecord(j, fact.Record, entry)
+	return s.addRecord(j, message.Record, entry)
 }
 
 func (s *Store) restoreFreed() error {
@@ -105,9 +105,9 @@ func (s *Store) restoreFreed() error {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for _, fact := range freed.Journals {
-		if j := s.findRecovered(cluster.JournalID(fact.Journal)); j != nil {
-			for _, message := range fact.Freed {
+	for _, freedJournal := range freed.Journals {
+		if j := s.findRecovered(cluster.JournalID(freedJournal.Journal)); j != nil {
+			for _, message := range freedJournal.Freed {
 				s.addFreed(j, span.FromMessage(message))
 			}
 		}

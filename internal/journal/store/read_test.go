@@ -10,7 +10,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/store"
-	"github.com/phasordb/phasordb/internal/vfs"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 )
 
 // blockingFS reports the creation of each segment file, and blocks it until resume is closed.

@@ -32,7 +32,7 @@ func (s *Store) ListRepairs() []*pb.FetchRequest {
 }
 
 // Fetch sends what the replica knows about the requested spans.
-func (s *Store) Fetch(request *pb.FetchRequest, send func(*pb.JournalFact) error) error {
+func (s *Store) Fetch(request *pb.FetchRequest, send func(*pb.ReplicationEntry) error) error {
 	if err := s.CheckTarget(request.Target); err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (s *Store) Fetch(request *pb.FetchRequest, send func(*pb.JournalFact) error
 	}
 	for _, selected := range logged {
 		err := s.visitRecords(selected.stored, selected.records, func(record *pb.Record) error {
-			return send(&pb.JournalFact{Journal: request.Journal, Record: record})
+			return send(&pb.ReplicationEntry{Journal: request.Journal, Record: record})
 		})
 		if err != nil && !errors.Is(err, sharedlog.ErrEntryLost) {
 			return series.AsError(err)
@@ -65,7 +65,7 @@ type recordSelection struct {
 }
 
 func (s *Store) collectFacts(request *pb.FetchRequest,
-) (freed *pb.JournalFact, logged []recordSelection, files []*storedSegment) {
+) (freed *pb.ReplicationEntry, logged []recordSelection, files []*storedSegment) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	j := s.journals[cluster.JournalID(request.Journal)]
@@ -76,7 +76,7 @@ func (s *Store) collectFacts(request *pb.FetchRequest,
 		return slices.ContainsFunc(request.Spans, func(message *pb.Span) bool { return span.FromMessage(message).Overlaps(held) })
 	}
 	if len(j.freed) > 0 {
-		freed = &pb.JournalFact{Journal: request.Journal, Freed: j.freed.ToMessages(), Revision: s.state.Revision}
+		freed = &pb.ReplicationEntry{Journal: request.Journal, Freed: j.freed.ToMessages(), Revision: s.state.Revision}
 	}
 	for _, stored := range j.segments {
 		if !isRequested(stored.getSpan()) {
@@ -93,9 +93,9 @@ func (s *Store) collectFacts(request *pb.FetchRequest,
 	return freed, logged, files
 }
 
-// ApplyRepair stores facts about one journal that a peer's Fetch sent. Calls
+// ApplyRepair stores entries about one journal that a peer's Fetch sent. Calls
 // with parts of files must not run concurrently with each other or with EndRepair.
-func (s *Store) ApplyRepair(id cluster.JournalID, facts []*pb.JournalFact) error {
+func (s *Store) ApplyRepair(id cluster.JournalID, entries []*pb.ReplicationEntry) error {
 	s.mutex.Lock()
 	j := s.journals[id]
 	s.mutex.Unlock()
@@ -103,18 +103,18 @@ func (s *Store) ApplyRepair(id cluster.JournalID, facts []*pb.JournalFact) error
 		return nil
 	}
 	var records []*pb.Record
-	for _, fact := range facts {
-		if fact.Record != nil {
-			records = append(records, fact.Record)
+	for _, entry := range entries {
+		if entry.Record != nil {
+			records = append(records, entry.Record)
 		}
-		s.repairFreed(j, fact)
-		if fact.SegmentFile != nil {
-			if err := s.repairFile(j, fact.SegmentFile); err != nil {
+		s.repairFreed(j, entry)
+		if entry.SegmentFile != nil {
+			if err := s.repairFile(j, entry.SegmentFile); err != nil {
 				return err
 			}
 		}
-		if fact.SegmentPart != nil {
-			if err := s.repairPart(j, fact.SegmentPart); err != nil {
+		if entry.SegmentPart != nil {
+			if err := s.repairPart(j, entry.SegmentPart); err != nil {
 				return err
 			}
 		}
@@ -126,13 +126,13 @@ func (s *Store) ApplyRepair(id cluster.JournalID, facts []*pb.JournalFact) error
 	return nil
 }
 
-func (s *Store) repairFreed(j *journal, fact *pb.JournalFact) {
+func (s *Store) repairFreed(j *journal, entry *pb.ReplicationEntry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if fact.Revision > s.state.Revision {
+	if entry.Revision > s.state.Revision {
 		return // Config.BeforeDelete needs a state that shows the release.
 	}
-	for _, message := range fact.Freed {
+	for _, message := range entry.Freed {
 		if held, ok := j.freed.Find(message.First); !ok || held.Last < message.Last {
 			s.addFreed(j, span.FromMessage(message))
 		}

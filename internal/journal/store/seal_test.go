@@ -13,7 +13,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/vfs/memfs"
+	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 )
 
 func requireSealed(t *testing.T, operation string, err error) {

@@ -6,7 +6,7 @@
 //   - A record is acknowledged only after it is durable, and never after the
 //     journal is sealed here.
 //   - A segment is freed only after every range that it covers has released it,
-//     and its bytes are deleted only after that fact is durable.
+//     and its bytes are deleted only after that is durable.
 //   - A seal need not be stored: it is in the config store before any replica
 //     hears of it, and Open takes a linearizable read of the config store.
 package store
@@ -21,8 +21,8 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/task"
-	"github.com/phasordb/phasordb/internal/vfs"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/series"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/vfs"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -37,14 +37,14 @@ func (s *Store) copySegmentFile(output io.Writer, stored *storedSegment) (isInta
 }
 
 // sendSegmentFile never sends the end of a damaged file. Another peer may have an intact copy.
-func (s *Store) sendSegmentFile(stored *storedSegment, request *pb.FetchRequest, send func(*pb.JournalFact) error) error {
+func (s *Store) sendSegmentFile(stored *storedSegment, request *pb.FetchRequest, send func(*pb.ReplicationEntry) error) error {
 	sender := &fileSender{request: request, send: send}
 	isIntact, err := s.copySegmentFile(sender, stored)
 	if !isIntact {
 		return err
 	}
 	if sender.offset == 0 {
-		return send(&pb.JournalFact{Journal: request.Journal, SegmentFile: sender.unsent})
+		return send(&pb.ReplicationEntry{Journal: request.Journal, SegmentFile: sender.unsent})
 	}
 	return sender.sendPart(true)
 }
@@ -52,7 +52,7 @@ func (s *Store) sendSegmentFile(stored *storedSegment, request *pb.FetchRequest,
 // fileSender is an io.Writer that sends full parts, if the request accepts parts.
 type fileSender struct {
 	request *pb.FetchRequest
-	send    func(*pb.JournalFact) error
+	send    func(*pb.ReplicationEntry) error
 	offset  int64 // Of unsent in the file.
 	unsent  []byte
 }
@@ -71,7 +71,7 @@ func (f *fileSender) sendPart(isLast bool) error {
 	part := &pb.FilePart{Offset: f.offset, Data: f.unsent, IsLast: isLast}
 	f.offset += int64(len(f.unsent))
 	f.unsent = nil
-	return f.send(&pb.JournalFact{Journal: f.request.Journal, SegmentPart: part})
+	return f.send(&pb.ReplicationEntry{Journal: f.request.Journal, SegmentPart: part})
 }
 
 // repairPart stores a part of a segment file, and installs the file after its last part.

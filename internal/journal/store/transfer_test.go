@@ -11,7 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/vfs"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -28,19 +28,19 @@ func newLargeFileFixture(t *testing.T) (full, empty *replica, fileName string) {
 	return full, empty, full.listFiles("segment-")[1]
 }
 
-// repairInParts is repairFrom over a connection that fails after factLimit facts.
-func (r *replica) repairInParts(peer *replica, factLimit int) error {
+// repairInParts is repairFrom over a connection that fails after entryLimit entries.
+func (r *replica) repairInParts(peer *replica, entryLimit int) error {
 	t := r.fixture.t
 	request := r.ListRepairs()[0]
 	request.AcceptsParts = true
-	factCount := 0
-	err := peer.Fetch(request, func(fact *pb.JournalFact) error {
-		require.Less(t, fact.SizeVT(), maxMessageBytes)
-		factCount++
-		if factCount > factLimit {
+	entryCount := 0
+	err := peer.Fetch(request, func(entry *pb.ReplicationEntry) error {
+		require.Less(t, entry.SizeVT(), maxMessageBytes)
+		entryCount++
+		if entryCount > entryLimit {
 			return errors.New("connection closed")
 		}
-		return r.ApplyRepair(journalID, []*pb.JournalFact{fact})
+		return r.ApplyRepair(journalID, []*pb.ReplicationEntry{entry})
 	})
 	require.NoError(t, r.EndRepair())
 	require.Empty(t, r.listFiles("repair"))

@@ -3,7 +3,7 @@ package writer
 import (
 	"sync"
 
-	"github.com/phasordb/phasordb/internal/task"
+	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
 // workQueue processes items in order, one batch at a time, and holds no lock meanwhile.

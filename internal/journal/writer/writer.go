@@ -7,12 +7,11 @@ import (
 	"context"
 	"sync"
 
-	"github.com/phasordb/phasordb/internal/clock"
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/peer"
-	"github.com/phasordb/phasordb/internal/task"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -55,7 +54,7 @@ type Writer struct {
 	idleTimer  task.Timer
 	stall      stallMeter
 	spaceFreed task.Broadcast
-	progressed clock.Broadcast
+	progressed task.Broadcast
 }
 
 // Start connects to the replicas, until ctx ends.

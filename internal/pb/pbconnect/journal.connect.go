@@ -62,7 +62,7 @@ type JournalServiceClient interface {
 	// ReadSlice returns the mutations of one range and epoch.
 	ReadSlice(context.Context, *pb.ReadSliceRequest) (*connect.ServerStreamForClient[pb.ReadSliceResponse], error)
 	// Fetch returns what the replica has of the given spans, for repair.
-	Fetch(context.Context, *pb.FetchRequest) (*connect.ServerStreamForClient[pb.JournalFact], error)
+	Fetch(context.Context, *pb.FetchRequest) (*connect.ServerStreamForClient[pb.ReplicationEntry], error)
 	// WatchWriters reports which writers are alive, on change and periodically.
 	WatchWriters(context.Context, *pb.WatchWritersRequest) (*connect.ServerStreamForClient[pb.WatchWritersResponse], error)
 	// Attest ends the replica's abstention, on the word of an operator.
@@ -99,7 +99,7 @@ func NewJournalServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(journalServiceMethods.ByName("ReadSlice")),
 			connect.WithClientOptions(opts...),
 		),
-		fetch: connect.NewClient[pb.FetchRequest, pb.JournalFact](
+		fetch: connect.NewClient[pb.FetchRequest, pb.ReplicationEntry](
 			httpClient,
 			baseURL+JournalServiceFetchProcedure,
 			connect.WithSchema(journalServiceMethods.ByName("Fetch")),
@@ -131,7 +131,7 @@ type journalServiceClient struct {
 	seal             *connect.Client[pb.SealRequest, pb.SealResponse]
 	storeTail        *connect.Client[pb.StoreTailRequest, pb.StoreTailResponse]
 	readSlice        *connect.Client[pb.ReadSliceRequest, pb.ReadSliceResponse]
-	fetch            *connect.Client[pb.FetchRequest, pb.JournalFact]
+	fetch            *connect.Client[pb.FetchRequest, pb.ReplicationEntry]
 	watchWriters     *connect.Client[pb.WatchWritersRequest, pb.WatchWritersResponse]
 	attest           *connect.Client[pb.AttestRequest, pb.AttestResponse]
 	getReplicaStatus *connect.Client[pb.GetReplicaStatusRequest, pb.ReplicaStatus]
@@ -161,7 +161,7 @@ func (c *journalServiceClient) ReadSlice(ctx context.Context, req *pb.ReadSliceR
 }
 
 // Fetch calls phasordb.v1.JournalService.Fetch.
-func (c *journalServiceClient) Fetch(ctx context.Context, req *pb.FetchRequest) (*connect.ServerStreamForClient[pb.JournalFact], error) {
+func (c *journalServiceClient) Fetch(ctx context.Context, req *pb.FetchRequest) (*connect.ServerStreamForClient[pb.ReplicationEntry], error) {
 	return c.fetch.CallServerStream(ctx, connect.NewRequest(req))
 }
 
@@ -197,7 +197,7 @@ type JournalServiceHandler interface {
 	// ReadSlice returns the mutations of one range and epoch.
 	ReadSlice(context.Context, *pb.ReadSliceRequest, *connect.ServerStream[pb.ReadSliceResponse]) error
 	// Fetch returns what the replica has of the given spans, for repair.
-	Fetch(context.Context, *pb.FetchRequest, *connect.ServerStream[pb.JournalFact]) error
+	Fetch(context.Context, *pb.FetchRequest, *connect.ServerStream[pb.ReplicationEntry]) error
 	// WatchWriters reports which writers are alive, on change and periodically.
 	WatchWriters(context.Context, *pb.WatchWritersRequest, *connect.ServerStream[pb.WatchWritersResponse]) error
 	// Attest ends the replica's abstention, on the word of an operator.
@@ -291,7 +291,7 @@ func (UnimplementedJournalServiceHandler) ReadSlice(context.Context, *pb.ReadSli
 	return connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.JournalService.ReadSlice is not implemented"))
 }
 
-func (UnimplementedJournalServiceHandler) Fetch(context.Context, *pb.FetchRequest, *connect.ServerStream[pb.JournalFact]) error {
+func (UnimplementedJournalServiceHandler) Fetch(context.Context, *pb.FetchRequest, *connect.ServerStream[pb.ReplicationEntry]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.JournalService.Fetch is not implemented"))
 }
 

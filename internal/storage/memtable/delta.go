@@ -3,8 +3,8 @@ package memtable
 import (
 	"encoding/binary"
 
+	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/summary"
-	"github.com/phasordb/phasordb/internal/storage/wire"
 	"github.com/phasordb/phasordb/series"
 )
 

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/phasordb/phasordb/internal/storage/wire"
+	"github.com/phasordb/phasordb/internal/platform/wire"
 )
 
 // MinEncodedBytes is a lower bound on the size of an encoded Summary.

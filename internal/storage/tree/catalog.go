@@ -7,8 +7,8 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
-	"github.com/phasordb/phasordb/internal/storage/wire"
 	"github.com/phasordb/phasordb/series"
 )
 

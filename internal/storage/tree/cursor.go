@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/phasordb/phasordb/internal/timeslice"
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
 	"github.com/phasordb/phasordb/series"
 )
 

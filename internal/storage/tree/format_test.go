@@ -8,10 +8,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/directory"
-	"github.com/phasordb/phasordb/internal/storage/wire"
 	"github.com/phasordb/phasordb/series"
 )
 

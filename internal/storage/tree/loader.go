@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
+	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
-	"github.com/phasordb/phasordb/internal/storage/wire"
-	"github.com/phasordb/phasordb/internal/timeslice"
 	"github.com/phasordb/phasordb/series"
 )
 

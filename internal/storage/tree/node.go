@@ -6,8 +6,8 @@ import (
 	"math"
 	"unsafe"
 
+	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/summary"
-	"github.com/phasordb/phasordb/internal/storage/wire"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
-	"github.com/phasordb/phasordb/internal/storage/wire"
 	"github.com/phasordb/phasordb/series"
 )
 

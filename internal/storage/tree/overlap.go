@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
-	"github.com/phasordb/phasordb/internal/timeslice"
 	"github.com/phasordb/phasordb/series"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/phasordb/phasordb/internal/storage/wire"
+	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/series"
 )
 

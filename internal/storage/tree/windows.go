@@ -6,8 +6,8 @@ import (
 	"math/bits"
 	"runtime"
 
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
 	"github.com/phasordb/phasordb/internal/storage/summary"
-	"github.com/phasordb/phasordb/internal/timeslice"
 	"github.com/phasordb/phasordb/series"
 )
 

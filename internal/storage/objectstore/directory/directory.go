@@ -13,8 +13,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
-	"github.com/phasordb/phasordb/internal/vfs"
 )
 
 // maxCreateAttempts bounds the retries of a Put whose empty parent directory is

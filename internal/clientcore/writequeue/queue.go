@@ -1,0 +1,164 @@
+// Package writequeue is the state machine of one producer. It routes writes to
+// the owners of their ranges, pipelines them on one session for each owner, and
+// resends them until they are durable, refused or expired.
+//
+// Invariant: the unacknowledged mutations of a stream are all in one link, in
+// the order of their submission. A retry therefore never overtakes a later write.
+//
+// The package has no I/O, goroutine or clock, and equal events give equal
+// actions. A driver calls the methods of Queue one at a time, and executes
+// TakeActions after each event. No method of Queue reads or copies points: Write
+// encodes them before Submit, and Request encodes messages after TakeRequest.
+// Both need no lock, and can run concurrently with the Queue.
+package writequeue
+
+import (
+	"time"
+
+	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Config has the settings of a Queue.
+type Config struct {
+	// Producer identifies the Queue to the nodes. It must be unique.
+	Producer uint64
+	// RetryTimeout, if positive, is the age at which an unacknowledged write fails.
+	RetryTimeout time.Duration
+	// FailWhenFull makes CodeJournalFull a permanent failure.
+	FailWhenFull bool
+}
+
+// ActionKind says what the driver must do.
+type ActionKind int
+
+const (
+	// OpenSession connects at Session.StartAt, and sends Session.Hello. The driver
+	// passes each response to HandleResponse, and a failure to HandleDisconnect.
+	OpenSession ActionKind = iota
+	// SendRequest sends the result of one call of TakeRequest for Session. The driver
+	// may delay that call, and must send requests in the order in which it takes them.
+	SendRequest
+	// CloseSession closes the connection of Session. Its later events are ignored.
+	CloseSession
+	// CompleteWrite reports the outcome of Write to its caller.
+	CompleteWrite
+	// RefreshRoutes fetches the routes from another node, because they may be stale.
+	RefreshRoutes
+	// StartProbe sends Probe, and passes its outcome to HandleProbeResult within pathselect.ProbeTimeout.
+	StartProbe
+)
+
+// Action is an output of a Queue.
+type Action struct {
+	Kind    ActionKind
+	Session *Session
+	Write   *Write
+	Probe   *pathselect.Probe
+}
+
+// Queue holds the unacknowledged writes of a producer. It is not safe for concurrent use.
+type Queue struct {
+	config      Config
+	routing     *Routing
+	rangeCounts map[string]int // By the address of the owner.
+	paths       *pathselect.Selector
+
+	links          []*link // In order of creation.
+	linksByAddress map[string]*link
+	abandoned      partList // Parts that are never sent again, until they expire.
+	bufferedBytes  int64
+	actions        []Action
+
+	lastSequence   uint64
+	lastGeneration uint64
+	lastDictionary uint64
+}
+
+// New returns an empty Queue. routes has one element for each range, and must not be modified later.
+func New(config Config, routes []Route) *Queue {
+	q := &Queue{
+		config:         config,
+		routing:        &Routing{routes: routes},
+		rangeCounts:    map[string]int{},
+		linksByAddress: map[string]*link{},
+		paths:          pathselect.New(config.Producer),
+	}
+	q.paths.SetNodes(ListNodes(routes))
+	for _, route := range routes {
+		q.rangeCounts[route.Owner.Address]++
+	}
+	return q
+}
+
+// GetRouting returns the Routing for which new writes should be encoded.
+func (q *Queue) GetRouting() *Routing { return q.routing }
+
+// GetBufferedBytes returns the memory of the unacknowledged writes.
+func (q *Queue) GetBufferedBytes() int64 { return q.bufferedBytes }
+
+// TakeActions returns the actions since its last call, in order. The slice is valid until the next event.
+func (q *Queue) TakeActions() []Action {
+	actions := q.actions
+	q.actions = q.actions[:0]
+	return actions
+}
+
+// Submit queues write after all earlier ones. Exactly one CompleteWrite follows.
+func (q *Queue) Submit(now time.Time, write *Write) {
+	isRoutingCurrent := write.routing == q.routing
+	write.routing, write.submittedAt = nil, now
+	write.pendingCount = write.parts.length + 1
+	for p := write.parts.first; p != nil; p = write.parts.first {
+		write.parts.remove(p)
+		q.lastSequence++
+		p.sequence = q.lastSequence
+		q.bufferedBytes += partOverheadBytes + int64(len(p.payload.block))
+		if isRoutingCurrent || !q.routing.isShardOutdated(p.shard) {
+			q.enqueuePart(now, p)
+			continue
+		}
+		for _, current := range q.routing.groupColumns(p.shard.layout, p.shard.columns) {
+			q.enqueuePart(now, q.derivePart(p, current))
+		}
+		q.releasePart(p)
+	}
+	q.releaseWrite(write)
+}
+
+// ListPendingWrites returns the write of each unacknowledged part, so a write can appear repeatedly.
+func (q *Queue) ListPendingWrites() []*Write {
+	var writes []*Write
+	for p := q.abandoned.first; p != nil; p = p.next {
+		writes = append(writes, p.write)
+	}
+	for _, l := range q.links {
+		for p := l.parts.first; p != nil; p = p.next {
+			if p.write != nil {
+				writes = append(writes, p.write)
+			}
+		}
+	}
+	return writes
+}
+
+// Abort ends all sessions, and completes all pending writes with failure.
+func (q *Queue) Abort(now time.Time, failure *series.Error) {
+	for _, l := range q.links {
+		q.endSession(now, l)
+		q.failParts(l, failure)
+	}
+	for p := q.abandoned.first; p != nil; p = q.abandoned.first {
+		p.write.failure = failure
+		q.discardAbandonedPart(p)
+	}
+}
+
+func (q *Queue) addAction(action Action) { q.actions = append(q.actions, action) }
+
+func (q *Queue) releaseWrite(write *Write) {
+	write.pendingCount--
+	if write.pendingCount == 0 {
+		q.addAction(Action{Kind: CompleteWrite, Write: write})
+	}
+}

@@ -1,0 +1,232 @@
+package writequeue
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/batch"
+	"github.com/phasordb/phasordb/series"
+)
+
+var errNotOwner = series.Errorf(series.CodeNotOwner, "moved")
+
+func TestMovedPartsOfSeveralLayoutsKeepTheirOrder(t *testing.T) {
+	f := newFixture(t, Config{}, 3)
+	all, single := f.newLayout(2, 1, 0), f.newLayout(1)
+	f.submitFrame(all, 10)
+	f.submitFrame(single, 20)
+	f.submitFrame(all, 30)
+	outdated := encodeFrame(f.queue.GetRouting(), all, 40)
+	f.moveRange(1, "b")
+	f.moveRange(2, "c")
+	f.submitWrite(outdated)
+	f.requirePoints(f.completeHandshake("a"), point{0, 1, 10}, point{0, 1, 30}, point{0, 1, 40})
+	f.requirePoints(f.completeHandshake("b"), point{1, 2, 11}, point{1, 2, 21}, point{1, 2, 31}, point{1, 2, 41})
+	f.requirePoints(f.completeHandshake("c"), point{2, 2, 12}, point{2, 2, 32}, point{2, 2, 42})
+}
+
+func TestRouteChangeEndsASessionOnlyIfASentPartMoves(t *testing.T) {
+	f := newFixture(t, Config{}, 3)
+	f.submitFrame(f.newLayout(0), 10)
+	c := f.completeHandshake("a")
+	f.requirePoints(c, point{0, 1, 10})
+	f.submitFrame(f.newLayout(1), 20)
+	f.moveRange(1, "b")
+	if c.isClosed {
+		t.Fatal("the session ended when an unsent part moved")
+	}
+	f.moveRange(0, "b")
+	if !c.isClosed {
+		t.Fatal("the session is open after its sent part moved")
+	}
+}
+
+func TestBlockIsNotEncodedAgainWhenAllOfItsStreamsMove(t *testing.T) {
+	f := newFixture(t, Config{}, 1)
+	f.submitFrame(f.newLayout(0), 10)
+	expected := &f.takeMessage(f.completeHandshake("a")).Mutations[0].Points[0]
+	f.moveRange(0, "b")
+	actual := &f.takeMessage(f.completeHandshake("b")).Mutations[0].Points[0]
+	if actual != expected {
+		t.Errorf("the resent block is at %p, expected %p", actual, expected)
+	}
+}
+
+func TestDividedBlockKeepsTheBitsOfItsColumns(t *testing.T) {
+	for _, scale := range []float64{0.5, 0.1} { // Packed float32 values, and float64 values.
+		f := newFixture(t, Config{}, 4)
+		frames := batch.Frames{Times: []int64{9, 3, 4, 9, -1}, ColumnCount: 4}
+		for index := range len(frames.Times) * frames.ColumnCount {
+			frames.Values = append(frames.Values, scale*float64(index))
+		}
+		f.moveRange(0, "c") // The block of "a" then has the columns 1 to 3.
+		write := MakeWrite(f.queue.GetRouting(), nil)
+		write.AddFrames(f.newLayout(0, 1, 2, 3), frames)
+		f.submitWrite(&write)
+		f.moveRange(2, "b")
+		for address, columns := range map[string][]int32{"a": {1, 3}, "b": {2}} {
+			actual := f.takeMessage(f.completeHandshake(address)).Mutations[0].Points
+			if expected := batch.Encode(frames, columns); !bytes.Equal(actual, expected) {
+				t.Errorf("scale=%v: the block for %q is %x, expected %x", scale, address, actual, expected)
+			}
+		}
+	}
+}
+
+func TestUnaffectedShardIsNotDefinedAgainAfterARouteChange(t *testing.T) {
+	f := newFixture(t, Config{}, 2)
+	layout := f.newLayout(0, 1)
+	f.moveRange(1, "b")
+	f.submitFrame(layout, 10)
+	c := f.completeHandshake("a")
+	f.requirePoints(c, point{0, 1, 10})
+	f.moveRange(1, "c")
+	f.submitFrame(layout, 20)
+	actual := f.takeMessage(c)
+	if len(actual.Layouts) != 0 || len(actual.Mutations) != 1 {
+		t.Errorf("the request is %v, expected one mutation and no layout", actual)
+	}
+}
+
+func TestLaterRouteChangesDoNotReadUnaffectedParts(t *testing.T) {
+	f := newFixture(t, Config{}, 3)
+	for range 10 {
+		f.submitFrame(f.newLayout(0), 10)
+	}
+	f.submitFrame(f.newLayout(1, 2), 20)
+	f.moveRange(1, "b")
+	for p := f.queue.getLink("a").parts.first; p.next != nil; p = p.next {
+		p.shard.layout = nil // A lookup of its ranges panics.
+	}
+	f.submitFrame(f.newLayout(2), 30)
+	f.moveRange(2, "b")
+	f.requirePoints(f.completeHandshake("b"), point{1, 2, 21}, point{2, 2, 22}, point{2, 2, 32})
+}
+
+func TestSharedBlockCountsAsBufferedUntilItsLastPartIsDurable(t *testing.T) {
+	f := newFixture(t, Config{}, 2)
+	write := f.submitFrame(f.newLayout(0, 1), 10)
+	undividedBytes := f.queue.GetBufferedBytes()
+	f.moveRange(1, "b")
+	for index, expected := range []int64{undividedBytes, 0} {
+		c := f.completeHandshake(f.routes[index].Owner.Address)
+		f.takeMessage(c)
+		f.deliverResponse(c, &pb.WriteResponse{DurableCount: 1})
+		if actual := f.queue.GetBufferedBytes(); actual != expected || f.isComplete[write] != (expected == 0) {
+			t.Fatalf("after part %d, bufferedBytes=%d and isComplete=%v, expected %d bytes",
+				index, actual, f.isComplete[write], expected)
+		}
+	}
+}
+
+func TestRefusedRangeResumesAfterItsSuspension(t *testing.T) {
+	f := newFixture(t, Config{}, 2)
+	f.submitFrame(f.newLayout(0, 1), 10)
+	first := f.completeHandshake("a")
+	f.takeMessage(first)
+	const unknownRange = 7
+	f.deliverResponse(first, &pb.WriteResponse{Refusal: pb.NewError(errNotOwner), RefusedRanges: []uint32{0, unknownRange}})
+	second := f.completeHandshake("a")
+	f.advanceClock(suspendDuration)
+	f.requirePoints(second, point{1, 1, 11})
+	f.advanceClock(1)
+	f.requirePoints(second, point{0, 1, 10})
+	if f.refreshCount != 1 {
+		t.Errorf("refreshCount=%d, expected 1", f.refreshCount)
+	}
+}
+
+func TestReconnectDelayDoublesUntilAnAcknowledgement(t *testing.T) {
+	f := newFixture(t, Config{}, 1)
+	f.submitFrame(f.newLayout(0), 10)
+	f.submitFrame(f.newLayout(0), 20)
+	requireDelay := func(expected time.Duration) {
+		t.Helper()
+		f.breakConnection(f.getConnection("a"))
+		if actual := f.getConnection("a").session.StartAt.Sub(f.now); actual != expected {
+			t.Fatalf("the session starts after %v, expected %v", actual, expected)
+		}
+	}
+	for _, milliseconds := range []time.Duration{0, 2, 4, 8, 16, 32, 64, 128, 200, 200} {
+		requireDelay(milliseconds * time.Millisecond)
+	}
+	c := f.completeHandshake("a")
+	f.takeMessage(c)
+	f.deliverResponse(c, &pb.WriteResponse{DurableCount: 1})
+	requireDelay(0)
+}
+
+func TestSessionWithoutProgressTimesOut(t *testing.T) {
+	f := newFixture(t, Config{}, 1)
+	f.submitFrame(f.newLayout(0), 10)
+	requireTimeout := func(c *connection, expected time.Duration) {
+		t.Helper()
+		f.advanceClock(c.session.StartAt.Sub(f.now) + expected)
+		wasClosedEarly := c.isClosed
+		f.advanceClock(1)
+		if wasClosedEarly || !c.isClosed {
+			t.Fatalf("wasClosedEarly=%v and isClosed=%v, expected a timeout of %v", wasClosedEarly, c.isClosed, expected)
+		}
+	}
+	for _, seconds := range []time.Duration{5, 10, 20, 20} {
+		c := f.completeHandshake("a")
+		f.requirePoints(c, point{0, 1, 10})
+		requireTimeout(c, seconds*time.Second)
+	}
+	requireTimeout(f.getConnection("a"), 5*time.Second) // It has no handshake.
+}
+
+func TestMovedPartExpiresBehindANewerOne(t *testing.T) {
+	f := newFixture(t, Config{RetryTimeout: time.Second}, 2)
+	f.moveRange(1, "b")
+	older := f.submitFrame(f.newLayout(0), 10)
+	f.advanceClock(time.Second)
+	f.submitFrame(f.newLayout(1), 20)
+	f.moveRange(0, "b")
+	f.advanceClock(1)
+	if actual := series.AsError(older.Err()); !f.isComplete[older] || actual == nil || actual.MayBeStored {
+		t.Fatalf("isComplete=%v and err=%#v, expected a failure that is not stored", f.isComplete[older], actual)
+	}
+	f.requirePoints(f.completeHandshake("b"), point{1, 2, 21})
+}
+
+func TestFullDictionaryIsReset(t *testing.T) {
+	f := newFixture(t, Config{}, 1)
+	layout := f.newLayout(0)
+	f.submitFrame(layout, 10)
+	c := f.completeHandshake("a")
+	f.takeMessage(c)
+	c.session.dictionary.columnCount = maxDictionaryColumns + 1
+	f.submitFrame(layout, 20)
+	actual := f.takeMessage(c)
+	if !actual.ResetLayouts || len(actual.Layouts) != 1 {
+		t.Errorf("the request is %v, expected a reset and one layout", actual)
+	}
+}
+
+// BenchmarkMoveRangesOneByOne queues 100 parts for each range. The time for each part should not grow with their number.
+func BenchmarkMoveRangesOneByOne(b *testing.B) {
+	const partsPerRange = 100
+	for _, rangeCount := range []int{64, 256, 1024} {
+		b.Run(fmt.Sprint("ranges=", rangeCount), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				f := newFixture(b, Config{}, rangeCount)
+				for rangeID := range rangeCount {
+					layout := f.newLayout(rangeID)
+					for range partsPerRange {
+						f.submitFrame(layout, 0)
+					}
+				}
+				b.StartTimer()
+				for rangeID := range rangeCount {
+					f.moveRange(rangeID, "b")
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*rangeCount*partsPerRange), "ns/part")
+		})
+	}
+}

@@ -1,0 +1,103 @@
+package writequeue
+
+import (
+	"time"
+
+	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// TickInterval is the period at which the driver calls Tick.
+	TickInterval = pathselect.TickInterval
+	// StaleRouteTimeout is the time without progress after which the routes are fetched from another node.
+	StaleRouteTimeout = 300 * time.Millisecond
+	// A session without progress is replaced after sessionTimeout. The timeout then
+	// doubles, so that a node which is only slow can acknowledge in the end.
+	sessionTimeout      = 5 * time.Second
+	maxTimeoutDoublings = 2
+)
+
+// Tick applies the timeouts.
+func (q *Queue) Tick(now time.Time) {
+	q.expireAbandonedParts(now)
+	mayHaveStaleRoutes := q.resumeRanges(now)
+	for _, l := range q.links {
+		if l.isStalled(now) {
+			mayHaveStaleRoutes = true
+		}
+		if l.parts.length > 0 && q.isExpired(now, l.minSubmittedAt) {
+			q.expireParts(now, l)
+		}
+		if l.isSessionTimedOut(now) {
+			l.timeoutCount++
+			q.endSession(now, l)
+			q.scheduleLink(now, l)
+		}
+	}
+	if mayHaveStaleRoutes {
+		q.addAction(Action{Kind: RefreshRoutes})
+	}
+	q.checkPaths(now)
+}
+
+func (l *link) isStalled(now time.Time) bool {
+	return l.parts.length > 0 && now.Sub(l.progressAt) > StaleRouteTimeout
+}
+
+func (l *link) isSessionTimedOut(now time.Time) bool {
+	if l.session == nil {
+		return false
+	}
+	age := now.Sub(l.session.StartAt)
+	if !l.session.isHandshakeComplete {
+		return age > sessionTimeout
+	}
+	timeout := sessionTimeout << min(l.timeoutCount, maxTimeoutDoublings)
+	return l.sentCount > 0 && age > timeout && now.Sub(l.progressAt) > timeout
+}
+
+func (q *Queue) isExpired(now, submittedAt time.Time) bool {
+	return q.config.RetryTimeout > 0 && now.Sub(submittedAt) > q.config.RetryTimeout
+}
+
+// expireParts fails the parts of l that are older than RetryTimeout. It keeps the
+// session: under continuous writes, some part expires at every tick, and a new
+// session each time might never get as far as an acknowledgement.
+func (q *Queue) expireParts(now time.Time, l *link) {
+	failure := l.describeExpiry(q.config.RetryTimeout)
+	l.minSubmittedAt = now
+	for next := l.parts.first; next != nil; {
+		p := next
+		next = p.next
+		switch {
+		case p.write == nil:
+		case q.isExpired(now, p.write.submittedAt):
+			q.expirePart(l, p, failure)
+		case p.write.submittedAt.Before(l.minSubmittedAt):
+			l.minSubmittedAt = p.write.submittedAt
+		}
+	}
+}
+
+func (q *Queue) expirePart(l *link, p *part, failure *series.Error) {
+	p.write.failure = failure
+	if !p.isSent {
+		q.discardPart(l, p)
+		return
+	}
+	p.markMayBeStored()
+	q.releaseWrite(p.write)
+	p.write = nil
+}
+
+func (l *link) describeExpiry(timeout time.Duration) *series.Error {
+	switch {
+	case l.address == noAddress:
+		return series.Errorf(series.CodeUnavailable, "write not acknowledged within %v: no node serves the range", timeout)
+	case l.lastFailure == nil:
+		return series.Errorf(series.CodeUnavailable, "write not acknowledged by %s within %v", l.address, timeout)
+	default:
+		return l.lastFailure.WithPrefix("write not acknowledged by %s within %v", l.address, timeout)
+	}
+}

@@ -1,0 +1,64 @@
+package peer
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/presence"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+)
+
+// NewNetwork returns the Network of a real process.
+func NewNetwork(dialer *transport.Dialer) Network { return dialerNetwork{dialer} }
+
+type dialerNetwork struct{ dialer *transport.Dialer }
+
+func (n dialerNetwork) Replica(address string) Replica {
+	return remoteReplica{
+		transport.NewClient(n.dialer, address, pbconnect.NewJournalServiceClient),
+		transport.NewClient(n.dialer, address, pbconnect.NewRestoreServiceClient),
+	}
+}
+
+func (n dialerNetwork) Node(address string) Node {
+	return remoteNode{
+		transport.NewClient(n.dialer, address, pbconnect.NewNodeServiceClient),
+		transport.NewClient(n.dialer, address, pbconnect.NewStorageServiceClient),
+	}
+}
+
+func (n dialerNetwork) DialAppends(ctx context.Context, address string) (transport.Stream, error) {
+	conn, err := n.dialer.DialFramed(ctx, address, transport.AppendPath)
+	if err != nil {
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (n dialerNetwork) HoldPresence(ctx context.Context, address string, journal cluster.JournalID) error {
+	return presence.Hold(ctx, n.dialer, address, journal)
+}
+
+type remoteNode struct {
+	pbconnect.NodeServiceClient
+	pbconnect.StorageServiceClient
+}
+
+type remoteReplica struct {
+	pbconnect.JournalServiceClient
+	pbconnect.RestoreServiceClient
+}
+
+func (r remoteReplica) ReadSlice(ctx context.Context, request *pb.ReadSliceRequest, consume func(*pb.ReadSliceResponse) error) error {
+	return transport.AdaptStream(r.JournalServiceClient.ReadSlice)(ctx, request, consume)
+}
+
+func (r remoteReplica) Fetch(ctx context.Context, request *pb.FetchRequest, consume func(*pb.ReplicationEntry) error) error {
+	return transport.AdaptStream(r.JournalServiceClient.Fetch)(ctx, request, consume)
+}
+
+func (r remoteReplica) WatchWriters(ctx context.Context, request *pb.WatchWritersRequest, consume func(*pb.WatchWritersResponse) error) error {
+	return transport.AdaptStream(r.JournalServiceClient.WatchWriters)(ctx, request, consume)
+}

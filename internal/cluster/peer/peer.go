@@ -1,0 +1,40 @@
+// Package peer defines the calls between servers. A role implements the interface
+// that the other roles call, so the simulation can connect them without sockets.
+package peer
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+)
+
+// Network reaches other servers by their addresses.
+type Network interface {
+	Replica(address string) Replica
+	Node(address string) Node
+	// DialAppends opens a writer's stream to a replica. It closes when ctx ends.
+	DialAppends(ctx context.Context, address string) (transport.Stream, error)
+	// HoldPresence is presence.Hold.
+	HoldPresence(ctx context.Context, address string, journal cluster.JournalID) error
+}
+
+// Replica has the RPCs of a journal replica. proto/ documents them.
+type Replica interface {
+	Seal(context.Context, *pb.SealRequest) (*pb.SealResponse, error)
+	StoreTail(context.Context, *pb.StoreTailRequest) (*pb.StoreTailResponse, error)
+	Attest(context.Context, *pb.AttestRequest) (*pb.AttestResponse, error)
+	GetReplicaStatus(context.Context, *pb.GetReplicaStatusRequest) (*pb.ReplicaStatus, error)
+	InspectDisk(context.Context, *pb.InspectDiskRequest) (*pb.DiskInventory, error)
+	ReadSlice(context.Context, *pb.ReadSliceRequest, func(*pb.ReadSliceResponse) error) error
+	Fetch(context.Context, *pb.FetchRequest, func(*pb.ReplicationEntry) error) error
+	WatchWriters(context.Context, *pb.WatchWritersRequest, func(*pb.WatchWritersResponse) error) error
+}
+
+// Node has the RPCs that servers call on a node. proto/ documents them.
+type Node interface {
+	pbconnect.NodeServiceHandler
+	pbconnect.StorageServiceHandler
+}

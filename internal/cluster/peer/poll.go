@@ -1,0 +1,32 @@
+package peer
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+)
+
+// PollNodes returns the status of each open journal's node that responds before ctx ends.
+func PollNodes(
+	ctx context.Context, scheduler task.Scheduler, network Network, state *cluster.State,
+) map[cluster.JournalID]*pb.NodeStatus {
+	journals := state.ListOpenJournals()
+	calls := task.StartCalls(scheduler, len(journals), func(index int) *pb.NodeStatus {
+		status, err := network.Node(journals[index].Address).GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
+		if err != nil {
+			return nil
+		}
+		return status
+	})
+	statuses := map[cluster.JournalID]*pb.NodeStatus{}
+	for range journals {
+		index, status := calls.Next()
+		id := journals[index].ID
+		if cluster.JournalID(status.GetJournal()) == id { // Not a later incarnation at the same address.
+			statuses[id] = status
+		}
+	}
+	return statuses
+}

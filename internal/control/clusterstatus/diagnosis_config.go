@@ -1,0 +1,96 @@
+package clusterstatus
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/phasordb/phasordb/internal/control/configstore"
+)
+
+func (o *observation) listFailedMembers() (endpoints []string) {
+	for _, member := range o.members {
+		if member.ReadError != nil {
+			endpoints = append(endpoints, member.Endpoint)
+		}
+	}
+	return endpoints
+}
+
+func (o *observation) diagnoseMembers(problems *problemList) {
+	failed := o.listFailedMembers()
+	if o.registry == nil && len(failed) == len(o.members) {
+		problems.add(critical, "config_store_unavailable",
+			"Start every coordinator, or every member of an external etcd, with its data directory. "+
+				"If they run, check this node's network path to them.",
+			"no config store member (%s) completes a read, so takeovers and flushes wait and this status may be stale",
+			strings.Join(failed, ", "))
+		return
+	}
+	if o.isStale() {
+		problems.add(warning, "status_stale", "Ask another node before you act on this status.",
+			"this node's copy of the cluster state is behind the config store, or could not be compared with it")
+	}
+	for _, endpoint := range failed {
+		problems.add(warning, "coordinator_unreachable",
+			"Restart that coordinator, or that member of an external etcd. Restart no other one meanwhile.",
+			"the config store member at %s does not complete a read", endpoint)
+	}
+}
+
+// computeDatabaseUsage returns 0 if the member does not report its quota.
+func computeDatabaseUsage(member configstore.MemberReport) float64 {
+	if member.QuotaBytes <= 0 {
+		return 0
+	}
+	return float64(member.UsedBytes) / float64(member.QuotaBytes)
+}
+
+func (o *observation) hasNoSpaceAlarm() bool {
+	return slices.ContainsFunc(o.members, func(member configstore.MemberReport) bool { return member.HasNoSpaceAlarm })
+}
+
+func (o *observation) diagnoseDatabase(problems *problemList) {
+	if slices.ContainsFunc(o.members, func(member configstore.MemberReport) bool { return member.HasCorruptionAlarm }) {
+		problems.add(critical, "config_store_corrupt",
+			"Replace the member that `etcdctl alarm list` names, and then run `etcdctl alarm disarm`.",
+			"etcd has raised its CORRUPT alarm, so takeovers and flushes wait")
+	}
+	if o.hasNoSpaceAlarm() {
+		problems.add(critical, "config_store_full",
+			"Embedded members recover unaided. On an external etcd, run `etcdctl compact REVISION`, "+
+				"`etcdctl defrag --cluster` and `etcdctl alarm disarm`, and set --auto-compaction-retention 5m.",
+			"etcd has raised its NOSPACE alarm, under which it can refuse takeovers, flushes and the election of a coordinator")
+		return
+	}
+	fullest := slices.MaxFunc(o.members, func(a, b configstore.MemberReport) int {
+		return cmp.Compare(computeDatabaseUsage(a), computeDatabaseUsage(b))
+	})
+	if usage := computeDatabaseUsage(fullest); usage >= highUsage {
+		problems.add(warning, "config_store_usage_high",
+			"Lower --etcd-history, or --auto-compaction-retention of an external etcd.",
+			"the config store member at %s uses %.0f%% of its quota of %s",
+			fullest.Endpoint, 100*usage, formatBytes(fullest.QuotaBytes))
+	}
+}
+
+// diagnoseCoordinators finds the coordinators that the probes of an external etcd do not cover.
+func (o *observation) diagnoseCoordinators(problems *problemList) {
+	if o.registry == nil {
+		return
+	}
+	isAnyActive := len(o.registry.Candidates) > 0
+	for _, coordinator := range o.registry.Coordinators {
+		if o.isRunning[coordinator] {
+			isAnyActive = isAnyActive || o.hasNoSpaceAlarm() // etcd grants no lease under that alarm.
+			continue
+		}
+		problems.add(warning, "coordinator_down",
+			"Start it. If it was removed permanently, run `phasordb forget --coordinator "+quoteArgument(coordinator.Name)+"`.",
+			"the coordinator at %s did not pass its health check within %v", coordinator.Address, probeTimeout)
+	}
+	if !isAnyActive {
+		problems.add(critical, "no_coordinator", "Start a coordinator. If one runs, check its network path to the config store.",
+			"no coordinator is active, so the ranges of a node that fails get no new owner")
+	}
+}

@@ -1,0 +1,69 @@
+package clusterstatus
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/placement"
+	"github.com/phasordb/phasordb/series"
+)
+
+func getRestriction(restrictions placement.Restrictions, id cluster.JournalID) series.Restriction {
+	switch {
+	case restrictions.Excluded[id]:
+		return series.RestrictionExcluded
+	case restrictions.OnProbation[id]:
+		return series.RestrictionProbation
+	default:
+		return series.RestrictionNone
+	}
+}
+
+// listQuarantines omits the quarantines that are only the memory of a failure.
+func (o *observation) listQuarantines(nodes []series.NodeStatus) (quarantines []series.QuarantineStatus) {
+	for _, record := range o.state.ListQuarantines() {
+		quarantine := series.QuarantineStatus{
+			Host: string(record.Host), Node: record.Node, Cause: "failed", Reason: record.Reason,
+			Level: record.GetLevel(o.now), Start: record.Start.UnixNano(),
+		}
+		if record.IsSuspicion {
+			quarantine.Cause = "slow"
+		}
+		switch {
+		case record.IsActive(o.now):
+			quarantine.State, quarantine.End = series.RestrictionExcluded, record.End.UnixNano()
+		case record.IsOnProbation(o.now):
+			quarantine.State, quarantine.End = series.RestrictionProbation, record.GetProbationEnd().UnixNano()
+		default:
+			continue
+		}
+		isNeededForCapacity := slices.ContainsFunc(nodes, func(node series.NodeStatus) bool {
+			return node.Name == record.Node && node.Restriction == series.RestrictionNone
+		})
+		if isNeededForCapacity {
+			quarantine.State = series.RestrictionNone
+		}
+		quarantines = append(quarantines, quarantine)
+	}
+	return quarantines
+}
+
+// diagnoseQuarantines reports each excluded host once. The short exclusion after a single exit is no problem.
+func diagnoseQuarantines(problems *problemList, quarantines []series.QuarantineStatus) {
+	longest := map[string]series.QuarantineStatus{}
+	for _, quarantine := range quarantines {
+		isProblem := quarantine.State == series.RestrictionExcluded && quarantine.Level > 1
+		if isProblem && quarantine.End > longest[quarantine.Host].End {
+			longest[quarantine.Host] = quarantine
+		}
+	}
+	for _, host := range slices.Sorted(maps.Keys(longest)) {
+		quarantine := longest[host]
+		problems.add(warning, "host_excluded",
+			"Check the host's network, CPU and memory, and the node's log. It returns unaided, or at once after "+
+				"`phasordb readmit --host "+quoteArgument(host)+"`.",
+			"host %s is excluded until %s, because of node %s: %s",
+			host, formatTime(quarantine.End), quarantine.Node, quarantine.Reason)
+	}
+}

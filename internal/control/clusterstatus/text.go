@@ -1,0 +1,157 @@
+package clusterstatus
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/series"
+)
+
+const printedPinCount = 5
+
+// WriteText writes status for a person to read. The problems come last, so
+// that they stay on the screen.
+func WriteText(output io.Writer, status *series.ClusterStatus) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	printLine := func(format string, arguments ...any) { _, _ = fmt.Fprintf(table, format+"\n", arguments...) }
+
+	printLine("NODE\tADDRESS\tSTATE\tRANGES\tREPLAYING\tPOINTS/S\tBUFFERED\tUNFLUSHED JOURNAL\tVERSION\tLOCATION")
+	for _, node := range status.Nodes {
+		report := formatReport(node.Reachable,
+			fmt.Sprintf("%.0f", node.PointsPerSecond), formatBytes(node.BufferedBytes), formatBytes(node.UnflushedJournalBytes),
+			node.Version)
+		printLine("%s\t%s\t%s\t%d\t%d\t%s\t%s", node.Name, node.Address, describeNodeState(node),
+			node.RangeCount, node.ReplayingRangeCount, report, cmp.Or(node.Location, "-"))
+	}
+	for _, node := range status.DownNodes {
+		state := "down"
+		if node.Reachable {
+			state = "joining"
+		}
+		printLine("%s\t%s\t%s\t-\t-\t-\t-\t-\t-\t-", node.Name, node.Address, state)
+	}
+	printLine("\nREPLICA\tADDRESS\tSTATE\tUSED\tQUOTA\tSEGMENTS\tVERSION\tLOCATION")
+	for _, replica := range status.Replicas {
+		state := describeState(replica.Reachable, replica.Draining, replica.Rebuilding)
+		report := formatReport(replica.Reachable,
+			formatBytes(replica.UsedBytes), formatBytes(replica.QuotaBytes), strconv.Itoa(replica.SegmentCount), replica.Version)
+		printLine("%s/%d\t%s\t%s\t%s\t%s",
+			replica.Group, replica.Member, replica.Address, state, report, cmp.Or(replica.Location, "-"))
+	}
+	if len(status.Coordinators) > 0 {
+		printLine("\nCOORDINATOR\tVERSION\tLOCATION")
+	}
+	for _, coordinator := range status.Coordinators {
+		printLine("%s\t%s\t%s", cmp.Or(coordinator.Address, "-"), coordinator.Version, cmp.Or(coordinator.Location, "-"))
+	}
+	if len(status.Quarantines) > 0 {
+		printLine("\nQUARANTINED HOST\tNODE\tRESTRICTION\tUNTIL\tREASON")
+	}
+	for _, quarantine := range status.Quarantines {
+		printLine("%s\t%s\t%s\t%s\t%s",
+			quarantine.Host, quarantine.Node, quarantine.State, formatTime(quarantine.End), quarantine.Reason)
+	}
+	if len(status.Takeovers) > 0 {
+		printLine("\nTAKEOVER OF\tSTATE\tUNASSIGNED\tREPLAYING\tJOURNAL\tREMAINING RANGES BY NODE")
+	}
+	for _, takeover := range status.Takeovers {
+		var survivors []string
+		for _, name := range slices.Sorted(maps.Keys(takeover.Survivors)) {
+			survivors = append(survivors, fmt.Sprintf("%s:%d", name, takeover.Survivors[name]))
+		}
+		printLine("%s\t%s\t%d\t%d\t%s\t%s", takeover.Node, takeover.State, takeover.UnassignedRangeCount, takeover.ReplayingRangeCount,
+			formatBytes(takeover.RetainedBytes), strings.Join(survivors, " "))
+	}
+	if len(status.Pins) > 0 {
+		printLine("\nJOURNAL OF\tSEGMENTS\tSIZE\tPINNED BY RANGE\tON NODE")
+	}
+	for _, pin := range status.Pins[:min(len(status.Pins), printedPinCount)] {
+		printLine("%s\t%d\t%s\t%d\t%s", pin.Writer, pin.SegmentCount, formatBytes(pin.Bytes), pin.Range, pin.Owner)
+	}
+	ranges, problems := status.Ranges, status.ListProblems()
+	printLine("\nCluster %s is %s. Ranges: %d serving, %d replaying, %d unowned, %d unavailable. Problems: %d.",
+		status.ClusterID, describeCluster(status),
+		ranges.Serving, ranges.Replaying, ranges.Unowned, ranges.Unavailable, len(problems))
+	if status.Retention > 0 {
+		printLine("Points are deleted at an age of %s.", textformat.FormatDuration(time.Duration(status.Retention)))
+	}
+	if status.FinalizationPending {
+		printLine("A finalization is pending: the cluster has format version %d. "+
+			"Run `phasordb finalize` once every server is upgraded.", status.FormatVersion)
+	}
+	for _, advisory := range status.Advisories {
+		printLine("ADVISORY: %s.\n  Action: %s", advisory.Message, advisory.Action)
+	}
+	for _, problem := range problems {
+		printLine("%s: %s.\n  Action: %s", strings.ToUpper(string(problem.Severity)), problem.Message, problem.Action)
+	}
+	return table.Flush()
+}
+
+// formatReport hides the zeros of an unreachable server, which would suggest that it holds no data.
+func formatReport(isReachable bool, cells ...string) string {
+	if !isReachable {
+		cells = slices.Repeat([]string{"-"}, len(cells))
+	}
+	return strings.Join(cells, "\t")
+}
+
+func formatBytes(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }
+
+func formatTime(unixNanoseconds int64) string {
+	return time.Unix(0, unixNanoseconds).UTC().Format(time.RFC3339)
+}
+
+var plainArgumentPattern = regexp.MustCompile(`^[\w.:/-]+$`)
+
+// quoteArgument returns text as one argument of a shell command.
+func quoteArgument(text string) string {
+	if plainArgumentPattern.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}
+
+// describeCluster says "ready" only of a cluster without any problem.
+func describeCluster(status *series.ClusterStatus) string {
+	switch {
+	case !status.Ready:
+		return "not ready"
+	case !status.Healthy:
+		return "degraded"
+	default:
+		return "ready"
+	}
+}
+
+func describeNodeState(node series.NodeStatus) string {
+	isRestricted := node.Restriction == series.RestrictionExcluded || node.Restriction == series.RestrictionProbation
+	if isRestricted && node.Reachable && !node.Draining {
+		return string(node.Restriction)
+	}
+	return describeState(node.Reachable, node.Draining, false)
+}
+
+func describeState(isReachable, isDraining, isRebuilding bool) string {
+	switch {
+	case !isReachable:
+		return "unreachable"
+	case isRebuilding:
+		return "rebuilding"
+	case isDraining:
+		return "draining"
+	default:
+		return "up"
+	}
+}

@@ -1,0 +1,121 @@
+package configstore
+
+import (
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
+)
+
+const (
+	// A request nests several transactions, so that a takeover or a flush is one revision
+	// for every mirror and client. See journal/control-plane-cost.md.
+	maxRequestTransactions = 8
+	// A stock etcd allows 1.5 MiB in a request, and 128 comparisons and operations in a
+	// transaction, less the operations of its parent. Two are reserved for
+	// journalDeletionKey and settingsKey.
+	maxTransactionComparisons = 128 - maxRequestTransactions - 2
+	maxRequestBytes           = 1 << 20
+)
+
+// batch is a list of steps that succeeds or fails as a whole.
+type batch struct {
+	comparisons []etcd.Comparison
+	isCompared  map[etcd.Comparison]bool
+	operations  []etcd.Operation
+	valueBytes  int
+
+	createsJournal, deletesJournal bool
+}
+
+func batchSteps(steps []cluster.Step) []*batch {
+	var batches []*batch
+	var current *batch
+	for _, step := range steps {
+		if current == nil || !current.hasCapacityFor(step) {
+			current = &batch{isCompared: map[etcd.Comparison]bool{}}
+			batches = append(batches, current)
+		}
+		current.addStep(step)
+	}
+	return batches
+}
+
+// batchTransactions returns the nested transactions of each request.
+func batchTransactions(batches []*batch, state *cluster.State) (requests [][]etcd.Transaction) {
+	var requestBytes int
+	for _, next := range batches {
+		last := len(requests) - 1
+		fits := last >= 0 && len(requests[last]) < maxRequestTransactions && requestBytes+next.valueBytes <= maxRequestBytes
+		// etcd refuses a request that puts journalDeletionKey twice.
+		if !fits || next.deletesJournal {
+			requests = append(requests, nil)
+			requestBytes = 0
+			last++
+		}
+		requests[last] = append(requests[last], next.makeTransaction(state))
+		requestBytes += next.valueBytes
+	}
+	return requests
+}
+
+func (b *batch) hasCapacityFor(step cluster.Step) bool {
+	guardCount := len(step.Guards) + len(step.ReplicaGuards)
+	return len(b.comparisons)+guardCount < maxTransactionComparisons && b.valueBytes <= maxRequestBytes
+}
+
+func (b *batch) addStep(step cluster.Step) {
+	for _, guard := range step.Guards {
+		b.requireRevision(journalKey(guard.ID), guard.Revision)
+	}
+	for _, guard := range step.ReplicaGuards {
+		b.requireRevision(replicaKey(guard.ID), guard.Revision)
+	}
+	if step.SettingsGuard != nil {
+		b.requireRevision(settingsKey, step.SettingsGuard.Revision)
+	}
+	operation, revision := encodeStep(step)
+	b.requireRevision(operation.Key, revision)
+	b.operations = append(b.operations, operation)
+	b.valueBytes += len(operation.Value)
+	b.createsJournal = b.createsJournal || (step.Journal != nil && revision == 0)
+	b.deletesJournal = b.deletesJournal || step.DeleteJournal != nil
+}
+
+func (b *batch) requireRevision(key string, revision int64) {
+	comparison := etcd.Comparison{Kind: etcd.ModRevisionEquals, Key: key, Revision: revision}
+	if !b.isCompared[comparison] {
+		b.isCompared[comparison] = true
+		b.comparisons = append(b.comparisons, comparison)
+	}
+}
+
+// makeTransaction takes the state on which the steps were decided.
+func (b *batch) makeTransaction(state *cluster.State) etcd.Transaction {
+	transaction := etcd.Transaction{If: b.comparisons, Then: b.operations}
+	if b.createsJournal {
+		hasNoLaterDeletion := etcd.Comparison{Kind: etcd.ModRevisionAtMost, Key: journalDeletionKey, Revision: state.Revision}
+		transaction.If = append(transaction.If, hasNoLaterDeletion)
+	}
+	if b.deletesJournal {
+		transaction.Then = append(transaction.Then, makePut(journalDeletionKey, ""))
+	}
+	return transaction
+}
+
+func encodeStep(step cluster.Step) (operation etcd.Operation, expectedRevision int64) {
+	switch {
+	case step.Range != nil:
+		return makePut(rangeKey(step.Range.Index), encodeRange(step.Range)), step.Range.Revision
+	case step.Journal != nil:
+		return makePut(journalKey(step.Journal.ID), encodeJournal(step.Journal)), step.Journal.Revision
+	case step.DeleteJournal != nil:
+		return etcd.Operation{Kind: etcd.Delete, Key: journalKey(step.DeleteJournal.ID)}, step.DeleteJournal.Revision
+	case step.Settings != nil:
+		return makePut(settingsKey, encodeSettings(step.Settings)), step.Settings.Revision
+	case step.Quarantine != nil:
+		return makePut(quarantinePrefix+step.Quarantine.Node, encodeQuarantine(step.Quarantine)), step.Quarantine.Revision
+	case step.DeleteQuarantine != nil:
+		return etcd.Operation{Kind: etcd.Delete, Key: quarantinePrefix + step.DeleteQuarantine.Node}, step.DeleteQuarantine.Revision
+	default:
+		return makePut(replicaKey(step.Replica.ID), encodeReplica(step.Replica)), step.Replica.Revision
+	}
+}

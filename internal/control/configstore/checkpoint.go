@@ -1,0 +1,74 @@
+package configstore
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/platform/wire"
+)
+
+// A checkpoint is a copy of the keys of one state: see docs/formats/checkpoint.md.
+const checkpointVersion = 1
+
+const typicalEntryBytes = 128
+
+// listEntries yields the keys and values of state, with clusterKey first. It
+// reuses both slices, because a replica encodes every range before each free.
+func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		ok := yield([]byte(clusterKey), []byte(encodeClusterConfig(state)))
+		for _, key := range slices.Sorted(maps.Keys(state.UnknownKeys)) {
+			ok = ok && yield([]byte(key), []byte(state.UnknownKeys[key]))
+		}
+		ok = ok && yield([]byte(settingsKey), []byte(encodeSettings(&state.Settings)))
+		for _, journal := range state.ListJournals() {
+			ok = ok && yield([]byte(journalKey(journal.ID)), []byte(encodeJournal(journal)))
+		}
+		for _, replica := range state.ListReplicas() {
+			ok = ok && yield([]byte(replicaKey(replica.ID)), []byte(encodeReplica(replica)))
+		}
+		for _, quarantine := range state.ListQuarantines() {
+			ok = ok && yield([]byte(quarantinePrefix+quarantine.Node), []byte(encodeQuarantine(quarantine)))
+		}
+		var key, value []byte
+		for _, r := range state.Ranges {
+			if ok && r.Epoch > 0 {
+				key, value = appendRangeKey(key[:0], r.Index), appendRange(value[:0], r)
+				ok = yield(key, value)
+			}
+		}
+	}
+}
+
+// EncodeCheckpoint encodes state without the revisions of its records.
+func EncodeCheckpoint(state *cluster.State) []byte {
+	entryCount := 2 + len(state.Journals) + len(state.Replicas) + len(state.Quarantines) + len(state.UnknownKeys)
+	for _, r := range state.Ranges {
+		entryCount += int(min(r.Epoch, 1))
+	}
+	buffer := append(make([]byte, 0, entryCount*typicalEntryBytes), checkpointVersion)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(state.Revision)), uint64(entryCount))
+	for key, value := range listEntries(state) {
+		buffer = wire.AppendBytes(wire.AppendBytes(buffer, key[len(statePrefix):]), value)
+	}
+	return wire.AppendChecksum(buffer, 0)
+}
+
+// DecodeCheckpoint decodes the result of EncodeCheckpoint.
+func DecodeCheckpoint(data []byte) (*cluster.State, error) {
+	decoder := wire.NewCheckedDecoder(data, checkpointVersion)
+	revision, entries := int64(decoder.ReadUvarint()), make([]*mvccpb.KeyValue, decoder.ReadCount(2))
+	for index := range entries {
+		entries[index] = &mvccpb.KeyValue{Key: append([]byte(statePrefix), decoder.ReadBytes()...), Value: decoder.ReadBytes()}
+	}
+	if err := decoder.Finish(); err != nil {
+		return nil, fmt.Errorf("decode checkpoint: %w", err)
+	}
+	return decodeState(entries, revision)
+}

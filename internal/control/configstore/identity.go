@@ -1,0 +1,122 @@
+package configstore
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
+)
+
+// ErrReplaced means that the endpoints no longer continue the history that the mirror shows.
+var ErrReplaced = errors.New("the config store was replaced or restored, or was finalized by a later release, " +
+	"so this process must start again")
+
+// identity names one history of the config store. Revisions of two histories do
+// not compare, so a Store neither reads nor changes any history but its first.
+// A finalization continues the history for every program that supports its version.
+type identity struct {
+	etcdClusterID, clusterID, generation uint64
+	rangeCount                           uint32
+}
+
+// decodeIdentity returns the zero value unless entries has a clusterKey under which this program can run.
+func decodeIdentity(header etcd.Header, entries ...*mvccpb.KeyValue) identity {
+	config, err := decodeClusterConfig(entries)
+	if err != nil || config.RestoreId != 0 {
+		return identity{}
+	}
+	return identity{header.ClusterID, config.Id, config.Generation, config.RangeCount}
+}
+
+// history records which history a Store uses, and whether etcd has left it.
+type history struct {
+	identity     atomic.Pointer[identity]
+	replaced     chan struct{}
+	markReplaced func()
+
+	mutex sync.Mutex
+	// clusterEntry is clusterKey, at least as new as in every published state.
+	clusterEntry *mvccpb.KeyValue
+}
+
+func newHistory() *history {
+	replaced := make(chan struct{})
+	return &history{replaced: replaced, markReplaced: sync.OnceFunc(func() { close(replaced) })}
+}
+
+// recordListing takes a listing that matches the identity. The first one defines that.
+func (h *history) recordListing(listing *etcd.GetResponse) {
+	h.recordClusterEntry(findClusterEntry(listing.Entries))
+	h.identity.CompareAndSwap(nil, new(decodeIdentity(listing.Header, listing.Entries...)))
+}
+
+func (h *history) recordClusterEntry(entry *mvccpb.KeyValue) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.clusterEntry == nil || entry.ModRevision > h.clusterEntry.ModRevision {
+		h.clusterEntry = entry
+	}
+}
+
+func (h *history) matchesIdentity(response *etcd.GetResponse) bool {
+	expected := h.identity.Load()
+	return expected == nil || *expected == decodeIdentity(response.Header, response.Entries...)
+}
+
+// recordEvents returns ErrReplaced if response belongs to another history, or begins one.
+func (h *history) recordEvents(response etcd.WatchResponse) error {
+	expected := *h.identity.Load()
+	if response.ClusterID != expected.etcdClusterID {
+		return ErrReplaced
+	}
+	for _, event := range response.Events {
+		if string(event.Kv.Key) != clusterKey {
+			continue
+		}
+		if event.Type == mvccpb.Event_DELETE || decodeIdentity(response.Header, event.Kv) != expected {
+			return ErrReplaced
+		}
+		h.recordClusterEntry(event.Kv)
+	}
+	return nil
+}
+
+// makeGuard returns a comparison that fails after a restore has begun, and in another
+// cluster. After a finalization, it fails until the mirror has received that.
+func (h *history) makeGuard() etcd.Comparison {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return compareClusterKey(string(h.clusterEntry.Value))
+}
+
+func compareClusterKey(expected string) etcd.Comparison {
+	return etcd.Comparison{Kind: etcd.ValueEquals, Key: clusterKey, Value: expected}
+}
+
+// continuesHistory reports whether state, which was read after earlier, has all of its
+// changes. A snapshot that etcdutl restores with --bump-revision has the same identity
+// and a higher revision, but its records are older than they were in earlier.
+func continuesHistory(state, earlier *cluster.State) bool {
+	isReverted := func(revision, earlierRevision int64) bool {
+		return revision <= earlier.Revision && revision != earlierRevision
+	}
+	if state.CheckSucceeds(earlier) != nil || isReverted(state.Settings.Revision, earlier.Settings.Revision) {
+		return false
+	}
+	for index, r := range state.Ranges {
+		if isReverted(r.Revision, earlier.Ranges[index].Revision) {
+			return false
+		}
+	}
+	for id, journal := range state.Journals {
+		if isReverted(journal.Revision, cmp.Or(earlier.Journals[id], &cluster.Journal{}).Revision) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,65 @@
+package configstore
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
+)
+
+func (s testStore) readRegistry() *Registry {
+	s.t.Helper()
+	registry, err := s.ReadRegistry(s.t.Context())
+	require.NoError(s.t, err)
+	return registry
+}
+
+func TestStoppedServerDoesNotDeregisterItsReplacement(t *testing.T) {
+	s := startTestStore(t, 1)
+	original, replacement := Registration{RoleNode, "rack/a", "host-1:1"}, Registration{RoleNode, "rack/a", "host-2:1"}
+	require.NoError(t, s.Register(t.Context(), original))
+	require.NoError(t, s.Register(t.Context(), replacement))
+	require.NoError(t, s.Deregister(t.Context(), original))
+	require.Equal(t, []Registration{replacement}, s.readRegistry().Nodes)
+	require.NoError(t, s.Deregister(t.Context(), replacement))
+	require.Empty(t, s.readRegistry().Nodes)
+}
+
+func TestMembershipRevisionIsOneThatTheMirrorReaches(t *testing.T) {
+	s := startTestStore(t, 1)
+	s.update(cluster.BeginSeal(2))
+	require.NoError(t, s.Register(t.Context(), Registration{RoleNode, "a", "host:1"}))
+	require.Equal(t, s.Snapshot().Journals[2].Revision, s.readRegistry().MembershipRevision)
+}
+
+func TestFailingAdvisoryRequestDoesNotBlockTheStore(t *testing.T) {
+	s := startTestStore(t, 1)
+	attemptCount := 0
+	require.NoError(t, s.pool.retryAdvisory(t.Context(), "test", func(context.Context, etcd.Member) error {
+		attemptCount++
+		require.False(t, s.IsBlocked(), "attempt %d", attemptCount)
+		if attemptCount <= blockedAttemptCount {
+			return errors.New("injected failure")
+		}
+		return nil
+	}))
+}
+
+func TestNoSpaceAlarmIsReportedAndPermitsARestart(t *testing.T) {
+	member, _ := startEtcd(t, t.TempDir(), "127.0.0.1:0")
+	s := createTestCluster(t, member, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	require.False(t, s.ProbeMembers(ctx)[0].HasNoSpaceAlarm)
+	_, err := member.Server.Alarm(ctx,
+		&etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE})
+	require.NoError(t, err)
+	require.True(t, s.ProbeMembers(ctx)[0].HasNoSpaceAlarm)
+	require.NoError(t, s.CreateCluster(ctx, 1))
+}

@@ -1,0 +1,56 @@
+package configstore
+
+import (
+	"context"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
+)
+
+// A seal waits behind the requests of a large flush, at about 30 ms each.
+const maxConcurrentRequests = 2
+
+// Update commits the steps of decide until it returns none, and returns the
+// state on which it did so. That state includes the committed steps.
+func (s *Store) Update(ctx context.Context, decide cluster.Decision) (*cluster.State, error) {
+	for {
+		state := s.Snapshot()
+		steps, err := decide(state)
+		if err != nil || len(steps) == 0 {
+			return state, err
+		}
+		if err := s.Commit(ctx, state, steps); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// Commit attempts steps that were decided on state, and waits until the mirror
+// shows the outcome: the steps, or the changes that they conflict with.
+func (s *Store) Commit(ctx context.Context, state *cluster.State, steps []cluster.Step) error {
+	requests := batchTransactions(batchSteps(steps), state)
+	return s.scheduler.ForEach(ctx, len(requests), maxConcurrentRequests, func(ctx context.Context, index int) error {
+		return s.commitRequest(ctx, state, requests[index])
+	})
+}
+
+func (s *Store) commitRequest(ctx context.Context, state *cluster.State, transactions []etcd.Transaction) error {
+	request := etcd.Transaction{If: []etcd.Comparison{s.history.makeGuard()}, Nested: transactions}
+	// A failed comparison means that a mirrored key is newer than state. Sending
+	// a transaction twice is harmless, because the first changes what it compares.
+	revision := state.Revision + 1
+	err := s.pool.retry(ctx, "commit a transaction", minRequestTimeout, func(ctx context.Context, member etcd.Member) error {
+		response, err := member.Commit(ctx, request)
+		if err == nil && slices.Contains(response.NestedSucceeded, true) {
+			revision = response.Revision
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.mirror.failover.expectRevision(revision)
+	_, err = s.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= revision })
+	return err
+}

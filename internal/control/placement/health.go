@@ -1,0 +1,217 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+const (
+	// A node that is unreachable, or behind or cut off from the config store, for
+	// this long while most nodes are not, is sealed.
+	unresponsiveTimeout = 3 * time.Second
+	// So is a node that fails to flush for this long after a peer has succeeded.
+	flushFailureTimeout = 10 * time.Second
+	// Its pending ranges move earlier, because their queries wait.
+	replayFailureTimeout = time.Second
+	// A replay is slow if it takes minSlowReplay and slowReplayFactor times as
+	// long as that of a peer. Without a peer to compare with, it is slow once it
+	// has made no progress for stalledReplayTimeout.
+	minSlowReplay        = 3 * time.Second
+	slowReplayFactor     = 2
+	stalledReplayTimeout = 15 * time.Second
+)
+
+// HealthMonitor finds the nodes that the journal replicas hear but that do not
+// do their job. It acts only against a node whose peers are fine, because a
+// failure of the object store or of the observer makes every node look bad.
+type HealthMonitor struct {
+	nodes map[cluster.JournalID]*nodeHealth
+}
+
+type nodeHealth struct {
+	// The zero time means that the condition does not hold.
+	unresponsiveSince time.Time
+	flushFailingSince time.Time // Since a peer flushed while this node was failing.
+	replayingSince    time.Time
+	replayProgressAt  time.Time
+	slowUntil         time.Time
+
+	peerReplayTime time.Duration // The longest replay that a peer completed during this node's.
+	flushCount     int64
+	revision       int64 // The newest revision of the node's ranges.
+	pending        []*cluster.Range
+	// slowRevision is the value of revision when the replay was found to be slow, or 0.
+	slowRevision int64
+}
+
+// Diagnosis is the result of one observation.
+type Diagnosis struct {
+	// Failed nodes are to be sealed. The value is the reason.
+	Failed map[cluster.JournalID]string
+	// SlowReplays are to be handed to other nodes.
+	SlowReplays map[cluster.JournalID][]*cluster.Range
+	// Unhealthy nodes should receive no ranges.
+	Unhealthy map[cluster.JournalID]bool
+	// ProbeNode, if not zero, is to flush now. Its success shows that a node whose
+	// replay fails is at fault, and not the object store.
+	ProbeNode cluster.JournalID
+}
+
+// FindExcluded returns the nodes that placement avoids: those that their replicas
+// do not hear, and those that are unhealthy unless no other node is left. A new
+// journal has no status until its replicas hear its node, which may be cut off.
+func FindExcluded(state *cluster.State, statuses map[cluster.JournalID]protocol.WriterStatus, unhealthy map[cluster.JournalID]bool) map[cluster.JournalID]bool {
+	excluded, hasHealthyNode := map[cluster.JournalID]bool{}, false
+	for id := range state.Journals {
+		excluded[id] = statuses[id] != protocol.Alive
+		hasHealthyNode = hasHealthyNode || (!excluded[id] && !unhealthy[id])
+	}
+	for id, isUnhealthy := range unhealthy {
+		excluded[id] = excluded[id] || (isUnhealthy && hasHealthyNode)
+	}
+	return excluded
+}
+
+// updateSince maintains the time since which a condition has held, and returns the duration.
+func updateSince(since *time.Time, holds bool, now time.Time) time.Duration {
+	if !holds {
+		*since = time.Time{}
+		return 0
+	}
+	if since.IsZero() {
+		*since = now
+	}
+	return now.Sub(*since)
+}
+
+// Observe takes the statuses that the open nodes returned after state was read.
+// A node without a status is unreachable.
+func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses map[cluster.JournalID]*pb.NodeStatus) Diagnosis {
+	m.trackRanges(now, state)
+	var responsiveCount int
+	var didFlush, isAnyFailing bool
+	isResponsive := func(id cluster.JournalID) bool {
+		return statuses[id] != nil && statuses[id].Revision >= m.nodes[id].revision && !statuses[id].ConfigStoreBlocked
+	}
+	for id, node := range m.nodes {
+		if status := statuses[id]; isResponsive(id) {
+			responsiveCount++
+			didFlush = didFlush || status.FlushCount > node.flushCount
+			isAnyFailing = isAnyFailing || status.FlushFailingMs > 0
+			node.flushCount = status.FlushCount
+		}
+	}
+	diagnosis := Diagnosis{Failed: map[cluster.JournalID]string{}, SlowReplays: map[cluster.JournalID][]*cluster.Range{}, Unhealthy: map[cluster.JournalID]bool{}}
+	for id, node := range m.nodes {
+		isOutlier := !isResponsive(id) && 2*responsiveCount >= len(m.nodes)
+		if updateSince(&node.unresponsiveSince, isOutlier, now) > unresponsiveTimeout {
+			diagnosis.Failed[id] = "it is unreachable, or does not keep up with the config store"
+		}
+		isFailing := statuses[id].GetFlushFailingMs() > 0 && (didFlush || !node.flushFailingSince.IsZero())
+		failureTime := updateSince(&node.flushFailingSince, isFailing, now)
+		if failureTime > flushFailureTimeout {
+			diagnosis.Failed[id] = "it cannot flush: " + statuses[id].FlushError
+		}
+		if statuses[id].GetFlushFailingMs() > 0 && !isFailing && len(node.pending) > 0 {
+			diagnosis.ProbeNode = m.chooseProbeNode(statuses)
+		}
+		var moved []*cluster.Range
+		if failureTime >= replayFailureTimeout {
+			moved = node.pending
+		} else if node.isReplaySlow(now, isAnyFailing) {
+			node.slowRevision = cmp.Or(node.slowRevision, node.revision)
+			moved = node.listMovable(statuses[id].GetAdvancingRanges())
+		} else {
+			node.slowRevision = 0
+		}
+		if len(moved) > 0 {
+			diagnosis.SlowReplays[id], node.slowUntil = moved, now.Add(2*stalledReplayTimeout)
+		}
+		if len(moved) > 0 && len(moved) == len(node.pending) {
+			node.replayingSince, node.replayProgressAt, node.peerReplayTime = now, now, 0
+		}
+		diagnosis.Unhealthy[id] = isFailing || now.Before(node.slowUntil) || (isOutlier && statuses[id] == nil)
+	}
+	return diagnosis
+}
+
+// chooseProbeNode returns the node with the smallest flush that is not empty, or zero.
+func (m *HealthMonitor) chooseProbeNode(statuses map[cluster.JournalID]*pb.NodeStatus) (probeNode cluster.JournalID) {
+	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
+		status := statuses[id]
+		if status.GetUnflushedJournalBytes() > 0 && status.FlushFailingMs == 0 && len(m.nodes[id].pending) == 0 &&
+			(probeNode == 0 || status.UnflushedJournalBytes < statuses[probeNode].UnflushedJournalBytes) {
+			probeNode = id
+		}
+	}
+	return probeNode
+}
+
+// trackRanges updates the set of nodes, and the progress of their replays.
+func (m *HealthMonitor) trackRanges(now time.Time, state *cluster.State) {
+	if m.nodes == nil {
+		m.nodes = map[cluster.JournalID]*nodeHealth{}
+	}
+	maps.DeleteFunc(m.nodes, func(id cluster.JournalID, _ *nodeHealth) bool { return !state.IsOpen(id) })
+	for id := range state.Journals {
+		if state.IsOpen(id) && m.nodes[id] == nil {
+			m.nodes[id] = &nodeHealth{}
+		}
+	}
+	for _, node := range m.nodes {
+		node.pending = nil
+	}
+	for _, r := range state.Ranges {
+		if node := m.nodes[r.Owner]; node != nil {
+			if r.Revision > node.revision {
+				node.revision, node.replayProgressAt = r.Revision, now
+			}
+			if len(r.Pending) > 0 {
+				node.pending = append(node.pending, r)
+			}
+		}
+	}
+	var completed time.Duration
+	for _, node := range m.nodes {
+		if len(node.pending) == 0 && !node.replayingSince.IsZero() && now.After(node.slowUntil) {
+			completed = max(completed, now.Sub(node.replayingSince))
+		}
+	}
+	for _, node := range m.nodes {
+		if updateSince(&node.replayingSince, len(node.pending) > 0, now) == 0 {
+			node.peerReplayTime = 0
+		} else {
+			node.peerReplayTime = max(node.peerReplayTime, completed)
+		}
+	}
+}
+
+func (n *nodeHealth) isReplaySlow(now time.Time, isAnyFlushFailing bool) bool {
+	if len(n.pending) == 0 {
+		return false
+	}
+	// Each move of a range lengthens its pending list, which is the backoff.
+	backoff := len(n.pending[0].Pending)
+	for _, r := range n.pending {
+		backoff = min(backoff, len(r.Pending))
+	}
+	if n.peerReplayTime > 0 {
+		return now.Sub(n.replayingSince) > max(minSlowReplay, slowReplayFactor*n.peerReplayTime)*time.Duration(backoff)
+	}
+	return !isAnyFlushFailing && now.Sub(n.replayProgressAt) > stalledReplayTimeout*time.Duration(backoff)
+}
+
+// listMovable returns the pending ranges of a slow node, apart from those whose
+// current step is making progress. Any other node would start that step again, and
+// may take as long. A range that needs further steps moves once it has committed one.
+func (n *nodeHealth) listMovable(advancingRanges []uint32) []*cluster.Range {
+	return slices.DeleteFunc(slices.Clone(n.pending), func(r *cluster.Range) bool {
+		return r.Revision <= n.slowRevision && slices.Contains(advancingRanges, r.Index)
+	})
+}

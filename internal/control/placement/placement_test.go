@@ -1,0 +1,171 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+)
+
+// makeState has the journals 1 to nodeCount, each with rangesPerNode consecutive ranges.
+func makeState(nodeCount, rangesPerNode int) *cluster.State {
+	state := cluster.NewState(1, nodeCount*rangesPerNode)
+	for range nodeCount {
+		addNode(state)
+	}
+	for index, r := range state.Ranges {
+		state.Ranges[index] = r.Transfer(cluster.JournalID(1+index/rangesPerNode), 0)
+	}
+	return state
+}
+
+func addNode(state *cluster.State) cluster.JournalID {
+	id := cluster.JournalID(len(state.Journals) + 1)
+	state.Journals[id] = &cluster.Journal{ID: id, Node: fmt.Sprint("node", id)}
+	return id
+}
+
+func countTargets(steps []cluster.Step) map[cluster.JournalID]int {
+	counts := map[cluster.JournalID]int{}
+	for _, step := range steps {
+		counts[step.Range.Owner]++
+	}
+	return counts
+}
+
+func TestRangesAreReassignedOnlyAfterTheEndIsDecided(t *testing.T) {
+	state := makeState(2, 1)
+	state.Journals[1].State = cluster.Sealing
+	if steps := (Planner{}).Reassign(state, time.Hour); len(steps) != 0 {
+		t.Fatalf("steps=%+v during the seal, expected none", steps)
+	}
+	state.Journals[1].State, state.Journals[1].End = cluster.Sealed, 9
+	steps := Planner{}.Reassign(state, 0)
+	if len(steps) != 1 || !slices.Equal(steps[0].Range.Pending, []cluster.Slice{{Journal: 1, Epoch: 1, End: 9}}) ||
+		!slices.Equal(steps[0].Guards, []*cluster.Journal{state.Journals[2]}) {
+		t.Fatalf("steps=%+v, expected the slice up to record 9, guarded by the target", steps)
+	}
+}
+
+func TestTakeoverSpreadsEvenlyOverEligibleSurvivors(t *testing.T) {
+	state := makeState(20, 2*survivorCount)
+	state.Journals[1].State, state.Journals[2].State, state.Journals[3].Draining = cluster.Sealed, cluster.Sealing, true
+	counts := countTargets(Planner{Excluded: map[cluster.JournalID]bool{4: true}}.Reassign(state, 0))
+	for id, count := range counts {
+		if id <= 4 || count != 2 {
+			t.Errorf("journal %v receives %d ranges, expected 2 for each eligible survivor", id, count)
+		}
+	}
+	if len(counts) != survivorCount {
+		t.Errorf("%d survivors receive ranges, expected %d", len(counts), survivorCount)
+	}
+}
+
+func TestFirstNodeAfterAMassFailureInheritsEverythingOnlyAfterAWait(t *testing.T) {
+	state := makeState(8, 4)
+	for _, journal := range state.Journals {
+		journal.State = cluster.Sealed
+	}
+	returned := addNode(state)
+	state.Journals[returned].Node = state.Journals[1].Node
+	for waited, expected := range map[time.Duration]int{0: 4, limitDoublingInterval: 8, 3 * limitDoublingInterval: 32, 1000 * time.Hour: 32} {
+		if actual := countTargets(Planner{}.Reassign(state, waited))[returned]; actual != expected {
+			t.Errorf("after %v the node receives %d ranges, expected %d", waited, actual, expected)
+		}
+	}
+}
+
+// rebalanceOnce applies the moves with their replays, and expects no further move.
+func rebalanceOnce(t *testing.T, planner Planner, state *cluster.State) (moveCount int) {
+	t.Helper()
+	for source, moves := range planner.Rebalance(state) {
+		for _, move := range moves {
+			if r := state.Ranges[move.Range]; r.Owner != source || len(r.Pending) > 0 {
+				t.Fatalf("journal %v is to move range %+v", source, r)
+			}
+			state.Ranges[move.Range] = state.Ranges[move.Range].Transfer(move.Target, 0).Advance(nil, 0)
+			moveCount++
+		}
+	}
+	if moves := planner.Rebalance(state); len(moves) > 0 {
+		t.Fatalf("a second call moves %v, expected a stable placement", moves)
+	}
+	return moveCount
+}
+
+func TestNewNodeReceivesItsShareWithTheFewestMoves(t *testing.T) {
+	state := makeState(4, 10)
+	addNode(state)
+	state.Ranges[0] = state.Ranges[0].Transfer(1, 5)
+	if actual := rebalanceOnce(t, Planner{}, state); actual != 8 {
+		t.Fatalf("%d ranges moved, expected 8", actual)
+	}
+}
+
+func TestHotRangesOfOneNodeAreSpread(t *testing.T) {
+	state := makeState(4, 8)
+	rates := make([]float32, len(state.Ranges))
+	copy(rates, []float32{1e6, 1e6, 1e6, 1e6})
+	rebalanceOnce(t, Planner{PointsPerSecond: rates}, state)
+	owners := map[cluster.JournalID]bool{}
+	for _, r := range state.Ranges[:4] {
+		owners[r.Owner] = true
+	}
+	if len(owners) != 4 {
+		t.Fatalf("the hot ranges have the owners %v, expected four", owners)
+	}
+}
+
+func TestEvacuateNeverChoosesTheSource(t *testing.T) {
+	state := makeState(1, 2)
+	if moves := (Planner{}).Evacuate(state, 1, state.Ranges); len(moves) != 0 {
+		t.Fatalf("moves=%v without another node, expected none", moves)
+	}
+	other := addNode(state)
+	if moves := (Planner{}).Evacuate(state, 1, state.Ranges); len(moves) != 2 || moves[0].Target != other || moves[1].Target != other {
+		t.Fatalf("moves=%v, expected both ranges to go to %v", moves, other)
+	}
+}
+
+func TestChooseGroupReturnsTheLeastUsedAvailableGroup(t *testing.T) {
+	state := makeState(1, 1)
+	state.Journals[1].Group = "used"
+	for _, replica := range []*cluster.Replica{{ID: cluster.ReplicaID{Group: "used"}, GroupSize: 1}, {ID: cluster.ReplicaID{Group: "idle"}, GroupSize: 1},
+		{ID: cluster.ReplicaID{Group: "incomplete"}, GroupSize: 3}, {ID: cluster.ReplicaID{Group: "draining"}, GroupSize: 1, Draining: true}} {
+		state.Replicas[replica.ID] = replica
+	}
+	for tieBreaker := range 4 {
+		if actual := ChooseGroup(state, tieBreaker); actual != "idle" {
+			t.Errorf("tieBreaker=%d gives the group %q, expected idle", tieBreaker, actual)
+		}
+	}
+}
+
+func TestUnhealthyNodeIsExcludedUnlessNoOtherIsAlive(t *testing.T) {
+	type flags = map[cluster.JournalID]bool
+	for status, expected := range map[protocol.WriterStatus]flags{protocol.Alive: {1: true, 2: false}, protocol.Undecided: {1: false, 2: true}} {
+		actual := FindExcluded(makeState(2, 1), map[cluster.JournalID]protocol.WriterStatus{1: protocol.Alive, 2: status}, flags{1: true})
+		if !maps.Equal(actual, expected) {
+			t.Errorf("excluded=%v with status=%d on journal 2, expected %v", actual, status, expected)
+		}
+	}
+}
+
+func TestStaleRatesPostponeRebalancingUnlessANodeIsEmpty(t *testing.T) {
+	state := makeState(2, 8)
+	planner := Planner{PointsPerSecond: slices.Concat(slices.Repeat([]float32{1000}, 8), make([]float32, 8))}
+	if len(planner.Rebalance(state)) == 0 {
+		t.Fatal("no range moves away from the node that has all the load")
+	}
+	planner.HasStaleRates = true
+	if moves := planner.Rebalance(state); len(moves) > 0 {
+		t.Fatalf("moves=%v with stale rates, expected none", moves)
+	}
+	if addNode(state); len(planner.Rebalance(state)) == 0 {
+		t.Fatal("no range moves to an empty node")
+	}
+}

@@ -1,0 +1,101 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/journal/group"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+const nodeTimeout = 3 * time.Second
+
+// acceptTarget decides whether the restore may replace current, which is nil for an
+// empty config store. It takes only addresses and the generation from it: if etcd went
+// backward, that state can have a higher revision than a checkpoint, and older contents.
+func (r *restorer) acceptTarget(ctx context.Context, current *cluster.State) error {
+	switch {
+	case current == nil || !current.IsUsed():
+		r.replaced = nil
+		return nil
+	case current.ClusterID != r.clusterID:
+		return fmt.Errorf("the config store is in use by cluster %016x, and the object store belongs to %016x: check --etcd", current.ClusterID, r.clusterID)
+	case !r.config.MayReplace:
+		return errors.New("the config store holds a state of this cluster; to stop the cluster and rebuild that state, pass --replace")
+	}
+	r.replaced = current
+	r.generation = max(r.generation, current.Generation+1)
+	return r.checkRunningCluster(ctx, current)
+}
+
+// checkRunningCluster checks the preconditions of the restore before that stops a running cluster.
+func (r *restorer) checkRunningCluster(ctx context.Context, current *cluster.State) error {
+	groups := group.Client{Scheduler: r.scheduler, Network: r.network}
+	replicas := listNeededReplicas(current)
+	var risks []string
+	rebuildingCounts := map[string]int{}
+	runningCount := 0
+	for _, replica := range replicas {
+		isRunning := groups.IsRunning(ctx, current, replica.ID)
+		if isRunning {
+			runningCount++
+		} else {
+			risks = append(risks, describeSilentReplica(replica)+"; if it cannot start, stop the other replicas")
+		}
+		if !replica.Rebuilding {
+			continue
+		}
+		rebuildingCounts[replica.ID.Group]++
+		if rebuildingCounts[replica.ID.Group] == cluster.Majority(replica.GroupSize) {
+			risks = append(risks, describeLostGroup(replica.ID.Group, current))
+		}
+	}
+	if runningCount == 0 {
+		return nil // Replicas that refuse the config store answer only once the restore has begun.
+	}
+	if r.stored != nil && current.CheckSucceeds(r.stored) == nil {
+		_, rootRisks, err := r.verifyRoots(ctx, current, r.stored)
+		if err != nil {
+			return err
+		}
+		// If a collector has saved a checkpoint meanwhile, it may have deleted those roots.
+		verifiedVersion := r.storedVersion
+		if err := r.readObjectStore(ctx); err != nil {
+			return err
+		}
+		if r.storedVersion == verifiedVersion {
+			risks = append(risks, rootRisks...)
+		}
+	}
+	return r.checkRisks(risks)
+}
+
+// checkStoreIsUnused fails if the cluster still runs on this object store with another
+// config store. Two clusters would then share it. Only a copy of it can be restored.
+func (r *restorer) checkStoreIsUnused(ctx context.Context, answers []answer) error {
+	if r.result.Base == nil || !slices.ContainsFunc(answers, func(a answer) bool { return a.hasOtherConfigStore }) {
+		return nil
+	}
+	probe, err := storeidentity.WriteProbe(ctx, r.scheduler, r.objects)
+	if err != nil {
+		return err
+	}
+	defer probe.Delete(ctx, r.objects)
+	callContext, cancel := r.scheduler.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	journals := r.result.Base.ListJournals()
+	return r.scheduler.ForEach(callContext, len(journals), len(journals), func(ctx context.Context, index int) error {
+		journal := journals[index]
+		response, err := r.network.Node(journal.Address).FindProbe(ctx, &pb.FindProbeRequest{Probe: uint64(probe)})
+		if err == nil && response.IsFound {
+			return fmt.Errorf("node %s at %s uses this object store with another config store: "+
+				"check --etcd, stop that cluster, or restore a copy of the object store", journal.Node, journal.Address)
+		}
+		return nil
+	})
+}

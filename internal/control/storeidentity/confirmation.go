@@ -1,0 +1,144 @@
+package storeidentity
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+)
+
+// queriedPeerCount is the number of nodes that a node asks, unless it has the oldest journal.
+const queriedPeerCount = 3
+
+// ErrUnconfirmed means that the object store works, but the other nodes cannot confirm it yet.
+var ErrUnconfirmed = errors.New("no other node has confirmed the object store yet")
+
+// Confirmation is what the writer of one journal knows about its object store.
+//
+// A node is confirmed by a confirmed node that finds its probe. If all others answer
+// that they are not confirmed, the node with the oldest open journal checks the
+// contents of its store and confirms itself. Each of them has by then seen the seals
+// of the older journals, and so ignores a late answer from their writers.
+type Confirmation struct {
+	dependencies Dependencies
+	journal      cluster.JournalID
+
+	mutex       sync.Mutex
+	isConfirmed bool
+}
+
+// NewConfirmation returns an unconfirmed Confirmation. journal is zero for a node that has none yet.
+func NewConfirmation(dependencies Dependencies, journal cluster.JournalID) *Confirmation {
+	return &Confirmation{dependencies: dependencies, journal: journal}
+}
+
+// Answer is the reply to a FindProbe request. The caller must first wait until the
+// config store's snapshot shows request.OldestJournal as the oldest open journal.
+func (c *Confirmation) Answer(ctx context.Context, request *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
+	c.mutex.Lock()
+	isConfirmed := c.isConfirmed
+	c.mutex.Unlock()
+	if !isConfirmed {
+		return &pb.FindProbeResponse{}, nil
+	}
+	isFound, err := Probe(request.Probe).IsIn(ctx, c.dependencies.Objects)
+	return &pb.FindProbeResponse{IsConfirmed: true, IsFound: isFound}, err
+}
+
+// Attempt returns nil once the object store is confirmed.
+func (c *Confirmation) Attempt(ctx context.Context) error {
+	state := c.dependencies.ConfigStore.Snapshot()
+	isOldest := state.IsOldestOpen(c.journal)
+	confirmedBy, err := c.findConfirmedPeer(ctx, c.choosePeers(state, isOldest), isOldest)
+	switch {
+	case confirmedBy != 0:
+	case err == nil && isOldest, connect.CodeOf(err) == connect.CodeUnimplemented: // The latter, during an upgrade from the first release.
+		confirmedBy = c.journal
+		if err := CheckContents(ctx, c.dependencies); err != nil {
+			return err
+		}
+	default:
+		return cmp.Or(err, ErrUnconfirmed)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.dependencies.ConfigStore.Snapshot().IsOpen(confirmedBy) {
+		return fmt.Errorf("%w: journal %v was sealed meanwhile", ErrUnconfirmed, confirmedBy)
+	}
+	c.isConfirmed = true
+	return nil
+}
+
+// choosePeers returns all other open journals for the oldest one. Any other gets the oldest and a random few.
+func (c *Confirmation) choosePeers(state *cluster.State, isOldest bool) []*cluster.Journal {
+	isOwn := func(journal *cluster.Journal) bool { return journal.ID == c.journal }
+	peers := slices.DeleteFunc(state.ListOpenJournals(), isOwn)
+	if isOldest || len(peers) <= queriedPeerCount {
+		return peers
+	}
+	younger := peers[1:]
+	swap := func(a, b int) { younger[a], younger[b] = younger[b], younger[a] }
+	c.dependencies.Scheduler.Random().Shuffle(len(younger), swap)
+	return peers[:queriedPeerCount]
+}
+
+// findConfirmedPeer returns the first of peers that is confirmed and uses the same store.
+// It returns zero and no error if all of them answer that they are not confirmed.
+func (c *Confirmation) findConfirmedPeer(ctx context.Context, peers []*cluster.Journal, isOldest bool) (cluster.JournalID, error) {
+	if len(peers) == 0 {
+		return 0, nil
+	}
+	probe, err := WriteProbe(ctx, c.dependencies.Scheduler, c.dependencies.Objects)
+	if err != nil {
+		return 0, err
+	}
+	defer probe.Delete(ctx, c.dependencies.Objects)
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		response *pb.FindProbeResponse
+		err      error
+	}
+	calls := task.StartCalls(c.dependencies.Scheduler, len(peers), func(index int) result {
+		request := &pb.FindProbeRequest{Journal: uint64(peers[index].ID), Probe: uint64(probe)}
+		if isOldest {
+			request.OldestJournal = uint64(c.journal)
+		}
+		response, err := c.dependencies.Network.Node(peers[index].Address).FindProbe(callContext, request)
+		return result{response, err}
+	})
+	var failure error
+	for range peers {
+		index, next := calls.Next()
+		peer := peers[index]
+		switch {
+		case next.err != nil:
+			failure = fmt.Errorf("%w: ask node %s: %w", ErrUnconfirmed, peer.Node, next.err)
+		case next.response.IsFound:
+			return peer.ID, nil
+		case next.response.IsConfirmed:
+			return 0, c.explainMissingProbe(ctx, probe, peer)
+		}
+	}
+	return 0, failure
+}
+
+func (c *Confirmation) explainMissingProbe(ctx context.Context, probe Probe, peer *cluster.Journal) error {
+	isStored, err := probe.IsIn(ctx, c.dependencies.Objects)
+	if err != nil {
+		return err
+	}
+	if !isStored {
+		return fmt.Errorf("%w: the probe was collected before node %s read it", ErrUnconfirmed, peer.Node)
+	}
+	return fmt.Errorf("%w: node %s does not see an object that this node has written, so it may be a copy; "+
+		"check --object-store, and stop all nodes before you move to a copy", ErrWrongStore, peer.Node)
+}

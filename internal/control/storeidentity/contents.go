@@ -1,0 +1,139 @@
+// Package storeidentity decides whether an object store is the one that the
+// cluster uses. A flush into any other, even into a copy, would be lost.
+//
+// Invariant: all nodes that are confirmed and have an open journal use one object
+// store, and that store has the committed root of every range.
+package storeidentity
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// A listing can miss both the old and the new checkpoint during a replacement.
+	checkpointListAttempts = 3
+	maxConcurrentRanges    = 64
+)
+
+// ErrWrongStore means that a retry cannot succeed.
+var ErrWrongStore = errors.New("the object store is not the store of this cluster")
+
+// ConfigStore supplies the cluster state.
+type ConfigStore interface {
+	// Snapshot returns a state that may be stale.
+	Snapshot() *cluster.State
+	// ReadState returns a state that includes every change committed before the call.
+	ReadState(context.Context) (*cluster.State, error)
+}
+
+// PresenceCheck is tree.PresenceCheck.
+type PresenceCheck interface {
+	CheckRoot(ctx context.Context, root []byte) error
+	CheckChanges(ctx context.Context, root, base []byte) error
+}
+
+// Dependencies gives the checks access to the cluster and to the object store under test.
+type Dependencies struct {
+	Scheduler   task.Scheduler
+	Network     peer.Network
+	ConfigStore ConfigStore
+	Objects     objectstore.Store
+	// NewPresenceCheck returns a check of Objects that has no cached result.
+	NewPresenceCheck func() PresenceCheck
+}
+
+// RequireCheckpoint returns ErrWrongStore unless objects has a checkpoint. A
+// cluster saves one before any range has an owner.
+func RequireCheckpoint(ctx context.Context, objects objectstore.Store) error {
+	_, err := listCheckpoints(ctx, objects, true)
+	return err
+}
+
+func listCheckpoints(ctx context.Context, objects objectstore.Store, isRequired bool) ([]checkpoint.Entry, error) {
+	for range checkpointListAttempts {
+		entries, err := checkpoint.List(ctx, objects)
+		if err != nil || len(entries) > 0 || !isRequired {
+			return entries, err
+		}
+	}
+	return nil, fmt.Errorf("%w: it has no checkpoint; check --object-store and its mount", ErrWrongStore)
+}
+
+// CheckContents returns ErrWrongStore if objects holds data that the config store does
+// not know, which queries would silently omit, or if it lacks the latest flushes.
+// It cannot tell a current copy from the original.
+func CheckContents(ctx context.Context, dependencies Dependencies) error {
+	const advice = "run 'phasordb restore', or give a new cluster an empty --object-store"
+	state := dependencies.ConfigStore.Snapshot()
+	entries, err := listCheckpoints(ctx, dependencies.Objects, state.IsUsed())
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if entry.Version.ClusterID != state.ClusterID {
+			return fmt.Errorf("%w: object %q belongs to another cluster than %016x; %s", ErrWrongStore, entry.Name, state.ClusterID, advice)
+		}
+	}
+	newest, isFound := checkpoint.FindNewest(entries)
+	if !isFound {
+		return nil
+	}
+	saved, err := checkpoint.Read(ctx, dependencies.Objects, newest)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return CheckContents(ctx, dependencies) // A newer one has replaced it.
+	}
+	if errors.Is(err, checkpoint.ErrDamaged) && cluster.CompareVersions(newest.Version, state) <= 0 {
+		// Only a confirmed node replaces it, so it must not block the check.
+		return checkLaterRoots(ctx, dependencies, state, cluster.NewState(state.ClusterID, len(state.Ranges)))
+	}
+	if err == nil && state.CheckSucceeds(saved) != nil { // The mirror may be behind.
+		state, err = dependencies.ConfigStore.ReadState(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if err := state.CheckSucceeds(saved); err != nil {
+		return fmt.Errorf("%w: compare with object %q: %w; %s", ErrWrongStore, newest.Name, err, advice)
+	}
+	return checkLaterRoots(ctx, dependencies, state, saved)
+}
+
+// checkLaterRoots checks the roots of state that the store's own checkpoint, saved, lacks.
+// If one of the others is missing, the store is damaged, and a node must run to repair that.
+func checkLaterRoots(ctx context.Context, dependencies Dependencies, state, saved *cluster.State) error {
+	presence := dependencies.NewPresenceCheck()
+	checkRange := func(ctx context.Context, index int) error {
+		root, savedRoot := state.Ranges[index].Root, saved.Ranges[index].Root
+		if bytes.Equal(root, savedRoot) {
+			return nil
+		}
+		failure := presence.CheckRoot(ctx, root)
+		if !series.HasCode(failure, series.CodeDataLoss) {
+			return failure
+		}
+		savedFailure := presence.CheckRoot(ctx, savedRoot)
+		if series.HasCode(savedFailure, series.CodeDataLoss) {
+			return nil // The later root can share the damaged object.
+		}
+		latest, err := dependencies.ConfigStore.ReadState(ctx)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(latest.Ranges[index].Root, root) {
+			return fmt.Errorf("the root of range %d was replaced during the check", index)
+		}
+		return fmt.Errorf("%w: it lacks the last flush of range %d, as an outdated copy does (%w); check --object-store, "+
+			"and if the original is lost, run 'phasordb restore --replace --accept-data-loss'", ErrWrongStore, index, failure)
+	}
+	return dependencies.Scheduler.ForEach(ctx, len(state.Ranges), maxConcurrentRanges, checkRange)
+}

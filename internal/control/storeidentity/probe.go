@@ -1,0 +1,38 @@
+package storeidentity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+)
+
+// ProbePrefix starts the names of the objects that test a store. They may be deleted at any time.
+const ProbePrefix = "probe/"
+
+// Probe is the random ID of a new object. No earlier copy of the store has that object.
+type Probe uint64
+
+func (p Probe) formatName() string { return fmt.Sprintf("%s%016x", ProbePrefix, uint64(p)) }
+
+// WriteProbe stores a new probe.
+func WriteProbe(ctx context.Context, scheduler task.Scheduler, objects objectstore.Store) (Probe, error) {
+	probe := Probe(scheduler.Random().Uint64())
+	return probe, objects.Put(ctx, probe.formatName(), []byte{0})
+}
+
+// IsIn reports whether objects has the probe.
+func (p Probe) IsIn(ctx context.Context, objects objectstore.Store) (bool, error) {
+	_, err := objects.ReadAt(ctx, p.formatName(), 0, 1)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Delete removes the probe. If that fails, the garbage collector does.
+func (p Probe) Delete(ctx context.Context, objects objectstore.Store) {
+	_ = objects.Delete(ctx, []string{p.formatName()})
+}

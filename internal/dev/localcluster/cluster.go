@@ -1,0 +1,337 @@
+// Package localcluster runs a whole cluster as processes on loopback, for
+// development, tests and benchmarks.
+//
+// The data directory holds each server's data, the logs, the chosen ports and,
+// while the cluster is ready, cluster.json. A second start keeps the data.
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/platform/security"
+)
+
+// Names in the data directory.
+const (
+	DescriptionFileName      = "cluster.json"
+	ObjectDirectoryName      = "objects"
+	LogDirectoryName         = "logs"
+	CredentialsDirectoryName = "credentials"
+)
+
+const (
+	terminateTimeout = 30 * time.Second
+	stopTimeout      = 3 * time.Second
+	firstUnixGroupID = 1 << 30
+)
+
+// Config describes a cluster. A count of 0 selects the value of the previous
+// start, or else the default: 4 nodes, one journal group of 3, and 256 ranges
+// for each node.
+type Config struct {
+	// Binary is the path of the phasordb executable.
+	Binary        string
+	DataDirectory string
+
+	NodeCount         int
+	JournalGroupCount int
+	JournalGroupSize  int
+	RangeCount        int
+
+	// ObjectStoreURL defaults to a directory in DataDirectory.
+	ObjectStoreURL string
+	// ExtraArgs is appended to the command lines of each role.
+	ExtraArgs map[Role][]string
+	// Locations has the --location of processes by name. By default, each process is a host of its own.
+	Locations map[string]string
+	// OmitsLocations is for a Binary that has no such flag.
+	OmitsLocations bool
+	// CommandPrefix precedes every command line. It must exec the remainder, as taskset does.
+	CommandPrefix []string
+	// Restart makes the cluster restart a process that exits, unless Kill or Terminate ended it.
+	Restart bool
+	// SeparateUnixGroups runs each process in its own Unix group, by which a
+	// packet filter can identify its sockets. It requires root.
+	SeparateUnixGroups bool
+	// Secure turns on TLS and tokens. See Cluster.Credentials.
+	Secure bool
+	// Finalize makes Start raise the format version of data that an older release has stored.
+	Finalize bool
+	// URL is published in cluster.json. It defaults to the comma-separated URLs of the nodes.
+	URL string
+}
+
+func (c Config) getObjectStoreURL() string {
+	return cmp.Or(c.ObjectStoreURL, FileURL(filepath.Join(c.DataDirectory, ObjectDirectoryName)))
+}
+
+// Description is the content of cluster.json.
+type Description struct {
+	URL       string    `json:"url"`
+	Processes []Process `json:"processes"`
+}
+
+// Cluster is a set of supervised server processes. It is safe for concurrent use.
+type Cluster struct {
+	config      Config
+	layout      *layout
+	credentials security.LocalCredentials
+
+	supervisorsMutex sync.Mutex
+	supervisors      []*supervisor
+
+	stopSupervising context.CancelFunc
+	supervising     sync.WaitGroup
+	isRestoring     atomic.Bool
+
+	publishMutex sync.Mutex
+	isPublished  bool
+}
+
+// Start starts every process, and returns when the cluster is ready (see
+// WaitUntilReady). ctx bounds only the start.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	cluster, err := prepareCluster(config)
+	if err != nil {
+		return nil, err
+	}
+	for _, supervisor := range cluster.supervisors {
+		if err := supervisor.start(); err != nil {
+			return nil, errors.Join(err, cluster.KillAll())
+		}
+	}
+	if err := cluster.WaitUntilReady(ctx); err != nil {
+		return nil, errors.Join(err, cluster.KillAll())
+	}
+	if config.Finalize {
+		// Every process that runs has config.Binary. Nodes of an earlier start may still be registered.
+		if err := cluster.runConfigStoreCommand(ctx, "finalize", "--ignore-unreachable", "--wait", "1m"); err != nil {
+			return nil, errors.Join(err, ctx.Err(), cluster.KillAll())
+		}
+	}
+	if err := cluster.setPublished(true); err != nil {
+		return nil, errors.Join(err, cluster.KillAll())
+	}
+	ctx, cluster.stopSupervising = context.WithCancel(context.WithoutCancel(ctx))
+	cluster.supervising.Go(func() { cluster.supervise(ctx) })
+	return cluster, nil
+}
+
+func prepareCluster(config Config) (cluster *Cluster, err error) {
+	if config.DataDirectory, err = filepath.Abs(config.DataDirectory); err != nil {
+		return nil, err
+	}
+	if config.Binary, err = filepath.Abs(config.Binary); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(filepath.Join(config.DataDirectory, LogDirectoryName), 0o755); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	cluster = &Cluster{config: config, stopSupervising: func() {}}
+	if cluster.layout, err = openLayout(config); err != nil {
+		return nil, err
+	}
+	if config.Secure {
+		if cluster.credentials, err = security.OpenLocalCredentials(filepath.Join(config.DataDirectory, CredentialsDirectoryName)); err != nil {
+			cluster.layout.close()
+			return nil, err
+		}
+	}
+	for _, description := range cluster.layout.describeProcesses(config, cluster.credentials) {
+		created := &supervisor{description: description, onChange: cluster.republish}
+		if config.SeparateUnixGroups {
+			created.groupID = cluster.UnixGroupID(description.Name)
+		}
+		cluster.supervisors = append(cluster.supervisors, created)
+	}
+	if err := cluster.setPublished(false); err != nil {
+		cluster.layout.close()
+		return nil, err
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) listSupervisors() []*supervisor {
+	c.supervisorsMutex.Lock()
+	defer c.supervisorsMutex.Unlock()
+	return c.supervisors
+}
+
+func (c *Cluster) supervise(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pollInterval):
+		}
+		for _, supervisor := range c.listSupervisors() {
+			changed, err := supervisor.reconcile(c.isRestarting())
+			if err != nil {
+				slog.Error("restart failed", "error", err)
+			}
+			if changed {
+				process := supervisor.describe()
+				slog.Info("process is running again", "name", process.Name, "pid", process.PID, "log", process.LogFile)
+				c.republish()
+			}
+		}
+	}
+}
+
+// setPublished creates or removes cluster.json.
+func (c *Cluster) setPublished(isPublished bool) error {
+	c.publishMutex.Lock()
+	defer c.publishMutex.Unlock()
+	c.isPublished = isPublished
+	return c.publishLocked()
+}
+
+// republish updates the process IDs in cluster.json.
+func (c *Cluster) republish() {
+	c.publishMutex.Lock()
+	defer c.publishMutex.Unlock()
+	if !c.isPublished {
+		return
+	}
+	if err := c.publishLocked(); err != nil {
+		slog.Error("update of the cluster description failed", "error", err)
+	}
+}
+
+func (c *Cluster) publishLocked() error {
+	path := filepath.Join(c.config.DataDirectory, DescriptionFileName)
+	if !c.isPublished {
+		return os.RemoveAll(path)
+	}
+	return writeJSON(path, Description{URL: cmp.Or(c.config.URL, c.URL()), Processes: c.Processes()})
+}
+
+// URL returns the comma-separated URLs of the nodes, which client.Connect accepts.
+func (c *Cluster) URL() string {
+	var urls []string
+	for _, process := range c.Processes(RoleNode) {
+		urls = append(urls, process.HTTPURL)
+	}
+	return strings.Join(urls, ",")
+}
+
+// Credentials returns the zero value unless Config.Secure is set.
+func (c *Cluster) Credentials() security.LocalCredentials { return c.credentials }
+
+// EtcdEndpoints returns the client address of each coordinator's etcd member.
+func (c *Cluster) EtcdEndpoints() []string { return c.layout.etcdEndpoints() }
+
+// UnixGroupID returns the group of the named process under Config.SeparateUnixGroups.
+func (c *Cluster) UnixGroupID(name string) uint32 {
+	return firstUnixGroupID + uint32(c.layout.getPort(name))
+}
+
+// Processes returns the processes that have one of roles, or all if roles is empty.
+func (c *Cluster) Processes(roles ...Role) []Process {
+	var processes []Process
+	for _, supervisor := range c.listSupervisors() {
+		if len(roles) == 0 || slices.Contains(roles, supervisor.description.Role) {
+			processes = append(processes, supervisor.describe())
+		}
+	}
+	return processes
+}
+
+// Process returns the named process.
+func (c *Cluster) Process(name string) (process Process, err error) {
+	err = c.apply(name, func(s *supervisor) error {
+		process = s.describe()
+		return nil
+	})
+	return process, err
+}
+
+func (c *Cluster) apply(name string, action func(*supervisor) error) error {
+	for _, supervisor := range c.listSupervisors() {
+		if supervisor.description.Name == name {
+			return action(supervisor)
+		}
+	}
+	return fmt.Errorf("the cluster has no process with name=%q", name)
+}
+
+// CheckExits returns an error for each process that is down although neither
+// Kill nor Terminate ended it.
+func (c *Cluster) CheckExits() error {
+	var exits []error
+	for _, supervisor := range c.listSupervisors() {
+		exits = append(exits, supervisor.checkExit())
+	}
+	return errors.Join(exits...)
+}
+
+// Kill sends SIGKILL to the named process and waits for its exit. The process
+// stays down until Restart.
+func (c *Cluster) Kill(name string) error {
+	return c.apply(name, func(s *supervisor) error { return s.stop(syscall.SIGKILL, terminateTimeout) })
+}
+
+// Terminate is Kill with SIGTERM, on which a node hands its ranges off.
+func (c *Cluster) Terminate(name string) error {
+	return c.apply(name, func(s *supervisor) error { return s.stop(syscall.SIGTERM, terminateTimeout) })
+}
+
+// Pause sends SIGSTOP to the named process.
+func (c *Cluster) Pause(name string) error {
+	return c.apply(name, func(s *supervisor) error { return s.signal(syscall.SIGSTOP) })
+}
+
+// Resume sends SIGCONT to the named process.
+func (c *Cluster) Resume(name string) error {
+	return c.apply(name, func(s *supervisor) error { return s.signal(syscall.SIGCONT) })
+}
+
+// Restart starts the named process unless it is running.
+func (c *Cluster) Restart(name string) error { return c.apply(name, (*supervisor).start) }
+
+// Wipe kills the named process and deletes its data directory.
+func (c *Cluster) Wipe(name string) error {
+	return c.apply(name, func(s *supervisor) error {
+		if err := s.stop(syscall.SIGKILL, terminateTimeout); err != nil {
+			return err
+		}
+		return os.RemoveAll(s.description.DataDirectory)
+	})
+}
+
+// Stop terminates the nodes, then the journal replicas, then the coordinators.
+func (c *Cluster) Stop() error { return c.stopAll(syscall.SIGTERM) }
+
+// KillAll is Stop with SIGKILL.
+func (c *Cluster) KillAll() error { return c.stopAll(syscall.SIGKILL) }
+
+func (c *Cluster) stopAll(signal syscall.Signal) error {
+	c.stopSupervising()
+	c.supervising.Wait()
+	defer c.layout.close()
+	err := c.setPublished(false)
+	for _, role := range Roles {
+		var stopping errgroup.Group
+		for _, supervisor := range c.listSupervisors() {
+			if supervisor.description.Role == role {
+				stopping.Go(func() error { return supervisor.stop(signal, stopTimeout) })
+			}
+		}
+		err = errors.Join(err, stopping.Wait())
+	}
+	return err
+}

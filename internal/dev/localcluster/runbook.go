@@ -1,0 +1,91 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/platform/task"
+)
+
+// ReplacementName returns the name of the process that ReplaceReplica starts for name.
+func ReplacementName(name string) string { return name + "-new" }
+
+// ReplaceReplica starts an empty replica at a new address as the member that the running
+// process name is. It returns when that process has stopped itself, and removes it from
+// the cluster. The replacement may still be rebuilding.
+func (c *Cluster) ReplaceReplica(ctx context.Context, name string) error {
+	replaced, err := c.Process(name)
+	if err != nil {
+		return err
+	}
+	if replaced.Role != RoleJournal || replaced.PID == 0 {
+		return fmt.Errorf("replace %s: role=%s pid=%d, expected a running journal replica", name, replaced.Role, replaced.PID)
+	}
+	if err := c.StartAdditional(ReplacementName(name), name, nil); err != nil {
+		return err
+	}
+	for slices.ContainsFunc(c.Processes(), func(process Process) bool { return process.PID == replaced.PID }) {
+		if !task.System.Sleep(ctx, pollInterval) {
+			return errors.Join(fmt.Errorf("wait for the exit of the replaced %s: %w", name, ctx.Err()), c.CheckExits())
+		}
+	}
+	if logTail := replaced.ReadLogTail(); !strings.Contains(logTail, cluster.ErrSuperseded.Error()) {
+		return fmt.Errorf("%s exited for another reason than its replacement:\n%s", name, logTail)
+	}
+	return c.removeProcess(name)
+}
+
+func (c *Cluster) removeProcess(name string) error {
+	if err := c.Kill(name); err != nil {
+		return err
+	}
+	defer c.republish()
+	c.supervisorsMutex.Lock()
+	defer c.supervisorsMutex.Unlock()
+	hasName := func(s *supervisor) bool { return s.description.Name == name }
+	c.supervisors = slices.DeleteFunc(slices.Clone(c.supervisors), hasName)
+	return nil
+}
+
+// WipeAndRestoreConfigStore deletes the data of every coordinator, and then follows the
+// runbook's restore, without a backup and without accepting a loss. Until the cluster is
+// ready again, it restarts the processes that exit, as Config.Restart does.
+func (c *Cluster) WipeAndRestoreConfigStore(ctx context.Context) error {
+	c.isRestoring.Store(true)
+	defer c.isRestoring.Store(false)
+	for _, action := range []func(string) error{c.Wipe, c.Restart} {
+		for _, coordinator := range c.Processes(RoleCoordinator) {
+			if err := action(coordinator.Name); err != nil {
+				return err
+			}
+		}
+	}
+	if err := c.runConfigStoreCommand(ctx, "restore", "--object-store", c.config.getObjectStoreURL()); err != nil {
+		return err
+	}
+	for {
+		// WaitUntilReady ignores a process that is waiting for its restart.
+		err := c.WaitUntilReady(ctx)
+		if err != nil || c.CheckExits() == nil {
+			return err
+		}
+	}
+}
+
+// runConfigStoreCommand runs a command of Config.Binary that takes --etcd.
+func (c *Cluster) runConfigStoreCommand(ctx context.Context, args ...string) error {
+	args = append(args, "--etcd", strings.Join(c.EtcdEndpoints(), ","))
+	if c.config.Secure {
+		args = append(args, "--tls-dir", c.credentials.Identity.Directory)
+	}
+	command := exec.CommandContext(ctx, c.config.Binary, args...)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("run %s: %w\n%s", command, err, output)
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package localcluster
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/phasordb/phasordb/internal/platform/security"
+)
+
+// Role is the subcommand that a server process runs.
+type Role string
+
+// The server roles.
+const (
+	RoleCoordinator Role = "coordinator"
+	RoleJournal     Role = "journal"
+	RoleNode        Role = "node"
+)
+
+// Roles lists the roles in the order in which they stop.
+var Roles = []Role{RoleNode, RoleJournal, RoleCoordinator}
+
+// The sizes of the config store and, by default, of a journal group.
+const (
+	CoordinatorCount        = 3
+	DefaultJournalGroupSize = 3
+)
+
+const (
+	defaultNodeCount     = 4
+	defaultRangesPerNode = 256
+
+	etcdSuffix = "/etcd"
+	peerSuffix = "/peer"
+)
+
+// Process describes a server process. It is an element of cluster.json.
+type Process struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	// PID is 0 while the process is down.
+	PID int `json:"pid"`
+	// Args is the full command line that starts the process.
+	Args    []string `json:"args"`
+	HTTPURL string   `json:"http_url"`
+	// DataDirectory is empty for a node, which has no local state.
+	DataDirectory string `json:"data_dir"`
+	LogFile       string `json:"log_file"`
+}
+
+// Address returns the host and port on which the process listens.
+func (p Process) Address() string {
+	_, address, _ := strings.Cut(p.HTTPURL, "://")
+	return address
+}
+
+// CoordinatorName returns the process name of a coordinator.
+func CoordinatorName(index int) string { return fmt.Sprintf("coordinator-%d", index) }
+
+// JournalName returns the process name of a journal replica.
+func JournalName(group, member int) string { return fmt.Sprintf("journal-%d-%d", group, member) }
+
+// NodeName returns the name of a node and of its process.
+func NodeName(index int) string { return fmt.Sprintf("node-%d", index) }
+
+// FileURL returns the object store URL of the absolute path directory.
+func FileURL(directory string) string { return (&url.URL{Scheme: "file", Path: directory}).String() }
+
+func (l *layout) etcdEndpoints() []string {
+	var endpoints []string
+	for index := range CoordinatorCount {
+		endpoints = append(endpoints, l.address(CoordinatorName(index)+etcdSuffix))
+	}
+	return endpoints
+}
+
+// describeProcesses returns every process of the cluster, without process IDs.
+func (l *layout) describeProcesses(config Config, credentials security.LocalCredentials) []Process {
+	scheme, securityArgs := "http://", []string(nil)
+	if config.Secure {
+		scheme, securityArgs = "https://", []string{"--tls-dir", credentials.Identity.Directory, "--tokens-file", credentials.TokensFile}
+	}
+	var processes []Process
+	add := func(role Role, name string, args ...string) {
+		process := Process{
+			Name: name, Role: role, HTTPURL: scheme + l.address(name),
+			LogFile: filepath.Join(config.DataDirectory, LogDirectoryName, name+".log"),
+		}
+		if role != RoleNode {
+			process.DataDirectory = filepath.Join(config.DataDirectory, name)
+			args = append(args, "--data-dir", process.DataDirectory)
+		}
+		if !config.OmitsLocations {
+			args = append(args, "--location", cmp.Or(config.Locations[name], name))
+		}
+		process.Args = slices.Concat(config.CommandPrefix,
+			[]string{config.Binary, string(role), "--listen", l.address(name)}, args, securityArgs, config.ExtraArgs[role])
+		processes = append(processes, process)
+	}
+
+	var peers []string
+	for index := range CoordinatorCount {
+		name := CoordinatorName(index)
+		peers = append(peers, name+"="+l.address(name+peerSuffix))
+	}
+	for index := range CoordinatorCount {
+		name := CoordinatorName(index)
+		add(RoleCoordinator, name, "--name", name, "--etcd-listen", l.address(name+etcdSuffix),
+			"--peer-listen", l.address(name+peerSuffix), "--peers", strings.Join(peers, ","),
+			"--ranges", strconv.Itoa(l.RangeCount))
+	}
+	etcd := strings.Join(l.etcdEndpoints(), ",")
+	for group := range l.JournalGroupCount {
+		for member := range l.JournalGroupSize {
+			add(RoleJournal, JournalName(group, member), "--group", fmt.Sprintf("group-%d", group),
+				"--member", strconv.Itoa(member), "--group-size", strconv.Itoa(l.JournalGroupSize), "--etcd", etcd)
+		}
+	}
+	objectStore := config.getObjectStoreURL()
+	for index := range l.NodeCount {
+		add(RoleNode, NodeName(index), "--name", NodeName(index), "--etcd", etcd, "--object-store", objectStore)
+	}
+	return processes
+}

@@ -1,0 +1,185 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	defaultStreamLimit = 1000
+	defaultMaxGaps     = 1000
+)
+
+var directions = map[string]series.Direction{"forward": series.Forward, "backward": series.Backward, "closest": series.Closest}
+
+func (r *Request) newRecordWriter(schema table.RecordSchema) *table.RecordWriter {
+	schema.IsCSV, schema.IntegerTimes = r.Format.Name == "csv", r.hasIntegerTimes()
+	return table.NewRecordWriter(r.Output, schema)
+}
+
+func (r *Request) writeEarliest(ctx context.Context) error {
+	return r.writePoints(ctx, series.MinTime, series.Forward)
+}
+
+func (r *Request) writeLatest(ctx context.Context) error {
+	return r.writePoints(ctx, series.EndOfTime, series.Backward)
+}
+
+func (r *Request) writeNearest(ctx context.Context) error {
+	timestamp, err := textformat.ParseTime(r.Parameters.Get("time"), time.Now())
+	if err != nil {
+		return invalidf("time: %v", err)
+	}
+	direction, ok := directions[cmp.Or(r.Parameters.Get("direction"), "closest")]
+	if !ok {
+		return invalidf("direction=%.32q, expected forward, backward or closest", r.Parameters.Get("direction"))
+	}
+	return r.writePoints(ctx, timestamp, direction)
+}
+
+func (r *Request) writePoints(ctx context.Context, timestamp int64, direction series.Direction) error {
+	streams, err := r.selectStreams(ctx, false)
+	if err != nil {
+		return err
+	}
+	points, err := r.Client.Nearest(ctx, listIDs(streams), timestamp, direction)
+	if err != nil {
+		return err
+	}
+	writer := r.newRecordWriter(table.RecordSchema{Name: "streams", Fields: []string{"name", "time", "value"}})
+	for index, point := range points {
+		record := table.Record{streams[index].Name, nil, nil}
+		if point != nil {
+			record[1], record[2] = table.Time(point.Time), point.Value
+		}
+		if err := writer.Write(record); err != nil {
+			return err
+		}
+	}
+	return writer.Finish()
+}
+
+func (r *Request) writeExcursions(ctx context.Context) (err error) {
+	threshold, name := series.Threshold{Below: r.Parameters.Has("below")}, "above"
+	if threshold.Below == r.Parameters.Has("above") {
+		return invalidf("expected exactly one of the parameters above and below")
+	} else if threshold.Below {
+		name = "below"
+	}
+	if threshold.Value, err = r.parseNumber(name); err != nil {
+		return err
+	}
+	if threshold.MaxGap, err = r.parseDuration("max_gap"); err != nil {
+		return err
+	}
+	streams, interval, err := r.selectData(ctx, false)
+	if err != nil {
+		return err
+	}
+	ctx, err = r.reserveScan(ctx, streams)
+	if err != nil {
+		return err
+	}
+	writer := r.newRecordWriter(table.RecordSchema{Name: "excursions", Fields: []string{"name", "first", "last", "count", "extreme"}})
+	for part, err := range r.Client.ScanExcursions(ctx, listIDs(streams), interval, threshold) {
+		for _, excursion := range part.Data {
+			err = writer.Write(table.Record{streams[part.StreamIndex].Name, table.Time(excursion.First), table.Time(excursion.Last), excursion.Count, excursion.Extreme})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return writer.Finish()
+}
+
+func (r *Request) writeCompleteness(ctx context.Context) error {
+	rate, err := r.parseNumber("rate")
+	if err != nil {
+		return err
+	}
+	streams, interval, err := r.selectData(ctx, false)
+	if err != nil {
+		return err
+	}
+	ids, gapLimit := listIDs(streams), client.MaxReportedGaps/max(len(streams), 1)
+	maxGaps, err := r.parseCount("max_gaps", min(defaultMaxGaps, gapLimit), 0, gapLimit)
+	if err != nil {
+		return err
+	}
+	if interval, err = r.limitToData(ctx, ids, interval); err != nil {
+		return err
+	}
+	if r.Parameters.Get("end") == "" && interval.End > interval.Start && rate > 0 { // The last point covers one period.
+		interval.End += min(int64(min(1e9/rate, 1e18))-1, series.EndOfTime-max(interval.End, 0))
+	}
+	if err := r.reserveMemory(ctx, len(ids)*maxGaps*gapBytes); err != nil {
+		return err
+	}
+	reports, err := r.Client.Completeness(ctx, ids, interval, rate, maxGaps)
+	if err != nil {
+		return err
+	}
+	writer := r.newRecordWriter(table.RecordSchema{
+		Name: "streams", Fields: []string{"name", "expected", "received", "non_finite", "gap_count"},
+		ChildName: "gap", ChildFields: []string{"start", "end", "missing"},
+	})
+	for index, report := range reports {
+		var gaps []table.Record
+		for _, gap := range report.Gaps {
+			gaps = append(gaps, table.Record{table.Time(gap.Start), table.Time(gap.End), gap.Missing})
+		}
+		if err := writer.Write(table.Record{streams[index].Name, report.Expected, report.Received, report.NonFinite, report.GapCount}, gaps...); err != nil {
+			return err
+		}
+	}
+	return writer.Finish()
+}
+
+func (r *Request) writeStreams(ctx context.Context) error {
+	streams, matchCount, err := r.listStreams(ctx)
+	if err != nil {
+		return err
+	}
+	writer := r.newRecordWriter(table.RecordSchema{Name: "streams", Fields: []string{"name", "id", "tags"}, MatchCount: &matchCount})
+	for _, stream := range streams {
+		if err := writer.Write(table.Record{stream.Name, stream.ID.String(), stream.Tags}); err != nil {
+			return err
+		}
+	}
+	return writer.Finish()
+}
+
+func (r *Request) listStreams(ctx context.Context) (streams []series.Stream, matchCount int, err error) {
+	if !r.hasFilter() && (r.Parameters.Has("stream") || r.Parameters.Has("id")) {
+		streams, err = r.selectStreams(ctx, true)
+		return streams, len(streams), err
+	}
+	filter, err := r.parseFilter()
+	if err != nil {
+		return nil, 0, err
+	}
+	if filter.After.Name = r.Parameters.Get("after"); filter.After.Name != "" {
+		if filter.After.ID, err = uuid.Parse(cmp.Or(r.Parameters.Get("after_id"), uuid.Max.String())); err != nil {
+			return nil, 0, invalidf("after_id: %v", err)
+		}
+	}
+	limit := 0
+	if !r.IsCommand || r.Parameters.Has("limit") {
+		if limit, err = r.parseCount("limit", defaultStreamLimit, 1, maxSelectedStreams); err != nil {
+			return nil, 0, err
+		}
+	}
+	streams, matchCount, err = r.findMatches(ctx, filter, limit)
+	if matchCount > len(streams) && r.Format.Name == "csv" && !r.Parameters.Has("limit") { // CSV has no match_count.
+		return nil, 0, series.Errorf(series.CodeTooLarge, "%d streams match, more than the default of %d; pass limit", matchCount, limit)
+	}
+	return streams, matchCount, err
+}

@@ -1,0 +1,158 @@
+// Package export runs a query whose parameters are text, and encodes its
+// result. The HTTP API and the CLI are both thin over it.
+package export
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"maps"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Request is a query, as docs/http-api.md describes it.
+type Request struct {
+	Client     *client.Client
+	Parameters url.Values
+	Format     table.Format
+	Output     io.Writer
+	// Memory is nil if there is no limit.
+	Memory *Memory
+	// IsCommand selects the behavior of the CLI: an unknown stream is an error
+	// instead of an empty result, and a list of streams has no default limit.
+	IsCommand bool
+}
+
+// Kind is a type of query.
+type Kind struct {
+	// parameters lists the accepted names, as space-separated groups.
+	parameters []string
+	// isTable says that the result is one table, which every format can encode.
+	// The other results are encoded as JSON or CSV.
+	isTable bool
+	run     func(*Request, context.Context) error
+}
+
+const (
+	oneStream   = "stream id"
+	manyStreams = "stream id prefix contains tag"
+	interval    = "start end"
+	windowWidth = "width max_windows"
+)
+
+// Kinds contains the types of query by their path in the HTTP API.
+var Kinds = map[string]Kind{
+	"raw":           {[]string{oneStream, interval}, true, (*Request).writeRaw},
+	"windows":       {[]string{oneStream, interval, windowWidth}, true, (*Request).writeWindows},
+	"join":          {[]string{manyStreams, interval, "tolerance"}, true, (*Request).writeJoin},
+	"batch/raw":     {[]string{manyStreams, interval}, false, (*Request).writeRawBatch},
+	"batch/windows": {[]string{manyStreams, interval, windowWidth}, false, (*Request).writeWindowsBatch},
+	"earliest":      {[]string{manyStreams}, false, (*Request).writeEarliest},
+	"latest":        {[]string{manyStreams}, false, (*Request).writeLatest},
+	"nearest":       {[]string{manyStreams, "time direction"}, false, (*Request).writeNearest},
+	"excursions":    {[]string{manyStreams, interval, "above below max_gap"}, false, (*Request).writeExcursions},
+	"completeness":  {[]string{manyStreams, interval, "rate max_gaps"}, false, (*Request).writeCompleteness},
+	"streams":       {[]string{manyStreams, "limit after after_id"}, false, (*Request).writeStreams},
+}
+
+// ListParameters returns the names of the parameters that the kind accepts.
+func (k Kind) ListParameters() []string {
+	return strings.Fields(strings.Join(k.parameters, " ") + " format time_format")
+}
+
+// Run writes the result to request.Output. After an error, the output is incomplete.
+func (k Kind) Run(ctx context.Context, request *Request) error {
+	if err := CheckParameters(request.Parameters, k.ListParameters()); err != nil {
+		return err
+	}
+	if !k.isTable && request.Format.Name != "json" && request.Format.Name != "csv" {
+		return invalidf("format=%s: this query returns json or csv", request.Format.Name)
+	}
+	if value := request.Parameters.Get("time_format"); value != "" && value != "ns" && value != "rfc3339" {
+		return invalidf("time_format=%.32q, expected ns or rfc3339", value)
+	}
+	return k.run(request, ctx)
+}
+
+// CheckParameters rejects unknown and repeated names, which would otherwise be ignored.
+func CheckParameters(parameters url.Values, accepted []string) error {
+	for _, name := range slices.Sorted(maps.Keys(parameters)) {
+		if !slices.Contains(accepted, name) {
+			return invalidf("parameter %.32q is not one of %s", name, strings.Join(accepted, ", "))
+		}
+		if len(parameters[name]) > 1 && name != "stream" && name != "id" && name != "tag" {
+			return invalidf("parameter %s occurs %d times, expected once", name, len(parameters[name]))
+		}
+	}
+	return nil
+}
+
+func invalidf(format string, arguments ...any) error {
+	return series.Errorf(series.CodeInvalid, format, arguments...)
+}
+
+func (r *Request) hasIntegerTimes() bool { return r.Parameters.Get("time_format") == "ns" }
+
+func (r *Request) parseInterval() (series.Interval, error) {
+	return textformat.ParseInterval(r.Parameters.Get("start"), r.Parameters.Get("end"), time.Now())
+}
+
+func (r *Request) parseDuration(name string) (time.Duration, error) {
+	duration, err := textformat.ParseDuration(cmp.Or(r.Parameters.Get(name), "0"))
+	if err != nil {
+		return 0, invalidf("%s: %v", name, err)
+	}
+	return duration, nil
+}
+
+func (r *Request) parseCount(name string, defaultValue, minimum, maximum int) (int, error) {
+	text := cmp.Or(r.Parameters.Get(name), strconv.Itoa(defaultValue))
+	count, err := strconv.Atoi(text)
+	if err != nil || count < minimum || count > maximum {
+		return 0, invalidf("%s=%.32q, expected an integer from %d to %d", name, text, minimum, maximum)
+	}
+	return count, nil
+}
+
+func (r *Request) parseNumber(name string) (float64, error) {
+	number, err := strconv.ParseFloat(r.Parameters.Get(name), 64)
+	if err != nil {
+		return 0, invalidf("%s=%.32q, expected a number", name, r.Parameters.Get(name))
+	}
+	return number, nil
+}
+
+// limitToData replaces each omitted bound of interval by that of the streams' points.
+func (r *Request) limitToData(ctx context.Context, ids []series.StreamID, interval series.Interval) (series.Interval, error) {
+	extent := series.Interval{Start: series.EndOfTime, End: series.MinTime}
+	for name, find := range map[string]func(context.Context, []series.StreamID) ([]*series.Point, error){"start": r.Client.Earliest, "end": r.Client.Latest} {
+		if r.Parameters.Get(name) != "" {
+			continue
+		}
+		points, err := find(ctx, ids)
+		if err != nil {
+			return interval, err
+		}
+		for _, point := range points {
+			if point != nil {
+				extent = series.Interval{Start: min(extent.Start, point.Time), End: max(extent.End, point.Time+1)}
+			}
+		}
+	}
+	if r.Parameters.Get("start") == "" {
+		interval.Start = min(extent.Start, interval.End)
+	}
+	if r.Parameters.Get("end") == "" {
+		interval.End = max(extent.End, interval.Start)
+	}
+	return interval, nil
+}

@@ -1,0 +1,185 @@
+package export
+
+import (
+	"context"
+	"io"
+	"iter"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/series"
+)
+
+var windowColumns = []table.Column{
+	{Name: "count", IsCount: true}, {Name: "min"}, {Name: "mean"}, {Name: "max"}, {Name: "stddev"}, {Name: "non_finite", IsCount: true},
+}
+
+// streamTables is a result with one table for each stream.
+type streamTables struct {
+	streams []series.Stream
+	schema  table.Schema
+	parts   iter.Seq2[client.Part[series.Rows], error]
+	// groupRowCount is at most maxGroupRows.
+	groupRowCount int
+}
+
+func (r *Request) writeRaw(ctx context.Context) error { return r.writeSingle(ctx, r.openRaw) }
+
+func (r *Request) writeWindows(ctx context.Context) error { return r.writeSingle(ctx, r.openWindows) }
+
+func (r *Request) writeRawBatch(ctx context.Context) error { return r.writeBatch(ctx, r.openRaw) }
+
+func (r *Request) writeWindowsBatch(ctx context.Context) error {
+	return r.writeBatch(ctx, r.openWindows)
+}
+
+func convertParts[T any](parts iter.Seq2[client.Part[T], error], convert func(T) series.Rows) iter.Seq2[client.Part[series.Rows], error] {
+	return func(yield func(client.Part[series.Rows], error) bool) {
+		for part, err := range parts {
+			if !yield(client.Part[series.Rows]{StreamIndex: part.StreamIndex, Data: convert(part.Data)}, err) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Request) openRaw(ctx context.Context) (streamTables, error) {
+	streams, interval, err := r.selectData(ctx, false)
+	if err != nil {
+		return streamTables{}, err
+	}
+	ctx, err = r.reserveScan(ctx, streams)
+	if err != nil {
+		return streamTables{}, err
+	}
+	column := table.Column{Name: "value"}
+	if r.Format.Name == "json" {
+		column.Name = "values"
+	}
+	parts := convertParts(r.Client.ScanRaw(ctx, listIDs(streams), interval), func(points series.Points) series.Rows {
+		return series.Rows{Times: points.Times, Columns: []series.Cells{{Values: points.Values}}}
+	})
+	schema := table.Schema{Columns: []table.Column{column}, IntegerTimes: r.hasIntegerTimes()}
+	return streamTables{streams, schema, parts, budget.ScaleBatch(ctx, maxGroupRows)}, nil
+}
+
+func (r *Request) openWindows(ctx context.Context) (streamTables, error) {
+	streams, interval, err := r.selectData(ctx, false)
+	if err != nil {
+		return streamTables{}, err
+	}
+	ctx, err = r.reserveScan(ctx, streams)
+	if err != nil {
+		return streamTables{}, err
+	}
+	ids := listIDs(streams)
+	interval, width, err := r.chooseWindows(ctx, ids, interval)
+	schema := table.Schema{Columns: windowColumns, IntegerTimes: r.hasIntegerTimes()}
+	if r.Parameters.Has("max_windows") {
+		schema.WindowWidth = int64(width)
+	}
+	parts := convertParts(r.Client.ScanWindows(ctx, ids, interval, width), toWindowRows)
+	return streamTables{streams, schema, parts, budget.ScaleBatch(ctx, maxGroupRows)}, err
+}
+
+func (r *Request) chooseWindows(ctx context.Context, ids []series.StreamID, interval series.Interval) (series.Interval, time.Duration, error) {
+	if r.Parameters.Has("width") == r.Parameters.Has("max_windows") {
+		return interval, 0, invalidf("expected exactly one of the parameters width and max_windows")
+	}
+	if r.Parameters.Has("width") {
+		width, err := r.parseDuration("width")
+		if err == nil && width == 0 {
+			err = invalidf("width=%.32q, expected a positive duration", r.Parameters.Get("width"))
+		}
+		if err == nil && r.Parameters.Get("start") == "" { // Anchor the windows at the Unix epoch.
+			interval.Start = min(series.MinTime/int64(width)*int64(width), interval.End)
+		}
+		return interval, width, err
+	}
+	maxCount, err := r.parseCount("max_windows", 0, 1, math.MaxInt32)
+	if err == nil {
+		interval, err = r.limitToData(ctx, ids, interval)
+	}
+	interval, width := interval.AlignWindows(maxCount)
+	return interval, width, err
+}
+
+func toWindowRows(windows []series.Window) series.Rows {
+	rows := series.Rows{Times: make([]int64, len(windows)), Columns: make([]series.Cells, len(windowColumns))}
+	for column := range rows.Columns {
+		rows.Columns[column].Values = make([]float64, len(windows))
+	}
+	for row, window := range windows {
+		rows.Times[row] = window.Start
+		for column, value := range [...]float64{float64(window.Count), window.Min, window.Mean, window.Max, window.StdDev, float64(window.NonFinite)} {
+			rows.Columns[column].Values[row] = value
+		}
+	}
+	return rows
+}
+
+func (r *Request) writeSingle(ctx context.Context, open func(context.Context) (streamTables, error)) error {
+	result, err := open(ctx)
+	if err != nil {
+		return err
+	}
+	if len(result.streams) > 1 {
+		return invalidf("%d streams are selected, expected one; /v1/batch/raw, /v1/batch/windows and /v1/join read several", len(result.streams))
+	}
+	return r.writeTable(ctx, r.Output, result.schema, func(yield func(series.Rows, error) bool) {
+		result.parts(func(part client.Part[series.Rows], err error) bool { return yield(part.Data, err) })
+	})
+}
+
+func (r *Request) writeTable(ctx context.Context, output io.Writer, schema table.Schema, batches iter.Seq2[series.Rows, error]) error {
+	writer := r.Format.NewWriter(output, schema)
+	defer writer.Release()
+	for rows, err := range batches {
+		if err == nil && len(rows.Times) > 0 {
+			err = writer.Write(ctx, rows)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return writer.Finish()
+}
+
+func (r *Request) writeJoin(ctx context.Context) error {
+	tolerance, err := r.parseDuration("tolerance")
+	if err != nil {
+		return err
+	}
+	streams, interval, err := r.selectData(ctx, true)
+	if err != nil {
+		return err
+	}
+	if len(streams) > client.MaxJoinStreams {
+		return series.Errorf(series.CodeTooLarge, "%d streams are selected, the limit of a join is %d", len(streams), client.MaxJoinStreams)
+	}
+	if err := r.reserveMemory(ctx, len(streams)*joinedStreamBytes); err != nil {
+		return err
+	}
+	ctx, err = r.reserveScan(ctx, streams)
+	if err != nil {
+		return err
+	}
+	schema := table.Schema{IsJoin: true, IntegerTimes: r.hasIntegerTimes()}
+	for _, stream := range streams {
+		schema.Columns = append(schema.Columns, describeColumn(stream))
+	}
+	return r.writeTable(ctx, r.Output, schema, r.Client.Join(ctx, listIDs(streams), interval, tolerance))
+}
+
+func describeColumn(stream series.Stream) table.Column {
+	column := table.Column{Name: stream.Name, Unit: stream.Tags["unit"]}
+	frequency, err := strconv.ParseFloat(stream.Tags["nominal_frequency"], 64)
+	if err == nil && frequency > 0 && !math.IsInf(frequency, 0) {
+		column.NominalFrequency = frequency
+	}
+	return column
+}

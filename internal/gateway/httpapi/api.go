@@ -1,0 +1,109 @@
+// Package httpapi serves the HTTP API. It is built only on package client, so
+// any process can serve it, and any request reaches the owner of its streams.
+package httpapi
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/gateway/export"
+	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/httpreply"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// writeTimeout is the time for which a write waits out a takeover.
+	writeTimeout        = 30 * time.Second
+	maxWriteBufferBytes = 64 << 20
+	// A request that gets no memory within queueTimeout is refused.
+	queueTimeout = 10 * time.Second
+)
+
+// The memory of the requests in progress. See journal/request-memory.md.
+var (
+	writeMemory = budget.Config{
+		Purpose: "HTTP writes", LimitBytes: 128 << 20, SmallBytes: 2 << 20, StallTimeout: time.Second, QueueTimeout: queueTimeout,
+	}
+	queryMemory = budget.Config{
+		Purpose: "queries", LimitBytes: 320 << 20, SmallBytes: 16 << 20, StallTimeout: 5 * time.Second, QueueTimeout: queueTimeout,
+	}
+	readAheadMemory = budget.Config{LimitBytes: 160 << 20, SmallBytes: 160 << 20}
+)
+
+//go:embed openapi.yaml
+var openAPIDocument []byte
+
+type api struct {
+	client *client.Client
+	// Nodes share their capacity among producers, so large requests have their own.
+	writer, bulkWriter *client.Writer
+
+	writePool, queryPool, readAheadPool *budget.Pool
+}
+
+// Register adds the routes of the API to mux. They work until c is closed.
+func Register(mux *http.ServeMux, c *client.Client) {
+	options := client.WriterOptions{MaxBufferedBytes: maxWriteBufferBytes, RetryTimeout: writeTimeout, FailWhenFull: true}
+	a := &api{
+		client: c,
+		writer: c.NewWriter(options), bulkWriter: c.NewWriter(options),
+		writePool: budget.NewPool(task.System, writeMemory), queryPool: budget.NewPool(task.System, queryMemory),
+		readAheadPool: budget.NewPool(task.System, readAheadMemory),
+	}
+	for pattern, handler := range a.listRoutes() {
+		mux.Handle(pattern, handler)
+	}
+}
+
+func (a *api) listRoutes() map[string]handlerFunc {
+	routes := map[string]handlerFunc{
+		"POST /v1/write":       a.handleWrite,
+		"DELETE /v1/points":    a.handleDeletePoints,
+		"DELETE /v1/streams":   a.handleDeleteStreams,
+		"GET /v1/status":       a.handleStatus,
+		"GET /v1/openapi.yaml": handleOpenAPI,
+		"POST /api/v2/write":   a.handleLineProtocol,
+		"POST /write":          a.handleLineProtocol,
+		"GET /ping":            handlePing,
+	}
+	for path, kind := range export.Kinds {
+		routes["GET /v1/"+path], routes["POST /v1/"+path] = a.newQueryHandler(kind), a.newQueryHandler(kind)
+	}
+	return routes
+}
+
+// handlerFunc returns an error only if it has written nothing.
+type handlerFunc func(http.ResponseWriter, *http.Request) error
+
+func (f handlerFunc) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	response.Header().Set("X-Content-Type-Options", "nosniff")
+	response.Header().Set("Cache-Control", "no-store")
+	err := f(response, request)
+	if err == nil {
+		return
+	}
+	if cause, ok := errors.AsType[*series.Error](context.Cause(request.Context())); ok {
+		err = series.AsError(err).WithPrefix("%s", cause.Message)
+	}
+	httpreply.WriteRequestError(response, request, err)
+}
+
+func (a *api) handleStatus(response http.ResponseWriter, request *http.Request) error {
+	status, err := a.client.Status(request.Context())
+	if err == nil {
+		httpreply.WriteJSON(response, http.StatusOK, status)
+	}
+	return err
+}
+
+func handleOpenAPI(response http.ResponseWriter, _ *http.Request) error {
+	response.Header().Set("Content-Type", "application/yaml")
+	_, _ = response.Write(openAPIDocument)
+	return nil
+}

@@ -1,0 +1,150 @@
+package httpapi
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/gateway/export"
+	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/httpreply"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// A failure within the first replyBufferBytes of a reply gets an error status.
+	replyBufferBytes = 256 << 10
+	// sendTimeout ends a reply whose receiver has stopped reading.
+	sendTimeout   = time.Minute
+	minQueryBytes = 1 << 20
+	// maxFormBytes is the limit of http.Request.ParseForm.
+	maxFormBytes = 10 << 20
+	// A stream parameter of 10 bytes leads to a cursor, a page and a record.
+	parameterSizeFactor = 32
+)
+
+var replyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, replyBufferBytes) }}
+
+func (a *api) newQueryHandler(kind export.Kind) handlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) error {
+		memory := &export.Memory{
+			Required: a.queryPool.NewLease(func() { interruptConnection(response) }),
+			Optional: a.readAheadPool.NewLease(nil),
+		}
+		defer memory.Required.Release()
+		defer memory.Optional.Release()
+		if err := parseParameters(response, request, memory.Required); err != nil {
+			return err
+		}
+		format, err := table.FindFormat(cmp.Or(request.Form.Get("format"), findAcceptedFormat(request.Header.Get("Accept"))))
+		if err != nil {
+			return err
+		}
+
+		body := &replyBody{response: response, format: format, lease: memory.Required}
+		buffer := replyBuffers.Get().(*bufio.Writer)
+		buffer.Reset(body)
+		defer func() {
+			buffer.Reset(nil)
+			replyBuffers.Put(buffer)
+		}()
+		// The wrapper keeps encoders from adopting the buffer and flushing it.
+		err = kind.Run(request.Context(), &export.Request{Client: a.client, Parameters: request.Form, Format: format,
+			Memory: memory, Output: struct{ io.Writer }{buffer}})
+		if err == nil {
+			err = buffer.Flush()
+		}
+		if err != nil && body.isStarted {
+			body.abort(err)
+		}
+		return err
+	}
+}
+
+func interruptConnection(response http.ResponseWriter) {
+	controller := http.NewResponseController(response)
+	_ = controller.SetReadDeadline(time.Now())
+	_ = controller.SetWriteDeadline(time.Now())
+}
+
+// parseParameters reserves the memory that any query needs, and sets request.Form.
+func parseParameters(response http.ResponseWriter, request *http.Request, lease *budget.Lease) error {
+	form, err := readBody(response, request, lease)
+	if err != nil {
+		return err
+	}
+	parameterBytes := int64(min(len(form), maxFormBytes) + len(request.URL.RawQuery))
+	if err := lease.Grow(request.Context(), minQueryBytes+parameterBytes*parameterSizeFactor); err != nil {
+		return err
+	}
+	request.Body = io.NopCloser(bytes.NewReader(form))
+	if err := request.ParseForm(); err != nil {
+		return series.Errorf(series.CodeInvalid, "parse the parameters: %v", err)
+	}
+	return nil
+}
+
+// findAcceptedFormat returns the format of the first media type in an Accept header.
+func findAcceptedFormat(accept string) string {
+	for name, format := range table.Formats {
+		if mediaType, _, _ := strings.Cut(format.MediaType, ";"); strings.HasPrefix(accept, mediaType) && name != "comtrade" {
+			return name
+		}
+	}
+	return "json"
+}
+
+// replyBody sends the header of a successful reply with its first bytes.
+type replyBody struct {
+	response  http.ResponseWriter
+	format    table.Format
+	lease     *budget.Lease
+	isStarted bool
+}
+
+func (b *replyBody) Write(data []byte) (int, error) {
+	if !b.isStarted {
+		b.isStarted = true
+		b.response.Header().Set("Content-Type", b.format.MediaType)
+		if b.format.Name != "json" {
+			b.response.Header().Set("Content-Disposition", `attachment; filename="phasordb`+b.format.Extension+`"`)
+		}
+	}
+	controller := http.NewResponseController(b.response)
+	if err := controller.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil && !errors.Is(err, http.ErrNotSupported) {
+		return 0, err
+	}
+	defer controller.SetWriteDeadline(time.Time{}) //nolint:errcheck // The same call has just succeeded.
+	b.lease.BeginTransfer()
+	defer b.lease.EndTransfer() //nolint:errcheck // A revocation makes a write fail.
+	writtenBytes := 0
+	for part := range slices.Chunk(data, replyBufferBytes) {
+		count, err := b.response.Write(part)
+		writtenBytes += count
+		if err != nil {
+			return writtenBytes, err
+		}
+		b.lease.RecordTransfer(count)
+	}
+	return writtenBytes, nil
+}
+
+// abort ends a reply that has the status 200. The appended text makes the body
+// invalid in its format, and the missing final chunk fails the transfer.
+func (b *replyBody) abort(err error) {
+	document, _ := json.Marshal(httpreply.NewErrorDocument(err))
+	_, _ = fmt.Fprintf(b, "\nERROR: the result is incomplete: %s\n", document)
+	_ = http.NewResponseController(b.response).Flush()
+	panic(http.ErrAbortHandler)
+}

@@ -1,0 +1,75 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/platform/httpreply"
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
+)
+
+const maxUnconfinedBytes = 128 << 10
+
+func (a *api) handleWrite(response http.ResponseWriter, request *http.Request) error {
+	pointCount, err := a.writeBody(response, request, parseWriteRequest)
+	if err == nil {
+		httpreply.WriteJSON(response, http.StatusOK, map[string]int{"point_count": pointCount})
+	}
+	return err
+}
+
+// parseFunc converts a body to runs, and reports their memory to meter.
+type parseFunc func(body []byte, meter *writeMeter) ([]client.Run, error)
+
+// writeBody parses the whole body before it stores anything, and returns when
+// every point is durable.
+func (a *api) writeBody(response http.ResponseWriter, request *http.Request, parse parseFunc) (pointCount int, err error) {
+	ctx, cancel := context.WithTimeout(request.Context(), receiveTimeout+queueTimeout+writeTimeout)
+	defer cancel()
+	lease := a.writePool.NewLease(func() { _ = http.NewResponseController(response).SetReadDeadline(time.Now()) })
+	defer lease.Release()
+	body, err := readBody(response, request, lease)
+	if err != nil {
+		return 0, err
+	}
+	meter := &writeMeter{lease: lease}
+	var ack *client.Ack
+	err = confineWork(ctx, len(body), func(ctx context.Context) error {
+		meter.ctx = ctx
+		runs, err := parse(body, meter)
+		if err != nil {
+			return err
+		}
+		for _, run := range runs {
+			pointCount += len(run.Points.Times)
+		}
+		ack, err = a.submitRuns(ctx, runs, lease.SizeBytes())
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	lease.ShrinkTo(meter.streamBytes)
+	return pointCount, ack.Wait(ctx)
+}
+
+// submitRuns keeps a request of few memoryBytes from queueing behind large ones.
+func (a *api) submitRuns(ctx context.Context, runs []client.Run, memoryBytes int64) (*client.Ack, error) {
+	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+	defer cancel()
+	if memoryBytes > writeMemory.SmallBytes {
+		return a.bulkWriter.Write(ctx, runs...)
+	}
+	return a.writer.Write(ctx, runs...)
+}
+
+// confineWork calls work, which processes sizeBytes. Above maxUnconfinedBytes, it
+// shares the processors of queries, so that the node still answers its journal group.
+func confineWork(ctx context.Context, sizeBytes int, work func(context.Context) error) error {
+	if sizeBytes <= maxUnconfinedBytes {
+		return work(ctx)
+	}
+	return timeslice.Run(ctx, 1, func(ctx context.Context, _ int) error { return work(ctx) })
+}

@@ -1,0 +1,212 @@
+// Package acquisition receives IEEE C37.118 data streams and writes them to a cluster.
+//
+// Devices do not resend, so reception never waits for the cluster. Invariant: a
+// received frame is acknowledged by the cluster, or is in the queue (in memory and
+// a mirror file, and after about a second in a synced spool file), or is counted
+// and logged as lost.
+package acquisition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
+)
+
+// Options configures a Collector. Every field is required.
+type Options struct {
+	Devices     []Device
+	Destination Destination
+	Logger      *slog.Logger
+	// Spool is the directory for frames that are not acknowledged within SpoolDelay.
+	Spool      vfs.FS
+	SpoolDelay time.Duration
+	// Frames are dropped when the spool and the memory have both reached their limits.
+	MaxSpoolBytes, MaxMemoryBytes int64
+	// BatchInterval is the time between two writes of one device.
+	BatchInterval time.Duration
+	// SilenceTimeout is the time without data after which a device is connected again.
+	SilenceTimeout time.Duration
+	// DrainTimeout is how long Run waits for acknowledgements after its context ends.
+	DrainTimeout time.Duration
+}
+
+// Collector runs all devices of one process. It is also their prometheus.Collector.
+type Collector struct {
+	options   Options
+	receivers []*receiver
+	listeners map[string]*listener
+	queue     *queue
+	stations  *stationRegistry
+	// Batches are made at multiples of BatchInterval after createdAt.
+	createdAt time.Time
+	// uncleanStopCount is 1 if the previous collector of the spool was killed or failed.
+	uncleanStopCount int64
+}
+
+// New recovers the spool and opens the UDP sockets, which Run closes.
+func New(options Options) (*Collector, error) {
+	if err := validateDevices(options.Devices); err != nil {
+		return nil, err
+	}
+	q, err := openQueue(options.Spool, options.MaxMemoryBytes, options.MaxSpoolBytes)
+	if err != nil {
+		return nil, fmt.Errorf("recover spool: %w", err)
+	}
+	c := &Collector{options: options, listeners: map[string]*listener{}, queue: q, createdAt: time.Now()}
+	if c.stations, err = openStationRegistry(options.Destination, options.Spool, options.Logger); err != nil {
+		return nil, fmt.Errorf("recover spool: %w", err)
+	}
+	if lastUpdate, exists, err := readMarker(options.Spool); err != nil {
+		return nil, fmt.Errorf("recover spool: %w", err)
+	} else if exists {
+		c.uncleanStopCount = 1
+		options.Logger.Error("the previous collector did not stop cleanly: frames are lost from about last_batch until now, "+
+			"unless another collector received them; 'phasordb query completeness' lists the gaps", "last_batch", lastUpdate)
+	}
+	for _, device := range options.Devices {
+		r := newReceiver(device, options.Logger.With("device", device.Name), &deviceCounters{})
+		c.receivers = append(c.receivers, r)
+		if device.Listen == "" {
+			continue
+		}
+		if c.listeners[device.Listen] == nil {
+			opened, err := openListener(device.Listen, r)
+			if err != nil {
+				c.closeListeners()
+				return nil, err
+			}
+			c.listeners[device.Listen] = opened
+		}
+		c.listeners[device.Listen].receivers[device.IDCode] = r
+	}
+	return c, nil
+}
+
+func (c *Collector) closeListeners() {
+	for _, l := range c.listeners {
+		l.conn.Close()
+	}
+}
+
+// Run collects until ctx ends. It then spools the frames that are not
+// acknowledged within DrainTimeout, and returns an error if it cannot.
+func (c *Collector) Run(ctx context.Context) error {
+	logger := c.options.Logger
+	logger.Info("collecting", "devices", len(c.receivers), "spool_bytes", c.queue.getUsage().spoolBytes)
+	deliveryCtx, stopDelivery := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopDelivery()
+	var delivery, sessions, listeners sync.WaitGroup
+	s := &sender{queue: c.queue, destination: c.options.Destination, stations: c.stations, logger: logger, sources: map[string]openSource{}}
+	delivery.Go(func() { s.sendEntries(deliveryCtx) })
+	delivery.Go(func() { c.removeAcknowledged(deliveryCtx) })
+	delivery.Go(func() { c.spoolBacklog(deliveryCtx) })
+	m, hasBatch := &mirror{queue: c.queue}, task.NewSignal()
+	delivery.Go(func() { c.mirrorBatches(deliveryCtx, m, hasBatch) })
+	delivery.Go(func() { task.System.Repeat(deliveryCtx, time.Second, func() { c.logCounters(reportInterval) }) })
+	for _, l := range c.listeners {
+		listeners.Go(l.receiveDatagrams)
+	}
+	for _, r := range c.receivers {
+		sessions.Go(func() { c.runSessions(ctx, r) })
+	}
+	for task.System.Sleep(ctx, c.computeDelayUntilBatch(0)) {
+		c.enqueueBatches(false)
+		hasBatch.Notify()
+	}
+
+	sessions.Wait()
+	c.closeListeners()
+	listeners.Wait()
+	c.enqueueBatches(true)
+	hasBatch.Notify()
+	for deadline := time.Now().Add(c.options.DrainTimeout); !c.isDrained() && time.Now().Before(deadline); {
+		time.Sleep(c.options.BatchInterval)
+	}
+	stopDelivery()
+	delivery.Wait()
+	err := errors.Join(c.queue.spoolEntries(time.Now()), m.close(), c.options.Spool.SyncDirectory())
+	c.logCounters(0)
+	usage := c.queue.getUsage()
+	logger.Info("stopped", "acknowledged_points", usage.acknowledgedPoints, "spool_bytes", usage.spoolBytes)
+	if err != nil {
+		return fmt.Errorf("spool the last %d bytes of unacknowledged frames, which may be lost: %w", usage.memoryBytes, err)
+	}
+	return nil
+}
+
+// computeDelayUntilBatch returns the time until the next instant that precedes a batch by lead.
+func (c *Collector) computeDelayUntilBatch(lead time.Duration) time.Duration {
+	return c.options.BatchInterval - (time.Since(c.createdAt)+lead)%c.options.BatchInterval
+}
+
+func (c *Collector) isDrained() bool {
+	usage := c.queue.getUsage()
+	return usage.memoryBytes+usage.spoolBytes == 0
+}
+
+// enqueueBatches moves the frames of all receivers to the queue.
+func (c *Collector) enqueueBatches(isFinal bool) {
+	now := time.Now()
+	var batches []batch
+	var owners []*receiver
+	for _, r := range c.receivers {
+		for _, next := range r.takeBatches(now, isFinal) {
+			batches, owners = append(batches, next), append(owners, r)
+		}
+	}
+	if len(batches) == 0 || c.queue.add(batches, now) {
+		return
+	}
+	detail := "received at " + now.UTC().Format(time.RFC3339Nano)
+	for index, r := range owners {
+		r.counters.recordProblem(droppedFrames, batches[index].frameCount, detail)
+	}
+}
+
+func (c *Collector) removeAcknowledged(ctx context.Context) {
+	var failures throttledLog
+	task.System.Repeat(ctx, c.options.BatchInterval, func() {
+		if err := c.queue.removeAcknowledged(); err != nil {
+			failures.logError(c.options.Logger, "cannot complete a write: its frames are sent again", err)
+			task.System.Sleep(ctx, retryDelay)
+		}
+	})
+}
+
+func (c *Collector) mirrorBatches(ctx context.Context, m *mirror, hasBatch task.Signal) {
+	var failures throttledLog
+	for task.System.Wait(ctx, hasBatch) {
+		if err := m.update(time.Now()); err != nil {
+			failures.logError(c.options.Logger, "cannot write to the spool: a kill would lose the frames in memory", err)
+		}
+	}
+}
+
+func (c *Collector) spoolBacklog(ctx context.Context) {
+	var failures throttledLog
+	var wasSpooling bool
+	task.System.Repeat(ctx, c.options.SpoolDelay/4, func() {
+		if err := c.queue.spoolEntries(time.Now().Add(-c.options.SpoolDelay)); err != nil {
+			failures.logError(c.options.Logger, "cannot write to the spool: frames stay in memory, up to its limit", err)
+		}
+		isSpooling := c.queue.getUsage().spoolBytes > 0
+		if isSpooling && !wasSpooling {
+			c.options.Logger.Warn("the cluster has not acknowledged all frames: they are kept in the spool")
+		} else if wasSpooling && !isSpooling {
+			c.options.Logger.Info("the spool is empty")
+		}
+		wasSpooling = isSpooling
+	})
+}
+
+func (c *Collector) logCounters(minInterval time.Duration) {
+	for _, r := range c.receivers {
+		r.counters.logIncreases(r.logger, time.Now(), minInterval)
+	}
+}

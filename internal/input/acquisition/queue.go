@@ -1,0 +1,353 @@
+package acquisition
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
+)
+
+const (
+	spoolSuffix   = ".spool"
+	corruptSuffix = ".corrupt"
+	// targetFileBytes bounds the memory that writing or reading one spool file needs.
+	targetFileBytes = 16 << 20
+)
+
+var errCorruptSpool = errors.New("spool file is corrupt")
+
+// entry is a group of batches that is sent and acknowledged as a whole. Only
+// submission changes after its creation.
+type entry struct {
+	// The batches are in memory, or in the spool file called fileName.
+	batches  []batch
+	fileName string
+	size     int64
+	addedAt  time.Time
+	// submission is nil until the batches are passed to the destination.
+	submission *submission
+}
+
+// submission is the outstanding writes of an entry.
+type submission struct {
+	acks       []Ack
+	pointCount int64
+}
+
+// queueUsage is a snapshot of the totals of a queue.
+type queueUsage struct {
+	memoryBytes, spoolBytes              int64
+	corruptFileCount, acknowledgedPoints int64
+}
+
+// queue holds every frame until the cluster has acknowledged it, in order.
+//
+// Invariants: spooled entries precede those in memory, and submitted entries
+// precede the others. Each method has at most one caller at a time.
+type queue struct {
+	directory                     vfs.FS
+	maxMemoryBytes, maxSpoolBytes int64
+	hasUnsent                     task.Signal
+	nextFileNumber                uint64
+
+	mutex          sync.Mutex
+	entries        []*entry
+	submittedCount int
+	// addedCount numbers the entries that are added to memory, from 0.
+	addedCount uint64
+	// isSpooling suspends the removal of entries that are in memory.
+	isSpooling bool
+	usage      queueUsage
+}
+
+func formatFileName(number uint64, suffix string) string {
+	return fmt.Sprintf("%016d%s", number, suffix)
+}
+
+func removeIfExists(directory vfs.FS, name string) error {
+	if err := directory.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// openQueue returns a queue that starts with the spool files in directory,
+// followed by its mirror files.
+func openQueue(directory vfs.FS, maxMemoryBytes, maxSpoolBytes int64) (*queue, error) {
+	q := &queue{directory: directory, maxMemoryBytes: maxMemoryBytes, maxSpoolBytes: maxSpoolBytes, hasUnsent: task.NewSignal()}
+	names, err := directory.List()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		numberText, suffix, isSpoolFile := strings.Cut(name, spoolSuffix)
+		number, err := strconv.ParseUint(numberText, 10, 64)
+		if !isSpoolFile || err != nil {
+			continue
+		}
+		q.nextFileNumber = number + 1
+		switch suffix {
+		case vfs.TemporarySuffix:
+			err = directory.Remove(name)
+		case "":
+			err = q.recoverFile(name)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, mirrorSuffix) {
+			if err := q.recoverMirrorFile(name); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return q, nil
+}
+
+// recoverMirrorFile turns a mirror file into the last spool file. It removes an
+// incomplete one, whose loss the report of the unclean stop covers.
+func (q *queue) recoverMirrorFile(name string) error {
+	content, err := vfs.ReadFile(q.directory, name)
+	if err != nil {
+		return err
+	}
+	if _, err := decodeSpoolFile(content); err != nil {
+		return q.directory.Remove(name)
+	}
+	spoolName := formatFileName(q.nextFileNumber, spoolSuffix)
+	if err := q.directory.Rename(name, spoolName); err != nil {
+		return err
+	}
+	q.nextFileNumber++
+	return q.recoverFile(spoolName)
+}
+
+func (q *queue) recoverFile(name string) error {
+	file, err := q.directory.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	q.entries, q.usage.spoolBytes = append(q.entries, &entry{fileName: name, size: size}), q.usage.spoolBytes+size
+	return err
+}
+
+func (q *queue) getUsage() queueUsage {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.usage
+}
+
+// add appends batches, unless they exceed the memory limit.
+func (q *queue) add(batches []batch, now time.Time) (isAdded bool) {
+	added := &entry{batches: batches, addedAt: now}
+	for _, next := range batches {
+		const batchOverheadBytes = 48
+		added.size += int64(cap(next.frames) + batchOverheadBytes)
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.usage.memoryBytes > 0 && q.usage.memoryBytes+added.size > q.maxMemoryBytes {
+		return false
+	}
+	q.entries, q.usage.memoryBytes, q.addedCount = append(q.entries, added), q.usage.memoryBytes+added.size, q.addedCount+1
+	q.hasUnsent.Notify()
+	return true
+}
+
+// listUnmirrored returns the lowest number that is still in memory or unused, and
+// the entries in memory from nextNumber on, unless the spool has no space for them.
+func (q *queue) listUnmirrored(nextNumber uint64) (firstInMemory uint64, added []*entry) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	inMemory := q.entries[q.findFirstInMemory():]
+	firstInMemory = q.addedCount - uint64(len(inMemory))
+	if q.usage.spoolBytes+q.usage.memoryBytes > q.maxSpoolBytes {
+		return firstInMemory, nil
+	}
+	return firstInMemory, slices.Clone(inMemory[max(nextNumber, firstInMemory)-firstInMemory:])
+}
+
+// peekUnsent returns the first entry that is not submitted, or nil.
+func (q *queue) peekUnsent() *entry {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.submittedCount == len(q.entries) {
+		return nil
+	}
+	return q.entries[q.submittedCount]
+}
+
+// loadBatches returns the batches of e. It sets a corrupt file aside, and then
+// returns errCorruptSpool.
+func (q *queue) loadBatches(e *entry) (batches []batch, err error) {
+	if e.fileName == "" {
+		return e.batches, nil
+	}
+	content, err := vfs.ReadFile(q.directory, e.fileName)
+	if err == nil {
+		if batches, err = decodeSpoolFile(content); err != nil {
+			if renameErr := q.directory.Rename(e.fileName, e.fileName+corruptSuffix); renameErr != nil {
+				return nil, renameErr
+			}
+		}
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: %w", errCorruptSpool, err)
+	}
+	if errors.Is(err, errCorruptSpool) {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.usage.corruptFileCount++
+	}
+	return batches, err
+}
+
+// markSubmitted records the writes of a result of peekUnsent. It has no effect
+// if e was spooled or the queue was rewound meanwhile: e is then sent again.
+func (q *queue) markSubmitted(e *entry, writes *submission) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.submittedCount < len(q.entries) && q.entries[q.submittedCount] == e {
+		e.submission = writes
+		q.submittedCount++
+	}
+}
+
+// removeAcknowledged removes the acknowledged entries at the head. If a write
+// has failed, it returns the error and rewinds, so that all entries are sent again.
+func (q *queue) removeAcknowledged() error {
+	for {
+		fileName, isRemoved, err := q.removeHead()
+		if fileName != "" {
+			err = removeIfExists(q.directory, fileName)
+		}
+		if !isRemoved || err != nil {
+			return err
+		}
+	}
+}
+
+func (q *queue) removeHead() (fileName string, isRemoved bool, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.submittedCount == 0 || q.isSpooling && q.entries[0].fileName == "" {
+		return "", false, nil
+	}
+	head := q.entries[0]
+	for ; len(head.submission.acks) > 0; head.submission.acks = head.submission.acks[1:] {
+		select {
+		case <-head.submission.acks[0].Done():
+		default:
+			return "", false, nil
+		}
+		if err := head.submission.acks[0].Err(); err != nil {
+			q.submittedCount = 0
+			q.hasUnsent.Notify()
+			return "", false, err
+		}
+	}
+	q.entries[0] = nil
+	q.entries, q.submittedCount = q.entries[1:], q.submittedCount-1
+	q.usage.acknowledgedPoints += head.submission.pointCount
+	if head.fileName == "" {
+		q.usage.memoryBytes -= head.size
+	} else {
+		q.usage.spoolBytes -= head.size
+	}
+	return head.fileName, true, nil
+}
+
+// spoolEntries moves entries from memory to spool files, for as long as the
+// oldest one was added before cutoff or half of the memory limit is in use.
+func (q *queue) spoolEntries(cutoff time.Time) error {
+	for {
+		selected, freeBytes := q.beginSpooling(cutoff)
+		if len(selected) == 0 {
+			return nil
+		}
+		file, err := q.writeFile(selected, freeBytes)
+		if q.finishSpooling(selected, file); err != nil {
+			return err
+		}
+	}
+}
+
+// findFirstInMemory returns the index of the first entry that is not spooled.
+func (q *queue) findFirstInMemory() int {
+	index := len(q.entries)
+	for index > 0 && q.entries[index-1].fileName == "" {
+		index--
+	}
+	return index
+}
+
+// beginSpooling returns the entries for the next spool file, and the space that is left.
+func (q *queue) beginSpooling(cutoff time.Time) (selected []*entry, freeBytes int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	candidates := q.entries[q.findFirstInMemory():]
+	if len(candidates) == 0 || candidates[0].addedAt.After(cutoff) && q.usage.memoryBytes < q.maxMemoryBytes/2 {
+		return nil, 0
+	}
+	freeBytes = q.maxSpoolBytes - q.usage.spoolBytes
+	size := candidates[0].size
+	count := 1
+	for ; count < len(candidates) && size+candidates[count].size <= min(targetFileBytes, freeBytes/2); count++ {
+		size += candidates[count].size
+	}
+	q.isSpooling = true
+	return slices.Clone(candidates[:count]), freeBytes
+}
+
+func (q *queue) writeFile(selected []*entry, freeBytes int64) (*entry, error) {
+	var batches []batch
+	for _, e := range selected {
+		batches = append(batches, e.batches...)
+	}
+	content := encodeSpoolFile(nil, joinBatches(batches))
+	if int64(len(content)) > freeBytes {
+		return nil, fmt.Errorf("the spool has reached its limit of %d bytes", q.maxSpoolBytes)
+	}
+	name := formatFileName(q.nextFileNumber, spoolSuffix)
+	if err := vfs.Publish(q.directory, name, content); err != nil {
+		return nil, err
+	}
+	q.nextFileNumber++
+	return &entry{fileName: name, size: int64(len(content))}, q.directory.SyncDirectory()
+}
+
+// finishSpooling replaces selected with file, unless file is nil.
+func (q *queue) finishSpooling(selected []*entry, file *entry) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isSpooling = false; file == nil {
+		return
+	}
+	start := q.findFirstInMemory()
+	end := start + len(selected)
+	if q.submittedCount >= end {
+		file.submission = &submission{}
+		for _, e := range selected {
+			file.submission.acks = append(file.submission.acks, e.submission.acks...)
+			file.submission.pointCount += e.submission.pointCount
+		}
+		q.submittedCount -= len(selected) - 1
+	} else { // The part that was submitted is sent again, which is harmless.
+		q.submittedCount = min(q.submittedCount, start)
+		q.hasUnsent.Notify()
+	}
+	for _, e := range selected {
+		q.usage.memoryBytes -= e.size
+	}
+	q.entries, q.usage.spoolBytes = slices.Replace(q.entries, start, end, file), q.usage.spoolBytes+file.size
+}

@@ -1,0 +1,134 @@
+package acquisition
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	retryDelay = time.Second
+	// maxCachedSources bounds the cache if devices change their configuration without end.
+	maxCachedSources = 1 << 16
+)
+
+// Destination stores frames. Cluster is the implementation for PhasorDB.
+type Destination interface {
+	// OpenStreams returns the function that writes to streams.
+	OpenStreams(ctx context.Context, streams []series.Stream) (WriteFunc, error)
+	// DescribeStreams has the contract of (*client.Client).Describe.
+	DescribeStreams(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error)
+}
+
+// WriteFunc has the contract of (*client.StreamSet).Write.
+type WriteFunc func(ctx context.Context, times []int64, values []float64) (Ack, error)
+
+// Ack has the contract of *client.Ack.
+type Ack interface {
+	Done() <-chan struct{}
+	Err() error
+}
+
+// sender passes the entries of a queue to a destination, without waiting for
+// acknowledgements, so that a stalled range does not delay the others.
+type sender struct {
+	queue       *queue
+	destination Destination
+	stations    *stationRegistry
+	logger      *slog.Logger
+	failures    throttledLog
+	sources     map[string]openSource
+	times       []int64
+	values      []float64
+}
+
+type openSource struct {
+	config *c37118.Config
+	write  WriteFunc
+}
+
+func (s *sender) sendEntries(ctx context.Context) {
+	for ctx.Err() == nil {
+		next := s.queue.peekUnsent()
+		if next == nil {
+			task.System.Wait(ctx, s.queue.hasUnsent)
+			continue
+		}
+		writes, err := s.submitEntry(ctx, next)
+		switch {
+		case err == nil:
+			s.queue.markSubmitted(next, writes)
+		case errors.Is(err, errCorruptSpool):
+			s.logger.Error("the frames of a spool file are lost", "file", next.fileName, "error", err)
+			s.queue.markSubmitted(next, &submission{})
+		case ctx.Err() == nil:
+			s.failures.logError(s.logger, "cannot send frames: they stay buffered", err)
+			task.System.Sleep(ctx, retryDelay)
+		}
+	}
+}
+
+func (s *sender) submitEntry(ctx context.Context, e *entry) (*submission, error) {
+	batches, err := s.queue.loadBatches(e)
+	if err != nil {
+		return nil, err
+	}
+	sources := make([]openSource, len(batches))
+	for index, next := range batches {
+		if sources[index], err = s.openSource(ctx, next.source); err != nil {
+			return nil, err
+		}
+	}
+	// With a failed disk, the cluster is the only durable storage, so the frames are still sent.
+	if err := s.stations.saveNames(); err != nil {
+		s.failures.logError(s.logger, "cannot save the names of the stations: a restart could change them", err)
+	}
+	writes := &submission{acks: make([]Ack, len(batches))}
+	for index, next := range batches {
+		source := sources[index]
+		s.times, s.values = next.decodeFrames(source.config, s.times[:0], s.values[:0])
+		if writes.acks[index], err = source.write(ctx, s.times, s.values); err != nil {
+			return nil, err
+		}
+		writes.pointCount += int64(len(s.values))
+	}
+	return writes, nil
+}
+
+func (s *sender) openSource(ctx context.Context, encoded string) (openSource, error) {
+	if source, isOpen := s.sources[encoded]; isOpen {
+		return source, nil
+	}
+	device, config, err := decodeSource(encoded)
+	if err != nil {
+		return openSource{}, err
+	}
+	stationNames, err := s.stations.assignNames(ctx, device.Name, config.Stations)
+	if err != nil {
+		return openSource{}, err
+	}
+	write, err := s.destination.OpenStreams(ctx, describeStreams(device, config, stationNames))
+	if err != nil {
+		return openSource{}, err
+	}
+	if len(s.sources) >= maxCachedSources {
+		clear(s.sources)
+	}
+	s.sources[encoded] = openSource{config, write}
+	return s.sources[encoded], nil
+}
+
+// throttledLog logs a recurring error at most once in reportInterval.
+type throttledLog struct{ loggedAt time.Time }
+
+func (l *throttledLog) logError(logger *slog.Logger, message string, err error) {
+	if time.Since(l.loggedAt) >= reportInterval {
+		l.loggedAt = time.Now()
+		logger.Error(message, "error", err)
+	}
+}

@@ -1,0 +1,182 @@
+package acquisition
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	stationFileName = "stations.json"
+	// spareNameCount is the number of unused names past which a search continues,
+	// because the streams of some stations may have been deleted.
+	spareNameCount = 4
+)
+
+// stationRegistry names the stations of each device.
+//
+// Invariant: a name belongs to the IDCODE that used it first, whatever the order
+// of later configurations. The tag id_code of the stream DEVICE/STATION/status
+// records that for all collectors. A collector that may not read streams keeps
+// its own record in the spool directory.
+type stationRegistry struct {
+	destination Destination
+	directory   vfs.FS
+	logger      *slog.Logger
+	// owners maps DEVICE/STATION to a decimal IDCODE.
+	owners    map[string]string
+	needsSave bool
+}
+
+func openStationRegistry(destination Destination, directory vfs.FS, logger *slog.Logger) (*stationRegistry, error) {
+	r := &stationRegistry{destination: destination, directory: directory, logger: logger}
+	content, err := vfs.ReadFile(directory, stationFileName)
+	if err == nil {
+		err = json.Unmarshal(content, &r.owners)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read %s: %w", stationFileName, err)
+	}
+	if r.owners == nil {
+		r.owners = map[string]string{}
+	}
+	return r, nil
+}
+
+// saveNames makes the names durable that the destination cannot be asked for.
+func (r *stationRegistry) saveNames() error {
+	if !r.needsSave {
+		return nil
+	}
+	content, err := json.Marshal(r.owners, json.Deterministic(true), jsontext.Multiline(true))
+	if err == nil {
+		err = vfs.Publish(r.directory, stationFileName, content)
+	}
+	if err == nil {
+		err = r.directory.SyncDirectory()
+	}
+	r.needsSave = err != nil
+	return err
+}
+
+func getBaseName(station c37118.Station) string {
+	return cmp.Or(cleanName(station.Name), fmt.Sprint("station", station.IDCode))
+}
+
+// formatNumberedName returns base, base#2, base#3 and so on, for the numbers from 1.
+func formatNumberedName(base string, number int) string {
+	if number == 1 {
+		return base
+	}
+	return base + "#" + strconv.Itoa(number)
+}
+
+// assignNames returns a distinct name for each of stations.
+func (r *stationRegistry) assignNames(ctx context.Context, device string, stations []c37118.Station) ([]string, error) {
+	candidates, err := r.listCandidates(ctx, device, stations)
+	if err != nil {
+		return nil, err
+	}
+	names, isAssigned := make([]string, len(stations)), map[string]bool{}
+	findName := func(base, owner string) string {
+		for _, name := range candidates[base] {
+			if !isAssigned[name] && r.owners[device+"/"+name] == owner {
+				return name
+			}
+		}
+		return ""
+	}
+	for index, station := range stations {
+		base, idCode := getBaseName(station), strconv.Itoa(int(station.IDCode))
+		name := findName(base, idCode)
+		if name == "" {
+			name = findName(base, "")
+			r.owners[device+"/"+name] = idCode
+		}
+		if name != base {
+			r.logger.Warn("a station has the name of another one, so its streams have a suffix",
+				"device", device, "station", name, "id_code", idCode)
+		}
+		names[index], isAssigned[name] = name, true
+	}
+	return names, nil
+}
+
+func (r *stationRegistry) hasName(device string, station c37118.Station) bool {
+	idCode := strconv.Itoa(int(station.IDCode))
+	for number := 1; ; number++ {
+		owner := r.owners[device+"/"+formatNumberedName(getBaseName(station), number)]
+		if owner == "" || owner == idCode {
+			return owner == idCode
+		}
+	}
+}
+
+// listCandidates returns the numbered names of each base name, of which enough
+// for all its stations are unused, and loads their owners if a station is new.
+func (r *stationRegistry) listCandidates(ctx context.Context, device string, stations []c37118.Station) (map[string][]string, error) {
+	candidates, missingCounts := map[string][]string{}, map[string]int{}
+	needsLookup := false
+	for _, station := range stations {
+		needsLookup = needsLookup || !r.hasName(device, station)
+		base := getBaseName(station)
+		missingCounts[base] = max(missingCounts[base], spareNameCount) + 1
+		// A station that calls itself "PMU#2" uses a candidate of "PMU".
+		if index := strings.LastIndexByte(base, '#'); index > 0 {
+			missingCounts[base[:index]] = max(missingCounts[base[:index]], spareNameCount) + 1
+		}
+	}
+	for len(missingCounts) > 0 {
+		var paths, bases []string
+		for base, count := range missingCounts {
+			for range count {
+				name := formatNumberedName(base, len(candidates[base])+1)
+				candidates[base] = append(candidates[base], name)
+				paths, bases = append(paths, device+"/"+name), append(bases, base)
+			}
+		}
+		if needsLookup {
+			if err := r.loadOwners(ctx, paths); err != nil {
+				return nil, fmt.Errorf("look up the stations of device %q: %w", device, err)
+			}
+		}
+		clear(missingCounts)
+		for index, path := range paths {
+			if r.owners[path] != "" {
+				missingCounts[bases[index]]++
+			}
+		}
+	}
+	return candidates, nil
+}
+
+func (r *stationRegistry) loadOwners(ctx context.Context, paths []string) error {
+	ids := make([]series.StreamID, len(paths))
+	for index, path := range paths {
+		ids[index] = series.IDFromName(path + "/status")
+	}
+	streams, err := r.destination.DescribeStreams(ctx, ids)
+	// These failures are permanent, and must not stop the collection.
+	if series.HasCode(err, series.CodeForbidden) || series.HasCode(err, series.CodeDataLoss) {
+		r.needsSave = true
+		return nil
+	}
+	for index, stream := range streams {
+		if stream != nil && stream.Tags["id_code"] != "" {
+			r.owners[paths[index]] = stream.Tags["id_code"]
+		}
+	}
+	return err
+}

@@ -1,0 +1,68 @@
+package access
+
+import (
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+)
+
+// Policy says how a server protects its listeners. The zero Policy accepts any
+// local program, and permits only loopback listeners.
+type Policy struct {
+	// Identity and Tokens are both nil or both set.
+	Identity *security.Identity
+	Tokens   *security.TokenStore
+	// Insecure permits any listener and any Host header without them.
+	Insecure bool
+}
+
+// LoadPolicy reads the files that the server flags name.
+func LoadPolicy(tlsDirectory, tokensFile string, insecure bool) (policy Policy, err error) {
+	if tlsDirectory == "" && tokensFile == "" {
+		return Policy{Insecure: insecure}, nil
+	}
+	if tlsDirectory == "" || tokensFile == "" {
+		return policy, errors.New("--tls-dir and --tokens-file must be used together: 'phasordb certs' and 'phasordb token create' create them")
+	}
+	if policy.Identity, err = security.LoadIdentity(tlsDirectory); err == nil {
+		policy.Tokens, err = security.OpenTokenStore(tokensFile)
+	}
+	return policy, err
+}
+
+// CheckListenAddress returns an error if the policy does not permit a listener
+// on address, which is the value of flag.
+func (p Policy) CheckListenAddress(flag, address string) error {
+	if p.Identity != nil || p.Insecure {
+		return nil
+	}
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return fmt.Errorf("resolve %s %s: %w", flag, address, err)
+	}
+	if !resolved.IP.IsLoopback() {
+		return fmt.Errorf("%s %s is not a loopback address: pass --tls-dir and --tokens-file, "+
+			"or --insecure to let anyone who reaches it read, change and delete all data", flag, address)
+	}
+	return nil
+}
+
+// CheckAdvertisedAddress returns an error if other servers would reject this
+// one's certificate when they connect to address.
+func (p Policy) CheckAdvertisedAddress(address string) error {
+	if p.Identity == nil {
+		return nil
+	}
+	return p.Identity.Verify(getHost(address))
+}
+
+// WrapListener adds TLS to listener if the policy has it.
+func (p Policy) WrapListener(listener net.Listener) net.Listener {
+	if p.Identity == nil {
+		return listener
+	}
+	return transport.NewTLSListener(listener, p.Identity.NewServerConfig())
+}

@@ -1,0 +1,78 @@
+package access
+
+import (
+	"net/http"
+
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+)
+
+// rule lists the scopes of which a request needs one. An empty rule needs no credentials.
+type rule []security.Scope
+
+var (
+	public  = rule{}
+	readers = rule{security.ScopeRead, security.ScopeAdmin}
+	writers = rule{security.ScopeWrite, security.ScopeAdmin}
+	clients = rule{security.ScopeRead, security.ScopeWrite, security.ScopeAdmin}
+	admins  = rule{security.ScopeAdmin}
+)
+
+// rules maps http.ServeMux patterns to rules, for the servers of all roles.
+var rules = addQueryRules(map[string]rule{
+	"GET /healthz":         public,
+	"GET /health":          public,
+	"GET /ping":            public,
+	"GET /v1/openapi.yaml": public,
+	"GET /{$}":             public, // The web page and its files contain no data.
+	"GET /assets/":         public,
+
+	pbconnect.RoutingServiceWatchRoutesProcedure: clients,
+	transport.ForwardPath:                        clients, // The owner checks each request in the tunnel.
+
+	"GET /metrics":                                   readers,
+	"GET /v1/status":                                 readers,
+	pbconnect.QueryServiceQueryProcedure:             readers,
+	pbconnect.QueryServiceListStreamsProcedure:       readers,
+	pbconnect.StatusServiceGetClusterStatusProcedure: readers,
+
+	// Deletes need no stronger scope, because a write can replace any point.
+	"POST /v1/write":     writers,
+	"POST /api/v2/write": writers,
+	"POST /write":        writers,
+	"DELETE /v1/points":  writers,
+	"DELETE /v1/streams": writers,
+	transport.WritePath:  writers,
+
+	// Everything else: the journal's stream and RPCs, node control, pprof, and any path added later.
+	"/": admins,
+})
+
+// queryNames are the queries of the HTTP API. One that is missing here needs the scope admin.
+var queryNames = []string{"raw", "windows", "join", "batch/raw", "batch/windows", "earliest", "latest", "nearest",
+	"excursions", "completeness", "streams"}
+
+func addQueryRules(table map[string]rule) map[string]rule {
+	for _, name := range queryNames {
+		table["/v1/"+name] = readers
+	}
+	return table
+}
+
+// matcher interprets a path, escaped or not, as the servers' own multiplexers do.
+var matcher = func() *http.ServeMux {
+	mux := http.NewServeMux()
+	for pattern := range rules {
+		mux.Handle(pattern, http.NotFoundHandler())
+	}
+	return mux
+}()
+
+func findRule(request *http.Request) rule {
+	_, pattern := matcher.Handler(request)
+	if found, ok := rules[pattern]; ok {
+		return found
+	}
+	return admins
+}

@@ -1,0 +1,115 @@
+package etcdmember
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/phasordb/phasordb/internal/platform/task"
+)
+
+const (
+	// diskLatencyPath is served on the member's client address.
+	diskLatencyPath   = "/phasordb/disk-latency"
+	syncProbeName     = "sync-probe"
+	syncProbeInterval = 500 * time.Millisecond
+	syncSampleCount   = 5
+)
+
+// diskMeter measures fdatasync on the file system of the WAL. etcd's own measurements
+// do not suffice: an idle member has none, and its next write is the start of a takeover.
+type diskMeter struct {
+	syncFile func(*os.File) error
+
+	mutex sync.Mutex
+	// samples has the newest last.
+	samples []time.Duration
+	// probeStart is zero while no probe runs.
+	probeStart time.Time
+}
+
+func newDiskMeter() *diskMeter { return &diskMeter{syncFile: fileutil.Fdatasync} }
+
+func (m *diskMeter) run(ctx context.Context, directory string) {
+	file, err := os.Create(filepath.Join(directory, syncProbeName))
+	if err != nil {
+		slog.Warn("cannot measure the latency of the etcd member's disk", "error", err)
+		return
+	}
+	defer file.Close()
+	for task.System.Sleep(ctx, syncProbeInterval) {
+		m.beginProbe()
+		_, err := file.WriteAt([]byte{0}, 0)
+		if err == nil {
+			err = m.syncFile(file)
+		}
+		m.endProbe(err)
+	}
+}
+
+func (m *diskMeter) beginProbe() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.probeStart = time.Now()
+}
+
+func (m *diskMeter) endProbe(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.samples = append(m.samples, time.Since(m.probeStart))
+	m.samples = m.samples[max(len(m.samples)-syncSampleCount, 0):]
+	m.probeStart = time.Time{}
+	if err != nil {
+		m.samples = nil // A disk that fails quickly is not fast.
+	}
+}
+
+// getLatency returns the median of the samples, or the age of a probe that has outlasted half of them.
+func (m *diskMeter) getLatency() (latency time.Duration, isKnown bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if age := time.Since(m.probeStart); !m.probeStart.IsZero() && age > syncSampleCount*syncProbeInterval/2 {
+		return age, true
+	}
+	if len(m.samples) < syncSampleCount {
+		return 0, false
+	}
+	return slices.Sorted(slices.Values(m.samples))[syncSampleCount/2], true
+}
+
+// ServeHTTP answers with the latency in nanoseconds.
+func (m *diskMeter) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
+	latency, isKnown := m.getLatency()
+	if !isKnown {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	_ = json.NewEncoder(writer).Encode(latency)
+}
+
+// fetchDiskLatency asks the member at clientURL.
+func fetchDiskLatency(ctx context.Context, client *http.Client, clientURL string) (latency time.Duration, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, clientURL+diskLatencyPath, nil)
+	if err != nil {
+		return 0, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return 0, fmt.Errorf("get the disk latency of %s: %s", clientURL, response.Status)
+	}
+	err = json.NewDecoder(response.Body).Decode(&latency)
+	return latency, err
+}

@@ -1,0 +1,191 @@
+// Package etcdmember runs a coordinator's member of the embedded config store.
+//
+// Invariant: a member never votes with state that it may have forgotten. It
+// cannot tell an intact disk from an old one, so if the other members have a
+// quorum, it discards its disk and joins them as a learner with a new ID. If
+// they have none, it waits for all of them, and only the majority with the
+// newest logs resumes from its disks. journal/coordinator-rejoin.md has the proof.
+package etcdmember
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/process/access"
+)
+
+// Config describes a member. Addresses are host:port.
+type Config struct {
+	Name          string
+	DataDirectory string
+	ClientListen  string
+	PeerListen    string
+	// Peers has the peer address of each member by name, this one included.
+	Peers map[string]string
+	// ElectionTimeout is the silence after which the members replace their leader.
+	ElectionTimeout time.Duration
+	// HistoryRetention is the age at which superseded revisions are compacted.
+	HistoryRetention time.Duration
+	// QuotaBytes is the database size at which etcd refuses writes.
+	QuotaBytes int64
+	// OnLeaderChange is called whenever the member learns of a new leader.
+	OnLeaderChange func()
+
+	// diskMeter defaults to one that measures the real disk.
+	diskMeter *diskMeter
+}
+
+const (
+	stopTimeout = 2 * time.Second
+	// requestTimeout is short because etcd holds a proposal that went to a dead leader for 7 s.
+	requestTimeout = time.Second
+	retryDelay     = 20 * time.Millisecond
+)
+
+// starter holds what a member needs until its etcd runs.
+type starter struct {
+	Config
+	settings  *embed.Config
+	clientTLS *tls.Config
+	// unusedID is a learner that this process added and never started.
+	unusedID uint64
+}
+
+// Start returns when the member is a voter. It calls fail if the member later stops by itself.
+func Start(ctx context.Context, config Config, policy access.Policy, fail func(error)) (stop func(), err error) {
+	settings, err := newSettings(config, policy)
+	if err != nil {
+		return nil, err
+	}
+	meter := cmp.Or(config.diskMeter, newDiskMeter())
+	settings.UserHandlers = map[string]http.Handler{diskLatencyPath: meter}
+	s := &starter{Config: config, settings: settings, clientTLS: policy.Identity.NewMutualConfig()}
+	member, err := s.startEtcd(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd member %q in %s: %w", config.Name, config.DataDirectory, err)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		err := errors.New("the etcd member stopped")
+		select {
+		case cause := <-member.Err():
+			err = errors.Join(err, cause)
+		case <-member.Server.StopNotify():
+		}
+		cancel(err)
+		fail(err)
+	}()
+	stop = func() {
+		cancel(nil)
+		closeEtcd(member)
+	}
+	if err = promote(ctx, member.Server); err == nil {
+		err = startCompactor(ctx, member.Server, config.HistoryRetention)
+	}
+	if err != nil {
+		stop()
+		return nil, err
+	}
+	go task.System.Repeat(ctx, quotaCheckInterval, func() { reclaimSpace(ctx, member.Server) })
+	go monitorLeader(ctx, member.Server, config.OnLeaderChange)
+	go meter.run(ctx, config.DataDirectory)
+	go avoidSlowLeadership(ctx, member.Server, meter, s.clientTLS)
+	return stop, nil
+}
+
+func toURLs(address string) []url.URL { return []url.URL{{Scheme: peerScheme, Host: address}} }
+
+func toPeerURL(address string) string { return toURLs(address)[0].String() }
+
+func newSettings(config Config, policy access.Policy) (*embed.Config, error) {
+	peerHost, _, err := net.SplitHostPort(config.Peers[config.Name])
+	if err != nil {
+		return nil, fmt.Errorf("--peers has no HOST:PORT for this coordinator's name %q", config.Name)
+	}
+	clientHost, clientPort, err := net.SplitHostPort(config.ClientListen)
+	if err != nil {
+		return nil, fmt.Errorf("parse --etcd-listen: %w", err)
+	}
+	if clientHost == "" || net.ParseIP(clientHost).IsUnspecified() {
+		clientHost = peerHost
+	}
+	// etcd binds only to IP addresses, unlike the other listeners.
+	clientListen, err := net.ResolveTCPAddr("tcp", config.ClientListen)
+	if err != nil {
+		return nil, fmt.Errorf("resolve --etcd-listen: %w", err)
+	}
+	peerListen, err := net.ResolveTCPAddr("tcp", config.PeerListen)
+	if err != nil {
+		return nil, fmt.Errorf("resolve --peer-listen: %w", err)
+	}
+	settings := embed.NewConfig()
+	settings.Name, settings.Dir = config.Name, config.DataDirectory
+	settings.ListenClientUrls, settings.AdvertiseClientUrls = toURLs(clientListen.String()), toURLs(net.JoinHostPort(clientHost, clientPort))
+	settings.ListenPeerUrls, settings.AdvertisePeerUrls = toURLs(peerListen.String()), toURLs(config.Peers[config.Name])
+	settings.InitialCluster = config.Name + "=" + toPeerURL(config.Peers[config.Name])
+	settings.ElectionMs = uint(config.ElectionTimeout.Milliseconds())
+	settings.TickMs = settings.ElectionMs / 10
+	settings.QuotaBackendBytes = config.QuotaBytes
+	// The strict check refuses a change for 5 s after any reconnect. Every change
+	// here is safe without it: a member removes only itself, and is promoted while it runs.
+	settings.StrictReconfigCheck, settings.MaxLearners = false, len(config.Peers)
+	settings.EnableGRPCGateway = false
+	logger, err := newLogger()
+	if err != nil {
+		return nil, fmt.Errorf("create etcd's logger: %w", err)
+	}
+	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
+	if err := errors.Join(secureEtcd(settings, policy), settings.Validate()); err != nil {
+		return nil, err
+	}
+	return settings, settings.PeerSelfCert()
+}
+
+// promote returns when the member serves clients, and its disk lists it as a voter.
+func promote(ctx context.Context, server *etcdserver.EtcdServer) error {
+	// A new member does not know that it is a learner until it is ready.
+	select {
+	case <-server.ReadyNotify():
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	for attempt := 1; server.IsLearner(); attempt++ {
+		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		_, err := server.PromoteMember(requestContext, uint64(server.MemberID()))
+		if cancel(); attempt%32 == 0 {
+			slog.Warn("the etcd learner is not yet promoted", "error", err)
+		}
+		if !task.System.Sleep(ctx, retryDelay) {
+			return context.Cause(ctx)
+		}
+	}
+	// etcd commits its database every 100 ms. Until then, the disk would still rank as a learner's.
+	server.Backend().ForceCommit()
+	slog.Info("the etcd member is a voter", "member", server.MemberID().String())
+	return nil
+}
+
+func closeEtcd(member *embed.Etcd) {
+	// Close transfers the leadership, and waits for peers that may be stopping too.
+	closed := make(chan struct{})
+	go func() {
+		member.Close()
+		close(closed)
+	}()
+	select {
+	case <-closed:
+	case <-time.After(stopTimeout):
+	}
+}

@@ -1,0 +1,97 @@
+package etcdmember
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"github.com/phasordb/phasordb/internal/platform/transport"
+)
+
+const (
+	// membersPath is etcd's own. Until its etcd starts, a member answers it, and
+	// every Raft message, with waitingStatus and its diskState.
+	membersPath   = "/members"
+	waitingStatus = http.StatusServiceUnavailable
+	probeTimeout  = 500 * time.Millisecond
+)
+
+// serveDiskState occupies the peer address until stop is called.
+func (s *starter) serveDiskState(inspect func() diskState) (stop func(), err error) {
+	listener, err := etcdtransport.NewListener(s.PeerListen, peerScheme, &s.settings.PeerTLSInfo)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		_ = transport.Serve(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(waitingStatus)
+			_ = json.NewEncoder(writer).Encode(inspect())
+		}))
+	})
+	return func() {
+		cancel()
+		serving.Wait()
+	}, nil
+}
+
+// probePeers returns the state of every member except this one, with nil for no answer.
+func (s *starter) probePeers(ctx context.Context, client *http.Client) map[string]*peerState {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	peers := map[string]*peerState{}
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	for name, address := range s.Peers {
+		if name == s.Name {
+			continue
+		}
+		probes.Go(func() {
+			state := probePeer(ctx, client, toPeerURL(address))
+			mutex.Lock()
+			defer mutex.Unlock()
+			peers[name] = state
+		})
+	}
+	probes.Wait()
+	return peers
+}
+
+func probePeer(ctx context.Context, client *http.Client, peerURL string) *peerState {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peerURL+membersPath, nil)
+	if err != nil {
+		return nil
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	var state peerState
+	var document any = &state.Members
+	if response.StatusCode == waitingStatus {
+		document = &state.Disk
+	}
+	if json.NewDecoder(response.Body).Decode(document) != nil {
+		return nil
+	}
+	state.IsVoter = isVoter(state.Members, peerURL)
+	// A member that crashed before it stored the membership learns it from its log.
+	if state.Disk == nil && len(state.Members) == 0 {
+		return nil
+	}
+	return &state
+}
+
+// isVoter judges a member by its own membership list. One that has just joined
+// may also list its earlier IDs.
+func isVoter(members []memberRecord, peerURL string) bool {
+	own := slices.DeleteFunc(slices.Clone(members), func(member memberRecord) bool { return !slices.Contains(member.PeerURLs, peerURL) })
+	return len(own) == 1 && own[0].isVoter()
+}

@@ -1,0 +1,41 @@
+package etcdmember
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/internal/process/access"
+)
+
+// peerScheme is https even without certificates, when each member signs its
+// own. etcd stores the peer URLs, so a cluster could not otherwise turn TLS on
+// later. A browser rejects such a certificate, so a web page cannot use DNS
+// rebinding to send Raft messages.
+const peerScheme = "https"
+
+// secureEtcd applies policy to the listeners in settings.
+func secureEtcd(settings *embed.Config, policy access.Policy) error {
+	if err := errors.Join(policy.CheckListenAddress("--etcd-listen", settings.ListenClientUrls[0].Host),
+		policy.CheckListenAddress("--peer-listen", settings.ListenPeerUrls[0].Host)); err != nil {
+		return err
+	}
+	if policy.Identity == nil {
+		settings.PeerAutoTLS = true
+		settings.ListenClientUrls[0].Scheme, settings.AdvertiseClientUrls[0].Scheme = "http", "http"
+		// etcd reuses the files of the previous start, which it did not sync.
+		return os.RemoveAll(filepath.Join(settings.Dir, "fixtures"))
+	}
+	directory := policy.Identity.Directory
+	settings.ClientTLSInfo = transport.TLSInfo{
+		CertFile: filepath.Join(directory, security.CertificateFileName), KeyFile: filepath.Join(directory, security.KeyFileName),
+		TrustedCAFile: filepath.Join(directory, security.AuthorityFileName), ClientCertAuth: true,
+		SkipClientSANVerify: true, // As for the other roles, the certificate identifies a member, whatever its source address.
+	}
+	settings.PeerTLSInfo = settings.ClientTLSInfo
+	return nil
+}

@@ -1,0 +1,204 @@
+package etcdmember
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.uber.org/zap"
+
+	"github.com/phasordb/phasordb/internal/platform/task"
+)
+
+const (
+	barrierKey      = "/phasordb/rejoin"
+	waitLogInterval = 5 * time.Second
+)
+
+// startEtcd retries a join, which fails if another member joins at the same time.
+func (s *starter) startEtcd(ctx context.Context) (*embed.Etcd, error) {
+	for {
+		settings, err := s.prepareStart(ctx)
+		if err != nil {
+			return nil, err
+		}
+		member, err := embed.StartEtcd(settings)
+		if listenError, ok := errors.AsType[*net.OpError](err); settings.IsNewCluster() || (ok && listenError.Op == "listen") {
+			return member, err
+		}
+		if err == nil {
+			if !hasMissedAnnouncement(ctx, member.Server) {
+				return member, nil
+			}
+			member.Server.HardStop() // Close alone would first wait until the member is ready.
+			member.Close()
+			return embed.StartEtcd(settings)
+		}
+		slog.Warn("the etcd member could not join; retrying", "error", err)
+	}
+}
+
+// hasMissedAnnouncement reports whether a joining member received its own
+// announcement inside a snapshot. It would serve no client until it repeats that
+// 5 s later, so a restart is faster, and is safe within one process.
+func hasMissedAnnouncement(ctx context.Context, server *etcdserver.EtcdServer) bool {
+	for isApplied := false; ; {
+		select {
+		case <-server.ReadyNotify():
+			return false
+		case <-server.StopNotify():
+			return false
+		case <-ctx.Done():
+			return false
+		case <-time.After(retryDelay):
+		}
+		if isApplied {
+			return true
+		}
+		self := server.Cluster().Member(server.MemberID())
+		isApplied = self != nil && len(self.ClientURLs) > 0
+	}
+}
+
+// prepareStart waits until this member may start, and returns the settings for that.
+func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
+	// The bound address proves that the previous process on this disk has ended.
+	inspect := sync.OnceValue(func() diskState { return inspectDisk(s.DataDirectory) })
+	stopServing, err := s.serveDiskState(inspect)
+	if err != nil {
+		return nil, err
+	}
+	defer stopServing()
+	roundTripper, err := etcdtransport.NewTransport(s.settings.PeerTLSInfo, probeTimeout)
+	if err != nil {
+		return nil, err
+	}
+	defer roundTripper.CloseIdleConnections()
+
+	settings, disk, loggedAt := *s.settings, inspect(), time.Now()
+	for ok := true; ok; ok = task.System.Sleep(ctx, retryDelay) {
+		peers := s.probePeers(ctx, &http.Client{Transport: roundTripper})
+		peers[s.Name] = &peerState{Disk: &disk}
+		next, reason := chooseAction(s.Name, peers)
+		if consumeAttestation(s.DataDirectory) && next == actionWait && disk.Index > 0 {
+			slog.Warn("an operator attested that the etcd member's disk is intact")
+			next = actionResume
+		}
+		switch next {
+		case actionCreate:
+			slog.Info("creating the config store, because every member's disk is empty")
+			settings.InitialClusterToken = rand.Text() // No earlier config store has the same IDs.
+			return &settings, discardDisk(s.DataDirectory)
+		case actionResume:
+			slog.Info("resuming the etcd member from its disk", "term", disk.Term, "index", disk.Index)
+			return &settings, nil
+		case actionJoin:
+			settings.InitialCluster, err = s.addLearner(ctx, peers, func() error {
+				disk = diskState{}
+				return discardDisk(s.DataDirectory)
+			})
+			if err == nil {
+				slog.Info("joining the config store as a learner")
+				settings.ClusterState = embed.ClusterStateFlagExisting
+				return &settings, nil
+			}
+			if disk != inspect() {
+				stopServing() // The peers must not rank the discarded disk.
+				return s.prepareStart(ctx)
+			}
+			settings.InitialCluster, reason = s.settings.InitialCluster, err.Error()
+		case actionWait:
+		}
+		if time.Since(loggedAt) >= waitLogInterval {
+			slog.Warn("the etcd member is waiting", "reason", reason)
+			loggedAt = time.Now()
+		}
+	}
+	return nil, context.Cause(ctx)
+}
+
+// addLearner replaces this member's entry in the membership by a learner, and
+// returns the membership in the form of embed.Config.InitialCluster.
+func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, discard func() error) (string, error) {
+	// Each request has its own timeout. With one for all, a slow host failed before the last step at every attempt.
+	newRequestContext := func() context.Context {
+		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		context.AfterFunc(requestContext, cancel)
+		return requestContext
+	}
+	client, err := clientv3.New(clientv3.Config{Endpoints: s.listVoterEndpoints(peers), TLS: s.clientTLS, Context: ctx, Logger: zap.NewNop()})
+	if err != nil {
+		return "", fmt.Errorf("connect to the running members: %w", err)
+	}
+	defer client.Close()
+	// Once the others have committed a write, a quorum of them holds every earlier entry.
+	if _, err := client.Put(newRequestContext(), barrierKey, s.Name); err != nil {
+		return "", fmt.Errorf("commit a write through the running members: %w", err)
+	}
+	if err := discard(); err != nil {
+		return "", err
+	}
+	listing, err := client.MemberList(newRequestContext())
+	if err != nil {
+		return "", fmt.Errorf("list the members: %w", err)
+	}
+	ownURL := toPeerURL(s.Peers[s.Name])
+	for _, member := range listing.Members {
+		// etcd derives a member ID from the current second, so a new one could take that long.
+		if member.ID == s.unusedID {
+			return s.formatMembership(listing.Members, member.ID), nil
+		}
+		if member.Name == s.Name || slices.Contains(member.PeerURLs, ownURL) {
+			if _, err := client.MemberRemove(newRequestContext(), member.ID); err != nil {
+				return "", fmt.Errorf("remove the previous member %x: %w", member.ID, err)
+			}
+		}
+	}
+	added, err := client.MemberAddAsLearner(newRequestContext(), []string{ownURL})
+	if err != nil {
+		return "", fmt.Errorf("add a learner at %s: %w", ownURL, err)
+	}
+	s.unusedID = added.Member.ID
+	return s.formatMembership(added.Members, added.Member.ID), nil
+}
+
+// formatMembership invents the other members' names, because etcd matches them by peer URL.
+func (s *starter) formatMembership(members []*etcdserverpb.Member, ownID uint64) string {
+	var entries []string
+	for _, member := range members {
+		name := fmt.Sprintf("%x", member.ID)
+		if member.ID == ownID {
+			name = s.Name
+		}
+		entries = append(entries, name+"="+member.PeerURLs[0])
+	}
+	return strings.Join(entries, ",")
+}
+
+// listVoterEndpoints returns the client URLs of the voters that answered.
+func (s *starter) listVoterEndpoints(peers map[string]*peerState) (endpoints []string) {
+	for name, peer := range peers {
+		if peer == nil || !peer.IsVoter {
+			continue
+		}
+		for _, member := range peer.Members {
+			if slices.Contains(member.PeerURLs, toPeerURL(s.Peers[name])) {
+				endpoints = append(endpoints, member.ClientURLs...)
+			}
+		}
+	}
+	return endpoints
+}

@@ -1,0 +1,89 @@
+package etcdmember
+
+import (
+	"context"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/phasordb/phasordb/internal/process/access"
+)
+
+// makeConfigs returns the configurations of a store with the members called names, on free ports.
+func makeConfigs(t *testing.T, names ...string) (configs []Config) {
+	peers := map[string]string{}
+	for _, name := range names {
+		var addresses [2]string
+		for index := range addresses {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			require.NoError(t, err)
+			defer listener.Close()
+			addresses[index] = listener.Addr().String()
+		}
+		peers[name] = addresses[0]
+		configs = append(configs, Config{Name: name, DataDirectory: t.TempDir(), PeerListen: addresses[0], ClientListen: addresses[1],
+			Peers: peers, ElectionTimeout: 300 * time.Millisecond, OnLeaderChange: func() {}})
+	}
+	return configs
+}
+
+// startMember returns when the member is a voter, and stops it at the end of the test.
+func startMember(t *testing.T, config Config) error {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	t.Cleanup(cancel)
+	stop, err := Start(ctx, config, access.Policy{}, func(error) {})
+	if err == nil {
+		t.Cleanup(stop)
+	}
+	return err
+}
+
+// The copy has what a crash would leave. The log is linked, because only the database lags.
+func TestDiskListsAVoterAsSoonAsStartReturns(t *testing.T) {
+	configs := makeConfigs(t, "a", "b", "c")
+	results := make(chan error)
+	copies := map[string]string{}
+	for _, config := range configs {
+		directory := t.TempDir()
+		copies[config.Name] = directory
+		go func() {
+			err := startMember(t, config)
+			if err == nil {
+				err = os.CopyFS(datadir.ToSnapDir(directory), os.DirFS(datadir.ToSnapDir(config.DataDirectory)))
+			}
+			if err == nil {
+				err = os.Symlink(datadir.ToWALDir(config.DataDirectory), datadir.ToWALDir(directory))
+			}
+			results <- err
+		}()
+	}
+	for range configs {
+		if err := <-results; err != nil {
+			t.Error(err)
+		}
+	}
+	for name, directory := range copies {
+		if actual, err := readDisk(directory); err != nil || !actual.IsVoter {
+			t.Errorf("member %s: readDisk returned %+v and %v, expected a voter", name, actual, err)
+		}
+	}
+}
+
+func TestLearnerIsAddedIfTheStepsTogetherExceedTheRequestTimeout(t *testing.T) {
+	config := makeConfigs(t, "a")[0]
+	require.NoError(t, startMember(t, config))
+	joining := makeConfigs(t, "b")[0]
+	joining.Peers["a"] = config.PeerListen
+	voter := memberRecord{PeerURLs: []string{toPeerURL(config.PeerListen)}, ClientURLs: []string{"http://" + config.ClientListen}}
+	peers := map[string]*peerState{"a": {IsVoter: true, Members: []memberRecord{voter}}}
+	discardSlowly := func() error {
+		time.Sleep(requestTimeout)
+		return nil
+	}
+	_, err := (&starter{Config: joining}).addLearner(t.Context(), peers, discardSlowly)
+	require.NoError(t, err)
+}

@@ -1,0 +1,65 @@
+package roles
+
+import (
+	"context"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/process/etcdmember"
+	"github.com/phasordb/phasordb/internal/process/server"
+	"github.com/phasordb/phasordb/internal/server/coordinator"
+)
+
+const coordinatorRegistrationInterval = 10 * time.Second
+
+// CoordinatorConfig describes a coordinator process.
+type CoordinatorConfig struct {
+	Coordinator coordinator.Config
+	// Etcd describes the embedded member. It is nil if the config store is external.
+	Etcd *etcdmember.Config
+}
+
+// RunCoordinator runs a coordinator until ctx ends or its etcd member fails.
+func RunCoordinator(ctx context.Context, env *server.Environment, config CoordinatorConfig) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	config.Coordinator.Address = env.Address
+	config.Coordinator.Location = env.Location
+	component := coordinator.New(coordinator.Dependencies{
+		Scheduler:       task.System,
+		Network:         peer.NewNetwork(env.Dialer),
+		OpenConfigStore: env.Config.Redial,
+		OnLoad: func(ctx context.Context, store *configstore.Store) {
+			env.SetReady()
+			measureTakeovers(ctx, store)
+		},
+	}, config.Coordinator)
+	env.ExportMetrics(func(samples server.Samples) {
+		collectCoordinatorMetrics(ctx, samples, component.GetController(), env.Dialer)
+	})
+	if config.Etcd != nil {
+		config.Etcd.OnLeaderChange = component.RetryConfigStoreRequests
+		stopEtcd, err := etcdmember.Start(ctx, *config.Etcd, env.Policy, stop)
+		if err != nil {
+			return err
+		}
+		defer stopEtcd()
+	} else {
+		// The status finds a coordinator with an embedded member through that member.
+		registration := configstore.Registration{Role: configstore.RoleCoordinator, Name: env.Address, Address: env.Address}
+		stopRegistration := env.StartRegistration(ctx, registration, renewCoordinatorRegistration)
+		defer stopRegistration()
+	}
+	return component.Run(ctx)
+}
+
+// renewCoordinatorRegistration repeats the registration, because an operator may have
+// deregistered the coordinator while it was cut off.
+func renewCoordinatorRegistration(ctx context.Context, store *configstore.Store, registration configstore.Registration) {
+	for ctx.Err() == nil {
+		_ = store.Register(ctx, registration) // It fails only when ctx ends.
+		task.System.Sleep(ctx, coordinatorRegistrationInterval)
+	}
+}

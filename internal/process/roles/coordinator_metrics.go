@@ -1,0 +1,130 @@
+package roles
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/control/clusterstatus"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/process/server"
+	"github.com/phasordb/phasordb/internal/server/coordinator"
+	"github.com/phasordb/phasordb/series"
+)
+
+// takeoverSampleDelay limits the scans of all ranges while they change quickly.
+const takeoverSampleDelay = 5 * time.Millisecond
+
+var takeoverSeconds = promauto.NewHistogram(prometheus.HistogramOpts{Name: "phasordb_takeover_duration_seconds",
+	Help:    "The time from the start of a seal until all ranges of that node have new owners.",
+	Buckets: []float64{0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10, 30}})
+
+// measureTakeovers observes the state, so that every coordinator reports every takeover.
+func measureTakeovers(ctx context.Context, store *configstore.Store) {
+	startTimes := map[cluster.JournalID]time.Time{}
+	store.Follow(ctx, func(state *cluster.State) {
+		if len(startTimes) == 0 && len(state.ListOpenJournals()) == len(state.Journals) {
+			return
+		}
+		isInTakeover := map[cluster.JournalID]bool{}
+		for _, r := range state.Ranges {
+			if r.Owner != 0 && !state.IsOpen(r.Owner) {
+				isInTakeover[r.Owner] = true
+			}
+		}
+		for id := range isInTakeover {
+			if startTimes[id].IsZero() {
+				startTimes[id] = time.Now()
+			}
+		}
+		for id, start := range startTimes {
+			if !isInTakeover[id] {
+				takeoverSeconds.Observe(time.Since(start).Seconds())
+				delete(startTimes, id)
+			}
+		}
+		task.System.Sleep(ctx, takeoverSampleDelay)
+	})
+}
+
+// collectCoordinatorMetrics takes a nil controller while the coordinator waits for the config store.
+func collectCoordinatorMetrics(
+	ctx context.Context, samples server.Samples, controller *coordinator.Controller, dialer *transport.Dialer,
+) {
+	isAvailable := false
+	if controller != nil {
+		status := clusterstatus.ProbeCluster(ctx, clusterstatus.Dependencies{
+			Scheduler:   task.System,
+			Network:     peer.NewNetwork(dialer),
+			ConfigStore: controller.GetConfigStore(),
+			CheckHealth: dialer.CheckHealth,
+		})
+		isAvailable = !status.Stale
+		addClusterStatusMetrics(samples, status)
+		addQuarantineMetrics(samples, status.Quarantines)
+		addControllerMetrics(samples, controller)
+	}
+	samples.AddFlag("config_store_available",
+		"1 if this coordinator completes a linearizable read, and its copy of the state is current.", isAvailable)
+}
+
+func addClusterStatusMetrics(samples server.Samples, status series.ClusterStatus) {
+	samples.AddGauge("cluster_format_version", "The format version, which a finalization raises.", float64(status.FormatVersion))
+	ranges := status.Ranges
+	for state, count := range map[string]int{
+		"serving": ranges.Serving, "replaying": ranges.Replaying, "unowned": ranges.Unowned, "unavailable": ranges.Unavailable,
+	} {
+		samples.AddGauge("ranges", "The ranges by state, as in the status.", float64(count), "state", state)
+	}
+	// The codes that alert rules select have a series at all times.
+	problemCounts := map[string]float64{
+		"config_store_full": 0, "config_store_usage_high": 0, "gc_failing": 0, "gc_suspended": 0,
+		"node_config_store_unreachable": 0, "node_down": 0, "object_store_unavailable": 0,
+	}
+	for _, problem := range status.ListProblems() {
+		problemCounts[problem.Code]++
+	}
+	for code, count := range problemCounts {
+		samples.AddGauge("problems", "The problems of the status, by code.", count, "code", code)
+	}
+	samples.AddGauge("advisories", "The advisories of the status.", float64(len(status.Advisories)))
+}
+
+func addQuarantineMetrics(samples server.Samples, quarantines []series.QuarantineStatus) {
+	for _, quarantine := range quarantines {
+		labels := []string{
+			"host", quarantine.Host, "node", quarantine.Node, "state", string(quarantine.State), "cause", quarantine.Cause,
+		}
+		samples.AddGauge("quarantine_level", "Each failure of a node raises it, which doubles the exclusion of its host.",
+			float64(quarantine.Level), labels...)
+		samples.AddGauge("quarantine_end_timestamp_seconds", "The time at which the exclusion or the probation ends.",
+			time.Duration(quarantine.End).Seconds(), labels...)
+	}
+}
+
+func addControllerMetrics(samples server.Samples, controller *coordinator.Controller) {
+	state := controller.GetConfigStore().Snapshot()
+	journalCounts := map[cluster.JournalState]float64{}
+	for _, journal := range state.Journals {
+		journalCounts[journal.State]++
+	}
+	for _, journalState := range []cluster.JournalState{cluster.Open, cluster.Sealing, cluster.Sealed} {
+		samples.AddGauge("journals", "The journals by state. Each running node has one that is open.",
+			journalCounts[journalState], "state", journalState.String())
+	}
+	for id, replica := range state.Replicas {
+		if id.Member == 0 && !state.IsGroupDrained(id.Group) {
+			samples.AddGauge("group_members", "The size of a journal group.", float64(replica.GroupSize), "group", id.Group)
+			samples.AddGauge("group_healthy_members", "The members that report to this coordinator and are not rebuilding.",
+				float64(controller.CountHealthyMembers(state, id.Group)), "group", id.Group)
+		}
+	}
+	samples.AddFlag("controller_leader", "1 on the coordinator that rebalances and drains.", controller.IsLeader())
+	samples.AddGauge("cluster_generation", "The generation, which each restore raises.", float64(state.Generation))
+}

@@ -1,0 +1,118 @@
+package roles
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/control/clusterstatus"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/gateway/web"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/process/server"
+	"github.com/phasordb/phasordb/internal/server/node"
+	"github.com/phasordb/phasordb/internal/server/node/query"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+// maxApplyWorkers bounds node.Config.ApplyWorkerCount. See journal/deferred-apply.md.
+const maxApplyWorkers = 4
+
+// RunNode runs a storage node on objects. It sets config.Address, config.Location and config.ApplyWorkerCount.
+// When ctx ends, it hands its ranges to other nodes and returns.
+func RunNode(ctx context.Context, env *server.Environment, objects objectstore.Store, config node.Config) error {
+	config.Address = env.Address
+	config.Location = env.Location
+	config.ApplyWorkerCount = min(runtime.GOMAXPROCS(0)/2, maxApplyWorkers)
+	component, err := node.Open(ctx, node.Dependencies{
+		Scheduler: task.System, Network: peer.NewNetwork(env.Dialer), ConfigStore: env.Config, Objects: objects,
+		NewTreeStore: func(objects objectstore.Store, cacheBytes int64) node.TreeStore {
+			return tree.NewStore(objects, cacheBytes)
+		},
+		NewPresenceCheck: func() storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
+		FinishRequests:   env.FinishRequests,
+	}, config)
+	if err != nil {
+		return err
+	}
+	serveNode(env, component, config)
+	if err := checkAdvertisedAddress(ctx, env); err != nil {
+		return fmt.Errorf("reach this node at its advertised address: %w", err)
+	}
+	api := &lazyAPI{connect: func(ctx context.Context) (*client.Client, error) { return connectToSelf(ctx, env) }}
+	defer api.close()
+	env.Mux.Handle("/", &isolationGuard{env: env, node: component, next: api})
+	web.Register(env.Mux)
+	env.SetHealthCheck(component.CheckHealth)
+	env.SetReady()
+
+	registration := configstore.Registration{Role: configstore.RoleNode, Name: config.Name, Address: config.Address}
+	stopRegistration := env.StartRegistration(ctx, registration,
+		func(ctx context.Context, _ *configstore.Store, registration configstore.Registration) {
+			component.MaintainRegistration(ctx, registration)
+		})
+	defer stopRegistration()
+	return component.Run(ctx)
+}
+
+// serveNode registers the write stream, the RPCs and the metrics.
+func serveNode(env *server.Environment, component *node.Node, config node.Config) {
+	trees := component.GetTreeStore().(*tree.Store)
+	status := clusterstatus.NewService(clusterstatus.Dependencies{
+		Scheduler: task.System, Network: peer.NewNetwork(env.Dialer), ConfigStore: env.Config,
+		CheckHealth: env.Dialer.CheckHealth,
+	}, config.Name)
+	options, publicOptions := transport.HandlerOptions(), transport.PublicHandlerOptions()
+	limitCalls := transport.NewCallLimiter()
+	env.Mux.Handle(transport.WritePath, newWriteHandler(component))
+	serveForwarding(env)
+	env.Mux.Handle(limitCalls(pbconnect.NewRoutingServiceHandler(routingService{component}, publicOptions)))
+	env.Mux.Handle(limitCalls(pbconnect.NewQueryServiceHandler(query.NewService(component, trees), publicOptions)))
+	env.Mux.Handle(limitCalls(pbconnect.NewStatusServiceHandler(status, publicOptions)))
+	env.Mux.Handle(pbconnect.NewNodeServiceHandler(component, options))
+	env.Mux.Handle(pbconnect.NewStorageServiceHandler(component, options))
+	env.ExportMetrics(func(samples server.Samples) { addNodeMetrics(samples, component, config, trees) })
+}
+
+// routingService adapts a node to pbconnect.RoutingServiceHandler.
+type routingService struct{ node *node.Node }
+
+func (s routingService) WatchRoutes(
+	ctx context.Context, request *pb.WatchRoutesRequest, stream *connect.ServerStream[pb.RouteUpdate],
+) error {
+	return s.node.WatchRoutes(ctx, request, stream.Send)
+}
+
+// connectToSelf returns a client of the cluster.
+func connectToSelf(ctx context.Context, env *server.Environment) (*client.Client, error) {
+	return client.Connect(ctx, env.Dialer.URL(env.Address), client.Options{TLS: env.Dialer.TLSConfig()})
+}
+
+// checkAdvertisedAddress waits for a network that is not up yet, as the connections to the other servers do.
+func checkAdvertisedAddress(ctx context.Context, env *server.Environment) error {
+	for {
+		self, err := connectToSelf(ctx, env)
+		if err == nil {
+			self.Close()
+		}
+		if !series.HasCode(err, series.CodeUnavailable) {
+			return err
+		}
+		slog.Error("cannot reach this node at its advertised address; retrying", "error", err)
+		if !task.System.Sleep(ctx, time.Second) {
+			return err
+		}
+	}
+}

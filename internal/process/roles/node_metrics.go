@@ -1,0 +1,36 @@
+package roles
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/process/server"
+	"github.com/phasordb/phasordb/internal/server/node"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+)
+
+// addNodeMetrics reports the open journal, so the counters restart with each journal.
+func addNodeMetrics(samples server.Samples, component *node.Node, config node.Config, trees *tree.Store) {
+	status, err := component.GetNodeStatus(context.Background(), &pb.GetNodeStatusRequest{})
+	samples.AddFlag("node_journal_open", "1 if the node has an open journal, and so can own ranges.", err == nil)
+	samples.AddGauge("node_buffer_limit_bytes", "The buffered bytes at which writes are refused.",
+		float64(config.BufferLimitBytes))
+	samples.AddGauge("node_cache_bytes", "The memory of cached tree nodes.", float64(trees.CachedBytes()))
+	if err != nil {
+		return
+	}
+	samples.AddGauge("node_ranges", "The ranges that the node owns.", float64(len(status.Ranges)))
+	samples.AddGauge("node_buffered_bytes", "The memory of unflushed writes.", float64(status.BufferedBytes))
+	samples.AddGauge("node_unflushed_journal_bytes", "The journal bytes of unflushed writes.",
+		float64(status.UnflushedJournalBytes))
+	samples.AddGauge("node_flush_failing_seconds", "The time for which flushes have been failing.",
+		float64(status.FlushFailingMs)/1000)
+	samples.AddCounter("node_accepted_points_total", "The points that the node has journaled.",
+		float64(status.AcceptedPointCount))
+	samples.AddCounter("node_flushes_total", "The committed flushes and replay steps.", float64(status.FlushCount))
+	samples.AddCounter("node_replayed_bytes_total", "The bytes read from other nodes' journals.",
+		float64(status.ReplayedBytes))
+	samples.AddGauge("node_write_stall_seconds", "The time for which records have waited with no commit, in steps of 0.1 s.",
+		float64(status.WriteStallMs)/1000)
+	samples.AddCounter("node_stalled_seconds_total", "The sum of such stalls.", component.GetTotalWriteStall().Seconds())
+}

@@ -1,0 +1,70 @@
+package roles
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/cluster/presence"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/internal/process/server"
+	"github.com/phasordb/phasordb/internal/server/replica"
+)
+
+// RunReplica runs a journal replica on dataDirectory. It sets config.Address and config.Location.
+func RunReplica(ctx context.Context, env *server.Environment, dataDirectory string, config replica.Config) error {
+	directory, err := vfs.OpenDirectory(dataDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	config.Address = env.Address
+	config.Location = env.Location
+	component := replica.New(replica.Dependencies{
+		Scheduler: task.System, Network: peer.NewNetwork(env.Dialer), ConfigStore: env.Config, Directory: directory,
+	}, config)
+	env.Mux.Handle(pbconnect.NewRestoreServiceHandler(component, transport.HandlerOptions()))
+	go func() {
+		if task.System.Wait(ctx, component.Ready()) {
+			serveReplica(ctx, env, component, config.ID)
+		}
+	}()
+	return fmt.Errorf("run the replica in %s: %w", dataDirectory, component.Run(ctx))
+}
+
+func serveReplica(ctx context.Context, env *server.Environment, component *replica.Replica, id cluster.ReplicaID) {
+	env.Mux.Handle(transport.AppendPath, transport.FramedHandler(func(_ context.Context, conn *transport.Conn) {
+		component.ServeAppends(conn)
+	}))
+	env.Mux.Handle(presence.Pattern, presence.NewHandler(component.OpenPresence))
+	env.Mux.Handle(pbconnect.NewJournalServiceHandler(journalService{component}, transport.HandlerOptions()))
+	env.ExportMetrics(func(samples server.Samples) {
+		if status, err := component.GetReplicaStatus(ctx, &pb.GetReplicaStatusRequest{}); err == nil {
+			addReplicaMetrics(samples, id, status, env.Config.Snapshot())
+		}
+		addLagMetrics(samples, component.ListWriterLags(), env.Config.Snapshot())
+	})
+	env.SetReady()
+}
+
+// journalService adapts the streaming methods of a replica to pbconnect.JournalServiceHandler.
+type journalService struct{ peer.Replica }
+
+func (s journalService) ReadSlice(ctx context.Context, request *pb.ReadSliceRequest, stream *connect.ServerStream[pb.ReadSliceResponse]) error {
+	return s.Replica.ReadSlice(ctx, request, stream.Send)
+}
+
+func (s journalService) Fetch(ctx context.Context, request *pb.FetchRequest, stream *connect.ServerStream[pb.ReplicationEntry]) error {
+	return s.Replica.Fetch(ctx, request, stream.Send)
+}
+
+func (s journalService) WatchWriters(ctx context.Context, request *pb.WatchWritersRequest, stream *connect.ServerStream[pb.WatchWritersResponse]) error {
+	return s.Replica.WatchWriters(ctx, request, stream.Send)
+}

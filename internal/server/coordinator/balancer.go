@@ -1,0 +1,129 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/control/placement"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+)
+
+const (
+	// The leader's actions of one round share this timeout.
+	actionTimeout = 3 * time.Second
+	// A range takes no writes until its handoff commits, so handoffs must not queue in etcd.
+	maxConcurrentHandoffs = 4
+	// A handoff pins its source's segments until the replay, so rebalancing waits for
+	// journal space. It waits only this long, because added nodes may be what ends the shortage.
+	maxShortageDelay = time.Minute
+)
+
+// balancer does the leader's work: it seals unhealthy nodes, and requests handoffs and group changes.
+type balancer struct {
+	scheduler           task.Scheduler
+	network             peer.Network
+	store               configStore
+	beginSeals          beginSealsFunc
+	getPlanner          func() placement.Planner
+	countHealthyMembers func(state *cluster.State, group string) int
+
+	// shortageStart is zero unless a journal group is nearly full.
+	shortageStart time.Time
+}
+
+// observeShortage reports whether rebalancing must wait for journal space.
+func (b *balancer) observeShortage(statuses nodeStatuses) (mustWait bool) {
+	isShort := false
+	for _, status := range statuses {
+		isShort = isShort || status.IsJournalNearlyFull
+	}
+	if !isShort {
+		b.shortageStart = time.Time{}
+		return false
+	}
+	if b.shortageStart.IsZero() {
+		b.shortageStart = b.scheduler.Now()
+	}
+	return b.scheduler.Since(b.shortageStart) < maxShortageDelay
+}
+
+func (b *balancer) reconcilePlacement(
+	ctx context.Context, diagnosis placement.Diagnosis, statuses nodeStatuses, mayRebalance bool,
+) {
+	ctx, cancel := b.scheduler.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	b.beginSeals(ctx, listFailures(diagnosis.Failed))
+	hasDecayed := func(quarantine *cluster.Quarantine) bool { return quarantine.GetLevel(b.scheduler.Now()) == 0 }
+	if _, err := b.store.Update(ctx, cluster.DeleteQuarantines(hasDecayed)); err != nil {
+		return
+	}
+	state, err := b.store.Update(ctx, cluster.DeleteReleasedJournals)
+	if err != nil {
+		return
+	}
+	planner := b.getPlanner()
+	handoffs := planner.PlanDrains(state)
+	for source, ranges := range diagnosis.SlowReplays {
+		handoffs[source] = planner.Evacuate(state, source, ranges)
+	}
+	awaitsJournalSpace := b.observeShortage(statuses)
+	// A takeover has priority, and changes the weights.
+	if len(handoffs) == 0 && mayRebalance && state.IsReady() {
+		if !awaitsJournalSpace {
+			handoffs = planner.Rebalance(state)
+		}
+		if len(handoffs) == 0 {
+			b.changeGroup(ctx, state, statuses)
+		}
+	}
+	if probeNode := state.Journals[diagnosis.ProbeNode]; probeNode != nil {
+		finished := make(chan struct{})
+		b.scheduler.Go(func() {
+			defer close(finished)
+			_, _ = b.network.Node(probeNode.Address).Flush(ctx, &pb.FlushRequest{}) // Its next status has the outcome.
+		})
+		defer b.scheduler.Select(task.Channels{finished})
+	}
+	b.requestHandoffs(ctx, state, handoffs)
+}
+
+func (b *balancer) requestHandoffs(ctx context.Context, state *cluster.State, handoffs map[cluster.JournalID][]cluster.Move) {
+	hasNoMoves := func(journal *cluster.Journal) bool { return len(handoffs[journal.ID]) == 0 }
+	sources := slices.DeleteFunc(state.ListOpenJournals(), hasNoMoves)
+	// In a fixed order, the same slow sources could use up the timeout of every round.
+	b.scheduler.Random().Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	_ = b.scheduler.ForEach(ctx, len(sources), maxConcurrentHandoffs, func(ctx context.Context, index int) error {
+		b.requestHandoff(ctx, sources[index], handoffs[sources[index].ID])
+		return ctx.Err()
+	})
+}
+
+// requestHandoff does not retry. A node that does not respond is sealed as unreachable.
+func (b *balancer) requestHandoff(ctx context.Context, source *cluster.Journal, moves []cluster.Move) {
+	request := &pb.HandOffRequest{Source: uint64(source.ID)}
+	for _, move := range moves {
+		encoded := &pb.HandOffRequest_Move{Range: move.Range, Epoch: move.Epoch, Target: uint64(move.Target)}
+		request.Moves = append(request.Moves, encoded)
+	}
+	_, err := b.network.Node(source.Address).HandOff(ctx, request)
+	slog.Info("requested a handoff", "node", source.Node, "ranges", len(moves), "error", err)
+}
+
+// changeGroup moves one node to another journal group, if that is due. The next
+// follows only after this one has rejoined and received its ranges.
+func (b *balancer) changeGroup(ctx context.Context, state *cluster.State, statuses nodeStatuses) {
+	isMovable := func(id cluster.JournalID) bool { return statuses[id] != nil && !statuses[id].IsGroupFixed }
+	isHealthy := func(group string) bool { return b.countHealthyMembers(state, group) == len(state.ListMembers(group)) }
+	source, target := placement.PlanGroupChange(state, isMovable, isHealthy)
+	if source == nil {
+		return
+	}
+	request := &pb.ChangeGroupRequest{Source: uint64(source.ID), Group: target}
+	_, err := b.network.Node(source.Address).ChangeGroup(ctx, request)
+	slog.Info("requested a change of journal group", "node", source.Node, "from", source.Group, "to", target, "error", err)
+}

@@ -1,0 +1,84 @@
+package coordinator
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/buildinfo"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/journal/group"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+)
+
+// configStore is the part of configstore.Store that the reconciliation loops use.
+type configStore interface {
+	Snapshot() *cluster.State
+	Watch() (*cluster.State, <-chan struct{})
+	WaitUntil(context.Context, func(*cluster.State) bool) (*cluster.State, error)
+	Follow(context.Context, func(*cluster.State))
+	Update(context.Context, cluster.Decision) (*cluster.State, error)
+	Commit(context.Context, *cluster.State, []cluster.Step) error
+}
+
+// Controller is the running reconciliation loops of one generation.
+type Controller struct {
+	store    *configstore.Store
+	detector *detector
+	isLeader atomic.Bool
+}
+
+// startController starts tasks that end with ctx.
+func startController(
+	ctx context.Context, scheduler task.Scheduler, network peer.Network, store *configstore.Store, config Config,
+) *Controller {
+	sealer := &sealer{scheduler: scheduler, store: store, groups: group.Client{Scheduler: scheduler, Network: network}}
+	detector := newDetector(scheduler, network, store, sealer.beginSeals)
+	controller := &Controller{store: store, detector: detector}
+	measurements := &measurements{store: store, detector: detector, ignoresLoad: config.IgnoreLoad}
+	reassigner := &reassigner{scheduler: scheduler, store: store, getPlanner: measurements.getPlanner}
+	balancer := &balancer{
+		scheduler:           scheduler,
+		network:             network,
+		store:               store,
+		beginSeals:          sealer.beginSeals,
+		getPlanner:          measurements.getPlanner,
+		countHealthyMembers: detector.countHealthyMembers,
+	}
+	monitor := &monitor{
+		scheduler:    scheduler,
+		network:      network,
+		store:        store,
+		measurements: measurements,
+		balancer:     balancer,
+		isLeader:     controller.IsLeader,
+	}
+	scheduler.Go(func() { detector.run(ctx) })
+	scheduler.Go(func() { sealer.run(ctx) })
+	scheduler.Go(func() { reassigner.run(ctx) })
+	scheduler.Go(func() { monitor.run(ctx) })
+	scheduler.Go(func() { controller.runElection(ctx, scheduler, config) })
+	return controller
+}
+
+func (c *Controller) runElection(ctx context.Context, scheduler task.Scheduler, config Config) {
+	candidate := &pb.CandidateRecord{Address: config.Address, Location: string(config.Location), Program: buildinfo.Describe()}
+	c.store.Lead(ctx, configstore.ControllerElection, candidate, func(ctx context.Context) {
+		c.isLeader.Store(true)
+		defer c.isLeader.Store(false)
+		scheduler.Select(task.Channels{ctx.Done()})
+	})
+}
+
+// GetConfigStore returns the controller's loaded Store.
+func (c *Controller) GetConfigStore() *configstore.Store { return c.store }
+
+// IsLeader reports whether this is the controller that rebalances and drains.
+func (c *Controller) IsLeader() bool { return c.isLeader.Load() }
+
+// CountHealthyMembers counts the members of a journal group that report to this controller and are not rebuilding.
+func (c *Controller) CountHealthyMembers(state *cluster.State, group string) int {
+	return c.detector.countHealthyMembers(state, group)
+}

@@ -1,0 +1,57 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/placement"
+)
+
+// measurements holds what placement knows about the load and the health of the nodes.
+type measurements struct {
+	store       configStore
+	detector    *detector
+	ignoresLoad bool
+	latest      atomic.Pointer[placement.Planner]
+}
+
+func (m *measurements) getLatest() placement.Planner {
+	if latest := m.latest.Load(); latest != nil {
+		return *latest
+	}
+	return placement.Planner{}
+}
+
+// recordStatuses keeps the previous rate of a range whose owner reports none.
+func (m *measurements) recordStatuses(rangeCount int, statuses nodeStatuses, unhealthy map[cluster.JournalID]bool) {
+	rates := make([]float32, rangeCount)
+	copy(rates, m.getLatest().PointsPerSecond)
+	hasStaleRates := false
+	// The order matters, because two nodes can report a range that is moving.
+	for _, id := range slices.Sorted(maps.Keys(statuses)) {
+		status := statuses[id]
+		for position, rate := range status.PointsPerSecond {
+			rangeIndex := status.Ranges[position]
+			if rate >= 0 && !m.ignoresLoad {
+				rates[rangeIndex] = rate
+			} else if rates[rangeIndex] > 0 {
+				hasStaleRates = true
+			}
+		}
+	}
+	m.latest.Store(&placement.Planner{PointsPerSecond: rates, HasStaleRates: hasStaleRates, Excluded: unhealthy})
+}
+
+// getPlanner also excludes the nodes that are quarantined or slow, or whose heartbeats do not reach their replicas now.
+func (m *measurements) getPlanner() placement.Planner {
+	planner, state := m.getLatest(), m.store.Snapshot()
+	restrictions := m.detector.findRestrictions(state)
+	for id, isUnhealthy := range planner.Excluded {
+		restrictions.Excluded[id] = restrictions.Excluded[id] || isUnhealthy
+	}
+	planner.Excluded = placement.FindExcluded(state, m.detector.classifyWriters(), restrictions.Excluded)
+	planner.OnProbation = restrictions.OnProbation
+	return planner
+}

@@ -1,0 +1,108 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/buildinfo"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+// GetNodeStatus implements peer.Node.
+func (n *Node) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.NodeStatus, error) {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	status := inc.getStatus()
+	status.ConfigStoreBlocked = n.configStore.IsBlocked()
+	status.IsGroupFixed = n.config.JournalGroup != ""
+	status.Program = buildinfo.Describe()
+	n.diagnostics.addTo(status)
+	return status, nil
+}
+
+func (inc *incarnation) getStatus() *pb.NodeStatus {
+	load := inc.sequencer.GetLoad()
+	stall, _ := inc.writer.GetStall()
+	status := &pb.NodeStatus{
+		Journal:               uint64(inc.journal.ID),
+		Revision:              load.Revision,
+		AcceptedPointCount:    load.AcceptedPointCount,
+		RecentPointsPerSecond: new(load.RecentPointsPerSecond),
+		WriteStallMs:          stall.Milliseconds(),
+		IsJournalNearlyFull:   protocol.IsNearlyFull(inc.writer.GetUsage()),
+		BufferedBytes:         inc.buffers.SizeBytes(),
+		UnflushedJournalBytes: inc.flusher.GetUnflushedBytes(),
+		FlushCount:            inc.committer.GetFlushCount(),
+		ReplayedBytes:         inc.replayer.GetReplayedBytes(),
+	}
+	if duration, err := inc.flushHealth.GetFailure(); err != nil {
+		status.FlushFailingMs = max(duration.Milliseconds(), 1)
+		status.FlushError = err.Error()
+	}
+	for _, owned := range load.Ranges {
+		status.Ranges = append(status.Ranges, owned.Range)
+		status.PointsPerSecond = append(status.PointsPerSecond, owned.PointsPerSecond)
+		lastFlush := inc.committer.GetRangeStatus(owned.RangeEpoch)
+		status.FlushError = cmp.Or(status.FlushError, lastFlush.Failure)
+		if lastFlush.IsAdvancing {
+			status.AdvancingRanges = append(status.AdvancingRanges, owned.Range)
+		}
+	}
+	return status
+}
+
+// GetTotalWriteStall returns the time for which records of the open journal have waited with no commit.
+func (n *Node) GetTotalWriteStall() time.Duration {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return 0
+	}
+	_, total := inc.writer.GetStall()
+	return total
+}
+
+// Flush implements peer.Node.
+func (n *Node) Flush(ctx context.Context, _ *pb.FlushRequest) (*pb.FlushResponse, error) {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := n.configStore.WaitUntil(ctx, inc.replayer.IsFinished); err != nil {
+		return nil, err
+	}
+	return &pb.FlushResponse{}, inc.flusher.Flush(inc.ctx)
+}
+
+// HandOff implements peer.Node.
+func (n *Node) HandOff(_ context.Context, request *pb.HandOffRequest) (*pb.HandOffResponse, error) {
+	inc, err := n.getWriterOf(cluster.JournalID(request.Source))
+	if err != nil {
+		return nil, err
+	}
+	moves := make([]cluster.Move, len(request.Moves))
+	for position, move := range request.Moves {
+		key := cluster.RangeEpoch{Range: move.Range, Epoch: move.Epoch}
+		moves[position] = cluster.Move{RangeEpoch: key, Target: cluster.JournalID(move.Target)}
+	}
+	return &pb.HandOffResponse{}, inc.handOff(moves)
+}
+
+// ChangeGroup implements peer.Node.
+func (n *Node) ChangeGroup(_ context.Context, request *pb.ChangeGroupRequest) (*pb.ChangeGroupResponse, error) {
+	inc, err := n.getWriterOf(cluster.JournalID(request.Source))
+	if err != nil {
+		return nil, err
+	}
+	if n.config.JournalGroup != "" {
+		return nil, series.Errorf(series.CodeInvalid,
+			"node %s was started with --journal-group %s", n.config.Name, n.config.JournalGroup)
+	}
+	inc.nextGroup.offer(request.Group)
+	return &pb.ChangeGroupResponse{}, nil
+}

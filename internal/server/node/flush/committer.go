@@ -1,0 +1,160 @@
+// Package flush writes a node's mutations to tree storage, and commits the new roots.
+// A Flusher decides when to do so for the node's own writes. A Committer does it, also for replays.
+//
+// Invariant: a root is committed only after its objects are durable in a confirmed
+// object store, and only while the node's journal is open.
+package flush
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/gc"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+)
+
+// TreeWriter is the part of *tree.Store that a Committer uses.
+type TreeWriter interface {
+	FlushWithHooks(ctx context.Context, objectPrefix string, updates []tree.RangeUpdate,
+		hooks tree.FlushHooks) (roots [][]byte, err error)
+}
+
+// StoreGate decides whether the object store may be changed.
+type StoreGate interface {
+	// WaitUntilConfirmed must precede every change to the object store.
+	WaitUntilConfirmed(ctx context.Context) error
+	// RequireReadable fails if the whole store is unreadable, and not only a range.
+	RequireReadable(ctx context.Context) error
+}
+
+// CommitterConfig describes a Committer.
+type CommitterConfig struct {
+	Scheduler task.Scheduler
+	JournalID cluster.JournalID
+	Trees     TreeWriter
+	StoreGate StoreGate
+	Pins      *gc.Tracker
+	Health    *Health
+	// UpdateState is the config store's Update.
+	UpdateState func(context.Context, cluster.Decision) (*cluster.State, error)
+}
+
+// Committer writes new trees, and then commits their roots, which releases
+// the journal records. It is safe for concurrent use.
+//
+// The context of a call must end only with the journal: after its end, a
+// transaction of the call can still commit, although the flush counts as settled.
+type Committer struct {
+	config     CommitterConfig
+	statuses   statusTable
+	flushCount atomic.Int64
+}
+
+// NewCommitter returns a committer for the ranges of one journal.
+func NewCommitter(config CommitterConfig) *Committer {
+	return &Committer{config: config, statuses: statusTable{scheduler: config.Scheduler, ranges: map[uint32]rangeFlush{}}}
+}
+
+// GetFlushCount returns the number of calls that have committed mutations.
+// The controller takes it as proof that the object store works.
+func (c *Committer) GetFlushCount() int64 { return c.flushCount.Load() }
+
+// GetRangeStatus returns the zero value for an epoch that had no flush.
+func (c *Committer) GetRangeStatus(key cluster.RangeEpoch) RangeStatus {
+	return c.statuses.getStatus(key)
+}
+
+// CommitUpdates skips a range that has changed since its base. The ranges in unreadable
+// are not committed. They do not count against the node's health, because any other
+// owner would fail on them too. Some ranges can be committed in spite of an error.
+func (c *Committer) CommitUpdates(
+	ctx context.Context, updates []writebuffer.Update,
+) (unreadable tree.SkippedRangesError, err error) {
+	unreadable, err = c.flushTrees(ctx, updates, Maintenance{})
+	c.config.Health.RecordResult(err)
+	if err != nil {
+		return nil, err
+	}
+	if unreadable != nil {
+		failedFlushes.Inc()
+	}
+	c.statuses.recordUnreadable(updates, unreadable)
+	isStored := func(update writebuffer.Update) bool {
+		return hasMutations(update) && unreadable[update.Base.Index] == nil
+	}
+	if slices.ContainsFunc(updates, isStored) {
+		c.flushCount.Add(1)
+	}
+	return unreadable, nil
+}
+
+func hasMutations(update writebuffer.Update) bool { return len(update.Deltas) > 0 }
+
+func (c *Committer) flushTrees(
+	ctx context.Context, updates []writebuffer.Update, work Maintenance,
+) (tree.SkippedRangesError, error) {
+	// Without mutations or maintenance, a flush changes only the positions in its roots.
+	if !work.isEmpty() || slices.ContainsFunc(updates, hasMutations) {
+		if err := c.config.StoreGate.WaitUntilConfirmed(ctx); err != nil {
+			return nil, err
+		}
+	}
+	objectPrefix, settle := c.config.Pins.BeginFlush(c.config.JournalID)
+	defer settle()
+	hold := c.config.Pins.NewHold(c.config.JournalID)
+	defer hold.Release()
+	inputs := make([]tree.RangeUpdate, len(updates))
+	for position, update := range updates {
+		hold.PinRange(update.Base.Index)
+		inputs[position] = tree.RangeUpdate{
+			RangeState: tree.RangeState{Root: update.Base.Root, Deltas: update.Deltas}, Maintenance: work.Maintenance,
+			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence,
+		}
+	}
+	running := c.statuses.beginFlush(updates)
+	defer c.statuses.markEnded(running)
+	hooks := tree.FlushHooks{
+		OnProgress: func() { c.statuses.markAdvanced(running) },
+		CheckStore: func() error { return c.config.StoreGate.RequireReadable(ctx) },
+	}
+	if work.isEmpty() {
+		hooks.CommitStep = func(roots [][]byte) error { return c.commitRoots(ctx, updates, roots, work) }
+	}
+	roots, err := c.config.Trees.FlushWithHooks(ctx, objectPrefix, inputs, hooks)
+	skipped, isPartial := errors.AsType[tree.SkippedRangesError](err)
+	if err != nil && !isPartial {
+		return nil, err
+	}
+	if err := c.commitRoots(ctx, updates, roots, work); err != nil {
+		return nil, err
+	}
+	for _, update := range updates {
+		if err := skipped[update.Base.Index]; errors.Is(err, tree.ErrUploadFailed) {
+			return nil, err // That is no property of the range.
+		}
+	}
+	return skipped, nil
+}
+
+// commitRoots commits roots[i] for updates[i], unless it is nil.
+func (c *Committer) commitRoots(ctx context.Context, updates []writebuffer.Update, roots [][]byte, work Maintenance) error {
+	var flushes []cluster.Flush
+	for position, root := range roots {
+		update := updates[position]
+		if root != nil && (work.isEmpty() || !bytes.Equal(root, update.Base.Root)) {
+			flushes = append(flushes, cluster.Flush{Base: update.Base, Root: root, Sequence: update.Sequence})
+		}
+	}
+	decide := cluster.CommitFlushes(c.config.JournalID, flushes)
+	if work.ExpireBefore != nil {
+		decide = cluster.RequireSettings(work.Settings, decide)
+	}
+	_, err := c.config.UpdateState(ctx, decide)
+	return err
+}

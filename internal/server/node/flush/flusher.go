@@ -1,0 +1,212 @@
+package flush
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	flushCheckInterval = 100 * time.Millisecond
+	flushRetryDelay    = 500 * time.Millisecond
+	// minFlushGap limits the flushes that cannot lower what triggered them.
+	minFlushGap = time.Second
+	// postponedRetryDelay bounds the time until an unreadable range is flushed again.
+	postponedRetryDelay = 30 * time.Second
+	// Equally loaded nodes would reach a threshold and flush in the same instant. So
+	// each raises it by a random part of the remaining quota, and of the buffer limit.
+	maxQuotaJitter  = 0.4
+	maxBufferJitter = 0.1
+)
+
+// Journal is the part of *writer.Writer that a Flusher uses.
+type Journal interface {
+	CloseSegment(completion func(last uint64))
+	GetUsage() *pb.JournalUsage
+}
+
+// CloseSegment ends the segment of journal, and runs action with its last sequence number, after the
+// earlier mutations are visible and before the later ones. action must not block.
+func CloseSegment(ctx context.Context, scheduler task.Scheduler, journal Journal, action func(last uint64)) error {
+	done := make(chan struct{})
+	journal.CloseSegment(func(last uint64) {
+		action(last)
+		close(done)
+	})
+	if !scheduler.Wait(ctx, done) {
+		return cluster.ErrFenced
+	}
+	return nil
+}
+
+// FlusherConfig describes a Flusher.
+type FlusherConfig struct {
+	Scheduler task.Scheduler
+	JournalID cluster.JournalID
+	Journal   Journal
+	Buffers   *writebuffer.Set
+	Committer *Committer
+	GetState  func() *cluster.State
+	// OnEvicted receives the idle streams whose buffers a flush has removed. It must not block.
+	OnEvicted func(rangeIndex uint32, ids []series.StreamID)
+	// Interval is the longest time for which a write stays unflushed.
+	Interval time.Duration
+	// The journal quota causes no flush while less than QuotaPercent of it is used.
+	QuotaPercent int
+}
+
+// Flusher flushes the node's own writes. It is safe for concurrent use. The
+// context of a call must end only with the journal, as for a Committer.
+type Flusher struct {
+	config         FlusherConfig
+	scheduler      task.Scheduler
+	jitter         float64 // From 0 to 1.
+	mayBeDue       task.Signal
+	unflushedBytes atomic.Int64 // In the journal.
+
+	// mutex is held during a flush, and guards the remaining fields.
+	mutex     task.Mutex
+	dueAt     time.Time // Zero while nothing is unflushed.
+	nextDelay time.Duration
+	notBefore time.Time
+}
+
+// NewFlusher returns a flusher that starts with Run.
+func NewFlusher(config FlusherConfig) *Flusher {
+	random := config.Scheduler.Random()
+	// Nodes that start together flush at different times.
+	minDelay := config.Interval / 10
+	firstDelay := minDelay + time.Duration(random.Float64()*float64(config.Interval-minDelay))
+	return &Flusher{
+		config: config, scheduler: config.Scheduler, jitter: random.Float64(), mayBeDue: task.NewSignal(),
+		mutex: config.Scheduler.NewMutex(), nextDelay: firstDelay,
+	}
+}
+
+// GetUnflushedBytes returns the journal bytes of the writes that are not in tree storage.
+func (f *Flusher) GetUnflushedBytes() int64 { return f.unflushedBytes.Load() }
+
+// CountWrite follows each addition of committed mutations to the buffers. It does not block.
+func (f *Flusher) CountWrite(journalBytes int64) {
+	f.unflushedBytes.Add(journalBytes)
+	if f.isBufferLarge() {
+		f.mayBeDue.Notify()
+	}
+}
+
+func (f *Flusher) isBufferLarge() bool {
+	threshold := 0.5 + f.jitter*maxBufferJitter
+	return float64(f.config.Buffers.ActiveBytes()) >= threshold*float64(f.config.Buffers.ActiveLimitBytes())
+}
+
+// Run flushes whenever the interval, the buffers or the journal quota require it, until ctx ends.
+func (f *Flusher) Run(ctx context.Context) {
+	f.scheduler.Go(func() { f.scheduler.Repeat(ctx, flushCheckInterval, f.mayBeDue.Notify) })
+	for f.scheduler.Wait(ctx, f.mayBeDue) {
+		f.flushIfDue(ctx)
+	}
+}
+
+func (f *Flusher) flushIfDue(ctx context.Context) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := f.scheduler.Now()
+	if f.GetUnflushedBytes() == 0 || now.Before(f.notBefore) {
+		return
+	}
+	if f.dueAt.IsZero() {
+		f.dueAt = now.Add(f.nextDelay)
+	}
+	if now.After(f.dueAt) || f.isBufferLarge() || f.isQuotaLow() {
+		_ = f.flushBuffers(ctx) // The journal is closed, or the error is recorded.
+	}
+}
+
+func (f *Flusher) isQuotaLow() bool {
+	usage := f.config.Journal.GetUsage()
+	threshold := float64(f.config.QuotaPercent) / 100
+	threshold += f.jitter * maxQuotaJitter * (1 - threshold)
+	return protocol.IsFlushNeeded(usage, f.GetUnflushedBytes()) &&
+		float64(usage.UsedBytes) >= threshold*float64(usage.QuotaBytes)
+}
+
+// Flush returns when every earlier acknowledged write is in tree storage, except in ranges that await a replay.
+func (f *Flusher) Flush(ctx context.Context) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.flushBuffers(ctx)
+}
+
+// flushBuffers leaves unreadable ranges to the next flush, and returns their error. It requires the mutex.
+func (f *Flusher) flushBuffers(ctx context.Context) error {
+	frozen, frozenJournalBytes, err := f.freezeBuffers(ctx)
+	if err != nil {
+		return err
+	}
+	f.nextDelay = f.config.Interval
+	f.dueAt = f.scheduler.Now().Add(f.nextDelay)
+	postponed, err := f.commitFrozen(ctx, frozen)
+	if err != nil {
+		return err
+	}
+	frozen.Drop()
+	if frozen.IsComplete {
+		remainingBytes := f.unflushedBytes.Add(-frozenJournalBytes)
+		if remainingBytes == 0 {
+			f.dueAt = time.Time{}
+		}
+		return nil
+	}
+	now := f.scheduler.Now()
+	f.notBefore = now.Add(minFlushGap)
+	if len(postponed) == 0 {
+		return nil
+	}
+	f.dueAt = now.Add(min(f.config.Interval, postponedRetryDelay))
+	return postponed
+}
+
+// freezeBuffers closes the journal's segment, and freezes the mutations up to its end.
+func (f *Flusher) freezeBuffers(ctx context.Context) (frozen *writebuffer.Frozen, journalBytes int64, err error) {
+	var pending *writebuffer.PendingFreeze
+	var unflushedBytes int64
+	err = CloseSegment(ctx, f.scheduler, f.config.Journal, func(last uint64) {
+		pending = f.config.Buffers.EnqueueFreeze(f.config.GetState(), last)
+		unflushedBytes = f.GetUnflushedBytes()
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	frozen = pending.Wait()
+	for rangeIndex, ids := range frozen.Evicted {
+		f.config.OnEvicted(rangeIndex, ids)
+	}
+	return frozen, unflushedBytes, nil
+}
+
+// commitFrozen retries until each range of frozen is committed, transferred or postponed.
+func (f *Flusher) commitFrozen(ctx context.Context, frozen *writebuffer.Frozen) (tree.SkippedRangesError, error) {
+	postponed := tree.SkippedRangesError{}
+	for {
+		updates := frozen.ListUpdates(f.config.GetState())
+		if len(updates) == 0 {
+			return postponed, nil
+		}
+		unreadable, err := f.config.Committer.CommitUpdates(ctx, updates)
+		if err != nil && !f.scheduler.Sleep(ctx, flushRetryDelay) {
+			return nil, cluster.ErrFenced
+		}
+		for index, cause := range unreadable {
+			frozen.Postpone(index)
+			postponed[index] = cause
+		}
+	}
+}

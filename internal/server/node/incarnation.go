@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/writer"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/server/node/flush"
+	"github.com/phasordb/phasordb/internal/server/node/ingest"
+	"github.com/phasordb/phasordb/internal/server/node/replay"
+	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+)
+
+// incarnation is the life of one journal. It ends when the journal is sealed,
+// and all of its buffers are then discarded: survivors replay them.
+type incarnation struct {
+	scheduler   task.Scheduler
+	configStore ConfigStore
+	journal     *cluster.Journal
+	ctx         context.Context
+	stop        context.CancelFunc
+	// nextGroup receives the journal group to which the node is asked to move.
+	nextGroup *mailbox[string]
+
+	writer      *writer.Writer
+	buffers     *writebuffer.Set
+	sequencer   *ingest.Sequencer
+	ingest      *ingest.Server
+	storeGate   *storeGate
+	flushHealth *flush.Health
+	committer   *flush.Committer
+	flusher     *flush.Flusher
+	replayer    *replay.Replayer
+}
+
+func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
+	inc := &incarnation{scheduler: n.scheduler, configStore: n.configStore, journal: journal, nextGroup: newMailbox[string]()}
+	inc.ctx, inc.stop = context.WithCancel(context.Background())
+	inc.writer = writer.Start(inc.ctx, writer.Config{
+		Scheduler: n.scheduler, Network: n.network, Journal: journal, GetState: n.configStore.Snapshot,
+		OnSealed: inc.stop, MaxSegmentBytes: n.config.MaxSegmentBytes,
+	})
+	n.connectComponents(inc)
+
+	n.scheduler.Go(inc.followState)
+	n.scheduler.Go(func() { inc.buffers.Run(inc.ctx) })
+	n.scheduler.Go(func() { inc.sequencer.MeasureLoad(inc.ctx) })
+	n.scheduler.Go(func() { inc.flusher.Run(inc.ctx) })
+	n.scheduler.Go(func() { inc.replayer.Run(inc.ctx) })
+	n.scheduler.Go(func() { n.runGarbageCollector(inc.ctx, journal.ID, inc.storeGate) })
+	n.scheduler.Go(func() { n.recordLocation(inc.ctx, journal.ID) })
+	for member := range n.configStore.Snapshot().ListMembers(journal.Group) {
+		n.scheduler.Go(func() { n.holdPresence(inc.ctx, journal, member) })
+	}
+	return inc
+}
+
+// connectComponents creates the components around the writer of inc.
+func (n *Node) connectComponents(inc *incarnation) {
+	id, getState := inc.journal.ID, n.configStore.Snapshot
+	inc.buffers = writebuffer.NewSet(n.scheduler, n.config.BufferLimitBytes, n.config.ApplyWorkerCount)
+	inc.sequencer = ingest.NewSequencer(ingest.SequencerConfig{
+		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, JournalClosed: inc.ctx.Done(),
+		Buffers: inc.buffers, GetState: getState, NodeName: n.config.Name,
+	})
+	inc.storeGate = newStoreGate(n.identity, id, inc.ctx.Done())
+	inc.flushHealth = flush.NewHealth(n.scheduler)
+	inc.committer = flush.NewCommitter(flush.CommitterConfig{
+		Scheduler: n.scheduler, JournalID: id, Trees: n.trees, StoreGate: inc.storeGate, Pins: n.pins,
+		Health: inc.flushHealth, UpdateState: n.configStore.Update,
+	})
+	inc.flusher = flush.NewFlusher(flush.FlusherConfig{
+		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, Buffers: inc.buffers, Committer: inc.committer,
+		GetState: getState, OnEvicted: inc.sequencer.ForgetStreams,
+		Interval: n.config.FlushInterval, QuotaPercent: n.config.FlushQuotaPercent,
+	})
+	inc.replayer = replay.New(replay.Config{
+		Scheduler: n.scheduler, JournalID: id, Slices: n.sliceReader, Committer: inc.committer,
+		GetState: getState, StepBytes: n.config.ReplayStepBytes,
+	})
+	inc.ingest = ingest.NewServer(ingest.Dependencies{
+		Scheduler: n.scheduler, Journal: inc.writer, Buffers: inc.buffers, Sequencer: inc.sequencer,
+		OnCommitted: inc.flusher.CountWrite, OnRefused: n.diagnostics.recordRefusal,
+	})
+}
+
+// followState passes the changes of the ranges to the components, and ends the incarnation at its seal.
+func (inc *incarnation) followState() {
+	var applied *cluster.State
+	inc.configStore.Follow(inc.ctx, func(state *cluster.State) {
+		if !state.IsOpen(inc.journal.ID) {
+			inc.stop()
+			return
+		}
+		changed := state.ListChangedRanges(applied)
+		applied = state
+		inc.sequencer.ApplyChanges(changed, state.Revision)
+		inc.replayer.ApplyChanges(changed)
+	})
+}

@@ -1,0 +1,143 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// A write waits this long for space before it is refused, so that a short
+	// shortage is backpressure and not a reconnect.
+	admissionTimeout = time.Second
+	// The polls for memory slow down, so that they leave the processors to the flush.
+	minPollDelay = 2 * time.Millisecond
+	maxPollDelay = 64 * time.Millisecond
+)
+
+// portion is consecutive mutations of a session, of which the journal takes all or none.
+type portion struct {
+	mutations []pendingMutation
+	sizeBytes int64 // Encoded.
+	// costBytes is the size by which producers share. It exceeds sizeBytes if the mutations compress very well.
+	costBytes int64
+}
+
+// selectPortion returns the longest prefix of mutations within maxCostBytes, or else the first mutation.
+func selectPortion(mutations []pendingMutation, maxCostBytes int64) (selected portion) {
+	var decoded record.DecodedSize
+	followsStreamDeletion := false
+	for index, pending := range mutations {
+		columnCount := len(pending.layout.ids)
+		decoded.Add(pending.decoded)
+		switch kind := pending.mutation.Kind; {
+		case kind == pb.Mutation_KIND_DELETE_STREAM:
+			followsStreamDeletion = true
+		case kind == pb.Mutation_KIND_POINTS && followsStreamDeletion:
+			// The node may journal the metadata of the whole layout again.
+			decoded.Add(record.MeasureMutation(pending.layout.makeDescription(), columnCount))
+		}
+		sizeBytes := selected.sizeBytes + pending.sizeBytes
+		costBytes := max(sizeBytes, decoded.PointCount, decoded.MemoryBytes)
+		if index > 0 && costBytes > maxCostBytes {
+			break
+		}
+		selected = portion{mutations[:index+1], sizeBytes, costBytes}
+	}
+	return selected
+}
+
+// admitPending journals the pending mutations, and waits for space if mayBlock.
+func (s *session) admitPending(ctx context.Context, mayBlock bool) error {
+	for len(s.pending) > 0 {
+		if err := s.admitPortion(ctx, mayBlock); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) admitPortion(ctx context.Context, mayBlock bool) error {
+	if !s.sequencer.hasQueueSpace(s.source) {
+		if !mayBlock {
+			return transport.ErrWouldBlock
+		}
+		s.sequencer.window.stopWaiting(s.source.flow)
+		s.buffers.WaitForQueueSpace(ctx)
+	}
+	_, err := s.tryAppend()
+	if !isShortage(err) {
+		return err
+	}
+	if !mayBlock {
+		return transport.ErrWouldBlock
+	}
+	for {
+		err = s.retryAppend(ctx)
+		if ctx.Err() != nil || !s.isJournalOnlySlow(err) {
+			return err
+		}
+	}
+}
+
+// isShortage reports whether a result of tryAppend is a lack of space, which can end.
+func isShortage(err error) bool { return err != nil && !series.HasCode(err, series.CodeNotOwner) }
+
+// isJournalOnlySlow reports whether err comes from the full window of a journal
+// that still commits. A refusal would add resends to its load.
+func (s *session) isJournalOnlySlow(err error) bool {
+	if !series.HasCode(err, series.CodeUnavailable) {
+		return false
+	}
+	stall, _ := s.journal.GetStall()
+	return stall < admissionTimeout/2
+}
+
+// retryAppend repeats tryAppend during a shortage, for at most admissionTimeout.
+func (s *session) retryAppend(ctx context.Context) error {
+	ctx, cancel := s.scheduler.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	for pollDelay := minPollDelay; ; {
+		progressed, err := s.tryAppend()
+		if !isShortage(err) {
+			return err
+		}
+		if progressed != nil {
+			s.scheduler.Wait(ctx, progressed)
+		} else {
+			s.scheduler.Sleep(ctx, pollDelay)
+			pollDelay = min(2*pollDelay, maxPollDelay)
+		}
+		if ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// tryAppend journals the next portion of the pending mutations. It has the results of Sequencer.appendPortion.
+func (s *session) tryAppend() (progressed <-chan struct{}, err error) {
+	next := selectPortion(s.pending, s.sequencer.window.portionBytes.Load())
+	acceptedCount := s.acceptedCount + uint64(len(next.mutations))
+	sizeBytes := next.sizeBytes
+	progressed, err = s.sequencer.appendPortion(next, s.source, func(journaled []writebuffer.Mutation, granted grant) func() {
+		return func() {
+			s.sequencer.window.release(granted)
+			s.acknowledge(journaled, sizeBytes, acceptedCount)
+		}
+	})
+	if err != nil {
+		if !errors.Is(err, errWindowFull) {
+			s.sequencer.window.stopWaiting(s.source.flow)
+		}
+		return progressed, err
+	}
+	s.pending, s.acceptedCount = s.pending[len(next.mutations):], acceptedCount
+	s.journal.SendAppended()
+	return nil, nil
+}

@@ -1,0 +1,167 @@
+package ingest
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/series"
+)
+
+var errWindowFull = series.Errorf(series.CodeUnavailable, "the node's journal group has not committed its earlier writes")
+
+// SequencerConfig describes a Sequencer.
+type SequencerConfig struct {
+	Scheduler task.Scheduler
+	NodeName  string
+	JournalID cluster.JournalID
+	Journal   Journal
+	// JournalClosed is closed when no call of ApplyChanges can be expected any more.
+	JournalClosed <-chan struct{}
+	Buffers       *writebuffer.Set
+	// GetState returns the latest state, which can be ahead of ApplyChanges.
+	GetState func() *cluster.State
+}
+
+// Sequencer holds the ranges that a journal owns, and orders their writes with
+// the changes of that ownership. It is safe for concurrent use.
+type Sequencer struct {
+	config SequencerConfig
+	window *window
+
+	// mutex makes the ownership check of a write atomic with its position in the journal. Every
+	// write needs it, so it is never held while mutations are encoded or the buffers are changed.
+	mutex    sync.Mutex
+	revision int64
+	ranges   map[uint32]*ownedRange
+	// version changes when a range stops being served or a stream is deleted,
+	// which invalidates what a boundLayout has checked.
+	version       uint64
+	rangesChanged task.Broadcast
+	loadTick      int
+	pointCount    int64
+	recentRate    rateMeter
+	volumes       volumeTable
+}
+
+// source is the Sequencer's view of a session.
+type source struct {
+	producer     uint64
+	isSuperseded atomic.Bool
+	flow         *flow
+	volume       *producerVolume // The Sequencer's mutex guards it.
+}
+
+// NewSequencer returns a sequencer without ranges.
+func NewSequencer(config SequencerConfig) *Sequencer {
+	s := &Sequencer{config: config, ranges: map[uint32]*ownedRange{}, version: 1}
+	s.recentRate.addSample(config.Scheduler.Now(), 0)
+	s.window = newWindow(config.Scheduler.Now, func() int64 { return config.Journal.GetUsage().GetWriterCount() })
+	return s
+}
+
+func (s *Sequencer) addSource(added *source) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	added.volume = s.volumes.addSession(added.producer)
+}
+
+func (s *Sequencer) removeSource(removed *source) {
+	s.window.stopWaiting(removed.flow)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	removed.volume.sessionCount--
+}
+
+// hasQueueSpace reports whether the buffers' queue can take a write of from.
+func (s *Sequencer) hasQueueSpace(from *source) bool {
+	if !s.config.Buffers.IsQueueFull() {
+		return true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.volumes.isLight(from.volume) && s.config.Buffers.HasQueueReserve()
+}
+
+// appendPortion checks ownership and space, and gives next its position in the journal. makeCompletion
+// receives the journaled mutations, which include descriptions, and returns what to run at their
+// commit. With a refusal for journal space, progressed is ready when that may have changed.
+func (s *Sequencer) appendPortion(
+	next portion, from *source, makeCompletion func([]writebuffer.Mutation, grant) func(),
+) (progressed <-chan struct{}, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if from.isSuperseded.Load() {
+		return nil, series.Errorf(series.CodeNotOwner, "the producer has a newer connection")
+	}
+	for _, pending := range next.mutations {
+		if err := pending.layout.checkServed(s.version); err != nil {
+			return nil, err
+		}
+	}
+	reservedBytes := s.volumes.getReservedBytes(from.volume)
+	if err := s.checkBufferSpace(next, reservedBytes); err != nil {
+		return nil, err
+	}
+	progressed, err = s.config.Journal.Admit(next.sizeBytes, reservedBytes)
+	if err != nil {
+		return progressed, err
+	}
+	granted, ok := s.window.tryAcquire(from.flow, next.costBytes)
+	if !ok {
+		return from.flow.mayProceed, errWindowFull
+	}
+	from.volume.sizeBytes += granted.sizeBytes
+	entries, journaled := s.makeEntries(next.mutations)
+	s.config.Journal.Append(entries, makeCompletion(journaled, granted))
+	return nil, nil
+}
+
+func (s *Sequencer) checkBufferSpace(next portion, reservedBytes int64) error {
+	sizeBytes, limitBytes := s.config.Buffers.SizeBytes(), s.config.Buffers.LimitBytes()
+	if sizeBytes >= limitBytes {
+		return series.Errorf(series.CodeOverloaded,
+			"node %s buffers %d unflushed bytes, limit is %d", s.config.NodeName, sizeBytes, limitBytes)
+	}
+	if sizeBytes >= limitBytes-min(reservedBytes, limitBytes/protocol.MaxReserveDivisor) {
+		return series.Errorf(series.CodeOverloaded,
+			"node %s buffers %d unflushed bytes, and the rest of its limit of %d is reserved for producers that write less",
+			s.config.NodeName, sizeBytes, limitBytes)
+	}
+	for _, pending := range next.mutations {
+		if err := pending.layout.buffers.CheckShare(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makeEntries counts mutations as accepted, and inserts the descriptions that they need. It
+// returns the result in the journal's form and in the buffers' form. It requires the mutex.
+func (s *Sequencer) makeEntries(mutations []pendingMutation) ([]protocol.Entry, []writebuffer.Mutation) {
+	entries := make([]protocol.Entry, 0, len(mutations))
+	bound := make([]writebuffer.Mutation, 0, len(mutations))
+	add := func(layout *boundLayout, mutation *pb.Mutation) {
+		entries = append(entries, protocol.Entry{Layout: layout.journaled, Mutation: mutation})
+		bound = append(bound, writebuffer.Mutation{Mutation: mutation, Columns: layout.buffers})
+	}
+	for _, pending := range mutations {
+		switch pending.mutation.Kind {
+		case pb.Mutation_KIND_POINTS:
+			description := pending.layout.describe(s.version)
+			if description != nil {
+				add(pending.layout, description)
+			}
+			s.countPoints(pending.layout, pending.pointCount)
+		case pb.Mutation_KIND_DELETE_STREAM:
+			pending.layout.forgetDescriptions()
+			s.version++
+		}
+		add(pending.layout, pending.mutation)
+	}
+	return entries, bound
+}

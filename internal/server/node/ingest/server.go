@@ -1,0 +1,118 @@
+// Package ingest is the write path of a node, from a producer's stream to the
+// acknowledgement. A request passes these stages in order:
+//
+//  1. layout.go binds its new layouts to the owned ranges.
+//  2. session.go validates its mutations.
+//  3. admission.go divides them into portions, and waits until each has space. window.go shares
+//     the journal's window, which delay.go sizes, and reserve.go keeps space for light producers.
+//  4. sequencer.go checks a portion's ownership, and gives it its position in the journal.
+//  5. Once that is committed, session.go makes it visible, and acknowledges it.
+//
+// Invariant: a mutation is acknowledged only after it is committed and visible, and
+// none enters the journal after its range has stopped being served.
+package ingest
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/series"
+)
+
+var refusedWrites = promauto.NewCounterVec(prometheus.CounterOpts{Name: "phasordb_node_refused_writes_total",
+	Help: "Write requests that the node refused, by error code."}, []string{"code"})
+
+// A series that starts at zero lets rate see its first increase.
+func init() {
+	for _, code := range []series.Code{series.CodeJournalFull, series.CodeOverloaded, series.CodeUnavailable} {
+		refusedWrites.WithLabelValues(string(code))
+	}
+}
+
+// Journal is the part of *writer.Writer that the write path uses.
+type Journal interface {
+	Admit(sizeBytes, reservedBytes int64) (progressed <-chan struct{}, err error)
+	Append(entries []protocol.Entry, completion func())
+	SendAppended()
+	GetStall() (current, total time.Duration)
+	GetUsage() *pb.JournalUsage
+}
+
+// Dependencies connect a Server to the other components of its node. The functions must not block.
+type Dependencies struct {
+	Scheduler task.Scheduler
+	Journal   Journal
+	Buffers   *writebuffer.Set
+	Sequencer *Sequencer
+	// OnCommitted receives the encoded size of each committed portion.
+	OnCommitted func(journalBytes int64)
+	// OnRefused receives the cause of each refusal.
+	OnRefused func(cause error)
+}
+
+// Server serves the write streams of one journal. It is safe for concurrent use.
+type Server struct {
+	dependencies Dependencies
+	layoutMemory *layoutMemory
+
+	mutex sync.Mutex
+	// sessions holds the running session of each producer.
+	sessions    map[uint64]*session
+	generations generationTable
+}
+
+// NewServer returns a server without sessions.
+func NewServer(dependencies Dependencies) *Server {
+	memory := &layoutMemory{limitBytes: max(dependencies.Buffers.LimitBytes()/2, minLayoutLimitBytes)}
+	return &Server{dependencies: dependencies, layoutMemory: memory, sessions: map[uint64]*session{}}
+}
+
+// Serve handles the requests of one stream, until it fails, a request is refused, or ctx ends.
+func (s *Server) Serve(ctx context.Context, stream transport.Stream) {
+	cancelClose := s.dependencies.Scheduler.AfterDone(ctx, stream.Close)
+	defer cancelClose()
+	var hello pb.WriteHello
+	if err := stream.Receive(&hello); err != nil {
+		return
+	}
+	started := newSession(s.dependencies, s.layoutMemory, stream, &hello)
+	isNewest := s.registerSession(hello.Producer, started)
+	if !isNewest {
+		return
+	}
+	defer s.unregisterSession(hello.Producer, started)
+	started.run(ctx)
+}
+
+// registerSession ends the producer's older session, which a paused forwarder may still hold open.
+func (s *Server) registerSession(producer uint64, added *session) (isNewest bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isNewest = s.generations.advanceGeneration(producer, added.generation)
+	previous := s.sessions[producer] // It can be older than all entries of the table.
+	if !isNewest || (previous != nil && previous.generation >= added.generation) {
+		return false
+	}
+	if previous != nil {
+		previous.supersede()
+	}
+	s.sessions[producer] = added
+	return true
+}
+
+func (s *Server) unregisterSession(producer uint64, removed *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.sessions[producer] == removed {
+		delete(s.sessions, producer)
+	}
+}

@@ -1,0 +1,244 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// The mutations of a layout above maxLoopLayoutBytes are not handled on the
+	// event loop, because any of them may have to journal its metadata.
+	maxLoopLayoutBytes = 4 << 20
+	// maxUnreadResponseBytes bounds the responses that the producer's socket has not accepted.
+	maxUnreadResponseBytes = 64 << 10
+	// Only a small request is joined with the next, because reading that ends its memory lease.
+	maxJoinedBytes     = 16 << 10
+	maxJoinedMutations = 128
+	// A refusal follows the acknowledgements of the accepted mutations, unless
+	// they take outcomeTimeout. A shorter wait would make the clients of a slow
+	// journal resend what it has accepted, and never make progress.
+	outcomeTimeout = 30 * time.Second
+	// refusalTimeout bounds the wait for the client to read a refusal.
+	refusalTimeout = time.Second
+)
+
+// session is one connection of a producer. It accepts mutations in order
+// until its first refusal, so that a retry cannot be overtaken.
+type session struct {
+	scheduler   task.Scheduler
+	journal     Journal
+	buffers     *writebuffer.Set
+	sequencer   *Sequencer
+	onCommitted func(journalBytes int64)
+	onRefused   func(cause error)
+
+	stream     transport.Stream
+	generation uint64
+	source     *source
+
+	layouts       map[uint64]*boundLayout
+	layoutMemory  *layoutMemory
+	layoutAccount layoutAccount
+
+	// pending holds the validated mutations that await their admission.
+	pending []pendingMutation
+	// isRequestPending means that the next call of handleRequest repeats a request that is in pending.
+	isRequestPending bool
+
+	acceptedCount   uint64
+	durableCount    atomic.Uint64
+	hasAcknowledged task.Signal
+}
+
+// pendingMutation is a validated mutation of a request.
+type pendingMutation struct {
+	mutation   *pb.Mutation
+	layout     *boundLayout
+	pointCount int
+	sizeBytes  int64
+	decoded    record.DecodedSize
+}
+
+// isSlow reports whether journaling the mutation can take too long for the event loop.
+func (p pendingMutation) isSlow() bool {
+	return p.mutation.Kind != pb.Mutation_KIND_POINTS || p.layout.memoryBytes > maxLoopLayoutBytes
+}
+
+func newSession(dependencies Dependencies, memory *layoutMemory, stream transport.Stream, hello *pb.WriteHello) *session {
+	return &session{
+		scheduler: dependencies.Scheduler, journal: dependencies.Journal, buffers: dependencies.Buffers,
+		sequencer: dependencies.Sequencer, onCommitted: dependencies.OnCommitted, onRefused: dependencies.OnRefused,
+		stream: stream, generation: hello.Generation, source: &source{producer: hello.Producer, flow: newFlow()},
+		layouts: map[uint64]*boundLayout{}, hasAcknowledged: task.NewSignal(),
+		layoutMemory: memory, layoutAccount: layoutAccount{endSession: stream.Close},
+	}
+}
+
+// run greets the producer, and handles its requests.
+func (s *session) run(ctx context.Context) {
+	s.stream.Send(&pb.WriteResponse{})
+	s.sequencer.addSource(s.source)
+	err := transport.ReceiveEach(s.stream, func(request *pb.WriteRequest, mayBlock bool) error {
+		return s.handleRequest(ctx, request, mayBlock)
+	})
+	// The requests that arrived together with a rejected one precede it.
+	if earlierError := s.admitPending(ctx, true); earlierError != nil {
+		err = earlierError
+	}
+	s.sequencer.removeSource(s.source)
+	s.resetLayouts()
+	if _, isRefusal := errors.AsType[*series.Error](err); isRefusal {
+		s.sendRefusal(ctx, err)
+	}
+}
+
+// supersede ends the session. No mutation of it can follow one that is journaled after the call.
+func (s *session) supersede() {
+	s.source.isSuperseded.Store(true)
+	s.stream.Close()
+}
+
+// handleRequest journals the mutations of a request in order. Requests that have arrived together
+// share portions and acknowledgements, so a backlog lowers the cost of a point.
+func (s *session) handleRequest(ctx context.Context, request *pb.WriteRequest, mayBlock bool) error {
+	if !s.isRequestPending {
+		if err := s.addPending(ctx, request, mayBlock); err != nil {
+			return err
+		}
+		if transport.HasBufferedFrame(s.stream) && len(s.pending) < maxJoinedMutations && request.SizeVT() <= maxJoinedBytes {
+			return nil
+		}
+	}
+	err := s.admitPending(ctx, mayBlock)
+	s.isRequestPending = errors.Is(err, transport.ErrWouldBlock)
+	if !s.isRequestPending {
+		s.pending = nil
+	}
+	return err
+}
+
+// addPending adds all mutations of a request to s.pending, or none if one is invalid.
+func (s *session) addPending(ctx context.Context, request *pb.WriteRequest, mayBlock bool) error {
+	if !mayBlock && (request.ResetLayouts || len(request.Layouts) > 0) {
+		return transport.ErrWouldBlock
+	}
+	if unreadBytes := s.stream.BacklogBytes(); unreadBytes > maxUnreadResponseBytes {
+		return series.Errorf(series.CodeOverloaded, "the producer has not read %d bytes of responses", unreadBytes)
+	}
+	if err := s.defineLayouts(ctx, request); err != nil {
+		return err
+	}
+	mutations, err := s.validateMutations(request.Mutations)
+	if err != nil {
+		return err
+	}
+	if !mayBlock && slices.ContainsFunc(mutations, pendingMutation.isSlow) {
+		return transport.ErrWouldBlock
+	}
+	if len(s.pending) > 0 {
+		mutations = append(s.pending, mutations...)
+	}
+	s.pending = mutations
+	return nil
+}
+
+func (s *session) defineLayouts(ctx context.Context, request *pb.WriteRequest) error {
+	if request.ResetLayouts {
+		s.resetLayouts()
+	}
+	for _, message := range request.Layouts {
+		memoryBytes := measureLayout(message)
+		if err := s.layoutMemory.reserveBytes(&s.layoutAccount, memoryBytes); err != nil {
+			return err
+		}
+		layout, err := s.sequencer.bindLayout(ctx, message)
+		if err != nil {
+			return err
+		}
+		layout.memoryBytes = memoryBytes
+		s.layouts[message.Id] = layout
+	}
+	return nil
+}
+
+func (s *session) resetLayouts() {
+	s.layouts = map[uint64]*boundLayout{}
+	s.layoutMemory.releaseAccount(&s.layoutAccount)
+}
+
+// validators are shared by all sessions, because each keeps up to 2 MiB of timestamps.
+var validators = sync.Pool{New: func() any { return new(record.Validator) }}
+
+func (s *session) validateMutations(received []*pb.Mutation) (mutations []pendingMutation, err error) {
+	validator := validators.Get().(*record.Validator)
+	defer validators.Put(validator)
+	mutations = make([]pendingMutation, len(received))
+	for position, mutation := range received {
+		mutations[position], err = s.validateMutation(validator, mutation)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return mutations, nil
+}
+
+func (s *session) validateMutation(validator *record.Validator, received *pb.Mutation) (pendingMutation, error) {
+	layout := s.layouts[received.Layout]
+	if layout == nil || received.Kind == pb.Mutation_KIND_DESCRIBE || received.Streams != nil {
+		return pendingMutation{}, series.Errorf(series.CodeInvalid,
+			"mutation of kind %v uses the undefined layout %d or carries metadata", received.Kind, received.Layout)
+	}
+	pointCount, err := validator.Validate(received, len(layout.ids))
+	if err != nil {
+		return pendingMutation{}, err
+	}
+	sizeBytes := received.SizeVT()
+	if sizeBytes > maxLayoutBytes {
+		return pendingMutation{}, series.Errorf(series.CodeTooLarge,
+			"mutation has %d bytes, limit is %d", sizeBytes, maxLayoutBytes)
+	}
+	decoded := record.MeasureMutation(received, len(layout.ids))
+	return pendingMutation{received, layout, pointCount, int64(sizeBytes), decoded}, nil
+}
+
+// acknowledge makes committed mutations visible, and then reports them. It can run on the event loop.
+func (s *session) acknowledge(committed []writebuffer.Mutation, journalBytes int64, durableCount uint64) {
+	s.buffers.Enqueue(committed, journalBytes)
+	s.onCommitted(journalBytes)
+	s.stream.Send(&pb.WriteResponse{DurableCount: durableCount})
+	s.durableCount.Store(durableCount)
+	s.hasAcknowledged.Notify()
+}
+
+// sendRefusal sends the last response, after the acknowledgements of the accepted mutations.
+func (s *session) sendRefusal(ctx context.Context, cause error) {
+	s.waitForAcknowledgements(ctx)
+	response := &pb.WriteResponse{DurableCount: s.durableCount.Load(), Refusal: pb.NewError(cause)}
+	response.Refusal.MayBeStored = response.DurableCount < s.acceptedCount
+	if notOwner, ok := errors.AsType[*notOwnerError](cause); ok {
+		response.RefusedRanges = notOwner.ranges
+	}
+	refusedWrites.WithLabelValues(response.Refusal.Code).Inc()
+	s.onRefused(cause)
+	s.stream.Send(response)
+	s.stream.DiscardInput(refusalTimeout)
+}
+
+func (s *session) waitForAcknowledgements(ctx context.Context) {
+	ctx, cancel := s.scheduler.WithTimeout(ctx, outcomeTimeout)
+	defer cancel()
+	for s.durableCount.Load() < s.acceptedCount && ctx.Err() == nil {
+		s.scheduler.Wait(ctx, s.hasAcknowledged)
+	}
+}

@@ -1,0 +1,124 @@
+package ingest
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/test/simulation/virtual"
+)
+
+// groupModel is nodes whose portions pass one disk in order, and then take baseDelay to commit.
+type groupModel struct {
+	nodeCount      int64
+	bytesPerSecond int64
+	baseDelay      time.Duration
+	// Each node has a light producer, and a greedy one for each of portionSizes.
+	portionSizes []int64
+}
+
+// groupResult covers the time after modelWarmup.
+type groupResult struct {
+	maxLightDelay time.Duration
+	utilization   float64
+	// greedyBytes has an element for each greedy producer of each node.
+	greedyBytes []int64
+}
+
+const modelWarmup, modelDuration = 20 * time.Second, 10 * time.Second
+
+func (m groupModel) run(t *testing.T) (result groupResult) {
+	loop := virtual.NewLoop(1)
+	var diskFreeAt time.Duration
+	result.greedyBytes = make([]int64, int(m.nodeCount)*len(m.portionSizes))
+	for node := range int(m.nodeCount) {
+		scheduler := loop.NewProcess("node").GetScheduler()
+		w := newWindow(scheduler.Now, func() int64 { return m.nodeCount })
+		writePortion := func(f *flow, sizeBytes int64, onCommitted func()) {
+			granted, ok := w.tryAcquire(f, sizeBytes)
+			for !ok {
+				scheduler.Wait(context.Background(), f.mayProceed)
+				granted, ok = w.tryAcquire(f, sizeBytes)
+			}
+			diskTime := time.Duration(sizeBytes * int64(time.Second) / m.bytesPerSecond)
+			diskFreeAt = max(diskFreeAt, loop.Now()) + diskTime
+			scheduler.AfterFunc(diskFreeAt+m.baseDelay-loop.Now(), func() {
+				w.release(granted)
+				if loop.Now() > modelWarmup {
+					result.utilization += float64(diskTime) / float64(modelDuration)
+					onCommitted()
+				}
+			})
+		}
+		scheduler.Go(func() {
+			for light := newFlow(); scheduler.Sleep(context.Background(), 50*time.Millisecond); {
+				start := loop.Now()
+				writePortion(light, 500, func() { result.maxLightDelay = max(result.maxLightDelay, loop.Now()-start) })
+			}
+		})
+		for index, sizeBytes := range m.portionSizes {
+			scheduler.AfterFunc(loop.DrawDuration(time.Second, 2*time.Second), func() {
+				for greedy := newFlow(); ; {
+					writePortion(greedy, sizeBytes, func() { result.greedyBytes[node*len(m.portionSizes)+index] += sizeBytes })
+				}
+			})
+		}
+	}
+	loop.Schedule(modelWarmup+modelDuration, loop.Stop)
+	require.NoError(t, loop.Run())
+	return result
+}
+
+func TestGreedyProducersShareTheDiskWithoutStallingLightOnes(t *testing.T) {
+	repeatSize := func(sizeBytes int64, count int) []int64 { return slices.Repeat([]int64{sizeBytes}, count) }
+	for name, test := range map[string]struct {
+		model         groupModel
+		maxQueueDelay time.Duration
+	}{
+		"one node":       {groupModel{1, 1000e6, 10 * time.Millisecond, repeatSize(1<<20, 4)}, 60 * time.Millisecond},
+		"many nodes":     {groupModel{64, 200e6, 2 * time.Millisecond, repeatSize(64<<10, 4)}, 60 * time.Millisecond},
+		"distant group":  {groupModel{4, 200e6, 100 * time.Millisecond, repeatSize(256<<10, 2)}, 60 * time.Millisecond},
+		"mixed portions": {groupModel{4, 200e6, 2 * time.Millisecond, []int64{64 << 10, 1 << 20}}, 60 * time.Millisecond},
+		"many producers": {groupModel{4, 4e6, 2 * time.Millisecond, repeatSize(4<<10, 24)}, 2 * maxQueueDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result := test.model.run(t)
+			spread := float64(slices.Max(result.greedyBytes)) / float64(slices.Min(result.greedyBytes))
+			t.Logf("maxLightDelay=%v utilization=%.2f spread=%.2f", result.maxLightDelay, result.utilization, spread)
+			require.Positive(t, result.maxLightDelay)
+			require.Less(t, result.maxLightDelay, test.model.baseDelay+test.maxQueueDelay)
+			require.Greater(t, result.utilization, 0.95)
+			// Portions above a share take turns whatever their size, which favors the larger ones.
+			sizeRatio := float64(slices.Max(test.model.portionSizes) / slices.Min(test.model.portionSizes))
+			require.Less(t, spread, max(4, sizeRatio/2))
+		})
+	}
+}
+
+func TestFlowThatStopsWaitingPassesItsTurnOn(t *testing.T) {
+	const largeBytes = 8 << 20
+	w := newWindow(time.Now, func() int64 { return 1 })
+	first, second, third := newFlow(), newFlow(), newFlow()
+	granted, ok := w.tryAcquire(first, largeBytes)
+	require.True(t, ok)
+	for _, f := range []*flow{second, third} {
+		_, ok = w.tryAcquire(f, largeBytes)
+		require.False(t, ok)
+	}
+	w.release(granted)
+	require.True(t, task.TryReceive(second.mayProceed))
+	_, ok = w.tryAcquire(third, largeBytes)
+	require.False(t, ok, "it is the turn of the second flow")
+
+	w.stopWaiting(second)
+	require.True(t, task.TryReceive(third.mayProceed))
+	granted, ok = w.tryAcquire(third, largeBytes)
+	require.True(t, ok)
+	w.release(granted)
+	require.Zero(t, w.activeCount)
+	require.Zero(t, w.inFlightBytes)
+}

@@ -1,0 +1,125 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/control/gc"
+	"github.com/phasordb/phasordb/internal/server/node/flush"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+)
+
+const (
+	minMaintenanceInterval = 100 * time.Millisecond
+	maxCollectionInterval  = 10 * time.Second
+	// minExpiriesPerRetention bounds the expired points of a retention that is near the flush interval.
+	minExpiriesPerRetention = 4
+)
+
+// runGarbageCollector runs the cluster's garbage collector once journal is
+// the oldest open one, which it then is until its seal ends ctx.
+func (n *Node) runGarbageCollector(ctx context.Context, journal cluster.JournalID, gate *storeGate) {
+	_, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.IsOldestOpen(journal) })
+	if err != nil {
+		return
+	}
+	if err := gate.WaitUntilConfirmed(ctx); err != nil {
+		return
+	}
+	saveCheckpoint := checkpoint.NewSaver(n.scheduler, n.objects)
+	config := gc.Config{
+		Interval:        max(min(n.config.FlushInterval, maxCollectionInterval), minMaintenanceInterval),
+		CompactionDelay: n.config.FlushInterval,
+		BeforeDelete:    saveCheckpoint,
+		AfterCycle:      n.diagnostics.garbageCollection.recordResult,
+	}
+	defer config.AfterCycle(nil) // Another node takes the collection over.
+	n.scheduler.Go(func() { n.runCheckpoints(ctx, config.Interval, saveCheckpoint) })
+	n.scheduler.Go(func() { gc.CollectLeftovers(ctx, n.scheduler, n.objects) })
+	collector := gc.New(gc.Dependencies{
+		Scheduler: n.scheduler, Objects: n.objects, Trees: n.newTreeStore(n.objects, gc.CacheBytes),
+		Cluster: gc.RemoteCluster{StateReader: n.configStore, Scheduler: n.scheduler, Network: n.network},
+	}, config)
+	defer collector.Close()
+	collector.Run(ctx)
+}
+
+// runCheckpoints saves the state within interval of each change. It does not depend on the
+// collector, which can be suspended: without its checkpoint, a flush is lost with the config store.
+func (n *Node) runCheckpoints(
+	ctx context.Context, interval time.Duration, save func(context.Context, *cluster.State) error,
+) {
+	var saved *cluster.State
+	n.scheduler.Repeat(ctx, interval, func() {
+		state := n.configStore.Snapshot()
+		if state == saved {
+			return
+		}
+		err := save(ctx, state)
+		if err == nil {
+			saved = state
+		} else if ctx.Err() == nil {
+			slog.Warn("cannot save a checkpoint; retrying", "error", err)
+		}
+	})
+}
+
+// runRelocations applies the collector's relocations to the node's ranges until ctx ends.
+func (n *Node) runRelocations(ctx context.Context) {
+	for n.scheduler.Wait(ctx, n.relocations.isFull) {
+		names := n.relocations.take()
+		n.runMaintenance(ctx, func(*cluster.Journal) (work flush.Maintenance, err error) {
+			work.Relocation, err = n.trees.PlanRelocation(ctx, names)
+			return work, err
+		})
+	}
+}
+
+// runRetention deletes the expired points of the node's ranges, idle ones
+// included, periodically and after each change of the settings, until ctx ends.
+func (n *Node) runRetention(ctx context.Context) {
+	startTime := n.scheduler.Now()
+	for ctx.Err() == nil {
+		settings := n.configStore.Snapshot().Settings
+		interval := n.config.FlushInterval
+		if settings.Retention > 0 {
+			interval = min(interval, settings.Retention/minExpiriesPerRetention)
+			n.expirePoints(ctx, settings, startTime)
+		}
+		waitContext, cancel := n.scheduler.WithTimeout(ctx, max(interval, minMaintenanceInterval))
+		_, _ = n.configStore.WaitUntil(waitContext, func(state *cluster.State) bool { return state.Settings != settings })
+		cancel()
+	}
+}
+
+func (n *Node) expirePoints(ctx context.Context, settings cluster.Settings, startTime time.Time) {
+	n.runMaintenance(ctx, func(journal *cluster.Journal) (flush.Maintenance, error) {
+		clocks, err := n.groups.ReadClocks(ctx, n.configStore.Snapshot(), journal.Group)
+		if err != nil {
+			return flush.Maintenance{}, err
+		}
+		// The monotonic clock keeps a forward step of all wall clocks from deleting points.
+		monotonicNow := startTime.Add(n.scheduler.Since(startTime))
+		clocks = append(clocks, n.scheduler.Now().UnixNano(), monotonicNow.UnixNano())
+		cutoff := cluster.ComputeExpiryCutoff(settings.Retention, clocks)
+		return flush.Maintenance{Maintenance: tree.Maintenance{ExpireBefore: &cutoff}, Settings: settings}, nil
+	})
+}
+
+// runMaintenance does the work that plan returns, if the node has an open journal, and logs a failure.
+func (n *Node) runMaintenance(ctx context.Context, plan func(*cluster.Journal) (flush.Maintenance, error)) {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return
+	}
+	work, err := plan(inc.journal)
+	if err == nil {
+		err = inc.flusher.MaintainTrees(inc.ctx, work)
+	}
+	if err != nil && ctx.Err() == nil {
+		slog.Warn("tree maintenance failed and will be retried", "error", err)
+	}
+}

@@ -1,0 +1,301 @@
+// Package node is the storage node role. A node owns ranges: it journals their
+// writes, buffers them, flushes them to tree storage, replays the slices that
+// it inherits, and supplies snapshots to queries. It stores nothing locally.
+//
+// This package opens the node's journals, connects the components of each (ingest,
+// writebuffer, flush and replay), and serves the calls of clients and other servers.
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/control/gc"
+	"github.com/phasordb/phasordb/internal/control/placement"
+	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/journal/group"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/server/node/flush"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+// journalVisibilityTimeout bounds the wait for a created journal to appear in the mirror.
+const journalVisibilityTimeout = time.Second
+
+// Config describes a node.
+type Config struct {
+	Name string
+	// Address is where clients and other servers reach the node.
+	Address  string
+	Location cluster.Location
+	// JournalGroup is empty to choose the least used group.
+	JournalGroup  string
+	FlushInterval time.Duration
+	// The journal quota causes no flush while less than FlushQuotaPercent of it is used.
+	FlushQuotaPercent int
+	// A flush starts at half of BufferLimitBytes, and writes are refused at the limit.
+	BufferLimitBytes int64
+	CacheBytes       int64
+	// MaxSegmentBytes defaults to protocol.MaxSegmentBytes.
+	MaxSegmentBytes int
+	// ReplayStepBytes is replay.Config.StepBytes.
+	ReplayStepBytes int64
+	// ApplyWorkerCount bounds the tasks that move committed mutations into the buffers. The default is 1.
+	ApplyWorkerCount int
+}
+
+// ConfigStore is the part of *configstore.Store that a node uses.
+type ConfigStore interface {
+	gc.StateReader
+	Load(context.Context) error
+	Watch() (state *cluster.State, superseded <-chan struct{})
+	WaitUntil(context.Context, func(*cluster.State) bool) (*cluster.State, error)
+	Follow(context.Context, func(*cluster.State))
+	Update(context.Context, cluster.Decision) (*cluster.State, error)
+	Commit(context.Context, *cluster.State, []cluster.Step) error
+	IsBlocked() bool
+	WaitForQuorum(context.Context) error
+	Register(context.Context, configstore.Registration) error
+	Deregister(context.Context, configstore.Registration) error
+}
+
+// TreeStore is the part of *tree.Store that a node and its garbage collector use.
+type TreeStore interface {
+	flush.TreeWriter
+	gc.TreeStore
+	PlanRelocation(ctx context.Context, names []string) (*tree.Relocation, error)
+	VerifyRange(ctx context.Context, rangeIndex uint32, root []byte, result *tree.Verification) error
+}
+
+// Dependencies are a node's access to the outside.
+type Dependencies struct {
+	Scheduler task.Scheduler
+	Network   peer.Network
+	// ConfigStore is loaded by Open.
+	ConfigStore      ConfigStore
+	Objects          objectstore.Store
+	NewTreeStore     func(objects objectstore.Store, cacheBytes int64) TreeStore
+	NewPresenceCheck func() storeidentity.PresenceCheck
+	// FinishRequests, if set, is called after the drain at the end of Run, with its context.
+	// The ranges that no other node took are served until it returns.
+	FinishRequests func(context.Context)
+}
+
+// Node implements peer.Node and query.Source. It holds what outlives an incarnation.
+type Node struct {
+	config         Config
+	scheduler      task.Scheduler
+	network        peer.Network
+	configStore    ConfigStore
+	objects        objectstore.Store
+	identity       storeidentity.Dependencies
+	newTreeStore   func(objectstore.Store, int64) TreeStore
+	finishRequests func(context.Context)
+
+	trees       TreeStore
+	pins        *gc.Tracker
+	groups      group.Client
+	sliceReader *group.SliceReader
+	relocations *mailbox[[]string] // The objects that the collector asks to compact.
+	diagnostics diagnostics
+
+	current atomic.Pointer[incarnation]
+	// next holds the group and the drain flag that a change of group gives the next journal.
+	next cluster.Journal
+	// supersededJournal is the last journal that was drained only for a change of group.
+	supersededJournal atomic.Uint64
+}
+
+// Open loads the config store and checks the object store. The node owns no range before Run.
+func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node, error) {
+	n := &Node{
+		config: config, scheduler: dependencies.Scheduler, network: dependencies.Network,
+		configStore: dependencies.ConfigStore, objects: dependencies.Objects,
+		newTreeStore: dependencies.NewTreeStore, finishRequests: dependencies.FinishRequests,
+		relocations: newMailbox[[]string](), diagnostics: diagnostics{scheduler: dependencies.Scheduler},
+	}
+	n.identity = storeidentity.Dependencies{
+		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
+		NewPresenceCheck: dependencies.NewPresenceCheck,
+	}
+	n.groups = group.Client{Scheduler: n.scheduler, Network: n.network}
+	n.sliceReader = group.NewSliceReader(n.groups)
+	n.pins = gc.NewTracker(n.configStore.Snapshot)
+	n.trees = n.newTreeStore(n.pins.GuardReads(n.objects, n.configStore.ReadState), config.CacheBytes)
+	if err := n.configStore.Load(ctx); err != nil {
+		return nil, err
+	}
+	if err := n.checkObjectStore(ctx); err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// GetTreeStore returns the result of Dependencies.NewTreeStore through which the node's snapshots must be read.
+func (n *Node) GetTreeStore() TreeStore { return n.trees }
+
+// Run opens one journal after another. When ctx ends, it hands its ranges to other nodes and returns.
+func (n *Node) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	n.startProbes(ctx)
+	n.scheduler.Go(func() { n.runRelocations(ctx) })
+	n.scheduler.Go(func() { n.runRetention(ctx) })
+	for ctx.Err() == nil {
+		if err := n.runIncarnation(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runIncarnation opens a journal, and serves until it is sealed, the node changes its group, or ctx ends.
+func (n *Node) runIncarnation(ctx context.Context) error {
+	journal, err := n.createJournal(ctx)
+	if err != nil {
+		return err
+	}
+	slog.Info("opened a journal", "journal", journal.ID, "group", journal.Group)
+	current := n.startIncarnation(journal)
+	defer current.stop()
+	n.current.Store(current)
+
+	var storeError error
+	isStoreWrong := task.NewSignal()
+	n.scheduler.Go(func() {
+		storeError = current.confirmObjectStore()
+		if storeError != nil {
+			isStoreWrong.Notify()
+		}
+	})
+	const wrongStore, stopping, changingGroup, sealed = 0, 1, 2, 3
+	switch n.scheduler.Select(task.Channels{
+		wrongStore: isStoreWrong, stopping: ctx.Done(), changingGroup: current.nextGroup.isFull, sealed: current.ctx.Done(),
+	}) {
+	case wrongStore:
+		return storeError // Other nodes replay what this one has acknowledged.
+	case stopping:
+		if !errors.Is(context.Cause(ctx), configstore.ErrReplaced) { // No handoff can commit then.
+			current.drain()
+		}
+		if n.finishRequests != nil {
+			n.finishRequests(ctx)
+		}
+	case changingGroup:
+		n.leaveGroup(current)
+	case sealed:
+		slog.Warn("the journal was sealed; rejoining without ranges", "journal", journal.ID)
+		if _, err := current.flushHealth.GetFailure(); err != nil {
+			n.waitForObjectStore(ctx)
+		}
+	}
+	return nil
+}
+
+// leaveGroup drains an incarnation that was asked to change its group.
+func (n *Node) leaveGroup(current *incarnation) {
+	record := n.configStore.Snapshot().Journals[current.journal.ID]
+	n.next = cluster.Journal{Group: current.nextGroup.take(), Draining: record != nil && record.Draining}
+	if !n.next.Draining {
+		n.supersededJournal.Store(uint64(current.journal.ID))
+	}
+	current.drain()
+}
+
+// createJournal retries until ctx ends.
+func (n *Node) createJournal(ctx context.Context) (*cluster.Journal, error) {
+	for ctx.Err() == nil {
+		journal, err := n.tryCreateJournal(ctx)
+		if err == nil {
+			n.next = cluster.Journal{}
+			return journal, nil
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (n *Node) tryCreateJournal(ctx context.Context) (*cluster.Journal, error) {
+	id := cluster.JournalID(max(n.scheduler.Random().Uint64(), 1))
+	journal := cluster.Journal{ID: id, Node: n.config.Name, Address: n.config.Address, Draining: n.next.Draining}
+	state, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
+		journal.Group = n.chooseGroup(state)
+		return state.IsGroupAvailable(journal.Group)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := n.announceGroup(ctx, state, journal.Group); err != nil {
+		return nil, err
+	}
+	if state.Permits(cluster.FormatVersion2) {
+		journal.Location = n.config.Location
+	}
+	if err := n.configStore.Commit(ctx, state, []cluster.Step{{Journal: &journal}}); err != nil {
+		return nil, err
+	}
+	// If a retry found the journal already created, the mirror may not show it yet.
+	ctx, cancel := n.scheduler.WithTimeout(ctx, journalVisibilityTimeout)
+	defer cancel()
+	state, err = n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Journals[id] != nil })
+	if err != nil {
+		return nil, err
+	}
+	return state.Journals[id], nil
+}
+
+// recordLocation adds the location to a journal that was opened before an upgrade was finalized.
+func (n *Node) recordLocation(ctx context.Context, journal cluster.JournalID) {
+	_, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Permits(cluster.FormatVersion2) })
+	if err == nil {
+		_, _ = n.configStore.Update(ctx, cluster.SetLocation(journal, n.config.Location)) // It fails only when ctx ends.
+	}
+}
+
+func (n *Node) chooseGroup(state *cluster.State) string {
+	switch {
+	case n.config.JournalGroup != "":
+		return n.config.JournalGroup
+	case state.IsGroupAvailable(n.next.Group):
+		return n.next.Group
+	default:
+		return placement.ChooseGroup(state, n.scheduler.Random().Int())
+	}
+}
+
+// ServeWrites serves the write stream of a producer, until it fails, a write is refused,
+// the node's journal is closed, or ctx ends. The caller must then close stream.
+func (n *Node) ServeWrites(ctx context.Context, stream transport.Stream) {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return
+	}
+	cancelClose := n.scheduler.AfterDone(ctx, stream.Close)
+	defer cancelClose()
+	inc.ingest.Serve(inc.ctx, stream)
+}
+
+// getIncarnation returns the incarnation that is running.
+func (n *Node) getIncarnation() (*incarnation, error) {
+	if current := n.current.Load(); current != nil && current.ctx.Err() == nil {
+		return current, nil
+	}
+	return nil, series.Errorf(series.CodeNotOwner, "node %s has no open journal", n.config.Name)
+}
+
+// getWriterOf returns the running incarnation if it writes the journal id.
+func (n *Node) getWriterOf(id cluster.JournalID) (*incarnation, error) {
+	inc, err := n.getIncarnation()
+	if err == nil && id != inc.journal.ID {
+		return nil, series.Errorf(series.CodeNotOwner, "node %s writes journal %v, not %v", n.config.Name, inc.journal.ID, id)
+	}
+	return inc, err
+}

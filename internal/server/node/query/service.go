@@ -1,0 +1,173 @@
+// Package query serves the read path of a storage node. Each call takes a
+// snapshot, computes a bounded page, and releases the snapshot, so a slow or
+// dead client holds only its response. See journal/query-pages.md.
+package query
+
+import (
+	"context"
+	"slices"
+
+	"github.com/google/uuid"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// maxPendingCalls bounds the calls that wait or run on a node.
+	maxPendingCalls = 4096
+	// At most maxLargeResponses calls fill more than smallResponseBytes, which
+	// bounds the memory of scans without making a short query wait for them.
+	maxLargeResponses  = 16
+	smallResponseBytes = 128 << 10
+	// Reports of gaps and lists of streams have no pages, so their calls wait for memory.
+	maxConcurrentGaps  = pb.MaxReportedGaps
+	maxConcurrentLists = 8
+)
+
+var errOverloaded = series.Errorf(series.CodeOverloaded, "the node has reached its limit of %d pending queries", maxPendingCalls)
+
+// Source supplies linearizable snapshots. Both methods wait for replay, run
+// the read barrier, and fail with series.CodeNotOwner unless the node serves
+// every range. A snapshot is readable until release is called.
+type Source interface {
+	// SnapshotStreams returns one state for each element of ids.
+	SnapshotStreams(ctx context.Context, ids []series.StreamID) (states []tree.RangeState, release func(), err error)
+	// SnapshotRanges returns one state for each element of ranges, for listing its streams. It may omit points.
+	SnapshotRanges(ctx context.Context, ranges []uint32) (states []tree.RangeState, release func(), err error)
+}
+
+type service struct {
+	source         Source
+	store          *tree.Store
+	pendingCalls   *semaphore.Weighted
+	largeResponses *semaphore.Weighted
+	gaps           *semaphore.Weighted
+	lists          *semaphore.Weighted
+}
+
+// NewService returns the query service of a node.
+func NewService(source Source, store *tree.Store) pbconnect.QueryServiceHandler {
+	return &service{
+		source: source, store: store,
+		pendingCalls: semaphore.NewWeighted(maxPendingCalls), largeResponses: semaphore.NewWeighted(maxLargeResponses),
+		gaps: semaphore.NewWeighted(maxConcurrentGaps), lists: semaphore.NewWeighted(maxConcurrentLists),
+	}
+}
+
+func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
+	ids, err := validateQuery(request)
+	if err != nil {
+		return nil, err
+	}
+	if !s.pendingCalls.TryAcquire(1) {
+		return nil, errOverloaded
+	}
+	defer s.pendingCalls.Release(1)
+	states, release, err := s.source.SnapshotStreams(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	response := &pb.QueryResponse{Pages: make([]*pb.Page, len(ids))}
+	responseBytes := smallResponseBytes
+	if s.largeResponses.TryAcquire(1) {
+		responseBytes = pb.MaxResponseBytes
+		defer releaseAfterSend(ctx, response, s.largeResponses, 1)
+	}
+	if gapCount := int64(len(ids)) * int64(request.GetCompleteness().GetMaxGaps()); gapCount > 0 {
+		if err := s.gaps.Acquire(ctx, gapCount); err != nil {
+			return nil, err
+		}
+		defer releaseAfterSend(ctx, response, s.gaps, gapCount)
+	}
+	return response, timeslice.Run(ctx, len(ids), func(ctx context.Context, index int) error {
+		reader, err := s.store.OpenStream(ctx, states[index], ids[index])
+		exists := err == nil
+		if series.HasCode(err, series.CodeNotFound) {
+			reader = s.store.OpenEmptyStream()
+		} else if err != nil {
+			return err
+		}
+		builder := newPageBuilder(reader, request, index, responseBytes)
+		response.Pages[index] = builder.page
+		return builder.build(ctx, request, exists)
+	})
+}
+
+// releaseAfterSend relies on the server, which ends ctx once it has written the
+// response, or once the client has stopped reading it.
+func releaseAfterSend(ctx context.Context, response pb.Message, resource *semaphore.Weighted, weight int64) {
+	if pb.Size(response) <= smallResponseBytes {
+		resource.Release(weight)
+		return
+	}
+	context.AfterFunc(ctx, func() { resource.Release(weight) })
+}
+
+// validateQuery leaves the parameters of each kind to the tree.
+func validateQuery(request *pb.QueryRequest) ([]series.StreamID, error) {
+	if err := validateTargetCount(len(request.Targets)); err != nil {
+		return nil, err
+	}
+	if maxGaps := request.GetCompleteness().GetMaxGaps(); int(maxGaps) > pb.MaxReportedGaps/len(request.Targets) {
+		return nil, series.Errorf(series.CodeTooLarge, "max_gaps=%d for %d streams, limit is %d in total", maxGaps, len(request.Targets), pb.MaxReportedGaps)
+	}
+	ids := make([]series.StreamID, len(request.Targets))
+	for index, target := range request.Targets {
+		var err error
+		if ids[index], err = uuid.FromBytes(target.Stream); err != nil {
+			return nil, series.Errorf(series.CodeInvalid, "target %d: %v", index, err)
+		}
+	}
+	return ids, nil
+}
+
+func validateTargetCount(count int) error {
+	if count == 0 || count > pb.MaxQueryTargets {
+		return series.Errorf(series.CodeInvalid, "request has %d targets, expected 1 to %d", count, pb.MaxQueryTargets)
+	}
+	return nil
+}
+
+func (s *service) ListStreams(ctx context.Context, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
+	if err := validateTargetCount(len(request.Ranges)); err != nil {
+		return nil, err
+	}
+	if len(slices.Compact(slices.Sorted(slices.Values(request.Ranges)))) < len(request.Ranges) {
+		return nil, series.Errorf(series.CodeInvalid, "ranges=%v has a duplicate", request.Ranges)
+	}
+	if !s.pendingCalls.TryAcquire(1) {
+		return nil, errOverloaded
+	}
+	defer s.pendingCalls.Release(1)
+	states, release, err := s.source.SnapshotRanges(ctx, request.Ranges)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if err := s.lists.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	response := new(pb.ListStreamsResponse)
+	defer releaseAfterSend(ctx, response, s.lists, 1)
+	filter := series.StreamFilter{Prefix: request.Prefix, Contains: request.Contains, Tags: request.Tags, After: request.After.ToSeries()}
+	byRange := make([][]series.Stream, len(states))
+	err = timeslice.Run(ctx, len(states), func(ctx context.Context, index int) (err error) {
+		byRange[index], err = s.store.ListStreams(ctx, states[index], filter.Matches)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	matches := slices.Concat(byRange...)
+	response.MatchCount = uint64(len(matches))
+	for _, stream := range series.SortStreams(matches, int(request.Limit)) {
+		response.Streams = append(response.Streams, pb.NewStream(stream))
+	}
+	return response, nil
+}

@@ -1,0 +1,117 @@
+package replay
+
+import (
+	"sync"
+
+	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/journal/segment"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// A step reads about defaultStepBytes, and then flushes. This memory is apart
+	// from the buffer limit: new writes cannot flush before the replay ends, so
+	// they must not be able to starve it.
+	defaultStepBytes = 48 << 20
+
+	// The estimated memory of each item of a block, once it is parsed and a flush has indexed it.
+	replayedStreamBytes   = 1024
+	replayedDeltaBytes    = 192
+	replayedChunkBytes    = 384
+	replayedDeletionBytes = 96
+)
+
+// replayStepSize ends a step whose blocks compress very well. See journal/decoded-size.md.
+var replayStepSize = record.DecodedSize{PointCount: 64 << 20, MemoryBytes: 96 << 20}
+
+// replayStep is the size of the blocks that the concurrent reads of one step have received or begun.
+type replayStep struct {
+	limitBytes int64
+
+	mutex      sync.Mutex
+	blockBytes int64
+	decoded    record.DecodedSize
+}
+
+// add reports whether the step had room before the call.
+func (s *replayStep) add(blockBytes int64, decoded record.DecodedSize) (hadRoom bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hadRoom = !s.isFullLocked()
+	s.blockBytes += blockBytes
+	s.decoded.Add(decoded)
+	return hadRoom
+}
+
+func (s *replayStep) isFull() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isFullLocked()
+}
+
+func (s *replayStep) isFullLocked() bool {
+	return s.blockBytes >= s.limitBytes || s.decoded.Reaches(replayStepSize)
+}
+
+// rangeRead collects the deltas of one range in a step.
+type rangeRead struct {
+	step   *replayStep
+	deltas writebuffer.Deltas
+	err    error
+	// reservedBytes is the size of a block that the step counts, although only parts of it have arrived.
+	reservedBytes int64
+}
+
+// addResponse reports whether the read should continue.
+func (r *rangeRead) addResponse(response *pb.ReadSliceResponse) bool {
+	if len(response.BlockPart) > 0 {
+		return r.reserveBlock(response.BlockBytes)
+	}
+	for _, block := range response.Blocks {
+		r.err = r.addBlock(block)
+		if r.err != nil {
+			return false
+		}
+	}
+	return !r.step.isFull()
+}
+
+// reserveBlock decides at the first part of a block whether the step takes it: a step cannot end inside a block.
+func (r *rangeRead) reserveBlock(blockBytes int64) bool {
+	if r.reservedBytes > 0 {
+		return true
+	}
+	r.reservedBytes = blockBytes
+	return r.step.add(blockBytes, record.DecodedSize{})
+}
+
+func (r *rangeRead) addBlock(block []byte) error {
+	var decoded record.DecodedSize
+	err := segment.VisitDeltas(block, func(id series.StreamID, delta memtable.Delta) {
+		previous := r.deltas[id]
+		if previous == nil {
+			decoded.MemoryBytes += replayedStreamBytes
+		}
+		decoded.Add(measureDelta(delta))
+		r.deltas[id] = append(previous, delta)
+	})
+	r.step.add(int64(len(block))-r.reservedBytes, decoded)
+	r.reservedBytes = 0
+	return err
+}
+
+func measureDelta(delta memtable.Delta) record.DecodedSize {
+	chunks := delta.Chunks()
+	memoryBytes := replayedDeltaBytes + len(chunks)*replayedChunkBytes + len(delta.Deletions())*replayedDeletionBytes
+	size := record.DecodedSize{MemoryBytes: int64(memoryBytes)}
+	for index := range chunks {
+		size.PointCount += int64(chunks[index].Count)
+	}
+	if stream := delta.Stream(); stream != nil {
+		size.MemoryBytes += record.MeasureMetadata(stream.Name, stream.Tags)
+	}
+	return size
+}

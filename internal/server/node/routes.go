@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+)
+
+const routeHeartbeatInterval = 100 * time.Millisecond
+
+// WatchRoutes passes all routes to send, and then their changes and heartbeats, until that fails or ctx ends.
+func (n *Node) WatchRoutes(ctx context.Context, _ *pb.WatchRoutesRequest, send func(*pb.RouteUpdate) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	heartbeat := task.NewSignal()
+	n.scheduler.Go(func() { n.scheduler.Repeat(ctx, routeHeartbeatInterval, heartbeat.Notify) })
+	var sent *cluster.State
+	isHeartbeatDue := true
+	for ctx.Err() == nil {
+		state, superseded := n.configStore.Watch()
+		update := diffRoutes(sent, state)
+		if isHeartbeatDue || len(update.Owners) > 0 {
+			if err := send(update); err != nil {
+				return err
+			}
+		}
+		sent = state
+		isHeartbeatDue = n.scheduler.Select(task.Channels{heartbeat, superseded, ctx.Done()}) == 0
+	}
+	return ctx.Err()
+}
+
+// diffRoutes returns the routes of state that differ from those of previous, which may be nil.
+func diffRoutes(previous, state *cluster.State) *pb.RouteUpdate {
+	update := &pb.RouteUpdate{ClusterId: state.ClusterID, RangeCount: uint32(len(state.Ranges))}
+	if previous == state {
+		return update
+	}
+	owners := map[cluster.JournalID]*pb.OwnerRoutes{}
+	for _, r := range state.ListChangedRanges(previous) {
+		if r.Owner == 0 || (previous != nil && previous.Ranges[r.Index].Epoch == r.Epoch) {
+			continue
+		}
+		routes := owners[r.Owner]
+		if routes == nil {
+			owner := state.Journals[r.Owner]
+			routes = &pb.OwnerRoutes{Address: owner.Address, Node: owner.Node, Location: string(owner.Location)}
+			owners[r.Owner] = routes
+			update.Owners = append(update.Owners, routes)
+		}
+		routes.Ranges = append(routes.Ranges, r.Index)
+		routes.Epochs = append(routes.Epochs, r.Epoch)
+	}
+	return update
+}

@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	maxReportedDamages  = 100
+	maxRelocatedObjects = 4096
+)
+
+// GetPins implements peer.Node.
+func (n *Node) GetPins(ctx context.Context, request *pb.GetPinsRequest) (*pb.GetPinsResponse, error) {
+	_, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
+		return state.Revision >= request.Revision
+	})
+	if err != nil {
+		return nil, err
+	}
+	pins := n.pins.GetPins()
+	// This check comes last: the end of an incarnation settles flushes whose outcome is unknown.
+	if _, err := n.getWriterOf(cluster.JournalID(request.Journal)); err != nil {
+		return nil, err
+	}
+	response := &pb.GetPinsResponse{SettledFlushes: pins.SettledFlushes}
+	for _, index := range slices.Sorted(maps.Keys(pins.Roots)) {
+		for _, root := range pins.Roots[index] {
+			response.Ranges = append(response.Ranges, index)
+			response.Roots = append(response.Roots, root)
+		}
+	}
+	return response, nil
+}
+
+// Relocate implements peer.Node.
+func (n *Node) Relocate(_ context.Context, request *pb.RelocateRequest) (*pb.RelocateResponse, error) {
+	if len(request.Objects) > maxRelocatedObjects {
+		return nil, series.Errorf(series.CodeTooLarge, "relocate %d objects: limit is %d", len(request.Objects), maxRelocatedObjects)
+	}
+	n.relocations.offer(request.Objects) // The collector repeats its request while the objects are sparse.
+	return &pb.RelocateResponse{}, nil
+}
+
+// VerifyRange implements peer.Node.
+func (n *Node) VerifyRange(ctx context.Context, request *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error) {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	if rangeCount := len(n.configStore.Snapshot().Ranges); int(request.Range) >= rangeCount {
+		return nil, series.Errorf(series.CodeInvalid, "verify range %d: the cluster has %d ranges", request.Range, rangeCount)
+	}
+	hold := n.pins.NewHold(inc.journal.ID)
+	defer hold.Release()
+	root := hold.PinRange(request.Range).Ranges[request.Range].Root
+	result := tree.Verification{SkipsLeaves: request.SkipLeaves}
+	if err := n.trees.VerifyRange(ctx, request.Range, root, &result); err != nil {
+		return nil, err
+	}
+	response := &pb.VerifyRangeResponse{StreamCount: result.StreamCount, PointCount: result.PointCount, DamageCount: uint64(len(result.Damages))}
+	for _, sizeBytes := range result.ReachableBytes {
+		response.ReachableBytes += uint64(sizeBytes)
+	}
+	for _, damage := range result.Damages[:min(len(result.Damages), maxReportedDamages)] {
+		reported := &pb.Damage{Interval: pb.NewInterval(damage.Interval), Message: series.AsError(damage.Err).Message}
+		if damage.Stream.ID != (series.StreamID{}) {
+			reported.Stream = pb.NewStream(damage.Stream)
+		}
+		response.Damages = append(response.Damages, reported)
+	}
+	return response, nil
+}
+
+// DropDamage implements peer.Node.
+func (n *Node) DropDamage(ctx context.Context, request *pb.DropDamageRequest) (*pb.DropDamageResponse, error) {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	// All data looks damaged in an unmounted store.
+	if err := storeidentity.RequireCheckpoint(ctx, n.objects); err != nil {
+		return nil, err
+	}
+	return &pb.DropDamageResponse{}, inc.flusher.DropDamage(inc.ctx, request.Range)
+}
+
+// MeasureStore implements peer.Node.
+func (n *Node) MeasureStore(ctx context.Context, _ *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {
+	response := new(pb.MeasureStoreResponse)
+	for info, err := range n.objects.List(ctx, "") {
+		if err != nil {
+			return nil, err
+		}
+		response.ObjectCount++
+		response.SizeBytes += uint64(info.Size)
+	}
+	return response, nil
+}
+
+// SetRetention implements peer.Node.
+func (n *Node) SetRetention(ctx context.Context, request *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error) {
+	retention := time.Duration(request.Retention)
+	if retention != 0 && retention < cluster.MinRetention {
+		return nil, series.Errorf(series.CodeInvalid, "retention is %v, expected at least %v", retention, cluster.MinRetention)
+	}
+	// A stale mirror could show the requested value after another change replaced it.
+	current, err := n.configStore.ReadState(ctx)
+	if err == nil {
+		_, err = n.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
+			return state.Settings.Revision >= current.Settings.Revision
+		})
+	}
+	var updated *cluster.State
+	if err == nil {
+		updated, err = n.configStore.Update(ctx, cluster.SetRetention(retention))
+	}
+	if err != nil {
+		return nil, series.Errorf(series.CodeUnavailable, "set the retention to %v: %v", retention, err)
+	}
+	slog.Info("set the retention", "retention", retention, "previous", current.Settings.Retention)
+	// A restore that brought back a shorter retention would delete points.
+	if err := n.saveCheckpoint(ctx, updated); err != nil {
+		return nil, series.Errorf(series.CodeUnavailable, "the retention is now %v, but a restore could undo that: %v", retention, err)
+	}
+	return &pb.SetRetentionResponse{}, nil
+}
+
+func (n *Node) saveCheckpoint(ctx context.Context, state *cluster.State) error {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return err
+	}
+	if err := inc.storeGate.WaitUntilConfirmed(ctx); err != nil {
+		return err
+	}
+	return checkpoint.Save(ctx, n.objects, state)
+}

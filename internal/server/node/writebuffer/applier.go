@@ -1,0 +1,92 @@
+package writebuffer
+
+import (
+	"math"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+)
+
+// An applier uses one task for each bytesPerWorker of the queue.
+const bytesPerWorker = 512 << 10
+
+// maxTransposedSize is the decoded size at which an applier applies a part of the queue.
+var maxTransposedSize = record.DecodedSize{PointCount: math.MaxInt64, MemoryBytes: 64 << 20}
+
+// applier regroups mutations by stream, and encodes them into the buffers. It reuses its memory.
+type applier struct {
+	scheduler  task.Scheduler
+	transposer record.Transposer[streamBuffer]
+	workers    []record.Applier
+}
+
+func newApplier(scheduler task.Scheduler, workerCount int) applier {
+	worker := record.Applier{AppendRun: (*memtable.Buffer).Append}
+	return applier{scheduler: scheduler, workers: slices.Repeat([]record.Applier{worker}, max(workerCount, 1))}
+}
+
+func (a *applier) applyAll(mutations []Mutation, queuedBytes int64) (streamCount int) {
+	workerCount := min(max(int(queuedBytes/bytesPerWorker), 1), len(a.workers))
+	for len(mutations) > 0 {
+		mutations = a.transposePrefix(mutations)
+		streamCount = max(streamCount, len(a.transposer.Streams))
+		a.applyTransposed(workerCount)
+		a.transposer.Reset()
+	}
+	return streamCount
+}
+
+// transposePrefix adds mutations to the transposer until that is full, and returns the others.
+func (a *applier) transposePrefix(mutations []Mutation) []Mutation {
+	layouts := map[*Columns]*record.Steps{}
+	for index, bound := range mutations {
+		if a.transposer.Size().Reaches(maxTransposedSize) {
+			return mutations[index:]
+		}
+		if layouts[bound.Columns] == nil {
+			layouts[bound.Columns] = a.transposer.Define(bound.Columns.resolveBuffers())
+		}
+		if err := a.transposer.Add(layouts[bound.Columns], bound.Mutation); err != nil {
+			panic("a validated mutation cannot be applied: " + err.Error())
+		}
+		if bound.Kind == pb.Mutation_KIND_DELETE_INTERVAL {
+			for _, r := range bound.Columns.ranges {
+				r.hasDeletion = true
+			}
+		}
+	}
+	return nil
+}
+
+func (a *applier) applyTransposed(workerCount int) {
+	if workerCount == 1 {
+		a.applyShare(0, 1)
+		return
+	}
+	others := task.StartCalls(a.scheduler, workerCount-1, func(index int) struct{} {
+		a.applyShare(index+1, workerCount)
+		return struct{}{}
+	})
+	a.applyShare(0, workerCount)
+	for range workerCount - 1 {
+		others.Next()
+	}
+}
+
+// applyShare applies the transposed streams of one worker.
+func (a *applier) applyShare(worker, workerCount int) {
+	streams := a.transposer.Streams
+	start, end := len(streams)*worker/workerCount, len(streams)*(worker+1)/workerCount
+	for _, stream := range streams[start:end] {
+		stream.Key.owner.applyStream(&a.workers[worker], stream)
+	}
+}
+
+func (r *Range) applyStream(worker *record.Applier, stream record.Stream[streamBuffer]) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	worker.Apply(stream.Sources, stream.Key.buffer)
+}

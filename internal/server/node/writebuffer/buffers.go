@@ -1,0 +1,211 @@
+// Package writebuffer holds the committed mutations of a node that are not yet
+// in tree storage, and decides what a flush and a query see of them.
+//
+// The write path only adds to a queue: Add, Remove, Enqueue and EnqueueFreeze never
+// wait for work on the buffers. ApplyQueued does that work, and locks one range at a time.
+package writebuffer
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/series"
+)
+
+// The buffers are measured after every 1/measureDivisor of their limit in journal bytes.
+const measureDivisor = 64
+
+// The last 1/reserveDivisor of the limit is closed to a range that alone holds that
+// much, so that a range which flushes slowly, or not at all, does not block the others.
+const reserveDivisor = 4
+
+// Deltas maps a stream to its mutations, oldest first.
+type Deltas = map[series.StreamID][]memtable.Delta
+
+// Set holds the buffers of a node's ranges. It is safe for concurrent use.
+type Set struct {
+	scheduler  task.Scheduler
+	limitBytes int64
+	// activeBytes accept mutations; frozenBytes are being flushed.
+	activeBytes atomic.Int64
+	frozenBytes atomic.Int64
+	isApplyDue  task.Signal
+	isQueueFull atomic.Bool
+
+	// queueMutex guards the next fields. It is the only lock that the write path takes.
+	queueMutex sync.Mutex
+	queue      queue
+	queueTaken task.Broadcast
+	// applyBytes is the size of the queue at which Run applies it. It follows the number of streams.
+	applyBytes int64
+
+	// applyMutex keeps the queue's batches in order, and guards the remaining
+	// fields. It precedes queueMutex and the mutex of a Range.
+	applyMutex      task.Mutex
+	ranges          map[*Range]bool
+	applier         applier
+	spareMutations  []Mutation
+	unmeasuredBytes int64
+	evictionCount   uint64
+}
+
+// Range holds the buffers of one epoch of a range.
+type Range struct {
+	cluster.RangeEpoch
+	isStopped atomic.Bool
+	// sizeBytes is frozenBytes plus the last measurement of the buffers.
+	sizeBytes atomic.Int64
+	// hasDeletion makes a flush include the range even if its buffers are empty: the deletion
+	// of an empty interval changes no buffer, but pins its segment. The Set's applyMutex guards it.
+	hasDeletion bool
+
+	// mutex guards the remaining fields, and the buffers.
+	mutex   sync.Mutex
+	streams map[series.StreamID]*memtable.Buffer
+	frozen  Deltas
+	// frozenBytes is the range's part of the frozenBytes of its Set.
+	frozenBytes int64
+}
+
+// IsServed reports whether the range accepts writes and queries.
+func (r *Range) IsServed() bool { return !r.isStopped.Load() }
+
+// StopServing precedes a handoff, and is never undone. It reports whether the range was served.
+func (r *Range) StopServing() bool { return !r.isStopped.Swap(true) }
+
+// Columns is the buffer and the range of each column of a layout.
+type Columns struct {
+	set    *Set
+	ranges []*Range
+	ids    []series.StreamID
+	// buffers is valid while evictionCount equals that of the Set.
+	buffers       []streamBuffer
+	evictionCount uint64
+}
+
+// streamBuffer is the buffer of a stream, and the range whose mutex guards it.
+type streamBuffer struct {
+	buffer *memtable.Buffer
+	owner  *Range
+}
+
+// NewSet returns a set without ranges. ApplyQueued uses at most workerCount tasks.
+func NewSet(scheduler task.Scheduler, limitBytes int64, workerCount int) *Set {
+	return &Set{
+		scheduler: scheduler, limitBytes: limitBytes, isApplyDue: task.NewSignal(), applyBytes: minApplyBytes,
+		applyMutex: scheduler.NewMutex(), ranges: map[*Range]bool{}, applier: newApplier(scheduler, workerCount),
+	}
+}
+
+// LimitBytes returns the size at which writes are to be refused.
+func (b *Set) LimitBytes() int64 { return b.limitBytes }
+
+// ActiveLimitBytes returns the part of the limit that frozen mutations do not use.
+func (b *Set) ActiveLimitBytes() int64 { return b.limitBytes - b.frozenBytes.Load() }
+
+// ActiveBytes returns the memory of the mutations that no flush has frozen.
+func (b *Set) ActiveBytes() int64 { return b.activeBytes.Load() }
+
+// SizeBytes returns the memory that the mutations use.
+func (b *Set) SizeBytes() int64 { return b.activeBytes.Load() + b.frozenBytes.Load() }
+
+// Add adds a range that was assigned to the node.
+func (b *Set) Add(key cluster.RangeEpoch) *Range {
+	added := &Range{RangeEpoch: key, streams: map[series.StreamID]*memtable.Buffer{}}
+	b.queueMutex.Lock()
+	defer b.queueMutex.Unlock()
+	b.queue.addedRanges = append(b.queue.addedRanges, added)
+	return added
+}
+
+// Remove stops serving a range that has a new epoch. The next ApplyQueued discards its buffers.
+func (b *Set) Remove(removed *Range) {
+	removed.StopServing()
+	b.queueMutex.Lock()
+	defer b.queueMutex.Unlock()
+	b.queue.removedRanges = append(b.queue.removedRanges, removed)
+	b.isApplyDue.Notify()
+}
+
+// discardRange requires applyMutex.
+func (b *Set) discardRange(r *Range) {
+	delete(b.ranges, r)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	b.releaseFrozenBytes(r)
+	// A layout of an idle connection may still refer to the buffers.
+	for _, buffer := range r.streams {
+		buffer.Take()
+	}
+}
+
+// Bind returns the columns whose element i is the stream ids[i] of ranges[i]. It retains both slices.
+func (b *Set) Bind(ranges []*Range, ids []series.StreamID) *Columns {
+	return &Columns{set: b, ranges: ranges, ids: ids}
+}
+
+// CheckShare returns an error with series.CodeOverloaded if a range of the columns
+// must leave the remaining space to other ranges.
+func (c *Columns) CheckShare() error {
+	reserveBytes := c.set.limitBytes / reserveDivisor
+	if c.set.SizeBytes() < c.set.limitBytes-reserveBytes {
+		return nil
+	}
+	for _, r := range c.ranges {
+		if sizeBytes := r.sizeBytes.Load(); sizeBytes > reserveBytes {
+			return series.Errorf(series.CodeOverloaded,
+				"range %d buffers %d unflushed bytes, and the last %d bytes of the node's limit of %d are reserved for other ranges",
+				r.Range, sizeBytes, reserveBytes, c.set.limitBytes)
+		}
+	}
+	return nil
+}
+
+// resolveBuffers returns the buffer of each column. It requires the Set's applyMutex.
+func (c *Columns) resolveBuffers() []streamBuffer {
+	if c.buffers != nil && c.evictionCount == c.set.evictionCount {
+		return c.buffers
+	}
+	c.evictionCount = c.set.evictionCount
+	c.buffers = make([]streamBuffer, len(c.ids))
+	for column, id := range c.ids {
+		c.buffers[column] = c.ranges[column].getOrCreateBuffer(id)
+	}
+	return c.buffers
+}
+
+func (r *Range) getOrCreateBuffer(id series.StreamID) streamBuffer {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	buffer := r.streams[id]
+	if buffer == nil {
+		buffer = memtable.NewBuffer(id)
+		r.streams[id] = buffer
+	}
+	return streamBuffer{buffer, r}
+}
+
+// measureBuffers replaces the estimates of the applied mutations in activeBytes. It requires applyMutex.
+func (b *Set) measureBuffers() {
+	var activeBytes int64
+	for r := range b.ranges {
+		activeBytes += r.measureBuffers()
+	}
+	b.unmeasuredBytes = 0
+	b.queueMutex.Lock()
+	defer b.queueMutex.Unlock()
+	b.activeBytes.Store(activeBytes + b.queue.estimatedBytes)
+}
+
+func (r *Range) measureBuffers() (activeBytes int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, buffer := range r.streams {
+		activeBytes += int64(buffer.SizeBytes())
+	}
+	r.sizeBytes.Store(activeBytes + r.frozenBytes)
+	return activeBytes
+}

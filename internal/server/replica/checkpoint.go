@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
+)
+
+const (
+	checkpointName = "checkpoint"
+	// checkpointInterval applies to changes that free nothing on this replica.
+	checkpointInterval = 5 * time.Second
+)
+
+// checkpointWriter keeps a copy of the cluster state on the replica's disk.
+//
+// Invariant: the copy is at least as new as every state by which the replica has
+// deleted data, so a restore from the newest copy finds all that it has not released.
+type checkpointWriter struct {
+	directory vfs.FS
+	mutex     task.Mutex
+	// saved is readable without mutex, so that no seal waits for the fsync of a checkpoint.
+	saved atomic.Pointer[cluster.State]
+}
+
+func (w *checkpointWriter) save(state *cluster.State) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if saved := w.saved.Load(); saved != nil && state.Revision <= saved.Revision {
+		return nil
+	}
+	if err := vfs.Publish(w.directory, checkpointName, configstore.EncodeCheckpoint(state)); err != nil {
+		return err
+	}
+	if err := w.directory.SyncDirectory(); err != nil {
+		return err
+	}
+	w.saved.Store(state)
+	return nil
+}
+
+// saveIfUrgent saves state at once if it has another disk of a replica, or another format version.
+// A restore that reaches only replaced disks then learns of their successors, and every restore
+// learns the version that this disk's records need. The end of a rebuild is urgent too, because a
+// restore would count that disk as lost again. It requires an earlier save.
+func (w *checkpointWriter) saveIfUrgent(state *cluster.State) error {
+	saved := w.saved.Load()
+	hasSameDisk := func(a, b *cluster.Replica) bool { return a.DiskID == b.DiskID && a.Rebuilding == b.Rebuilding }
+	hasSameDisks := maps.EqualFunc(saved.Replicas, state.Replicas, hasSameDisk)
+	// With the checkpoint of an unused cluster, the disk would give up its ID when the coordinators are lost.
+	isFirstUse := !saved.IsUsed() && state.IsUsed()
+	if saved.FormatVersion == state.FormatVersion && hasSameDisks && !isFirstUse {
+		return nil
+	}
+	return w.save(state)
+}
+
+func readCheckpoint(directory vfs.FS) ([]byte, error) {
+	data, err := vfs.ReadFile(directory, checkpointName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return data, err
+}

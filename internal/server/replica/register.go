@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/journal/group"
+	"github.com/phasordb/phasordb/internal/journal/store"
+	"github.com/phasordb/phasordb/series"
+)
+
+const registrationRetryDelay = 500 * time.Millisecond
+
+// ErrNotRestored means that the disk holds data from before a restore that has not inspected it.
+var ErrNotRestored = errors.New("did not include this disk")
+
+// registerDisk makes the disk the member of its group. It returns a state that shows this.
+func (r *Replica) registerDisk(ctx context.Context) (*cluster.State, error) {
+	state := r.configStore.Snapshot()
+	saved, err := r.checkHistory(state)
+	if err != nil {
+		return nil, err
+	}
+	registration := cluster.Registration{ID: r.config.ID, GroupSize: r.config.GroupSize, Address: r.config.Address,
+		RandomDiskID: max(r.scheduler.Random().Uint64(), 1)}
+	if registration.StoredDiskID, err = r.readDiskID(state.ClusterID, saved); err != nil {
+		return nil, err
+	}
+	if saved != nil && saved.Generation < state.Generation {
+		if err := checkRestoredDisk(registration, state); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.applyCandidateID(&registration, state.Replicas[r.config.ID]); err != nil {
+		return nil, err
+	}
+	state, err = r.commitRegistration(ctx, registration)
+	if errors.Is(err, cluster.ErrSuperseded) {
+		return nil, fmt.Errorf("%w; to replace that disk by this one, delete the file \"identity\" and start again", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The checkpoint comes first. Only by it can a later start give up the ID of a cluster that was never used.
+	if err := r.checkpoints.save(state); err != nil {
+		return nil, err
+	}
+	if diskID := state.Replicas[r.config.ID].DiskID; diskID != registration.StoredDiskID {
+		if err := store.WriteDiskID(r.directory, r.config.ID, state.ClusterID, diskID); err != nil {
+			return nil, err
+		}
+	}
+	return state, store.RemoveCandidateID(r.directory)
+}
+
+// applyCandidateID lets the first disk of a member continue its registration after a crash that
+// precedes WriteDiskID. It would otherwise count as lost. current is the member's record, or nil.
+func (r *Replica) applyCandidateID(registration *cluster.Registration, current *cluster.Replica) error {
+	if registration.StoredDiskID != 0 {
+		return nil
+	}
+	candidateID, err := store.ReadCandidateID(r.directory)
+	if err != nil {
+		return err
+	}
+	if current == nil {
+		// The transaction of an earlier process can still commit.
+		registration.RandomDiskID = cmp.Or(candidateID, registration.RandomDiskID)
+		return store.WriteCandidateID(r.directory, registration.RandomDiskID)
+	}
+	if candidateID != 0 && current.DiskID == candidateID && current.Address == registration.Address {
+		registration.RandomDiskID = candidateID
+	}
+	return nil
+}
+
+// readDiskID returns the disk's ID in the cluster clusterID. saved is the disk's valid checkpoint, or nil.
+func (r *Replica) readDiskID(clusterID uint64, saved *cluster.State) (uint64, error) {
+	diskID, err := store.ReadDiskID(r.directory, r.config.ID, clusterID)
+	if saved != nil || !errors.Is(err, store.ErrIdentityMismatch) {
+		return diskID, err
+	}
+	journals, inspectionError := store.Inspect(r.directory, r.makeStoreConfig())
+	if inspectionError != nil || len(journals) > 0 {
+		return 0, errors.Join(err, inspectionError)
+	}
+	// Only the checkpoint could show that the other cluster was never used, so the operator must decide.
+	return 0, series.Errorf(series.CodeDataLoss, "%v; the directory has no journal and no valid checkpoint: "+
+		"if it is this replica's own and the restore has finished, delete the file \"identity\" and start again", err)
+}
+
+// checkRestoredDisk refuses a disk of an earlier generation that the restore has not
+// inspected. Its journals can end elsewhere than the restored ones.
+func checkRestoredDisk(registration cluster.Registration, state *cluster.State) error {
+	record := state.Replicas[registration.ID]
+	// The restore records only the address of a disk whose ID it could not read.
+	wasInspectedWithoutID := record != nil && record.DiskID == 0 && record.Address == registration.Address
+	if registration.Continues(record) || wasInspectedWithoutID {
+		return nil
+	}
+	return fmt.Errorf("the restore of generation %d %w of replica %v, so the writes that only it holds are missing; "+
+		"empty its directory to give them up", state.Generation, ErrNotRestored, registration.ID)
+}
+
+// commitRegistration waits while the disk that it replaces runs and is still needed.
+func (r *Replica) commitRegistration(ctx context.Context, registration cluster.Registration) (*cluster.State, error) {
+	groups := group.Client{Scheduler: r.scheduler, Network: r.network}
+	for {
+		state := r.configStore.Snapshot()
+		current := state.Replicas[registration.ID]
+		isRegistered := registration.Continues(current) && current.Address == registration.Address
+		if current != nil && !isRegistered && !groups.IsRunning(ctx, state, current.ID) {
+			registration.SilentDiskID = current.DiskID
+		}
+		state, err := r.configStore.Update(ctx, registration.Decide)
+		if !errors.Is(err, cluster.ErrGroupRebuilding) {
+			return state, err
+		}
+		slog.Warn("waiting until the other members are rebuilt", "reason", err)
+		if !r.scheduler.Sleep(ctx, registrationRetryDelay) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// recordLocation waits until the cluster's version permits a location, which may take until an upgrade is finalized.
+func (r *Replica) recordLocation(ctx context.Context) {
+	isPermitted := func(state *cluster.State) bool { return state.Permits(cluster.FormatVersion2) }
+	if _, err := r.configStore.WaitUntil(ctx, isPermitted); err != nil {
+		return
+	}
+	// It fails only when the replica stops.
+	_, _ = r.configStore.Update(ctx, cluster.SetReplicaLocation(r.config.ID, r.diskID, r.config.Location))
+}
+
+// checkHistory fails if, by state, the replica would delete data or take freed data
+// for absent. It returns the disk's checkpoint of this cluster, or nil.
+func (r *Replica) checkHistory(state *cluster.State) (*cluster.State, error) {
+	data, err := readCheckpoint(r.directory)
+	if err != nil || data == nil {
+		return nil, err
+	}
+	saved, err := configstore.DecodeCheckpoint(data)
+	if errors.Is(err, configstore.ErrUnsupportedVersion) {
+		return nil, fmt.Errorf("read the file %q: %w", checkpointName, err)
+	}
+	if err != nil {
+		slog.Warn("replacing a damaged file", "file", checkpointName, "error", err)
+		return nil, r.checkStoredEpochs(state)
+	}
+	if saved.ClusterID != state.ClusterID && !saved.IsUsed() && len(saved.Journals) == 0 {
+		// Coordinators that lost their disks create an empty cluster until the restore.
+		if journals, err := store.Inspect(r.directory, r.makeStoreConfig()); err != nil || len(journals) > 0 {
+			return nil, err
+		}
+		return nil, store.RemoveDiskID(r.directory)
+	}
+	if err := state.CheckSucceeds(saved); err != nil {
+		return nil, fmt.Errorf("%w; run 'phasordb restore'", err)
+	}
+	return saved, r.checkStoredEpochs(state)
+}
+
+// checkStoredEpochs fails if the disk has writes of an epoch that state lacks, which no
+// replay would read. The checkpoint cannot show that, because it may precede their takeover.
+func (r *Replica) checkStoredEpochs(state *cluster.State) error {
+	journals, err := store.Inspect(r.directory, r.makeStoreConfig())
+	for _, journal := range journals {
+		for position, index := range journal.Ranges {
+			if epoch := journal.Epochs[position]; int(index) < len(state.Ranges) && epoch > state.Ranges[index].Epoch {
+				return fmt.Errorf("the config store went backward: range %d has epoch %d, but this replica has writes of epoch %d; run 'phasordb restore'",
+					index, state.Ranges[index].Epoch, epoch)
+			}
+		}
+	}
+	return err
+}

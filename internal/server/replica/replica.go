@@ -1,0 +1,212 @@
+// Package replica is the journal role. It serves a store to writers, sealers and
+// readers, repairs it from its peers, and reports which writers are alive.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/journal/store"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
+)
+
+const (
+	logFileBytes          = 16 << 20
+	maintainInterval      = 100 * time.Millisecond
+	commitSampleInterval  = time.Second
+	maxConcurrentRewrites = 4
+	scrubInterval         = time.Second
+	scrubBytesPerInterval = 4 << 20
+	scrubBatchBytes       = scrubBytesPerInterval / 4
+	scrubBatchFiles       = 16
+)
+
+// Config describes a replica.
+type Config struct {
+	ID        cluster.ReplicaID
+	GroupSize int
+	// Address is where other servers reach the replica.
+	Address    string
+	Location   cluster.Location
+	QuotaBytes int64
+	// MemoryLimitBytes is the size of the process. It defaults to 2 GiB.
+	MemoryLimitBytes int64
+	// LogFileBytes defaults to 16 MiB.
+	LogFileBytes int64
+}
+
+// ConfigStore is the part of *configstore.Store that a replica uses.
+type ConfigStore interface {
+	Load(context.Context) error
+	Snapshot() *cluster.State
+	WaitUntil(context.Context, func(*cluster.State) bool) (*cluster.State, error)
+	Follow(context.Context, func(*cluster.State))
+	Update(context.Context, cluster.Decision) (*cluster.State, error)
+	ReadRestoreID(context.Context) (uint64, error)
+}
+
+// Dependencies are a replica's access to the outside.
+type Dependencies struct {
+	Scheduler task.Scheduler
+	Network   peer.Network
+	// ConfigStore must not be loaded yet: its state must be read after Directory was
+	// locked, which proves that the previous process on this disk has ended.
+	ConfigStore ConfigStore
+	Directory   vfs.FS
+}
+
+// Replica implements peer.Replica. Until it is ready, it serves only InspectDisk.
+type Replica struct {
+	config      Config
+	scheduler   task.Scheduler
+	network     peer.Network
+	configStore ConfigStore
+	directory   vfs.FS
+
+	checkpoints *checkpointWriter
+	detector    *detector
+	hasQueued   task.Signal
+	// inspectionMutex keeps InspectDisk from reading the disk once isLoaded is set.
+	inspectionMutex task.Mutex
+	isLoaded        bool
+
+	// The remaining fields are set before ready is closed.
+	ready  chan struct{}
+	diskID uint64
+	store  *store.Store
+	// stop ends Run when the disk has failed or is superseded.
+	stop context.CancelCauseFunc
+}
+
+// New returns a replica that starts with Run.
+func New(dependencies Dependencies, config Config) *Replica {
+	scheduler := dependencies.Scheduler
+	return &Replica{
+		config: config, scheduler: scheduler, network: dependencies.Network,
+		configStore: dependencies.ConfigStore, directory: dependencies.Directory,
+		checkpoints: &checkpointWriter{directory: dependencies.Directory, mutex: scheduler.NewMutex()},
+		detector:    newDetector(scheduler), hasQueued: task.NewSignal(),
+		inspectionMutex: scheduler.NewMutex(), ready: make(chan struct{}),
+	}
+}
+
+// Ready returns a channel that is closed once the replica has opened its disk.
+func (r *Replica) Ready() <-chan struct{} { return r.ready }
+
+// Run runs the replica until ctx ends, or its disk fails or is superseded.
+func (r *Replica) Run(ctx context.Context) error {
+	ctx, r.stop = context.WithCancelCause(ctx)
+	defer r.stop(nil)
+	if err := r.openStore(ctx); err != nil {
+		return err
+	}
+	r.startTasks(ctx)
+	close(r.ready)
+	r.scheduler.Wait(ctx, nil)
+	return context.Cause(ctx)
+}
+
+func (r *Replica) makeStoreConfig() store.Config {
+	return store.Config{ID: r.config.ID, QuotaBytes: r.config.QuotaBytes, LogFileBytes: cmp.Or(r.config.LogFileBytes, logFileBytes),
+		MemoryLimitBytes: store.GetRecordMemoryLimit(r.config.MemoryLimitBytes),
+		Random:           r.scheduler.Random(), Scheduler: r.scheduler}
+}
+
+func (r *Replica) openStore(ctx context.Context) error {
+	if err := r.loadConfigStore(ctx); err != nil {
+		return err
+	}
+	state, err := r.registerDisk(ctx)
+	if err != nil {
+		return err
+	}
+	r.diskID = state.Replicas[r.config.ID].DiskID
+	storeConfig := r.makeStoreConfig()
+	storeConfig.DiskID, storeConfig.BeforeDelete = r.diskID, r.checkpoints.save
+	r.store, err = store.Open(r.directory, storeConfig, state)
+	return err
+}
+
+func (r *Replica) startTasks(ctx context.Context) {
+	repeat := func(interval time.Duration, step func()) {
+		r.scheduler.Go(func() { r.scheduler.Repeat(ctx, interval, step) })
+	}
+	r.scheduler.Go(func() { r.configStore.Follow(ctx, r.applyState) })
+	r.scheduler.Go(func() { r.recordLocation(ctx) })
+	r.scheduler.Go(func() { r.runSync(ctx) })
+	r.scheduler.Go(func() { r.runScrub(ctx) })
+	r.scheduler.Go(func() { r.runDetector(ctx) })
+	repeat(protocol.LivenessTickInterval, r.reportLiveness)
+	repeat(maintainInterval, func() { r.logFailure("free segments", r.store.Maintain(r.scheduler.Now())) })
+	repeat(maintainInterval, func() { r.rewriteSegments(ctx) })
+	repeat(repairInterval, func() { r.repair(ctx) })
+	repeat(commitSampleInterval, r.store.SampleCommits)
+	repeat(checkpointInterval, func() {
+		err := r.checkpoints.save(r.configStore.Snapshot())
+		r.logFailure("save a checkpoint", store.WrapDiskError(err))
+	})
+}
+
+func (r *Replica) applyState(state *cluster.State) {
+	if err := r.checkpoints.saveIfUrgent(state); err != nil {
+		r.logFailure("save a checkpoint", store.WrapDiskError(err))
+		return
+	}
+	if err := state.CheckDisk(r.config.ID, r.diskID); err != nil {
+		r.stop(err)
+		return
+	}
+	r.store.ApplyState(state)
+}
+
+// checkDisk stops the replica if err, an error of the store, is a disk failure.
+func (r *Replica) checkDisk(err error) error {
+	if _, isDiskError := errors.AsType[*store.DiskError](err); isDiskError {
+		r.stop(err)
+	}
+	return err
+}
+
+func (r *Replica) logFailure(operation string, err error) {
+	if r.checkDisk(err) != nil {
+		slog.Error("journal maintenance failed", "operation", operation, "error", err)
+	}
+}
+
+func (r *Replica) runSync(ctx context.Context) {
+	for r.scheduler.Wait(ctx, r.hasQueued) {
+		acknowledge, err := r.store.Sync()
+		if r.checkDisk(err) != nil {
+			return
+		}
+		r.scheduler.Go(acknowledge)
+		if r.store.CountQueued() > 0 {
+			r.hasQueued.Notify()
+		}
+	}
+}
+
+func (r *Replica) rewriteSegments(ctx context.Context) {
+	rewrites := r.store.ListRewrites(r.scheduler.Now())
+	_ = r.scheduler.ForEach(ctx, len(rewrites), maxConcurrentRewrites, func(ctx context.Context, index int) error {
+		r.logFailure("rewrite a segment", rewrites[index]()) // One damaged segment must not hold up the others.
+		return ctx.Err()
+	})
+}
+
+func (r *Replica) runScrub(ctx context.Context) {
+	for delay := scrubInterval; r.scheduler.Sleep(ctx, delay); {
+		var size int64
+		for count := 0; count < scrubBatchFiles && size < scrubBatchBytes; count++ {
+			size += r.store.Scrub()
+		}
+		delay = scrubInterval / 4 * time.Duration(1+size/scrubBatchBytes)
+	}
+}

@@ -1,0 +1,159 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/phasordb/phasordb/test/bench/workload"
+)
+
+const (
+	// namespaceVariable holds the identity of the namespace that EnterPrivateNamespace created.
+	namespaceVariable = "PHASORBENCH_NETWORK_NAMESPACE"
+	namespacePath     = "/proc/thread-self/ns/net"
+	tunPath           = "/dev/net/tun"
+	// deviceQueuePackets keeps a delay of this process from causing loss.
+	deviceQueuePackets = 1 << 14
+)
+
+var lastMark atomic.Uint32
+
+func isInPrivateNamespace() bool {
+	namespace, err := os.Readlink(namespacePath)
+	return err == nil && namespace == os.Getenv(namespaceVariable)
+}
+
+// EnterPrivateNamespace executes this program again, from its start, in a new
+// network namespace that has only a loopback device. There it returns nil.
+func EnterPrivateNamespace() error {
+	if isInPrivateNamespace() {
+		return configureNamespace()
+	}
+	if _, err := exec.LookPath("ip"); err != nil {
+		return fmt.Errorf("a link fault needs the ip command of iproute2: %w", err)
+	}
+	failure := make(chan error)
+	go func() {
+		runtime.LockOSThread() // After a failure, the thread and its namespace end with the goroutine.
+		failure <- executeInNewNamespace()
+	}()
+	return fmt.Errorf("a link fault needs permission to create a network namespace: %w", <-failure)
+}
+
+func executeInNewNamespace() error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		return err
+	}
+	namespace, err := os.Readlink(namespacePath)
+	if err != nil {
+		return err
+	}
+	if err := os.Setenv(namespaceVariable, namespace); err != nil {
+		return err
+	}
+	return unix.Exec(program, os.Args, os.Environ())
+}
+
+// configureNamespace moves the rule for local addresses, so that those of Open can precede it.
+var configureNamespace = sync.OnceValue(func() error {
+	return runIPCommands(fmt.Sprintf("link set lo up mtu %d", mtuBytes), "rule add pref 2 lookup local", "rule del pref 0")
+})
+
+func runIPCommands(commands ...string) error {
+	command := exec.Command("ip", "-batch", "-")
+	command.Stdin = strings.NewReader(strings.Join(commands, "\n") + "\n")
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("run ip %q: %w: %s", commands, err, output)
+	}
+	return nil
+}
+
+// CheckSupport returns an error if Open cannot work in this process.
+func CheckSupport() error {
+	if !isInPrivateNamespace() {
+		return errors.New("a link fault needs a private network namespace")
+	}
+	if err := unix.Access(tunPath, unix.R_OK|unix.W_OK); err != nil {
+		return fmt.Errorf("a link fault needs %s: %w", tunPath, err)
+	}
+	return nil
+}
+
+// Open creates one direction of a link, which carries the packets that have
+// mark. closeLink delivers the packets in flight, and then removes the link.
+func Open(config workload.Link, seed uint64) (mark uint32, closeLink func() error, err error) {
+	if err := CheckSupport(); err != nil {
+		return 0, nil, err
+	}
+	mark = lastMark.Add(1)
+	name := fmt.Sprintf("link%d", mark)
+	device, err := createDevice(name)
+	if err != nil {
+		return 0, nil, fmt.Errorf("create TUN device %s: %w", name, err)
+	}
+	if err := routeMarkedPackets(name, mark); err != nil {
+		return 0, nil, errors.Join(err, device.Close())
+	}
+	direction := shaper{config: config, random: rand.New(rand.NewPCG(seed, uint64(mark)))}
+	result := make(chan error)
+	go func() { result <- direction.forwardPackets(device) }()
+	return mark, func() error {
+		defer device.Close()
+		ruleError := runIPCommands(fmt.Sprintf("rule del fwmark %d", mark))
+		if err := device.SetReadDeadline(time.Now()); err != nil {
+			return err
+		}
+		if err := <-result; !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		return ruleError
+	}, nil
+}
+
+// createDevice returns a TUN device, which the kernel removes with its routes when the file is closed.
+func createDevice(name string) (*os.File, error) {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return nil, err
+	}
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	descriptor, err := unix.Open(tunPath, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	return os.NewFile(uintptr(descriptor), name), nil
+}
+
+func routeMarkedPackets(deviceName string, mark uint32) error {
+	// By default, only the loopback device carries packets between loopback addresses.
+	for setting, value := range map[string]string{
+		deviceName + "/route_localnet": "1", deviceName + "/accept_local": "1",
+		deviceName + "/rp_filter": "0", "all/rp_filter": "0",
+	} {
+		if err := os.WriteFile("/proc/sys/net/ipv4/conf/"+setting, []byte(value), 0); err != nil {
+			return err
+		}
+	}
+	table := unix.RT_TABLE_LOCAL + mark // Above the reserved tables.
+	return runIPCommands(
+		fmt.Sprintf("link set %s up mtu %d txqueuelen %d", deviceName, mtuBytes, deviceQueuePackets),
+		fmt.Sprintf("route add default dev %s table %d", deviceName, table),
+		fmt.Sprintf("rule add pref 1 fwmark %d lookup %d", mark, table))
+}

@@ -1,0 +1,94 @@
+// Package clustertest starts clusters of real processes in tests. A package
+// that uses it declares:
+//
+//	func TestMain(m *testing.M) { clustertest.Main(m) }
+package clustertest
+
+import (
+	"cmp"
+	"context"
+	"log"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+)
+
+const (
+	startTimeout = 2 * time.Minute
+	rangeCount   = 64
+)
+
+var binaryPath string
+
+var buildOnce = sync.OnceValue(func() error { return localcluster.BuildBinary(context.Background(), binaryPath) })
+
+// Main runs the tests of a package and then deletes the binary that they built.
+func Main(m *testing.M) {
+	directory, err := os.MkdirTemp("", "phasordb-binary-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(directory)
+	binaryPath = filepath.Join(directory, "phasordb")
+	m.Run()
+}
+
+// Binary returns the path of a phasordb executable, which the first call builds.
+func Binary(t testing.TB) string {
+	t.Helper()
+	if binaryPath == "" {
+		t.Fatal("TestMain did not call clustertest.Main")
+	}
+	if err := buildOnce(); err != nil {
+		t.Fatal(err)
+	}
+	return binaryPath
+}
+
+// Start starts a cluster that is killed when the test ends. config defaults to
+// a temporary data directory and 64 ranges.
+func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
+	t.Helper()
+	config.Binary = cmp.Or(config.Binary, Binary(t))
+	config.DataDirectory = cmp.Or(config.DataDirectory, t.TempDir())
+	config.RangeCount = cmp.Or(config.RangeCount, rangeCount)
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	cluster, err := localcluster.Start(ctx, config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := cluster.KillAll(); err != nil {
+			t.Error(err)
+		}
+		CheckLogs(t, config.DataDirectory)
+	})
+	return cluster
+}
+
+// CheckLogs fails the test if a server in dataDirectory reported a data race or
+// a panic, and prints the end of each log if the test has failed.
+func CheckLogs(t testing.TB, dataDirectory string) {
+	t.Helper()
+	const excerptBytes = 8 << 10
+	paths, _ := filepath.Glob(filepath.Join(dataDirectory, "*", "*.log"))
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
+		for _, marker := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: "} {
+			if _, after, found := strings.Cut("\n"+string(content), marker); found {
+				t.Errorf("%s contains %s%.*s", path, marker, excerptBytes, after)
+			}
+		}
+	}
+	if t.Failed() {
+		for _, path := range paths {
+			t.Logf("%s ends with:\n%s", filepath.Base(path), localcluster.Process{LogFile: path}.ReadLogTail())
+		}
+	}
+}

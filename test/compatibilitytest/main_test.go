@@ -1,0 +1,153 @@
+//go:build e2e
+
+// Package compatibilitytest opens the data that released versions stored with the current code.
+//
+// Each archive in testdata stands for the disks of running clusters, and is never
+// regenerated. TestGenerateFixture writes the archive of a new release.
+package compatibilitytest
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/clustertest"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+const (
+	waitTimeout  = time.Minute
+	pollInterval = 10 * time.Millisecond
+)
+
+// testCluster fails the test on any error.
+type testCluster struct {
+	*localcluster.Cluster
+	t *testing.T
+	// binary is the path of the executable that the servers run.
+	binary    string
+	directory string
+}
+
+// applyToRoles calls a method of the cluster, such as Kill, for each process of each role.
+func (c *testCluster) applyToRoles(method func(name string) error, roles ...localcluster.Role) {
+	c.t.Helper()
+	for _, process := range c.Processes(roles...) {
+		require.NoError(c.t, method(process.Name))
+	}
+}
+
+func (c *testCluster) getObjectDirectory() string {
+	return filepath.Join(c.directory, localcluster.ObjectDirectoryName)
+}
+
+func (c *testCluster) newTimeoutContext() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+func (c *testCluster) connectClient() *client.Client {
+	c.t.Helper()
+	connection, err := client.Connect(c.newTimeoutContext(), c.URL(), client.Options{})
+	require.NoError(c.t, err)
+	return connection
+}
+
+func (c *testCluster) dialEtcd() *clientv3.Client {
+	c.t.Helper()
+	etcd, err := clientv3.New(clientv3.Config{Endpoints: c.EtcdEndpoints(), Logger: zap.NewNop()})
+	require.NoError(c.t, err)
+	return etcd
+}
+
+// newConfigStoreCommand returns a phasordb command that addresses the cluster's config store.
+func (c *testCluster) newConfigStoreCommand(args ...string) *exec.Cmd {
+	args = append(args, "--etcd", strings.Join(c.EtcdEndpoints(), ","))
+	command := exec.CommandContext(c.newTimeoutContext(), c.binary, args...)
+	command.Stdout, command.Stderr = c.t.Output(), c.t.Output()
+	return command
+}
+
+// readDataset returns every stream of the cluster.
+func (c *testCluster) readDataset() dataset {
+	c.t.Helper()
+	ctx := c.newTimeoutContext()
+	connection := c.connectClient()
+	defer connection.Close()
+	streams, _, err := connection.FindStreams(ctx, series.StreamFilter{}, 0)
+	require.NoError(c.t, err)
+	result := dataset{}
+	for _, stream := range streams {
+		points, err := connection.Raw(ctx, stream.ID, series.AllTime)
+		require.NoError(c.t, err)
+		result.applyWrite(stream, points)
+		require.True(c.t, slices.IsSorted(points.Times), "the timestamps of %q are not sorted", stream.Name)
+		uniqueCount := len(result[stream.ID].ValueBits)
+		require.Equal(c.t, len(points.Times), uniqueCount, "%q has duplicate timestamps", stream.Name)
+	}
+	return result
+}
+
+// requireDataset compares every name, tag, timestamp and value of the cluster with expected.
+func (c *testCluster) requireDataset(expected dataset) {
+	c.t.Helper()
+	actual := c.readDataset()
+	require.ElementsMatch(c.t, slices.Collect(maps.Keys(expected)), slices.Collect(maps.Keys(actual)), "stream IDs")
+	for id, expectedStream := range expected {
+		actualStream := actual[id]
+		require.Equal(c.t, expectedStream.Name, actualStream.Name)
+		if !maps.Equal(actualStream.Tags, expectedStream.Tags) {
+			c.t.Fatalf("%q has tags=%v, expected %v", actualStream.Name, actualStream.Tags, expectedStream.Tags)
+		}
+		for timestamp, expectedBits := range expectedStream.ValueBits {
+			if actualBits, exists := actualStream.ValueBits[timestamp]; !exists || actualBits != expectedBits {
+				c.t.Fatalf("%q at time=%d has exists=%t bits=%016x, expected bits=%016x",
+					actualStream.Name, timestamp, exists, actualBits, expectedBits)
+			}
+		}
+		if extraCount := len(actualStream.ValueBits) - len(expectedStream.ValueBits); extraCount > 0 {
+			c.t.Fatalf("%q has %d unexpected points", actualStream.Name, extraCount)
+		}
+	}
+}
+
+func listFiles(directory, pattern string) []string {
+	paths, _ := filepath.Glob(filepath.Join(directory, pattern)) // The only error is a malformed pattern.
+	return paths
+}
+
+func waitForFile(t *testing.T, directory, pattern string) {
+	t.Helper()
+	exists := func() bool { return len(listFiles(directory, pattern)) > 0 }
+	require.Eventually(t, exists, waitTimeout, pollInterval, "%s has no file %s", directory, pattern)
+}
+
+func (c *testCluster) waitUntilHealthy(role localcluster.Role) {
+	c.t.Helper()
+	for _, process := range c.Processes(role) {
+		isHealthy := func() bool {
+			response, err := http.Get(process.HTTPURL + "/healthz")
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
+			return response.StatusCode == http.StatusOK
+		}
+		require.Eventually(c.t, isHealthy, waitTimeout, pollInterval, "%s is not healthy", process.Name)
+	}
+}

@@ -1,0 +1,135 @@
+//go:build e2e
+
+package compatibilitytest
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/test/clustertest"
+)
+
+func TestClusterStartsOnReleasedDataAndCollectorDrainsReleasedSpool(t *testing.T) {
+	runOnEachFixture(t, func(c *fixtureCluster) {
+		c.loadConfigStore()
+		c.applyToRoles(c.Restart, localcluster.Roles...)
+		c.requireStoredData()
+
+		c.drainSpool(filepath.Join(c.directory, spoolDirectoryName))
+		expected := maps.Clone(c.manifest.Stored)
+		maps.Copy(expected, c.manifest.Spooled)
+		c.requireDataset(expected)
+	})
+}
+
+func TestRestoreOfReleasedBackupLosesNothing(t *testing.T) {
+	runOnEachFixture(t, func(c *fixtureCluster) {
+		c.applyToRoles(c.Restart, localcluster.RoleCoordinator, localcluster.RoleJournal)
+		restore := c.newConfigStoreCommand("restore", "--backup", filepath.Join(c.directory, backupFileName),
+			"--object-store", localcluster.FileURL(c.getObjectDirectory()))
+		require.NoError(c.t, restore.Run())
+		c.applyToRoles(c.Restart, localcluster.RoleNode)
+		c.requireStoredData()
+	})
+}
+
+// fixtureCluster runs the current code on the files of a fixture.
+type fixtureCluster struct {
+	testCluster
+	manifest manifest
+}
+
+// runOnEachFixture calls test with a stopped cluster whose coordinators have empty disks.
+func runOnEachFixture(t *testing.T, test func(*fixtureCluster)) {
+	t.Parallel()
+	archivePaths := listFiles("testdata", "*.tar.zst")
+	require.NotEmpty(t, archivePaths)
+	for _, archivePath := range archivePaths {
+		t.Run(filepath.Base(archivePath), func(t *testing.T) {
+			extractedDirectory := t.TempDir()
+			c := &fixtureCluster{testCluster: testCluster{t: t, binary: clustertest.Binary(t), directory: t.TempDir()}}
+			c.manifest = extractFixture(t, archivePath, extractedDirectory)
+			// The first start only reserves ports.
+			c.Cluster = clustertest.Start(t, localcluster.Config{
+				DataDirectory: c.directory, Restart: true,
+				NodeCount: c.manifest.NodeCount, RangeCount: c.manifest.RangeCount,
+			})
+			c.applyToRoles(c.Wipe, localcluster.Roles...)
+			require.NoError(t, os.RemoveAll(c.getObjectDirectory()))
+			require.NoError(t, os.CopyFS(c.directory, os.DirFS(extractedDirectory)))
+			c.replaceCheckpointAddresses()
+			test(c)
+		})
+	}
+}
+
+// replaceAddresses substitutes this cluster's addresses for those of the generating run, which
+// may now belong to other programs. It decodes nothing, so all other bytes remain the release's.
+func (c *fixtureCluster) replaceAddresses(encoded []byte) string {
+	var pairs []string
+	for _, process := range c.Processes() {
+		storedAddress := c.manifest.Addresses[process.Name]
+		require.Len(c.t, process.Address(), len(storedAddress), "length prefixes must remain valid")
+		pairs = append(pairs, storedAddress, process.Address())
+	}
+	return strings.NewReplacer(pairs...).Replace(string(encoded))
+}
+
+// replaceCheckpointAddresses applies replaceAddresses to every checkpoint, and updates its checksum.
+func (c *fixtureCluster) replaceCheckpointAddresses() {
+	table := crc32.MakeTable(crc32.Castagnoli)
+	paths := slices.Concat(listFiles(c.directory, backupFileName), listFiles(c.directory, "journal-*/checkpoint"),
+		listFiles(c.getObjectDirectory(), "checkpoints/*"))
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(c.t, err)
+		content = []byte(c.replaceAddresses(content[:len(content)-crc32.Size]))
+		content = binary.LittleEndian.AppendUint32(content, crc32.Checksum(content, table))
+		require.NoError(c.t, os.WriteFile(path, content, 0o644))
+	}
+}
+
+// loadConfigStore writes the fixture's keys to the disks of the coordinators, and leaves those
+// stopped. A fixture cannot hold etcd's own files, because they fix the peer addresses.
+func (c *fixtureCluster) loadConfigStore() {
+	c.applyToRoles(c.Restart, localcluster.RoleCoordinator)
+	c.waitUntilHealthy(localcluster.RoleCoordinator)
+	ctx := c.newTimeoutContext()
+	etcd := c.dialEtcd()
+	defer etcd.Close()
+	// Replicas refuse a config store whose revision went backward.
+	for revision := int64(0); revision < c.manifest.Revision; {
+		response, err := etcd.Put(ctx, "/advance-revision", "")
+		require.NoError(c.t, err)
+		revision = response.Header.Revision
+	}
+	var puts []clientv3.Op
+	for key, value := range c.manifest.ConfigStore {
+		puts = append(puts, clientv3.OpPut(key, c.replaceAddresses(value)))
+	}
+	_, err := etcd.Txn(ctx).Then(puts...).Commit()
+	require.NoError(c.t, err)
+	c.applyToRoles(c.Kill, localcluster.RoleCoordinator)
+}
+
+// requireStoredData waits for the replay of the journals, and checks every point and every tree.
+func (c *fixtureCluster) requireStoredData() {
+	require.NoError(c.t, c.WaitUntilReady(c.newTimeoutContext()))
+	c.requireDataset(c.manifest.Stored)
+	connection := c.connectClient()
+	defer connection.Close()
+	verification, err := connection.Verify(c.newTimeoutContext(), client.VerifyOptions{})
+	require.NoError(c.t, err)
+	require.Empty(c.t, verification.Damages)
+}

@@ -1,0 +1,258 @@
+//go:build e2e
+
+package faulttest
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/google/renameio/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/clustertest"
+)
+
+// upgradeScenario is a cluster that the release has created, with the load of both clients.
+type upgradeScenario struct {
+	*scenario
+	oldBinary, newBinary string
+	// binaryLink is the symbolic link through which every server starts.
+	binaryLink string
+	oldClient  *releasedClient
+}
+
+func startUpgradeScenario(t *testing.T, flushArgument string) *upgradeScenario {
+	newBinary := clustertest.Binary(t)
+	released := buildRelease(t)
+	u := &upgradeScenario{oldBinary: released.server, newBinary: newBinary, binaryLink: filepath.Join(t.TempDir(), "phasordb")}
+	require.NoError(t, renameio.Symlink(u.oldBinary, u.binaryLink))
+	config := makeConfig(flushArgument)
+	config.Binary, config.NodeCount = u.binaryLink, 3
+	config.OmitsLocations = true
+	u.scenario = startScenario(t, config)
+	u.oldClient = u.startReleasedClient(released.client)
+	u.oldClient.waitForRound()
+	return u
+}
+
+// listServersAt returns the server of each role that has index.
+func listServersAt(index int) []string {
+	return []string{localcluster.CoordinatorName(index), localcluster.JournalName(0, index), localcluster.NodeName(index)}
+}
+
+// startWith starts a stopped server on its disk.
+func (u *upgradeScenario) startWith(binary, name string) {
+	u.t.Helper()
+	u.require(renameio.Symlink(binary, u.binaryLink))
+	u.restart(name)
+}
+
+// waitForServer returns when the cluster tolerates the loss of the next server, and serves both clients.
+func (u *upgradeScenario) waitForServer(name string) {
+	u.t.Helper()
+	process := u.getProcess(name)
+	u.waitUntil(recoveryTimeout, func(ctx context.Context) error { return u.dialer.CheckHealth(ctx, process.Address()) })
+	switch process.Role {
+	case localcluster.RoleCoordinator:
+		u.findLeader()
+	case localcluster.RoleJournal:
+		u.waitForCatchUp(name)
+	case localcluster.RoleNode:
+		u.getJournal(name)
+	}
+	u.waitForProgress()
+	u.oldClient.waitForRound()
+}
+
+// restartInTurn is the runbook's rolling restart.
+func (u *upgradeScenario) restartInTurn(binary string, names ...string) {
+	u.t.Helper()
+	for _, name := range names {
+		u.require(u.cluster.Terminate(name))
+		u.startWith(binary, name)
+		u.waitForServer(name)
+	}
+}
+
+// injectFaults crashes and then pauses each of the servers, which run binary.
+func (u *upgradeScenario) injectFaults(binary string, names ...string) {
+	u.t.Helper()
+	for _, name := range names {
+		u.interruptServer(name, u.kill)
+		u.startWith(binary, name)
+		u.waitForServer(name)
+		u.interruptServer(name, u.pause)
+		u.resume(name)
+		u.waitForServer(name)
+	}
+}
+
+// interruptServer returns when the cluster serves without the server.
+func (u *upgradeScenario) interruptServer(name string, inject func(...string)) {
+	u.t.Helper()
+	if u.getProcess(name).Role == localcluster.RoleNode {
+		id := u.getJournal(name)
+		inject(name)
+		u.waitForTakeover(id)
+	} else {
+		inject(name)
+	}
+	u.waitForService()
+}
+
+func (u *upgradeScenario) runFinalize(arguments ...string) (string, error) {
+	common := []string{"finalize", "--etcd", strings.Join(u.cluster.EtcdEndpoints(), ",")}
+	return u.runCommand(slices.Concat(common, arguments)...)
+}
+
+// requireRefusal repeats the command until it names reason, because a probe can time out on a busy machine.
+func (u *upgradeScenario) requireRefusal(reason string, arguments ...string) {
+	u.t.Helper()
+	u.waitUntil(recoveryTimeout, func(context.Context) error {
+		output, err := u.runFinalize(append(arguments, "--wait=0s")...)
+		require.Error(u.t, err, output)
+		if strings.Contains(output, reason) {
+			return nil
+		}
+		return err
+	})
+}
+
+// waitForVersions requires that every node runs the new binary, because any of them may report the status.
+func (u *upgradeScenario) waitForVersions(expected cluster.FormatVersion) {
+	u.t.Helper()
+	u.waitUntil(recoveryTimeout, func(ctx context.Context) error {
+		status, err := u.connection.Status(ctx)
+		if err != nil {
+			return err
+		}
+		isPending := expected < cluster.NewestFormatVersion
+		isOld := func(coordinator series.CoordinatorStatus) bool { return coordinator.Version == series.FirstRelease }
+		if !status.Healthy || status.FormatVersion != int(expected) || status.FinalizationPending != isPending ||
+			len(status.Coordinators) != 3 || slices.ContainsFunc(status.Coordinators, isOld) {
+			return fmt.Errorf("the status is %+v, expected upgraded, healthy servers and format version %d", status, expected)
+		}
+		return nil
+	})
+}
+
+// requireOldServerRefuses takes a server that runs the old binary.
+func (u *upgradeScenario) requireOldServerRefuses(name string) {
+	u.t.Helper()
+	message := fmt.Sprintf("config store has format version %d", cluster.NewestFormatVersion)
+	u.waitUntil(recoveryTimeout, func(context.Context) error {
+		if !u.hasLogged(name, message) {
+			return fmt.Errorf("%s has not logged %q", name, message)
+		}
+		return nil
+	})
+	require.Error(u.t, u.dialer.CheckHealth(u.t.Context(), u.getProcess(name).Address()), name)
+}
+
+func (u *upgradeScenario) restoreConfigStore() {
+	u.t.Helper()
+	u.runWithTimeout(u.cluster.WipeAndRestoreConfigStore)
+	u.loadConfigStore()
+	u.waitForService()
+}
+
+func TestRollingUpgradeRollbackAndFinalizationLoseNothing(t *testing.T) {
+	u := startUpgradeScenario(t, frequentFlushes)
+	first, second, third := listServersAt(0), listServersAt(1), listServersAt(2)
+	u.restartInTurn(u.newBinary, first...)
+	u.injectFaults(u.newBinary, first...)
+	u.injectFaults(u.oldBinary, second...)
+	u.restartInTurn(u.newBinary, slices.Concat(second, third)...)
+	u.waitForVersions(cluster.FormatVersion1)
+
+	u.restartInTurn(u.oldBinary, u.listNames()...)
+	u.waitForService()
+
+	u.restartInTurn(u.newBinary, slices.Concat(third, second)...)
+	for _, address := range []string{"an unknown address", u.getProcess(replica0).Address(), u.getProcess(node0).Address()} {
+		u.requireRefusal(address+" runs the version "+series.FirstRelease, "--ignore-unreachable")
+	}
+	u.restartInTurn(u.newBinary, first...)
+	u.waitForVersions(cluster.FormatVersion1)
+
+	for _, expected := range []string{"Raised the format version from 1", "already has format version"} {
+		output, err := u.runFinalize()
+		u.require(err)
+		require.Contains(t, output, expected)
+	}
+	u.waitForVersions(cluster.NewestFormatVersion)
+	u.waitUntil(recoveryTimeout, u.flushNodes)
+	for _, name := range u.listNames() {
+		require.False(t, u.hasLogged(name, "the config store was replaced"), "%s took the finalization for a restore", name)
+	}
+
+	for _, name := range first {
+		u.require(u.cluster.Terminate(name))
+		u.startWith(u.oldBinary, name)
+	}
+	for _, name := range first {
+		u.requireOldServerRefuses(name)
+	}
+	u.restartInTurn(u.newBinary, first...)
+	u.oldClient.finish()
+	u.finish()
+}
+
+// After a crash of every server, the unflushed writes and the config store exist only on disks that the other binary wrote.
+func TestEachBinaryRecoversTheDisksOfTheOtherAndRestoresKeepTheFormatVersion(t *testing.T) {
+	u := startUpgradeScenario(t, noFlushes)
+	initial := u.config.Snapshot()
+	for _, binary := range []string{u.newBinary, u.oldBinary, u.newBinary} {
+		u.kill(u.listNames()...)
+		for _, name := range u.listNames() {
+			u.startWith(binary, name)
+		}
+		u.runWithTimeout(u.cluster.WaitUntilReady)
+		u.waitForService()
+		u.oldClient.waitForRound()
+	}
+	recovered, err := u.config.ReadState(t.Context())
+	u.require(err)
+	require.Equal(t, initial.Replicas, recovered.Replicas, "a replica did not continue on its disk")
+
+	u.restoreConfigStore()
+	u.waitForVersions(cluster.FormatVersion1)
+
+	// An old node that was paused during the finalization stops when it resumes. It was registered by the new binary.
+	u.killOwner(node0)
+	u.startWith(u.oldBinary, node0)
+	u.waitForServer(node0)
+	u.interruptServer(node0, u.pause)
+	u.requireRefusal(u.getProcess(node0).Address() + " does not report its version")
+	_, err = u.runFinalize("--ignore-unreachable")
+	u.require(err)
+	u.resume(node0)
+	u.waitUntil(recoveryTimeout, func(context.Context) error {
+		if pid := u.getProcess(node0).PID; pid != 0 {
+			return fmt.Errorf("the old %s still runs with pid=%d", node0, pid)
+		}
+		return nil
+	})
+	u.startWith(u.newBinary, node0)
+	u.waitForServer(node0)
+
+	u.restoreConfigStore()
+	u.waitForVersions(cluster.NewestFormatVersion)
+	u.oldClient.finish()
+	u.finish()
+}
+
+func TestLocalClusterFinalizesTheDataOfTheRelease(t *testing.T) {
+	config := localcluster.Config{Binary: buildRelease(t).server, DataDirectory: t.TempDir(), NodeCount: 1, OmitsLocations: true}
+	require.NoError(t, clustertest.Start(t, config).Stop())
+	s := &scenario{t: t, cluster: clustertest.Start(t, localcluster.Config{DataDirectory: config.DataDirectory, Finalize: true})}
+	s.loadConfigStore()
+	require.Equal(t, cluster.NewestFormatVersion, s.config.Snapshot().FormatVersion)
+}

@@ -1,0 +1,49 @@
+//go:build e2e
+
+package operationstest
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+)
+
+// findEtcdLeader returns the name of the coordinator that leads, or the empty string.
+func (c *testCluster) findEtcdLeader(candidates []string) string {
+	etcd := c.dialEtcd()
+	defer etcd.Close()
+	for _, name := range candidates {
+		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+		status, err := etcd.Status(ctx, c.EtcdEndpoints()[slices.Index(coordinators, name)])
+		if cancel(); err == nil && status.Leader == status.Header.MemberId {
+			return name
+		}
+	}
+	return ""
+}
+
+func TestExitOfTheEtcdLeaderStartsAnElectionBeforeTheTimeout(t *testing.T) {
+	const (
+		electionTimeout = 5 * time.Second
+		// A follower campaigns at least ten ticks after the last heartbeat. That heartbeat can
+		// precede the exit by one tick, and the first tick can follow it at once.
+		earliestElectionByTimeout = electionTimeout * 8 / 10
+	)
+	arguments := map[localcluster.Role][]string{localcluster.RoleCoordinator: {"--election-timeout=" + electionTimeout.String()}}
+	c := startCluster(t, localcluster.Config{NodeCount: 1, ExtraArgs: arguments})
+	leader := c.findEtcdLeader(coordinators)
+	survivors := slices.DeleteFunc(slices.Clone(coordinators), func(name string) bool { return name == leader })
+	killTime := time.Now()
+	c.apply(c.Kill, leader)
+	waitUntil(t, "another member leads", func() bool { return c.findEtcdLeader(survivors) != "" })
+	require.Less(t, time.Since(killTime), earliestElectionByTimeout)
+	const entry = "the process of the etcd leader has ended"
+	waitUntil(t, "a survivor logs its campaign", func() bool {
+		return c.countLogEntries(survivors[0], entry)+c.countLogEntries(survivors[1], entry) > 0
+	})
+}

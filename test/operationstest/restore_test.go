@@ -1,0 +1,254 @@
+//go:build e2e
+
+package operationstest
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/control/configstore/etcdclient"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+)
+
+const completeMessage = "Every acknowledged write is accounted for"
+
+func (c *testCluster) getObjectDirectory() string {
+	return filepath.Join(c.directory, localcluster.ObjectDirectoryName)
+}
+
+// blockFlushes creates a file where every flush needs a directory, and returns its path.
+func (c *testCluster) blockFlushes() string {
+	path := filepath.Join(c.getObjectDirectory(), tree.HintPrefix)
+	require.NoError(c.t, os.WriteFile(path, nil, 0o600))
+	return path
+}
+
+func (c *testCluster) runRestore(args ...string) (string, error) {
+	return c.runCommand(append([]string{"restore", "--object-store", localcluster.FileURL(c.getObjectDirectory())}, args...)...)
+}
+
+func (c *testCluster) requireCompleteRestore(args ...string) {
+	c.t.Helper()
+	if output, err := c.runRestore(args...); err != nil || !strings.Contains(output, completeMessage) {
+		c.t.Fatalf("restore returned %v and %q, expected %q", err, output, completeMessage)
+	}
+}
+
+func (c *testCluster) requireRefusedRestore(expected string, args ...string) {
+	c.t.Helper()
+	if output, err := c.runRestore(args...); err == nil || !strings.Contains(output, expected) {
+		c.t.Fatalf("restore returned %v and %q, expected an error with %q", err, output, expected)
+	}
+}
+
+func (c *testCluster) createBackup() string {
+	c.t.Helper()
+	path := filepath.Join(c.t.TempDir(), "backup")
+	_, err := c.runCommand("backup", path)
+	require.NoError(c.t, err)
+	return path
+}
+
+func (c *testCluster) destroyCoordinators() {
+	c.t.Helper()
+	c.apply(c.Wipe, coordinators...)
+	c.apply(c.Restart, coordinators...)
+}
+
+func (c *testCluster) listObjects(pattern string) []string {
+	paths, _ := filepath.Glob(filepath.Join(c.getObjectDirectory(), pattern))
+	return paths
+}
+
+// The client stays connected throughout, and the second restore has no backup.
+func TestRestoreFromOldBackupLosesNothing(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 3, Restart: true, ExtraArgs: frequentFlushes})
+	writes := startLoad(t, c.URL())
+	backup := c.createBackup()
+	c.requireRefusedRestore("--replace", "--backup", backup)
+	c.apply(c.Kill, localcluster.NodeName(0))
+	writes.waitForFrames(200)
+
+	c.destroyCoordinators()
+	c.waitForLogEntry(localcluster.JournalName(0, 0), "phasordb restore")
+	c.waitForLogEntry(localcluster.NodeName(1), "phasordb restore")
+	if c.countLogEntries(localcluster.NodeName(1), "without a complete drain") > 0 {
+		t.Error("the node attempted a drain on the replaced config store, expected an immediate exit")
+	}
+	c.requireCompleteRestore("--backup", backup)
+	writes.waitForFrames(200)
+
+	c.destroyCoordinators()
+	c.requireCompleteRestore()
+	writes.waitForFrames(200)
+	writes.verify()
+	if suspended := c.listObjects("clusters/config-restored"); len(suspended) > 0 {
+		t.Errorf("%v exists, expected garbage collection to continue", suspended)
+	}
+}
+
+// No checkpoint knows the last two takeovers, nor the journal that holds the last writes.
+func TestRestoreFindsEpochsAndJournalsThatNoCheckpointKnows(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2})
+	writes := startLoad(t, c.URL())
+	replicas, oldDisks := c.listNames(localcluster.RoleJournal), map[string]string{}
+	blockingFile := c.blockFlushes() // Nothing is released, so the old checkpoints stay valid.
+	for _, name := range replicas {
+		oldDisks[name] = c.snapshotDisk(name)
+	}
+	c.apply(c.Kill, localcluster.NodeName(0))
+	writes.waitForFrames(50)
+	c.apply(c.Restart, localcluster.NodeName(0))
+	c.apply(c.Kill, localcluster.NodeName(1))
+	writes.waitForFrames(50)
+
+	c.apply(c.Kill, c.listNames()...)
+	require.NoError(t, os.Remove(blockingFile))
+	for _, name := range replicas[1:] {
+		require.NoError(t, os.Rename(filepath.Join(oldDisks[name], "checkpoint"), filepath.Join(c.getProcess(name).DataDirectory, "checkpoint")))
+	}
+	// One replica is replaced too, and first joins the empty cluster.
+	c.apply(c.Wipe, replicas[0])
+	c.destroyCoordinators()
+	c.apply(c.Restart, replicas[0])
+	c.waitUntilHealthy(replicas[0])
+	c.requireRefusedRestore("did not answer", "--replica-timeout", "200ms")
+	c.apply(c.Kill, replicas[0])
+	c.apply(c.Restart, c.listNames()...)
+	c.requireCompleteRestore()
+	writes.verify()
+}
+
+func TestRestoreWithoutTheJournalsNeedsAcceptanceAndKeepsFlushedData(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2, ExtraArgs: frequentFlushes})
+	writes := startLoad(t, c.URL())
+	backup := c.createBackup()
+	writes.waitForFrames(50)
+	flushedCount := writes.frameCount.Load()
+	// Each checkpoint follows a flush, and a node flushes every 60 frames or sooner.
+	writes.waitForFrames(400)
+	replicas := c.listNames(localcluster.RoleJournal)
+	c.apply(c.Kill, c.listNames()...)
+	c.apply(c.Wipe, replicas...)
+	c.destroyCoordinators()
+	c.requireRefusedRestore("did not answer", "--backup", backup, "--replica-timeout", "200ms")
+	c.apply(c.Restart, c.listNames()...)
+	c.requireRefusedRestore("a majority of journal group group-0 lost its disks", "--backup", backup)
+	if c.isHealthy(localcluster.NodeName(0)) {
+		t.Fatal("a node serves after a refused restore")
+	}
+	output, err := c.runRestore("--backup", backup, "--accept-data-loss")
+	if err != nil || !strings.Contains(output, "may be missing") || len(c.listObjects("clusters/config-restored")) == 0 {
+		t.Fatalf("restore returned %v and %q, expected a warning and the suspension of garbage collection", err, output)
+	}
+	writes.waitForFrames(10)
+	c.waitUntilReady()
+	for column, actual := range writes.readStreams() {
+		if int64(len(actual.Times)) < flushedCount || actual.Times[flushedCount-1] != flushedCount-1 {
+			t.Fatalf("stream %d has %d points, expected at least the first %d", column, len(actual.Times), flushedCount)
+		}
+	}
+}
+
+// This is what a restore of etcd's own snapshot does, too.
+func TestServersRefuseConfigStoreThatWentBackward(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2, Restart: true, ExtraArgs: frequentFlushes})
+	writes := startLoad(t, c.URL())
+	oldDisks := map[string]string{}
+	for _, name := range coordinators {
+		oldDisks[name] = c.snapshotDisk(name)
+	}
+	writes.waitForFrames(300)
+	c.apply(c.Kill, coordinators...)
+	for name, oldDisk := range oldDisks {
+		copyDirectory(t, oldDisk, c.getProcess(name).DataDirectory)
+	}
+	c.apply(c.Restart, coordinators...)
+	c.waitForLogEntry(localcluster.JournalName(0, 0), "went backward")
+	c.requireCompleteRestore("--replace")
+	writes.verify()
+}
+
+// The remaining replica happens to have every record, but nothing can prove that.
+func TestRestoreUnblocksGroupWhoseMajorityLostItsDisks(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2, Restart: true})
+	writes := startLoad(t, c.URL())
+	replicas, nodes := c.listNames(localcluster.RoleJournal), c.listNames(localcluster.RoleNode)
+	c.apply(c.Kill, replicas[0])
+	writes.waitForFrames(20)         // Each of these needs the last replica.
+	c.apply(c.Wipe, replicas[:2]...) // Before the nodes die, or their seals could finish.
+	c.apply(c.Kill, nodes...)
+	c.apply(c.Restart, slices.Concat(replicas[:2], nodes)...)
+	c.waitForLogEntry(coordinators[0], "a seal is blocked")
+	c.requireRefusedRestore("lost its disks", "--replace")
+	_, err := c.runRestore("--replace", "--accept-data-loss")
+	require.NoError(t, err)
+	writes.verify()
+}
+
+// Every coordinator returns to a state that is as new as the replicas' checkpoints, but lacks a takeover.
+func TestReplicaRefusesAConfigStoreThatLacksTheEpochOfAStoredWrite(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2})
+	writes := startLoad(t, c.URL())
+	c.waitUntilHealthy(coordinators...)
+	replicas, oldDisks := c.listNames(localcluster.RoleJournal), map[string]string{}
+	blockingFile := c.blockFlushes()
+	for _, name := range slices.Concat(replicas, coordinators) {
+		oldDisks[name] = c.snapshotDisk(name)
+	}
+	c.apply(c.Kill, localcluster.NodeName(0))
+	writes.waitForFrames(50)
+
+	c.apply(c.Kill, c.listNames()...)
+	require.NoError(t, os.Remove(blockingFile))
+	for _, name := range replicas {
+		require.NoError(t, os.Rename(filepath.Join(oldDisks[name], "checkpoint"), filepath.Join(c.getProcess(name).DataDirectory, "checkpoint")))
+	}
+	for _, name := range coordinators {
+		copyDirectory(t, oldDisks[name], c.getProcess(name).DataDirectory)
+	}
+	c.apply(c.Restart, slices.Concat(coordinators, replicas)...)
+	for _, name := range replicas {
+		c.waitForLogEntry(name, "this replica has writes")
+	}
+
+	c.apply(c.Kill, replicas...)
+	c.requireRefusedRestore("did not answer", "--replace", "--replica-timeout", "200ms")
+	c.apply(c.Kill, coordinators...)
+	c.apply(c.Restart, coordinators...)
+	// Nothing restarts a server here, and one that starts before the restore has begun exits again.
+	var output string
+	var restore errgroup.Group
+	restore.Go(func() (err error) {
+		output, err = c.runRestore("--replace")
+		return err
+	})
+	c.waitUntilRestoreBegins()
+	c.apply(c.Restart, c.listNames(localcluster.RoleJournal, localcluster.RoleNode)...)
+	require.NoError(t, restore.Wait())
+	require.Contains(t, output, completeMessage)
+	writes.verify()
+}
+
+func (c *testCluster) waitUntilRestoreBegins() {
+	c.t.Helper()
+	store, err := configstore.Open(task.System, etcdclient.NewConnector(c.EtcdEndpoints(), nil))
+	require.NoError(c.t, err)
+	defer store.Close()
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	defer cancel()
+	waitUntil(c.t, "a restore has begun", func() bool {
+		restoreID, err := store.ReadRestoreID(ctx)
+		return err == nil && restoreID != 0
+	})
+}

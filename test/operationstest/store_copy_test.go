@@ -1,0 +1,150 @@
+//go:build e2e
+
+package operationstest
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/directory"
+	"github.com/phasordb/phasordb/test/clustertest"
+)
+
+func (c *testCluster) flushNodes() {
+	c.t.Helper()
+	for _, process := range c.Processes(localcluster.RoleNode) {
+		service := transport.NewClient(transport.NewDialer(nil, ""), process.Address(), pbconnect.NewNodeServiceClient)
+		_, err := service.Flush(c.t.Context(), &pb.FlushRequest{})
+		require.NoError(c.t, err)
+	}
+}
+
+// flushAndWaitForCheckpoint returns the number of frames that the object store alone then holds.
+func (c *testCluster) flushAndWaitForCheckpoint(writes *load) int64 {
+	c.t.Helper()
+	frameCount := writes.frameCount.Load()
+	c.waitUntilReady()
+	c.flushNodes()
+	flushed := c.loadConfigStore().Snapshot()
+	objects, err := directory.Open(c.getObjectDirectory())
+	require.NoError(c.t, err)
+	waitUntil(c.t, "a checkpoint has the flush", func() bool {
+		entries, _ := checkpoint.List(c.t.Context(), objects)
+		newest, _ := checkpoint.FindNewest(entries)
+		saved, err := checkpoint.Read(c.t.Context(), objects, newest)
+		return err == nil && slices.EqualFunc(saved.Ranges, flushed.Ranges, func(a, b *cluster.Range) bool { return !a.Flushed.Before(b.Flushed) })
+	})
+	return frameCount
+}
+
+// snapshotObjects returns a point-in-time copy of the object store.
+func (c *testCluster) snapshotObjects() string {
+	c.t.Helper()
+	snapshot, nodes := filepath.Join(c.t.TempDir(), "objects"), c.listNames(localcluster.RoleNode)
+	c.apply(c.Kill, nodes...)
+	copyDirectory(c.t, c.getObjectDirectory(), snapshot)
+	c.apply(c.Restart, nodes...)
+	c.waitUntilReady()
+	return snapshot
+}
+
+// requireFirstFrames requires that the cluster at url has at least the first frameCount frames.
+func (l *load) requireFirstFrames(url string, frameCount int64) {
+	l.t.Helper()
+	for column, actual := range (&load{t: l.t, url: url, ids: l.ids}).readStreams() {
+		require.GreaterOrEqual(l.t, int64(len(actual.Times)), frameCount, "stream %d", column)
+		for timestamp := range frameCount {
+			require.Equal(l.t, computeValue(column, timestamp), actual.Values[timestamp], "stream %d", column)
+		}
+	}
+}
+
+func TestNodeOnACopyOfTheObjectStoreIsRefused(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	writes, original := startLoad(t, c.URL()), localcluster.NodeName(0)
+	flags := map[string]string{"--object-store": localcluster.FileURL(c.snapshotObjects())}
+	writes.waitForFrames(10)
+	c.flushNodes()
+	c.apply(c.Kill, original)
+	c.startAdditional("outdated", original, flags)
+	c.requireExit("outdated", "lacks the last flush")
+	c.apply(c.Restart, original)
+	writes.verify()
+
+	current := filepath.Join(t.TempDir(), "objects")
+	waitUntil(t, "a copy meets no deletion", func() bool {
+		return os.RemoveAll(current) == nil && os.CopyFS(current, os.DirFS(c.getObjectDirectory())) == nil
+	})
+	c.startAdditional("current", original, map[string]string{"--object-store": localcluster.FileURL(current)})
+	c.requireExit("current", "does not see an object that this node has written")
+}
+
+func TestRestoreOpensAnOlderSnapshotOfTheObjectStore(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2, Restart: true, ExtraArgs: frequentFlushes})
+	writes, nodes := startLoad(t, c.URL()), c.listNames(localcluster.RoleNode)
+	frameCount := c.flushAndWaitForCheckpoint(writes)
+	snapshot := c.snapshotObjects()
+	writes.waitForFrames(200)
+	c.apply(c.Kill, nodes...)
+	copyDirectory(t, snapshot, c.getObjectDirectory())
+	checkpoints := slices.DeleteFunc(c.listObjects("checkpoints/*"), func(path string) bool { return strings.Contains(filepath.Base(path), ".") })
+	objects := c.listObjects("*/*")
+
+	c.destroyCoordinators()
+	c.requireRefusedRestore("lacks the last flushes")
+	require.Equal(t, objects, c.listObjects("*/*"), "a refused restore changes no object")
+	_, err := c.runRestore("--accept-data-loss")
+	require.NoError(t, err)
+	c.apply(c.Restart, nodes...)
+	writes.waitForFrames(10)
+	c.flushAndWaitForCheckpoint(writes) // Garbage collection is suspended, and checkpoints are not.
+	writes.requireFirstFrames(c.URL(), frameCount)
+	require.Subset(t, c.listObjects("checkpoints/*"), checkpoints)
+}
+
+// startSpareConfigStore returns the address of an empty config store.
+func (c *testCluster) startSpareConfigStore() string {
+	c.t.Helper()
+	c.startAdditional("spare", coordinators[0], nil)
+	c.waitUntilHealthy("spare")
+	args := c.getProcess("spare").Args
+	return args[slices.Index(args, "--etcd-listen")+1]
+}
+
+func TestOnlyACopyOfTheObjectStoreIsRestoredBesideTheRunningCluster(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1, ExtraArgs: frequentFlushes})
+	writes := startLoad(t, c.URL())
+	frameCount := c.flushAndWaitForCheckpoint(writes)
+	copyURL, spare := localcluster.FileURL(c.snapshotObjects()), c.startSpareConfigStore()
+	restoreToSpare := func(storeURL string) (string, error) {
+		output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), "restore", "--etcd", spare, "--object-store", storeURL,
+			"--replica-timeout", "3s", "--accept-data-loss").CombinedOutput()
+		return string(output), err
+	}
+	output, err := restoreToSpare(localcluster.FileURL(c.getObjectDirectory()))
+	require.Error(t, err)
+	require.Contains(t, output, "uses this object store with another config store")
+	require.Empty(t, c.listObjects("checkpoints/*-0000000000000001-*"), "a fence would stop the garbage collection")
+
+	output, err = restoreToSpare(copyURL)
+	require.NoError(t, err, output)
+	c.startAdditional("copy-node", localcluster.NodeName(0), map[string]string{"--etcd": spare, "--object-store": copyURL})
+	c.waitForLogEntry("copy-node", `"ready"`)
+	for _, name := range c.listNames(localcluster.RoleJournal) {
+		c.startAdditional("copy-"+name, name, map[string]string{"--etcd": spare})
+	}
+	writes.requireFirstFrames(c.getProcess("copy-node").HTTPURL, frameCount)
+	writes.verify()
+}

@@ -1,0 +1,40 @@
+package simulation
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
+)
+
+// readNewestCheckpoint reads the object store without latency or faults.
+func (c *Cluster) readNewestCheckpoint() (checkpoint.Entry, *cluster.State, error) {
+	ctx, objects := context.Background(), c.Bucket.Objects
+	entries, _ := checkpoint.List(ctx, objects) // Only ctx could make it fail.
+	newest, _ := checkpoint.FindNewest(entries)
+	saved, err := checkpoint.Read(ctx, objects, newest)
+	return newest, saved, err
+}
+
+// listOtherCheckpoints returns the readable checkpoints of the object store, and of all replicas but excluded.
+func (c *Cluster) listOtherCheckpoints(excluded *Replica) (states []*cluster.State) {
+	if _, saved, err := c.readNewestCheckpoint(); err == nil {
+		states = append(states, saved)
+	}
+	for _, r := range c.Replicas {
+		directory, _ := r.listFiles()
+		data, _ := vfs.ReadFile(directory, "checkpoint") // A missing file cannot be decoded.
+		if saved, err := configstore.DecodeCheckpoint(data); err == nil && r != excluded {
+			states = append(states, saved)
+		}
+	}
+	return states
+}
+
+// isRegisteredIn reports whether state has the address of this machine.
+func (r *Replica) isRegisteredIn(state *cluster.State) bool {
+	record := state.Replicas[r.ID]
+	return record != nil && record.Address == r.Name
+}

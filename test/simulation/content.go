@@ -1,0 +1,138 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/batch"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/simulation/model"
+	"github.com/phasordb/phasordb/test/simulation/virtual"
+)
+
+// firstTime is the timestamp with the index 0 in a model.Content.
+var firstTime = virtual.StartTime.UnixNano()
+
+// bulkStream only causes load. It has more points than a model.Content, so the checker ignores it.
+var bulkStream = series.Named("bulk")
+
+// stream is a stream, with what its clients and its journals have seen.
+type stream struct {
+	series.Stream
+	index      int
+	rangeIndex uint32
+	history    *model.Stream
+
+	// writes holds each attempt that a node has journaled, in the order of the positions.
+	writes []*journaledWrite
+	// visiblePosition is the highest that was acknowledged, or that an answer has included.
+	visiblePosition cluster.Position
+
+	acknowledgedAt time.Duration
+	// answeredAt is the start of the last query that got an answer.
+	answeredAt time.Duration
+}
+
+func drawStreams(random *rand.Rand, settings Settings) (streams []*stream) {
+	for index := range settings.StreamCount {
+		named := series.Named(fmt.Sprint(random.Uint64()))
+		rangeIndex := series.RangeOf(named.ID, settings.RangeCount)
+		streams = append(streams, &stream{Stream: named, index: index, rangeIndex: rangeIndex, history: model.NewStream()})
+	}
+	return streams
+}
+
+// readContent returns what the production code reads from state. A repeated timestamp is data loss.
+func readContent(ctx context.Context, trees *tree.Store, state tree.RangeState, id series.StreamID) (model.Content, error) {
+	var content model.Content
+	reader, err := trees.OpenStream(ctx, state, id)
+	if series.HasCode(err, series.CodeNotFound) {
+		return content, nil
+	}
+	if err != nil {
+		return content, err
+	}
+	previousTime := firstTime - 1
+	err = reader.Raw(ctx, series.AllTime, func(points series.Points) error {
+		for index, time := range points.Times {
+			if time <= previousTime {
+				return series.Errorf(series.CodeDataLoss, "time=%d is repeated or out of order", time-firstTime)
+			}
+			content[time-firstTime], previousTime = uint32(points.Values[index]), time
+		}
+		return nil
+	})
+	return content, err
+}
+
+// streamMutation is the part of a pb.Mutation that concerns one stream.
+type streamMutation struct {
+	stream   *stream
+	epoch    uint64
+	mutation model.Mutation
+}
+
+// mutationDecoder decodes the mutations of one write session, or of one journal.
+type mutationDecoder struct {
+	streams []*stream
+	layouts map[uint64]*pb.Layout
+}
+
+func newMutationDecoder(streams []*stream) mutationDecoder {
+	return mutationDecoder{streams, map[uint64]*pb.Layout{}}
+}
+
+func (d mutationDecoder) defineLayouts(layouts []*pb.Layout) {
+	for _, layout := range layouts {
+		d.layouts[layout.Id] = layout
+	}
+}
+
+func (d mutationDecoder) decodeMutation(encoded *pb.Mutation) (decoded []streamMutation, _ error) {
+	columns := d.layouts[encoded.Layout].GetColumns()
+	if len(columns) == 1 && bytes.Equal(columns[0].Stream.Id, bulkStream.ID[:]) {
+		return nil, nil
+	}
+	var block batch.Block
+	var mutation model.Mutation
+	switch encoded.Kind {
+	case pb.Mutation_KIND_POINTS:
+		if err := block.Parse(encoded.Points, len(columns)); err != nil {
+			return nil, err
+		}
+		mutation.Times = makeTimeSet(block.Times)
+	case pb.Mutation_KIND_DELETE_INTERVAL:
+		mutation.Times = makeIntervalSet(encoded.Interval)
+	case pb.Mutation_KIND_DELETE_STREAM:
+		mutation.Times = model.AllTimes
+	default:
+		return nil, nil
+	}
+	for index, column := range columns {
+		if encoded.Kind == pb.Mutation_KIND_POINTS {
+			_, values := block.AppendColumn(nil, nil, index)
+			mutation.Value = uint32(values[0])
+		}
+		hasID := func(candidate *stream) bool { return bytes.Equal(candidate.ID[:], column.Stream.Id) }
+		decoded = append(decoded, streamMutation{d.streams[slices.IndexFunc(d.streams, hasID)], column.Epoch, mutation})
+	}
+	return decoded, nil
+}
+
+func makeTimeSet(times []int64) (set uint64) {
+	for _, time := range times {
+		set |= 1 << (time - firstTime)
+	}
+	return set
+}
+
+func makeIntervalSet(interval *pb.Interval) uint64 {
+	return 1<<(interval.End-firstTime) - 1<<(interval.Start-firstTime)
+}

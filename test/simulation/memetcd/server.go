@@ -1,0 +1,157 @@
+package memetcd
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/test/simulation/network"
+)
+
+const (
+	electionTimeout = 100 * time.Millisecond
+	// A proposal can commit for proposalTimeout, even if its client has abandoned it.
+	proposalTimeout = 7 * time.Second
+	minRoundTime    = 100 * time.Microsecond
+	maxRoundTime    = 3 * time.Millisecond
+)
+
+// server is one process of a member.
+type server struct {
+	cluster  *Cluster
+	member   *member
+	endpoint *network.Endpoint
+	applied  task.Broadcast
+}
+
+type watchRequest struct {
+	prefix        string
+	startRevision int64
+}
+
+type watchResponse struct {
+	etcd.WatchResponse
+	isCompacted bool
+}
+
+func (s *server) isRunning() bool {
+	return s != nil && !s.endpoint.Process.IsDead() && !s.endpoint.Process.IsPaused()
+}
+
+func (s *server) hasQuorum() bool {
+	reachableCount := 0
+	for _, other := range s.cluster.members {
+		if !other.server.isRunning() {
+			continue
+		}
+		local, remote := s.endpoint.Host, other.server.endpoint.Host
+		if !local.GetLink(remote).IsBlocked() && !remote.GetLink(local).IsBlocked() {
+			reachableCount++
+		}
+	}
+	return reachableCount > len(s.cluster.members)/2
+}
+
+// waitForQuorum takes the time of a round of Raft messages.
+func (s *server) waitForQuorum(ctx context.Context) error {
+	delay := s.cluster.loop.DrawDuration(minRoundTime, maxRoundTime)
+	for s.endpoint.Process.Sleep(ctx, delay) {
+		if s.hasQuorum() {
+			return nil
+		}
+		delay = s.cluster.loop.DrawDuration(electionTimeout, 2*electionTimeout)
+	}
+	return ctx.Err()
+}
+
+func (s *server) catchUp() {
+	if s.waitForQuorum(context.Background()) == nil {
+		s.applyRevision(s.cluster.history.getRevision())
+	}
+}
+
+func (s *server) applyRevision(revision int64) {
+	if s.endpoint.Process.IsDead() || revision <= s.member.appliedRevision {
+		return
+	}
+	if lag := s.member.lagsUntil - s.cluster.loop.Now(); lag > 0 {
+		s.cluster.loop.Schedule(lag, func() { s.applyRevision(revision) })
+		return
+	}
+	s.member.appliedRevision = revision
+	s.applied.Notify()
+	s.endpoint.Process.Wake()
+}
+
+func (s *server) waitUntilApplied(ctx context.Context, revision int64) error {
+	for s.member.appliedRevision < revision && ctx.Err() == nil {
+		s.endpoint.Process.Select(task.Channels{s.applied.Next(), ctx.Done()})
+	}
+	return ctx.Err()
+}
+
+func (s *server) makeHeader() etcd.Header {
+	return etcd.Header{ClusterID: s.cluster.history.clusterID, Revision: s.member.appliedRevision}
+}
+
+// holdConnection confirms the connection, and keeps it until the client closes it.
+func (s *server) holdConnection(ctx context.Context, request *struct{}, send func(*struct{}) error) error {
+	err := send(request)
+	s.endpoint.Process.Select(task.Channels{ctx.Done()})
+	return err
+}
+
+func (s *server) getEntries(ctx context.Context, request *etcd.GetRequest) (*etcd.GetResponse, error) {
+	if !request.IsSerializable {
+		if err := s.waitForQuorum(ctx); err != nil {
+			return nil, err
+		}
+		if err := s.waitUntilApplied(ctx, s.cluster.history.getRevision()); err != nil {
+			return nil, err
+		}
+	}
+	current := s.cluster.history.getVersion(s.member.appliedRevision)
+	start, end := current.findEntries(request.Key, request.IsPrefix)
+	return &etcd.GetResponse{Header: s.makeHeader(), Entries: current.entries[start:end:end]}, nil
+}
+
+func (s *server) commitTransaction(ctx context.Context, transaction *etcd.Transaction) (*etcd.TransactionResponse, error) {
+	proposalContext, cancel := s.endpoint.Process.WithTimeout(context.Background(), proposalTimeout)
+	defer cancel()
+	if err := s.waitForQuorum(proposalContext); err != nil {
+		return nil, err
+	}
+	response := s.cluster.commit(s, *transaction)
+	return response, s.waitUntilApplied(ctx, response.Revision)
+}
+
+func (s *server) watchPrefix(ctx context.Context, request *watchRequest, send func(*watchResponse) error) error {
+	nextRevision := request.startRevision
+	if nextRevision == 0 {
+		nextRevision = s.member.appliedRevision + 1
+	}
+	for {
+		if err := s.waitUntilApplied(ctx, nextRevision); err != nil {
+			return err
+		}
+		if nextRevision < s.member.compactedRevision {
+			return send(&watchResponse{isCompacted: true})
+		}
+		changes := etcd.WatchResponse{Header: s.makeHeader()}
+		for ; nextRevision <= s.member.appliedRevision; nextRevision++ {
+			for _, event := range s.cluster.history.getVersion(nextRevision).events {
+				if strings.HasPrefix(string(event.Kv.Key), request.prefix) {
+					changes.Events = append(changes.Events, event)
+				}
+			}
+		}
+		if len(changes.Events) == 0 {
+			continue
+		}
+		if err := send(&watchResponse{WatchResponse: changes}); err != nil {
+			return err
+		}
+	}
+}

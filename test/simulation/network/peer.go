@@ -1,0 +1,138 @@
+package network
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+)
+
+// appendServer is the part of a replica that is no RPC.
+type appendServer interface {
+	ServeAppends(transport.Stream)
+	OpenPresence(cluster.JournalID) (onClose func())
+}
+
+// Replica implements peer.Network.
+func (e *Endpoint) Replica(address string) peer.Replica { return remoteServer{e, address} }
+
+// Node implements peer.Network.
+func (e *Endpoint) Node(address string) peer.Node { return remoteServer{e, address} }
+
+// DialAppends implements peer.Network. The result is a *Stream.
+func (e *Endpoint) DialAppends(ctx context.Context, address string) (transport.Stream, error) {
+	stream, err := DialStream(ctx, e, address, appendServer.ServeAppends)
+	if err != nil {
+		return nil, err
+	}
+	return stream, nil
+}
+
+// HoldPresence implements peer.Network.
+func (e *Endpoint) HoldPresence(ctx context.Context, address string, journal cluster.JournalID) error {
+	client := e.connect(address, 0, func(ctx context.Context, listener any, accepted *socket) {
+		if server, isServed := listener.(appendServer); isServed {
+			onClose := server.OpenPresence(journal)
+			accepted.waitUntilReadable(ctx)
+			onClose()
+		}
+	})
+	client.closesEarly = true
+	defer client.close()
+	_, err := client.receive(ctx)
+	return err
+}
+
+// remoteServer implements peer.Replica and peer.Node.
+type remoteServer struct {
+	from    *Endpoint
+	address string
+}
+
+func (r remoteServer) Seal(ctx context.Context, request *pb.SealRequest) (*pb.SealResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Replica.Seal, request)
+}
+
+func (r remoteServer) StoreTail(ctx context.Context, request *pb.StoreTailRequest) (*pb.StoreTailResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Replica.StoreTail, request)
+}
+
+func (r remoteServer) Attest(ctx context.Context, request *pb.AttestRequest) (*pb.AttestResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Replica.Attest, request)
+}
+
+func (r remoteServer) GetReplicaStatus(
+	ctx context.Context, request *pb.GetReplicaStatusRequest,
+) (*pb.ReplicaStatus, error) {
+	return Call(ctx, r.from, r.address, peer.Replica.GetReplicaStatus, request)
+}
+
+func (r remoteServer) InspectDisk(ctx context.Context, request *pb.InspectDiskRequest) (*pb.DiskInventory, error) {
+	return Call(ctx, r.from, r.address, peer.Replica.InspectDisk, request)
+}
+
+func (r remoteServer) ReadSlice(
+	ctx context.Context, request *pb.ReadSliceRequest, consume func(*pb.ReadSliceResponse) error,
+) error {
+	return CallStream(ctx, r.from, r.address, peer.Replica.ReadSlice, request, consume)
+}
+
+func (r remoteServer) Fetch(ctx context.Context, request *pb.FetchRequest, consume func(*pb.ReplicationEntry) error) error {
+	return CallStream(ctx, r.from, r.address, peer.Replica.Fetch, request, consume)
+}
+
+func (r remoteServer) WatchWriters(
+	ctx context.Context, request *pb.WatchWritersRequest, consume func(*pb.WatchWritersResponse) error,
+) error {
+	return CallStream(ctx, r.from, r.address, peer.Replica.WatchWriters, request, consume)
+}
+
+func (r remoteServer) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRequest) (*pb.NodeStatus, error) {
+	return Call(ctx, r.from, r.address, peer.Node.GetNodeStatus, request)
+}
+
+func (r remoteServer) Flush(ctx context.Context, request *pb.FlushRequest) (*pb.FlushResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.Flush, request)
+}
+
+func (r remoteServer) HandOff(ctx context.Context, request *pb.HandOffRequest) (*pb.HandOffResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.HandOff, request)
+}
+
+func (r remoteServer) ChangeGroup(ctx context.Context, request *pb.ChangeGroupRequest) (*pb.ChangeGroupResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.ChangeGroup, request)
+}
+
+func (r remoteServer) GetPins(ctx context.Context, request *pb.GetPinsRequest) (*pb.GetPinsResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.GetPins, request)
+}
+
+func (r remoteServer) Relocate(ctx context.Context, request *pb.RelocateRequest) (*pb.RelocateResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.Relocate, request)
+}
+
+func (r remoteServer) VerifyRange(ctx context.Context, request *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.VerifyRange, request)
+}
+
+func (r remoteServer) DropDamage(ctx context.Context, request *pb.DropDamageRequest) (*pb.DropDamageResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.DropDamage, request)
+}
+
+func (r remoteServer) MeasureStore(
+	ctx context.Context, request *pb.MeasureStoreRequest,
+) (*pb.MeasureStoreResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.MeasureStore, request)
+}
+
+func (r remoteServer) FindProbe(ctx context.Context, request *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.FindProbe, request)
+}
+
+func (r remoteServer) SetRetention(
+	ctx context.Context, request *pb.SetRetentionRequest,
+) (*pb.SetRetentionResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.SetRetention, request)
+}

@@ -1,0 +1,140 @@
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/server/node"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/simulation/model"
+	"github.com/phasordb/phasordb/test/simulation/network"
+	"github.com/phasordb/phasordb/test/simulation/remotestore"
+)
+
+// Node is the server of a storage node.
+type Node struct {
+	*Server
+	// Bucket is the object store of its next process.
+	Bucket *remotestore.Bucket
+}
+
+// nodeService receives the calls to a node.
+type nodeService struct {
+	*node.Node
+	endpoint *network.Endpoint
+}
+
+func (c *Cluster) addNodes() {
+	var host *Host
+	for index := range c.Settings.NodeCount {
+		if index%c.Settings.NodesPerHost == 0 {
+			host = c.addHost(fmt.Sprint("host", index/c.Settings.NodesPerHost))
+		}
+		added := &Node{Bucket: c.Bucket}
+		added.Server = host.addServer(fmt.Sprint("node", index), added.runProcess)
+		c.Nodes = append(c.Nodes, added)
+	}
+}
+
+// FindOwner returns the node that owns a range, or nil if the owner's journal is not open.
+func (c *Cluster) FindOwner(rangeIndex uint32) *Node {
+	state := c.GetState()
+	owner := state.Ranges[rangeIndex].Owner
+	for _, candidate := range c.Nodes {
+		if state.IsOpen(owner) && candidate.Name == state.Journals[owner].Node {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (n *Node) runProcess(ctx context.Context, endpoint *network.Endpoint) {
+	c, bucket := n.cluster, n.Bucket
+	objects := n.Host.objectRoute.Connect(endpoint.Process, bucket)
+	err := c.runWithConfigStore(ctx, endpoint, func(ctx context.Context, store *configstore.Store) error {
+		return n.runComponent(ctx, endpoint, store, objects)
+	})
+	if errors.Is(err, storeidentity.ErrWrongStore) && bucket != c.Bucket {
+		c.count("nodes that refused a copy of the object store")
+	} else if err != nil {
+		c.Fail(checkNoError, "%s exits: %v", n.Name, err)
+	}
+}
+
+func (n *Node) runComponent(
+	ctx context.Context, endpoint *network.Endpoint, store *configstore.Store, objects objectstore.Store,
+) (err error) {
+	scheduler, service := endpoint.Process.GetScheduler(), &nodeService{endpoint: endpoint}
+	dependencies := node.Dependencies{
+		Scheduler:   scheduler,
+		Network:     tappedNetwork{endpoint, n.cluster.checker},
+		ConfigStore: store,
+		Objects:     objects,
+		NewTreeStore: func(objects objectstore.Store, _ int64) node.TreeStore {
+			return tree.NewSerialStore(scheduler, objects)
+		},
+		NewPresenceCheck: func() storeidentity.PresenceCheck { return presenceCheck{scheduler, objects} },
+	}
+	config := n.cluster.Settings.Node
+	config.Name, config.Address = n.Name, n.Name
+	config.Location = cluster.Location("site/rack/" + n.Host.Name)
+	config.ApplyWorkerCount = cmp.Or(config.ApplyWorkerCount, 2)
+	service.Node, err = node.Open(ctx, dependencies, config)
+	if err != nil {
+		return err
+	}
+	endpoint.Listen(n.Name, service)
+	return service.Run(ctx)
+}
+
+// queryStream is a raw query of all times.
+func (s *nodeService) queryStream(ctx context.Context, id *series.StreamID) (*model.Content, error) {
+	states, release, err := s.SnapshotStreams(ctx, []series.StreamID{*id})
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	content, err := readContent(ctx, s.GetTreeStore().(*tree.Store), states[0], *id)
+	return &content, err
+}
+
+func (s *nodeService) serveWriteStream(stream transport.Stream) {
+	s.ServeWrites(context.Background(), stream)
+}
+
+// tappedNetwork shows the checker each record that a node sends.
+type tappedNetwork struct {
+	*network.Endpoint
+	checker *checker
+}
+
+func (n tappedNetwork) DialAppends(ctx context.Context, address string) (transport.Stream, error) {
+	stream, err := n.Endpoint.DialAppends(ctx, address)
+	if err == nil {
+		stream.(*network.Stream).OnSend = n.checker.newAppendObserver()
+	}
+	return stream, err
+}
+
+// presenceCheck implements storeidentity.PresenceCheck for concurrent tasks.
+type presenceCheck struct {
+	scheduler task.Scheduler
+	objects   objectstore.Store
+}
+
+func (p presenceCheck) CheckRoot(ctx context.Context, root []byte) error {
+	return tree.NewSerialPresenceCheck(p.scheduler, p.objects).CheckRoot(ctx, root)
+}
+
+func (p presenceCheck) CheckChanges(ctx context.Context, root, base []byte) error {
+	return tree.NewSerialPresenceCheck(p.scheduler, p.objects).CheckChanges(ctx, root, base)
+}

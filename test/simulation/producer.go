@@ -1,0 +1,185 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
+	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/simulation/network"
+)
+
+const (
+	routeSilenceTimeout = 300 * time.Millisecond
+	routeRetryDelay     = 50 * time.Millisecond
+)
+
+// producer executes the actions of a writequeue.Queue, as a client.Writer does. It watches the routes of every node.
+type producer struct {
+	cluster   *Cluster
+	workload  *workload
+	index     int
+	endpoint  *network.Endpoint
+	scheduler task.Scheduler
+
+	queue        *writequeue.Queue
+	routes       []writequeue.Route
+	connections  map[*writequeue.Session]*writeConnection
+	pendingCount int
+}
+
+// writeConnection is the connection of a session.
+type writeConnection struct {
+	cancel  context.CancelFunc
+	stream  transport.Stream
+	decoder mutationDecoder
+	// The node has acknowledged the first durableCount of sent.
+	sent         []sentMutation
+	durableCount uint64
+}
+
+type sentMutation struct {
+	parts  []streamMutation
+	sentAt time.Duration
+}
+
+func newProducer(w *workload, index int, endpoint *network.Endpoint) *producer {
+	config := w.cluster.Settings.Queue
+	config.Producer = w.cluster.random.Uint64()
+	routes := slices.Repeat([]writequeue.Route{{Owner: &writequeue.Owner{}}}, w.cluster.Settings.RangeCount)
+	return &producer{
+		cluster: w.cluster, workload: w, index: index, endpoint: endpoint, scheduler: endpoint.Process.GetScheduler(),
+		queue: writequeue.New(config, routes), routes: routes, connections: map[*writequeue.Session]*writeConnection{},
+	}
+}
+
+func (p *producer) run(ctx context.Context) {
+	for _, source := range p.cluster.Nodes {
+		p.scheduler.Go(func() { p.watchRoutes(ctx, source.Name) })
+	}
+	p.scheduler.Go(func() {
+		p.scheduler.Repeat(ctx, writequeue.TickInterval, func() {
+			p.queue.Tick(p.scheduler.Now())
+			p.executeActions()
+		})
+	})
+	settings, sets := p.cluster.Settings, p.workload.drawStreamSets()
+	for p.scheduler.Sleep(ctx, p.drawWriteDelay()) {
+		if p.pendingCount < settings.MaxPendingWrites && !p.workload.isIngestStopped {
+			write := p.workload.drawWrite(p.index, sets, p.queue.GetRouting())
+			p.pendingCount++
+			p.queue.Submit(p.scheduler.Now(), &write.queued)
+			p.executeActions()
+		}
+	}
+}
+
+// drawWriteDelay is often shorter than a round trip, so that writes are pipelined.
+func (p *producer) drawWriteDelay() time.Duration {
+	interval := p.cluster.Settings.WriteInterval
+	return p.cluster.loop.DrawDuration(0, choose(p.cluster.random, time.Millisecond, 3*interval, 3*interval))
+}
+
+func (p *producer) watchRoutes(ctx context.Context, address string) {
+	call := func(ctx context.Context, request *pb.WatchRoutesRequest, consume func(*pb.RouteUpdate) error) error {
+		return network.CallStream(ctx, p.endpoint, address, (*nodeService).WatchRoutes, request, consume)
+	}
+	for p.scheduler.Sleep(ctx, routeRetryDelay) {
+		_ = transport.ReceiveWhileActive(ctx, p.scheduler, routeSilenceTimeout, call, &pb.WatchRoutesRequest{}, p.applyRoutes)
+	}
+}
+
+func (p *producer) applyRoutes(update *pb.RouteUpdate) error {
+	routes := slices.Clone(p.routes)
+	for _, owned := range update.Owners {
+		owner := &writequeue.Owner{Node: owned.Node, Address: owned.Address, Location: owned.Location}
+		for position, index := range owned.Ranges {
+			if owned.Epochs[position] > routes[index].Epoch {
+				routes[index] = writequeue.Route{Owner: owner, Epoch: owned.Epochs[position]}
+			}
+		}
+	}
+	if !slices.Equal(routes, p.routes) {
+		p.routes = routes
+		p.queue.SetRoutes(p.scheduler.Now(), routes)
+		p.executeActions()
+	}
+	return nil
+}
+
+func (p *producer) executeActions() {
+	for _, action := range p.queue.TakeActions() {
+		switch action.Kind {
+		case writequeue.OpenSession:
+			p.openSession(action.Session)
+		case writequeue.SendRequest:
+			p.scheduler.Go(func() { p.sendRequest(action.Session) })
+		case writequeue.StartProbe:
+			p.scheduler.Go(func() { p.runProbe(action.Probe) })
+		case writequeue.CloseSession:
+			p.connections[action.Session].cancel()
+			delete(p.connections, action.Session)
+		case writequeue.CompleteWrite:
+			p.pendingCount--
+			p.workload.completeWrite(action.Write.Token.(*clientWrite))
+		}
+	}
+}
+
+func (p *producer) openSession(session *writequeue.Session) {
+	ctx, cancel := context.WithCancel(context.Background())
+	connection := &writeConnection{cancel: cancel, decoder: newMutationDecoder(p.workload.streams)}
+	p.connections[session] = connection
+	p.workload.forwarders[session.Address] = session.Forwarder
+	if session.Forwarder != pathselect.Direct {
+		p.cluster.count("forwarded sessions")
+	}
+	delay := session.StartAt.Sub(p.scheduler.Now())
+	p.scheduler.AfterFunc(delay, func() {
+		err := p.runSession(ctx, session, connection)
+		p.queue.HandleDisconnect(p.scheduler.Now(), session, series.AsError(err))
+		p.executeActions()
+	})
+}
+
+func (p *producer) runSession(ctx context.Context, session *writequeue.Session, connection *writeConnection) (err error) {
+	connection.stream, err = p.dialOwner(ctx, session.Address, session.Forwarder, (*nodeService).serveWriteStream)
+	if err != nil {
+		return err
+	}
+	connection.stream.Send(session.Hello)
+	return transport.ReceiveEach(connection.stream, func(response *pb.WriteResponse, _ bool) error {
+		if response.DurableCount > connection.durableCount {
+			p.cluster.checker.checkAcknowledgements(connection.sent[connection.durableCount:response.DurableCount])
+			connection.durableCount = response.DurableCount
+		}
+		if response.Refusal != nil {
+			p.cluster.count("writes refused as " + response.Refusal.Code)
+		}
+		p.queue.HandleResponse(p.scheduler.Now(), session, response)
+		p.executeActions()
+		return nil
+	})
+}
+
+func (p *producer) sendRequest(session *writequeue.Session) {
+	var request writequeue.Request
+	hasRequest := p.queue.TakeRequest(session, &request)
+	if !hasRequest {
+		return
+	}
+	connection, message := p.connections[session], request.BuildMessage()
+	connection.decoder.defineLayouts(message.Layouts)
+	for _, mutation := range message.Mutations {
+		parts, err := connection.decoder.decodeMutation(mutation)
+		p.cluster.requireNoError(err)
+		connection.sent = append(connection.sent, sentMutation{parts, p.cluster.Now()})
+	}
+	connection.stream.Send(message)
+	p.executeActions()
+}
