@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type FilterResult_Status int32
+
+const (
+	FilterResult_STATUS_COMPLETE FilterResult_Status = 0
+	// The range has flushed records of the span, and the replica has freed them.
+	FilterResult_STATUS_RELEASED FilterResult_Status = 1
+	// No interval is short enough for the replica's size limit.
+	FilterResult_STATUS_TOO_LARGE FilterResult_Status = 2
+)
+
+// Enum value maps for FilterResult_Status.
+var (
+	FilterResult_Status_name = map[int32]string{
+		0: "STATUS_COMPLETE",
+		1: "STATUS_RELEASED",
+		2: "STATUS_TOO_LARGE",
+	}
+	FilterResult_Status_value = map[string]int32{
+		"STATUS_COMPLETE":  0,
+		"STATUS_RELEASED":  1,
+		"STATUS_TOO_LARGE": 2,
+	}
+)
+
+func (x FilterResult_Status) Enum() *FilterResult_Status {
+	p := new(FilterResult_Status)
+	*p = x
+	return p
+}
+
+func (x FilterResult_Status) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FilterResult_Status) Descriptor() protoreflect.EnumDescriptor {
+	return file_phasordb_v1_journal_proto_enumTypes[0].Descriptor()
+}
+
+func (FilterResult_Status) Type() protoreflect.EnumType {
+	return &file_phasordb_v1_journal_proto_enumTypes[0]
+}
+
+func (x FilterResult_Status) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FilterResult_Status.Descriptor instead.
+func (FilterResult_Status) EnumDescriptor() ([]byte, []int) {
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{15, 0}
+}
+
 // One group commit of a node.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -890,14 +941,16 @@ func (*StoreTailResponse) Descriptor() ([]byte, []int) {
 }
 
 type ReadSliceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Journal       uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
-	Range         uint32                 `protobuf:"varint,2,opt,name=range,proto3" json:"range,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Span          *Span                  `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
-	Revision      int64                  `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"` // A config store revision at which the slice was pending.
-	Target        *ReplicaTarget         `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
-	AcceptsParts  bool                   `protobuf:"varint,7,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"` // Allows `block_part` in the responses.
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Journal      uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
+	Range        uint32                 `protobuf:"varint,2,opt,name=range,proto3" json:"range,omitempty"`
+	Epoch        uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Span         *Span                  `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
+	Revision     int64                  `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"` // A config store revision at which the slice was pending.
+	Target       *ReplicaTarget         `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
+	AcceptsParts bool                   `protobuf:"varint,7,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"` // Allows `block_part` in the responses.
+	// If set, there is one response, for the whole span. The first release ignores it.
+	Filter        *SliceFilter `protobuf:"bytes,8,opt,name=filter,proto3" json:"filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,21 +1034,154 @@ func (x *ReadSliceRequest) GetAcceptsParts() bool {
 	return false
 }
 
+func (x *ReadSliceRequest) GetFilter() *SliceFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+// The part of a slice that one query needs.
+type SliceFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The 16-byte ID. Empty selects the existence and the metadata of all streams, without their points.
+	Stream []byte `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// Selects the chunks and the deletions that intersect it.
+	Interval *Interval `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	// The replica lowers the end of the interval until the result has about this size.
+	MaxBytes int64 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// The replica raises the start of the interval instead.
+	IsBackward    bool `protobuf:"varint,4,opt,name=is_backward,json=isBackward,proto3" json:"is_backward,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SliceFilter) Reset() {
+	*x = SliceFilter{}
+	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SliceFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SliceFilter) ProtoMessage() {}
+
+func (x *SliceFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SliceFilter.ProtoReflect.Descriptor instead.
+func (*SliceFilter) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SliceFilter) GetStream() []byte {
+	if x != nil {
+		return x.Stream
+	}
+	return nil
+}
+
+func (x *SliceFilter) GetInterval() *Interval {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
+func (x *SliceFilter) GetMaxBytes() int64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *SliceFilter) GetIsBackward() bool {
+	if x != nil {
+		return x.IsBackward
+	}
+	return false
+}
+
+type FilterResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Status        FilterResult_Status    `protobuf:"varint,1,opt,name=status,proto3,enum=phasordb.v1.FilterResult_Status" json:"status,omitempty"`
+	Interval      *Interval              `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"` // The blocks have every mutation of these timestamps.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FilterResult) Reset() {
+	*x = FilterResult{}
+	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilterResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilterResult) ProtoMessage() {}
+
+func (x *FilterResult) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilterResult.ProtoReflect.Descriptor instead.
+func (*FilterResult) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FilterResult) GetStatus() FilterResult_Status {
+	if x != nil {
+		return x.Status
+	}
+	return FilterResult_STATUS_COMPLETE
+}
+
+func (x *FilterResult) GetInterval() *Interval {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
 type ReadSliceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"` // Continues the span of the previous response.
 	// One for each segment in the span that contains the range. The span can end inside a segment.
 	Blocks [][]byte `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// A response with a part has no span. Consecutive parts are the start of the first block of the next response.
-	BlockPart     []byte `protobuf:"bytes,3,opt,name=block_part,json=blockPart,proto3" json:"block_part,omitempty"`
-	BlockBytes    int64  `protobuf:"varint,4,opt,name=block_bytes,json=blockBytes,proto3" json:"block_bytes,omitempty"` // With a part, the size of the whole block.
+	BlockPart     []byte        `protobuf:"bytes,3,opt,name=block_part,json=blockPart,proto3" json:"block_part,omitempty"`
+	BlockBytes    int64         `protobuf:"varint,4,opt,name=block_bytes,json=blockBytes,proto3" json:"block_bytes,omitempty"`      // With a part, the size of the whole block.
+	FilterResult  *FilterResult `protobuf:"bytes,5,opt,name=filter_result,json=filterResult,proto3" json:"filter_result,omitempty"` // Set if the replica applied a filter.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadSliceResponse) Reset() {
 	*x = ReadSliceResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1193,7 @@ func (x *ReadSliceResponse) String() string {
 func (*ReadSliceResponse) ProtoMessage() {}
 
 func (x *ReadSliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1206,7 @@ func (x *ReadSliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSliceResponse.ProtoReflect.Descriptor instead.
 func (*ReadSliceResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{14}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadSliceResponse) GetSpan() *Span {
@@ -1051,6 +1237,13 @@ func (x *ReadSliceResponse) GetBlockBytes() int64 {
 	return 0
 }
 
+func (x *ReadSliceResponse) GetFilterResult() *FilterResult {
+	if x != nil {
+		return x.FilterResult
+	}
+	return nil
+}
+
 type FetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Journal       uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
@@ -1063,7 +1256,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1268,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1281,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{15}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchRequest) GetJournal() uint64 {
@@ -1128,7 +1321,7 @@ type WatchWritersRequest struct {
 
 func (x *WatchWritersRequest) Reset() {
 	*x = WatchWritersRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1333,7 @@ func (x *WatchWritersRequest) String() string {
 func (*WatchWritersRequest) ProtoMessage() {}
 
 func (x *WatchWritersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1346,7 @@ func (x *WatchWritersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchWritersRequest.ProtoReflect.Descriptor instead.
 func (*WatchWritersRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{16}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchWritersRequest) GetTarget() *ReplicaTarget {
@@ -1174,7 +1367,7 @@ type WatchWritersResponse struct {
 
 func (x *WatchWritersResponse) Reset() {
 	*x = WatchWritersResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1379,7 @@ func (x *WatchWritersResponse) String() string {
 func (*WatchWritersResponse) ProtoMessage() {}
 
 func (x *WatchWritersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1392,7 @@ func (x *WatchWritersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchWritersResponse.ProtoReflect.Descriptor instead.
 func (*WatchWritersResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{17}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchWritersResponse) GetAlive() []uint64 {
@@ -1236,7 +1429,7 @@ type WriterLag struct {
 
 func (x *WriterLag) Reset() {
 	*x = WriterLag{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1441,7 @@ func (x *WriterLag) String() string {
 func (*WriterLag) ProtoMessage() {}
 
 func (x *WriterLag) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1454,7 @@ func (x *WriterLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterLag.ProtoReflect.Descriptor instead.
 func (*WriterLag) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WriterLag) GetJournal() uint64 {
@@ -1300,7 +1493,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1505,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1518,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{21}
 }
 
 type AttestResponse struct {
@@ -1337,7 +1530,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1542,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1555,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{20}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AttestResponse) GetJournalCount() uint32 {
@@ -1382,7 +1575,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1587,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1600,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{21}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetReplicaStatusRequest) GetReplica() string {
@@ -1437,7 +1630,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1642,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1655,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{22}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaStatus) GetUsage() *JournalUsage {
@@ -1516,7 +1709,7 @@ type ReplicaJournalStatus struct {
 
 func (x *ReplicaJournalStatus) Reset() {
 	*x = ReplicaJournalStatus{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1721,7 @@ func (x *ReplicaJournalStatus) String() string {
 func (*ReplicaJournalStatus) ProtoMessage() {}
 
 func (x *ReplicaJournalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1734,7 @@ func (x *ReplicaJournalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaJournalStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaJournalStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{23}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaJournalStatus) GetJournal() uint64 {
@@ -1613,7 +1806,7 @@ type SegmentPin struct {
 
 func (x *SegmentPin) Reset() {
 	*x = SegmentPin{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1818,7 @@ func (x *SegmentPin) String() string {
 func (*SegmentPin) ProtoMessage() {}
 
 func (x *SegmentPin) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1831,7 @@ func (x *SegmentPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentPin.ProtoReflect.Descriptor instead.
 func (*SegmentPin) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{24}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SegmentPin) GetSpan() *Span {
@@ -1683,7 +1876,7 @@ type AppendRequest_Open struct {
 
 func (x *AppendRequest_Open) Reset() {
 	*x = AppendRequest_Open{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1888,7 @@ func (x *AppendRequest_Open) String() string {
 func (*AppendRequest_Open) ProtoMessage() {}
 
 func (x *AppendRequest_Open) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +2023,7 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x03(\v2\x13.phasordb.v1.RecordR\arecords\x12\x18\n" +
 	"\areplica\x18\x04 \x01(\tR\areplica\x122\n" +
 	"\x06target\x18\x05 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\x13\n" +
-	"\x11StoreTailResponse\"\xf4\x01\n" +
+	"\x11StoreTailResponse\"\xa6\x02\n" +
 	"\x10ReadSliceRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\rR\x05range\x12\x14\n" +
@@ -1838,14 +2031,29 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x04span\x18\x04 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x03R\brevision\x122\n" +
 	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\x12#\n" +
-	"\raccepts_parts\x18\a \x01(\bR\facceptsParts\"\x92\x01\n" +
+	"\raccepts_parts\x18\a \x01(\bR\facceptsParts\x120\n" +
+	"\x06filter\x18\b \x01(\v2\x18.phasordb.v1.SliceFilterR\x06filter\"\x96\x01\n" +
+	"\vSliceFilter\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\fR\x06stream\x121\n" +
+	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\x12\x1f\n" +
+	"\vis_backward\x18\x04 \x01(\bR\n" +
+	"isBackward\"\xc5\x01\n" +
+	"\fFilterResult\x128\n" +
+	"\x06status\x18\x01 \x01(\x0e2 .phasordb.v1.FilterResult.StatusR\x06status\x121\n" +
+	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\"H\n" +
+	"\x06Status\x12\x13\n" +
+	"\x0fSTATUS_COMPLETE\x10\x00\x12\x13\n" +
+	"\x0fSTATUS_RELEASED\x10\x01\x12\x14\n" +
+	"\x10STATUS_TOO_LARGE\x10\x02\"\xd2\x01\n" +
 	"\x11ReadSliceResponse\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12\x16\n" +
 	"\x06blocks\x18\x02 \x03(\fR\x06blocks\x12\x1d\n" +
 	"\n" +
 	"block_part\x18\x03 \x01(\fR\tblockPart\x12\x1f\n" +
 	"\vblock_bytes\x18\x04 \x01(\x03R\n" +
-	"blockBytes\"\xaa\x01\n" +
+	"blockBytes\x12>\n" +
+	"\rfilter_result\x18\x05 \x01(\v2\x19.phasordb.v1.FilterResultR\ffilterResult\"\xaa\x01\n" +
 	"\fFetchRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.phasordb.v1.SpanR\x05spans\x122\n" +
@@ -1910,84 +2118,94 @@ func file_phasordb_v1_journal_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_journal_proto_rawDescData
 }
 
-var file_phasordb_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_phasordb_v1_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_phasordb_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_phasordb_v1_journal_proto_goTypes = []any{
-	(*Record)(nil),                  // 0: phasordb.v1.Record
-	(*RecordBody)(nil),              // 1: phasordb.v1.RecordBody
-	(*ReplicaTarget)(nil),           // 2: phasordb.v1.ReplicaTarget
-	(*AppendRequest)(nil),           // 3: phasordb.v1.AppendRequest
-	(*AppendResponse)(nil),          // 4: phasordb.v1.AppendResponse
-	(*JournalUsage)(nil),            // 5: phasordb.v1.JournalUsage
-	(*Span)(nil),                    // 6: phasordb.v1.Span
-	(*ReplicationEntry)(nil),        // 7: phasordb.v1.ReplicationEntry
-	(*FilePart)(nil),                // 8: phasordb.v1.FilePart
-	(*SealRequest)(nil),             // 9: phasordb.v1.SealRequest
-	(*SealResponse)(nil),            // 10: phasordb.v1.SealResponse
-	(*StoreTailRequest)(nil),        // 11: phasordb.v1.StoreTailRequest
-	(*StoreTailResponse)(nil),       // 12: phasordb.v1.StoreTailResponse
-	(*ReadSliceRequest)(nil),        // 13: phasordb.v1.ReadSliceRequest
-	(*ReadSliceResponse)(nil),       // 14: phasordb.v1.ReadSliceResponse
-	(*FetchRequest)(nil),            // 15: phasordb.v1.FetchRequest
-	(*WatchWritersRequest)(nil),     // 16: phasordb.v1.WatchWritersRequest
-	(*WatchWritersResponse)(nil),    // 17: phasordb.v1.WatchWritersResponse
-	(*WriterLag)(nil),               // 18: phasordb.v1.WriterLag
-	(*AttestRequest)(nil),           // 19: phasordb.v1.AttestRequest
-	(*AttestResponse)(nil),          // 20: phasordb.v1.AttestResponse
-	(*GetReplicaStatusRequest)(nil), // 21: phasordb.v1.GetReplicaStatusRequest
-	(*ReplicaStatus)(nil),           // 22: phasordb.v1.ReplicaStatus
-	(*ReplicaJournalStatus)(nil),    // 23: phasordb.v1.ReplicaJournalStatus
-	(*SegmentPin)(nil),              // 24: phasordb.v1.SegmentPin
-	(*AppendRequest_Open)(nil),      // 25: phasordb.v1.AppendRequest.Open
-	(*Layout)(nil),                  // 26: phasordb.v1.Layout
-	(*Mutation)(nil),                // 27: phasordb.v1.Mutation
-	(*ProgramVersion)(nil),          // 28: phasordb.v1.ProgramVersion
+	(FilterResult_Status)(0),        // 0: phasordb.v1.FilterResult.Status
+	(*Record)(nil),                  // 1: phasordb.v1.Record
+	(*RecordBody)(nil),              // 2: phasordb.v1.RecordBody
+	(*ReplicaTarget)(nil),           // 3: phasordb.v1.ReplicaTarget
+	(*AppendRequest)(nil),           // 4: phasordb.v1.AppendRequest
+	(*AppendResponse)(nil),          // 5: phasordb.v1.AppendResponse
+	(*JournalUsage)(nil),            // 6: phasordb.v1.JournalUsage
+	(*Span)(nil),                    // 7: phasordb.v1.Span
+	(*ReplicationEntry)(nil),        // 8: phasordb.v1.ReplicationEntry
+	(*FilePart)(nil),                // 9: phasordb.v1.FilePart
+	(*SealRequest)(nil),             // 10: phasordb.v1.SealRequest
+	(*SealResponse)(nil),            // 11: phasordb.v1.SealResponse
+	(*StoreTailRequest)(nil),        // 12: phasordb.v1.StoreTailRequest
+	(*StoreTailResponse)(nil),       // 13: phasordb.v1.StoreTailResponse
+	(*ReadSliceRequest)(nil),        // 14: phasordb.v1.ReadSliceRequest
+	(*SliceFilter)(nil),             // 15: phasordb.v1.SliceFilter
+	(*FilterResult)(nil),            // 16: phasordb.v1.FilterResult
+	(*ReadSliceResponse)(nil),       // 17: phasordb.v1.ReadSliceResponse
+	(*FetchRequest)(nil),            // 18: phasordb.v1.FetchRequest
+	(*WatchWritersRequest)(nil),     // 19: phasordb.v1.WatchWritersRequest
+	(*WatchWritersResponse)(nil),    // 20: phasordb.v1.WatchWritersResponse
+	(*WriterLag)(nil),               // 21: phasordb.v1.WriterLag
+	(*AttestRequest)(nil),           // 22: phasordb.v1.AttestRequest
+	(*AttestResponse)(nil),          // 23: phasordb.v1.AttestResponse
+	(*GetReplicaStatusRequest)(nil), // 24: phasordb.v1.GetReplicaStatusRequest
+	(*ReplicaStatus)(nil),           // 25: phasordb.v1.ReplicaStatus
+	(*ReplicaJournalStatus)(nil),    // 26: phasordb.v1.ReplicaJournalStatus
+	(*SegmentPin)(nil),              // 27: phasordb.v1.SegmentPin
+	(*AppendRequest_Open)(nil),      // 28: phasordb.v1.AppendRequest.Open
+	(*Layout)(nil),                  // 29: phasordb.v1.Layout
+	(*Mutation)(nil),                // 30: phasordb.v1.Mutation
+	(*Interval)(nil),                // 31: phasordb.v1.Interval
+	(*ProgramVersion)(nil),          // 32: phasordb.v1.ProgramVersion
 }
 var file_phasordb_v1_journal_proto_depIdxs = []int32{
-	26, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
-	27, // 1: phasordb.v1.RecordBody.mutations:type_name -> phasordb.v1.Mutation
-	25, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
-	0,  // 3: phasordb.v1.AppendRequest.record:type_name -> phasordb.v1.Record
-	5,  // 4: phasordb.v1.AppendResponse.usage:type_name -> phasordb.v1.JournalUsage
-	0,  // 5: phasordb.v1.ReplicationEntry.record:type_name -> phasordb.v1.Record
-	6,  // 6: phasordb.v1.ReplicationEntry.freed:type_name -> phasordb.v1.Span
-	8,  // 7: phasordb.v1.ReplicationEntry.segment_part:type_name -> phasordb.v1.FilePart
-	2,  // 8: phasordb.v1.SealRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	0,  // 9: phasordb.v1.SealResponse.tail:type_name -> phasordb.v1.Record
-	0,  // 10: phasordb.v1.StoreTailRequest.records:type_name -> phasordb.v1.Record
-	2,  // 11: phasordb.v1.StoreTailRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	6,  // 12: phasordb.v1.ReadSliceRequest.span:type_name -> phasordb.v1.Span
-	2,  // 13: phasordb.v1.ReadSliceRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	6,  // 14: phasordb.v1.ReadSliceResponse.span:type_name -> phasordb.v1.Span
-	6,  // 15: phasordb.v1.FetchRequest.spans:type_name -> phasordb.v1.Span
-	2,  // 16: phasordb.v1.FetchRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	2,  // 17: phasordb.v1.WatchWritersRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	18, // 18: phasordb.v1.WatchWritersResponse.lags:type_name -> phasordb.v1.WriterLag
-	2,  // 19: phasordb.v1.GetReplicaStatusRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	5,  // 20: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
-	23, // 21: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
-	28, // 22: phasordb.v1.ReplicaStatus.program:type_name -> phasordb.v1.ProgramVersion
-	24, // 23: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
-	6,  // 24: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
-	2,  // 25: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
-	9,  // 26: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
-	11, // 27: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
-	13, // 28: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
-	15, // 29: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
-	16, // 30: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
-	19, // 31: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
-	21, // 32: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
-	10, // 33: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
-	12, // 34: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
-	14, // 35: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
-	7,  // 36: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.ReplicationEntry
-	17, // 37: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
-	20, // 38: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
-	22, // 39: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
-	33, // [33:40] is the sub-list for method output_type
-	26, // [26:33] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	29, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
+	30, // 1: phasordb.v1.RecordBody.mutations:type_name -> phasordb.v1.Mutation
+	28, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
+	1,  // 3: phasordb.v1.AppendRequest.record:type_name -> phasordb.v1.Record
+	6,  // 4: phasordb.v1.AppendResponse.usage:type_name -> phasordb.v1.JournalUsage
+	1,  // 5: phasordb.v1.ReplicationEntry.record:type_name -> phasordb.v1.Record
+	7,  // 6: phasordb.v1.ReplicationEntry.freed:type_name -> phasordb.v1.Span
+	9,  // 7: phasordb.v1.ReplicationEntry.segment_part:type_name -> phasordb.v1.FilePart
+	3,  // 8: phasordb.v1.SealRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	1,  // 9: phasordb.v1.SealResponse.tail:type_name -> phasordb.v1.Record
+	1,  // 10: phasordb.v1.StoreTailRequest.records:type_name -> phasordb.v1.Record
+	3,  // 11: phasordb.v1.StoreTailRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	7,  // 12: phasordb.v1.ReadSliceRequest.span:type_name -> phasordb.v1.Span
+	3,  // 13: phasordb.v1.ReadSliceRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	15, // 14: phasordb.v1.ReadSliceRequest.filter:type_name -> phasordb.v1.SliceFilter
+	31, // 15: phasordb.v1.SliceFilter.interval:type_name -> phasordb.v1.Interval
+	0,  // 16: phasordb.v1.FilterResult.status:type_name -> phasordb.v1.FilterResult.Status
+	31, // 17: phasordb.v1.FilterResult.interval:type_name -> phasordb.v1.Interval
+	7,  // 18: phasordb.v1.ReadSliceResponse.span:type_name -> phasordb.v1.Span
+	16, // 19: phasordb.v1.ReadSliceResponse.filter_result:type_name -> phasordb.v1.FilterResult
+	7,  // 20: phasordb.v1.FetchRequest.spans:type_name -> phasordb.v1.Span
+	3,  // 21: phasordb.v1.FetchRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	3,  // 22: phasordb.v1.WatchWritersRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	21, // 23: phasordb.v1.WatchWritersResponse.lags:type_name -> phasordb.v1.WriterLag
+	3,  // 24: phasordb.v1.GetReplicaStatusRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	6,  // 25: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
+	26, // 26: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
+	32, // 27: phasordb.v1.ReplicaStatus.program:type_name -> phasordb.v1.ProgramVersion
+	27, // 28: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
+	7,  // 29: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
+	3,  // 30: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
+	10, // 31: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
+	12, // 32: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
+	14, // 33: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
+	18, // 34: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
+	19, // 35: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
+	22, // 36: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
+	24, // 37: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
+	11, // 38: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
+	13, // 39: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
+	17, // 40: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
+	8,  // 41: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.ReplicationEntry
+	20, // 42: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
+	23, // 43: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
+	25, // 44: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
+	38, // [38:45] is the sub-list for method output_type
+	31, // [31:38] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_journal_proto_init() }
@@ -2002,13 +2220,14 @@ func file_phasordb_v1_journal_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_journal_proto_rawDesc), len(file_phasordb_v1_journal_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   26,
+			NumEnums:      1,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_phasordb_v1_journal_proto_goTypes,
 		DependencyIndexes: file_phasordb_v1_journal_proto_depIdxs,
+		EnumInfos:         file_phasordb_v1_journal_proto_enumTypes,
 		MessageInfos:      file_phasordb_v1_journal_proto_msgTypes,
 	}.Build()
 	File_phasordb_v1_journal_proto = out.File

@@ -145,8 +145,13 @@ type SegmentIndex struct {
 	Epochs         []uint64 `protobuf:"varint,4,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	BlockSizes     []uint32 `protobuf:"varint,5,rep,packed,name=block_sizes,json=blockSizes,proto3" json:"block_sizes,omitempty"`
 	BlockChecksums []uint32 `protobuf:"fixed32,6,rep,packed,name=block_checksums,json=blockChecksums,proto3" json:"block_checksums,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Format version 2. The interval [start, end) contains every timestamp that the block writes or deletes.
+	StartTimes []int64 `protobuf:"fixed64,7,rep,packed,name=start_times,json=startTimes,proto3" json:"start_times,omitempty"`
+	EndTimes   []int64 `protobuf:"fixed64,8,rep,packed,name=end_times,json=endTimes,proto3" json:"end_times,omitempty"`
+	// Format version 2. Blocks with the same nonzero digest have the same streams, and delete none.
+	IdentityDigests []uint64 `protobuf:"fixed64,9,rep,packed,name=identity_digests,json=identityDigests,proto3" json:"identity_digests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SegmentIndex) Reset() {
@@ -221,6 +226,27 @@ func (x *SegmentIndex) GetBlockChecksums() []uint32 {
 	return nil
 }
 
+func (x *SegmentIndex) GetStartTimes() []int64 {
+	if x != nil {
+		return x.StartTimes
+	}
+	return nil
+}
+
+func (x *SegmentIndex) GetEndTimes() []int64 {
+	if x != nil {
+		return x.EndTimes
+	}
+	return nil
+}
+
+func (x *SegmentIndex) GetIdentityDigests() []uint64 {
+	if x != nil {
+		return x.IdentityDigests
+	}
+	return nil
+}
+
 // The mutations of one range and epoch in one segment.
 type RangeBlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -287,7 +313,7 @@ const file_phasordb_v1_journal_files_proto_rawDesc = "" +
 	"\adisk_id\x18\x04 \x01(\x06R\x06diskId\"G\n" +
 	"\n" +
 	"FreedSpans\x129\n" +
-	"\bjournals\x18\x01 \x03(\v2\x1d.phasordb.v1.ReplicationEntryR\bjournals\"\xc9\x01\n" +
+	"\bjournals\x18\x01 \x03(\v2\x1d.phasordb.v1.ReplicationEntryR\bjournals\"\xb2\x02\n" +
 	"\fSegmentIndex\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12\x16\n" +
@@ -295,7 +321,11 @@ const file_phasordb_v1_journal_files_proto_rawDesc = "" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1f\n" +
 	"\vblock_sizes\x18\x05 \x03(\rR\n" +
 	"blockSizes\x12'\n" +
-	"\x0fblock_checksums\x18\x06 \x03(\aR\x0eblockChecksums\"C\n" +
+	"\x0fblock_checksums\x18\x06 \x03(\aR\x0eblockChecksums\x12\x1f\n" +
+	"\vstart_times\x18\a \x03(\x10R\n" +
+	"startTimes\x12\x1b\n" +
+	"\tend_times\x18\b \x03(\x10R\bendTimes\x12)\n" +
+	"\x10identity_digests\x18\t \x03(\x06R\x0fidentityDigests\"C\n" +
 	"\n" +
 	"RangeBlock\x12\x1d\n" +
 	"\n" +

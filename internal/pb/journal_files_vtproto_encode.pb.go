@@ -47,6 +47,33 @@ func (m *SegmentIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IdentityDigests) > 0 {
+		for iNdEx := len(m.IdentityDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.IdentityDigests[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdentityDigests)*8))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if len(m.EndTimes) > 0 {
+		for iNdEx := len(m.EndTimes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EndTimes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EndTimes)*8))
+		i--
+		dAtA[i] = 0x42
+	}
+	if len(m.StartTimes) > 0 {
+		for iNdEx := len(m.StartTimes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartTimes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StartTimes)*8))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.BlockChecksums) > 0 {
 		for iNdEx := len(m.BlockChecksums) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
@@ -222,6 +249,15 @@ func (m *SegmentIndex) SizeVT() (n int) {
 	}
 	if len(m.BlockChecksums) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.BlockChecksums)*4)) + len(m.BlockChecksums)*4
+	}
+	if len(m.StartTimes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.StartTimes)*8)) + len(m.StartTimes)*8
+	}
+	if len(m.EndTimes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.EndTimes)*8)) + len(m.EndTimes)*8
+	}
+	if len(m.IdentityDigests) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.IdentityDigests)*8)) + len(m.IdentityDigests)*8
 	}
 	n += len(m.unknownFields)
 	return n

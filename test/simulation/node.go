@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore"
@@ -20,6 +21,11 @@ import (
 	"github.com/phasordb/phasordb/test/simulation/remotestore"
 )
 
+const (
+	maxScanDuration      = 1500 * time.Millisecond
+	countReplayedQueries = "queries that a replay overtook"
+)
+
 // Node is the server of a storage node.
 type Node struct {
 	*Server
@@ -30,6 +36,7 @@ type Node struct {
 // nodeService receives the calls to a node.
 type nodeService struct {
 	*node.Node
+	cluster  *Cluster
 	endpoint *network.Endpoint
 }
 
@@ -73,7 +80,7 @@ func (n *Node) runProcess(ctx context.Context, endpoint *network.Endpoint) {
 func (n *Node) runComponent(
 	ctx context.Context, endpoint *network.Endpoint, store *configstore.Store, objects objectstore.Store,
 ) (err error) {
-	scheduler, service := endpoint.Process.GetScheduler(), &nodeService{endpoint: endpoint}
+	scheduler, service := endpoint.Process.GetScheduler(), &nodeService{cluster: n.cluster, endpoint: endpoint}
 	dependencies := node.Dependencies{
 		Scheduler:   scheduler,
 		Network:     tappedNetwork{endpoint, n.cluster.checker},
@@ -103,7 +110,16 @@ func (s *nodeService) queryStream(ctx context.Context, id *series.StreamID) (*mo
 		return nil, err
 	}
 	defer release()
+	c := s.cluster
+	if states[0].Pending != nil {
+		c.count("queries of pending slices")
+		// A long scan reads its last section much later than its snapshot, so the replay can overtake it.
+		s.endpoint.Process.Sleep(ctx, choose(c.random, 0, 0, c.loop.DrawDuration(0, maxScanDuration)))
+	}
 	content, err := readContent(ctx, s.GetTreeStore().(*tree.Store), states[0], *id)
+	if errors.Is(err, tree.ErrPendingReplayed) {
+		c.count(countReplayedQueries)
+	}
 	return &content, err
 }
 

@@ -49,14 +49,18 @@ func (g *delayedGroup) Replica(address string) peer.Replica {
 
 type readCost struct{ durationMs, requestCount int64 }
 
-func (g *delayedGroup) measureRead(t *testing.T, reader *SliceReader, visitDuration time.Duration) readCost {
+func (g *delayedGroup) makeState() *cluster.State {
 	state := cluster.NewState(1, 1)
 	state.Journals[1], state.Ranges[0] = &cluster.Journal{ID: 1, Group: "a"}, state.Ranges[0].Transfer(1, 0).Transfer(2, 3)
 	for member := range g.delaysMs {
 		id := cluster.ReplicaID{Group: "a", Member: member}
 		state.Replicas[id] = &cluster.Replica{ID: id, GroupSize: len(g.delaysMs), Address: strconv.Itoa(member)}
 	}
-	start := time.Now()
+	return state
+}
+
+func (g *delayedGroup) measureRead(t *testing.T, reader *SliceReader, visitDuration time.Duration) readCost {
+	state, start := g.makeState(), time.Now()
 	var sequences []byte
 	last, err := reader.Read(t.Context(), state, 0, func(response *pb.ReadSliceResponse) bool {
 		time.Sleep(visitDuration)

@@ -48,10 +48,16 @@ func NewSliceReader(client Client) *SliceReader {
 func (r *SliceReader) Read(ctx context.Context, state *cluster.State, index uint32,
 	visit func(*pb.ReadSliceResponse) (shouldContinue bool),
 ) (last uint64, err error) {
-	base := state.Ranges[index]
+	return r.readSlice(ctx, state, protocol.NewSliceCursor(state.Ranges[index]), visit)
+}
+
+func (r *SliceReader) readSlice(ctx context.Context, state *cluster.State, start *protocol.SliceCursor,
+	visit func(*pb.ReadSliceResponse) (shouldContinue bool),
+) (last uint64, err error) {
+	base, index := start.Base, start.Base.Index
 	read := &hedgedRead{
 		reader: r, state: state, visit: visit, hasChanged: task.NewSignal(),
-		mutex: r.client.Scheduler.NewMutex(), cursor: *protocol.NewSliceCursor(base),
+		mutex: r.client.Scheduler.NewMutex(), cursor: *start,
 	}
 	if read.isFinished() {
 		return read.cursor.Last, nil
@@ -61,6 +67,9 @@ func (r *SliceReader) Read(ctx context.Context, state *cluster.State, index uint
 		err = read.runPass(ctx, r.orderMembers(state.ListMembers(journal.Group), index), timeout)
 		if read.isFinished() {
 			return read.cursor.Last, nil
+		}
+		if errors.Is(err, protocol.ErrFilterIgnored) {
+			break
 		}
 	}
 	last = read.cursor.Last

@@ -26,7 +26,7 @@ func TestCompressibleMutationsFillTheWindowAndCloseASegmentThatCanBeRewritten(t 
 			require.Equal(t, WindowFull, a.Admit(1))
 			a.respond(&pb.AppendResponse{Durable: uint64(len(a.records))}, 0)
 			require.Equal(t, Admit, a.Admit(1))
-			_, err := segment.Build(1, a.records)
+			_, err := segment.Build(1, a.records, nil)
 			require.NoError(t, err)
 		})
 	}

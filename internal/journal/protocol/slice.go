@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -9,10 +10,15 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+// ErrFilterIgnored marks the response of a replica of the first release, which takes a released segment for an empty one.
+var ErrFilterIgnored = errors.New("the replica does not filter slices")
+
 // SliceCursor is the progress of reading the first pending slice of a range. It
 // can continue on another replica, and accepts no gap.
 type SliceCursor struct {
-	base *cluster.Range
+	Base *cluster.Range
+	// Filter is nil for a replay.
+	Filter *pb.SliceFilter
 	// Last is the sequence number up to which the slice has been read.
 	Last uint64
 	// parts is the start of a block that the current request has not yet completed.
@@ -21,35 +27,39 @@ type SliceCursor struct {
 
 // NewSliceCursor starts after the flushed position of base, which must have a pending slice.
 func NewSliceCursor(base *cluster.Range) *SliceCursor {
-	return &SliceCursor{base: base, Last: base.Flushed.Sequence}
+	return &SliceCursor{Base: base, Last: base.Flushed.Sequence}
 }
 
 // IsDone reports whether the slice has been read to its end.
-func (c *SliceCursor) IsDone() bool { return c.Last >= c.base.Pending[0].End }
+func (c *SliceCursor) IsDone() bool { return c.Last >= c.Base.Pending[0].End }
 
 // MakeRequest returns the request for the rest of the slice. It discards an
 // incomplete block: that is not verified, and differs between replicas.
 func (c *SliceCursor) MakeRequest() *pb.ReadSliceRequest {
 	c.parts = nil
-	slice := c.base.Pending[0]
-	return &pb.ReadSliceRequest{Journal: uint64(slice.Journal), Range: c.base.Index, Epoch: slice.Epoch,
-		Span: span.Span{First: c.Last + 1, Last: slice.End}.ToMessage(), Revision: c.base.Revision, AcceptsParts: true}
+	slice := c.Base.Pending[0]
+	return &pb.ReadSliceRequest{Journal: uint64(slice.Journal), Range: c.Base.Index, Epoch: slice.Epoch,
+		Span: span.Span{First: c.Last + 1, Last: slice.End}.ToMessage(), Revision: c.Base.Revision, AcceptsParts: true,
+		Filter: c.Filter}
 }
 
 // Advance accepts a response that continues the slice. If parts preceded it, it
 // replaces the first element of response.Blocks by the whole block.
 func (c *SliceCursor) Advance(response *pb.ReadSliceResponse) error {
+	if c.Filter != nil && response.FilterResult == nil {
+		return ErrFilterIgnored
+	}
 	if len(response.BlockPart) > 0 {
 		c.parts = append(c.parts, response.BlockPart)
 		return nil
 	}
 	read := span.FromMessage(response.Span)
-	if read.First != c.Last+1 || read.Last < read.First || read.Last > c.base.Pending[0].End {
-		return series.Errorf(series.CodeDataLoss, "slice of range %d continues with records %v, expected record %d", c.base.Index, read, c.Last+1)
+	if read.First != c.Last+1 || read.Last < read.First || read.Last > c.Base.Pending[0].End {
+		return series.Errorf(series.CodeDataLoss, "slice of range %d continues with records %v, expected record %d", c.Base.Index, read, c.Last+1)
 	}
 	if c.parts != nil {
 		if len(response.Blocks) == 0 {
-			return series.Errorf(series.CodeDataLoss, "slice of range %d lacks the end of a block in records %v", c.base.Index, read)
+			return series.Errorf(series.CodeDataLoss, "slice of range %d lacks the end of a block in records %v", c.Base.Index, read)
 		}
 		response.Blocks[0] = slices.Concat(append(c.parts, response.Blocks[0])...)
 		c.parts = nil

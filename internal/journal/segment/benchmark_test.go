@@ -70,7 +70,7 @@ func BenchmarkBuildFromBlocks(b *testing.B) {
 func benchmarkBuild(b *testing.B, records []*pb.Record, pointCount int) {
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := Build(1, records); err != nil {
+		if _, err := Build(1, records, nil); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"maps"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -44,20 +43,6 @@ func visitBodies(records []*pb.Record, visit func(*pb.RecordBody) error) error {
 		}
 	}
 	return nil
-}
-
-// ComputeCoverage returns the ranges that the records of a whole segment mutate.
-func ComputeCoverage(records []*pb.Record) ([]cluster.RangeEpoch, error) {
-	covered := map[cluster.RangeEpoch]bool{}
-	err := visitBodies(records, func(body *pb.RecordBody) error {
-		for _, layout := range body.Layouts {
-			for _, column := range layout.Columns {
-				covered[getKey(column)] = true
-			}
-		}
-		return nil
-	})
-	return slices.SortedFunc(maps.Keys(covered), compareCoverage), err
 }
 
 type streamKey struct {
@@ -127,8 +112,9 @@ func encodeStreams(transposer *record.Transposer[streamKey], limitBytes int) ([]
 	return streams, nil
 }
 
-// Build returns the segment file for the records of a whole segment, or ErrTooLarge.
-func Build(journal cluster.JournalID, records []*pb.Record) ([]byte, error) {
+// Build returns the segment file for the records of a whole segment, or ErrTooLarge. The file
+// includes outline, which must be that of records, or nil for format version 1.
+func Build(journal cluster.JournalID, records []*pb.Record, outline *Outline) ([]byte, error) {
 	transposer, err := transposeRecords(records)
 	if err != nil {
 		return nil, err
@@ -146,6 +132,9 @@ func Build(journal cluster.JournalID, records []*pb.Record) ([]byte, error) {
 			header.Ranges, header.Epochs = append(header.Ranges, stream.Range), append(header.Epochs, stream.Epoch)
 		}
 		stream.appendTo(blocks[len(blocks)-1])
+	}
+	if outline != nil {
+		outline.encodeSummaries(header)
 	}
 	return encodeFile(header, blocks), nil
 }

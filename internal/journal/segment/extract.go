@@ -2,6 +2,7 @@ package segment
 
 import (
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/journal/span"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
 )
 
 // targetExtractSize is the decoded size at which ExtractBlock takes no further record.
@@ -20,9 +22,11 @@ const layoutsField protowire.Number = 1
 // ExtractBlock reads a segment that has no file. Given all its records, it
 // returns the block of key for the records from requested.First to last. It
 // chooses last so that the block is small, but takes at least one record.
-func ExtractBlock(records []*pb.Record, key cluster.RangeEpoch, requested span.Span,
+//
+// The caller may omit records that define no layout. If ids are given, the block has only those streams.
+func ExtractBlock(records []*pb.Record, key cluster.RangeEpoch, requested span.Span, ids ...series.StreamID,
 ) (block []byte, last uint64, err error) {
-	e := &extractor{key: key, layouts: map[uint64]*selection{}}
+	e := &extractor{key: key, ids: ids, layouts: map[uint64]*selection{}}
 	for _, stored := range records {
 		if stored.Sequence > requested.Last || e.transposer.Size().Reaches(targetExtractSize) {
 			break
@@ -67,6 +71,7 @@ func omitMutations(stored *pb.Record) *pb.Record {
 // extractor collects the mutations of one range and epoch.
 type extractor struct {
 	key        cluster.RangeEpoch
+	ids        []series.StreamID // Nil selects all.
 	transposer record.Transposer[streamKey]
 	// layouts has a nil value for a layout without a column of key.
 	layouts map[uint64]*selection
@@ -82,7 +87,7 @@ type selection struct {
 
 func (e *extractor) addBody(body *pb.RecordBody) error {
 	for _, layout := range body.Layouts {
-		e.layouts[layout.Id] = selectColumns(layout, e.key)
+		e.layouts[layout.Id] = e.selectColumns(layout)
 	}
 	for _, mutation := range body.Mutations {
 		selected, isDefined := e.layouts[mutation.Layout]
@@ -110,11 +115,11 @@ func (e *extractor) getSteps(selected *selection) *record.Steps {
 	return selected.steps
 }
 
-// selectColumns returns nil if no column of layout belongs to key.
-func selectColumns(layout *pb.Layout, key cluster.RangeEpoch) *selection {
+// selectColumns returns nil if no column of layout is selected.
+func (e *extractor) selectColumns(layout *pb.Layout) *selection {
 	selected := selection{columnCount: len(layout.Columns)}
 	for index, column := range layout.Columns {
-		if getKey(column) == key {
+		if getKey(column) == e.key && (e.ids == nil || slices.Contains(e.ids, makeStreamKey(column).id)) {
 			selected.indexes = append(selected.indexes, index)
 			selected.keys = append(selected.keys, makeStreamKey(column))
 		}

@@ -20,7 +20,7 @@ func TestExtractedBlocksEqualTheFileAndCanPrecedeIt(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		records, expected := makeSegment(random, 1<<random.IntN(10))
-		file, err := Build(7, records)
+		file, err := Build(7, records, nil)
 		require.NoError(t, err)
 		index, err := Verify(file)
 		require.NoError(t, err)

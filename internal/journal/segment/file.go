@@ -32,8 +32,7 @@ var ErrOutput = errors.New("cannot deliver the bytes of a segment file")
 type Index struct {
 	Journal cluster.JournalID
 	Span    span.Span
-	// Coverage is ordered, and has one element for each block.
-	Coverage  []cluster.RangeEpoch
+	Outline
 	offsets   []int64 // One more element than Coverage.
 	checksums []uint32
 }
@@ -51,6 +50,7 @@ func ReadIndex(file io.ReaderAt, fileSize int64) (*Index, error) {
 	}
 	index := &Index{Journal: cluster.JournalID(header.Journal), Span: span.FromMessage(header.Span),
 		offsets: []int64{offset}, checksums: header.BlockChecksums}
+	index.summaries = decodeSummaries(&header)
 	count := len(header.Ranges)
 	if len(header.Epochs) != count || len(header.BlockSizes) != count || len(header.BlockChecksums) != count {
 		return nil, series.Errorf(series.CodeDataLoss, "segment index has columns of unequal length")
@@ -105,12 +105,6 @@ func CopyVerified(output io.Writer, file io.ReaderAt, fileSize int64) (*Index, e
 
 // FileSize returns the size of the file in bytes.
 func (x *Index) FileSize() int64 { return x.offsets[len(x.offsets)-1] }
-
-// Covers reports whether the segment has a block for key.
-func (x *Index) Covers(key cluster.RangeEpoch) bool {
-	_, ok := slices.BinarySearchFunc(x.Coverage, key, compareCoverage)
-	return ok
-}
 
 // BlockSize returns the size of the block for key, which the segment must cover.
 func (x *Index) BlockSize(key cluster.RangeEpoch) int64 {

@@ -57,7 +57,7 @@ func countPoints(t *testing.T, block []byte) (pointCount int) {
 func measureBuild(t *testing.T, records []*pb.Record) (pointCount, allocatedBytes int) {
 	var file []byte
 	var err error
-	allocatedBytes = journaltest.MeasureAllocatedBytes(func() { file, err = Build(7, records) })
+	allocatedBytes = journaltest.MeasureAllocatedBytes(func() { file, err = Build(7, records, nil) })
 	require.NoError(t, err)
 	index, err := Verify(file)
 	require.NoError(t, err)
@@ -137,6 +137,6 @@ func TestBuildRefusesAFileThatIsFarLargerThanItsRecords(t *testing.T) {
 	records := makeRecords(60, func(builder *record.Builder, index int) {
 		builder.Add(layout, journaltest.MakeConstantPoints(journaltest.MakeIrregularTimes(int64(index*512), 512), 512))
 	})
-	_, err := Build(7, records)
+	_, err := Build(7, records, nil)
 	require.ErrorIs(t, err, ErrTooLarge)
 }

@@ -85,7 +85,7 @@ func makeMutation(random *rand.Rand, start int64, indexes []int32, expected [str
 
 func buildFile(t testing.TB) []byte {
 	records, _ := makeSegment(rand.New(rand.NewPCG(1, 1)), 4)
-	file, err := Build(7, records)
+	file, err := Build(7, records, nil)
 	require.NoError(t, err)
 	return file
 }
@@ -114,13 +114,14 @@ func TestBlockHoldsTheMutationsOfItsRangeAndEpochAndReplaysIdempotently(t *testi
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		records, expected := makeSegment(random, 1<<random.IntN(13))
-		file, err := Build(7, records)
+		file, err := Build(7, records, nil)
 		require.NoError(t, err)
 		index, err := Verify(file)
 		require.NoError(t, err)
-		coverage, err := ComputeCoverage(records)
-		if err != nil || len(coverage) != 4 || !slices.Equal(index.Coverage, coverage) || index.Span.Last != uint64(len(records)) {
-			t.Fatalf("seed=%d has index=%+v coverage=%v err=%v, expected the same four blocks", seed, index, coverage, err)
+		outline, err := ComputeOutline(records)
+		require.NoError(t, err)
+		if coverage := outline.Coverage; len(coverage) != 4 || !slices.Equal(index.Coverage, coverage) || index.Span.Last != uint64(len(records)) {
+			t.Fatalf("seed=%d has index=%+v coverage=%v, expected the same four blocks", seed, index, coverage)
 		}
 		for stream := range int32(streamCount) {
 			block, err := index.ReadBlock(bytes.NewReader(file), getStreamKey(stream))
@@ -214,14 +215,15 @@ func FuzzBuild(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		records := []*pb.Record{{Sequence: 1, Segment: 1, Body: body}}
-		coverage, coverageError := ComputeCoverage(records)
-		file, err := Build(7, records)
+		outline, outlineError := ComputeOutline(records)
+		file, err := Build(7, records, outline)
 		if err != nil {
 			return
 		}
 		index, err := Verify(file)
-		if err != nil || coverageError != nil || !slices.Equal(index.Coverage, coverage) {
-			t.Fatalf("index=%+v err=%v, expected the coverage %v with err=%v", index, err, coverage, coverageError)
-		}
+		require.NoError(t, err)
+		require.NoError(t, outlineError)
+		require.Equal(t, outline.Coverage, index.Coverage)
+		require.True(t, slices.Equal(outline.summaries, index.summaries))
 	})
 }

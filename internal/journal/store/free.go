@@ -16,12 +16,12 @@ import (
 // Maintain frees the released segments and returns their space. Only one call
 // may run at a time.
 func (s *Store) Maintain(now time.Time) error {
-	coverageError := s.computeCoverage()
+	outlineError := s.computeOutlines()
 	s.evictRecords()
 	if err := s.deleteReleased(now); err != nil {
 		return WrapDiskError(err)
 	}
-	return coverageError
+	return outlineError
 }
 
 func (s *Store) deleteReleased(now time.Time) error {
@@ -53,43 +53,52 @@ func (s *Store) deleteReleased(now time.Time) error {
 	return errors.Join(s.log.Trim(now, excessBytes), s.updateQuota())
 }
 
-// computeCoverage decodes the complete segments that have no file yet.
-func (s *Store) computeCoverage() (failure error) {
+// computeOutlines decodes the complete segments that have no file yet.
+func (s *Store) computeOutlines() (failure error) {
 	var segments []*storedSegment
-	var records [][]loggedRecord
 	s.mutex.Lock()
 	for _, j := range s.listJournals() {
 		for _, stored := range j.segments {
-			if !stored.hasCoverage && stored.isComplete() {
-				segments, records = append(segments, stored), append(records, stored.records)
+			if stored.outline == nil && stored.isComplete() {
+				segments = append(segments, stored)
 			}
 		}
 	}
 	s.mutex.Unlock()
-	for index, stored := range segments {
-		if err := s.computeSegmentCoverage(stored, records[index]); err != nil {
+	for _, stored := range segments {
+		// A segment with a lost entry has a file now, or awaits repair.
+		if _, err := s.loadOutline(stored); err != nil && !errors.Is(err, sharedlog.ErrEntryLost) {
 			failure = err
 		}
 	}
 	return failure
 }
 
-func (s *Store) computeSegmentCoverage(stored *storedSegment, logged []loggedRecord) error {
+// loadOutline returns the outline of a segment that has been complete, and computes it if necessary.
+func (s *Store) loadOutline(stored *storedSegment) (*segment.Outline, error) {
+	s.mutex.Lock()
+	outline, logged, isComplete := stored.outline, stored.records, stored.isComplete()
+	s.mutex.Unlock()
+	if outline != nil {
+		return outline, nil
+	}
 	records, err := s.loadRecords(stored, logged)
-	if errors.Is(err, sharedlog.ErrEntryLost) {
-		return nil // The segment has a file now, or awaits repair.
+	if !isComplete {
+		err = sharedlog.ErrEntryLost
 	}
 	if err != nil {
-		return fmt.Errorf("compute coverage of %s: %w", stored.getFileName(), err)
+		return nil, fmt.Errorf("compute the outline of %s: %w", stored.getFileName(), err)
 	}
-	coverage, err := segment.ComputeCoverage(records)
+	outline, err = segment.ComputeOutline(records)
 	if err != nil {
-		return series.Errorf(series.CodeDataLoss, "compute coverage of %s: %v", stored.getFileName(), err)
+		return nil, series.Errorf(series.CodeDataLoss, "compute the outline of %s: %v", stored.getFileName(), err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	stored.hasCoverage, stored.unreleased = true, coverage
-	return nil
+	if stored.outline == nil {
+		stored.outline, stored.unreleased = outline, outline.Coverage
+	}
+	return stored.outline, nil
 }
 
 // freeReleased applies the release rule. It returns the new contents of the
@@ -102,7 +111,7 @@ func (s *Store) freeReleased() (freed *pb.FreedSpans, removed []*storedSegment, 
 	for _, j := range s.listJournals() {
 		// Backward, because freeing removes the element.
 		for _, stored := range slices.Backward(j.segments) {
-			if !stored.hasCoverage {
+			if stored.outline == nil {
 				continue
 			}
 			if stored.unreleased = s.state.SkipReleased(stored.unreleased, stored.last); len(stored.unreleased) == 0 {

@@ -27,12 +27,14 @@ func Inspect(directory vfs.FS, config Config) ([]*pb.JournalInventory, error) {
 			} else {
 				inventory.Logged = append(inventory.Logged, stored.getSpan().ToMessage())
 				records, err := s.loadRecords(stored, stored.records)
-				if err == nil {
-					coverage, err = segment.ComputeCoverage(records)
-				}
 				if err != nil {
 					return nil, err
 				}
+				outline, err := segment.ComputeOutline(records)
+				if err != nil {
+					return nil, err
+				}
+				coverage = outline.Coverage
 			}
 			for _, key := range coverage {
 				if !isListed[key] {

@@ -54,9 +54,9 @@ type storedSegment struct {
 	// fileMutex is held while the file is written. It precedes the store's mutex.
 	fileMutex task.Mutex
 
-	hasCoverage bool
-	unreleased  []cluster.RangeEpoch
-	isRemoved   bool
+	outline    *segment.Outline // Nil until it is computed, for which the segment must be complete.
+	unreleased []cluster.RangeEpoch
+	isRemoved  bool
 }
 
 // isComplete reports whether the segment is closed, committed and wholly present.
@@ -151,9 +151,10 @@ func (s *Store) addRecord(j *journal, record *pb.Record, entry sharedlog.Entry) 
 func (s *Store) addFile(stored *storedSegment, index *segment.Index) {
 	s.releaseRecords(stored, 0, len(stored.records))
 	stored.index, stored.last, stored.isDamaged = index, index.Span.Last, false
-	if !stored.hasCoverage {
-		stored.hasCoverage, stored.unreleased = true, index.Coverage
+	if stored.outline == nil {
+		stored.unreleased = index.Coverage
 	}
+	stored.outline = &index.Outline
 	s.resize(stored, index.FileSize())
 	stored.journal.known.Add(index.Span)
 	stored.journal.commit = max(stored.journal.commit, index.Span.Last)

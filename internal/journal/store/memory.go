@@ -52,7 +52,7 @@ func (s *Store) evictRecords() {
 				if s.memoryBytes <= s.config.MemoryLimitBytes/2 {
 					return
 				}
-				if takesAny || (stored.hasCoverage && !stored.isOversized) {
+				if takesAny || (stored.outline != nil && !stored.isOversized) {
 					s.evictSegment(stored)
 				}
 			}

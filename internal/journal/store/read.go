@@ -17,7 +17,8 @@ const targetResponseBytes = 1 << 20
 // first sequence number that is neither in a complete segment nor freed.
 //
 // The request must name a pending slice, whose end is committed and ends a
-// segment. A freed segment counts as empty: the range has released it.
+// segment. A freed segment counts as empty: the range has released it. That
+// suits only a replay, whose commit fails if the range has advanced.
 func (s *Store) ReadSlice(request *pb.ReadSliceRequest, send func(*pb.ReadSliceResponse) error) error {
 	remaining, key := span.FromMessage(request.Span), cluster.RangeEpoch{Range: request.Range, Epoch: request.Epoch}
 	sender := &sliceSender{send: send, acceptsParts: request.AcceptsParts}
@@ -88,12 +89,11 @@ func (s *sliceSender) makePartWriter(blockBytes int64) func([]byte) error {
 func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining span.Span, sender *sliceSender,
 ) (block []byte, last uint64, didDecode bool, err error) {
 	s.mutex.Lock()
-	j := s.journals[id]
-	if j == nil {
+	j, err := s.findSliceJournal(id, remaining)
+	if err != nil {
 		s.mutex.Unlock()
-		return nil, 0, false, series.Errorf(series.CodeNotFound, "replica %v has no journal %v", s.config.ID, id)
+		return nil, 0, false, err
 	}
-	j.commit = max(j.commit, remaining.Last)
 	freed, isFreed := j.freed.Find(remaining.First)
 	stored := j.findSegment(remaining.First)
 	var index *segment.Index
@@ -108,7 +108,7 @@ func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining
 	case isFreed:
 		return nil, min(freed.Last, remaining.Last), false, nil
 	case stored == nil:
-		return nil, 0, false, series.Errorf(series.CodeUnavailable, "replica %v lacks the segment of record %d of journal %v", s.config.ID, remaining.First, id)
+		return nil, 0, false, s.newMissingSegmentError(id, remaining.First)
 	case index == nil && isOversized:
 		block, last, err = s.extractBlock(stored, records, key, remaining)
 		return block, last, true, err
@@ -121,18 +121,41 @@ func (s *Store) readNext(id cluster.JournalID, key cluster.RangeEpoch, remaining
 	case !index.Covers(key):
 		return nil, min(index.Span.Last, remaining.Last), false, nil
 	}
+	block, err = s.readBlock(stored, index, key, sender.makePartWriter(index.BlockSize(key)))
+	return block, min(index.Span.Last, remaining.Last), false, err
+}
+
+// findSliceJournal returns the journal of a pending slice, whose span is committed. It requires the mutex.
+func (s *Store) findSliceJournal(id cluster.JournalID, slice span.Span) (*journal, error) {
+	j := s.journals[id]
+	if j == nil {
+		return nil, series.Errorf(series.CodeNotFound, "replica %v has no journal %v", s.config.ID, id)
+	}
+	j.commit = max(j.commit, slice.Last)
+	return j, nil
+}
+
+func (s *Store) newMissingSegmentError(id cluster.JournalID, sequence uint64) error {
+	return series.Errorf(series.CodeUnavailable,
+		"replica %v lacks the segment of record %d of journal %v", s.config.ID, sequence, id)
+}
+
+// readBlock is segment.Index.ReadBlockInParts for the file of stored.
+func (s *Store) readBlock(
+	stored *storedSegment, index *segment.Index, key cluster.RangeEpoch, writePart func([]byte) error,
+) (block []byte, _ error) {
 	file, err := s.directory.Open(stored.getFileName())
 	if err == nil {
 		defer file.Close()
-		block, err = index.ReadBlockInParts(file, key, sender.makePartWriter(index.BlockSize(key)))
+		block, err = index.ReadBlockInParts(file, key, writePart)
 	}
 	if errors.Is(err, segment.ErrOutput) {
-		return nil, 0, false, series.AsError(err)
+		return nil, series.AsError(err)
 	}
 	if err != nil {
-		return nil, 0, false, s.markDamaged(stored, err)
+		return nil, s.markDamaged(stored, err)
 	}
-	return block, min(index.Span.Last, remaining.Last), false, nil
+	return block, nil
 }
 
 // extractBlock reads the first of the remaining records of an oversized segment.

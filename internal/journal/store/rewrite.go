@@ -7,8 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/journal/sharedlog"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -126,7 +128,7 @@ func (s *Store) rewriteLocked(stored *storedSegment) error {
 	if err != nil {
 		return series.Errorf(series.CodeUnavailable, "rewrite %s: %v", stored.getFileName(), err)
 	}
-	file, err := segment.Build(stored.journal.id, records)
+	file, err := s.buildFile(stored, records)
 	if errors.Is(err, segment.ErrTooLarge) || !s.hasSpaceFor(stored, int64(len(file))) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -141,6 +143,20 @@ func (s *Store) rewriteLocked(stored *storedSegment) error {
 		return err
 	}
 	return s.publishSegment(stored, index, func(name string) error { return publishDurably(s.directory, name, file) })
+}
+
+func (s *Store) buildFile(stored *storedSegment, records []*pb.Record) ([]byte, error) {
+	s.mutex.Lock()
+	storesOutline := s.state.Permits(cluster.FormatVersion2)
+	s.mutex.Unlock()
+	if !storesOutline {
+		return segment.Build(stored.journal.id, records, nil)
+	}
+	outline, err := s.loadOutline(stored)
+	if err != nil {
+		return nil, err
+	}
+	return segment.Build(stored.journal.id, records, outline)
 }
 
 // hasSpaceFor reports whether the disk can take the file of a segment, even if

@@ -75,6 +75,7 @@ type Store struct {
 
 	// decodeTokens has an element for each segment that is being decoded.
 	decodeTokens task.Mutex
+	filterTokens filterTokens
 	// partialFileBytes is the size of the file partialFileName. Only the running repair uses it.
 	partialFileBytes int64
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/journal/writer"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/flush"
@@ -32,6 +33,8 @@ type incarnation struct {
 	committer   *flush.Committer
 	flusher     *flush.Flusher
 	replayer    *replay.Replayer
+	// querySlices is apart from the reader of the replayer, whose slow reads must not delay the hedges of queries.
+	querySlices *group.SliceReader
 }
 
 func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
@@ -79,6 +82,7 @@ func (n *Node) connectComponents(inc *incarnation) {
 		Scheduler: n.scheduler, JournalID: id, Slices: n.sliceReader, Committer: inc.committer,
 		GetState: getState, StepBytes: n.config.ReplayStepBytes,
 	})
+	inc.querySlices = group.NewSliceReader(n.groups)
 	inc.ingest = ingest.NewServer(ingest.Dependencies{
 		Scheduler: n.scheduler, Journal: inc.writer, Buffers: inc.buffers, Sequencer: inc.sequencer,
 		OnCommitted: inc.flusher.CountWrite, OnRefused: n.diagnostics.recordRefusal,

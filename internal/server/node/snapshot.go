@@ -53,8 +53,8 @@ func (n *Node) takeSnapshot(
 	hold := n.pins.NewHold(inc.journal.ID)
 	snapshots, err := inc.buffers.Read(writebuffer.Query{
 		Ranges: ranges, Streams: selection, OmitsPoints: selection == nil, GetState: hold.PinRange,
-		WaitForReplay: func(listReplaying func(*cluster.State) []uint32) error { return inc.waitForReplay(ctx, listReplaying) },
-		ConfirmOpen:   func() error { return inc.writer.ConfirmOpen(ctx) },
+		OpenPending: inc.openPendingSlices,
+		ConfirmOpen: func() error { return inc.writer.ConfirmOpen(ctx) },
 	})
 	if err != nil {
 		hold.Release()

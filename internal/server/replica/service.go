@@ -50,7 +50,14 @@ func (r *Replica) ReadSlice(ctx context.Context, request *pb.ReadSliceRequest, s
 		return err
 	}
 	r.applyState(state)
-	return r.checkDisk(r.store.ReadSlice(request, send))
+	if request.Filter == nil {
+		return r.checkDisk(r.store.ReadSlice(request, send))
+	}
+	response, err := r.store.FilterSlice(ctx, request)
+	if err != nil {
+		return err
+	}
+	return send(response)
 }
 
 // Fetch implements peer.Replica.

@@ -111,6 +111,8 @@ type cursor struct {
 	loadLeaf    func(*entry) (content, error)
 	sources     sourceHeap
 	freeBuffers []series.Points
+	// pending, if not nil, replaces sources.
+	pending *pendingStream
 }
 
 func newCursor(loader *loader, changes *overlay, interval series.Interval, acceptsIntact func(*entry) bool) *cursor {
@@ -164,6 +166,9 @@ func (c *cursor) reorder(s *source) {
 
 // visitPieces calls visit with the remaining pieces before end, in time order.
 func (c *cursor) visitPieces(end int64, visit func(*piece) error) error {
+	if c.pending != nil {
+		return c.visitPendingPieces(end, visit)
+	}
 	var current piece
 	for c.hasDataBefore(end) {
 		first, second, limit := c.sources[0], c.sources.getSecond(), end

@@ -25,11 +25,16 @@ type Reader struct {
 	changes *overlay
 	// scanPoints is the read-ahead of Raw and RawBlocks, or 0 for the largest.
 	scanPoints uint64
+	// pending, if not nil, replaces root, tops and changes.
+	pending *pendingStream
 }
 
 // OpenStream returns a reader of the stream id in state, or an error with
-// series.CodeNotFound.
+// series.CodeNotFound. With state.Pending, only Reader.Stream reports an unknown stream.
 func (s *Store) OpenStream(ctx context.Context, state RangeState, id series.StreamID) (*Reader, error) {
+	if state.Pending != nil {
+		return s.openPendingStream(state, id, DefaultMaxSectionBytes), nil
+	}
 	root, err := parseRoot(state.Root)
 	if err != nil {
 		return nil, err
@@ -54,6 +59,10 @@ func (s *Store) OpenStream(ctx context.Context, state RangeState, id series.Stre
 // ListStreams returns the streams of state that accept selects, in the order of
 // their IDs. The caller must not modify their tags.
 func (s *Store) ListStreams(ctx context.Context, state RangeState, accept func(series.Stream) bool) (streams []series.Stream, err error) {
+	state, err = state.loadIdentities(ctx)
+	if err != nil {
+		return nil, err
+	}
 	root, err := parseRoot(state.Root)
 	if err != nil {
 		return nil, err
@@ -89,6 +98,9 @@ func findMetadata(streams []series.Stream, id series.StreamID) *series.Stream {
 
 // Stream returns the metadata. The caller must not modify the tags.
 func (r *Reader) Stream(ctx context.Context) (series.Stream, error) {
+	if r.pending != nil {
+		return r.pending.readMetadata(ctx)
+	}
 	stored, err := r.store.newLoader(ctx).loadMetadata(&r.root)
 	if err != nil {
 		return series.Stream{}, err
@@ -100,6 +112,7 @@ func (r *Reader) Stream(ctx context.Context) (series.Stream, error) {
 func (r *Reader) newCursor(ctx context.Context, interval series.Interval, acceptsIntact func(*entry) bool) *cursor {
 	c := newCursor(r.store.newLoader(ctx), r.changes, interval, acceptsIntact)
 	c.addEntries(r.tops)
+	c.pending = r.pending
 	return c
 }
 
@@ -205,6 +218,9 @@ func (r *Reader) findFirstTime(ctx context.Context, interval series.Interval) (t
 // findTimeBefore searches first from the latest known write before end, to
 // avoid merging older overlapping writes. A deletion can make that search fail.
 func (r *Reader) findTimeBefore(ctx context.Context, end int64) (time int64, found bool, err error) {
+	if r.pending != nil {
+		return r.pending.findTimeBefore(ctx, end)
+	}
 	latestWrite := series.MinTime
 	consider := func(candidate int64) {
 		if candidate < end {

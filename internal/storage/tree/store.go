@@ -44,6 +44,8 @@ type cacheItem struct {
 type RangeState struct {
 	Root   []byte                               // A result of Flush, or nil for an empty range.
 	Deltas map[series.StreamID][]memtable.Delta // The later mutations, oldest first.
+	// Pending, if not nil, has the mutations between Root and Deltas. Only OpenStream and ListStreams accept it.
+	Pending PendingMutations
 }
 
 // NewStore returns a store that caches at most cacheBytes of parsed blobs.

@@ -72,9 +72,7 @@ func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, strea
 		err = b.addNearest(ctx, kind.Nearest.GetTime(), series.Direction(kind.Nearest.GetDirection()))
 	case *pb.QueryRequest_Describe_:
 		if streamExists {
-			var stream series.Stream
-			stream, err = b.reader.Stream(ctx)
-			b.page.Stream = pb.NewStream(stream)
+			err = b.addMetadata(ctx)
 		}
 	default:
 		err = series.Errorf(series.CodeInvalid, "the query has no known kind")
@@ -186,6 +184,15 @@ func (b *pageBuilder) addCompleteness(ctx context.Context, rate float64, maxGaps
 	b.page.Completeness = &pb.CompletenessReport{
 		Expected: totals.Expected, Received: totals.Received, NonFinite: totals.NonFinite, GapCount: totals.GapCount, Gaps: gaps,
 	}
+	return err
+}
+
+func (b *pageBuilder) addMetadata(ctx context.Context) error {
+	stream, err := b.reader.Stream(ctx)
+	if series.HasCode(err, series.CodeNotFound) {
+		return nil
+	}
+	b.page.Stream = pb.NewStream(stream)
 	return err
 }
 

@@ -48,18 +48,23 @@ type service struct {
 	largeResponses *semaphore.Weighted
 	gaps           *semaphore.Weighted
 	lists          *semaphore.Weighted
+	sections       sectionLimiter
 }
 
 // NewService returns the query service of a node.
 func NewService(source Source, store *tree.Store) pbconnect.QueryServiceHandler {
 	return &service{
-		source: source, store: store,
+		source: source, store: store, sections: newSectionLimiter(),
 		pendingCalls: semaphore.NewWeighted(maxPendingCalls), largeResponses: semaphore.NewWeighted(maxLargeResponses),
 		gaps: semaphore.NewWeighted(maxConcurrentGaps), lists: semaphore.NewWeighted(maxConcurrentLists),
 	}
 }
 
 func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
+	return repeatAfterReplay(ctx, request, s.buildPages)
+}
+
+func (s *service) buildPages(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
 	ids, err := validateQuery(request)
 	if err != nil {
 		return nil, err
@@ -85,7 +90,7 @@ func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.Quer
 		}
 		defer releaseAfterSend(ctx, response, s.gaps, gapCount)
 	}
-	return response, timeslice.Run(ctx, len(ids), func(ctx context.Context, index int) error {
+	err = s.sections.runTargets(ctx, states, func(ctx context.Context, index, maxSectionBytes int) error {
 		reader, err := s.store.OpenStream(ctx, states[index], ids[index])
 		exists := err == nil
 		if series.HasCode(err, series.CodeNotFound) {
@@ -93,10 +98,15 @@ func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.Quer
 		} else if err != nil {
 			return err
 		}
-		builder := newPageBuilder(reader, request, index, responseBytes)
+		builder := newPageBuilder(reader.WithMaxSectionBytes(maxSectionBytes), request, index, responseBytes)
 		response.Pages[index] = builder.page
 		return builder.build(ctx, request, exists)
 	})
+	if err != nil {
+		response.Pages = nil // The deferred calls then release their resources at once.
+		return nil, err
+	}
+	return response, nil
 }
 
 // releaseAfterSend relies on the server, which ends ctx once it has written the
@@ -135,6 +145,10 @@ func validateTargetCount(count int) error {
 }
 
 func (s *service) ListStreams(ctx context.Context, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
+	return repeatAfterReplay(ctx, request, s.buildStreamList)
+}
+
+func (s *service) buildStreamList(ctx context.Context, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
 	if err := validateTargetCount(len(request.Ranges)); err != nil {
 		return nil, err
 	}

@@ -19,6 +19,8 @@ type Query struct {
 	OmitsPoints bool
 	// WaitForReplay returns nil once listReplaying returns no range index for the node's mirror.
 	WaitForReplay func(listReplaying func(*cluster.State) []uint32) error
+	// OpenPending, if not nil, replaces WaitForReplay. It returns a reader of the pending slices of a range in state.
+	OpenPending func(state *cluster.State, rangeIndex uint32) tree.PendingMutations
 	// ConfirmOpen is the read barrier.
 	ConfirmOpen func() error
 	// GetState returns the mirror, from which the root of a range is read.
@@ -33,14 +35,7 @@ func NewNotServedError(rangeIndex uint32) error {
 // Read returns a snapshot of each range, by index, that includes every write
 // acknowledged before the call.
 func (b *Set) Read(query Query) (map[uint32]tree.RangeState, error) {
-	if err := query.WaitForReplay(func(state *cluster.State) (indexes []uint32) {
-		for _, r := range query.Ranges {
-			if record := state.Ranges[r.Range]; record.Epoch == r.Epoch && len(record.Pending) > 0 {
-				indexes = append(indexes, r.Range)
-			}
-		}
-		return indexes
-	}); err != nil {
+	if err := query.waitForReplay(); err != nil {
 		return nil, err
 	}
 	// The barrier follows the replay, so it proves that no successor had
@@ -51,18 +46,37 @@ func (b *Set) Read(query Query) (map[uint32]tree.RangeState, error) {
 	b.ApplyQueued()
 	snapshots := make(map[uint32]tree.RangeState, len(query.Ranges))
 	for _, r := range query.Ranges {
-		record, deltas := r.takeSnapshot(query)
+		state, deltas := r.takeSnapshot(query)
+		record := state.Ranges[r.Range]
 		if !r.IsServed() || record.Epoch != r.Epoch {
 			return nil, NewNotServedError(r.Range)
 		}
-		snapshots[r.Range] = tree.RangeState{Root: record.Root, Deltas: deltas}
+		snapshot := tree.RangeState{Root: record.Root, Deltas: deltas}
+		if len(record.Pending) > 0 {
+			snapshot.Pending = query.OpenPending(state, r.Range)
+		}
+		snapshots[r.Range] = snapshot
 	}
 	return snapshots, nil
 }
 
-// takeSnapshot returns the mutations of a range, and the record with the root
+func (q Query) waitForReplay() error {
+	if q.OpenPending != nil {
+		return nil
+	}
+	return q.WaitForReplay(func(state *cluster.State) (indexes []uint32) {
+		for _, r := range q.Ranges {
+			if record := state.Ranges[r.Range]; record.Epoch == r.Epoch && len(record.Pending) > 0 {
+				indexes = append(indexes, r.Range)
+			}
+		}
+		return indexes
+	})
+}
+
+// takeSnapshot returns the mutations of a range, and the state with the root and the slices
 // that they apply to. That root may already hold the frozen mutations, which is harmless.
-func (r *Range) takeSnapshot(query Query) (*cluster.Range, Deltas) {
+func (r *Range) takeSnapshot(query Query) (*cluster.State, Deltas) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	ids, snapshotBuffer := query.Streams[r.Range], (*memtable.Buffer).Snapshot
@@ -81,5 +95,5 @@ func (r *Range) takeSnapshot(query Query) (*cluster.Range, Deltas) {
 			deltas[id] = append(slices.Clip(r.frozen[id]), snapshotBuffer(buffer))
 		}
 	}
-	return query.GetState(r.Range).Ranges[r.Range], deltas
+	return query.GetState(r.Range), deltas
 }

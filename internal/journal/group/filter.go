@@ -1,0 +1,65 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/journal/segment"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/series"
+)
+
+// ErrReleased means that a range has flushed more than the caller's record of it shows, and the replicas have freed that.
+var ErrReleased = errors.New("the slice is released")
+
+// Filter returns the mutations that filter selects from all pending slices of a range, oldest
+// first. They are complete only in interval, which can be shorter than that of filter.
+func (r *SliceReader) Filter(ctx context.Context, state *cluster.State, index uint32, filter *pb.SliceFilter,
+) (deltas map[series.StreamID][]memtable.Delta, interval series.Interval, _ error) {
+	base := state.Ranges[index]
+	maxSliceBytes := filter.MaxBytes / int64(len(base.Pending))
+	deltas, interval = map[series.StreamID][]memtable.Delta{}, filter.Interval.ToSeries()
+	for ; len(base.Pending) > 0; base = base.Advance(nil, base.Pending[0].End) {
+		cursor := protocol.NewSliceCursor(base)
+		if cursor.IsDone() {
+			continue
+		}
+		cursor.Filter = &pb.SliceFilter{
+			Stream: filter.Stream, Interval: pb.NewInterval(interval), IsBackward: filter.IsBackward, MaxBytes: maxSliceBytes,
+		}
+		response, err := r.filterSlice(ctx, state, cursor)
+		if err != nil {
+			return nil, interval, err
+		}
+		interval = response.FilterResult.Interval.ToSeries()
+		for _, block := range response.Blocks {
+			if err := segment.AppendDeltas(deltas, block); err != nil {
+				return nil, interval, err
+			}
+		}
+	}
+	return deltas, interval, nil
+}
+
+func (r *SliceReader) filterSlice(ctx context.Context, state *cluster.State, cursor *protocol.SliceCursor,
+) (response *pb.ReadSliceResponse, _ error) {
+	_, err := r.readSlice(ctx, state, cursor, func(received *pb.ReadSliceResponse) bool {
+		response = received
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	switch status := response.FilterResult.Status; status {
+	case pb.FilterResult_STATUS_COMPLETE:
+		return response, nil
+	case pb.FilterResult_STATUS_RELEASED:
+		return nil, ErrReleased
+	default:
+		return nil, fmt.Errorf("filter a slice of range %d: status=%v", cursor.Base.Index, status)
+	}
+}

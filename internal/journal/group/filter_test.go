@@ -1,0 +1,21 @@
+package group
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+)
+
+func TestFilterAcceptsNoAnswerOfAReplicaThatIgnoresIt(t *testing.T) {
+	immediate := []time.Duration{0, 0, 0}
+	group := &delayedGroup{delaysMs: [][]time.Duration{immediate, immediate, immediate}}
+	reader := NewSliceReader(Client{Scheduler: task.System, Network: group})
+	_, _, err := reader.Filter(t.Context(), group.makeState(), 0, new(pb.SliceFilter))
+	require.ErrorIs(t, err, protocol.ErrFilterIgnored)
+	require.EqualValues(t, 3, group.requestCount.Load(), "each replica is asked once")
+}

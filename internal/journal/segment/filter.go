@@ -1,0 +1,125 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/google/uuid"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// maxFilterBytes is the highest SliceFilter.MaxBytes that has an effect.
+	maxFilterBytes = 4 << 20
+	// maxExcessBytes bounds what no shorter interval can avoid: identities, or the mutations that span one timestamp.
+	maxExcessBytes = 4 << 20
+	// itemOverheadBytes is the memory of a delta, a chunk or a deletion on the node, apart from its encoding.
+	itemOverheadBytes = 256
+)
+
+// ErrResultTooLarge means that the result of a Filter cannot be divided into parts of bounded memory.
+var ErrResultTooLarge = errors.New("the filtered mutations exceed the size limit")
+
+// Filter collects what one query needs from the blocks of a slice. It is not safe for concurrent use.
+type Filter interface {
+	// OrderBlocks receives the summaries of a slice in journal order. It returns the indexes
+	// of the blocks that can contribute, in the order that lets NeedsBlock exclude the most.
+	OrderBlocks(summaries []BlockSummary) []int
+	// NeedsBlock reports whether such a block can still contribute.
+	NeedsBlock(summary BlockSummary) bool
+	// NeedsRecord is NeedsBlock for a record of a segment without a file.
+	NeedsRecord(outline *Outline, recordIndex int) bool
+	// ListStreams returns the selected streams, or nil for all.
+	ListStreams() []series.StreamID
+	// AddBlock adds the block of the records up to sequence, without retaining it. The order of the calls is
+	// arbitrary. identityDigest is zero unless the block is that of a whole segment.
+	AddBlock(block []byte, sequence, identityDigest uint64) error
+	// GetResult returns the filtered blocks in journal order, and the interval in which they are complete.
+	GetResult() (blocks [][]byte, interval series.Interval)
+}
+
+// NewFilter returns an empty Filter.
+func NewFilter(request *pb.SliceFilter) (Filter, error) {
+	if len(request.Stream) == 0 {
+		return new(identityFilter), nil
+	}
+	id, err := uuid.FromBytes(request.Stream)
+	if err != nil {
+		return nil, series.Errorf(series.CodeInvalid, "slice filter: %v", err)
+	}
+	return &pointFilter{
+		id: id, interval: request.Interval.ToSeries(), isBackward: request.IsBackward,
+		maxBytes: int(min(max(request.MaxBytes, 1), maxFilterBytes)), lacksStream: map[uint64]bool{},
+	}, nil
+}
+
+// filteredDelta is the part of a delta that a Filter has selected.
+type filteredDelta struct {
+	sequence uint64
+	id       series.StreamID
+	encoded  []byte
+}
+
+// encodeBlocks returns one block for each sequence number.
+func encodeBlocks(deltas []filteredDelta) (blocks [][]byte) {
+	slices.SortStableFunc(deltas, func(a, b filteredDelta) int { return cmp.Compare(a.sequence, b.sequence) })
+	block := new(pb.RangeBlock)
+	for position, delta := range deltas {
+		block.StreamIds = append(block.StreamIds, delta.id[:])
+		block.Deltas = append(block.Deltas, delta.encoded)
+		if position+1 == len(deltas) || deltas[position+1].sequence != delta.sequence {
+			blocks = append(blocks, pb.Marshal(block))
+			block = new(pb.RangeBlock)
+		}
+	}
+	return blocks
+}
+
+// identityFilter selects the existence and the metadata of all streams.
+type identityFilter struct {
+	deltas    []filteredDelta
+	sizeBytes int
+}
+
+// OrderBlocks omits a block that repeats an earlier one, unless a stream was deleted in between.
+func (f *identityFilter) OrderBlocks(summaries []BlockSummary) (indexes []int) {
+	isKnown := map[uint64]bool{}
+	for index, summary := range summaries {
+		if summary.IdentityDigest == 0 {
+			clear(isKnown)
+		}
+		if !isKnown[summary.IdentityDigest] {
+			indexes = append(indexes, index)
+		}
+		isKnown[summary.IdentityDigest] = true
+	}
+	return indexes
+}
+
+func (f *identityFilter) NeedsBlock(BlockSummary) bool { return true }
+
+func (f *identityFilter) NeedsRecord(outline *Outline, recordIndex int) bool {
+	return outline.recordIntervals[recordIndex] == series.AllTime
+}
+
+func (f *identityFilter) ListStreams() []series.StreamID { return nil }
+
+func (f *identityFilter) AddBlock(block []byte, sequence, _ uint64) error {
+	err := VisitDeltas(block, func(id series.StreamID, delta memtable.Delta) {
+		encoded := delta.SelectIdentity().AppendBinary(nil)
+		f.deltas = append(f.deltas, filteredDelta{sequence, id, encoded})
+		f.sizeBytes += itemOverheadBytes + len(encoded)
+	})
+	if err == nil && f.sizeBytes > maxFilterBytes+maxExcessBytes {
+		return ErrResultTooLarge
+	}
+	return err
+}
+
+func (f *identityFilter) GetResult() ([][]byte, series.Interval) {
+	return encodeBlocks(f.deltas), series.AllTime
+}

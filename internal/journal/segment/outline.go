@@ -1,0 +1,194 @@
+package segment
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/batch"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Outline says which ranges a segment mutates, and at which timestamps. With it, a
+// query skips a segment without reading it, whether or not the segment has a file.
+type Outline struct {
+	// Coverage is ordered, and has one element for each block.
+	Coverage []cluster.RangeEpoch
+	// summaries has an element for each element of Coverage. It is nil for a file of format version 1.
+	summaries []BlockSummary
+	// recordIntervals has the timestamps that each record mutates. It is nil for a file. The interval
+	// is series.AllTime if the record defines a layout, or can create, describe or delete a stream.
+	recordIntervals []series.Interval
+}
+
+// BlockSummary describes the mutations of one range and epoch in one segment.
+type BlockSummary struct {
+	// Interval contains every timestamp that they write or delete.
+	Interval series.Interval
+	// IdentityDigest is a hash of the streams, and of whether each gets points and metadata.
+	// It is zero if a stream may be deleted.
+	IdentityDigest uint64
+}
+
+// emptyInterval is the identity element of unite.
+var emptyInterval = series.Interval{Start: series.EndOfTime, End: series.MinTime}
+
+func unite(a, b series.Interval) series.Interval {
+	return series.Interval{Start: min(a.Start, b.Start), End: max(a.End, b.End)}
+}
+
+func intersects(a, b series.Interval) bool { return max(a.Start, b.Start) < min(a.End, b.End) }
+
+// Covers reports whether the segment has a block for key.
+func (o *Outline) Covers(key cluster.RangeEpoch) bool {
+	_, ok := slices.BinarySearchFunc(o.Coverage, key, compareCoverage)
+	return ok
+}
+
+// GetSummary returns the summary of the block for key, which the segment must cover.
+func (o *Outline) GetSummary(key cluster.RangeEpoch) BlockSummary {
+	if o.summaries == nil {
+		return BlockSummary{Interval: series.AllTime}
+	}
+	position, _ := slices.BinarySearchFunc(o.Coverage, key, compareCoverage)
+	return o.summaries[position]
+}
+
+// ComputeOutline returns the outline of the records of a whole segment. It decodes no values.
+func ComputeOutline(records []*pb.Record) (*Outline, error) {
+	builder := outlineBuilder{layoutsByID: map[uint64]*layoutOutline{}}
+	outline := &Outline{recordIntervals: make([]series.Interval, 0, len(records))}
+	err := visitBodies(records, func(body *pb.RecordBody) error {
+		outline.recordIntervals = append(outline.recordIntervals, builder.addBody(body))
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	summaries := builder.summarizeBlocks()
+	outline.Coverage = slices.SortedFunc(maps.Keys(summaries), compareCoverage)
+	for _, key := range outline.Coverage {
+		outline.summaries = append(outline.summaries, summaries[key])
+	}
+	return outline, nil
+}
+
+// The effects of the mutations of a layout on the identity of its streams.
+const (
+	effectPoints byte = 1 << iota
+	effectMetadata
+	effectStreamDeletion
+)
+
+// layoutOutline is the combined effect of the mutations of one layout.
+type layoutOutline struct {
+	columns  []*pb.Column
+	interval series.Interval
+	effects  byte
+	// streamDeletionCount is that of the builder at the last points of the layout.
+	streamDeletionCount int
+}
+
+type outlineBuilder struct {
+	layouts             []*layoutOutline
+	layoutsByID         map[uint64]*layoutOutline
+	streamDeletionCount int
+	block               batch.Block
+}
+
+// addBody returns the record's element of Outline.recordIntervals.
+func (b *outlineBuilder) addBody(body *pb.RecordBody) series.Interval {
+	interval := emptyInterval
+	for _, layout := range body.Layouts {
+		added := &layoutOutline{columns: layout.Columns, interval: emptyInterval}
+		b.layouts = append(b.layouts, added)
+		b.layoutsByID[layout.Id] = added
+		interval = series.AllTime
+	}
+	for _, mutation := range body.Mutations {
+		interval = unite(interval, b.addMutation(mutation))
+	}
+	return interval
+}
+
+// addMutation returns the interval for which a query needs the mutation. It treats a malformed
+// mutation like the deletion of a stream, so that a query reads it and reports the error.
+func (b *outlineBuilder) addMutation(mutation *pb.Mutation) series.Interval {
+	layout := b.layoutsByID[mutation.Layout]
+	switch {
+	case layout == nil || len(layout.columns) == 0:
+	case mutation.Kind == pb.Mutation_KIND_POINTS && b.block.Parse(mutation.Points, len(layout.columns)) == nil:
+		return b.addPoints(layout, b.block.Times)
+	case mutation.Kind == pb.Mutation_KIND_DELETE_INTERVAL:
+		layout.interval = unite(layout.interval, mutation.Interval.ToSeries())
+		return mutation.Interval.ToSeries()
+	case mutation.Kind == pb.Mutation_KIND_DESCRIBE:
+		layout.effects |= effectMetadata
+	default:
+		layout.effects |= effectStreamDeletion
+		layout.interval = series.AllTime
+		b.streamDeletionCount++
+	}
+	return series.AllTime
+}
+
+func (b *outlineBuilder) addPoints(layout *layoutOutline, times []int64) series.Interval {
+	written := series.Interval{Start: slices.Min(times), End: slices.Max(times) + 1}
+	layout.interval = unite(layout.interval, written)
+	if layout.effects&effectPoints != 0 && layout.streamDeletionCount == b.streamDeletionCount {
+		return written
+	}
+	// These points can create a stream.
+	layout.effects |= effectPoints
+	layout.streamDeletionCount = b.streamDeletionCount
+	return series.AllTime
+}
+
+func (b *outlineBuilder) summarizeBlocks() map[cluster.RangeEpoch]BlockSummary {
+	summaries := map[cluster.RangeEpoch]BlockSummary{}
+	var hashed []byte
+	for _, layout := range b.layouts {
+		for _, column := range layout.columns {
+			summary, exists := summaries[getKey(column)]
+			if !exists {
+				summary = BlockSummary{Interval: emptyInterval, IdentityDigest: 1}
+			}
+			summary.Interval = unite(summary.Interval, layout.interval)
+			if layout.effects&effectStreamDeletion != 0 {
+				summary.IdentityDigest = 0
+			} else if summary.IdentityDigest != 0 {
+				// A sum does not depend on the order of the layouts, which differs between segments.
+				hashed = append(append(hashed[:0], layout.effects), column.Stream.GetId()...)
+				summary.IdentityDigest += xxhash.Sum64(hashed)
+			}
+			summaries[getKey(column)] = summary
+		}
+	}
+	return summaries
+}
+
+// encodeSummaries adds the summaries to the header of the segment's file.
+func (o *Outline) encodeSummaries(header *pb.SegmentIndex) {
+	for _, summary := range o.summaries {
+		header.StartTimes = append(header.StartTimes, summary.Interval.Start)
+		header.EndTimes = append(header.EndTimes, summary.Interval.End)
+		header.IdentityDigests = append(header.IdentityDigests, summary.IdentityDigest)
+	}
+}
+
+// decodeSummaries returns nil unless header has a summary of each block.
+func decodeSummaries(header *pb.SegmentIndex) []BlockSummary {
+	count := len(header.Ranges)
+	if len(header.StartTimes) != count || len(header.EndTimes) != count || len(header.IdentityDigests) != count {
+		return nil
+	}
+	summaries := make([]BlockSummary, count)
+	for position := range summaries {
+		interval := series.Interval{Start: header.StartTimes[position], End: header.EndTimes[position]}
+		summaries[position] = BlockSummary{Interval: interval, IdentityDigest: header.IdentityDigests[position]}
+	}
+	return summaries
+}

@@ -1,0 +1,240 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/segment"
+	"github.com/phasordb/phasordb/internal/journal/span"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
+)
+
+// These limits bound the memory of all filtered reads to about 400 MiB. Large
+// inputs have their own limit, so that a short query never waits for them.
+const (
+	maxFilteredReads = 16
+	maxSmallInputs   = 16
+	maxLargeInputs   = 3
+	largeInputBytes  = 4 << 20
+	// A filtered read has one worker for each bytesPerWorker of its result. With more, a
+	// read for a small result would load segments that it then discards.
+	bytesPerWorker   = 8 << 10
+	maxFilterWorkers = 8
+)
+
+var errReleased = errors.New("the range has released a part of the slice")
+
+// filterTokens holds a semaphore for each limit of the filtered reads.
+type filterTokens struct{ reads, smallInputs, largeInputs task.Mutex }
+
+func newFilterTokens(scheduler task.Scheduler) filterTokens {
+	return filterTokens{
+		reads:       scheduler.NewSemaphore(maxFilteredReads),
+		smallInputs: scheduler.NewSemaphore(maxSmallInputs),
+		largeInputs: scheduler.NewSemaphore(maxLargeInputs),
+	}
+}
+
+// reserveInput waits until sizeBytes of one segment may be loaded.
+func (t filterTokens) reserveInput(sizeBytes int64) (release func()) {
+	tokens := t.smallInputs
+	if sizeBytes >= largeInputBytes {
+		tokens = t.largeInputs
+	}
+	tokens.Lock()
+	return tokens.Unlock
+}
+
+// FilterSlice is ReadSlice for a request with a filter. It never takes a released segment for an empty one.
+func (s *Store) FilterSlice(ctx context.Context, request *pb.ReadSliceRequest) (*pb.ReadSliceResponse, error) {
+	filter, err := segment.NewFilter(request.Filter)
+	if err != nil {
+		return nil, err
+	}
+	s.filterTokens.reads.Lock()
+	defer s.filterTokens.reads.Unlock()
+	read := &filteredRead{
+		store: s, journal: cluster.JournalID(request.Journal), requested: span.FromMessage(request.Span),
+		key: cluster.RangeEpoch{Range: request.Range, Epoch: request.Epoch}, filter: filter,
+	}
+	err = read.run(ctx, int(min(max(request.Filter.MaxBytes/bytesPerWorker, 1), maxFilterWorkers)))
+	result := new(pb.FilterResult)
+	response := &pb.ReadSliceResponse{Span: request.Span, FilterResult: result}
+	switch {
+	case err == nil:
+		blocks, interval := filter.GetResult()
+		response.Blocks, result.Interval = blocks, pb.NewInterval(interval)
+	case errors.Is(err, errReleased):
+		result.Status = pb.FilterResult_STATUS_RELEASED
+	case errors.Is(err, segment.ErrResultTooLarge):
+		result.Status = pb.FilterResult_STATUS_TOO_LARGE
+	default:
+		return nil, err
+	}
+	return response, nil
+}
+
+// filteredRead is one call of FilterSlice.
+type filteredRead struct {
+	store     *Store
+	journal   cluster.JournalID
+	key       cluster.RangeEpoch
+	requested span.Span
+
+	filterMutex sync.Mutex
+	filter      segment.Filter
+}
+
+// run passes the blocks that the filter needs to it.
+func (r *filteredRead) run(ctx context.Context, workerCount int) error {
+	segments, err := r.listSegments()
+	if err != nil {
+		return err
+	}
+	err = r.readSegments(ctx, segments, workerCount)
+	if err != nil {
+		// A segment may have been freed during the read.
+		_, listError := r.listSegments()
+		return errors.Join(err, listError)
+	}
+	return nil
+}
+
+// listSegments returns the segments of the requested span that are not freed, or errReleased.
+func (r *filteredRead) listSegments() (segments []*storedSegment, _ error) {
+	s := r.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	j, err := s.findSliceJournal(r.journal, r.requested)
+	if err != nil && r.hasFlushed(r.requested.First) {
+		return nil, errReleased
+	}
+	if err != nil {
+		return nil, err
+	}
+	for sequence := r.requested.First; sequence <= r.requested.Last; {
+		if freed, isFreed := j.freed.Find(sequence); isFreed {
+			// s.state is at least as new as the one that justified the free. So if the
+			// range has not flushed these records, their segments did not cover it.
+			if r.hasFlushed(sequence) {
+				return nil, errReleased
+			}
+			sequence = freed.Last + 1
+			continue
+		}
+		stored := j.findSegment(sequence)
+		if stored == nil {
+			return nil, s.newMissingSegmentError(r.journal, sequence)
+		}
+		segments = append(segments, stored)
+		sequence = stored.last + 1
+	}
+	return segments, nil
+}
+
+// hasFlushed requires the mutex of the store.
+func (r *filteredRead) hasFlushed(sequence uint64) bool {
+	return len(r.store.state.SkipReleased([]cluster.RangeEpoch{r.key}, sequence)) == 0
+}
+
+func (r *filteredRead) readSegments(ctx context.Context, segments []*storedSegment, workerCount int) error {
+	var covering []*storedSegment
+	var summaries []segment.BlockSummary
+	for _, stored := range segments {
+		outline, err := r.store.loadOutline(stored)
+		if err != nil {
+			return err
+		}
+		if outline.Covers(r.key) {
+			covering = append(covering, stored)
+			summaries = append(summaries, outline.GetSummary(r.key))
+		}
+	}
+	order := r.filter.OrderBlocks(summaries)
+	return r.store.config.Scheduler.ForEach(ctx, len(order), workerCount, func(ctx context.Context, position int) error {
+		index := order[position]
+		if ctx.Err() != nil || !r.needsBlock(summaries[index]) {
+			return ctx.Err()
+		}
+		return r.readSegment(covering[index])
+	})
+}
+
+func (r *filteredRead) readSegment(stored *storedSegment) error {
+	s := r.store
+	s.mutex.Lock()
+	index, outline, logged := stored.index, stored.outline, stored.records
+	isReadable := stored.isComplete() && !stored.isRemoved
+	s.mutex.Unlock()
+	if !isReadable {
+		return s.newMissingSegmentError(r.journal, stored.first)
+	}
+	if index == nil {
+		return r.readRecords(stored, r.selectRecords(outline, logged))
+	}
+	release := s.filterTokens.reserveInput(index.BlockSize(r.key))
+	defer release()
+	block, err := s.readBlock(stored, index, r.key, nil)
+	if err != nil {
+		return err
+	}
+	return r.addBlock(block, index.Span.Last, index.GetSummary(r.key).IdentityDigest)
+}
+
+// readRecords extracts blocks from some records of a segment. That takes a small fraction of the time of its rewrite.
+func (r *filteredRead) readRecords(stored *storedSegment, logged []loggedRecord) error {
+	var sizeBytes int64
+	for _, record := range logged {
+		sizeBytes += record.entry.SizeBytes
+	}
+	release := r.store.filterTokens.reserveInput(sizeBytes)
+	defer release()
+	records, err := r.store.loadRecords(stored, logged)
+	if err != nil {
+		return series.Errorf(series.CodeUnavailable, "read %s: %v", stored.getFileName(), err)
+	}
+	remaining := r.requested
+	isRemaining := func(record *pb.Record) bool {
+		return record.Sequence >= remaining.First && record.Sequence <= remaining.Last
+	}
+	for slices.ContainsFunc(records, isRemaining) {
+		block, last, err := segment.ExtractBlock(records, r.key, remaining, r.filter.ListStreams()...)
+		if err != nil {
+			return series.Errorf(series.CodeDataLoss, "read %s: %v", stored.getFileName(), err)
+		}
+		if err := r.addBlock(block, last, 0); err != nil {
+			return err
+		}
+		remaining.First = last + 1
+	}
+	return nil
+}
+
+func (r *filteredRead) needsBlock(summary segment.BlockSummary) bool {
+	r.filterMutex.Lock()
+	defer r.filterMutex.Unlock()
+	return r.filter.NeedsBlock(summary)
+}
+
+// selectRecords takes all records of a segment.
+func (r *filteredRead) selectRecords(outline *segment.Outline, logged []loggedRecord) (selected []loggedRecord) {
+	r.filterMutex.Lock()
+	defer r.filterMutex.Unlock()
+	for index, record := range logged {
+		if r.filter.NeedsRecord(outline, index) {
+			selected = append(selected, record)
+		}
+	}
+	return selected
+}
+
+func (r *filteredRead) addBlock(block []byte, sequence, identityDigest uint64) error {
+	r.filterMutex.Lock()
+	defer r.filterMutex.Unlock()
+	return r.filter.AddBlock(block, sequence, identityDigest)
+}

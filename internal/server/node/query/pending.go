@@ -1,0 +1,66 @@
+package query
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+)
+
+// A target whose range has pending slices holds a section of them in memory. These limits
+// keep the sum near 48 MiB, and leave room for short calls beside one that scans many streams.
+const (
+	maxPendingTargets        = 64
+	maxPendingTargetsPerCall = 16
+	maxLargeSections         = 8
+	largeSectionBytes        = 4 << 20
+)
+
+// sectionLimiter bounds the memory of the pending mutations that the queries of a node have loaded.
+type sectionLimiter struct {
+	targets, largeSections *semaphore.Weighted
+}
+
+func newSectionLimiter() sectionLimiter {
+	return sectionLimiter{semaphore.NewWeighted(maxPendingTargets), semaphore.NewWeighted(maxLargeSections)}
+}
+
+// runTargets is timeslice.Run with one task for each element of states.
+func (l sectionLimiter) runTargets(
+	ctx context.Context, states []tree.RangeState, run func(ctx context.Context, index, maxSectionBytes int) error,
+) error {
+	callTargets := semaphore.NewWeighted(maxPendingTargetsPerCall)
+	return timeslice.Run(ctx, len(states), func(ctx context.Context, index int) (err error) {
+		if states[index].Pending == nil {
+			return run(ctx, index, 0)
+		}
+		for _, tokens := range []*semaphore.Weighted{callTargets, l.targets} {
+			timeslice.WaitForIO(ctx, func() { err = tokens.Acquire(ctx, 1) })
+			if err != nil {
+				return err
+			}
+			defer tokens.Release(1)
+		}
+		if !l.largeSections.TryAcquire(1) {
+			return run(ctx, index, tree.DefaultMaxSectionBytes)
+		}
+		defer l.largeSections.Release(1)
+		return run(ctx, index, largeSectionBytes)
+	})
+}
+
+// repeatAfterReplay repeats a call whose snapshot a replay has superseded. That
+// ends, because each repetition starts from a root that holds more of the slices.
+func repeatAfterReplay[Request, Response any](
+	ctx context.Context, request *Request, call func(context.Context, *Request) (*Response, error),
+) (*Response, error) {
+	for {
+		response, err := call(ctx, request)
+		if !errors.Is(err, tree.ErrPendingReplayed) {
+			return response, err
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package memtable
+
+import "github.com/phasordb/phasordb/series"
+
+// SelectInterval returns a delta without metadata that has the same effect as d on the points in interval.
+// Its effect on other points is unspecified. It shares the blocks of d, which must have no tail.
+func (d Delta) SelectInterval(interval series.Interval) Delta {
+	var selected Delta
+	selected.deletesStream = d.deletesStream
+	// selectedCounts[i] is the number of selected chunks among the first i.
+	selectedCounts := make([]int, len(d.chunks)+1)
+	for index, chunk := range d.chunks {
+		if chunk.Last >= interval.Start && chunk.First < interval.End {
+			selected.chunks = append(selected.chunks, chunk)
+		}
+		selectedCounts[index+1] = len(selected.chunks)
+	}
+	for _, deletion := range d.deletions {
+		if deletion.End > interval.Start && deletion.Start < interval.End {
+			deletion.ChunkCount = selectedCounts[deletion.ChunkCount]
+			selected.deletions = append(selected.deletions, deletion)
+		}
+	}
+	return selected
+}
+
+// SelectIdentity returns a small delta, of which only DeletesStream, Stream and HasPoints
+// are valid. Unlike that of Buffer.SnapshotIdentity, it can be stored. d must have no tail.
+func (d Delta) SelectIdentity() Delta {
+	var selected Delta
+	selected.deletesStream, selected.stream = d.deletesStream, d.stream
+	if len(d.chunks) > 0 {
+		selected.chunks = []Chunk{{Summary: d.chunks[0].Summary}}
+	}
+	return selected
+}
+
+// IsEmpty reports whether the delta changes nothing.
+func (d Delta) IsEmpty() bool {
+	return !d.deletesStream && d.stream == nil && len(d.deletions) == 0 && !d.HasPoints()
+}
