@@ -28,9 +28,10 @@ const (
 
 // handler applies a profile to the requests for next.
 type handler struct {
-	profile workload.S3Profile
-	next    http.Handler
-	isDown  atomic.Bool
+	profile      workload.S3Profile
+	next         http.Handler
+	isDown       atomic.Bool
+	requestCount atomic.Int64
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -48,6 +49,7 @@ func (h *handler) drawOutcome() (delay time.Duration, isRefused bool) {
 }
 
 func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	h.requestCount.Add(1)
 	delay, isRefused := h.drawOutcome()
 	task.System.Sleep(request.Context(), delay)
 	if !isRefused && !h.isDown.Load() {
@@ -60,11 +62,29 @@ func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	_, _ = io.WriteString(response, slowDownReply)
 }
 
+// Proxy forwards requests to an S3 server.
+type Proxy struct {
+	*httptest.Server
+	handler *handler
+}
+
+// StartProxy starts a proxy on loopback for the S3 server at endpoint.
+func StartProxy(endpoint *url.URL, profile workload.S3Profile, seed uint64) *Proxy {
+	// This proxy keeps the Host header, which the signature covers.
+	forwarder := httputil.NewSingleHostReverseProxy(endpoint)
+	forwarder.Transport = &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true}
+	forwarder.ErrorLog = slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug) // Nodes cancel hedged requests.
+	profiled := &handler{profile: profile, next: forwarder, random: rand.New(rand.NewPCG(seed, 0))}
+	return &Proxy{Server: httptest.NewServer(profiled), handler: profiled}
+}
+
+// GetRequestCount returns the number of requests so far, with retries and hedged requests.
+func (p *Proxy) GetRequestCount() int64 { return p.handler.requestCount.Load() }
+
 // Store is an S3 server with its proxy.
 type Store struct {
-	server  *seaweedfs.Server
-	handler *handler
-	proxy   *httptest.Server
+	server *seaweedfs.Server
+	proxy  *Proxy
 }
 
 // Start starts a Store with its data in directory. It sets the credentials in
@@ -79,12 +99,7 @@ func Start(ctx context.Context, directory string, profile workload.S3Profile, se
 	if err != nil {
 		return nil, err
 	}
-	// This proxy keeps the Host header, which the signature covers.
-	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.Address})
-	forwarder.Transport = &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true}
-	forwarder.ErrorLog = slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug) // Nodes cancel hedged requests.
-	profiled := &handler{profile: profile, next: forwarder, random: rand.New(rand.NewPCG(seed, 0))}
-	return &Store{server: server, handler: profiled, proxy: httptest.NewServer(profiled)}, nil
+	return &Store{server: server, proxy: StartProxy(&url.URL{Scheme: "http", Host: server.Address}, profile, seed)}, nil
 }
 
 // URL returns the value of the nodes' --object-store flag.
@@ -92,7 +107,7 @@ func (s *Store) URL() string { return seaweedfs.FormatURL(s.proxy.Listener.Addr(
 
 // SetAvailable starts or ends an outage, in which every request is refused.
 func (s *Store) SetAvailable(isAvailable bool) error {
-	s.handler.isDown.Store(!isAvailable)
+	s.proxy.handler.isDown.Store(!isAvailable)
 	return nil
 }
 
