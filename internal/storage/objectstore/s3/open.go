@@ -14,7 +14,6 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
@@ -24,7 +23,7 @@ const (
 	defaultRegion   = "us-east-1"
 	defaultTimeout  = 10 * time.Second
 	// maxIdleConnections covers the parallel reads of a cold query.
-	maxIdleConnections = 256
+	maxIdleConnections = 1024
 )
 
 var parameterNames = []string{"endpoint", "region", "credentials", "timeout"}
@@ -39,7 +38,7 @@ func Open(storeURL *url.URL) (*Store, error) {
 	if err := s3utils.CheckValidBucketName(storeURL.Host); err != nil {
 		return nil, fmt.Errorf("bucket %q: %w", storeURL.Host, err)
 	}
-	store := &Store{bucket: storeURL.Host, timeout: defaultTimeout, hedges: semaphore.NewWeighted(maxConcurrentHedges)}
+	store := &Store{bucket: storeURL.Host, timeout: defaultTimeout}
 	if prefix := strings.Trim(storeURL.Path, "/"); prefix != "" {
 		if err := objectstore.ValidateName(prefix); err != nil {
 			return nil, err
@@ -64,6 +63,7 @@ func Open(storeURL *url.URL) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	store.hedger = newHedger(store.timeout / hedgeTimeoutDivisor)
 	store.client = minio.Core{Client: client}
 	return store, nil
 }

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
@@ -37,10 +36,8 @@ const (
 	minBytesPerSecond = 1 << 20
 	// maxDeleteCount is the limit of one DeleteObjects request.
 	maxDeleteCount = 1000
-	// A read that takes timeout/hedgeTimeoutDivisor gets a second, hedged request.
+	// A read is hedged after timeout/hedgeTimeoutDivisor at the latest.
 	hedgeTimeoutDivisor = 10
-	// maxConcurrentHedges bounds the load that hedging adds to a slow server.
-	maxConcurrentHedges = 8
 )
 
 // The library has no back-off setting for one client.
@@ -56,7 +53,7 @@ type Store struct {
 	prefix string // Empty, or ends with "/".
 	// timeout bounds the wait for a connection, and for the headers of a response.
 	timeout time.Duration
-	hedges  *semaphore.Weighted
+	hedger  *hedger
 }
 
 // computeTimeLimit returns the limit of one request of byteCount bytes, with its retries.
@@ -92,32 +89,20 @@ func (s *Store) ReadAt(ctx context.Context, name string, offset int64, length in
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.computeTimeLimit(length))
 	defer cancel()
-	hedgeData := make(chan []byte, 1)
-	defer time.AfterFunc(s.timeout/hedgeTimeoutDivisor, func() {
-		if s.hedges.Acquire(ctx, 1) != nil {
-			return
-		}
-		defer s.hedges.Release(1)
-		if data, err := s.readWithRetries(ctx, name, offset, length); err == nil {
-			hedgeData <- data
-			cancel()
-		}
-	}).Stop()
-	data, err := s.readWithRetries(ctx, name, offset, length)
-	if len(hedgeData) > 0 {
-		return <-hedgeData, nil
+	data, err := s.hedger.runRead(ctx, length, func(ctx context.Context) ([]byte, error) {
+		return s.readWithRetries(ctx, s.prefix+name, offset, length)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read object %q in bucket %q: offset=%d length=%d: %w", s.prefix+name, s.bucket, offset, length, err)
 	}
-	return data, err
+	return data, nil
 }
 
-func (s *Store) readWithRetries(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+func (s *Store) readWithRetries(ctx context.Context, key string, offset int64, length int) ([]byte, error) {
 	for attempt := 1; ; attempt++ {
-		data, err := s.readRange(ctx, s.prefix+name, offset, length)
-		if err == nil {
-			return data, nil
-		}
+		data, err := s.readRange(ctx, key, offset, length)
 		if !errors.Is(err, errInterrupted) || attempt == maxAttempts || ctx.Err() != nil {
-			return nil, fmt.Errorf("read object %q in bucket %q: offset=%d length=%d: %w", s.prefix+name, s.bucket, offset, length, err)
+			return data, err
 		}
 	}
 }
