@@ -96,7 +96,7 @@ func (n *syntheticNode) newUpdates(work tree.Maintenance) []tree.RangeUpdate {
 	updates := make([]tree.RangeUpdate, len(n.roots))
 	for index, root := range n.roots {
 		state := tree.RangeState{Root: root, Deltas: map[series.StreamID][]memtable.Delta{}}
-		updates[index] = tree.RangeUpdate{RangeState: state, Range: uint32(index), Maintenance: work}
+		updates[index] = tree.RangeUpdate{RangeState: state, Range: uint32(index), PermitsVersion2: true, Maintenance: work}
 	}
 	return updates
 }

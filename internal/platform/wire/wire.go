@@ -97,6 +97,15 @@ var zeroField [16]byte
 // ReadUint8 reads one byte.
 func (d *Decoder) ReadUint8() uint8 { return d.readFixed(1)[0] }
 
+// SkipByte reads the next byte only if it equals value, and reports whether it did.
+func (d *Decoder) SkipByte(value byte) bool {
+	if len(d.data) == 0 || d.data[0] != value {
+		return false
+	}
+	d.data = d.data[1:]
+	return true
+}
+
 // ReadUint32 reads 4 bytes.
 func (d *Decoder) ReadUint32() uint32 { return binary.LittleEndian.Uint32(d.readFixed(4)) }
 

@@ -106,7 +106,7 @@ func parseCatalog(data []byte) (result catalog, sizeBytes int, err error) {
 			decoder.Failf("stream %s is out of order", stream.id)
 		}
 		result[index] = stream
-		sizeBytes += int(unsafe.Sizeof(stream)) + len(stream.tops)*entryBytes
+		sizeBytes += int(unsafe.Sizeof(stream)) + measureEntries(stream.tops)
 	}
 	return result, sizeBytes, decoder.Finish()
 }

@@ -58,9 +58,14 @@ func sumHeldBytes(drafts []draft) (heldBytes int) {
 
 // draftWriter stores the drafts of one stream.
 type draftWriter struct {
-	uploader   *uploader
-	rangeIndex uint32
-	stream     series.StreamID
+	uploader        *uploader
+	rangeIndex      uint32
+	stream          series.StreamID
+	writesLeafSpans bool
+}
+
+func (f *flush) newDraftWriter(update *RangeUpdate, id series.StreamID) draftWriter {
+	return draftWriter{uploader: f.uploader, rangeIndex: update.Range, stream: id, writesLeafSpans: update.PermitsVersion2}
 }
 
 // writeSubtrees writes subtrees, of which the first is the tallest. Of a node
@@ -92,7 +97,11 @@ func (w draftWriter) appendBlobs(blobs []newBlob, subtree *draft, height uint8) 
 	}
 	data := subtree.block
 	if height > 0 {
-		data = appendNode(make([]byte, 0, 56*len(subtree.children)), unwrapDrafts(subtree.children))
+		children := unwrapDrafts(subtree.children)
+		data = appendNode(make([]byte, 0, 56*len(children)), children)
+		if height == 1 && w.writesLeafSpans {
+			subtree.leafSpans = computeLeafSpans(children)
+		}
 	}
 	subtree.block, subtree.children, subtree.heldBytes = nil, nil, 0
 	location := extent{rangeIndex: w.rangeIndex, stream: w.stream, height: height, first: subtree.First, last: subtree.Last}

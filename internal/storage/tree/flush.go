@@ -37,6 +37,8 @@ type RangeUpdate struct {
 	RangeState
 	Range           uint32
 	Epoch, Sequence uint64 // The position that the new root records.
+	// PermitsVersion2 lets the flush store what format version 2 of the cluster adds.
+	PermitsVersion2 bool
 	Maintenance
 }
 

@@ -101,7 +101,7 @@ func (f *flush) appendFlushedStreams(updated catalog, update *RangeUpdate, store
 	// The edges of a batch are adjacent, so the next flush reads them in one request.
 	var edges []newBlob
 	for index := range streams {
-		writer, tops := draftWriter{f.uploader, update.Range, ids[index]}, streams[index].drafts
+		writer, tops := f.newDraftWriter(update, ids[index]), streams[index].drafts
 		for topIndex := range tops {
 			edges = writer.appendBlobs(edges, &tops[topIndex], tops[topIndex].height)
 		}
@@ -149,7 +149,7 @@ func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *lo
 	}
 	stream.exists = stream.exists || changes.createsStream
 	stream.result.described = stream.result.described || changes.stream != nil && changes.stream.Name != ""
-	tree := &treeUpdate{shape: &f.store.shape, garbage: &f.garbage, writer: draftWriter{f.uploader, update.Range, id},
+	tree := &treeUpdate{shape: &f.store.shape, garbage: &f.garbage, writer: f.newDraftWriter(update, id),
 		relocation: streamRelocation{update.Relocation, update.Relocation.getStreams(update.Range)[id]}}
 	tree.cursor = newCursor(loader, changes, series.AllTime, tree.keepsLeaf)
 	tree.stored = &updateLoader{loader: loader, changes: changes, relocation: tree.relocation,

@@ -22,6 +22,7 @@ const fixtureDirectory = "testdata/v1"
 // buildFixture makes two flushes, and leaves a delta of the first stream.
 func buildFixture(r *testRange) {
 	special := []float64{math.NaN(), math.Inf(-1), 1e308, 0.1, math.Copysign(0, -1)}
+	r.version1FlushCount = 2
 	r.describe(testIDs[0], "a")
 	r.write(testIDs[0], makeRun(-200, 7, 150, func(index int) float64 { return float64(index%13) / 4 }))
 	r.write(testIDs[0], makeRun(-199, 7, 5, func(index int) float64 { return special[index] }))

@@ -45,10 +45,30 @@ type entry struct {
 	summary.Summary
 	pointer
 	height uint8
+	// leafSpans can be set for a node of height 1, and then locates all its leaves.
+	leafSpans []pointer
 }
 
-// appendPointer omits the part of the location that previous implies.
+// measureEntries returns the memory of parsed entries.
+func measureEntries(entries []entry) (sizeBytes int) {
+	for index := range entries {
+		sizeBytes += entryBytes + len(entries[index].leafSpans)*leafSpanBytes
+	}
+	return sizeBytes
+}
+
 func appendPointer(buffer []byte, current, previous *pointer) []byte {
+	return binary.LittleEndian.AppendUint32(appendLocation(buffer, current, previous), current.checksum)
+}
+
+func readPointer(decoder *wire.Decoder, previous *pointer) pointer {
+	result := readLocation(decoder, previous)
+	result.checksum = decoder.ReadUint32()
+	return result
+}
+
+// appendLocation appends a pointer without its checksum. It omits the part that previous implies.
+func appendLocation(buffer []byte, current, previous *pointer) []byte {
 	if current.follows(previous) {
 		buffer = binary.AppendUvarint(buffer, uint64(current.length)<<1)
 	} else {
@@ -61,10 +81,10 @@ func appendPointer(buffer []byte, current, previous *pointer) []byte {
 		buffer = wire.AppendBytes(buffer, current.object[sharedBytes:])
 		buffer = binary.AppendUvarint(buffer, uint64(current.offset))
 	}
-	return binary.LittleEndian.AppendUint32(buffer, current.checksum)
+	return buffer
 }
 
-func readPointer(decoder *wire.Decoder, previous *pointer) pointer {
+func readLocation(decoder *wire.Decoder, previous *pointer) pointer {
 	header := decoder.ReadBounded(math.MaxInt32)
 	result := pointer{object: previous.object, offset: uint32(previous.getEnd()), length: uint32(header >> 1)}
 	if header&1 != 0 {
@@ -76,7 +96,6 @@ func readPointer(decoder *wire.Decoder, previous *pointer) pointer {
 		decoder.Failf("pointer is invalid: %.200s", result.describe())
 		return pointer{}
 	}
-	result.checksum = decoder.ReadUint32()
 	return result
 }
 
@@ -87,7 +106,9 @@ func appendEntries(buffer []byte, entries []entry, previous *pointer) []byte {
 	previousTime := int64(0)
 	for index := range entries {
 		current := &entries[index]
-		buffer = appendPointer(current.Append(buffer, previousTime), &current.pointer, previous)
+		buffer = current.Append(buffer, previousTime)
+		buffer = appendLeafSpans(buffer, current.leafSpans, previous)
+		buffer = appendPointer(buffer, &current.pointer, previous)
 		previousTime, *previous = current.Last, current.pointer
 	}
 	return buffer
@@ -99,6 +120,7 @@ func readEntries(decoder *wire.Decoder, previous *pointer) []entry {
 	for index := range entries {
 		current := &entries[index]
 		current.Summary = summary.Read(decoder, previousTime)
+		current.leafSpans = readLeafSpans(decoder, previous)
 		current.pointer = readPointer(decoder, previous)
 		if index > 0 && current.First <= previousTime {
 			decoder.Failf("entry %d starts at time %d, expected a time after %d", index, current.First, previousTime)

@@ -2,7 +2,7 @@ package tree
 
 // The limits of one batch of reads, which bound the memory of a cursor.
 const (
-	maxBatchNodes     = 256
+	maxBatchNodes     = 2048
 	maxBatchBytes     = 4 << 20
 	maxBatchLeaves    = 4096
 	adjacentLeafBytes = 32 << 10
@@ -77,11 +77,28 @@ func (c *cursor) loadBatch(s *source) error {
 	expanded, next := make([]part, 0, end+childCount), 0
 	for batchIndex, index := range indexes {
 		if children := contents[batchIndex].children; children != nil {
-			expanded, next = c.appendParts(append(expanded, s.parts[next:index]...), children), index+1
+			expanded, next = append(expanded, s.parts[next:index]...), index+1
+			firstChild := len(expanded)
+			expanded = c.appendParts(expanded, children)
+			c.attachLeaves(expanded[firstChild:], entries[batchIndex].leafSpans, contents[batchIndex].spanData)
 		}
 	}
 	expanded = append(expanded, s.parts[next:end]...)
 	clear(s.parts[:end])
 	s.parts, s.suspended = expanded, append(s.suspended, s.parts[end:])
 	return nil
+}
+
+// attachLeaves sets and caches the blocks of the needed leaves from the bytes of their parent's spans, if any.
+func (c *cursor) attachLeaves(leaves []part, spans []pointer, spanData [][]byte) {
+	for index := 0; spanData != nil && index < len(leaves); index++ {
+		leaf := &leaves[index]
+		if !c.needsContent(leaf.entry) {
+			continue
+		}
+		leaf.block = extractLeaf(&leaf.pointer, spans, spanData)
+		if leaf.block != nil {
+			c.loader.store.putCached(leaf.pointer, cacheItem{leaf.block, len(leaf.block)})
+		}
+	}
 }

@@ -31,6 +31,8 @@ type testRange struct {
 	buffers    map[series.StreamID]*memtable.Buffer
 	models     map[series.StreamID]*streamModel
 	flushCount uint64
+	// version1FlushCount is the number of flushes before the upgrade to format version 2.
+	version1FlushCount uint64
 }
 
 func newTestRange(t testing.TB, treeShape shape) *testRange {
@@ -107,7 +109,8 @@ func (r *testRange) flush(maintenance Maintenance) {
 	r.Helper()
 	r.takeBuffers(false)
 	r.flushCount++
-	update := RangeUpdate{RangeState: r.state, Range: 7, Epoch: 1, Sequence: r.flushCount, Maintenance: maintenance}
+	update := RangeUpdate{RangeState: r.state, Range: 7, Epoch: 1, Sequence: r.flushCount, Maintenance: maintenance,
+		PermitsVersion2: r.flushCount > r.version1FlushCount}
 	roots, err := r.store.Flush(r.Context(), fmt.Sprintf("journal/%d", r.flushCount), []RangeUpdate{update})
 	if err != nil {
 		r.Fatal(err)
@@ -261,7 +264,9 @@ func runSeeds(t *testing.T, run func(*testRange, *generator)) {
 			if seed%6 == 0 {
 				treeShape, g.maxRunPoints = defaultShape, 4000
 			}
-			run(newTestRange(t, treeShape), g)
+			r := newTestRange(t, treeShape)
+			r.version1FlushCount = seed % 4 * 4
+			run(r, g)
 		})
 	}
 }

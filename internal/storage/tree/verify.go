@@ -139,6 +139,9 @@ func (v *verifier) verifyBlob(target *entry, blob []byte) (err error) {
 	if !isSameSummary(actual, target.Summary) {
 		return newCorruptionError(&target.pointer, fmt.Sprintf("content has the summary %+v, expected %+v", actual, target.Summary))
 	}
+	if len(target.leafSpans) > 0 && (target.height != 1 || !slices.Equal(target.leafSpans, computeLeafSpans(children))) {
+		return newCorruptionError(&target.pointer, fmt.Sprintf("leaves are not at the spans %+v", target.leafSpans))
+	}
 	return v.verifyEntries(children)
 }
 

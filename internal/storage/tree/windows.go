@@ -36,11 +36,15 @@ func (r *Reader) FirstWindows(ctx context.Context, interval series.Interval, wid
 	}
 	partitions := r.partitionWindows(interval, uint64(width), uint64(min(expectedCount, maxPartitionedWindows)))
 	if len(partitions) == 0 {
-		return r.scanWindows(ctx, interval, uint64(width), expectedCount, emit)
+		return r.scanWindows(ctx, interval, uint64(width), expectedCount, nil, emit)
+	}
+	upperNodes, err := r.loadUpperNodes(ctx, interval, uint64(width))
+	if err != nil {
+		return err
 	}
 	results := make([][]series.Window, len(partitions))
-	err := timeslice.Run(ctx, len(partitions), func(ctx context.Context, index int) error {
-		return r.scanWindows(ctx, partitions[index], uint64(width), expectedCount, func(window series.Window) error {
+	err = timeslice.Run(ctx, len(partitions), func(ctx context.Context, index int) error {
+		return r.scanWindows(ctx, partitions[index], uint64(width), expectedCount, upperNodes, func(window series.Window) error {
 			results[index] = append(results[index], window)
 			return nil
 		})
@@ -64,13 +68,12 @@ func (r *Reader) partitionWindows(interval series.Interval, width, maxWindowCoun
 	if total.Count == 0 || last <= first || interval.Start == interval.End {
 		return nil
 	}
-	density := float64(total.Count) / float64(uint64(total.Last-total.First))
-	leafCount := uint64(density*float64(uint64(last-first))) / uint64(r.store.shape.leafPoints)
+	leafCount := uint64(computeDensity(&total)*float64(uint64(last-first))) / uint64(r.store.shape.leafPoints)
 	firstWindow, lastWindow := uint64(first-interval.Start)/width, uint64(last-interval.Start)/width
 	windowCount := lastWindow - firstWindow + 1
 	partitionCount := min(min(windowCount, leafCount)/minPartitionLeaves, maxPartitions, uint64(runtime.GOMAXPROCS(0)))
-	endsAtNodes := width&(width-1) == 0 && uint64(interval.Start)%width == 0 && 2*density*float64(width) > float64(r.store.shape.alignedPoints)
-	if partitionCount < 2 || windowCount > maxWindowCount || endsAtNodes {
+	grid := windowGrid{interval.Start, width}
+	if partitionCount < 2 || windowCount > maxWindowCount || grid.endsBetweenLeaves(&total, &r.store.shape) {
 		return nil
 	}
 	start := interval.Start
@@ -81,9 +84,64 @@ func (r *Reader) partitionWindows(interval series.Interval, width, maxWindowCoun
 	return append(partitions, series.Interval{Start: start, End: interval.End})
 }
 
-func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, width uint64, expectedCount int, emit func(series.Window) error) error {
-	// Differences between times are unsigned, because they can exceed MaxInt64.
-	getWindowStart := func(time int64) int64 { return time - int64(uint64(time-interval.Start)%width) }
+// loadUpperNodes returns the nodes above height 2 that a query needs, down to the first
+// level that has many. Each partition would otherwise read them, and wait for its own request.
+func (r *Reader) loadUpperNodes(ctx context.Context, interval series.Interval, width uint64) (map[pointer][]entry, error) {
+	c := r.newCursor(ctx, interval, windowGrid{interval.Start, width}.fitsInWindow)
+	loaded := map[pointer][]entry{}
+	for level := c.appendParts(nil, r.tops); ; {
+		var nodes []*entry
+		for _, current := range level {
+			if current.height > 2 && c.needsContent(current.entry) {
+				nodes = append(nodes, current.entry)
+			}
+		}
+		if len(nodes) == 0 || len(nodes) > maxPartitions {
+			return loaded, nil
+		}
+		contents, err := c.loader.loadEntries(nodes, false)
+		if err != nil {
+			return nil, err
+		}
+		level = level[:0]
+		for index, node := range nodes {
+			loaded[node.pointer] = contents[index].children
+			level = c.appendParts(level, contents[index].children)
+		}
+	}
+}
+
+// windowGrid places windows of width nanoseconds at anchor. Differences between
+// times are unsigned, because they can exceed MaxInt64.
+type windowGrid struct {
+	anchor int64
+	width  uint64
+}
+
+func (g windowGrid) getWindowStart(time int64) int64 {
+	return time - int64(uint64(time-g.anchor)%g.width)
+}
+
+func (g windowGrid) fitsInWindow(target *entry) bool {
+	return uint64(target.Last-g.getWindowStart(target.First)) < g.width
+}
+
+// endsBetweenLeaves predicts whether the leaves of points are cut at every window boundary.
+func (g windowGrid) endsBetweenLeaves(points *summary.Summary, treeShape *shape) bool {
+	isAligned := g.width&(g.width-1) == 0 && uint64(g.anchor)%g.width == 0
+	return isAligned && 2*computeDensity(points)*float64(g.width) > float64(treeShape.alignedPoints)
+}
+
+// computeDensity returns the points for each nanosecond.
+func computeDensity(points *summary.Summary) float64 {
+	return float64(points.Count) / float64(uint64(points.Last-points.First))
+}
+
+// scanWindows does not read the nodes that upperNodes holds.
+func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, width uint64, expectedCount int,
+	upperNodes map[pointer][]entry, emit func(series.Window) error,
+) error {
+	grid := windowGrid{interval.Start, width}
 	var total summary.Summary
 	start := interval.Start
 	emitWindow := func() error {
@@ -101,14 +159,21 @@ func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, widt
 	advanceTo := func(time int64) (err error) {
 		if uint64(time-start) >= width {
 			err = emitWindow()
-			start = getWindowStart(time)
+			start = grid.getWindowStart(time)
 		}
 		return err
 	}
-	fitsInWindow := func(target *entry) bool { return uint64(target.Last-getWindowStart(target.First)) < width }
-	c := r.newCursor(ctx, interval, fitsInWindow)
+	c := r.newCursor(ctx, interval, grid.fitsInWindow)
+	c.loader.prefetched = upperNodes
+	querySpan := uint64(interval.End - interval.Start)
 	if overflow, span := bits.Mul64(width, uint64(expectedCount)+1); overflow == 0 {
 		c.readAhead.span = span
+		querySpan = min(querySpan, span)
+	}
+	c.loader.needsLeaves = func(node *entry) bool {
+		// Wider windows, or a shorter query, need too few of the leaves.
+		nodeSpan := uint64(node.Last - node.First)
+		return width < nodeSpan && querySpan > nodeSpan/2 && !grid.endsBetweenLeaves(&node.Summary, &r.store.shape)
 	}
 	err := c.visitPieces(interval.End, func(next *piece) error {
 		if next.entry != nil {

@@ -111,10 +111,11 @@ func (c *Committer) flushTrees(
 	defer hold.Release()
 	inputs := make([]tree.RangeUpdate, len(updates))
 	for position, update := range updates {
-		hold.PinRange(update.Base.Index)
+		state := hold.PinRange(update.Base.Index)
 		inputs[position] = tree.RangeUpdate{
 			RangeState: tree.RangeState{Root: update.Base.Root, Deltas: update.Deltas}, Maintenance: work.Maintenance,
 			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence,
+			PermitsVersion2: state.Permits(cluster.FormatVersion2),
 		}
 	}
 	running := c.statuses.beginFlush(updates)
