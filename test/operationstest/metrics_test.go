@@ -51,13 +51,13 @@ func TestMetricsFollowFaultsAndCoverTheAlertRules(t *testing.T) {
 		c.waitForMetric(name, fmt.Sprintf("phasordb_build_info{commit=%q,version=%q}", program[2], program[1]), isPositive)
 	}
 
-	blockingFile := c.blockFlushes()
+	unblockFlushes := c.blockFlushes()
 	c.apply(c.Kill, localcluster.NodeName(0))
 	c.waitForMetric(coordinators[0], "phasordb_takeover_duration_seconds_count", isPositive)
 	c.waitForMetric(coordinators[0], `phasordb_ranges{state="replaying"}`, isPositive)
 	c.waitForMetric(replicas[0], "phasordb_journal_pinned_segments", isPositive)
 	c.waitForMetric(node, "phasordb_node_failed_flushes_total", isPositive)
-	require.NoError(t, os.Remove(blockingFile))
+	unblockFlushes()
 	c.waitForMetric(replicas[0], "phasordb_journal_pinned_segments", isZero)
 
 	c.apply(c.Kill, replicas[1:]...)

@@ -4,6 +4,7 @@ package operationstest
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,22 +16,61 @@ import (
 
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcdclient"
+	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
-	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/directory"
 )
 
 const completeMessage = "Every acknowledged write is accounted for"
+
+// journalDirectoryPattern matches the ID of a journal.
+var journalDirectoryPattern = strings.Repeat("[0-9a-f]", 16)
 
 func (c *testCluster) getObjectDirectory() string {
 	return filepath.Join(c.directory, localcluster.ObjectDirectoryName)
 }
 
-// blockFlushes creates a file where every flush needs a directory, and returns its path.
-func (c *testCluster) blockFlushes() string {
-	path := filepath.Join(c.getObjectDirectory(), tree.HintPrefix)
-	require.NoError(c.t, os.WriteFile(path, nil, 0o600))
-	return path
+// blockFlushes denies the nodes the creation of a flush's objects, which are in a directory for each journal.
+// They can still store checkpoints and probes, and so can restart and rejoin.
+func (c *testCluster) blockFlushes() (unblock func()) {
+	objects, err := directory.Open(c.getObjectDirectory())
+	require.NoError(c.t, err)
+	_, err = storeidentity.WriteProbe(c.t.Context(), task.System, objects) // It creates the directory of the probes.
+	require.NoError(c.t, err)
+	setMode := func(mode os.FileMode) {
+		require.NoError(c.t, os.Chmod(c.getObjectDirectory(), mode))
+		for _, path := range c.listObjects(journalDirectoryPattern) {
+			if err := os.Chmod(path, mode); !errors.Is(err, os.ErrNotExist) { // The garbage collector removes empty ones.
+				require.NoError(c.t, err)
+			}
+		}
+	}
+	setMode(0o550)
+	unblock = func() { setMode(0o750) }
+	c.t.Cleanup(unblock)
+	return unblock
+}
+
+func (c *testCluster) listFlushedObjects() []string {
+	return c.listObjects(journalDirectoryPattern + "/*")
+}
+
+// snapshotDisks returns the path of a copy of each named process's data directory.
+func (c *testCluster) snapshotDisks(names ...string) map[string]string {
+	snapshots := map[string]string{}
+	for _, name := range names {
+		snapshots[name] = c.snapshotDisk(name)
+	}
+	return snapshots
+}
+
+// rollBackCheckpoints replaces the checkpoint of each stopped replica by the one in its snapshot.
+func (c *testCluster) rollBackCheckpoints(snapshots map[string]string, replicas ...string) {
+	for _, name := range replicas {
+		currentPath := filepath.Join(c.getProcess(name).DataDirectory, "checkpoint")
+		require.NoError(c.t, os.Rename(filepath.Join(snapshots[name], "checkpoint"), currentPath))
+	}
 }
 
 func (c *testCluster) runRestore(args ...string) (string, error) {
@@ -100,12 +140,10 @@ func TestRestoreFromOldBackupLosesNothing(t *testing.T) {
 // No checkpoint knows the last two takeovers, nor the journal that holds the last writes.
 func TestRestoreFindsEpochsAndJournalsThatNoCheckpointKnows(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 2})
+	unblockFlushes := c.blockFlushes() // No write is released, so the old checkpoints stay valid.
 	writes := startLoad(t, c.URL())
-	replicas, oldDisks := c.listNames(localcluster.RoleJournal), map[string]string{}
-	blockingFile := c.blockFlushes() // Nothing is released, so the old checkpoints stay valid.
-	for _, name := range replicas {
-		oldDisks[name] = c.snapshotDisk(name)
-	}
+	replicas := c.listNames(localcluster.RoleJournal)
+	oldDisks := c.snapshotDisks(replicas...)
 	c.apply(c.Kill, localcluster.NodeName(0))
 	writes.waitForFrames(50)
 	c.apply(c.Restart, localcluster.NodeName(0))
@@ -113,10 +151,9 @@ func TestRestoreFindsEpochsAndJournalsThatNoCheckpointKnows(t *testing.T) {
 	writes.waitForFrames(50)
 
 	c.apply(c.Kill, c.listNames()...)
-	require.NoError(t, os.Remove(blockingFile))
-	for _, name := range replicas[1:] {
-		require.NoError(t, os.Rename(filepath.Join(oldDisks[name], "checkpoint"), filepath.Join(c.getProcess(name).DataDirectory, "checkpoint")))
-	}
+	require.Empty(t, c.listFlushedObjects())
+	unblockFlushes()
+	c.rollBackCheckpoints(oldDisks, replicas[1:]...)
 	// One replica is replaced too, and first joins the empty cluster.
 	c.apply(c.Wipe, replicas[0])
 	c.destroyCoordinators()
@@ -199,21 +236,18 @@ func TestRestoreUnblocksGroupWhoseMajorityLostItsDisks(t *testing.T) {
 // Every coordinator returns to a state that is as new as the replicas' checkpoints, but lacks a takeover.
 func TestReplicaRefusesAConfigStoreThatLacksTheEpochOfAStoredWrite(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 2})
+	unblockFlushes := c.blockFlushes() // No write is released, so the old checkpoints stay valid.
 	writes := startLoad(t, c.URL())
 	c.waitUntilHealthy(coordinators...)
-	replicas, oldDisks := c.listNames(localcluster.RoleJournal), map[string]string{}
-	blockingFile := c.blockFlushes()
-	for _, name := range slices.Concat(replicas, coordinators) {
-		oldDisks[name] = c.snapshotDisk(name)
-	}
+	replicas := c.listNames(localcluster.RoleJournal)
+	oldDisks := c.snapshotDisks(slices.Concat(replicas, coordinators)...)
 	c.apply(c.Kill, localcluster.NodeName(0))
 	writes.waitForFrames(50)
 
 	c.apply(c.Kill, c.listNames()...)
-	require.NoError(t, os.Remove(blockingFile))
-	for _, name := range replicas {
-		require.NoError(t, os.Rename(filepath.Join(oldDisks[name], "checkpoint"), filepath.Join(c.getProcess(name).DataDirectory, "checkpoint")))
-	}
+	require.Empty(t, c.listFlushedObjects())
+	unblockFlushes()
+	c.rollBackCheckpoints(oldDisks, replicas...)
 	for _, name := range coordinators {
 		copyDirectory(t, oldDisks[name], c.getProcess(name).DataDirectory)
 	}

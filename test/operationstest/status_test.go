@@ -188,12 +188,12 @@ func TestFailingGarbageCollectionIsReported(t *testing.T) {
 func TestFullBufferMakesRangesUnavailable(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1,
 		ExtraArgs: map[localcluster.Role][]string{localcluster.RoleNode: {"--buffer-limit", "1MiB"}}})
-	blockingFile := c.blockFlushes()
+	unblockFlushes := c.blockFlushes()
 	writes := startLoad(t, c.URL())
 	waitForStatus(t, c.getFirstNodeURL(), "the node refuses all writes", func(status *series.ClusterStatus) bool {
 		return status.Ranges.Serving == 0 && status.Problems[0].Code == "writes_refused"
 	})
-	require.NoError(t, os.Remove(blockingFile))
+	unblockFlushes()
 	waitForProblems(t, c.getFirstNodeURL())
 	writes.verify()
 }
