@@ -151,7 +151,7 @@ func (r *run) preload(ctx context.Context, node client.Owner, victim workload.Vi
 		// A node that has flushed once would do so again before its journal has that size.
 		return journalBytes >= int64(victim.PreloadJournalBytes) || status.GetFlushCount() > flushCount
 	})
-	if status, _ := inspect(); err == nil && r.monitor != nil {
+	if status, _ := inspect(); err == nil && r.monitor != nil && !victim.IsBackfill {
 		// The preload stands for history that arrived at the live rate, which the replicas would have rewritten by now.
 		ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
 		defer cancel()

@@ -42,17 +42,22 @@ func (l *Load) runQueryMix(ctx, sending context.Context) {
 	if queries.ZipfExponent > 0 {
 		drawRank = rand.NewZipf(random, queries.ZipfExponent, 1, uint64(len(byRank)-1)).Uint64
 	}
+	l.runQueries(ctx, sending, queries.PerSecond/float64(l.options.Shard.Count), func() (*check.Stream, workload.Query) {
+		query := drawQuery(random, queries.Mix)
+		return l.streams[byRank[drawRank()]], query
+	})
+}
+
+func drawQuery(random *rand.Rand, mix []workload.Query) workload.Query {
 	var totalWeight float64
-	for _, query := range queries.Mix {
+	for _, query := range mix {
 		totalWeight += query.Weight
 	}
-	l.runQueries(ctx, sending, queries.PerSecond/float64(l.options.Shard.Count), func() (*check.Stream, workload.Query) {
-		draw, index := random.Float64()*totalWeight, 0
-		for ; index < len(queries.Mix)-1 && draw >= queries.Mix[index].Weight; index++ {
-			draw -= queries.Mix[index].Weight
-		}
-		return l.streams[byRank[drawRank()]], queries.Mix[index]
-	})
+	draw, index := random.Float64()*totalWeight, 0
+	for ; index < len(mix)-1 && draw >= mix[index].Weight; index++ {
+		draw -= mix[index].Weight
+	}
+	return mix[index]
 }
 
 func (l *Load) runVictimQueries(ctx, sending context.Context) {
@@ -61,8 +66,12 @@ func (l *Load) runVictimQueries(ctx, sending context.Context) {
 		return
 	}
 	random := rand.New(rand.NewPCG(^l.options.Seed, uint64(l.options.Shard.Index)))
+	mix := l.workload.Queries.VictimMix
+	if len(mix) == 0 {
+		mix = []workload.Query{{Weight: 1, Span: workload.Duration(time.Second)}}
+	}
 	l.runQueries(ctx, sending, victimQueriesPerSecond, func() (*check.Stream, workload.Query) {
-		return affected[random.IntN(len(affected))], workload.Query{Span: workload.Duration(time.Second)}
+		return affected[random.IntN(len(affected))], drawQuery(random, mix)
 	})
 }
 

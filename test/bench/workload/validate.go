@@ -172,7 +172,7 @@ func (q Queries) validate() error {
 	if q.PerSecond < 0 || (q.PerSecond > 0 && len(q.Mix) == 0) || (q.ZipfExponent != 0 && q.ZipfExponent <= 1) {
 		return fmt.Errorf("queries per_second=%v zipf_exponent=%v with %d in mix: expected a mix and an exponent of 0 or above 1", q.PerSecond, q.ZipfExponent, len(q.Mix))
 	}
-	for _, query := range q.Mix {
+	for _, query := range slices.Concat(q.Mix, q.VictimMix) {
 		if query.Weight <= 0 || query.Span <= 0 || query.Width < 0 {
 			return fmt.Errorf("query weight=%v span=%s width=%s: expected positive values", query.Weight, query.Span, query.Width)
 		}

@@ -150,6 +150,8 @@ type Queries struct {
 	// ZipfExponent, which exceeds 1, skews the choice of streams. 0 is uniform.
 	ZipfExponent float64 `json:"zipf_exponent"`
 	Mix          []Query `json:"mix"`
+	// VictimMix is the mix of the additional queries of the victims' streams. The default reads the last second.
+	VictimMix []Query `json:"victim_mix"`
 }
 
 // Query reads the latest Span of a stream: raw, or in windows if Width is positive.
@@ -174,6 +176,8 @@ type Victim struct {
 	Preload Duration `json:"preload"`
 	// PreloadJournalBytes, if positive, ends the preload when the node's journal has this size.
 	PreloadJournalBytes Size `json:"preload_journal_bytes"`
+	// IsBackfill starts the load directly after the preload, before the replicas have rewritten its segments.
+	IsBackfill bool `json:"backfill"`
 }
 
 // Duration is a time.Duration that is a string such as "1.5s" in JSON.
