@@ -59,10 +59,10 @@ type Config struct {
 
 // TreeStore is the part of *tree.Store that a collector uses.
 type TreeStore interface {
-	ResolveHints(ctx context.Context, info objectstore.ObjectInfo) ([]string, error)
-	ReadObjectIndex(ctx context.Context, name string) (*tree.ObjectIndex, error)
-	MeasureUsage(ctx context.Context, index *tree.ObjectIndex, getRoots func(rangeIndex uint32) [][]byte,
-		isConclusive func(tree.Usage) bool) (tree.Usage, error)
+	ResolveHints(ctx context.Context, info objectstore.ObjectInfo, isSettled bool) ([]string, error)
+	VisitObjectIndexes(ctx context.Context, names []string, visit func([]*tree.ObjectIndex) error) error
+	MeasureUsage(ctx context.Context, indexes []*tree.ObjectIndex, getRoots func(rangeIndex uint32) [][]byte,
+		isConclusive func(tree.Usage) bool) ([]tree.Usage, error)
 }
 
 // Dependencies are a collector's access to the outside.
@@ -83,6 +83,8 @@ type Collector struct {
 	scheduler  task.Scheduler
 	hasClaimed bool
 	queue      map[string]*hintedFlush // By the name of the hints.
+	// candidates holds those of the queue and of the sweep, by object name. Many flushes can name one object.
+	candidates map[string]*candidate
 
 	swept          hintedFlush
 	nextSwept      func() (objectstore.ObjectInfo, error, bool)
@@ -95,6 +97,7 @@ func New(dependencies Dependencies, config Config) *Collector {
 	return &Collector{
 		config: config, scheduler: dependencies.Scheduler, cluster: dependencies.Cluster,
 		objects: dependencies.Objects, store: dependencies.Trees, stopSweep: func() {},
+		candidates: map[string]*candidate{},
 	}
 }
 
@@ -208,24 +211,32 @@ func (c *Collector) deleteUnreachable(ctx context.Context, findings []finding) e
 }
 
 // updateCandidates applies the findings, and returns the objects that each node must compact.
-func (c *Collector) updateCandidates(v *view, selected map[string][]*candidate, findings []finding, now time.Time) map[cluster.JournalID][]string {
+func (c *Collector) updateCandidates(v *view, selected map[string]*candidate, findings []finding, now time.Time) map[cluster.JournalID][]string {
 	relocations := map[cluster.JournalID][]string{}
 	var sizeBytes int64
 	for _, current := range findings {
-		isDue := false
-		for _, waiting := range selected[current.name] {
-			waiting.isDone = current.reachability == retained || current.reachability == unreachable
-			waiting.notBefore = now.Add(c.config.Interval / 2)
-			if current.reachability == sparse && !waiting.wasSparse {
-				waiting.wasSparse, waiting.notBefore = true, now.Add(c.config.CompactionDelay)
-			} else if current.reachability == sparse {
-				isDue = true
-			}
+		examined := selected[current.name]
+		examined.isDone = current.reachability == retained || current.reachability == unreachable
+		examined.notBefore = now.Add(c.config.Interval / 2)
+		if examined.isDone {
+			delete(c.candidates, current.name)
 		}
-		if !isDue || sizeBytes >= maxRelocationBytes {
+		if current.reachability != sparse {
 			continue
 		}
-		sizeBytes += current.usage.Reachable
+		examined.sparseBytes = current.estimateReachableBytes()
+		isDue := examined.wasSparse && !now.Before(examined.compactAt) && sizeBytes < maxRelocationBytes
+		if isDue || !examined.wasSparse {
+			examined.wasSparse = true
+			examined.compactAt = now.Add(c.config.CompactionDelay)
+		}
+		if examined.compactAt.After(examined.notBefore) {
+			examined.notBefore = examined.compactAt
+		}
+		if !isDue {
+			continue
+		}
+		sizeBytes += examined.sparseBytes
 		owners := map[cluster.JournalID]bool{}
 		for _, index := range current.ranges {
 			if int(index) < len(v.state.Ranges) && v.state.IsOpen(v.state.Ranges[index].Owner) {

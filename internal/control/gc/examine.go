@@ -2,20 +2,18 @@ package gc
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 
-	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
-	"github.com/phasordb/phasordb/series"
 )
 
 const (
-	maxConcurrentObjects = 4
 	// An object is compacted if less than sparseFraction of it is reachable. A
 	// sample with denseSampleFraction ends its examination early.
 	sparseFraction      = 2.0 / 3
 	denseSampleFraction = 0.85
+	// Only a deletion needs proof. A sample of sufficientSampleStreams decides on a compaction.
+	sufficientSampleStreams = 64
 )
 
 type reachability int
@@ -34,61 +32,88 @@ type finding struct {
 	usage        tree.Usage
 }
 
-func (c *Collector) examineObjects(ctx context.Context, v *view, names []string) ([]finding, error) {
-	findings := make([]finding, len(names))
-	err := c.scheduler.ForEach(ctx, len(names), maxConcurrentObjects, func(ctx context.Context, index int) (err error) {
-		result := &findings[index]
-		result.name = names[index]
-		result.reachability, err = c.examineObject(ctx, v, result)
-		switch {
-		case errors.Is(err, objectstore.ErrNotFound):
-			result.reachability = retained
-		case series.HasCode(err, series.CodeDataLoss):
-			result.reachability = retained
-			slog.Warn("object is retained because it or a tree is unreadable; run phasordb verify",
-				"object", result.name, "error", err)
-		default:
-			return err
-		}
-		return nil
-	})
-	return findings, err
+// estimateReachableBytes extrapolates from the examined part of the object.
+func (f *finding) estimateReachableBytes() int64 {
+	return f.usage.Reachable * f.usage.Total / max(f.usage.Examined, 1)
 }
 
-func (c *Collector) examineObject(ctx context.Context, v *view, result *finding) (_ reachability, err error) {
-	id, isPartial, ok := parseName(result.name)
-	switch {
-	case !ok:
-		return retained, nil
-	case !v.isSettled(id):
-		return undecided, nil
-	case isPartial:
-		return unreachable, nil
-	}
-	index, err := c.store.ReadObjectIndex(ctx, result.name)
-	if err != nil {
-		return retained, err
-	}
-	result.ranges = index.ListRanges()
-	isDense := func(usage tree.Usage) bool {
-		return float64(usage.Reachable) >= min(denseSampleFraction*float64(usage.Examined), sparseFraction*float64(usage.Total))
-	}
-	if result.usage, err = c.store.MeasureUsage(ctx, index, v.getCommittedRoots, isDense); err != nil {
-		return retained, err
-	}
-	if !result.usage.IsUnreachable() {
-		// Each compaction must reduce the total garbage, or two objects could make each other sparse forever.
-		if isDense(result.usage) || result.usage.Total-result.usage.Reachable <= result.usage.Ancestors {
-			return retained, nil
+// examineObjects returns a finding for each of names.
+func (c *Collector) examineObjects(ctx context.Context, v *view, names []string) ([]finding, error) {
+	findings, byName := make([]finding, len(names)), map[string]*finding{}
+	var searched []string
+	for index, name := range names {
+		result := &findings[index]
+		result.name = name
+		switch id, isPartial, ok := parseName(name); {
+		case !ok:
+			result.reachability = retained
+		case !v.isSettled(id):
+			result.reachability = undecided
+		case isPartial:
+			result.reachability = unreachable
+		default:
+			searched = append(searched, name)
+			byName[name] = result
 		}
-		return sparse, nil
 	}
-	pinned, err := c.store.MeasureUsage(ctx, index, v.getPinnedRoots, func(usage tree.Usage) bool { return usage.Reachable > 0 })
-	if series.HasCode(err, series.CodeDataLoss) {
-		return undecided, nil // Until that root is released.
+	return findings, c.store.VisitObjectIndexes(ctx, searched, func(indexes []*tree.ObjectIndex) error {
+		uncommitted, err := c.searchCommittedRoots(ctx, v, indexes, byName)
+		if err != nil {
+			return err
+		}
+		return c.searchPinnedRoots(ctx, v, uncommitted, byName)
+	})
+}
+
+// searchCommittedRoots updates findings, and returns the objects that no committed root reaches.
+func (c *Collector) searchCommittedRoots(ctx context.Context, v *view, indexes []*tree.ObjectIndex,
+	findings map[string]*finding,
+) (uncommitted []*tree.ObjectIndex, _ error) {
+	usages, err := c.store.MeasureUsage(ctx, indexes, v.getCommittedRoots, isSampleConclusive)
+	for position, usage := range usages {
+		index := indexes[position]
+		result := findings[index.Name]
+		result.usage = usage
+		switch {
+		case usage.Damage != nil:
+			slog.Warn("object is retained because it or a tree is unreadable; run phasordb verify",
+				"object", index.Name, "error", usage.Damage)
+		case usage.IsUnreachable():
+			result.reachability = undecided
+			uncommitted = append(uncommitted, index)
+		case needsCompaction(usage):
+			result.reachability = sparse
+			result.ranges = index.ListRanges()
+		}
 	}
-	if err != nil || !pinned.IsUnreachable() {
-		return undecided, err
+	return uncommitted, err
+}
+
+// searchPinnedRoots completes the proof. It leaves an object undecided until the pinned
+// roots that reach it, or that are damaged, are released.
+func (c *Collector) searchPinnedRoots(ctx context.Context, v *view, indexes []*tree.ObjectIndex,
+	findings map[string]*finding,
+) error {
+	usages, err := c.store.MeasureUsage(ctx, indexes, v.getPinnedRoots, isReached)
+	for position, usage := range usages {
+		if usage.IsUnreachable() {
+			findings[indexes[position].Name].reachability = unreachable
+		}
 	}
-	return unreachable, nil
+	return err
+}
+
+func isReached(usage tree.Usage) bool { return usage.Reachable > 0 }
+
+func isSampleConclusive(usage tree.Usage) bool {
+	if usage.ExaminedStreams >= sufficientSampleStreams {
+		return isReached(usage)
+	}
+	return float64(usage.Reachable) >= denseSampleFraction*float64(usage.Examined)
+}
+
+// needsCompaction requires that a compaction reduces the total garbage, or two objects could make each other sparse forever.
+func needsCompaction(usage tree.Usage) bool {
+	isSparse := float64(usage.Reachable) < sparseFraction*float64(usage.Examined)
+	return isSparse && usage.Examined-usage.Reachable > usage.Ancestors
 }

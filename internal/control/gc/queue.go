@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -14,17 +15,37 @@ import (
 // The limits on the objects that one cycle examines.
 const (
 	maxCandidatesPerCycle = 1024
-	maxCandidatesPerFlush = 128
+	maxCandidatesPerFlush = 512
+	maxSweptCandidates    = 128
 	sweepObjectsPerCycle  = 8
 	sweepPause            = 24 * time.Hour
 )
+
+const maxConcurrentHints = 4
 
 // candidate is an object that may be unreachable or sparse.
 type candidate struct {
 	name      string
 	notBefore time.Time
-	wasSparse bool
 	isDone    bool
+	wasSparse bool
+	// compactAt is the earliest time of the next request to compact a sparse object.
+	compactAt time.Time
+	// sparseBytes is the reachable part of a sparse object, or 0 if a flush has named it since its examination.
+	sparseBytes int64
+}
+
+// addCandidate makes the named object due, and adds it to flush.
+func (c *Collector) addCandidate(flush *hintedFlush, name string) {
+	added := c.candidates[name]
+	if added == nil {
+		added = &candidate{name: name}
+		c.candidates[name] = added
+	}
+	added.wasSparse = added.wasSparse || flush.isInherited
+	added.notBefore = time.Time{}
+	added.sparseBytes = 0
+	flush.candidates = append(flush.candidates, added)
 }
 
 // hintedFlush holds the remaining candidates of one hints object. That object
@@ -73,36 +94,55 @@ func (c *Collector) discoverHints(ctx context.Context) error {
 // dropped nodes that this cycle deletes.
 func (c *Collector) loadHints(ctx context.Context, v *view) error {
 	infos, err := c.listHints(ctx)
-	for _, info := range infos {
-		flush := c.queue[info.Name]
-		if flush != nil && flush.isLoaded {
-			continue
+	if err != nil {
+		return err
+	}
+	infos = slices.DeleteFunc(infos, func(info objectstore.ObjectInfo) bool {
+		return c.queue[info.Name] != nil && c.queue[info.Name].isLoaded
+	})
+	var mutex sync.Mutex
+	return c.scheduler.ForEach(ctx, len(infos), maxConcurrentHints, func(ctx context.Context, index int) error {
+		flush := c.queue[infos[index].Name]
+		isSettled := flush != nil && v.isSettled(flush.id)
+		names, err := c.resolveHints(ctx, infos[index], isSettled)
+		if err != nil || !isSettled {
+			return err
 		}
-		var names []string
-		if _, isPartial, _ := parseName(info.Name); !isPartial {
-			// Unreadable hints are treated as those of an unfinished flush.
-			if names, err = c.store.ResolveHints(ctx, info); err != nil && !series.HasCode(err, series.CodeDataLoss) {
+		if len(names) == 0 {
+			if names, err = c.listObjectsOf(ctx, flush.id); err != nil {
 				return err
 			}
 		}
-		err = nil
-		if flush == nil || !v.isSettled(flush.id) {
-			continue
-		}
-		if len(names) == 0 {
-			for object, err := range c.objects.List(ctx, FormatObjectPrefix(flush.id.journal, flush.id.number)+"-") {
-				if err != nil {
-					return err
-				}
-				names = append(names, object.Name)
-			}
-		}
+		mutex.Lock()
+		defer mutex.Unlock()
 		for _, name := range names {
-			flush.candidates = append(flush.candidates, &candidate{name: name, wasSparse: flush.isInherited})
+			c.addCandidate(flush, name)
 		}
 		flush.isLoaded = true
+		return nil
+	})
+}
+
+// resolveHints returns no names for the hints of an unfinished flush, and for unreadable ones.
+func (c *Collector) resolveHints(ctx context.Context, info objectstore.ObjectInfo, isSettled bool) ([]string, error) {
+	if _, isPartial, _ := parseName(info.Name); isPartial {
+		return nil, nil
 	}
-	return err
+	names, err := c.store.ResolveHints(ctx, info, isSettled)
+	if series.HasCode(err, series.CodeDataLoss) {
+		return nil, nil
+	}
+	return names, err
+}
+
+func (c *Collector) listObjectsOf(ctx context.Context, id flushID) (names []string, _ error) {
+	for info, err := range c.objects.List(ctx, FormatObjectPrefix(id.journal, id.number)+"-") {
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, info.Name)
+	}
+	return names, nil
 }
 
 // advanceSweep adds the next few objects of a slow pass over the whole store,
@@ -111,7 +151,7 @@ func (c *Collector) advanceSweep(ctx context.Context, now time.Time) error {
 	if c.nextSwept == nil && now.After(c.sweepNotBefore) {
 		c.startSweep(ctx)
 	}
-	for count := 0; c.nextSwept != nil && count < sweepObjectsPerCycle && len(c.swept.candidates) < maxCandidatesPerFlush; {
+	for count := 0; c.nextSwept != nil && count < sweepObjectsPerCycle && len(c.swept.candidates) < maxSweptCandidates; {
 		info, err, ok := c.nextSwept()
 		if !ok || err != nil {
 			c.stopSweep()
@@ -122,27 +162,31 @@ func (c *Collector) advanceSweep(ctx context.Context, now time.Time) error {
 			return err
 		}
 		if _, _, ok := parseName(info.Name); ok {
-			c.swept.candidates = append(c.swept.candidates, &candidate{name: info.Name})
+			c.addCandidate(&c.swept, info.Name)
 			count++
 		}
 	}
 	return nil
 }
 
-// selectCandidates groups the due candidates by name, and reports whether it omitted some.
-func (c *Collector) selectCandidates(now time.Time) (selected map[string][]*candidate, hasMore bool) {
-	selected = map[string][]*candidate{}
+// selectCandidates returns the due candidates by name, and reports whether it omitted some.
+// Of those that are known to be sparse, it takes only as many as one cycle can compact.
+func (c *Collector) selectCandidates(now time.Time) (selected map[string]*candidate, hasMore bool) {
+	selected = map[string]*candidate{}
+	var sparseBytes int64
 	selectFrom := func(flush *hintedFlush) {
 		count := 0
 		for _, current := range flush.candidates {
-			if now.Before(current.notBefore) {
+			exceedsBudget := current.sparseBytes > 0 && sparseBytes >= maxRelocationBytes
+			if now.Before(current.notBefore) || selected[current.name] != nil || exceedsBudget {
 				continue
 			}
 			if count == maxCandidatesPerFlush || len(selected) == maxCandidatesPerCycle {
 				hasMore = true
 				return
 			}
-			selected[current.name] = append(selected[current.name], current)
+			selected[current.name] = current
+			sparseBytes += current.sparseBytes
 			count++
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -122,16 +121,9 @@ func (m *meteredStore) Put(ctx context.Context, name string, data []byte) error 
 
 // sumLongLivedBytes returns the size of the objects that hold a leaf.
 func sumLongLivedBytes(t testing.TB, store *Store) (sizeBytes int64) {
-	for info, err := range store.objects.List(t.Context(), "") {
-		if err == nil && strings.HasPrefix(info.Name, HintPrefix) {
-			continue
-		}
-		index, err := store.ReadObjectIndex(t.Context(), info.Name)
-		if err != nil {
-			t.Fatal(err)
-		}
+	for _, index := range readAllIndexes(t, store) {
 		if slices.ContainsFunc(index.extents, func(candidate extent) bool { return candidate.height == 0 }) {
-			sizeBytes += info.Size
+			sizeBytes += index.location.getEnd()
 		}
 	}
 	return sizeBytes

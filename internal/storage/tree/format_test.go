@@ -84,7 +84,7 @@ func TestStoredFixtureOfVersion1IsReadable(t *testing.T) {
 	if damages := r.verify().Damages; len(damages) > 0 {
 		t.Fatalf("fixture has damages: %v", damages)
 	}
-	names, err := r.store.ResolveHints(t.Context(), objectstore.ObjectInfo{Name: "hints/journal/2", Size: int64(len(readFixture(t, "hints/journal/2")))})
+	names, err := r.store.ResolveHints(t.Context(), objectstore.ObjectInfo{Name: "hints/journal/2", Size: int64(len(readFixture(t, "hints/journal/2")))}, true)
 	if err != nil || !slices.Contains(names, "journal/1-0") {
 		t.Fatalf("hints are %v, %v, expected journal/1-0 among them", names, err)
 	}

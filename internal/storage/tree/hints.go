@@ -3,17 +3,26 @@ package tree
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
-	"github.com/phasordb/phasordb/series"
 )
 
 // HintPrefix followed by the object prefix of a flush names its garbage hints.
 const HintPrefix = "hints/"
+
+const (
+	// hintSampleBytes is the distance between the offsets of an object whose blobs cause a hint.
+	hintSampleBytes = 512 << 10
+	// maxResolvedNodes is the number of nodes whose children ResolveHints holds for each level.
+	maxResolvedNodes = 2048
+)
 
 // garbageHints lists where a flush may have left unreachable blobs. It only
 // tells the garbage collector what to examine first; it proves nothing.
@@ -41,13 +50,29 @@ func (g *garbageHints) addObjects(names ...string) {
 	}
 }
 
+// addBlob names the object of a dropped blob if the blob starts in its first hintSampleBytes,
+// or crosses a multiple of that. A late write to a large object then rarely causes an
+// examination, and the loss of a third of the object almost certainly does.
 func (g *garbageHints) addBlob(blob *pointer) {
-	if blob.isStored() {
+	sampleIndex := int64(blob.offset / hintSampleBytes)
+	if blob.isStored() && (sampleIndex == 0 || sampleIndex != blob.getEnd()/hintSampleBytes) {
 		g.addObjects(blob.object)
 	}
 }
 
+// addKnownBlobs adds the blobs that subtree locates, and reports whether it has no others.
+func (g *garbageHints) addKnownBlobs(subtree *entry) bool {
+	g.addBlob(&subtree.pointer)
+	for index := range subtree.leafSpans {
+		g.addBlob(&subtree.leafSpans[index])
+	}
+	return subtree.height == 0 || len(subtree.leafSpans) > 0
+}
+
 func (g *garbageHints) addSubtree(node *entry) {
+	if g.addKnownBlobs(node) {
+		return
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.subtrees = append(g.subtrees, droppedSubtree{node.pointer, node.height})
@@ -110,9 +135,10 @@ func parseHints(data []byte) (*garbageHints, error) {
 
 // ResolveHints returns the names of the objects in which a flush may have left
 // unreachable blobs, or none if the flush did not finish. info describes an
-// object under HintPrefix. If that lists dropped subtrees, it is rewritten with
-// the names of their objects, so that it stays usable while those are deleted.
-func (s *Store) ResolveHints(ctx context.Context, info objectstore.ObjectInfo) ([]string, error) {
+// object under HintPrefix. If that lists dropped subtrees, the names are stored,
+// because they cannot be found again once a node is deleted. They replace the hints
+// if isSettled is set. Otherwise the flush may still write those, so they get their own object.
+func (s *Store) ResolveHints(ctx context.Context, info objectstore.ObjectInfo, isSettled bool) ([]string, error) {
 	blob := pointer{object: info.Name, length: uint32(info.Size)}
 	data, err := s.readRange(ctx, &blob)
 	if err != nil {
@@ -123,38 +149,41 @@ func (s *Store) ResolveHints(ctx context.Context, info objectstore.ObjectInfo) (
 		return nil, newCorruptionError(&blob, err)
 	}
 	if len(hints.subtrees) > 0 {
-		if err = hints.addDescendants(&loader{store: s, ctx: ctx, skipsCache: true}, hints.subtrees); err == nil {
-			err = s.objects.Put(ctx, info.Name, encodeHints(&garbageHints{objects: hints.objects}))
+		if err := hints.addDescendants(ctx, s, hints.subtrees); err != nil {
+			return nil, err
 		}
+		name, resolved := info.Name, encodeHints(&garbageHints{objects: hints.objects})
+		if !isSettled {
+			name = fmt.Sprintf("%s-%d", name, xxhash.Sum64(resolved))
+		}
+		err = s.objects.Put(ctx, name, resolved)
 	}
 	return slices.Sorted(maps.Keys(hints.objects)), err
 }
 
 // addDescendants adds the objects of subtrees. It omits those below a missing
 // node, which an earlier collection may have deleted.
-func (g *garbageHints) addDescendants(loader *loader, subtrees []droppedSubtree) error {
-	for batch := range slices.Chunk(subtrees, maxConcurrentReads) {
-		children := make([][]droppedSubtree, len(batch))
-		group := loader.store.newGroup()
+func (g *garbageHints) addDescendants(ctx context.Context, store *Store, subtrees []droppedSubtree) error {
+	for batch := range slices.Chunk(subtrees, maxResolvedNodes) {
+		nodes := make([]*pointer, len(batch))
 		for index := range batch {
-			if g.addBlob(&batch[index].pointer); batch[index].height == 0 {
-				continue
-			}
-			group.Go(func() error {
-				entries, err := loader.loadChildren(&entry{pointer: batch[index].pointer, height: batch[index].height})
-				if series.HasCode(err, series.CodeDataLoss) {
-					return nil
-				}
-				for _, child := range entries {
-					children[index] = append(children[index], droppedSubtree{child.pointer, child.height})
-				}
-				return err
-			})
+			nodes[index] = &batch[index].pointer
+			g.addBlob(nodes[index])
 		}
-		if err := group.Wait(); err != nil {
+		unresolved := make([][]droppedSubtree, len(batch))
+		addChildren := func(index int, data []byte) error {
+			children, err := parseNode(data, batch[index].height)
+			for childIndex := 0; childIndex < len(children) && err == nil; childIndex++ {
+				if child := &children[childIndex]; !g.addKnownBlobs(child) {
+					unresolved[index] = append(unresolved[index], droppedSubtree{child.pointer, child.height})
+				}
+			}
 			return err
 		}
-		if err := g.addDescendants(loader, slices.Concat(children...)); err != nil {
+		if err := store.scanBlobs(ctx, nodes, addChildren, func(int, error) {}); err != nil {
+			return err
+		}
+		if err := g.addDescendants(ctx, store, slices.Concat(unresolved...)); err != nil {
 			return err
 		}
 	}

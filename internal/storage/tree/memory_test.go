@@ -113,14 +113,13 @@ func TestUsageOfManyStreamsReadsFewCatalogsWithoutACache(t *testing.T) {
 	f.writeFrames(1)
 	f.flush()
 	store := NewStore(objects, 0)
-	root, err := parseRoot(f.updates[0].Root)
-	require.NoError(t, err)
-	index, err := store.ReadObjectIndex(t.Context(), root.catalog.object)
-	require.NoError(t, err)
+	indexes := readAllIndexes(t, store)
 	objects.storeUsage = storeUsage{}
 	getRoots := func(rangeIndex uint32) [][]byte { return [][]byte{f.updates[rangeIndex].Root} }
-	usage, err := store.MeasureUsage(t.Context(), index, getRoots, func(Usage) bool { return false })
+	usages, err := store.MeasureUsage(t.Context(), indexes, getRoots, func(Usage) bool { return false })
 	require.NoError(t, err)
-	require.Equal(t, usage.Total, usage.Reachable)
+	for _, usage := range usages {
+		require.Equal(t, usage.Total, usage.Reachable)
+	}
 	require.Less(t, objects.readCount, streamCount/16)
 }

@@ -1,14 +1,11 @@
 package tree
 
 import (
-	"context"
 	"encoding/binary"
-	"errors"
 	"math"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
-	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -101,34 +98,4 @@ func parseObjectIndex(data []byte) ([]extent, error) {
 		extents[index] = current
 	}
 	return extents, decoder.Finish()
-}
-
-// ObjectIndex says which streams an object holds data of.
-type ObjectIndex struct {
-	Name    string
-	extents []extent
-}
-
-// ReadObjectIndex reads the index of an object that Flush wrote. The error
-// matches objectstore.ErrNotFound if the object is missing, and has
-// series.CodeDataLoss if it is corrupt.
-func (s *Store) ReadObjectIndex(ctx context.Context, name string) (*ObjectIndex, error) {
-	headerPointer := pointer{object: name, length: uint32(objectHeaderBytes)}
-	header, err := s.objects.ReadAt(ctx, name, 0, objectHeaderBytes)
-	if err != nil && !errors.Is(err, objectstore.ErrOutOfRange) {
-		return nil, err
-	}
-	indexPointer, err := parseObjectHeader(name, header)
-	if err != nil {
-		return nil, newCorruptionError(&headerPointer, err)
-	}
-	blobs, err := s.newLoader(ctx).readBlobs([]*pointer{&indexPointer})
-	if err != nil {
-		return nil, err
-	}
-	extents, err := parseObjectIndex(blobs[0])
-	if err != nil {
-		return nil, newCorruptionError(&indexPointer, err)
-	}
-	return &ObjectIndex{Name: name, extents: extents}, nil
 }

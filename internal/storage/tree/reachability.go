@@ -1,190 +1,180 @@
 package tree
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/phasordb/phasordb/series"
 )
 
-const (
-	// firstSampleStreams is the number of streams after which MeasureUsage first may stop.
-	firstSampleStreams = 8
-	// After randomSampleStreams it proceeds by range, so that it parses each catalog once even if few fit in the cache.
-	randomSampleStreams = 120
-	// maxSearchCatalogBytes bounds the memory of the catalogs that it parses at once.
-	maxSearchCatalogBytes = 16 << 20
-)
+// maxSearchNodes is the number of nodes of one level that a search reads before it descends.
+const maxSearchNodes = 16384
 
-// Usage says how much of an object some roots reach, in bytes of blobs.
-type Usage struct {
-	Total, Examined, Reachable int64
-	// Ancestors counts the nodes in other objects above the reachable blobs. A
-	// relocation replaces them, so it makes that much new garbage.
-	Ancestors int64
+// treeSearch finds the pointers into many objects. It descends through all trees one
+// level at a time, so the catalogs and the nodes that one flush wrote share requests.
+type treeSearch struct {
+	ctx   context.Context
+	store *Store
+	// targets is indexed by range, then by stream.
+	targets map[uint32]map[series.StreamID]targetList
+	// unread holds the nodes of the next level. isQueued keeps several roots from adding one twice.
+	unread   []*searchNode
+	isQueued map[pointer]bool
 }
 
-// IsUnreachable reports whether it is proven that no blob is reachable.
-func (u Usage) IsUnreachable() bool { return u.Examined == u.Total && u.Reachable == 0 }
+// targetList holds targets of one stream.
+type targetList []*searchTarget
 
-type streamKey struct {
-	rangeIndex uint32
-	id         series.StreamID
+// searchNode is a node below which a blob of targets can be.
+type searchNode struct {
+	pointer
+	height  uint8
+	parent  *searchNode
+	targets targetList
+	// ancestorOf holds the targets for which a blob was found below the node.
+	ancestorOf targetList
 }
 
-func compareStreamKeys(a, b streamKey) int {
-	return cmp.Or(cmp.Compare(a.rangeIndex, b.rangeIndex), compareIDs(a.id, b.id))
+func newTreeSearch(ctx context.Context, store *Store) *treeSearch {
+	return &treeSearch{ctx: ctx, store: store, targets: map[uint32]map[series.StreamID]targetList{}, isQueued: map[pointer]bool{}}
 }
 
-// groupExtents returns the extents of each stream. Those of catalogs and
-// metadata lists have the zero ID.
-func (i *ObjectIndex) groupExtents() map[streamKey]extentList {
-	groups := map[streamKey]extentList{}
-	for _, current := range i.extents {
-		key := streamKey{current.rangeIndex, current.stream}
-		groups[key] = append(groups[key], current)
+func (t *treeSearch) addTarget(target *searchTarget) {
+	streams := t.targets[target.rangeIndex]
+	if streams == nil {
+		streams = map[series.StreamID]targetList{}
+		t.targets[target.rangeIndex] = streams
 	}
-	return groups
+	streams[target.id] = append(streams[target.id], target)
 }
 
-// ListRanges returns the ranges that have blobs in the object, in ascending order.
-func (i *ObjectIndex) ListRanges() []uint32 {
-	ranges := map[uint32]bool{}
-	for _, current := range i.extents {
-		ranges[current.rangeIndex] = true
-	}
-	return slices.Sorted(maps.Keys(ranges))
-}
-
-// MeasureUsage searches the roots that getRoots returns for each range for the
-// blobs of an object. A blob counts once for each root that reaches it. It
-// examines the streams in random order, and stops early if isConclusive accepts
-// a partial result. Its cost depends on the object, and not on the trees' size.
-func (s *Store) MeasureUsage(ctx context.Context, index *ObjectIndex, getRoots func(rangeIndex uint32) [][]byte, isConclusive func(Usage) bool) (Usage, error) {
-	var usage Usage
-	groups := index.groupExtents()
-	usage.Total = extentList(index.extents).sumBytes()
-	keys := slices.SortedFunc(maps.Keys(groups), compareStreamKeys)
-	s.scheduler.Random().Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
-	slices.SortFunc(keys[min(randomSampleStreams, len(keys)):], func(a, b streamKey) int {
-		return cmp.Compare(a.rangeIndex, b.rangeIndex)
-	})
-	search := &objectSearch{object: index.Name, extents: groups, catalogBytes: semaphore.NewWeighted(maxSearchCatalogBytes)}
-	for batchSize := firstSampleStreams; len(keys) > 0; batchSize = min(2*batchSize, maxConcurrentReads) {
-		batch := keys[:min(batchSize, len(keys))]
-		keys = keys[len(batch):]
-		keysByRange := map[uint32][]streamKey{}
-		for _, key := range batch {
-			usage.Examined += groups[key].sumBytes()
-			keysByRange[key.rangeIndex] = append(keysByRange[key.rangeIndex], key)
-		}
-		group, groupContext := s.newGroupWithContext(ctx)
-		for _, rangeIndex := range slices.Sorted(maps.Keys(keysByRange)) {
-			rangeKeys := keysByRange[rangeIndex]
-			for _, root := range getRoots(rangeIndex) {
-				group.Go(func() error { return search.visitRoot(group, s.newLoader(groupContext), root, rangeKeys) })
-			}
-		}
-		if err := group.Wait(); err != nil {
-			return Usage{Total: usage.Total}, err
-		}
-		usage.Reachable, usage.Ancestors = search.foundBytes.Load(), search.ancestorBytes.Load()
-		if isConclusive(usage) {
-			break
-		}
-	}
-	return usage, nil
-}
-
-func (l extentList) sumBytes() (sizeBytes int64) {
-	for _, current := range l {
-		sizeBytes += int64(current.sizeBytes)
-	}
-	return sizeBytes
-}
-
-// objectSearch finds the pointers of many streams into one object.
-type objectSearch struct {
-	object        string
-	extents       map[streamKey]extentList
-	catalogBytes  *semaphore.Weighted
-	foundBytes    atomic.Int64
-	ancestorBytes atomic.Int64
-}
-
-// visitRoot starts the search of each of keys, which belong to the root's range, in group.
-func (o *objectSearch) visitRoot(group workGroup, loader *loader, encodedRoot []byte, keys []streamKey) error {
-	root, err := parseRoot(encodedRoot)
-	if err != nil {
-		return err
-	}
-	catalogBytes := min(catalogExpansion*int64(root.catalog.length), maxSearchCatalogBytes)
-	if err := o.catalogBytes.Acquire(loader.ctx, catalogBytes); err != nil {
-		return err
-	}
-	defer o.catalogBytes.Release(catalogBytes)
-	loadCatalog := sync.OnceValues(func() (catalog, error) { return loader.loadCatalog(&root) })
-	for _, key := range keys {
-		search := blobSearch{loader: loader, object: o.object, extents: o.extents[key]}
-		if key.id == (series.StreamID{}) {
-			search.visitPointer(&root.catalog)
-			search.visitPointer(&root.metadata)
-		}
-		var tops []entry
-		if slices.ContainsFunc(search.extents, func(candidate extent) bool { return candidate.height != rootHeight }) {
-			streams, err := loadCatalog()
+// visitRoots runs the search, and updates the usage of each target.
+func (t *treeSearch) visitRoots(getRoots func(rangeIndex uint32) [][]byte) error {
+	var catalogs []*pointer
+	var catalogTargets []map[series.StreamID]targetList
+	for _, rangeIndex := range slices.Sorted(maps.Keys(t.targets)) {
+		targets := t.targets[rangeIndex]
+		for _, encodedRoot := range getRoots(rangeIndex) {
+			root, err := parseRoot(encodedRoot)
 			if err != nil {
-				return err
+				recordRangeDamage(targets, err)
+				continue
 			}
-			if stream := streams.findStream(key.id); stream != nil {
-				tops = stream.tops
+			targets[series.StreamID{}].countBlob(&root.catalog, nil)
+			targets[series.StreamID{}].countBlob(&root.metadata, nil)
+			if streams, found := getCached[catalog](t.store, &root.catalog); found {
+				t.visitCatalog(streams, targets)
+			} else if root.catalog.isStored() {
+				catalogs = append(catalogs, &root.catalog)
+				catalogTargets = append(catalogTargets, targets)
 			}
 		}
-		group.Go(func() error {
-			err := search.visitEntries(tops)
-			o.foundBytes.Add(search.foundBytes)
-			o.ancestorBytes.Add(search.ancestorBytes)
+	}
+	parse := func(index int, data []byte) error {
+		streams, sizeBytes, err := parseCatalog(data)
+		if err == nil {
+			t.store.putCached(*catalogs[index], cacheItem{streams, sizeBytes})
+			t.visitCatalog(streams, catalogTargets[index])
+		}
+		return err
+	}
+	recordDamage := func(index int, err error) { recordRangeDamage(catalogTargets[index], err) }
+	if err := t.store.scanBlobs(t.ctx, catalogs, parse, recordDamage); err != nil {
+		return err
+	}
+	return t.visitUnreadNodes()
+}
+
+func (t *treeSearch) visitCatalog(streams catalog, targets map[series.StreamID]targetList) {
+	for index := range streams {
+		t.visitEntries(streams[index].tops, targets[streams[index].id], nil)
+	}
+}
+
+// visitEntries counts entries, and queues those that must be read. parent is nil for the tops of a stream.
+func (t *treeSearch) visitEntries(entries []entry, targets targetList, parent *searchNode) {
+	for index := range entries {
+		current := &entries[index]
+		targets.countBlob(&current.pointer, parent)
+		below := targets.selectBelow(current)
+		if len(below) == 0 || t.isQueued[current.pointer] {
+			continue
+		}
+		node := &searchNode{pointer: current.pointer, height: current.height, parent: parent, targets: below}
+		for spanIndex := range current.leafSpans {
+			below.countBlob(&current.leafSpans[spanIndex], node)
+		}
+		if len(current.leafSpans) == 0 {
+			t.unread = append(t.unread, node)
+			t.isQueued[node.pointer] = true
+		}
+	}
+}
+
+// visitUnreadNodes empties t.unread, and searches below those nodes.
+func (t *treeSearch) visitUnreadNodes() error {
+	level := t.unread
+	t.unread = nil
+	clear(t.isQueued)
+	slices.SortFunc(level, func(a, b *searchNode) int { return compareLocations(&a.pointer, &b.pointer) })
+	for batch := range slices.Chunk(level, maxSearchNodes) {
+		nodes := make([]*pointer, len(batch))
+		for index, node := range batch {
+			nodes[index] = &node.pointer
+		}
+		parse := func(index int, data []byte) error {
+			children, err := parseNode(data, batch[index].height)
+			if err == nil {
+				t.visitEntries(children, batch[index].targets, batch[index])
+			}
 			return err
-		})
+		}
+		recordDamage := func(index int, err error) { batch[index].targets.recordDamage(err) }
+		if err := t.store.scanBlobs(t.ctx, nodes, parse, recordDamage); err != nil {
+			return err
+		}
+		if err := t.visitUnreadNodes(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// blobSearch finds the pointers of one stream into one object.
-type blobSearch struct {
-	loader        *loader
-	object        string
-	extents       extentList
-	foundBytes    int64
-	ancestorBytes int64
-}
-
-func (b *blobSearch) visitPointer(blob *pointer) {
-	if blob.object == b.object {
-		b.foundBytes += int64(blob.length)
-	}
-}
-
-func (b *blobSearch) visitEntries(entries []entry) error {
-	var parents []*entry
-	for index := range entries {
-		current := &entries[index]
-		if b.visitPointer(&current.pointer); b.extents.mayHoldDescendant(current) {
-			parents = append(parents, current)
+// selectBelow returns the targets that can have a blob below node.
+func (l targetList) selectBelow(node *entry) (selected targetList) {
+	for _, target := range l {
+		if target.extents.mayHoldDescendant(node) {
+			selected = append(selected, target)
 		}
 	}
-	contents, err := b.loader.loadEntries(parents, false)
-	for index := 0; index < len(contents) && err == nil; index++ {
-		foundBefore := b.foundBytes
-		if err = b.visitEntries(contents[index].children); b.foundBytes > foundBefore && parents[index].object != b.object {
-			b.ancestorBytes += int64(parents[index].length)
+	return selected
+}
+
+// countBlob adds a reachable blob and its ancestors to the usage of its object, if that is a target.
+func (l targetList) countBlob(blob *pointer, parent *searchNode) {
+	index := slices.IndexFunc(l, func(target *searchTarget) bool { return target.object == blob.object })
+	if index < 0 {
+		return
+	}
+	target := l[index]
+	target.usage.Reachable += int64(blob.length)
+	for ; parent != nil && !slices.Contains(parent.ancestorOf, target); parent = parent.parent {
+		parent.ancestorOf = append(parent.ancestorOf, target)
+		if parent.object != target.object {
+			target.usage.Ancestors += int64(parent.length)
 		}
 	}
-	return err
+}
+
+func (l targetList) recordDamage(err error) {
+	for _, target := range l {
+		target.usage.Damage = err
+	}
+}
+
+func recordRangeDamage(streams map[series.StreamID]targetList, err error) {
+	for _, targets := range streams {
+		targets.recordDamage(err)
+	}
 }

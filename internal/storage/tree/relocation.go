@@ -2,9 +2,7 @@ package tree
 
 import (
 	"context"
-	"errors"
 
-	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -18,23 +16,27 @@ type Relocation struct {
 // PlanRelocation returns the relocation of those named objects that exist.
 func (s *Store) PlanRelocation(ctx context.Context, names []string) (*Relocation, error) {
 	relocation := &Relocation{objects: map[string]bool{}, ranges: map[uint32]map[series.StreamID]extentList{}}
-	for _, name := range names {
-		index, err := s.ReadObjectIndex(ctx, name)
-		if errors.Is(err, objectstore.ErrNotFound) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		relocation.objects[index.Name] = true
-		for key, extents := range index.groupExtents() {
-			if relocation.ranges[key.rangeIndex] == nil {
-				relocation.ranges[key.rangeIndex] = map[series.StreamID]extentList{}
+	err := s.VisitObjectIndexes(ctx, names, func(indexes []*ObjectIndex) error {
+		for _, index := range indexes {
+			if index.Damage != nil {
+				return index.Damage
 			}
-			streams := relocation.ranges[key.rangeIndex]
-			streams[key.id] = append(streams[key.id], extents...)
+			relocation.addObject(index)
 		}
+		return nil
+	})
+	return relocation, err
+}
+
+func (r *Relocation) addObject(index *ObjectIndex) {
+	r.objects[index.Name] = true
+	for _, current := range index.extents {
+		if r.ranges[current.rangeIndex] == nil {
+			r.ranges[current.rangeIndex] = map[series.StreamID]extentList{}
+		}
+		streams := r.ranges[current.rangeIndex]
+		streams[current.stream] = append(streams[current.stream], current)
 	}
-	return relocation, nil
 }
 
 // AffectsRange reports whether the objects hold blobs of a range. r may be nil.

@@ -64,15 +64,17 @@ type readRequest struct {
 	blobIndexes []int
 }
 
+func compareLocations(a, b *pointer) int {
+	return cmp.Or(strings.Compare(a.object, b.object), cmp.Compare(a.offset, b.offset))
+}
+
 // planRequests joins the blobs that are at most maxGapBytes apart.
 func planRequests(blobs []*pointer, maxGapBytes int64) (requests []readRequest) {
 	order := make([]int, len(blobs))
 	for index := range order {
 		order[index] = index
 	}
-	slices.SortFunc(order, func(a, b int) int {
-		return cmp.Or(strings.Compare(blobs[a].object, blobs[b].object), cmp.Compare(blobs[a].offset, blobs[b].offset))
-	})
+	slices.SortFunc(order, func(a, b int) int { return compareLocations(blobs[a], blobs[b]) })
 	for len(order) > 0 {
 		span, count := *blobs[order[0]], 1
 		for ; count < len(order); count++ {

@@ -37,6 +37,27 @@ func listObjects(t testing.TB, objects objectstore.Store) (infos []objectstore.O
 	return infos
 }
 
+// readAllIndexes returns the index of every object but the hints.
+func readAllIndexes(t testing.TB, store *Store) (indexes []*ObjectIndex) {
+	var names []string
+	for info, err := range store.objects.List(t.Context(), "") {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !strings.HasPrefix(info.Name, HintPrefix) {
+			names = append(names, info.Name)
+		}
+	}
+	err := store.VisitObjectIndexes(t.Context(), names, func(group []*ObjectIndex) error {
+		indexes = append(indexes, group...)
+		return nil
+	})
+	if err != nil || len(indexes) != len(names) {
+		t.Fatalf("read %d indexes with the error %v, expected %d", len(indexes), err, len(names))
+	}
+	return indexes
+}
+
 func (r *testRange) verify() *Verification {
 	r.Helper()
 	result := new(Verification)
@@ -57,17 +78,18 @@ func TestUsageMatchesAFullWalkAndRelocationEmptiesObjects(t *testing.T) {
 			}
 			var moved []string
 			before := r.verify()
-			for _, info := range listObjects(r, r.objects) {
-				index, err := r.store.ReadObjectIndex(r.Context(), info.Name)
-				if err != nil {
-					r.Fatal(err)
-				}
-				usage, err := r.store.MeasureUsage(r.Context(), index, getRoots, func(Usage) bool { return false })
-				if expected := before.ReachableBytes[info.Name]; err != nil || usage.Reachable != expected || usage.IsUnreachable() != (expected == 0) {
-					r.Fatalf("usage of %q is %+v, %v, expected %d reachable bytes", info.Name, usage, err, expected)
+			indexes := readAllIndexes(r, r.store)
+			usages, err := r.store.MeasureUsage(r.Context(), indexes, getRoots, func(Usage) bool { return false })
+			if err != nil {
+				r.Fatal(err)
+			}
+			for position, usage := range usages {
+				name := indexes[position].Name
+				if expected := before.ReachableBytes[name]; usage.Reachable != expected || usage.IsUnreachable() != (expected == 0) {
+					r.Fatalf("usage of %q is %+v, expected %d reachable bytes", name, usage, expected)
 				}
 				if g.IntN(3) == 0 {
-					moved = append(moved, info.Name)
+					moved = append(moved, name)
 				}
 			}
 			relocation, err := r.store.PlanRelocation(r.Context(), moved)
@@ -93,7 +115,7 @@ func (r *testRange) checkHints(before *Verification) {
 	var hinted []string
 	for info, err := range r.objects.List(r.Context(), HintPrefix) {
 		if err == nil && strings.HasSuffix(info.Name, fmt.Sprint("/", r.flushCount)) {
-			hinted, err = r.store.ResolveHints(r.Context(), info)
+			hinted, err = r.store.ResolveHints(r.Context(), info, true)
 		}
 		if err != nil {
 			r.Fatal(err)

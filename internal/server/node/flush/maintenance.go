@@ -1,12 +1,22 @@
 package flush
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+)
+
+// A step of MaintainTrees has as many ranges as take about maintenanceStepTime, within these bounds.
+const (
+	maintenanceStepTime = 2 * time.Second
+	firstStepRanges     = 4
+	maxStepRanges       = 32
 )
 
 // Maintenance is work on trees apart from writes. The zero value is none.
@@ -19,17 +29,38 @@ type Maintenance struct {
 func (m Maintenance) isEmpty() bool { return m == Maintenance{} }
 
 // MaintainTrees applies an expiry or a relocation to the owned ranges that have no replay.
+// It works in steps, between which a due flush runs, so that the buffers do not fill.
 func (f *Flusher) MaintainTrees(ctx context.Context, work Maintenance) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	var affected []*cluster.Range
-	for _, record := range f.config.GetState().Ranges {
+	var firstError error
+	rangeLimit := firstStepRanges
+	for nextIndex := 0; nextIndex < len(f.config.GetState().Ranges); {
+		f.mutex.Lock()
+		startTime := f.scheduler.Now()
+		var ranges []*cluster.Range
+		ranges, nextIndex = f.selectAffectedRanges(work, nextIndex, rangeLimit)
+		err := f.config.Committer.commitMaintenance(ctx, ranges, work)
+		f.mutex.Unlock()
+		if _, isPartial := errors.AsType[tree.SkippedRangesError](err); err != nil && !isPartial {
+			return err
+		}
+		firstError = cmp.Or(firstError, err)
+		timePerRange := f.scheduler.Since(startTime)/time.Duration(rangeLimit) + 1
+		rangeLimit = max(1, min(int(maintenanceStepTime/timePerRange), 2*rangeLimit, maxStepRanges))
+	}
+	return firstError
+}
+
+// selectAffectedRanges returns up to limit ranges from startIndex on, and the index at which to continue.
+func (f *Flusher) selectAffectedRanges(work Maintenance, startIndex, limit int) (affected []*cluster.Range, nextIndex int) {
+	ranges := f.config.GetState().Ranges
+	for nextIndex = startIndex; nextIndex < len(ranges) && len(affected) < limit; nextIndex++ {
+		record := ranges[nextIndex]
 		isAffected := work.ExpireBefore != nil || work.Relocation.AffectsRange(record.Index)
 		if isAffected && record.Owner == f.config.JournalID && len(record.Pending) == 0 && len(record.Root) > 0 {
 			affected = append(affected, record)
 		}
 	}
-	return f.config.Committer.commitMaintenance(ctx, affected, work)
+	return affected, nextIndex
 }
 
 // DropDamage commits a root without the damaged data of a range, so that its replay and its flushes can proceed.

@@ -13,6 +13,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/timeslice"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
@@ -61,7 +62,7 @@ func NewService(source Source, store *tree.Store) pbconnect.QueryServiceHandler 
 }
 
 func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
-	return repeatAfterReplay(ctx, request, s.buildPages)
+	return repeatAfterReplay(objectstore.WithUrgency(ctx), request, s.buildPages)
 }
 
 func (s *service) buildPages(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
@@ -145,7 +146,7 @@ func validateTargetCount(count int) error {
 }
 
 func (s *service) ListStreams(ctx context.Context, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
-	return repeatAfterReplay(ctx, request, s.buildStreamList)
+	return repeatAfterReplay(objectstore.WithUrgency(ctx), request, s.buildStreamList)
 }
 
 func (s *service) buildStreamList(ctx context.Context, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {

@@ -1,0 +1,90 @@
+package tree
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+)
+
+// maxIndexGroupBytes bounds the stored size of the indexes that VisitObjectIndexes holds at once.
+const maxIndexGroupBytes = 4 << 20
+
+// ObjectIndex says which streams an object holds data of.
+type ObjectIndex struct {
+	Name string
+	// Damage is set if the index is corrupt. It has series.CodeDataLoss.
+	Damage   error
+	location pointer
+	extents  []extent
+}
+
+// ListRanges returns the ranges that have blobs in the object, in ascending order.
+func (i *ObjectIndex) ListRanges() []uint32 {
+	ranges := map[uint32]bool{}
+	for _, current := range i.extents {
+		ranges[current.rangeIndex] = true
+	}
+	return slices.Sorted(maps.Keys(ranges))
+}
+
+// VisitObjectIndexes calls visit with the indexes of those named objects that exist,
+// in their order, and in groups of bounded size. Flush must have written the objects.
+func (s *Store) VisitObjectIndexes(ctx context.Context, names []string, visit func([]*ObjectIndex) error) error {
+	indexes, err := s.readHeaders(ctx, names)
+	for len(indexes) > 0 && err == nil {
+		count := 0
+		for sizeBytes := 0; count < len(indexes) && sizeBytes < maxIndexGroupBytes; count++ {
+			sizeBytes += int(indexes[count].location.length)
+		}
+		group := slices.Clone(indexes[:count])
+		indexes = slices.Delete(indexes, 0, count)
+		if err = s.readExtents(ctx, group); err == nil {
+			err = visit(group)
+		}
+	}
+	return err
+}
+
+// readHeaders returns the indexes of those named objects that exist, without their extents.
+func (s *Store) readHeaders(ctx context.Context, names []string) ([]*ObjectIndex, error) {
+	indexes := make([]*ObjectIndex, len(names))
+	group, ctx := s.newGroupWithContext(ctx)
+	group.SetLimit(maxScanRequests)
+	for position, name := range names {
+		group.Go(func() error {
+			header, err := s.objects.ReadAt(ctx, name, 0, objectHeaderBytes)
+			if errors.Is(err, objectstore.ErrNotFound) {
+				return nil
+			} else if err != nil && !errors.Is(err, objectstore.ErrOutOfRange) {
+				return err
+			}
+			index := &ObjectIndex{Name: name}
+			if index.location, err = parseObjectHeader(name, header); err != nil {
+				index.Damage = newCorruptionError(&pointer{object: name, length: uint32(objectHeaderBytes)}, err)
+			}
+			indexes[position] = index
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.DeleteFunc(indexes, func(index *ObjectIndex) bool { return index == nil }), err
+}
+
+func (s *Store) readExtents(ctx context.Context, indexes []*ObjectIndex) error {
+	var located []*ObjectIndex
+	var locations []*pointer
+	for _, index := range indexes {
+		if index.Damage == nil {
+			located = append(located, index)
+			locations = append(locations, &index.location)
+		}
+	}
+	parse := func(position int, data []byte) (err error) {
+		located[position].extents, err = parseObjectIndex(data)
+		return err
+	}
+	return s.scanBlobs(ctx, locations, parse, func(position int, err error) { located[position].Damage = err })
+}
