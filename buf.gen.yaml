@@ -38,6 +38,7 @@ plugins:
       - phasordb.v1.ClusterConfig
       - phasordb.v1.SettingsRecord
       - phasordb.v1.QuarantineRecord
+      - phasordb.v1.SnapshotRecord
       - phasordb.v1.RangeRecord
       - phasordb.v1.JournalRecord
       - phasordb.v1.ReplicaRecord
@@ -64,6 +65,7 @@ plugins:
       - phasordb.v1.ClusterConfig
       - phasordb.v1.SettingsRecord
       - phasordb.v1.QuarantineRecord
+      - phasordb.v1.SnapshotRecord
       - phasordb.v1.RangeRecord
       - phasordb.v1.JournalRecord
       - phasordb.v1.ReplicaRecord

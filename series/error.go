@@ -13,7 +13,8 @@ type Code string
 const (
 	CodeInvalid      Code = "invalid"      // The request is malformed.
 	CodeTooLarge     Code = "too_large"    // The request exceeds a documented limit.
-	CodeNotFound     Code = "not_found"    // The stream or the point does not exist.
+	CodeNotFound     Code = "not_found"    // The stream, the point or the snapshot does not exist.
+	CodeExists       Code = "exists"       // The name of a new snapshot is in use.
 	CodeUnauthorized Code = "unauthorized" // The token is missing or unknown.
 	CodeForbidden    Code = "forbidden"    // The token lacks the required scope.
 	CodeNotOwner     Code = "not_owner"    // The node does not serve the range at the expected epoch.

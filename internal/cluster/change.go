@@ -25,6 +25,8 @@ type Step struct {
 	Settings         *Settings
 	Quarantine       *Quarantine
 	DeleteQuarantine *Quarantine
+	Snapshot         *Snapshot
+	DeleteSnapshot   *Snapshot
 }
 
 // A Decision computes the steps that remain to reach a goal, and none once it

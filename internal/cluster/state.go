@@ -81,6 +81,7 @@ type State struct {
 	Journals      map[JournalID]*Journal
 	Replicas      map[ReplicaID]*Replica
 	Quarantines   map[string]*Quarantine // By node name.
+	Snapshots     map[string]*Snapshot   // By name.
 	// Unknown belongs to the record that has ClusterID.
 	Unknown UnknownFields
 	// UnknownKeys has the value of each key that this program does not define. It may be nil.
@@ -90,7 +91,8 @@ type State struct {
 // NewState returns the state of a new cluster.
 func NewState(clusterID uint64, rangeCount int) *State {
 	state := &State{ClusterID: clusterID, FormatVersion: NewestFormatVersion, Ranges: make([]*Range, rangeCount),
-		Journals: map[JournalID]*Journal{}, Replicas: map[ReplicaID]*Replica{}, Quarantines: map[string]*Quarantine{}}
+		Journals: map[JournalID]*Journal{}, Replicas: map[ReplicaID]*Replica{}, Quarantines: map[string]*Quarantine{},
+		Snapshots: map[string]*Snapshot{}}
 	for index := range state.Ranges {
 		state.Ranges[index] = &Range{Index: uint32(index)}
 	}
@@ -104,6 +106,7 @@ func (s *State) Clone() *State {
 	clone.Journals = maps.Clone(s.Journals)
 	clone.Replicas = maps.Clone(s.Replicas)
 	clone.Quarantines = maps.Clone(s.Quarantines)
+	clone.Snapshots = maps.Clone(s.Snapshots)
 	clone.UnknownKeys = maps.Clone(s.UnknownKeys)
 	return &clone
 }

@@ -681,11 +681,72 @@ func (x *QuarantineRecord) GetEnd() int64 {
 	return 0
 }
 
+// Key "snapshot/NAME". Since format version 2.
+type SnapshotRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Request       uint64                 `protobuf:"fixed64,2,opt,name=request,proto3" json:"request,omitempty"` // CreateSnapshotRequest.request.
+	Creator       uint64                 `protobuf:"fixed64,3,opt,name=creator,proto3" json:"creator,omitempty"` // The journal of the node that is creating the snapshot, or 0 once that is complete.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRecord) Reset() {
+	*x = SnapshotRecord{}
+	mi := &file_phasordb_v1_config_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRecord) ProtoMessage() {}
+
+func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_config_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
+func (*SnapshotRecord) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SnapshotRecord) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *SnapshotRecord) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *SnapshotRecord) GetCreator() uint64 {
+	if x != nil {
+		return x.Creator
+	}
+	return 0
+}
+
 var File_phasordb_v1_config_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\n" +
-	"\x18phasordb/v1/config.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"\xa6\x01\n" +
+	"\x18phasordb/v1/config.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\"\xa6\x01\n" +
 	"\rClusterConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1f\n" +
@@ -739,7 +800,11 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\fis_suspicion\x18\x03 \x01(\bR\visSuspicion\x12\x14\n" +
 	"\x05level\x18\x04 \x01(\rR\x05level\x12\x14\n" +
 	"\x05start\x18\x05 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x06 \x01(\x03R\x03end*[\n" +
+	"\x03end\x18\x06 \x01(\x03R\x03end\"w\n" +
+	"\x0eSnapshotRecord\x121\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x15.phasordb.v1.SnapshotR\bsnapshot\x12\x18\n" +
+	"\arequest\x18\x02 \x01(\x06R\arequest\x12\x18\n" +
+	"\acreator\x18\x03 \x01(\x06R\acreator*[\n" +
 	"\fJournalState\x12\x16\n" +
 	"\x12JOURNAL_STATE_OPEN\x10\x00\x12\x19\n" +
 	"\x15JOURNAL_STATE_SEALING\x10\x01\x12\x18\n" +
@@ -758,7 +823,7 @@ func file_phasordb_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_phasordb_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_phasordb_v1_config_proto_goTypes = []any{
 	(JournalState)(0),        // 0: phasordb.v1.JournalState
 	(*ClusterConfig)(nil),    // 1: phasordb.v1.ClusterConfig
@@ -769,17 +834,20 @@ var file_phasordb_v1_config_proto_goTypes = []any{
 	(*ReplicaRecord)(nil),    // 6: phasordb.v1.ReplicaRecord
 	(*CandidateRecord)(nil),  // 7: phasordb.v1.CandidateRecord
 	(*QuarantineRecord)(nil), // 8: phasordb.v1.QuarantineRecord
-	(*ProgramVersion)(nil),   // 9: phasordb.v1.ProgramVersion
+	(*SnapshotRecord)(nil),   // 9: phasordb.v1.SnapshotRecord
+	(*ProgramVersion)(nil),   // 10: phasordb.v1.ProgramVersion
+	(*Snapshot)(nil),         // 11: phasordb.v1.Snapshot
 }
 var file_phasordb_v1_config_proto_depIdxs = []int32{
-	4, // 0: phasordb.v1.RangeRecord.pending:type_name -> phasordb.v1.Slice
-	0, // 1: phasordb.v1.JournalRecord.state:type_name -> phasordb.v1.JournalState
-	9, // 2: phasordb.v1.CandidateRecord.program:type_name -> phasordb.v1.ProgramVersion
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4,  // 0: phasordb.v1.RangeRecord.pending:type_name -> phasordb.v1.Slice
+	0,  // 1: phasordb.v1.JournalRecord.state:type_name -> phasordb.v1.JournalState
+	10, // 2: phasordb.v1.CandidateRecord.program:type_name -> phasordb.v1.ProgramVersion
+	11, // 3: phasordb.v1.SnapshotRecord.snapshot:type_name -> phasordb.v1.Snapshot
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_config_proto_init() }
@@ -788,13 +856,14 @@ func file_phasordb_v1_config_proto_init() {
 		return
 	}
 	file_phasordb_v1_common_proto_init()
+	file_phasordb_v1_snapshot_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_config_proto_rawDesc), len(file_phasordb_v1_config_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

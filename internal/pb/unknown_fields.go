@@ -26,3 +26,6 @@ func (m *Slice) SetUnknownFields(fields string) { m.unknownFields = []byte(field
 
 // GetUnknownFields returns the encoded fields that this program does not define.
 func (m *QuarantineRecord) GetUnknownFields() string { return string(m.unknownFields) }
+
+// GetUnknownFields is as for ClusterConfig.
+func (m *SnapshotRecord) GetUnknownFields() string { return string(m.unknownFields) }

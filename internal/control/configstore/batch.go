@@ -115,6 +115,10 @@ func encodeStep(step cluster.Step) (operation etcd.Operation, expectedRevision i
 		return makePut(quarantinePrefix+step.Quarantine.Node, encodeQuarantine(step.Quarantine)), step.Quarantine.Revision
 	case step.DeleteQuarantine != nil:
 		return etcd.Operation{Kind: etcd.Delete, Key: quarantinePrefix + step.DeleteQuarantine.Node}, step.DeleteQuarantine.Revision
+	case step.Snapshot != nil:
+		return makePut(snapshotPrefix+step.Snapshot.Name, encodeSnapshot(step.Snapshot)), step.Snapshot.Revision
+	case step.DeleteSnapshot != nil:
+		return etcd.Operation{Kind: etcd.Delete, Key: snapshotPrefix + step.DeleteSnapshot.Name}, step.DeleteSnapshot.Revision
 	default:
 		return makePut(replicaKey(step.Replica.ID), encodeReplica(step.Replica)), step.Replica.Revision
 	}

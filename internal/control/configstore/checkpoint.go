@@ -36,6 +36,9 @@ func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 		for _, quarantine := range state.ListQuarantines() {
 			ok = ok && yield([]byte(quarantinePrefix+quarantine.Node), []byte(encodeQuarantine(quarantine)))
 		}
+		for _, snapshot := range state.ListSnapshots() {
+			ok = ok && yield([]byte(snapshotPrefix+snapshot.Name), []byte(encodeSnapshot(snapshot)))
+		}
 		var key, value []byte
 		for _, r := range state.Ranges {
 			if ok && r.Epoch > 0 {
@@ -48,7 +51,8 @@ func listEntries(state *cluster.State) iter.Seq2[[]byte, []byte] {
 
 // EncodeCheckpoint encodes state without the revisions of its records.
 func EncodeCheckpoint(state *cluster.State) []byte {
-	entryCount := 2 + len(state.Journals) + len(state.Replicas) + len(state.Quarantines) + len(state.UnknownKeys)
+	entryCount := 2 + len(state.Journals) + len(state.Replicas) + len(state.Quarantines) + len(state.Snapshots) +
+		len(state.UnknownKeys)
 	for _, r := range state.Ranges {
 		entryCount += int(min(r.Epoch, 1))
 	}

@@ -110,7 +110,7 @@ func TestUnsupportedFormatVersionStopsServersAndRestores(t *testing.T) {
 }
 
 func TestUnknownFieldsAndKeysSurviveUpdatesCheckpointsAndRestores(t *testing.T) {
-	const firstKey, laterKey = statePrefix + "archive", statePrefix + "snapshot/1" // The first sorts before clusterKey.
+	const firstKey, laterKey = statePrefix + "archive", statePrefix + "summary/1" // The first sorts before clusterKey.
 	s := startTestStore(t, 1)
 	registration := cluster.Registration{ID: cluster.ReplicaID{Group: "a"}, GroupSize: 1, RandomDiskID: 1}
 	s.update(registration.Decide, cluster.SetRetention(time.Hour))

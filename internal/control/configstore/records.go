@@ -24,6 +24,7 @@ const (
 	journalPrefix    = statePrefix + "journal/"
 	replicaPrefix    = statePrefix + "replica/"
 	quarantinePrefix = statePrefix + "quarantine/"
+	snapshotPrefix   = statePrefix + "snapshot/"
 	// Every transaction that deletes a journal also writes journalDeletionKey.
 	journalDeletionKey = "/phasordb/last-journal-deletion"
 	leaderPrefix       = "/phasordb/leader/"
@@ -136,11 +137,12 @@ func decodeRecords(config *pb.ClusterConfig, entries []*mvccpb.KeyValue, revisio
 }
 
 func isUnknownKey(key string) bool {
-	return key != clusterKey && key != settingsKey && !strings.HasPrefix(key, quarantinePrefix) &&
+	return key != clusterKey && key != settingsKey &&
+		!strings.HasPrefix(key, quarantinePrefix) && !strings.HasPrefix(key, snapshotPrefix) &&
 		!strings.HasPrefix(key, rangePrefix) && !strings.HasPrefix(key, journalPrefix) && !strings.HasPrefix(key, replicaPrefix)
 }
 
-// applyEntry stores one key in state. Of the known keys, only those of journals and quarantines are ever deleted.
+// applyEntry stores one key in state. Only journals, quarantines, snapshots and unknown keys are ever deleted.
 func applyEntry(state *cluster.State, entry *mvccpb.KeyValue, isDeleted bool) (err error) {
 	key := string(entry.Key)
 	switch {
@@ -150,6 +152,8 @@ func applyEntry(state *cluster.State, entry *mvccpb.KeyValue, isDeleted bool) (e
 		err = applyJournal(state, key[len(journalPrefix):], entry, isDeleted)
 	case strings.HasPrefix(key, quarantinePrefix):
 		err = applyQuarantine(state, key[len(quarantinePrefix):], entry, isDeleted)
+	case strings.HasPrefix(key, snapshotPrefix):
+		err = applySnapshot(state, key[len(snapshotPrefix):], entry, isDeleted)
 	case isDeleted:
 		err = errors.New("the key was deleted")
 	case strings.HasPrefix(key, rangePrefix):

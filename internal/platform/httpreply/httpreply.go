@@ -15,6 +15,7 @@ var statusCodes = map[series.Code]int{
 	series.CodeInvalid:      http.StatusBadRequest,
 	series.CodeTooLarge:     http.StatusRequestEntityTooLarge,
 	series.CodeNotFound:     http.StatusNotFound,
+	series.CodeExists:       http.StatusConflict,
 	series.CodeUnauthorized: http.StatusUnauthorized,
 	series.CodeForbidden:    http.StatusForbidden,
 	series.CodeJournalFull:  http.StatusTooManyRequests,

@@ -84,6 +84,7 @@ var rpcCodes = map[series.Code]connect.Code{
 	series.CodeInvalid:      connect.CodeInvalidArgument,
 	series.CodeTooLarge:     connect.CodeOutOfRange,
 	series.CodeNotFound:     connect.CodeNotFound,
+	series.CodeExists:       connect.CodeAlreadyExists,
 	series.CodeUnauthorized: connect.CodeUnauthenticated,
 	series.CodeForbidden:    connect.CodePermissionDenied,
 	series.CodeNotOwner:     connect.CodeFailedPrecondition,

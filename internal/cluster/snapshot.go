@@ -1,0 +1,119 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// Every server mirrors the records of all snapshots, and the garbage collector searches the roots of each whole one.
+const (
+	MaxSnapshots      = 4096
+	MaxWholeSnapshots = 128
+)
+
+// Snapshot is the record of a named snapshot. Its roots are in the object store.
+//
+// Invariant: the record is committed before any root is captured, and is
+// complete only after all that it refers to is durable.
+type Snapshot struct {
+	series.Snapshot
+	Revision int64
+	// RequestID is the same in all attempts of one call, each of which has its own ID.
+	RequestID uint64
+	// Creator is the journal of the node that is creating the snapshot, or zero once that is complete.
+	Creator JournalID
+	Unknown UnknownFields
+}
+
+// IsComplete reports whether the snapshot can be read.
+func (s *Snapshot) IsComplete() bool { return s.Creator == 0 }
+
+// ListSnapshots returns the snapshots, complete or not, from the oldest to the newest.
+func (s *State) ListSnapshots() []*Snapshot {
+	return slices.SortedFunc(maps.Values(s.Snapshots), func(a, b *Snapshot) int {
+		return cmp.Or(cmp.Compare(a.CreationTime, b.CreationTime), cmp.Compare(a.Name, b.Name))
+	})
+}
+
+// FindSnapshot returns the snapshot with the given ID, complete or not, or nil.
+func (s *State) FindSnapshot(id series.SnapshotID) *Snapshot {
+	for _, snapshot := range s.Snapshots {
+		if snapshot.ID == id {
+			return snapshot
+		}
+	}
+	return nil
+}
+
+// BeginSnapshot stores an incomplete snapshot. That replaces an incomplete one
+// of the same request, or one whose creator has failed.
+func BeginSnapshot(begun Snapshot) Decision {
+	return func(state *State) ([]Step, error) {
+		current := state.Snapshots[begun.Name]
+		switch {
+		case !state.IsOpen(begun.Creator):
+			return nil, ErrFenced
+		case current == nil:
+			begun.Revision = 0
+			if err := state.checkSnapshotLimits(begun.IsPartial); err != nil {
+				return nil, err
+			}
+		case current.ID == begun.ID, current.IsComplete():
+			return nil, nil
+		case current.RequestID != begun.RequestID && state.IsOpen(current.Creator):
+			return nil, series.Errorf(series.CodeUnavailable, "another request is creating snapshot %q", begun.Name)
+		default:
+			begun.Revision = current.Revision
+		}
+		return []Step{{Guards: []*Journal{state.Journals[begun.Creator]}, Snapshot: new(begun)}}, nil
+	}
+}
+
+func (s *State) checkSnapshotLimits(isPartial bool) error {
+	wholeCount := 0
+	for _, snapshot := range s.Snapshots {
+		if !snapshot.IsPartial {
+			wholeCount++
+		}
+	}
+	if len(s.Snapshots) >= MaxSnapshots || (!isPartial && wholeCount >= MaxWholeSnapshots) {
+		return series.Errorf(series.CodeTooLarge, "the cluster has %d snapshots, of which %d are whole; the limits are %d and %d",
+			len(s.Snapshots), wholeCount, MaxSnapshots, MaxWholeSnapshots)
+	}
+	return nil
+}
+
+// CompleteSnapshot makes a snapshot readable, and records the cost that a partial one has.
+func CompleteSnapshot(id series.SnapshotID, cost series.SnapshotCost) Decision {
+	return func(state *State) ([]Step, error) {
+		current := state.FindSnapshot(id)
+		switch {
+		case current == nil:
+			return nil, fmt.Errorf("snapshot %v was deleted or replaced during its creation", id)
+		case current.IsComplete():
+			return nil, nil
+		case !state.IsOpen(current.Creator):
+			return nil, ErrFenced
+		}
+		completed := *current
+		completed.Creator, completed.Cost = 0, cost
+		return []Step{{Guards: []*Journal{state.Journals[current.Creator]}, Snapshot: &completed}}, nil
+	}
+}
+
+// DeleteSnapshots deletes the snapshots that shouldDelete selects.
+func DeleteSnapshots(shouldDelete func(*State, *Snapshot) bool) Decision {
+	return func(state *State) (steps []Step, _ error) {
+		for _, snapshot := range state.Snapshots {
+			if shouldDelete(state, snapshot) {
+				steps = append(steps, Step{DeleteSnapshot: snapshot})
+			}
+		}
+		slices.SortFunc(steps, func(a, b Step) int { return cmp.Compare(a.DeleteSnapshot.Name, b.DeleteSnapshot.Name) })
+		return steps, nil
+	}
+}

@@ -1,0 +1,86 @@
+package series
+
+import (
+	"fmt"
+	"regexp"
+)
+
+// SnapshotID identifies a snapshot. A later snapshot with the same name has another ID. Zero is no snapshot.
+type SnapshotID uint64
+
+func (id SnapshotID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Snapshot describes an immutable, named version of all streams or of some.
+type Snapshot struct {
+	ID           SnapshotID
+	Name         string
+	CreationTime int64 // In Unix nanoseconds.
+	// IsPartial reports that the snapshot is a copy of some streams or of an interval.
+	IsPartial bool
+	Interval  Interval
+	// Cost is zero for a whole snapshot, whose cost changes and must be measured.
+	Cost SnapshotCost
+}
+
+// SnapshotCost says what a snapshot holds.
+type SnapshotCost struct {
+	StreamCount, PointCount uint64
+	// SizeBytes is the stored data that the snapshot holds and the live streams do not.
+	SizeBytes uint64
+}
+
+// Add adds the cost of another part of the snapshot.
+func (c *SnapshotCost) Add(other SnapshotCost) {
+	c.StreamCount += other.StreamCount
+	c.PointCount += other.PointCount
+	c.SizeBytes += other.SizeBytes
+}
+
+// SnapshotSelection says what a new snapshot holds. The zero value is everything.
+type SnapshotSelection struct {
+	// Streams, if not empty, lists the streams. They must exist, and Filter must then be the zero value.
+	Streams []StreamID
+	Filter  StreamFilter
+	// Interval is nil for all time.
+	Interval *Interval
+}
+
+// GetInterval returns the selected interval.
+func (s SnapshotSelection) GetInterval() Interval {
+	if s.Interval == nil {
+		return AllTime
+	}
+	return *s.Interval
+}
+
+func (s SnapshotSelection) hasFilter() bool {
+	return s.Filter.Prefix != "" || s.Filter.Contains != "" || len(s.Filter.Tags) > 0
+}
+
+// IsPartial reports whether s can omit a stream or a point.
+func (s SnapshotSelection) IsPartial() bool {
+	return len(s.Streams) > 0 || s.hasFilter() || s.GetInterval() != AllTime
+}
+
+// Validate returns an error with CodeInvalid if s is contradictory.
+func (s SnapshotSelection) Validate() error {
+	if len(s.Streams) > 0 && s.hasFilter() {
+		return Errorf(CodeInvalid, "a list of streams cannot be combined with prefix, contains or tags")
+	}
+	if interval := s.GetInterval(); interval.End <= interval.Start {
+		return Errorf(CodeInvalid, "the interval of the snapshot is empty: start=%d end=%d", interval.Start, interval.End)
+	}
+	return nil
+}
+
+var snapshotNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$`)
+
+// ValidateSnapshotName returns an error with CodeInvalid unless a snapshot can have name.
+func ValidateSnapshotName(name string) error {
+	if !snapshotNamePattern.MatchString(name) {
+		return Errorf(CodeInvalid,
+			"snapshot name %.64q is invalid: expected 1 to 128 ASCII letters, digits and the characters ._:-, "+
+				"starting with a letter or a digit", name)
+	}
+	return nil
+}
