@@ -40,6 +40,7 @@ plugins:
       - phasordb.v1.QuarantineRecord
       - phasordb.v1.SnapshotRecord
       - phasordb.v1.RangeRecord
+      - phasordb.v1.RangeList
       - phasordb.v1.JournalRecord
       - phasordb.v1.ReplicaRecord
       - phasordb.v1.CandidateRecord
@@ -67,6 +68,7 @@ plugins:
       - phasordb.v1.QuarantineRecord
       - phasordb.v1.SnapshotRecord
       - phasordb.v1.RangeRecord
+      - phasordb.v1.RangeList
       - phasordb.v1.JournalRecord
       - phasordb.v1.ReplicaRecord
       - phasordb.v1.CandidateRecord

@@ -12,6 +12,9 @@ var ErrFenced = errors.New("the node's journal is sealed")
 // still has its Revision; zero means that the record is absent. A step that
 // creates a journal also requires that none was deleted after the state on which
 // it was decided, so that a delayed duplicate cannot reopen a deleted journal.
+//
+// A step on a range is either its Transfer or its Advance. From format version 2 on, a transfer
+// also applies after a later flush, whose root and position it then keeps.
 type Step struct {
 	// The guards are compared and not written.
 	Guards        []*Journal
@@ -27,6 +30,14 @@ type Step struct {
 	DeleteQuarantine *Quarantine
 	Snapshot         *Snapshot
 	DeleteSnapshot   *Snapshot
+}
+
+// GetJournalID returns the journal that the step changes, or zero.
+func (s Step) GetJournalID() JournalID {
+	if s.Journal == nil {
+		return 0
+	}
+	return s.Journal.ID
 }
 
 // A Decision computes the steps that remain to reach a goal, and none once it
@@ -106,7 +117,8 @@ func CommitFlushes(owner JournalID, flushes []Flush) Decision {
 		}
 		guards := []*Journal{state.Journals[owner]}
 		for _, flush := range flushes {
-			if current := state.Ranges[flush.Base.Index]; current.Owner == owner && current.Revision == flush.Base.Revision {
+			current := state.Ranges[flush.Base.Index]
+			if current.Owner == owner && current.GetLastRevision() == flush.Base.GetLastRevision() {
 				steps = append(steps, Step{Guards: guards, Range: current.Advance(flush.Root, flush.Sequence)})
 			}
 		}

@@ -34,7 +34,7 @@ func (s *State) CheckSucceeds(earlier *State) error {
 			s.FormatVersion, earlier.FormatVersion)
 	}
 	for index, r := range s.Ranges {
-		if before := earlier.Ranges[index]; r.Epoch < before.Epoch || r.Flushed.Before(before.Flushed) {
+		if before := earlier.Ranges[index]; r.Epoch < before.Epoch || (!s.IsPartial && r.Flushed.Before(before.Flushed)) {
 			return fmt.Errorf("the config store went backward: range %d has epoch %d and is flushed to %v, expected at least %d and %v",
 				index, r.Epoch, r.Flushed, before.Epoch, before.Flushed)
 		}

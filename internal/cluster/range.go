@@ -30,15 +30,21 @@ type Slice struct {
 // in the Pending slices, which have ascending epochs starting at
 // Flushed.Epoch, and then in the owner's journal.
 type Range struct {
-	Index    uint32
-	Revision int64 // The config store revision of the last change.
-	Epoch    uint64
-	Owner    JournalID
-	Root     []byte
-	Flushed  Position
-	Pending  []Slice
-	Unknown  UnknownFields
+	Index uint32
+	// Revision and FlushRevision are the config store revisions of the last transfer and of
+	// the last flush. At format version 1, both are that of the last change.
+	Revision, FlushRevision int64
+
+	Epoch   uint64
+	Owner   JournalID
+	Root    []byte
+	Flushed Position
+	Pending []Slice
+	Unknown UnknownFields
 }
+
+// GetLastRevision returns the config store revision of the last change.
+func (r Range) GetLastRevision() int64 { return max(r.Revision, r.FlushRevision) }
 
 // Transfer returns the range with a new owner, who inherits the previous
 // owner's journal up to end.

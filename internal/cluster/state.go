@@ -37,6 +37,7 @@ type Journal struct {
 	ID             JournalID
 	Revision       int64 // The config store revision of the last change.
 	CreateRevision int64
+	FlushRevision  int64 // The revision of its last known flush, from format version 2 on.
 	Node           string
 	Address        string
 	Group          string
@@ -71,7 +72,10 @@ type Replica struct {
 // State is a consistent, immutable snapshot of the config store. Successive
 // snapshots share the records that did not change.
 type State struct {
-	Revision  int64
+	Revision int64
+	// IsPartial marks the state of a node, which does not receive the flushes of other nodes. Only the ranges
+	// that it owns have a current Root, Flushed and Pending, and its own flushes do not advance Revision.
+	IsPartial bool
 	ClusterID uint64
 	// Generation counts the restores. Revisions compare only within a generation.
 	Generation    uint64

@@ -262,7 +262,10 @@ type NodeStatus struct {
 	GarbageCollectionError       string `protobuf:"bytes,25,opt,name=garbage_collection_error,json=garbageCollectionError,proto3" json:"garbage_collection_error,omitempty"`
 	IsGarbageCollectionSuspended bool   `protobuf:"varint,26,opt,name=is_garbage_collection_suspended,json=isGarbageCollectionSuspended,proto3" json:"is_garbage_collection_suspended,omitempty"`
 	// The ranges of the flushes and replay steps that are making progress. A handoff would discard that work.
-	AdvancingRanges     []uint32        `protobuf:"varint,14,rep,packed,name=advancing_ranges,json=advancingRanges,proto3" json:"advancing_ranges,omitempty"`
+	AdvancingRanges []uint32 `protobuf:"varint,14,rep,packed,name=advancing_ranges,json=advancingRanges,proto3" json:"advancing_ranges,omitempty"`
+	// The ranges with pending slices in ascending order, and the epoch of the first slice of each.
+	ReplayingRanges     []uint32        `protobuf:"varint,15,rep,packed,name=replaying_ranges,json=replayingRanges,proto3" json:"replaying_ranges,omitempty"`
+	ReplayingEpochs     []uint64        `protobuf:"varint,16,rep,packed,name=replaying_epochs,json=replayingEpochs,proto3" json:"replaying_epochs,omitempty"`
 	Program             *ProgramVersion `protobuf:"bytes,27,opt,name=program,proto3" json:"program,omitempty"`
 	IsJournalNearlyFull bool            `protobuf:"varint,28,opt,name=is_journal_nearly_full,json=isJournalNearlyFull,proto3" json:"is_journal_nearly_full,omitempty"` // Its journal group is close to the quota.
 	unknownFields       protoimpl.UnknownFields
@@ -442,6 +445,20 @@ func (x *NodeStatus) GetIsGarbageCollectionSuspended() bool {
 func (x *NodeStatus) GetAdvancingRanges() []uint32 {
 	if x != nil {
 		return x.AdvancingRanges
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetReplayingRanges() []uint32 {
+	if x != nil {
+		return x.ReplayingRanges
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetReplayingEpochs() []uint64 {
+	if x != nil {
+		return x.ReplayingEpochs
 	}
 	return nil
 }
@@ -786,7 +803,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
 	"\blocation\x18\x05 \x01(\tR\blocation\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x9c\b\n" +
+	"\x14GetNodeStatusRequest\"\xf2\b\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -812,7 +829,9 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x12object_store_error\x18\x18 \x01(\tR\x10objectStoreError\x128\n" +
 	"\x18garbage_collection_error\x18\x19 \x01(\tR\x16garbageCollectionError\x12E\n" +
 	"\x1fis_garbage_collection_suspended\x18\x1a \x01(\bR\x1cisGarbageCollectionSuspended\x12)\n" +
-	"\x10advancing_ranges\x18\x0e \x03(\rR\x0fadvancingRanges\x125\n" +
+	"\x10advancing_ranges\x18\x0e \x03(\rR\x0fadvancingRanges\x12)\n" +
+	"\x10replaying_ranges\x18\x0f \x03(\rR\x0freplayingRanges\x12)\n" +
+	"\x10replaying_epochs\x18\x10 \x03(\x04R\x0freplayingEpochs\x125\n" +
 	"\aprogram\x18\x1b \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\x123\n" +
 	"\x16is_journal_nearly_full\x18\x1c \x01(\bR\x13isJournalNearlyFullB\x1b\n" +
 	"\x19_recent_points_per_second\"\x0e\n" +

@@ -44,6 +44,7 @@ var processFaults = []fault{
 var placementFaults = []fault{
 	{"handoff", (*Cluster).handOffRange},
 	{"false suspicion", func(c *Cluster) bool { return c.sealOwner(0) != nil }},
+	{"finalization", (*Cluster).finalizeUpgrade},
 	{"journal group drain", (*Cluster).drainGroup},
 }
 

@@ -52,7 +52,7 @@ func (k *checker) checkTransition(previous *cluster.State) {
 		}
 	}
 	for index, r := range k.state.Ranges {
-		if r.Revision <= previous.Revision {
+		if r.GetLastRevision() <= previous.Revision {
 			continue
 		}
 		k.cluster.Log("%s", describeRange(r))

@@ -85,6 +85,9 @@ func FindNewest(entries []Entry) (newest Entry, isFound bool) {
 // Save stores state, and deletes the older checkpoints of its generation. It fails
 // if a restore has begun a later generation, which may not have seen this checkpoint.
 func Save(ctx context.Context, objects objectstore.Store, state *cluster.State) error {
+	if state.IsPartial {
+		return fmt.Errorf("save a checkpoint: the state of revision %d lacks the roots of other nodes", state.Revision)
+	}
 	if err := objects.Put(ctx, formatName(state), configstore.EncodeCheckpoint(state)); err != nil {
 		return fmt.Errorf("save a checkpoint: %w", err)
 	}

@@ -125,6 +125,9 @@ func observeCluster(ctx context.Context, dependencies Dependencies, registry *co
 		probes[index]()
 		return nil
 	})
+	if o.state.IsPartial {
+		o.state = removeReplayedSlices(o.state, o.nodes)
+	}
 	return o
 }
 

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// A request nests several transactions, so that a takeover or a flush is one revision
-	// for every mirror and client. See journal/control-plane-cost.md.
+	// A request nests this many full transactions, or more smaller ones, so that a takeover
+	// is one revision for every mirror and client. See journal/control-plane-cost.md.
 	maxRequestTransactions = 8
 	// A stock etcd allows 1.5 MiB in a request, and 128 comparisons and operations in a
 	// transaction, less the operations of its parent. Two are reserved for
@@ -24,14 +24,21 @@ type batch struct {
 	valueBytes  int
 
 	createsJournal, deletesJournal bool
+	// flushingJournal is zero unless the last operation creates a root key.
+	flushingJournal cluster.JournalID
 }
 
-func batchSteps(steps []cluster.Step) []*batch {
+func newBatch() *batch { return &batch{isCompared: map[etcd.Comparison]bool{}} }
+
+func batchSteps(state *cluster.State, steps []cluster.Step) []*batch {
 	var batches []*batch
+	if state.Permits(cluster.FormatVersion2) {
+		batches, steps = batchRangeSteps(state, steps)
+	}
 	var current *batch
 	for _, step := range steps {
 		if current == nil || !current.hasCapacityFor(step) {
-			current = &batch{isCompared: map[etcd.Comparison]bool{}}
+			current = newBatch()
 			batches = append(batches, current)
 		}
 		current.addStep(step)
@@ -41,14 +48,16 @@ func batchSteps(steps []cluster.Step) []*batch {
 
 // batchTransactions returns the nested transactions of each request.
 func batchTransactions(batches []*batch, state *cluster.State) (requests [][]etcd.Transaction) {
-	var requestBytes int
+	var requestBytes, largestComparisonCount int
 	for _, next := range batches {
 		last := len(requests) - 1
-		fits := last >= 0 && len(requests[last]) < maxRequestTransactions && requestBytes+next.valueBytes <= maxRequestBytes
+		largestComparisonCount = max(largestComparisonCount, len(next.comparisons))
+		transactionLimit := maxRequestTransactions + maxTransactionComparisons - largestComparisonCount
+		fits := last >= 0 && len(requests[last]) < transactionLimit && requestBytes+next.valueBytes <= maxRequestBytes
 		// etcd refuses a request that puts journalDeletionKey twice.
 		if !fits || next.deletesJournal {
 			requests = append(requests, nil)
-			requestBytes = 0
+			requestBytes, largestComparisonCount = 0, len(next.comparisons)
 			last++
 		}
 		requests[last] = append(requests[last], next.makeTransaction(state))
@@ -62,7 +71,7 @@ func (b *batch) hasCapacityFor(step cluster.Step) bool {
 	return len(b.comparisons)+guardCount < maxTransactionComparisons && b.valueBytes <= maxRequestBytes
 }
 
-func (b *batch) addStep(step cluster.Step) {
+func (b *batch) addGuards(step cluster.Step) {
 	for _, guard := range step.Guards {
 		b.requireRevision(journalKey(guard.ID), guard.Revision)
 	}
@@ -72,10 +81,18 @@ func (b *batch) addStep(step cluster.Step) {
 	if step.SettingsGuard != nil {
 		b.requireRevision(settingsKey, step.SettingsGuard.Revision)
 	}
-	operation, revision := encodeStep(step)
-	b.requireRevision(operation.Key, revision)
+}
+
+func (b *batch) addOperation(operation etcd.Operation, expectedRevision int64) {
+	b.requireRevision(operation.Key, expectedRevision)
 	b.operations = append(b.operations, operation)
 	b.valueBytes += len(operation.Value)
+}
+
+func (b *batch) addStep(step cluster.Step) {
+	b.addGuards(step)
+	operation, revision := encodeStep(step)
+	b.addOperation(operation, revision)
 	b.createsJournal = b.createsJournal || (step.Journal != nil && revision == 0)
 	b.deletesJournal = b.deletesJournal || step.DeleteJournal != nil
 }

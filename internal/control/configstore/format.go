@@ -21,10 +21,7 @@ func (s *Store) RaiseFormatVersion(ctx context.Context, version cluster.FormatVe
 		}
 		raised := *state
 		raised.FormatVersion = version
-		change := etcd.Transaction{
-			If:   []etcd.Comparison{{Kind: etcd.ModRevisionAtMost, Key: clusterKey, Revision: state.Revision}},
-			Then: []etcd.Operation{makePut(clusterKey, encodeClusterConfig(&raised))},
-		}
+		change := etcd.Transaction{Then: []etcd.Operation{makePut(clusterKey, encodeClusterConfig(&raised))}}
 		if err := s.commitRequest(ctx, state, []etcd.Transaction{change}); err != nil {
 			return err
 		}

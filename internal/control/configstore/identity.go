@@ -109,7 +109,8 @@ func continuesHistory(state, earlier *cluster.State) bool {
 		return false
 	}
 	for index, r := range state.Ranges {
-		if isReverted(r.Revision, earlier.Ranges[index].Revision) {
+		before := earlier.Ranges[index]
+		if isReverted(r.Revision, before.Revision) || (!state.IsPartial && r.FlushRevision < before.FlushRevision) {
 			return false
 		}
 	}

@@ -3,7 +3,10 @@ package configstore
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
@@ -13,36 +16,42 @@ import (
 const (
 	rewatchDelay          = 200 * time.Millisecond
 	identityCheckInterval = time.Second
+	// rootReadHedgeDelay is how long a watch leaves a read of root keys to the member that began it.
+	rootReadHedgeDelay = 30 * time.Millisecond
 )
 
-// mirror feeds a publisher with one history of etcd. It watches every member, and then
-// only the one that delivers a revision first, until that one is late or disconnects.
+// mirror feeds a publisher with one history of etcd. It watches every member, so a silent one delays nothing.
 type mirror struct {
 	scheduler task.Scheduler
 	pool      *memberPool
 	history   *history
 	snapshots *publisher
-	failover  *watchFailover
-}
 
-func newMirror(scheduler task.Scheduler, pool *memberPool, history *history, snapshots *publisher) *mirror {
-	failover := newWatchFailover(scheduler, len(pool.members), snapshots.getReceivedRevision)
-	return &mirror{scheduler: scheduler, pool: pool, history: history, snapshots: snapshots, failover: failover}
+	// roots is nil if the mirror watches the root keys too. The fields after it are then unused.
+	roots             *rootReader
+	runningFlushCount atomic.Int32
+	// rootReadRevision is the revision of the latest read of root keys that a watch has begun.
+	rootReadRevision atomic.Int64
 }
 
 // start requires a successful reload. Its tasks end with ctx.
 func (m *mirror) start(ctx context.Context) {
-	for index, member := range m.pool.members {
+	for index := range m.pool.members {
 		m.scheduler.Go(func() { m.followMember(ctx, index) })
-		m.scheduler.Go(func() { m.failover.monitorJournals(ctx, member) })
-		m.scheduler.Go(func() { m.failover.monitorConnection(ctx, member) })
 	}
 	m.scheduler.Go(func() { m.monitorIdentity(ctx) })
 }
 
+func selectKeys(omitsRoots bool) etcd.KeyRange {
+	if omitsRoots {
+		return etcd.KeyRange{Start: statePrefix, End: rootPrefix}
+	}
+	return etcd.MakePrefixRange(statePrefix)
+}
+
 // reload publishes a new listing. It fails only when ctx ends.
 func (m *mirror) reload(ctx context.Context) error {
-	state, err := m.readState(ctx)
+	state, err := m.readState(ctx, m.roots != nil)
 	if err != nil {
 		return err
 	}
@@ -50,10 +59,11 @@ func (m *mirror) reload(ctx context.Context) error {
 	return nil
 }
 
-func (m *mirror) readState(ctx context.Context) (state *cluster.State, err error) {
+func (m *mirror) readState(ctx context.Context, isLimited bool) (state *cluster.State, err error) {
+	keys := selectKeys(isLimited)
 	err = m.pool.retry(ctx, "list the cluster state", listTimeout, func(ctx context.Context, member etcd.Member) error {
 		earlier := m.snapshots.getCurrent()
-		listing, err := member.Get(ctx, etcd.GetRequest{Key: statePrefix, IsPrefix: true})
+		listing, err := member.Get(ctx, etcd.GetRequest{Key: keys.Start, End: keys.End})
 		if err != nil {
 			return err
 		}
@@ -64,6 +74,12 @@ func (m *mirror) readState(ctx context.Context) (state *cluster.State, err error
 		state, err = decodeState(listing.Entries, listing.Revision)
 		if err != nil {
 			return err
+		}
+		state.IsPartial = isLimited && state.Permits(cluster.FormatVersion2)
+		if state.IsPartial {
+			if err := m.roots.completeListing(ctx, member, state); err != nil {
+				return err
+			}
 		}
 		if earlier != nil && !continuesHistory(state, earlier.state) {
 			m.history.markReplaced()
@@ -78,17 +94,10 @@ func (m *mirror) readState(ctx context.Context) (state *cluster.State, err error
 func (m *mirror) followMember(ctx context.Context, index int) {
 	for ctx.Err() == nil {
 		err := m.watchMember(ctx, index)
-		isRedundant := errors.Is(err, errRedundantWatch)
-		if !isRedundant {
-			m.failover.resumeWatches()
-		}
 		if errors.Is(err, etcd.ErrCompacted) {
 			_ = m.reload(ctx)
 		}
 		m.scheduler.Sleep(ctx, rewatchDelay)
-		if isRedundant {
-			m.failover.waitUntilResumed(ctx, index)
-		}
 	}
 }
 
@@ -96,23 +105,53 @@ func (m *mirror) followMember(ctx context.Context, index int) {
 func (m *mirror) watchMember(ctx context.Context, index int) error {
 	startRevision := m.snapshots.getReceivedRevision() + 1
 	member, isVerified := m.pool.members[index], false
-	return member.Watch(ctx, statePrefix, startRevision, func(response etcd.WatchResponse) error {
+	return member.Watch(ctx, selectKeys(m.roots != nil), startRevision, func(response etcd.WatchResponse) error {
 		if err := m.history.recordEvents(response); err != nil {
 			m.history.markReplaced()
 			return err
 		}
-		if !isVerified && getLastRevision(response.Events) > m.snapshots.getReceivedRevision() {
+		if getLastRevision(response.Events) <= m.snapshots.getReceivedRevision() {
+			return nil
+		}
+		if !isVerified {
 			if err := m.verifyHistory(ctx, member); err != nil {
 				return err
 			}
 			isVerified = true
 		}
-		hasAdvanced, err := m.snapshots.applyEvents(index, response.Events)
+		roots, err := m.readRootsForEvents(ctx, member, response.Events)
+		if err != nil {
+			return err
+		}
+		hasAdvanced, err := m.snapshots.applyEvents(response.Events, roots)
 		if hasAdvanced {
 			m.pool.preferMember(index)
 		}
 		return err
 	})
+}
+
+// readRootsForEvents returns the root keys without which a limited mirror must not publish events.
+func (m *mirror) readRootsForEvents(ctx context.Context, member etcd.Member, events []*mvccpb.Event) ([]*mvccpb.KeyValue, error) {
+	if m.roots == nil {
+		return nil, nil
+	}
+	isFlushing := m.runningFlushCount.Load() > 0
+	journals := m.roots.findWritersForEvents(m.snapshots.getCurrent().state, events, isFlushing)
+	if len(journals) == 0 {
+		return nil, nil
+	}
+	revision := getLastRevision(events)
+	previousRevision := m.rootReadRevision.Swap(revision)
+	if previousRevision >= revision {
+		hedgeContext, cancel := m.scheduler.WithTimeout(ctx, rootReadHedgeDelay)
+		defer cancel()
+		_, err := m.snapshots.waitUntil(hedgeContext, func(state *cluster.State) bool { return state.Revision >= revision })
+		if err == nil {
+			return nil, nil
+		}
+	}
+	return m.roots.readRoots(ctx, member, journals, revision)
 }
 
 // verifyHistory must follow the first response of a watch. A new etcd can have the cluster ID
@@ -128,45 +167,30 @@ func (m *mirror) verifyHistory(ctx context.Context, member etcd.Member) error {
 }
 
 // monitorIdentity polls, because a watch of a younger etcd waits silently for its start revision.
-// It asks the members in turn, so that a revision that the mirror lacks also reveals a silent source.
 func (m *mirror) monitorIdentity(ctx context.Context) {
 	var index int
-	var polledRevision int64
 	m.scheduler.Repeat(ctx, identityCheckInterval, func() {
 		index = (index + 1) % len(m.pool.members)
-		revision, err := m.pollIdentity(ctx, m.pool.members[index])
-		if err != nil {
-			m.failover.reportSilence()
-			return
-		}
-		// Once only, because the mirror never reaches a revision that changed no key of the state.
-		if revision > polledRevision {
-			polledRevision = revision
-			m.failover.expectRevision(revision)
-		}
+		m.pollIdentity(ctx, m.pool.members[index])
 	})
 }
 
-// pollIdentity marks the history as replaced if etcd does not continue it, and returns etcd's revision.
-func (m *mirror) pollIdentity(ctx context.Context, member etcd.Member) (int64, error) {
+// pollIdentity marks the history as replaced if etcd does not continue it.
+func (m *mirror) pollIdentity(ctx context.Context, member etcd.Member) {
 	knownRevision := m.snapshots.getCurrent().state.Revision
 	isContinuation := func(response *etcd.GetResponse) bool {
 		return response.Revision >= knownRevision && m.history.matchesIdentity(response)
 	}
 	response, err := m.readOnce(ctx, member, etcd.GetRequest{Key: clusterKey, IsSerializable: true})
 	if err == nil && isContinuation(response) {
-		return response.Revision, nil
+		return
 	}
 	// A linearizable read costs a round of Raft messages, but only it proves a replacement.
 	_, member = m.pool.pickMember()
 	response, err = m.readOnce(ctx, member, etcd.GetRequest{Key: clusterKey})
-	if err != nil {
-		return 0, err
-	}
-	if !isContinuation(response) {
+	if err == nil && !isContinuation(response) {
 		m.history.markReplaced()
 	}
-	return response.Revision, nil
 }
 
 func (m *mirror) readOnce(ctx context.Context, member etcd.Member, request etcd.GetRequest) (*etcd.GetResponse, error) {

@@ -1,7 +1,8 @@
 package configstore
 
 import (
-	"errors"
+	"cmp"
+	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -18,10 +19,8 @@ import (
 // snapshotBurst of them, which cover a takeover, revisions therefore share snapshots.
 const (
 	snapshotBurst            = 8
-	snapshotIntervalPerRange = 2 * time.Microsecond
+	snapshotIntervalPerRange = 250 * time.Nanosecond
 )
-
-var errRedundantWatch = errors.New("another member delivers the revisions earlier")
 
 type snapshot struct {
 	state      *cluster.State
@@ -32,11 +31,11 @@ type snapshot struct {
 type publisher struct {
 	scheduler        task.Scheduler
 	minimizesLag     bool
+	isLimited        bool
 	current          atomic.Pointer[snapshot]
 	receivedRevision atomic.Int64
 
-	mutex        sync.Mutex
-	sourceMember int // The index of the member that delivered the latest revision.
+	mutex sync.Mutex
 	// unpublished, unless nil, is the state at receivedRevision. It waits for limiter.
 	unpublished *cluster.State
 	limiter     *rate.Limiter
@@ -47,6 +46,19 @@ func (p *publisher) getCurrent() *snapshot { return p.current.Load() }
 
 func (p *publisher) getReceivedRevision() int64 { return p.receivedRevision.Load() }
 
+func (p *publisher) waitUntil(ctx context.Context, condition func(*cluster.State) bool) (*cluster.State, error) {
+	for {
+		current := p.getCurrent()
+		if condition(current.state) {
+			return current.state, nil
+		}
+		// ctx comes first, so that a state which keeps changing cannot hide its end.
+		if p.scheduler.Select(task.Channels{ctx.Done(), current.superseded}) == 0 {
+			return nil, ctx.Err()
+		}
+	}
+}
+
 // applyListing publishes state, unless a watch has already delivered its revision.
 func (p *publisher) applyListing(state *cluster.State) {
 	p.mutex.Lock()
@@ -55,43 +67,67 @@ func (p *publisher) applyListing(state *cluster.State) {
 		interval := snapshotIntervalPerRange * time.Duration(len(state.Ranges))
 		p.limiter = rate.NewLimiter(rate.Every(interval), snapshotBurst)
 	}
-	if state.Revision > p.getReceivedRevision() {
-		p.publishState(state)
+	if state.Revision <= p.getReceivedRevision() {
+		return
 	}
+	if current := p.getCurrent(); current != nil {
+		// A limited mirror may already have an own flush that followed the listing.
+		for _, r := range current.state.Ranges {
+			adoptRoot(state, r.Index, r)
+		}
+	}
+	p.publishState(state)
 }
 
-// applyEvents takes one watch response of a member, and reports whether it had a new revision.
-func (p *publisher) applyEvents(memberIndex int, events []*mvccpb.Event) (hasAdvanced bool, _ error) {
+// applyRoots publishes root keys that no watch delivers.
+func (p *publisher) applyRoots(roots []*mvccpb.KeyValue) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	knownRevision := p.getReceivedRevision()
-	if getLastRevision(events) <= knownRevision {
-		if p.minimizesLag || memberIndex == p.sourceMember {
-			return false, nil
-		}
-		return false, errRedundantWatch
+	next := cmp.Or(p.unpublished, p.getCurrent().state).Clone()
+	if err := applyEntries(next, roots); err != nil {
+		return err
+	}
+	p.publishState(next)
+	return nil
+}
+
+// applyEvents takes one watch response, with the root keys that a limited mirror has read at its
+// last revision. It reports whether that revision was new.
+func (p *publisher) applyEvents(events []*mvccpb.Event, roots []*mvccpb.KeyValue) (hasAdvanced bool, _ error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if getLastRevision(events) <= p.getReceivedRevision() {
+		return false, nil
 	}
 	isScheduled := p.unpublished != nil
 	if !isScheduled {
 		p.unpublished = p.getCurrent().state.Clone()
 	}
-	for _, event := range events {
-		if event.Kv.ModRevision <= knownRevision {
-			continue
-		}
-		if err := applyEntry(p.unpublished, event.Kv, event.Type == mvccpb.Event_DELETE); err != nil {
-			slog.Error("config store mirror cannot advance", "error", err)
-			p.publishState(p.getCurrent().state) // Every watch fails at this event, and restarts from the snapshot.
-			return false, err
-		}
-		p.unpublished.Revision = event.Kv.ModRevision
+	if err := advanceState(p.unpublished, events, roots); err != nil {
+		slog.Error("config store mirror cannot advance", "error", err)
+		p.publishState(p.getCurrent().state) // Every watch fails at this event, and restarts from the snapshot.
+		return false, err
 	}
+	p.unpublished.IsPartial = p.isLimited && p.unpublished.Permits(cluster.FormatVersion2)
 	p.receivedRevision.Store(p.unpublished.Revision)
-	p.sourceMember = memberIndex
 	if !isScheduled {
 		p.schedulePublication()
 	}
 	return true, nil
+}
+
+// advanceState applies the events that state lacks, and then roots.
+func advanceState(state *cluster.State, events []*mvccpb.Event, roots []*mvccpb.KeyValue) error {
+	for _, event := range events {
+		if event.Kv.ModRevision <= state.Revision {
+			continue
+		}
+		if err := applyEntry(state, event.Kv, event.Type == mvccpb.Event_DELETE); err != nil {
+			return err
+		}
+	}
+	state.Revision = getLastRevision(events)
+	return applyEntries(state, roots)
 }
 
 func getLastRevision(events []*mvccpb.Event) int64 { return events[len(events)-1].Kv.ModRevision }

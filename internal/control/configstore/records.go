@@ -1,6 +1,7 @@
 package configstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -128,10 +129,8 @@ func decodeClusterConfig(entries []*mvccpb.KeyValue) (*pb.ClusterConfig, error) 
 func decodeRecords(config *pb.ClusterConfig, entries []*mvccpb.KeyValue, revision int64) (*cluster.State, error) {
 	state := cluster.NewState(config.Id, int(config.RangeCount))
 	state.Revision, state.Generation = revision, config.Generation
-	for _, entry := range entries {
-		if err := applyEntry(state, entry, false); err != nil {
-			return nil, err
-		}
+	if err := applyEntries(state, entries); err != nil {
+		return nil, err
 	}
 	return state, nil
 }
@@ -139,10 +138,19 @@ func decodeRecords(config *pb.ClusterConfig, entries []*mvccpb.KeyValue, revisio
 func isUnknownKey(key string) bool {
 	return key != clusterKey && key != settingsKey &&
 		!strings.HasPrefix(key, quarantinePrefix) && !strings.HasPrefix(key, snapshotPrefix) &&
-		!strings.HasPrefix(key, rangePrefix) && !strings.HasPrefix(key, journalPrefix) && !strings.HasPrefix(key, replicaPrefix)
+		!isRangeKey(key) && !strings.HasPrefix(key, journalPrefix) && !strings.HasPrefix(key, replicaPrefix)
 }
 
-// applyEntry stores one key in state. Only journals, quarantines, snapshots and unknown keys are ever deleted.
+func applyEntries(state *cluster.State, entries []*mvccpb.KeyValue) error {
+	for _, entry := range entries {
+		if err := applyEntry(state, entry, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyEntry stores one key in state.
 func applyEntry(state *cluster.State, entry *mvccpb.KeyValue, isDeleted bool) (err error) {
 	key := string(entry.Key)
 	switch {
@@ -154,10 +162,16 @@ func applyEntry(state *cluster.State, entry *mvccpb.KeyValue, isDeleted bool) (e
 		err = applyQuarantine(state, key[len(quarantinePrefix):], entry, isDeleted)
 	case strings.HasPrefix(key, snapshotPrefix):
 		err = applySnapshot(state, key[len(snapshotPrefix):], entry, isDeleted)
+	case isDeleted && isRangeKey(key) && state.Permits(cluster.FormatVersion2):
+		// Later keys have superseded it.
 	case isDeleted:
 		err = errors.New("the key was deleted")
 	case strings.HasPrefix(key, rangePrefix):
 		err = applyRange(state, key[len(rangePrefix):], entry)
+	case strings.HasPrefix(key, transferPrefix):
+		err = applyTransfers(state, entry)
+	case strings.HasPrefix(key, rootPrefix):
+		err = applyRoots(state, entry)
 	case strings.HasPrefix(key, replicaPrefix):
 		err = applyReplica(state, entry)
 	case key == settingsKey:
@@ -203,24 +217,42 @@ func applySettings(state *cluster.State, entry *mvccpb.KeyValue) error {
 	return nil
 }
 
-func applyRange(state *cluster.State, suffix string, entry *mvccpb.KeyValue) error {
-	index, err := strconv.Atoi(suffix)
-	if err != nil || index < 0 || index >= len(state.Ranges) {
-		return fmt.Errorf("range index is not in [0, %d)", len(state.Ranges))
+func parseRangeIndex(text string, rangeCount int) (uint32, error) {
+	index, err := strconv.Atoi(text)
+	if err != nil || index < 0 || index >= rangeCount {
+		return 0, fmt.Errorf("range index is not in [0, %d)", rangeCount)
 	}
-	var record pb.RangeRecord
-	if err := record.UnmarshalVT(entry.Value); err != nil {
+	return uint32(index), nil
+}
+
+func applyRange(state *cluster.State, suffix string, entry *mvccpb.KeyValue) error {
+	index, err := parseRangeIndex(suffix, len(state.Ranges))
+	if err != nil {
 		return err
 	}
-	r := &cluster.Range{Index: uint32(index), Revision: entry.ModRevision, Epoch: record.Epoch, Owner: cluster.JournalID(record.Owner),
+	r, err := decodeRange(entry.Value)
+	if err != nil {
+		return err
+	}
+	r.Index, r.Revision, r.FlushRevision = index, entry.ModRevision, entry.ModRevision
+	state.Ranges[index] = r
+	return nil
+}
+
+// decodeRange returns a record without its index and its revisions.
+func decodeRange(value []byte) (*cluster.Range, error) {
+	var record pb.RangeRecord
+	if err := record.UnmarshalVT(value); err != nil {
+		return nil, err
+	}
+	r := &cluster.Range{Epoch: record.Epoch, Owner: cluster.JournalID(record.Owner),
 		Root: record.Root, Flushed: cluster.Position{Epoch: record.FlushedEpoch, Sequence: record.FlushedSequence},
 		Unknown: record.GetUnknownFields()}
 	for _, slice := range record.Pending {
 		r.Pending = append(r.Pending, cluster.Slice{Journal: cluster.JournalID(slice.Journal), Epoch: slice.Epoch, End: slice.End,
 			Unknown: slice.GetUnknownFields()})
 	}
-	state.Ranges[index] = r
-	return nil
+	return r, nil
 }
 
 func applyJournal(state *cluster.State, suffix string, entry *mvccpb.KeyValue, isDeleted bool) error {
@@ -237,8 +269,9 @@ func applyJournal(state *cluster.State, suffix string, entry *mvccpb.KeyValue, i
 	if err := record.UnmarshalVT(entry.Value); err != nil {
 		return err
 	}
+	previous := cmp.Or(state.Journals[id], &cluster.Journal{})
 	state.Journals[id] = &cluster.Journal{ID: id, Revision: entry.ModRevision, CreateRevision: entry.CreateRevision,
-		Node: record.Node, Address: record.Address, Group: record.Group,
+		FlushRevision: previous.FlushRevision, Node: record.Node, Address: record.Address, Group: record.Group,
 		State: cluster.JournalState(record.State), End: record.End, Location: cluster.Location(record.Location),
 		Draining: record.Draining, Unknown: record.GetUnknownFields()}
 	return nil

@@ -103,7 +103,8 @@ func (r *Restore) Discard(ctx context.Context) error {
 		return nil
 	}
 	var deletions []etcd.Operation
-	for _, prefix := range []string{journalPrefix, rangePrefix, replicaPrefix, quarantinePrefix} {
+	prefixes := []string{journalPrefix, rangePrefix, transferPrefix, rootPrefix, replicaPrefix, quarantinePrefix, snapshotPrefix}
+	for _, prefix := range prefixes {
 		deletions = append(deletions, etcd.Operation{Kind: etcd.DeletePrefix, Key: prefix})
 	}
 	// The new ID keeps a delayed duplicate from deleting a part of the restored state.

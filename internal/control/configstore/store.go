@@ -1,5 +1,5 @@
 // Package configstore keeps the cluster state in etcd. Every server mirrors the
-// whole state in memory, decides from the mirror, and commits its decisions by
+// state in memory, decides from the mirror, and commits its decisions by
 // compare-and-swap, so a stale mirror can delay a change but not corrupt it.
 package configstore
 
@@ -37,7 +37,7 @@ func Open(scheduler task.Scheduler, connect etcd.Connector) (*Store, error) {
 		history:   newHistory(),
 		snapshots: &publisher{scheduler: scheduler},
 	}
-	s.mirror = newMirror(scheduler, s.pool, s.history, s.snapshots)
+	s.mirror = &mirror{scheduler: scheduler, pool: s.pool, history: s.history, snapshots: s.snapshots}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }
@@ -71,8 +71,8 @@ func (s *Store) CreateCluster(ctx context.Context, rangeCount int) error {
 	})
 }
 
-// MinimizeLag makes the mirror receive each revision from every member, and publish
-// it at once. Call it before Load. It is too costly to use on every server.
+// MinimizeLag makes the mirror publish each revision at once.
+// Call it before Load. It is too costly to use on every server.
 func (s *Store) MinimizeLag() { s.snapshots.minimizesLag = true }
 
 // Load waits until the cluster exists, reads it linearizably, and starts the mirror.
@@ -104,16 +104,7 @@ func (s *Store) Watch() (*cluster.State, <-chan struct{}) {
 
 // WaitUntil returns the first state that it observes to satisfy condition.
 func (s *Store) WaitUntil(ctx context.Context, condition func(*cluster.State) bool) (*cluster.State, error) {
-	for {
-		state, superseded := s.Watch()
-		if condition(state) {
-			return state, nil
-		}
-		// ctx comes first, so that a state which keeps changing cannot hide its end.
-		if s.scheduler.Select(task.Channels{ctx.Done(), superseded}) == 0 {
-			return nil, ctx.Err()
-		}
-	}
+	return s.snapshots.waitUntil(ctx, condition)
 }
 
 // Follow calls apply with the current state and with later ones, until ctx
@@ -130,7 +121,7 @@ func (s *Store) Follow(ctx context.Context, apply func(*cluster.State)) {
 func (s *Store) ReadState(ctx context.Context) (*cluster.State, error) {
 	ctx, cancel := s.scheduler.WithTimeout(ctx, 3*listTimeout)
 	defer cancel()
-	return s.mirror.readState(ctx)
+	return s.mirror.readState(ctx, false)
 }
 
 // Replaced returns a channel that is closed when a loaded Store finds another history.

@@ -26,31 +26,46 @@ func (s *Store) Update(ctx context.Context, decide cluster.Decision) (*cluster.S
 	}
 }
 
-// Commit attempts steps that were decided on state, and waits until the mirror
-// shows the outcome: the steps, or the changes that they conflict with.
+// Commit attempts steps that were decided on state, and waits until the mirror shows the outcome: the
+// steps, or the changes that they conflict with. It may omit some of a very large number of steps.
 func (s *Store) Commit(ctx context.Context, state *cluster.State, steps []cluster.Step) error {
-	requests := batchTransactions(batchSteps(steps), state)
+	batches := batchSteps(state, steps)
+	flushIndex := slices.IndexFunc(batches, func(b *batch) bool { return b.flushingJournal != 0 })
+	if state.IsPartial && flushIndex >= 0 {
+		if err := s.commitOwnFlush(ctx, state, batches[flushIndex]); err != nil {
+			return err
+		}
+		batches = slices.Delete(batches, flushIndex, flushIndex+1)
+	}
+	requests := batchTransactions(batches, state)
 	return s.scheduler.ForEach(ctx, len(requests), maxConcurrentRequests, func(ctx context.Context, index int) error {
 		return s.commitRequest(ctx, state, requests[index])
 	})
 }
 
 func (s *Store) commitRequest(ctx context.Context, state *cluster.State, transactions []etcd.Transaction) error {
-	request := etcd.Transaction{If: []etcd.Comparison{s.history.makeGuard()}, Nested: transactions}
-	// A failed comparison means that a mirrored key is newer than state. Sending
-	// a transaction twice is harmless, because the first changes what it compares.
-	revision := state.Revision + 1
-	err := s.pool.retry(ctx, "commit a transaction", minRequestTimeout, func(ctx context.Context, member etcd.Member) error {
+	revision, err := s.sendRequest(ctx, state, transactions)
+	if err != nil {
+		return err
+	}
+	// A failed comparison means that a mirrored key is newer than state.
+	revision = max(revision, state.Revision+1)
+	_, err = s.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= revision })
+	return err
+}
+
+// sendRequest returns the revision of the transactions that succeeded, or zero. Sending
+// a transaction twice is harmless, because the first changes what it compares.
+func (s *Store) sendRequest(ctx context.Context, state *cluster.State, transactions []etcd.Transaction) (revision int64, err error) {
+	// The keys that a step compares depend on the format version on which it was decided.
+	hasSameVersion := etcd.Comparison{Kind: etcd.ModRevisionAtMost, Key: clusterKey, Revision: state.Revision}
+	request := etcd.Transaction{If: []etcd.Comparison{s.history.makeGuard(), hasSameVersion}, Nested: transactions}
+	err = s.pool.retry(ctx, "commit a transaction", minRequestTimeout, func(ctx context.Context, member etcd.Member) error {
 		response, err := member.Commit(ctx, request)
 		if err == nil && slices.Contains(response.NestedSucceeded, true) {
 			revision = response.Revision
 		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	s.mirror.failover.expectRevision(revision)
-	_, err = s.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= revision })
-	return err
+	return revision, err
 }

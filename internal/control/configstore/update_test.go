@@ -42,6 +42,16 @@ func startTestStore(t *testing.T, rangeCount int) testStore {
 	return createTestCluster(t, member, rangeCount)
 }
 
+// startVersion1Store is startTestStore at format version 1, which has one key for each range.
+func startVersion1Store(t *testing.T, rangeCount int) testStore {
+	member, _ := startEtcd(t, t.TempDir(), "127.0.0.1:0")
+	state := cluster.NewState(1, rangeCount)
+	state.FormatVersion = cluster.FormatVersion1
+	creator := testStore{openStore(t, member.Clients[0].Addr().String()), t}
+	creator.commitOperations(makePut(clusterKey, encodeClusterConfig(state)))
+	return createTestCluster(t, member, rangeCount)
+}
+
 func openStore(t *testing.T, endpoints ...string) *Store {
 	store, err := Open(task.System, etcdclient.NewConnector(endpoints, nil))
 	require.NoError(t, err)
@@ -104,7 +114,6 @@ func TestDelayedTransactionIsRefused(t *testing.T) {
 		"flush after a later flush with the same root": func(s testStore) { s.requireRefusedAfter(s.makeFlush(3), s.makeFlush(5)) },
 		"flush after a transfer":                       func(s testStore) { s.requireRefusedAfter(s.makeFlush(3), s.makeHandOff(2)) },
 		"flush after the seal of its node":             func(s testStore) { s.requireRefusedAfter(s.makeFlush(3), cluster.BeginSeal(1)) },
-		"transfer after a flush in the same epoch":     func(s testStore) { s.requireRefusedAfter(s.makeHandOff(2), s.makeFlush(5)) },
 		"transfer after the seal of its target":        func(s testStore) { s.requireRefusedAfter(s.makeHandOff(2), cluster.BeginSeal(2)) },
 		"handoff after it was aborted":                 func(s testStore) { s.requireRefusedAfter(s.makeHandOff(2), s.makeHandOff(1)) },
 		"end after that of a competing sealer": func(s testStore) {
@@ -122,12 +131,29 @@ func TestDelayedTransactionIsRefused(t *testing.T) {
 			}
 		},
 	} {
-		t.Run(name, func(t *testing.T) { run(startTestStore(t, 1)) })
+		t.Run(name, func(t *testing.T) {
+			run(startTestStore(t, 1))
+			run(startVersion1Store(t, 1))
+		})
 	}
 }
 
+func TestDelayedTransferNeverUndoesAFlush(t *testing.T) {
+	s := startVersion1Store(t, 1)
+	s.requireRefusedAfter(s.makeHandOff(2), s.makeFlush(5))
+
+	s = startTestStore(t, 1)
+	state := s.Snapshot()
+	steps, err := s.makeHandOff(2)(state)
+	require.NoError(t, err)
+	s.update(s.makeFlush(5))
+	require.NoError(t, s.Commit(t.Context(), state, steps))
+	require.EqualValues(t, 2, s.Snapshot().Ranges[0].Owner)
+	require.Equal(t, cluster.Position{Epoch: 1, Sequence: 5}, s.Snapshot().Ranges[0].Flushed)
+}
+
 func TestStepsBeyondOneRequestAreSplitAndMirroredAsStored(t *testing.T) {
-	s := startTestStore(t, 3*maxRequestTransactions*maxTransactionComparisons)
+	s := startVersion1Store(t, 3*maxRequestTransactions*maxTransactionComparisons)
 	var moves []cluster.Move
 	for _, r := range s.Snapshot().Ranges {
 		moves = append(moves, cluster.Move{RangeEpoch: cluster.RangeEpoch{Range: r.Index, Epoch: 1}, Target: 2})
@@ -143,7 +169,7 @@ func TestStepsBeyondOneRequestAreSplitAndMirroredAsStored(t *testing.T) {
 }
 
 func TestTransactionsOfARequestShareARevisionAndFailSeparately(t *testing.T) {
-	s := startTestStore(t, 3*maxTransactionComparisons)
+	s := startVersion1Store(t, 3*maxTransactionComparisons)
 	state := s.Snapshot()
 	var steps []cluster.Step
 	for _, r := range state.Ranges {
@@ -160,7 +186,12 @@ func TestTransactionsOfARequestShareARevisionAndFailSeparately(t *testing.T) {
 }
 
 func TestFullRequestsRespectTheLimitsOfEtcd(t *testing.T) {
-	s := startTestStore(t, 2*maxRequestTransactions*maxTransactionComparisons)
+	const rangeCount = 2 * maxRequestTransactions * maxTransactionComparisons
+	fillRequests(t, startTestStore(t, rangeCount))
+	fillRequests(t, startVersion1Store(t, rangeCount))
+}
+
+func fillRequests(t *testing.T, s testStore) {
 	s.update(cluster.SetRetention(time.Hour))
 	for sequence, rootBytes := range []int{1, 1000, 8000} {
 		var flushes []cluster.Flush
@@ -168,6 +199,7 @@ func TestFullRequestsRespectTheLimitsOfEtcd(t *testing.T) {
 			flushes = append(flushes, cluster.Flush{Base: r, Sequence: uint64(sequence + 1), Root: make([]byte, rootBytes)})
 		}
 		s.update(cluster.RequireSettings(s.Snapshot().Settings, cluster.CommitFlushes(1, flushes)))
+		require.Len(t, s.Snapshot().Ranges[len(flushes)-1].Root, rootBytes)
 	}
 	var creations []cluster.Step
 	for id := range cluster.JournalID(3 * maxTransactionComparisons) {

@@ -35,6 +35,9 @@ type HealthMonitor struct {
 }
 
 type nodeHealth struct {
+	// transferRevision is what the node's mirror must reach. A flush does not advance that mirror.
+	transferRevision int64
+
 	// The zero time means that the condition does not hold.
 	unresponsiveSince time.Time
 	flushFailingSince time.Time // Since a peer flushed while this node was failing.
@@ -97,7 +100,7 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 	var responsiveCount int
 	var didFlush, isAnyFailing bool
 	isResponsive := func(id cluster.JournalID) bool {
-		return statuses[id] != nil && statuses[id].Revision >= m.nodes[id].revision && !statuses[id].ConfigStoreBlocked
+		return statuses[id] != nil && statuses[id].Revision >= m.nodes[id].transferRevision && !statuses[id].ConfigStoreBlocked
 	}
 	for id, node := range m.nodes {
 		if status := statuses[id]; isResponsive(id) {
@@ -169,8 +172,9 @@ func (m *HealthMonitor) trackRanges(now time.Time, state *cluster.State) {
 	}
 	for _, r := range state.Ranges {
 		if node := m.nodes[r.Owner]; node != nil {
-			if r.Revision > node.revision {
-				node.revision, node.replayProgressAt = r.Revision, now
+			node.transferRevision = max(node.transferRevision, r.Revision)
+			if r.GetLastRevision() > node.revision {
+				node.revision, node.replayProgressAt = r.GetLastRevision(), now
 			}
 			if len(r.Pending) > 0 {
 				node.pending = append(node.pending, r)
@@ -212,6 +216,6 @@ func (n *nodeHealth) isReplaySlow(now time.Time, isAnyFlushFailing bool) bool {
 // may take as long. A range that needs further steps moves once it has committed one.
 func (n *nodeHealth) listMovable(advancingRanges []uint32) []*cluster.Range {
 	return slices.DeleteFunc(slices.Clone(n.pending), func(r *cluster.Range) bool {
-		return r.Revision <= n.slowRevision && slices.Contains(advancingRanges, r.Index)
+		return r.GetLastRevision() <= n.slowRevision && slices.Contains(advancingRanges, r.Index)
 	})
 }

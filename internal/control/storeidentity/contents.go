@@ -14,6 +14,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/series"
@@ -74,7 +75,10 @@ func listCheckpoints(ctx context.Context, objects objectstore.Store, isRequired 
 // It cannot tell a current copy from the original.
 func CheckContents(ctx context.Context, dependencies Dependencies) error {
 	const advice = "run 'phasordb restore', or give a new cluster an empty --object-store"
-	state := dependencies.ConfigStore.Snapshot()
+	state, err := configstore.CompleteState(ctx, dependencies.ConfigStore.Snapshot(), dependencies.ConfigStore.ReadState)
+	if err != nil {
+		return err
+	}
 	entries, err := listCheckpoints(ctx, dependencies.Objects, state.IsUsed())
 	if err != nil {
 		return err

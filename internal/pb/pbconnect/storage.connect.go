@@ -60,7 +60,7 @@ type StorageServiceClient interface {
 	GetPins(context.Context, *pb.GetPinsRequest) (*pb.GetPinsResponse, error)
 	// Relocate schedules a copy of the node's reachable blobs out of sparse objects.
 	Relocate(context.Context, *pb.RelocateRequest) (*pb.RelocateResponse, error)
-	// VerifyRange checks the committed tree of any range, whoever owns it.
+	// VerifyRange checks the committed tree of any range. The node may forward the call to the owner.
 	VerifyRange(context.Context, *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error)
 	// DropDamage makes the owner of a range give up what VerifyRange reports.
 	DropDamage(context.Context, *pb.DropDamageRequest) (*pb.DropDamageResponse, error)
@@ -208,7 +208,7 @@ type StorageServiceHandler interface {
 	GetPins(context.Context, *pb.GetPinsRequest) (*pb.GetPinsResponse, error)
 	// Relocate schedules a copy of the node's reachable blobs out of sparse objects.
 	Relocate(context.Context, *pb.RelocateRequest) (*pb.RelocateResponse, error)
-	// VerifyRange checks the committed tree of any range, whoever owns it.
+	// VerifyRange checks the committed tree of any range. The node may forward the call to the owner.
 	VerifyRange(context.Context, *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error)
 	// DropDamage makes the owner of a range give up what VerifyRange reports.
 	DropDamage(context.Context, *pb.DropDamageRequest) (*pb.DropDamageResponse, error)

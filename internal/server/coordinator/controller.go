@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/buildinfo"
@@ -12,6 +14,8 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
+
+const keyCompactionInterval = 5 * time.Second
 
 // configStore is the part of configstore.Store that the reconciliation loops use.
 type configStore interface {
@@ -68,7 +72,12 @@ func (c *Controller) runElection(ctx context.Context, scheduler task.Scheduler, 
 	c.store.Lead(ctx, configstore.ControllerElection, candidate, func(ctx context.Context) {
 		c.isLeader.Store(true)
 		defer c.isLeader.Store(false)
-		scheduler.Select(task.Channels{ctx.Done()})
+		scheduler.Repeat(ctx, keyCompactionInterval, func() {
+			err := c.store.CompactRangeKeys(ctx)
+			if err != nil && ctx.Err() == nil {
+				slog.Warn("cannot remove superseded keys from the config store", "error", err)
+			}
+		})
 	})
 }
 

@@ -45,7 +45,12 @@ func (inc *incarnation) getStatus() *pb.NodeStatus {
 		status.FlushFailingMs = max(duration.Milliseconds(), 1)
 		status.FlushError = err.Error()
 	}
+	state := inc.configStore.Snapshot()
 	for _, owned := range load.Ranges {
+		if record := state.Ranges[owned.Range]; len(record.Pending) > 0 {
+			status.ReplayingRanges = append(status.ReplayingRanges, owned.Range)
+			status.ReplayingEpochs = append(status.ReplayingEpochs, record.GetOldestEpoch())
+		}
 		status.Ranges = append(status.Ranges, owned.Range)
 		status.PointsPerSecond = append(status.PointsPerSecond, owned.PointsPerSecond)
 		lastFlush := inc.committer.GetRangeStatus(owned.RangeEpoch)

@@ -27,6 +27,8 @@ type fakeConfigStore struct {
 	superseded task.Broadcast
 }
 
+func (c *fakeConfigStore) LimitMirror()                        {}
+func (c *fakeConfigStore) SetOwner(cluster.JournalID)          {}
 func (c *fakeConfigStore) Load(context.Context) error          { return nil }
 func (c *fakeConfigStore) WaitForQuorum(context.Context) error { return nil }
 func (c *fakeConfigStore) IsBlocked() bool                     { return false }

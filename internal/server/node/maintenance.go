@@ -7,6 +7,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/server/node/flush"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -52,15 +53,14 @@ func (n *Node) runGarbageCollector(ctx context.Context, journal cluster.JournalI
 func (n *Node) runCheckpoints(
 	ctx context.Context, interval time.Duration, save func(context.Context, *cluster.State) error,
 ) {
-	var saved *cluster.State
+	var savedRevision int64
 	n.scheduler.Repeat(ctx, interval, func() {
-		state := n.configStore.Snapshot()
-		if state == saved {
-			return
+		state, err := configstore.CompleteState(ctx, n.configStore.Snapshot(), n.configStore.ReadState)
+		if err == nil && state.Revision > savedRevision {
+			err = save(ctx, state)
 		}
-		err := save(ctx, state)
 		if err == nil {
-			saved = state
+			savedRevision = state.Revision
 		} else if ctx.Err() == nil {
 			slog.Warn("cannot save a checkpoint; retrying", "error", err)
 		}

@@ -56,6 +56,8 @@ type Config struct {
 // ConfigStore is the part of *configstore.Store that a node uses.
 type ConfigStore interface {
 	gc.StateReader
+	LimitMirror()
+	SetOwner(cluster.JournalID)
 	Load(context.Context) error
 	Watch() (state *cluster.State, superseded <-chan struct{})
 	WaitUntil(context.Context, func(*cluster.State) bool) (*cluster.State, error)
@@ -131,6 +133,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	n.sliceReader = group.NewSliceReader(n.groups)
 	n.pins = gc.NewTracker(n.configStore.Snapshot)
 	n.trees = n.newTreeStore(n.pins.GuardReads(n.objects, n.configStore.ReadState), config.CacheBytes)
+	n.configStore.LimitMirror()
 	if err := n.configStore.Load(ctx); err != nil {
 		return nil, err
 	}
@@ -239,6 +242,7 @@ func (n *Node) tryCreateJournal(ctx context.Context) (*cluster.Journal, error) {
 	if state.Permits(cluster.FormatVersion2) {
 		journal.Location = n.config.Location
 	}
+	n.configStore.SetOwner(id)
 	if err := n.configStore.Commit(ctx, state, []cluster.Step{{Journal: &journal}}); err != nil {
 		return nil, err
 	}

@@ -169,7 +169,7 @@ func (n *Node) announceGroup(ctx context.Context, state *cluster.State, group st
 	// A new checkpoint would make an outdated copy of the store look current.
 	err := storeidentity.CheckContents(saveContext, n.identity)
 	if err == nil {
-		err = checkpoint.Save(saveContext, n.objects, state)
+		err = n.saveCompleteState(saveContext, state)
 	}
 	if err != nil {
 		slog.Error("waiting for the object store before opening a journal", "group", group, "error", err)

@@ -9,8 +9,10 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
@@ -63,7 +65,11 @@ func (n *Node) VerifyRange(ctx context.Context, request *pb.VerifyRangeRequest) 
 	}
 	hold := n.pins.NewHold(inc.journal.ID)
 	defer hold.Release()
-	root := hold.PinRange(request.Range).Ranges[request.Range].Root
+	state := hold.PinRange(request.Range)
+	if state.IsPartial && state.Ranges[request.Range].Owner != inc.journal.ID {
+		return n.forwardVerification(ctx, state, request)
+	}
+	root := state.Ranges[request.Range].Root
 	result := tree.Verification{SkipsLeaves: request.SkipLeaves}
 	if err := n.trees.VerifyRange(ctx, request.Range, root, &result); err != nil {
 		return nil, err
@@ -80,6 +86,29 @@ func (n *Node) VerifyRange(ctx context.Context, request *pb.VerifyRangeRequest) 
 		response.Damages = append(response.Damages, reported)
 	}
 	return response, nil
+}
+
+// forwardVerification calls the owner of a range, which is the only node with its current root.
+func (n *Node) forwardVerification(
+	ctx context.Context, state *cluster.State, request *pb.VerifyRangeRequest,
+) (*pb.VerifyRangeResponse, error) {
+	owner := state.Ranges[request.Range].Owner
+	unavailable := series.Errorf(series.CodeUnavailable, "range %d has no running owner", request.Range)
+	// After a restart, the owner can be an earlier journal of this node.
+	if !state.IsOpen(owner) || state.Journals[owner].Address == n.config.Address {
+		return nil, unavailable
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	n.scheduler.Go(func() {
+		defer cancel()
+		_, _ = n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return !state.IsOpen(owner) })
+	})
+	response, err := n.network.Node(state.Journals[owner].Address).VerifyRange(ctx, request)
+	if ctx.Err() != nil {
+		return nil, unavailable
+	}
+	return response, transport.FromRPCError(err)
 }
 
 // DropDamage implements peer.Node.
@@ -142,6 +171,15 @@ func (n *Node) saveCheckpoint(ctx context.Context, state *cluster.State) error {
 		return err
 	}
 	if err := inc.storeGate.WaitUntilConfirmed(ctx); err != nil {
+		return err
+	}
+	return n.saveCompleteState(ctx, state)
+}
+
+// saveCompleteState saves a checkpoint that includes state.
+func (n *Node) saveCompleteState(ctx context.Context, state *cluster.State) error {
+	state, err := configstore.CompleteState(ctx, state, n.configStore.ReadState)
+	if err != nil {
 		return err
 	}
 	return checkpoint.Save(ctx, n.objects, state)

@@ -90,9 +90,9 @@ func (c *client) GetStatus(ctx context.Context) (*etcdserverpb.StatusResponse, e
 	return &etcdserverpb.StatusResponse{Header: header}, nil
 }
 
-func (c *client) Watch(ctx context.Context, prefix string, startRevision int64, consume func(etcd.WatchResponse) error) error {
+func (c *client) Watch(ctx context.Context, keys etcd.KeyRange, startRevision int64, consume func(etcd.WatchResponse) error) error {
 	c.waitForConnection(ctx)
-	request := &watchRequest{prefix, startRevision}
+	request := &watchRequest{keys, startRevision}
 	return network.CallStream(ctx, c.from, c.address, (*server).watchPrefix, request, func(response *watchResponse) error {
 		if response.isCompacted {
 			return etcd.ErrCompacted

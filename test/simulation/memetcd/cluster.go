@@ -65,6 +65,11 @@ func (c *Cluster) SkipRevisions(count int) {
 	}
 }
 
+// PutKey stores a key. No member may run.
+func (c *Cluster) PutKey(key, value string) {
+	c.history.commit(etcd.Transaction{Then: []etcd.Operation{{Kind: etcd.Put, Key: key, Value: value}}})
+}
+
 // Compact discards the events before the current revision.
 func (c *Cluster) Compact() {
 	for _, compacted := range c.members {

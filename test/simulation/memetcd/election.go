@@ -88,7 +88,7 @@ func (c *client) waitUntilOldest(ctx context.Context, prefix, key string) error 
 		if len(candidates.Entries) > 0 && string(slices.MinFunc(candidates.Entries, compareCreation).Key) == key {
 			return nil
 		}
-		err = c.Watch(ctx, prefix, candidates.Revision+1, func(etcd.WatchResponse) error { return errElectionChanged })
+		err = c.Watch(ctx, etcd.MakePrefixRange(prefix), candidates.Revision+1, func(etcd.WatchResponse) error { return errElectionChanged })
 		if !errors.Is(err, errElectionChanged) {
 			return err
 		}

@@ -75,7 +75,7 @@ func (v *version) findEntries(key string, isPrefix bool) (start, end int) {
 }
 
 func (v *version) satisfies(comparison etcd.Comparison) bool {
-	start, end := v.findEntries(comparison.Key, false)
+	start, end := v.findEntries(comparison.Key, comparison.Kind == etcd.PrefixCreatedAtMost)
 	var modRevision int64
 	if start < end {
 		modRevision = v.entries[start].ModRevision
@@ -83,6 +83,9 @@ func (v *version) satisfies(comparison etcd.Comparison) bool {
 	switch comparison.Kind {
 	case etcd.ModRevisionEquals:
 		return modRevision == comparison.Revision
+	case etcd.PrefixCreatedAtMost:
+		isLater := func(entry *mvccpb.KeyValue) bool { return entry.CreateRevision > comparison.Revision }
+		return !slices.ContainsFunc(v.entries[start:end], isLater)
 	case etcd.ModRevisionAtMost:
 		return modRevision <= comparison.Revision
 	default:

@@ -119,9 +119,9 @@ func TestWatchDeliversEachChangeOfItsPrefixUnlessThatIsCompacted(t *testing.T) {
 			}
 			return nil
 		}
-		_ = f.clients[1].Watch(ctx, "key/", 2, recordRevisions)
+		_ = f.clients[1].Watch(ctx, etcd.MakePrefixRange("key/"), 2, recordRevisions)
 		f.Compact()
-		err := f.clients[1].Watch(f.Context(), "key/", 2, recordRevisions)
+		err := f.clients[1].Watch(f.Context(), etcd.MakePrefixRange("key/"), 2, recordRevisions)
 		if expected := []int64{2, 4, 5}; !slices.Equal(actual, expected) || !errors.Is(err, etcd.ErrCompacted) {
 			f.Errorf("the watches had the revisions %v and the error %v, expected %v and ErrCompacted", actual, err, expected)
 		}

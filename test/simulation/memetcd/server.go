@@ -1,8 +1,8 @@
 package memetcd
 
 import (
+	"cmp"
 	"context"
-	"strings"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
@@ -27,7 +27,7 @@ type server struct {
 }
 
 type watchRequest struct {
-	prefix        string
+	keys          etcd.KeyRange
 	startRevision int64
 }
 
@@ -112,8 +112,17 @@ func (s *server) getEntries(ctx context.Context, request *etcd.GetRequest) (*etc
 			return nil, err
 		}
 	}
-	current := s.cluster.history.getVersion(s.member.appliedRevision)
+	if request.Revision > s.member.appliedRevision {
+		return nil, etcd.ErrFutureRevision
+	}
+	if request.Revision != 0 && request.Revision < s.member.compactedRevision {
+		return nil, etcd.ErrCompacted
+	}
+	current := s.cluster.history.getVersion(cmp.Or(request.Revision, s.member.appliedRevision))
 	start, end := current.findEntries(request.Key, request.IsPrefix)
+	if request.End != "" {
+		end, _ = current.findEntries(request.End, false)
+	}
 	return &etcd.GetResponse{Header: s.makeHeader(), Entries: current.entries[start:end:end]}, nil
 }
 
@@ -142,7 +151,7 @@ func (s *server) watchPrefix(ctx context.Context, request *watchRequest, send fu
 		changes := etcd.WatchResponse{Header: s.makeHeader()}
 		for ; nextRevision <= s.member.appliedRevision; nextRevision++ {
 			for _, event := range s.cluster.history.getVersion(nextRevision).events {
-				if strings.HasPrefix(string(event.Kv.Key), request.prefix) {
+				if key := string(event.Kv.Key); request.keys.Start <= key && key < request.keys.End {
 					changes.Events = append(changes.Events, event)
 				}
 			}

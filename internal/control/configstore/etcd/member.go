@@ -10,8 +10,21 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
-// ErrCompacted ends a watch whose next revision has been compacted.
+// ErrCompacted ends a watch or a read whose revision has been compacted.
 var ErrCompacted = errors.New("the required revision has been compacted")
+
+// ErrFutureRevision ends a read of a revision that the member has yet to apply.
+var ErrFutureRevision = errors.New("the required revision is a future revision")
+
+// KeyRange is the keys in [Start, End).
+type KeyRange struct{ Start, End string }
+
+// MakePrefixRange returns the keys that start with prefix, which ends with an ASCII character.
+func MakePrefixRange(prefix string) KeyRange {
+	end := []byte(prefix)
+	end[len(end)-1]++
+	return KeyRange{prefix, string(end)}
+}
 
 // Connector returns a new connection to each member. It does not wait for them.
 type Connector func() ([]Member, error)
@@ -24,11 +37,11 @@ type Member interface {
 	Get(context.Context, GetRequest) (*GetResponse, error)
 	// Commit is etcd's Txn. After an error, the transaction may have committed, or may commit later.
 	Commit(context.Context, Transaction) (*TransactionResponse, error)
-	// Watch passes consume the changes under prefix from startRevision on, or from now on
+	// Watch passes consume the changes of keys from startRevision on, or from now on
 	// if that is zero. It leaves no gap, and splits no revision between responses. It runs
 	// until ctx ends, the watch fails or consume returns an error, which it then returns.
 	// It fails with its connection, so all of its responses come from one process.
-	Watch(ctx context.Context, prefix string, startRevision int64, consume func(WatchResponse) error) error
+	Watch(ctx context.Context, keys KeyRange, startRevision int64, consume func(WatchResponse) error) error
 	// IsConnected reports whether the connection is established. It does not block.
 	IsConnected() bool
 	// WaitForDisconnect returns true when an established connection is lost, and false when ctx ends.
@@ -49,10 +62,14 @@ type Header struct {
 	Revision  int64
 }
 
-// GetRequest selects one key, or all keys with a prefix.
+// GetRequest selects one key, all keys with a prefix, or a range of keys.
 type GetRequest struct {
 	Key      string
 	IsPrefix bool
+	// End, unless it is empty, selects the keys in [Key, End).
+	End string
+	// Revision is zero for the newest one.
+	Revision int64
 	// OmitsValues permits a response without the values.
 	OmitsValues bool
 	// IsSerializable permits a stale response, which needs no quorum.

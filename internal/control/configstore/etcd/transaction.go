@@ -25,6 +25,8 @@ const (
 	ModRevisionEquals ComparisonKind = iota
 	ModRevisionAtMost
 	ValueEquals
+	// PrefixCreatedAtMost holds unless a key with the prefix Key has a CreateRevision above Revision.
+	PrefixCreatedAtMost
 )
 
 // Comparison compares one key with Revision or with Value.

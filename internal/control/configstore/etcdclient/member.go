@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.uber.org/zap"
@@ -74,7 +75,7 @@ func convertHeader(header *etcdserverpb.ResponseHeader) etcd.Header {
 }
 
 func (m member) Get(ctx context.Context, request etcd.GetRequest) (*etcd.GetResponse, error) {
-	var options []clientv3.OpOption
+	options := []clientv3.OpOption{clientv3.WithRev(request.Revision), clientv3.WithRange(request.End)}
 	if request.IsPrefix {
 		options = append(options, clientv3.WithPrefix())
 	}
@@ -85,14 +86,19 @@ func (m member) Get(ctx context.Context, request etcd.GetRequest) (*etcd.GetResp
 		options = append(options, clientv3.WithSerializable())
 	}
 	response, err := m.client.Get(ctx, request.Key, options...)
-	if err != nil {
+	switch {
+	case errors.Is(err, rpctypes.ErrCompacted):
+		return nil, etcd.ErrCompacted
+	case errors.Is(err, rpctypes.ErrFutureRev):
+		return nil, etcd.ErrFutureRevision
+	case err != nil:
 		return nil, err
 	}
 	return &etcd.GetResponse{Header: convertHeader(response.Header), Entries: response.Kvs}, nil
 }
 
 // Watch uses a gRPC stream of its own, because etcd's client would resume it on the next connection.
-func (m member) Watch(ctx context.Context, prefix string, startRevision int64, consume func(etcd.WatchResponse) error) error {
+func (m member) Watch(ctx context.Context, keys etcd.KeyRange, startRevision int64, consume func(etcd.WatchResponse) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	service := etcdserverpb.NewWatchClient(m.client.ActiveConnection())
@@ -101,7 +107,7 @@ func (m member) Watch(ctx context.Context, prefix string, startRevision int64, c
 		return err
 	}
 	creation := &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: &etcdserverpb.WatchCreateRequest{
-		Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), StartRevision: startRevision,
+		Key: []byte(keys.Start), RangeEnd: []byte(keys.End), StartRevision: startRevision,
 	}}
 	if err := stream.Send(&etcdserverpb.WatchRequest{RequestUnion: creation}); err != nil {
 		return err
@@ -113,7 +119,7 @@ func (m member) Watch(ctx context.Context, prefix string, startRevision int64, c
 		case response.CompactRevision != 0:
 			err = etcd.ErrCompacted
 		case response.Canceled:
-			err = fmt.Errorf("etcd canceled the watch of %s: %s", prefix, response.CancelReason)
+			err = fmt.Errorf("etcd canceled the watch of %s: %s", keys.Start, response.CancelReason)
 		case len(response.Events) > 0:
 			err = consume(etcd.WatchResponse{Header: convertHeader(response.Header), Events: response.Events})
 		}

@@ -42,6 +42,8 @@ func convertComparison(comparison etcd.Comparison) clientv3.Cmp {
 	switch comparison.Kind {
 	case etcd.ValueEquals:
 		return clientv3.Compare(clientv3.Value(comparison.Key), "=", comparison.Value)
+	case etcd.PrefixCreatedAtMost:
+		return clientv3.Compare(clientv3.CreateRevision(comparison.Key), "<", comparison.Revision+1).WithPrefix()
 	case etcd.ModRevisionAtMost:
 		return clientv3.Compare(clientv3.ModRevision(comparison.Key), "<", comparison.Revision+1)
 	default:

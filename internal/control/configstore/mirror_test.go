@@ -16,9 +16,8 @@ import (
 // testProxy stands for one member. It forwards connections to etcd.
 type testProxy struct {
 	net.Listener
-	isSilent      atomic.Bool
-	receivedBytes atomic.Int64 // From etcd.
-	close         context.CancelFunc
+	isSilent atomic.Bool
+	close    context.CancelFunc
 }
 
 func startTestProxy(t *testing.T, target string) *testProxy {
@@ -42,50 +41,42 @@ func startTestProxy(t *testing.T, target string) *testProxy {
 func (p *testProxy) forwardResponses(client, server net.Conn) {
 	buffer := make([]byte, 64<<10)
 	for count, err := server.Read(buffer); err == nil; count, err = server.Read(buffer) {
-		if p.receivedBytes.Add(int64(count)); !p.isSilent.Load() {
+		if !p.isSilent.Load() {
 			_, _ = client.Write(buffer[:count])
 		}
 	}
 }
 
-func TestMirrorWatchesOneMemberAndReplacesItWhenItFails(t *testing.T) {
+func TestMirrorAdvancesAfterEitherMemberFails(t *testing.T) {
 	for name, breakMember := range map[string]func(*testProxy){
 		"silent": func(p *testProxy) { p.isSilent.Store(true) },
 		"closed": func(p *testProxy) { p.close() },
 	} {
-		t.Run(name, func(t *testing.T) {
-			const rootBytes, flushCount = 100 << 10, 40
-			s := startTestStore(t, 1)
-			target := s.pool.members[0].Endpoint()
-			proxies := []*testProxy{startTestProxy(t, target), startTestProxy(t, target)}
-			mirror := openStore(t, proxies[0].Addr().String(), proxies[1].Addr().String())
-			require.NoError(t, mirror.Load(t.Context()))
-			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-			defer cancel()
-			var sequence uint64
-			flushAndWait := func() {
-				sequence++
-				s.update(cluster.CommitFlushes(1, []cluster.Flush{{Base: s.Snapshot().Ranges[0], Root: make([]byte, rootBytes), Sequence: sequence}}))
-				_, err := mirror.WaitUntil(ctx, func(state *cluster.State) bool { return state.Ranges[0].Flushed.Sequence == sequence })
-				require.NoError(t, err)
-			}
-			// etcd can delay the first events of a watch by 100 ms, and only an event shows that it is redundant.
-			for proxies[0].receivedBytes.Load() < rootBytes || proxies[1].receivedBytes.Load() < rootBytes {
-				flushAndWait()
-				time.Sleep(50 * time.Millisecond)
-			}
-			for range flushCount {
-				flushAndWait()
-			}
-			if actual, limit := proxies[0].receivedBytes.Load()+proxies[1].receivedBytes.Load(), int64(2*flushCount*rootBytes); actual >= limit {
-				t.Errorf("the mirror received %d bytes, expected less than the %d of two watches", actual, limit)
-			}
-			mirror.snapshots.mutex.Lock()
-			breakMember(proxies[mirror.snapshots.sourceMember])
-			mirror.snapshots.mutex.Unlock()
-			flushAndWait()
-		})
+		for brokenIndex := range 2 {
+			t.Run(name, func(t *testing.T) {
+				s := startTestStore(t, 1)
+				target := s.pool.members[0].Endpoint()
+				proxies := []*testProxy{startTestProxy(t, target), startTestProxy(t, target)}
+				mirror := testStore{openStore(t, proxies[0].Addr().String(), proxies[1].Addr().String()), t}
+				require.NoError(t, mirror.Load(t.Context()))
+				s.update(s.makeFlush(1))
+				mirror.catchUpWith(s)
+				breakMember(proxies[brokenIndex])
+				s.update(s.makeFlush(2))
+				require.EqualValues(t, 2, mirror.catchUpWith(s).Ranges[0].Flushed.Sequence)
+			})
+		}
 	}
+}
+
+// catchUpWith returns the first state of s that has the revision of other.
+func (s testStore) catchUpWith(other testStore) *cluster.State {
+	s.t.Helper()
+	ctx, cancel := context.WithTimeout(s.t.Context(), 30*time.Second)
+	defer cancel()
+	state, err := s.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= other.Snapshot().Revision })
+	require.NoError(s.t, err)
+	return state
 }
 
 func TestRevisionsThatShareASnapshotAreAllPublished(t *testing.T) {
