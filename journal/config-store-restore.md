@@ -62,6 +62,26 @@ state, and no replay would have read the writes of the new epoch. A checkpoint a
 A starting replica therefore also compares the epochs of its stored records with the state. That reads its log and segment indexes a
 second time; the cost was not measured.
 
+## Checkpoints that are older than their disks
+
+Two tests put old `checkpoint` files back on all replicas, and in 8 of 52 runs (race detector, four overloaded cores) the restore reported a complete
+result that lacked the first points. We suspected the plan's search for epochs. But the missing points were exactly one replayed journal, and the overwritten
+checkpoints had the roots of that replay. The tests blocked flushes by making the upload of the garbage hints fail. A flush had since begun to end only after
+two *consecutive* failed uploads, so it committed whenever an object finished between its two hint uploads. The tests now deny the creation of the objects
+themselves, and check that none exists.
+
+The restore had no way to notice, because the checkpoint was the only record of the state that justified a deletion.
+
+| Option | Objection |
+| --- | --- |
+| Compare the freed spans with the flushed positions | A freed span does not name its ranges, and a deleted journal leaves no span |
+| Look for objects that the state does not know | Those of an uncommitted flush look the same |
+| Store that state's generation and revision in `freed` | Chosen. It adds one write of that file to the deletion of a journal. |
+
+We also let a starting replica compare that revision with the config store, and removed it when it did not refuse in the second run of its test:
+a config store that went backward soon passes its old revision. So nothing reveals that the config store and every checkpoint went backward together,
+unless a stored write has a later epoch. `freed` also omits the journals that a replica discards while it starts.
+
 ## Verifying before changing
 
 The first restore deleted the state and wrote its fence, and then looked for obstacles. It also trusted that the newest state refers to objects that exist, which is

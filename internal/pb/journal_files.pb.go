@@ -92,8 +92,10 @@ func (x *DiskIdentity) GetDiskId() uint64 {
 
 // The file "freed".
 type FreedSpans struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Journals      []*ReplicationEntry    `protobuf:"bytes,1,rep,name=journals,proto3" json:"journals,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Journals []*ReplicationEntry    `protobuf:"bytes,1,rep,name=journals,proto3" json:"journals,omitempty"`
+	// The state by which the replica last freed or deleted records. It requires format version 2.
+	FreedBy       *StateVersion `protobuf:"bytes,2,opt,name=freed_by,json=freedBy,proto3" json:"freed_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,74 @@ func (x *FreedSpans) GetJournals() []*ReplicationEntry {
 	return nil
 }
 
+func (x *FreedSpans) GetFreedBy() *StateVersion {
+	if x != nil {
+		return x.FreedBy
+	}
+	return nil
+}
+
+// The position of a state in the history of a cluster.
+type StateVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Revision      int64                  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateVersion) Reset() {
+	*x = StateVersion{}
+	mi := &file_phasordb_v1_journal_files_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateVersion) ProtoMessage() {}
+
+func (x *StateVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_journal_files_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateVersion.ProtoReflect.Descriptor instead.
+func (*StateVersion) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_journal_files_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StateVersion) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *StateVersion) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *StateVersion) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // The header of a segment file.
 type SegmentIndex struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -156,7 +226,7 @@ type SegmentIndex struct {
 
 func (x *SegmentIndex) Reset() {
 	*x = SegmentIndex{}
-	mi := &file_phasordb_v1_journal_files_proto_msgTypes[2]
+	mi := &file_phasordb_v1_journal_files_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +238,7 @@ func (x *SegmentIndex) String() string {
 func (*SegmentIndex) ProtoMessage() {}
 
 func (x *SegmentIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_files_proto_msgTypes[2]
+	mi := &file_phasordb_v1_journal_files_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +251,7 @@ func (x *SegmentIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentIndex.ProtoReflect.Descriptor instead.
 func (*SegmentIndex) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_files_proto_rawDescGZIP(), []int{2}
+	return file_phasordb_v1_journal_files_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SegmentIndex) GetJournal() uint64 {
@@ -258,7 +328,7 @@ type RangeBlock struct {
 
 func (x *RangeBlock) Reset() {
 	*x = RangeBlock{}
-	mi := &file_phasordb_v1_journal_files_proto_msgTypes[3]
+	mi := &file_phasordb_v1_journal_files_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +340,7 @@ func (x *RangeBlock) String() string {
 func (*RangeBlock) ProtoMessage() {}
 
 func (x *RangeBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_files_proto_msgTypes[3]
+	mi := &file_phasordb_v1_journal_files_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +353,7 @@ func (x *RangeBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeBlock.ProtoReflect.Descriptor instead.
 func (*RangeBlock) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_files_proto_rawDescGZIP(), []int{3}
+	return file_phasordb_v1_journal_files_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RangeBlock) GetStreamIds() [][]byte {
@@ -310,10 +380,18 @@ const file_phasordb_v1_journal_files_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\rR\x06member\x12\x17\n" +
-	"\adisk_id\x18\x04 \x01(\x06R\x06diskId\"G\n" +
+	"\adisk_id\x18\x04 \x01(\x06R\x06diskId\"}\n" +
 	"\n" +
 	"FreedSpans\x129\n" +
-	"\bjournals\x18\x01 \x03(\v2\x1d.phasordb.v1.ReplicationEntryR\bjournals\"\xb2\x02\n" +
+	"\bjournals\x18\x01 \x03(\v2\x1d.phasordb.v1.ReplicationEntryR\bjournals\x124\n" +
+	"\bfreed_by\x18\x02 \x01(\v2\x19.phasordb.v1.StateVersionR\afreedBy\"i\n" +
+	"\fStateVersion\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\xb2\x02\n" +
 	"\fSegmentIndex\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12\x16\n" +
@@ -344,23 +422,25 @@ func file_phasordb_v1_journal_files_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_journal_files_proto_rawDescData
 }
 
-var file_phasordb_v1_journal_files_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_phasordb_v1_journal_files_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_phasordb_v1_journal_files_proto_goTypes = []any{
 	(*DiskIdentity)(nil),     // 0: phasordb.v1.DiskIdentity
 	(*FreedSpans)(nil),       // 1: phasordb.v1.FreedSpans
-	(*SegmentIndex)(nil),     // 2: phasordb.v1.SegmentIndex
-	(*RangeBlock)(nil),       // 3: phasordb.v1.RangeBlock
-	(*ReplicationEntry)(nil), // 4: phasordb.v1.ReplicationEntry
-	(*Span)(nil),             // 5: phasordb.v1.Span
+	(*StateVersion)(nil),     // 2: phasordb.v1.StateVersion
+	(*SegmentIndex)(nil),     // 3: phasordb.v1.SegmentIndex
+	(*RangeBlock)(nil),       // 4: phasordb.v1.RangeBlock
+	(*ReplicationEntry)(nil), // 5: phasordb.v1.ReplicationEntry
+	(*Span)(nil),             // 6: phasordb.v1.Span
 }
 var file_phasordb_v1_journal_files_proto_depIdxs = []int32{
-	4, // 0: phasordb.v1.FreedSpans.journals:type_name -> phasordb.v1.ReplicationEntry
-	5, // 1: phasordb.v1.SegmentIndex.span:type_name -> phasordb.v1.Span
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: phasordb.v1.FreedSpans.journals:type_name -> phasordb.v1.ReplicationEntry
+	2, // 1: phasordb.v1.FreedSpans.freed_by:type_name -> phasordb.v1.StateVersion
+	6, // 2: phasordb.v1.SegmentIndex.span:type_name -> phasordb.v1.Span
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_journal_files_proto_init() }
@@ -375,7 +455,7 @@ func file_phasordb_v1_journal_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_journal_files_proto_rawDesc), len(file_phasordb_v1_journal_files_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,7 +91,8 @@ type DiskInventory struct {
 	// The contents of the file "checkpoint". It is empty on a new disk.
 	Checkpoint    []byte              `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Journals      []*JournalInventory `protobuf:"bytes,4,rep,name=journals,proto3" json:"journals,omitempty"`
-	DiskId        uint64              `protobuf:"fixed64,5,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"` // Zero on a new disk.
+	DiskId        uint64              `protobuf:"fixed64,5,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`  // Zero on a new disk.
+	FreedBy       *StateVersion       `protobuf:"bytes,6,opt,name=freed_by,json=freedBy,proto3" json:"freed_by,omitempty"` // As in the file "freed".
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +160,13 @@ func (x *DiskInventory) GetDiskId() uint64 {
 		return x.DiskId
 	}
 	return 0
+}
+
+func (x *DiskInventory) GetFreedBy() *StateVersion {
+	if x != nil {
+		return x.FreedBy
+	}
+	return nil
 }
 
 // What one replica holds of one journal.
@@ -267,12 +275,12 @@ var File_phasordb_v1_restore_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x19phasordb/v1/restore.proto\x12\vphasordb.v1\x1a\x19phasordb/v1/journal.proto\"\x81\x01\n" +
+	"\x19phasordb/v1/restore.proto\x12\vphasordb.v1\x1a\x19phasordb/v1/journal.proto\x1a\x1fphasordb/v1/journal_files.proto\"\x81\x01\n" +
 	"\x12InspectDiskRequest\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x123\n" +
 	"\x05tails\x18\x02 \x03(\v2\x1d.phasordb.v1.ReplicationEntryR\x05tails\x12\x17\n" +
-	"\adisk_id\x18\x03 \x01(\x06R\x06diskId\"\xb1\x01\n" +
+	"\adisk_id\x18\x03 \x01(\x06R\x06diskId\"\xe7\x01\n" +
 	"\rDiskInventory\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1e\n" +
@@ -280,7 +288,8 @@ const file_phasordb_v1_restore_proto_rawDesc = "" +
 	"checkpoint\x18\x03 \x01(\fR\n" +
 	"checkpoint\x129\n" +
 	"\bjournals\x18\x04 \x03(\v2\x1d.phasordb.v1.JournalInventoryR\bjournals\x12\x17\n" +
-	"\adisk_id\x18\x05 \x01(\x06R\x06diskId\"\x93\x02\n" +
+	"\adisk_id\x18\x05 \x01(\x06R\x06diskId\x124\n" +
+	"\bfreed_by\x18\x06 \x01(\v2\x19.phasordb.v1.StateVersionR\afreedBy\"\x93\x02\n" +
 	"\x10JournalInventory\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12'\n" +
 	"\x05known\x18\x02 \x03(\v2\x11.phasordb.v1.SpanR\x05known\x12\x16\n" +
@@ -312,22 +321,24 @@ var file_phasordb_v1_restore_proto_goTypes = []any{
 	(*DiskInventory)(nil),      // 1: phasordb.v1.DiskInventory
 	(*JournalInventory)(nil),   // 2: phasordb.v1.JournalInventory
 	(*ReplicationEntry)(nil),   // 3: phasordb.v1.ReplicationEntry
-	(*Span)(nil),               // 4: phasordb.v1.Span
-	(*Record)(nil),             // 5: phasordb.v1.Record
+	(*StateVersion)(nil),       // 4: phasordb.v1.StateVersion
+	(*Span)(nil),               // 5: phasordb.v1.Span
+	(*Record)(nil),             // 6: phasordb.v1.Record
 }
 var file_phasordb_v1_restore_proto_depIdxs = []int32{
 	3, // 0: phasordb.v1.InspectDiskRequest.tails:type_name -> phasordb.v1.ReplicationEntry
 	2, // 1: phasordb.v1.DiskInventory.journals:type_name -> phasordb.v1.JournalInventory
-	4, // 2: phasordb.v1.JournalInventory.known:type_name -> phasordb.v1.Span
-	4, // 3: phasordb.v1.JournalInventory.logged:type_name -> phasordb.v1.Span
-	5, // 4: phasordb.v1.JournalInventory.tail:type_name -> phasordb.v1.Record
-	0, // 5: phasordb.v1.RestoreService.InspectDisk:input_type -> phasordb.v1.InspectDiskRequest
-	1, // 6: phasordb.v1.RestoreService.InspectDisk:output_type -> phasordb.v1.DiskInventory
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 2: phasordb.v1.DiskInventory.freed_by:type_name -> phasordb.v1.StateVersion
+	5, // 3: phasordb.v1.JournalInventory.known:type_name -> phasordb.v1.Span
+	5, // 4: phasordb.v1.JournalInventory.logged:type_name -> phasordb.v1.Span
+	6, // 5: phasordb.v1.JournalInventory.tail:type_name -> phasordb.v1.Record
+	0, // 6: phasordb.v1.RestoreService.InspectDisk:input_type -> phasordb.v1.InspectDiskRequest
+	1, // 7: phasordb.v1.RestoreService.InspectDisk:output_type -> phasordb.v1.DiskInventory
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_restore_proto_init() }
@@ -336,6 +347,7 @@ func file_phasordb_v1_restore_proto_init() {
 		return
 	}
 	file_phasordb_v1_journal_proto_init()
+	file_phasordb_v1_journal_files_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
@@ -272,6 +273,39 @@ func TestReplicaRefusesAConfigStoreThatLacksTheEpochOfAStoredWrite(t *testing.T)
 	require.NoError(t, restore.Wait())
 	require.Contains(t, output, completeMessage)
 	writes.verify()
+}
+
+// Every checkpoint precedes a replay, whose records the replicas have freed.
+func TestRestoreRefusesCheckpointsThatPrecedeFreedRecords(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	unblockFlushes := c.blockFlushes()
+	startLoad(t, c.URL()).stop()
+	replicas := c.listNames(localcluster.RoleJournal)
+	oldDisks := c.snapshotDisks(replicas...)
+	c.apply(c.Kill, localcluster.NodeName(0))
+	checkpointDirectory, oldCheckpoints := filepath.Join(c.getObjectDirectory(), checkpoint.Prefix), t.TempDir()
+	copyDirectory(t, checkpointDirectory, oldCheckpoints)
+	c.apply(c.Restart, localcluster.NodeName(0))
+	for _, name := range replicas {
+		waitUntil(t, name+" has a segment file", func() bool { return c.hasSegmentFile(name) })
+	}
+	unblockFlushes()
+	for _, name := range replicas {
+		waitUntil(t, name+" has freed its segments", func() bool { return !c.hasSegmentFile(name) })
+	}
+
+	c.apply(c.Kill, c.listNames()...)
+	c.rollBackCheckpoints(oldDisks, replicas...)
+	copyDirectory(t, oldCheckpoints, checkpointDirectory)
+	c.destroyCoordinators()
+	c.requireRefusedRestore("did not answer", "--replica-timeout", "200ms") // The replicas then wait for the next restore.
+	c.apply(c.Restart, replicas...)
+	c.requireRefusedRestore("has freed records")
+}
+
+func (c *testCluster) hasSegmentFile(replica string) bool {
+	paths, _ := filepath.Glob(filepath.Join(c.getProcess(replica).DataDirectory, "segment-*[0-9]"))
+	return len(paths) > 0
 }
 
 func (c *testCluster) waitUntilRestoreBegins() {

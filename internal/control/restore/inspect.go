@@ -34,8 +34,18 @@ type disk struct {
 	// checkpoint is nil if the disk is new or damaged.
 	checkpoint *cluster.State
 	journals   []*pb.JournalInventory
+	freedBy    *pb.StateVersion // Nil if the disk has recorded none.
 	// versionError is set if a later release has written the checkpoint.
 	versionError error
+}
+
+// hasFreedAfter reports whether the disk has freed records by a later state than base. A replay would read them as empty.
+func (d *disk) hasFreedAfter(base *cluster.State) bool {
+	if d.freedBy == nil || d.freedBy.ClusterId != base.ClusterID { // The disk can have joined a cluster that was never used.
+		return false
+	}
+	freeingState := &cluster.State{Generation: d.freedBy.Generation, Revision: d.freedBy.Revision}
+	return cluster.CompareVersions(freeingState, base) > 0
 }
 
 func checkFormatVersions(answers []answer) error {
@@ -118,7 +128,8 @@ func (r *restorer) inspectReplica(ctx context.Context, address string, restoreID
 
 // decodeInventory returns nil for a disk with the data of another cluster.
 func (r *restorer) decodeInventory(address string, inventory *pb.DiskInventory) *disk {
-	found := &disk{replica: cluster.ReplicaID{Group: inventory.Group, Member: int(inventory.Member)}, address: address, journals: inventory.Journals}
+	found := &disk{replica: cluster.ReplicaID{Group: inventory.Group, Member: int(inventory.Member)}, address: address,
+		journals: inventory.Journals, freedBy: inventory.FreedBy}
 	saved, err := configstore.DecodeCheckpoint(inventory.Checkpoint)
 	switch {
 	case errors.Is(err, configstore.ErrUnsupportedVersion):

@@ -103,6 +103,10 @@ func (p *planner) mergeDisks() {
 		if current.checkpoint == nil && len(current.journals) > 0 {
 			p.addRisk("replica %v has journals but no valid checkpoint of this cluster, so it may have freed data that the restored state needs", replica)
 		}
+		if current.hasFreedAfter(p.base) {
+			p.addRisk("replica %v has freed records by generation %d revision %d, but the newest checkpoint has generation %d revision %d",
+				replica, current.freedBy.Generation, current.freedBy.Revision, p.base.Generation, p.base.Revision)
+		}
 		for _, inventory := range current.journals {
 			id := cluster.JournalID(inventory.Journal)
 			if p.journals[id] == nil {

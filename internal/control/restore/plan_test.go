@@ -93,6 +93,25 @@ func TestPlanReportsWhatItCannotProve(t *testing.T) {
 	}
 }
 
+func TestPlanReportsRecordsThatALaterStateHasFreed(t *testing.T) {
+	for name, test := range map[string]struct {
+		freedBy           *pb.StateVersion
+		expectedRiskCount int
+	}{
+		"same state":         {&pb.StateVersion{ClusterId: 7, Generation: 1, Revision: 10}, 0},
+		"earlier generation": {&pb.StateVersion{ClusterId: 7, Generation: 0, Revision: 11}, 0},
+		"other cluster":      {&pb.StateVersion{ClusterId: 8, Generation: 1, Revision: 11}, 0},
+		"later revision":     {&pb.StateVersion{ClusterId: 7, Generation: 1, Revision: 11}, 1},
+		"later generation":   {&pb.StateVersion{ClusterId: 7, Generation: 2, Revision: 9}, 1},
+	} {
+		base, disks := newTestCluster()
+		base.Generation, base.Revision = 1, 10
+		disks[getReplicaID(0)].freedBy = test.freedBy
+		_, risks := planState(base, makeAnswers(disks), 3, placeholder)
+		require.Len(t, risks, test.expectedRiskCount, name)
+	}
+}
+
 func makeAnswers(disks map[cluster.ReplicaID]*disk) (answers []answer) {
 	for id, found := range disks {
 		found.replica = id

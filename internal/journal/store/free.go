@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -26,7 +27,7 @@ func (s *Store) Maintain(now time.Time) error {
 
 func (s *Store) deleteReleased(now time.Time) error {
 	freed, removed, version := s.freeReleased()
-	if s.config.BeforeDelete != nil && (freed != nil || len(removed) > 0) {
+	if s.config.BeforeDelete != nil && freed != nil {
 		s.mutex.Lock()
 		state := s.state
 		s.mutex.Unlock()
@@ -120,7 +121,10 @@ func (s *Store) freeReleased() (freed *pb.FreedSpans, removed []*storedSegment, 
 		}
 		spans.Journals = append(spans.Journals, &pb.ReplicationEntry{Journal: uint64(j.id), Freed: j.freed.ToMessages()})
 	}
-	if s.freedVersion != s.durableFreedVersion {
+	if s.state.Permits(cluster.FormatVersion2) {
+		spans.FreedBy = &pb.StateVersion{ClusterId: s.state.ClusterID, Generation: s.state.Generation, Revision: s.state.Revision}
+	}
+	if s.freedVersion != s.durableFreedVersion || len(s.removed) > 0 {
 		freed = &spans
 	}
 	removed, s.removed = s.removed, nil

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 	"github.com/phasordb/phasordb/series"
@@ -46,6 +47,32 @@ func TestSegmentsAreFreedInAnyOrderOnceEveryCoveredRangeReleasesThem(t *testing.
 	f.release(0, 4)
 	f.release(1, 4)
 	r.requireNoUsage()
+}
+
+func TestStateThatFreedRecordsIsStoredFromFormatVersion2(t *testing.T) {
+	for name, release := range map[string]func(*fixture){
+		"released segment": func(f *fixture) { f.release(0, 1) },
+		"deleted journal": func(f *fixture) {
+			f.changeState(func(state *cluster.State) { delete(state.Journals, journalID) })
+		},
+	} {
+		for _, version := range []cluster.FormatVersion{cluster.FormatVersion1, cluster.FormatVersion2} {
+			f, replicas := newFixture(t, 1)
+			f.changeState(func(state *cluster.State) { state.FormatVersion = version })
+			r := replicas[0]
+			r.appendCommitted(f.makeRecord(true, 0))
+			r.requireSegments("1")
+			release(f)
+			r.requireNoUsage()
+			freed, err := store.ReadFreedSpans(r.directory)
+			require.NoError(t, err)
+			if version == cluster.FormatVersion1 {
+				require.Nil(t, freed.FreedBy, name)
+			} else {
+				require.Equal(t, f.state.Revision, freed.FreedBy.GetRevision(), name)
+			}
+		}
+	}
 }
 
 func TestUncommittedOrOpenSegmentIsNotFreed(t *testing.T) {

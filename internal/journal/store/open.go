@@ -98,12 +98,21 @@ func (s *Store) restoreRecord(message *pb.ReplicationEntry, entry sharedlog.Entr
 	return s.addRecord(j, message.Record, entry)
 }
 
-func (s *Store) restoreFreed() error {
+// ReadFreedSpans returns the contents of the file "freed", which are empty if that is missing or damaged.
+func ReadFreedSpans(directory vfs.FS) (*pb.FreedSpans, error) {
 	var freed pb.FreedSpans
-	err := readEnvelope(s.directory, freedName, freedMagic, &freed)
+	err := readEnvelope(directory, freedName, freedMagic, &freed)
 	if series.HasCode(err, series.CodeDataLoss) {
 		slog.Warn("ignoring a damaged file", "file", freedName, "error", err)
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return &freed, nil
+}
+
+func (s *Store) restoreFreed() error {
+	freed, err := ReadFreedSpans(s.directory)
+	if err != nil {
 		return err
 	}
 	for _, freedJournal := range freed.Journals {

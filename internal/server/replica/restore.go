@@ -31,6 +31,11 @@ func (r *Replica) InspectDisk(ctx context.Context, request *pb.InspectDiskReques
 	if saved, err := configstore.DecodeCheckpoint(inventory.Checkpoint); err == nil {
 		inventory.DiskId, _ = store.ReadDiskID(r.directory, r.config.ID, saved.ClusterID) // Without an ID, the disk counts as lost.
 	}
+	freed, err := store.ReadFreedSpans(r.directory)
+	if err != nil {
+		return nil, err
+	}
+	inventory.FreedBy = freed.FreedBy
 	if len(request.Tails) > 0 {
 		// Records on a disk without a checkpoint would make every later restore report a risk.
 		if inventory.DiskId != request.DiskId {
