@@ -99,3 +99,18 @@ false when the object store is the older part. Each row was reproduced on real p
 
 For the unrecorded end, a checkpoint before the rewrite of a sealed journal would also work. It would add an `fsync` to every takeover's read stall, and would not help
 the disks that exist already.
+
+## Placement after a restore
+
+`fleet-restore` exceeded its limit of 30 s for the write stall. Every range had an owner about 15 s after the loss of the config store, yet hardly a write
+completed for another 25 to 35 s. The controller had spread the ranges anew. A client buffers each write as one part for each owner, so it divided
+every part of its backlog among the new owners, and encoded and sent each fragment separately. A restored range now returns to the node of its
+last pending slice, and waits for that node until none has joined for 1 s.
+
+| Design | Longest write stall | Memory of the generator |
+| --- | --- | --- |
+| Ranges are spread by weight | 43.0 and 55.2 s | 8.0 and 7.4 GiB |
+| The same, with a client that joins queued frames and keeps its connections | 23.8 s | 5.4 GiB |
+| Ranges return to their nodes, without that change of the client | 10.4 s | 1.6 GiB |
+
+Each figure is one run on 32 cores that other work shared, at a load average of 105 to 190. No run lost a point.

@@ -172,8 +172,11 @@ func (p Planner) Reassign(state *cluster.State, waited time.Duration) []cluster.
 	}
 	rangeLimit := (len(state.Ranges) + nodeCount - 1) / nodeCount << doublings
 
+	plan := p.newPlan(state)
+	moves, remaining := plan.returnRestoredRanges(state, orphans, waited < limitDoublingInterval)
+	moves = append(moves, plan.spread(remaining, targetCount, rangeLimit)...)
 	var steps []cluster.Step
-	for _, move := range p.newPlan(state).spread(orphans, targetCount, rangeLimit) {
+	for _, move := range moves {
 		r := state.Ranges[move.Range]
 		var end uint64
 		if r.Owner != 0 {

@@ -57,7 +57,7 @@ func planState(base *cluster.State, answers []answer, generation uint64, placeho
 	p.next.Generation, p.next.Settings = generation, base.Settings
 	p.next.Unknown, p.next.UnknownKeys = base.Unknown, base.UnknownKeys
 	p.next.Snapshots = base.Snapshots
-	p.next.Journals[placeholder] = &cluster.Journal{ID: placeholder, Node: "(restore)", State: cluster.Sealed}
+	p.next.Journals[placeholder] = &cluster.Journal{ID: placeholder, Node: cluster.RestoreNodeName, State: cluster.Sealed}
 	p.mergeDisks()
 	p.planReplicas()
 	later := map[uint32][]cluster.Slice{}
