@@ -49,6 +49,15 @@ func Named(name string) Stream {
 	return Stream{ID: IDFromName(name), Name: name}
 }
 
+// ListIDs returns the ID of each of streams.
+func ListIDs(streams []Stream) []StreamID {
+	ids := make([]StreamID, len(streams))
+	for index, stream := range streams {
+		ids[index] = stream.ID
+	}
+	return ids
+}
+
 // Validate returns an error with CodeInvalid if s cannot be stored.
 func (s Stream) Validate() error {
 	if s.ID == uuid.Nil {

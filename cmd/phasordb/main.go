@@ -27,7 +27,8 @@ type commands struct {
 	Export exportCommand `cmd:"" group:"Client commands" help:"Write streams, joined on time, as CSV, Parquet, Arrow or COMTRADE."`
 	Delete deleteCommand `cmd:"" group:"Client commands" help:"Delete points or streams."`
 
-	Collect collectCommand `cmd:"" group:"Client commands" help:"Receive IEEE C37.118 data from PMUs and store it."`
+	Subscribe subscribeCommand `cmd:"" group:"Client commands" help:"Print the writes and deletions of streams as they happen."`
+	Collect   collectCommand   `cmd:"" group:"Client commands" help:"Receive IEEE C37.118 data from PMUs and store it."`
 
 	Verify    verifyCommand    `cmd:"" group:"Operations" help:"Check the checksums and summaries of all stored data."`
 	Retention retentionCommand `cmd:"" group:"Operations" help:"Print or set the age at which the cluster deletes points."`

@@ -29,31 +29,40 @@ func (*queryCommand) Help() string {
 	phasordb query streams --url URL --prefix site/`
 }
 
-// selectionFlags choose streams.
-type selectionFlags struct {
+// streamFlags choose streams.
+type streamFlags struct {
 	connectionFlags
-	Streams    []string `arg:"" optional:"" name:"stream" sep:"none" help:"Stream names."`
-	ID         []string `help:"Select a stream by its UUID. Repeatable."`
-	Prefix     string   `help:"Select the streams whose names start with this text."`
-	Contains   string   `help:"Select the streams whose names contain this text, in any letter case."`
-	Tag        []string `sep:"none" placeholder:"KEY=VALUE" help:"Select the streams that have this tag. Repeatable."`
-	TimeFormat string   `enum:"rfc3339,ns" default:"rfc3339" help:"The form of times in CSV: ${enum}."`
+	Streams  []string `arg:"" optional:"" name:"stream" sep:"none" help:"Stream names."`
+	ID       []string `help:"Select a stream by its UUID. Repeatable."`
+	Prefix   string   `help:"Select the streams whose names start with this text."`
+	Contains string   `help:"Select the streams whose names contain this text, in any letter case."`
+	Tag      []string `sep:"none" placeholder:"KEY=VALUE" help:"Select the streams that have this tag. Repeatable."`
 }
 
 // buildParameters returns the query's parameters, with the non-empty pairs of name and value.
-func (f *selectionFlags) buildParameters(pairs ...string) url.Values {
+func (f *streamFlags) buildParameters(pairs ...string) url.Values {
 	parameters := url.Values{}
 	for name, values := range map[string][]string{"stream": f.Streams, "id": f.ID, "tag": f.Tag} {
 		if len(values) > 0 {
 			parameters[name] = values
 		}
 	}
-	for pairs = append(pairs, "prefix", f.Prefix, "contains", f.Contains, "time_format", f.TimeFormat); len(pairs) > 0; pairs = pairs[2:] {
+	for pairs = append(pairs, "prefix", f.Prefix, "contains", f.Contains); len(pairs) > 0; pairs = pairs[2:] {
 		if pairs[1] != "" {
 			parameters.Set(pairs[0], pairs[1])
 		}
 	}
 	return parameters
+}
+
+// selectionFlags are the flags of the commands that print a table.
+type selectionFlags struct {
+	streamFlags
+	TimeFormat string `enum:"rfc3339,ns" default:"rfc3339" help:"The form of times in CSV: ${enum}."`
+}
+
+func (f *selectionFlags) buildParameters(pairs ...string) url.Values {
+	return f.streamFlags.buildParameters(append(pairs, "time_format", f.TimeFormat)...)
 }
 
 type intervalFlags struct {

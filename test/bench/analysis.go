@@ -58,6 +58,9 @@ func (r *run) completeReport() {
 	r.reportLatencies(results)
 	report.reportPhases(r.workload.Phases, results.Writes)
 	r.reportBackground(results)
+	if r.workload.Subscriptions.Count > 0 {
+		report.DeliveryReport = newDeliveryReport(results)
+	}
 	report.Warnings = r.listWarnings()
 	report.Violations = append(report.listViolations(r.workload, results), report.Violations...)
 }

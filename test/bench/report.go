@@ -73,6 +73,8 @@ type Report struct {
 	FailedWrites    int64 `json:"failed_writes"`
 	FailedQueries   int64 `json:"failed_queries"`
 	probe.Results
+	// DeliveryReport is nil without subscriptions.
+	*DeliveryReport
 
 	Steps     []StepReport     `json:"steps"`
 	Faults    []FaultReport    `json:"faults"`

@@ -45,6 +45,11 @@ func (r *Report) WriteSummary(output io.Writer) {
 	printLine("", "baseline_ack_p99_ms=%s unaffected_ack_p99_ms=%s fault_free_ack_p99_ms=%s",
 		formatOptional(r.BaselineAckP99Ms, 2), formatOptional(r.UnaffectedAckP99Ms, 2), formatOptional(r.FaultFreeAckP99Ms, 2))
 	printLine("reads", "max_read_stall_ms=%s read_p50_ms=%s read_p99_ms=%s", formatOptional(r.MaxReadStallMs, 1), formatOptional(r.ReadP50Ms, 2), formatOptional(r.ReadP99Ms, 2))
+	if r.DeliveryReport != nil {
+		printLine("delivery", "max_delivery_stall_ms=%.1f delivery_p50_ms=%.2f delivery_p99_ms=%.2f delivery_from_send_p99_ms=%.2f",
+			r.MaxDeliveryStallMs, r.DeliveryP50Ms, r.DeliveryP99Ms, r.DeliveryFromSendP99Ms)
+		printLine("", "delivered_points=%d repeated_points=%d", r.DeliveredPoints, r.RepeatedPoints)
+	}
 	printLine("rate", "points_per_second=%.0f points_per_cpu_second=%s", r.PointsPerSecond, formatOptional(r.PointsPerCPUSecond, 0))
 	if r.CapacityPointsPerSecond > 0 {
 		printLine("", "capacity_points_per_second=%.0f", r.CapacityPointsPerSecond)

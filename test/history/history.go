@@ -65,8 +65,9 @@ func (r *Read) String() string {
 // History is a record of completed operations. Every written value is finite,
 // and differs from the other values of its stream and timestamp.
 type History struct {
-	Writes []*Write
-	Reads  []*Read
+	Writes        []*Write
+	Reads         []*Read
+	Subscriptions []*Subscription
 	// Outages are the periods in which no progress is guaranteed, such as those
 	// without a majority. A stall is measured from the end of the last one.
 	Outages []Span
@@ -111,6 +112,10 @@ type Report struct {
 	OverwrittenKeyCount int   `json:"overwritten_keys"`
 	MaxWriteStallMillis int64 `json:"max_write_stall_ms"`
 	MaxReadStallMillis  int64 `json:"max_read_stall_ms"`
+	// The next fields cover the points of all subscriptions that were written once.
+	DeliveredPointCount    int   `json:"delivered_points"`
+	RedeliveredPointCount  int   `json:"redelivered_points"`
+	MaxDeliveryStallMillis int64 `json:"max_delivery_stall_ms"`
 	// ViolationCounts counts all violations. Violations lists the first of each kind.
 	ViolationCounts map[Kind]int `json:"violation_counts"`
 	Violations      []Violation  `json:"violations"`

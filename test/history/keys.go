@@ -42,7 +42,6 @@ func (k *key) isOverwritten() bool { return len(k.mutations) > 1 }
 
 // checkResults checks every answered read of the stream.
 func (c *streamChecker) checkResults() {
-	c.indexKeys()
 	// A raw read makes the points that it returns mandatory for the reads that start later.
 	slices.SortStableFunc(c.reads, func(a, b *Read) int { return cmp.Compare(a.Return, b.Return) })
 	for _, read := range c.reads {

@@ -71,6 +71,8 @@ type rangeHistory struct {
 	ownerAddresses []string
 	// ends has the end of the slice of each past epoch.
 	ends map[uint64]uint64
+	// earlier is the record with which checkChangedIntervals compares the next one.
+	earlier *cluster.Range
 }
 
 func newChecker(c *Cluster, streams []*stream) *checker {
@@ -226,6 +228,7 @@ func (k *checker) readRoot(target *stream) model.Content {
 
 // checkRange requires that the root and the slices of a range together hold every acknowledged write.
 func (k *checker) checkRange(r *cluster.Range) {
+	k.checkChangedIntervals(r)
 	for _, target := range k.streams {
 		if target.rangeIndex != r.Index {
 			continue

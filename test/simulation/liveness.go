@@ -74,6 +74,9 @@ func (c *Cluster) checkRecovery() {
 			c.Fail(checkQueryResult, "the last root of stream %d: %v", target.index, err)
 		}
 	}
+	if c.workload.subscriber != nil {
+		c.requireWithin(progressTimeout, checkDelivery, c.workload.subscriber.describeDifference)
+	}
 }
 
 func (c *Cluster) waitUntilHealed() {

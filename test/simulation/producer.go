@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
@@ -14,11 +13,6 @@ import (
 	"github.com/phasordb/phasordb/test/simulation/network"
 )
 
-const (
-	routeSilenceTimeout = 300 * time.Millisecond
-	routeRetryDelay     = 50 * time.Millisecond
-)
-
 // producer executes the actions of a writequeue.Queue, as a client.Writer does. It watches the routes of every node.
 type producer struct {
 	cluster   *Cluster
@@ -28,7 +22,6 @@ type producer struct {
 	scheduler task.Scheduler
 
 	queue        *writequeue.Queue
-	routes       []writequeue.Route
 	connections  map[*writequeue.Session]*writeConnection
 	pendingCount int
 }
@@ -51,17 +44,17 @@ type sentMutation struct {
 func newProducer(w *workload, index int, endpoint *network.Endpoint) *producer {
 	config := w.cluster.Settings.Queue
 	config.Producer = w.cluster.random.Uint64()
-	routes := slices.Repeat([]writequeue.Route{{Owner: &writequeue.Owner{}}}, w.cluster.Settings.RangeCount)
 	return &producer{
 		cluster: w.cluster, workload: w, index: index, endpoint: endpoint, scheduler: endpoint.Process.GetScheduler(),
-		queue: writequeue.New(config, routes), routes: routes, connections: map[*writequeue.Session]*writeConnection{},
+		queue: writequeue.New(config, w.cluster.makeUnassignedRoutes()), connections: map[*writequeue.Session]*writeConnection{},
 	}
 }
 
 func (p *producer) run(ctx context.Context) {
-	for _, source := range p.cluster.Nodes {
-		p.scheduler.Go(func() { p.watchRoutes(ctx, source.Name) })
-	}
+	p.cluster.watchRoutes(ctx, p.endpoint, func(routes []writequeue.Route) {
+		p.queue.SetRoutes(p.scheduler.Now(), routes)
+		p.executeActions()
+	})
 	p.scheduler.Go(func() {
 		p.scheduler.Repeat(ctx, writequeue.TickInterval, func() {
 			p.queue.Tick(p.scheduler.Now())
@@ -83,33 +76,6 @@ func (p *producer) run(ctx context.Context) {
 func (p *producer) drawWriteDelay() time.Duration {
 	interval := p.cluster.Settings.WriteInterval
 	return p.cluster.loop.DrawDuration(0, choose(p.cluster.random, time.Millisecond, 3*interval, 3*interval))
-}
-
-func (p *producer) watchRoutes(ctx context.Context, address string) {
-	call := func(ctx context.Context, request *pb.WatchRoutesRequest, consume func(*pb.RouteUpdate) error) error {
-		return network.CallStream(ctx, p.endpoint, address, (*nodeService).WatchRoutes, request, consume)
-	}
-	for p.scheduler.Sleep(ctx, routeRetryDelay) {
-		_ = transport.ReceiveWhileActive(ctx, p.scheduler, routeSilenceTimeout, call, &pb.WatchRoutesRequest{}, p.applyRoutes)
-	}
-}
-
-func (p *producer) applyRoutes(update *pb.RouteUpdate) error {
-	routes := slices.Clone(p.routes)
-	for _, owned := range update.Owners {
-		owner := &writequeue.Owner{Node: owned.Node, Address: owned.Address, Location: owned.Location}
-		for position, index := range owned.Ranges {
-			if owned.Epochs[position] > routes[index].Epoch {
-				routes[index] = writequeue.Route{Owner: owner, Epoch: owned.Epochs[position]}
-			}
-		}
-	}
-	if !slices.Equal(routes, p.routes) {
-		p.routes = routes
-		p.queue.SetRoutes(p.scheduler.Now(), routes)
-		p.executeActions()
-	}
-	return nil
 }
 
 func (p *producer) executeActions() {

@@ -94,7 +94,10 @@ type Cluster struct {
 
 // DrawScenario returns random settings, with a script that injects random faults.
 func DrawScenario(seed uint64) Scenario {
-	return Scenario{drawSettings(rand.New(rand.NewPCG(seed, 1))), (*Cluster).InjectRandomFaults}
+	return Scenario{drawSettings(rand.New(rand.NewPCG(seed, 1))), func(c *Cluster) {
+		c.StartSubscriber()
+		c.InjectRandomFaults()
+	}}
 }
 
 // Run runs the scenario. trace, if not nil, receives a line for each fault, each change of the

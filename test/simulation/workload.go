@@ -33,6 +33,8 @@ type workload struct {
 	forwarders map[string]string
 	// hotRowCount is the number of rows that every write adds to the first stream.
 	hotRowCount int
+	// subscriber is nil without Cluster.StartSubscriber.
+	subscriber *subscriberClient
 }
 
 // clientWrite is one call of a producer.

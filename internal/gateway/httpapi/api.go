@@ -7,6 +7,7 @@ import (
 	_ "embed"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/client"
@@ -45,6 +46,7 @@ type api struct {
 	writer, bulkWriter *client.Writer
 
 	writePool, queryPool, readAheadPool *budget.Pool
+	subscriptionCount                   atomic.Int64
 }
 
 // Register adds the routes of the API to mux. They work until c is closed.
@@ -66,6 +68,8 @@ func (a *api) listRoutes() map[string]handlerFunc {
 		"POST /v1/write":       a.handleWrite,
 		"DELETE /v1/points":    a.handleDeletePoints,
 		"DELETE /v1/streams":   a.handleDeleteStreams,
+		"GET /v1/subscribe":    a.handleSubscribe,
+		"POST /v1/subscribe":   a.handleSubscribe,
 		"GET /v1/status":       a.handleStatus,
 		"GET /v1/openapi.yaml": handleOpenAPI,
 		"POST /api/v2/write":   a.handleLineProtocol,

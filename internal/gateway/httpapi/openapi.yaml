@@ -222,6 +222,24 @@ paths:
             application/json: {schema: {$ref: '#/components/schemas/Excursions'}}
             text/csv: {}
         default: {$ref: '#/components/responses/Error'}
+  /v1/subscribe:
+    get:
+      operationId: subscribe
+      summary: The writes and deletions of streams, as server-sent events
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - {name: cursor, in: query, schema: {type: string}, description: The ID of the event after which to resume.}
+        - {name: Last-Event-ID, in: header, schema: {type: string}, description: Replaces cursor.}
+      responses:
+        '200':
+          description: Events with a write body, and events of the types delete and error.
+          content:
+            text/event-stream: {}
+        default: {$ref: '#/components/responses/Error'}
   /v1/completeness:
     get:
       operationId: getCompleteness

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
@@ -40,8 +41,9 @@ type Writer struct {
 	config Config
 	ctx    context.Context
 	// The mutex is held while items are added to the queues, which keeps them in journal order.
-	outbox      workQueue[outgoingRecord]
-	completions workQueue[func()]
+	outbox         workQueue[outgoingRecord]
+	completions    workQueue[func()]
+	closedSequence atomic.Uint64
 
 	mutex    sync.Mutex
 	appender *protocol.Appender
@@ -126,6 +128,9 @@ func (w *Writer) CloseSegment(completion func(last uint64)) {
 	w.segmentTicks = 0
 }
 
+// GetClosedSequence returns the end of a recent segment whose completion functions have all run, or 0.
+func (w *Writer) GetClosedSequence() uint64 { return w.closedSequence.Load() }
+
 // ConfirmOpen is the read barrier. It returns nil once a majority has confirmed
 // that the journal was not sealed at some time after the call.
 func (w *Writer) ConfirmOpen(ctx context.Context) error {
@@ -181,7 +186,7 @@ func (w *Writer) tick() {
 	if !w.appender.HasOpenSegment() {
 		w.segmentTicks = w.config.Scheduler.Random().IntN(maxSegmentTicks)
 	} else if w.segmentTicks++; w.segmentTicks >= maxSegmentTicks {
-		w.appender.CloseSegment(func(uint64) {})
+		w.appender.CloseSegment(w.closedSequence.Store)
 		w.segmentTicks = w.config.Scheduler.Random().IntN(maxSegmentTicks / 4)
 	}
 	w.closeObsoleteConnections()

@@ -81,6 +81,9 @@ func (d *Decoder) Finish() error {
 	return d.err
 }
 
+// HasMore reports whether any byte is unread.
+func (d *Decoder) HasMore() bool { return len(d.data) > 0 }
+
 // readFixed reads a field of at most 16 bytes.
 func (d *Decoder) readFixed(size int) []byte {
 	if size > len(d.data) {

@@ -32,9 +32,11 @@ var rules = addQueryRules(map[string]rule{
 	transport.ForwardPath:                        clients, // The owner checks each request in the tunnel.
 
 	"GET /metrics":                                   readers,
+	"/v1/subscribe":                                  readers,
 	"GET /v1/status":                                 readers,
 	pbconnect.QueryServiceQueryProcedure:             readers,
 	pbconnect.QueryServiceListStreamsProcedure:       readers,
+	pbconnect.SubscriptionServiceSubscribeProcedure:  readers,
 	pbconnect.StatusServiceGetClusterStatusProcedure: readers,
 
 	// Deletes need no stronger scope, because a write can replace any point.

@@ -78,21 +78,28 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 	limitCalls := transport.NewCallLimiter()
 	env.Mux.Handle(transport.WritePath, newWriteHandler(component))
 	serveForwarding(env)
-	env.Mux.Handle(limitCalls(pbconnect.NewRoutingServiceHandler(routingService{component}, publicOptions)))
+	env.Mux.Handle(limitCalls(pbconnect.NewRoutingServiceHandler(streamingService{component}, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewQueryServiceHandler(query.NewService(component, trees), publicOptions)))
+	env.Mux.Handle(limitCalls(pbconnect.NewSubscriptionServiceHandler(streamingService{component}, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewStatusServiceHandler(status, publicOptions)))
 	env.Mux.Handle(pbconnect.NewNodeServiceHandler(component, options))
 	env.Mux.Handle(pbconnect.NewStorageServiceHandler(component, options))
 	env.ExportMetrics(func(samples server.Samples) { addNodeMetrics(samples, component, config, trees) })
 }
 
-// routingService adapts a node to pbconnect.RoutingServiceHandler.
-type routingService struct{ node *node.Node }
+// streamingService adapts a node to the handlers of its streaming RPCs.
+type streamingService struct{ node *node.Node }
 
-func (s routingService) WatchRoutes(
+func (s streamingService) WatchRoutes(
 	ctx context.Context, request *pb.WatchRoutesRequest, stream *connect.ServerStream[pb.RouteUpdate],
 ) error {
 	return s.node.WatchRoutes(ctx, request, stream.Send)
+}
+
+func (s streamingService) Subscribe(
+	ctx context.Context, request *pb.SubscribeRequest, stream *connect.ServerStream[pb.SubscribeResponse],
+) error {
+	return s.node.Subscribe(ctx, request, stream.Send)
 }
 
 // connectToSelf returns a client of the cluster.

@@ -20,6 +20,10 @@ func addNodeMetrics(samples server.Samples, component *node.Node, config node.Co
 		return
 	}
 	samples.AddGauge("node_ranges", "The ranges that the node owns.", float64(len(status.Ranges)))
+	subscriptionCount, logBytes := component.GetSubscriptionUsage()
+	samples.AddGauge("node_subscriptions", "The subscriptions that follow ranges of the node.", float64(subscriptionCount))
+	samples.AddGauge("node_subscription_log_bytes", "The memory of the recent writes that the node keeps for subscribers.",
+		float64(logBytes))
 	samples.AddGauge("node_buffered_bytes", "The memory of unflushed writes.", float64(status.BufferedBytes))
 	samples.AddGauge("node_unflushed_journal_bytes", "The journal bytes of unflushed writes.",
 		float64(status.UnflushedJournalBytes))

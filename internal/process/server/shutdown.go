@@ -19,9 +19,11 @@ const (
 )
 
 // isAPIRequest reports whether a request belongs to the HTTP API. Callers of
-// the RPCs and of the framed streams retry on another server by themselves.
+// the RPCs, of the framed streams and of subscriptions retry on another server by themselves.
 func isAPIRequest(request *http.Request) bool {
-	return request.Header.Get("Upgrade") == "" && !strings.HasPrefix(request.URL.Path, "/phasordb.") && !strings.HasPrefix(request.URL.Path, "/debug/")
+	path := request.URL.Path
+	isRetried := request.Header.Get("Upgrade") != "" || strings.HasPrefix(path, "/phasordb.") || path == "/v1/subscribe"
+	return !isRetried && !strings.HasPrefix(path, "/debug/")
 }
 
 // delayStop returns a context that ends delay after ctx. Meanwhile /healthz

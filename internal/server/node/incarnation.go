@@ -10,7 +10,9 @@ import (
 	"github.com/phasordb/phasordb/internal/server/node/flush"
 	"github.com/phasordb/phasordb/internal/server/node/ingest"
 	"github.com/phasordb/phasordb/internal/server/node/replay"
+	"github.com/phasordb/phasordb/internal/server/node/subscription"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/storage/stamp"
 )
 
 // incarnation is the life of one journal. It ends when the journal is sealed,
@@ -26,6 +28,7 @@ type incarnation struct {
 
 	writer      *writer.Writer
 	buffers     *writebuffer.Set
+	changeLog   *subscription.Log
 	sequencer   *ingest.Sequencer
 	ingest      *ingest.Server
 	storeGate   *storeGate
@@ -48,6 +51,7 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 
 	n.scheduler.Go(inc.followState)
 	n.scheduler.Go(func() { inc.buffers.Run(inc.ctx) })
+	n.scheduler.Go(func() { inc.changeLog.Run(inc.ctx) })
 	n.scheduler.Go(func() { inc.sequencer.MeasureLoad(inc.ctx) })
 	n.scheduler.Go(func() { inc.flusher.Run(inc.ctx) })
 	n.scheduler.Go(func() { inc.replayer.Run(inc.ctx) })
@@ -63,6 +67,8 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 func (n *Node) connectComponents(inc *incarnation) {
 	id, getState := inc.journal.ID, n.configStore.Snapshot
 	inc.buffers = writebuffer.NewSet(n.scheduler, n.config.BufferLimitBytes, n.config.ApplyWorkerCount)
+	inc.changeLog = subscription.NewLog(n.scheduler, id, len(getState().Ranges), n.config.BufferLimitBytes/changeLogDivisor)
+	inc.buffers.OnEnqueued = inc.changeLog.Append
 	inc.sequencer = ingest.NewSequencer(ingest.SequencerConfig{
 		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, JournalClosed: inc.ctx.Done(),
 		Buffers: inc.buffers, GetState: getState, NodeName: n.config.Name,
@@ -72,6 +78,7 @@ func (n *Node) connectComponents(inc *incarnation) {
 	inc.committer = flush.NewCommitter(flush.CommitterConfig{
 		Scheduler: n.scheduler, JournalID: id, Trees: n.trees, StoreGate: inc.storeGate, Pins: n.pins,
 		Health: inc.flushHealth, UpdateState: n.configStore.Update,
+		TakeStamp: func() stamp.Stamp { return inc.changeLog.TakeFlushStamp(getState()) },
 	})
 	inc.flusher = flush.NewFlusher(flush.FlusherConfig{
 		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, Buffers: inc.buffers, Committer: inc.committer,
@@ -99,6 +106,7 @@ func (inc *incarnation) followState() {
 		}
 		changed := state.ListChangedRanges(applied)
 		applied = state
+		inc.changeLog.ApplyChanges(changed)
 		inc.sequencer.ApplyChanges(changed, state.Revision)
 		inc.replayer.ApplyChanges(changed)
 	})

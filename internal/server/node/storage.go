@@ -121,6 +121,7 @@ func (n *Node) DropDamage(ctx context.Context, request *pb.DropDamageRequest) (*
 	if err := storeidentity.RequireCheckpoint(ctx, n.objects); err != nil {
 		return nil, err
 	}
+	defer inc.changeLog.Suspend(request.Range)()
 	return &pb.DropDamageResponse{}, inc.flusher.DropDamage(inc.ctx, request.Range)
 }
 

@@ -60,6 +60,7 @@ type Buffer struct {
 // so a Delta can share them.
 type sealedMutations struct {
 	deletesStream bool
+	deletedName   string // Not part of the stored form.
 	stream        *series.Stream
 	chunks        []Chunk
 	deletions     []Deletion
@@ -205,8 +206,10 @@ func (b *Buffer) DeleteInterval(interval series.Interval) {
 
 // DeleteStream deletes all earlier written points and the metadata.
 func (b *Buffer) DeleteStream() {
+	name := b.SnapshotIdentity().KnownName()
 	*b = Buffer{jitter: b.jitter}
-	b.getSealed().deletesStream = true
+	sealed := b.getSealed()
+	sealed.deletesStream, sealed.deletedName = true, name
 }
 
 // Describe sets the metadata if the stream has none, here, in an older delta or

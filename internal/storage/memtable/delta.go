@@ -38,6 +38,14 @@ func (d Delta) DeletesStream() bool { return d.deletesStream }
 // Stream returns the metadata to store if the stream has none, or nil.
 func (d Delta) Stream() *series.Stream { return d.stream }
 
+// KnownName returns a name that the delta has given the stream, even before its deletion, or the empty string.
+func (d Delta) KnownName() string {
+	if d.stream != nil {
+		return d.stream.Name
+	}
+	return d.deletedName
+}
+
 // Chunks returns the compressed points, oldest write first. Chunks can overlap in time.
 func (d Delta) Chunks() []Chunk { return d.chunks }
 

@@ -13,22 +13,34 @@ import (
 )
 
 // rangeRoot is the parsed form of RangeState.Root. Names and tags are apart
-// from the catalog because they rarely change. A range without streams has
-// neither blob.
+// from the catalog because they rarely change. A range without streams or a
+// history of changes has neither blob.
 type rangeRoot struct {
 	rangeIndex        uint32
 	epoch, sequence   uint64
 	catalog, metadata pointer
+	version           Version
 }
+
+// The flags of a root say which fields follow.
+const (
+	flagHasStreams = 1
+	flagHasVersion = 2
+)
 
 func (r *rangeRoot) encode() []byte {
 	buffer := binary.AppendUvarint([]byte{formatVersion}, uint64(r.rangeIndex))
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, r.epoch), r.sequence)
+	flagsOffset := len(buffer)
+	buffer = append(buffer, 0)
 	if r.catalog.isStored() {
-		buffer = appendPointer(append(buffer, 1), &r.catalog, new(pointer))
+		buffer[flagsOffset] |= flagHasStreams
+		buffer = appendPointer(buffer, &r.catalog, new(pointer))
 		buffer = appendPointer(buffer, &r.metadata, &r.catalog)
-	} else {
-		buffer = append(buffer, 0)
+	}
+	if r.version > 0 {
+		buffer[flagsOffset] |= flagHasVersion
+		buffer = binary.AppendUvarint(buffer, uint64(r.version))
 	}
 	return wire.AppendChecksum(buffer, 0)
 }
@@ -39,9 +51,13 @@ func parseRoot(data []byte) (rangeRoot, error) {
 	}
 	decoder := wire.NewCheckedDecoder(data, formatVersion)
 	root := rangeRoot{rangeIndex: uint32(decoder.ReadBounded(math.MaxInt32)), epoch: decoder.ReadUvarint(), sequence: decoder.ReadUvarint()}
-	if decoder.ReadBounded(1) == 1 {
+	flags := decoder.ReadBounded(flagHasStreams | flagHasVersion)
+	if flags&flagHasStreams != 0 {
 		root.catalog = readPointer(decoder, new(pointer))
 		root.metadata = readPointer(decoder, &root.catalog)
+	}
+	if flags&flagHasVersion != 0 {
+		root.version = Version(decoder.ReadUvarint())
 	}
 	if err := decoder.Finish(); err != nil {
 		return rangeRoot{}, series.Errorf(series.CodeDataLoss, "parse range root of %d bytes: %v", len(data), err)
@@ -72,10 +88,16 @@ func (c catalog) findStream(id series.StreamID) *catalogStream {
 	return &c[index]
 }
 
-func (c catalog) encode() []byte {
-	buffer := binary.AppendUvarint([]byte{formatVersion}, uint64(len(c)))
+// catalogBlob is what the catalog pointer of a root refers to.
+type catalogBlob struct {
+	streams catalog
+	history changeHistory
+}
+
+func (c *catalogBlob) encode() []byte {
+	buffer := binary.AppendUvarint([]byte{formatVersion}, uint64(len(c.streams)))
 	var previous pointer
-	for _, stream := range c {
+	for _, stream := range c.streams {
 		flags := byte(0)
 		if stream.described {
 			flags = 1
@@ -85,11 +107,35 @@ func (c catalog) encode() []byte {
 			buffer = append(buffer, stream.tops[index].height)
 		}
 	}
-	return buffer
+	if c.history.isEmpty() {
+		return buffer
+	}
+	for _, stream := range c.streams {
+		buffer = appendVersions(buffer, stream.tops)
+	}
+	return c.history.appendBinary(buffer)
 }
 
-func parseCatalog(data []byte) (result catalog, sizeBytes int, err error) {
+func parseCatalogBlob(data []byte) (blob catalogBlob, sizeBytes int, err error) {
 	decoder := wire.NewDecoder(data, formatVersion)
+	blob.streams, sizeBytes = readCatalogStreams(decoder)
+	if !decoder.HasMore() {
+		return blob, sizeBytes, decoder.Finish()
+	}
+	for _, stream := range blob.streams {
+		readVersions(decoder, stream.tops)
+	}
+	history, historyBytes := readChangeHistory(decoder)
+	blob.history = history
+	return blob, sizeBytes + historyBytes, decoder.Finish()
+}
+
+func parseCatalog(data []byte) (catalog, int, error) {
+	blob, sizeBytes, err := parseCatalogBlob(data)
+	return blob.streams, sizeBytes, err
+}
+
+func readCatalogStreams(decoder *wire.Decoder) (result catalog, sizeBytes int) {
 	result = make(catalog, decoder.ReadCount(18))
 	var previous pointer
 	for index := range result {
@@ -108,7 +154,7 @@ func parseCatalog(data []byte) (result catalog, sizeBytes int, err error) {
 		result[index] = stream
 		sizeBytes += int(unsafe.Sizeof(stream)) + measureEntries(stream.tops)
 	}
-	return result, sizeBytes, decoder.Finish()
+	return result, sizeBytes
 }
 
 // encodeMetadata encodes the streams of a catalog, in the same order.

@@ -25,9 +25,10 @@ func newLeafDraft(leaf *summary.Summary, block []byte) draft {
 }
 
 func newNodeDraft(children []draft) draft {
-	node := draft{entry: entry{height: children[0].height + 1}, children: slices.Clip(children)}
+	node := draft{entry: entry{height: children[0].height + 1, versions: children[0].versions}, children: slices.Clip(children)}
 	for index := range children {
 		node.Extend(&children[index].Summary)
+		node.versions = node.versions.join(children[index].versions)
 		node.heldBytes += draftBytes + children[index].heldBytes
 	}
 	return node

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/stamp"
 )
 
 // A flush waits for many reads at once, but computes on few cores, because it
@@ -39,7 +40,12 @@ type RangeUpdate struct {
 	Epoch, Sequence uint64 // The position that the new root records.
 	// PermitsVersion2 lets the flush store what format version 2 of the cluster adds.
 	PermitsVersion2 bool
+	// Stamp follows all of Deltas. It is stored only with PermitsVersion2.
+	Stamp stamp.Stamp
 	Maintenance
+
+	// version is that of the new root, or 0 if the update does not raise it.
+	version Version
 }
 
 // Maintenance is work that a flush does on every stream of a range, with or

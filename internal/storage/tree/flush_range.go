@@ -29,6 +29,7 @@ type streamFlush struct {
 
 // flushRange returns the new root.
 func (f *flush) flushRange(update RangeUpdate) (_ []byte, err error) {
+	previousVersion, _ := GetVersion(update.Root) // A repair can discard the root, and parseRoot reports other damage.
 	var losesNames bool
 	if update.DropsDamage {
 		if update.RangeState, losesNames, err = f.store.planRepair(f.ctx, update.Range, update.Root); err != nil {
@@ -40,7 +41,8 @@ func (f *flush) flushRange(update RangeUpdate) (_ []byte, err error) {
 		return nil, err
 	}
 	root.rangeIndex, root.epoch, root.sequence = update.Range, update.Epoch, update.Sequence
-	if len(update.Deltas) == 0 && !losesNames && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
+	isChanged := len(update.Deltas) > 0 || update.DropsDamage && len(update.Root) == 0
+	if !isChanged && !losesNames && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
 		return root.encode(), nil
 	}
 	catalogBytes := min(catalogExpansion*(int64(root.catalog.length)+int64(root.metadata.length)), maxCatalogBytes/2)
@@ -48,10 +50,16 @@ func (f *flush) flushRange(update RangeUpdate) (_ []byte, err error) {
 		return nil, err
 	}
 	defer f.catalogBytes.Release(catalogBytes)
-	stored, err := f.store.newLoader(f.ctx).loadCatalog(&root)
+	storedBlob, err := f.store.newLoader(f.ctx).loadCatalogBlob(&root)
 	if err != nil {
 		return nil, err
 	}
+	if isChanged && update.PermitsVersion2 {
+		// A restore can return to an older root. It also raises the epoch sum by more than any range has versions.
+		root.version = max(previousVersion+1, Version(update.Stamp.EpochSum))
+		update.version = root.version
+	}
+	stored := storedBlob.streams
 	ids := slices.Collect(maps.Keys(update.Deltas))
 	for index := range stored {
 		ids = append(ids, stored[index].id)
@@ -63,7 +71,11 @@ func (f *flush) flushRange(update RangeUpdate) (_ []byte, err error) {
 			return nil, err
 		}
 	}
-	if err := f.writeCatalog(&update, &root, stored, updated, losesNames); err != nil {
+	history, err := f.recordChanges(&update, storedBlob.history, updated)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.writeCatalog(&update, &root, stored, catalogBlob{updated, history}, losesNames); err != nil {
 		return nil, err
 	}
 	return root.encode(), nil
@@ -150,7 +162,7 @@ func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *lo
 	stream.exists = stream.exists || changes.createsStream
 	stream.result.described = stream.result.described || changes.stream != nil && changes.stream.Name != ""
 	tree := &treeUpdate{shape: &f.store.shape, garbage: &f.garbage, writer: f.newDraftWriter(update, id),
-		relocation: streamRelocation{update.Relocation, update.Relocation.getStreams(update.Range)[id]}}
+		relocation: streamRelocation{update.Relocation, update.Relocation.getStreams(update.Range)[id]}, version: update.version}
 	tree.cursor = newCursor(loader, changes, series.AllTime, tree.keepsLeaf)
 	tree.stored = &updateLoader{loader: loader, changes: changes, relocation: tree.relocation,
 		getBatchLimit: func() int { return maxPrefetchedEntries / len(f.streamTokens) }}
@@ -167,10 +179,11 @@ func (f *flush) flushStream(update *RangeUpdate, stream *streamFlush, loader *lo
 }
 
 // writeCatalog writes the catalog and the metadata if they changed, and updates root.
-func (f *flush) writeCatalog(update *RangeUpdate, root *rangeRoot, stored, updated catalog, losesNames bool) error {
+func (f *flush) writeCatalog(update *RangeUpdate, root *rangeRoot, stored catalog, next catalogBlob, losesNames bool) error {
+	updated := next.streams
 	replaceBlob := func(kind lifetime, blob *pointer, data []byte) {
 		f.garbage.addBlob(blob)
-		if *blob = (pointer{}); len(updated) > 0 {
+		if *blob = (pointer{}); len(updated) > 0 || !next.history.isEmpty() {
 			f.uploader.writeBlobs(kind, []newBlob{{data, extent{rangeIndex: update.Range, height: rootHeight}, blob}})
 		}
 	}
@@ -178,7 +191,7 @@ func (f *flush) writeCatalog(update *RangeUpdate, root *rangeRoot, stored, updat
 		change, _ := resolveIdentity(update.Deltas[old.id])
 		return old.id == current.id && old.described == current.described && !change.deletesStream
 	}
-	keepsIdentities := !losesNames && slices.EqualFunc(stored, updated, hasSameIdentity)
+	keepsIdentities := !losesNames && root.metadata.isStored() && slices.EqualFunc(stored, updated, hasSameIdentity)
 	if losesNames {
 		replaceBlob(longLived, &root.metadata, encodeMetadata(updated.forgetNames()))
 	} else if !keepsIdentities || update.Relocation.movesBlob(&root.metadata) {
@@ -191,8 +204,9 @@ func (f *flush) writeCatalog(update *RangeUpdate, root *rangeRoot, stored, updat
 	hasSameTree := func(old, current catalogStream) bool {
 		return slices.EqualFunc(old.tops, current.tops, func(a, b entry) bool { return a.pointer == b.pointer })
 	}
-	if !keepsIdentities || update.Relocation.movesBlob(&root.catalog) || !slices.EqualFunc(stored, updated, hasSameTree) {
-		replaceBlob(shortLived, &root.catalog, updated.encode())
+	isSame := keepsIdentities && update.version == 0 && slices.EqualFunc(stored, updated, hasSameTree)
+	if !isSame || update.Relocation.movesBlob(&root.catalog) {
+		replaceBlob(shortLived, &root.catalog, next.encode())
 	}
 	return nil
 }

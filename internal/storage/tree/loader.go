@@ -124,7 +124,12 @@ func loadParsed[Value any](l *loader, blob *pointer, parse func([]byte) (Value, 
 }
 
 func (l *loader) loadCatalog(root *rangeRoot) (catalog, error) {
-	return loadParsed(l, &root.catalog, parseCatalog)
+	blob, err := l.loadCatalogBlob(root)
+	return blob.streams, err
+}
+
+func (l *loader) loadCatalogBlob(root *rangeRoot) (catalogBlob, error) {
+	return loadParsed(l, &root.catalog, parseCatalogBlob)
 }
 
 func (l *loader) loadMetadata(root *rangeRoot) ([]series.Stream, error) {

@@ -44,7 +44,8 @@ func (p *pointer) describe() string {
 type entry struct {
 	summary.Summary
 	pointer
-	height uint8
+	height   uint8
+	versions versionSpan
 	// leafSpans can be set for a node of height 1, and then locates all its leaves.
 	leafSpans []pointer
 }
@@ -131,7 +132,11 @@ func readEntries(decoder *wire.Decoder, previous *pointer) []entry {
 }
 
 func appendNode(buffer []byte, children []entry) []byte {
-	return appendEntries(append(buffer, formatVersion, children[0].height+1), children, new(pointer))
+	buffer = appendEntries(append(buffer, formatVersion, children[0].height+1), children, new(pointer))
+	if findNewestVersion(children) > 0 {
+		buffer = appendVersions(buffer, children)
+	}
+	return buffer
 }
 
 // parseNode parses the blob of an entry with the given height.
@@ -144,6 +149,9 @@ func parseNode(data []byte, height uint8) ([]entry, error) {
 	}
 	for index := range children {
 		children[index].height = height - 1
+	}
+	if decoder.HasMore() {
+		readVersions(decoder, children)
 	}
 	return children, decoder.Finish()
 }

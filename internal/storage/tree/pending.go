@@ -71,8 +71,8 @@ func (r *Reader) WithMaxSectionBytes(sizeBytes int) *Reader {
 	return r.store.openPendingStream(r.pending.state, r.id, sizeBytes)
 }
 
-// loadIdentities returns a state without pending mutations that has the same streams, but not their points.
-func (state RangeState) loadIdentities(ctx context.Context) (_ RangeState, err error) {
+// LoadIdentities returns a state without pending mutations that has the same streams, but not their points.
+func (state RangeState) LoadIdentities(ctx context.Context) (_ RangeState, err error) {
 	if state.Pending == nil {
 		return state, nil
 	}
@@ -89,7 +89,7 @@ func (state RangeState) loadIdentities(ctx context.Context) (_ RangeState, err e
 }
 
 func (p *pendingStream) readMetadata(ctx context.Context) (series.Stream, error) {
-	state, err := p.state.loadIdentities(ctx)
+	state, err := p.state.LoadIdentities(ctx)
 	if err != nil {
 		return series.Stream{}, err
 	}

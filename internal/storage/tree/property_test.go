@@ -110,7 +110,7 @@ func (r *testRange) flush(maintenance Maintenance) {
 	r.takeBuffers(false)
 	r.flushCount++
 	update := RangeUpdate{RangeState: r.state, Range: 7, Epoch: 1, Sequence: r.flushCount, Maintenance: maintenance,
-		PermitsVersion2: r.flushCount > r.version1FlushCount}
+		PermitsVersion2: r.flushCount > r.version1FlushCount, Stamp: makeFlushStamp(r.flushCount)}
 	roots, err := r.store.Flush(r.Context(), fmt.Sprintf("journal/%d", r.flushCount), []RangeUpdate{update})
 	if err != nil {
 		r.Fatal(err)

@@ -59,7 +59,7 @@ func (s *Store) OpenStream(ctx context.Context, state RangeState, id series.Stre
 // ListStreams returns the streams of state that accept selects, in the order of
 // their IDs. The caller must not modify their tags.
 func (s *Store) ListStreams(ctx context.Context, state RangeState, accept func(series.Stream) bool) (streams []series.Stream, err error) {
-	state, err = state.loadIdentities(ctx)
+	state, err = state.LoadIdentities(ctx)
 	if err != nil {
 		return nil, err
 	}

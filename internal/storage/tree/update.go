@@ -10,13 +10,15 @@ import (
 
 // treeUpdate applies an overlay to the tree of one stream.
 type treeUpdate struct {
-	writer     draftWriter
-	shape      *shape
-	cursor     *cursor
-	stored     *updateLoader
-	garbage    *garbageHints
-	relocation streamRelocation
-	lastLeaf   *entry // The last stored leaf of the node that mergeLeaves works on.
+	writer       draftWriter
+	shape        *shape
+	cursor       *cursor
+	stored       *updateLoader
+	garbage      *garbageHints
+	relocation   streamRelocation
+	lastLeaf     *entry  // The last stored leaf of the node that mergeLeaves works on.
+	storedLeaves []entry // All of them.
+	version      Version
 }
 
 // updateTops returns the new catalogStream.tops.
@@ -134,7 +136,7 @@ func (u *treeUpdate) keepsLeaf(leaf *entry) bool {
 
 // mergeLeaves returns the leaves that hold stored and the writes before end.
 func (u *treeUpdate) mergeLeaves(stored []entry, end int64) ([]draft, error) {
-	u.lastLeaf = nil
+	u.lastLeaf, u.storedLeaves = nil, stored
 	if len(stored) > 0 && u.cursor.hasDataBefore(end) {
 		u.lastLeaf = &stored[len(stored)-1]
 	}
@@ -173,11 +175,17 @@ func (u *treeUpdate) mergeLeaves(stored []entry, end int64) ([]draft, error) {
 
 // wrapLeaf returns the draft of an intact leaf or chunk. It copies a leaf that is relocated.
 func (u *treeUpdate) wrapLeaf(leaf part) (draft, error) {
+	intact := draft{entry: *leaf.entry, block: leaf.block}
+	if !leaf.isStored() {
+		intact.versions = u.getLeafVersions(&leaf.Summary)
+	}
 	if !u.relocation.movesBlob(&leaf.pointer) {
-		return draft{entry: *leaf.entry, block: leaf.block}, nil
+		return intact, nil
 	}
 	loaded, err := u.stored.loadEntry(leaf.entry)
-	return newLeafDraft(&leaf.Summary, loaded.block), err
+	copied := newLeafDraft(&leaf.Summary, loaded.block)
+	copied.versions = leaf.versions
+	return copied, err
 }
 
 // encodeLeaves moves points from pending to new leaves until at most keptCount remain.
@@ -196,7 +204,9 @@ func (u *treeUpdate) encodeLeaves(leaves []draft, pending *series.Points, keptCo
 			count = points.CountThrough(findAlignedTime(span.First, span.Last) - 1)
 		}
 		chunk := memtable.NewChunk(points.Times[:count], points.Values[:count])
-		leaves = append(leaves, newLeafDraft(&chunk.Summary, chunk.Block))
+		leaf := newLeafDraft(&chunk.Summary, chunk.Block)
+		leaf.versions = u.getLeafVersions(&chunk.Summary)
+		leaves = append(leaves, leaf)
 		points = points.Slice(count, len(points.Times))
 	}
 	*pending = pending.Slice(0, 0)

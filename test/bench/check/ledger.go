@@ -7,6 +7,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +44,8 @@ type Ledger struct {
 
 type batchRecord struct {
 	isSent [2]bool
+	// sentAt is the first send of any version, relative to epoch.
+	sentAt time.Duration
 	// acknowledgedAt is the earliest acknowledgement, relative to epoch, or 0.
 	acknowledgedAt [2]time.Duration
 }
@@ -65,7 +68,8 @@ func (l *Ledger) RecordSend(batch int64, version Version) {
 	for int64(len(l.batches)) <= batch {
 		l.batches = append(l.batches, batchRecord{})
 	}
-	l.batches[batch].isSent[version] = true
+	record := &l.batches[batch]
+	record.isSent[version], record.sentAt = true, cmp.Or(record.sentAt, time.Since(epoch))
 }
 
 // RecordAck records that a version of batch was acknowledged for all streams.

@@ -70,16 +70,20 @@ type Results struct {
 	BackgroundWrites []Sample
 	BackgroundPoints int64
 	ExportedPoints   int64
+	// DeliveredPoints counts the points of all subscribers that have the right value.
+	DeliveredPoints, RepeatedPoints int64
+	DeliveryDelays                  []check.DeliveryDelay
 	// FirstError describes the first failed call.
 	FirstError error
 }
 
 // Load is the collectors and the query clients of a workload.
 type Load struct {
-	workload   workload.Workload
-	options    Options
-	client     *client.Client // For queries and preloading.
-	collectors []*collector
+	workload    workload.Workload
+	options     Options
+	client      *client.Client // For queries and preloading.
+	collectors  []*collector
+	subscribers []*subscriber
 	// streams holds those that are not in backgroundStreams.
 	streams, backgroundStreams []*check.Stream
 	// affected holds the streams that victims owned at the start.
@@ -162,8 +166,11 @@ func (l *Load) MarkVictim(node string) {
 	}
 }
 
-// Connect connects each collector and writes its first batch, which creates the streams.
+// Connect starts the subscribers. It then connects each collector and writes its first batch, which creates the streams.
 func (l *Load) Connect(ctx context.Context) error {
+	if err := l.startSubscribers(ctx); err != nil {
+		return err
+	}
 	connecting, ctx := errgroup.WithContext(ctx)
 	connecting.SetLimit(16)
 	for _, collector := range l.collectors {
@@ -223,10 +230,13 @@ func (l *Load) Results() Results {
 // CountRunPoints returns the distinct points of all groups that Run has got acknowledged so far.
 func (l *Load) CountRunPoints() int64 { return l.livePoints.Load() + l.backgroundPoints.Load() }
 
-// Close closes the collectors' connections.
+// Close closes the connections of the collectors and the subscribers.
 func (l *Load) Close() {
 	for _, collector := range l.collectors {
 		collector.close()
+	}
+	for _, subscriber := range l.subscribers {
+		subscriber.close()
 	}
 }
 

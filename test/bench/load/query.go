@@ -160,6 +160,9 @@ func (l *Load) getExpiryCutoff() int64 {
 // Verify reads every stream over all time within the retention, raw and in
 // windows, and checks the answers. It gives up after the first failed query.
 func (l *Load) Verify(ctx context.Context) {
+	for _, subscriber := range l.subscribers {
+		subscriber.finish(ctx)
+	}
 	var failedBefore int64
 	l.updateResults(func(results *Results) { failedBefore = results.FailedQueries })
 	hasFailed := func() (failed bool) {

@@ -127,6 +127,9 @@ func (w *Workload) validateBackground() error {
 	if w.BackgroundDelay < 0 || w.BackgroundDelay >= w.Duration {
 		return fmt.Errorf("background_delay=%s, expected at least 0 and less than duration=%s", w.BackgroundDelay, w.Duration)
 	}
+	if subscriptions := w.Subscriptions; subscriptions.Count < 0 || subscriptions.Streams < 0 {
+		return fmt.Errorf("subscriptions count=%d and streams=%d must not be negative", subscriptions.Count, subscriptions.Streams)
+	}
 	if exports := w.Exports; exports.Concurrency < 0 || (exports.Concurrency > 0 && exports.Span <= 0) {
 		return fmt.Errorf("exports concurrency=%d and span=%s must be positive", exports.Concurrency, exports.Span)
 	}

@@ -35,8 +35,9 @@ type Workload struct {
 	// Phases, if not empty, gives the closed-loop groups an open-loop schedule during the load.
 	Phases []Phase `json:"phases"`
 	// BackgroundDelay is the time after which the background groups and the exports start.
-	BackgroundDelay Duration `json:"background_delay"`
-	Exports         Exports  `json:"exports"`
+	BackgroundDelay Duration      `json:"background_delay"`
+	Exports         Exports       `json:"exports"`
+	Subscriptions   Subscriptions `json:"subscriptions"`
 	// ResourcePeriod, if positive, is the period of the report's resource timeline.
 	ResourcePeriod Duration `json:"resource_period"`
 }
@@ -51,6 +52,14 @@ type Phase struct {
 type Exports struct {
 	Concurrency int      `json:"concurrency"`
 	Span        Duration `json:"span"`
+}
+
+// Subscriptions is Count subscribers, each of which follows Streams evenly spaced streams, or all if that is 0.
+type Subscriptions struct {
+	Count   int `json:"count"`
+	Streams int `json:"streams"`
+	// HTTP selects server-sent events from a random node in place of the Go client.
+	HTTP bool `json:"http"`
 }
 
 // HasBackground reports whether w has exports or a background group.

@@ -60,6 +60,8 @@ type Recorder struct {
 	running, lifetime context.Context
 	stop, abandon     context.CancelFunc
 	tasks             sync.WaitGroup
+	// The subscribers run until the first ReadAll after Stop.
+	subscribers []*subscriber
 
 	mutex     sync.Mutex
 	history   history.History
@@ -92,7 +94,11 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	r.contended = slices.Concat(pipelined, shared)
 	stale := r.addStreamForEachOwner("stale", owners)
 
-	if err := r.startFrameWriter(frames); err != nil {
+	err = r.startSubscribers(ctx)
+	if err == nil {
+		err = r.startFrameWriter(frames)
+	}
+	if err != nil {
 		r.Close()
 		return nil, err
 	}
@@ -211,7 +217,7 @@ func (r *Recorder) Stop(ctx context.Context) {
 }
 
 // ReadAll records a raw and a window read of every point, and checks that each
-// stream with points has its name. It may be called at any time before Close.
+// stream with points has its name. It may be called at any time before Close. After Stop, it also ends the subscriptions.
 func (r *Recorder) ReadAll(ctx context.Context) error {
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentFullReads)
@@ -232,7 +238,10 @@ func (r *Recorder) ReadAll(ctx context.Context) error {
 			return err
 		})
 	}
-	return reads.Wait()
+	if err := reads.Wait(); err != nil || r.running.Err() == nil {
+		return err
+	}
+	return r.finishSubscribers(ctx)
 }
 
 // GetHistory returns the record. Stop must have returned.
@@ -241,6 +250,9 @@ func (r *Recorder) GetHistory() *history.History { return &r.history }
 // Close abandons the pending operations, and releases the connections.
 func (r *Recorder) Close() {
 	r.abandon()
+	for _, s := range r.subscribers {
+		_ = s.follower.Stop() // Only ReadAll judges a subscription.
+	}
 	r.tasks.Wait()
 	r.connection.Close()
 	r.dialer.Close()

@@ -16,6 +16,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 )
 
@@ -41,6 +42,8 @@ type CommitterConfig struct {
 	StoreGate StoreGate
 	Pins      *gc.Tracker
 	Health    *Health
+	// TakeStamp returns a stamp that follows every mutation so far.
+	TakeStamp func() stamp.Stamp
 	// UpdateState is the config store's Update.
 	UpdateState func(context.Context, cluster.Decision) (*cluster.State, error)
 }
@@ -109,13 +112,13 @@ func (c *Committer) flushTrees(
 	defer settle()
 	hold := c.config.Pins.NewHold(c.config.JournalID)
 	defer hold.Release()
-	inputs := make([]tree.RangeUpdate, len(updates))
+	inputs, now := make([]tree.RangeUpdate, len(updates)), c.config.TakeStamp()
 	for position, update := range updates {
 		state := hold.PinRange(update.Base.Index)
 		inputs[position] = tree.RangeUpdate{
 			RangeState: tree.RangeState{Root: update.Base.Root, Deltas: update.Deltas}, Maintenance: work.Maintenance,
 			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence,
-			PermitsVersion2: state.Permits(cluster.FormatVersion2),
+			PermitsVersion2: state.Permits(cluster.FormatVersion2), Stamp: now,
 		}
 	}
 	running := c.statuses.beginFlush(updates)

@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
@@ -26,6 +27,7 @@ func TestUnconfirmedStoreReceivesNoObjectButEmptySlicesAreCommitted(t *testing.T
 	state.Ranges[0] = state.Ranges[0].Transfer(1, 0)
 	commitCount := 0
 	committer := NewCommitter(CommitterConfig{
+		TakeStamp: func() stamp.Stamp { return stamp.Stamp{} },
 		Scheduler: task.System, JournalID: 1, Trees: tree.NewStore(objects, 1<<20), StoreGate: closedGate{},
 		Pins: gc.NewTracker(func() *cluster.State { return state }), Health: NewHealth(task.System),
 		UpdateState: func(context.Context, cluster.Decision) (*cluster.State, error) {

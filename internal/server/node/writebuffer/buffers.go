@@ -27,6 +27,9 @@ type Deltas = map[series.StreamID][]memtable.Delta
 
 // Set holds the buffers of a node's ranges. It is safe for concurrent use.
 type Set struct {
+	// OnEnqueued, if it is set before the first write, receives the mutations of each Enqueue. It must not block.
+	OnEnqueued func([]Mutation)
+
 	scheduler  task.Scheduler
 	limitBytes int64
 	// activeBytes accept mutations; frozenBytes are being flushed.
@@ -146,6 +149,9 @@ func (b *Set) discardRange(r *Range) {
 func (b *Set) Bind(ranges []*Range, ids []series.StreamID) *Columns {
 	return &Columns{set: b, ranges: ranges, ids: ids}
 }
+
+// ListIDs returns the stream of each column. The caller must not modify the result.
+func (c *Columns) ListIDs() []series.StreamID { return c.ids }
 
 // CheckShare returns an error with series.CodeOverloaded if a range of the columns
 // must leave the remaining space to other ranges.

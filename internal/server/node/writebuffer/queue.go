@@ -43,7 +43,13 @@ func (q *queue) getSizeBytes() int64 {
 
 // Enqueue makes committed mutations, which have journalBytes, visible to every later read and flush.
 func (b *Set) Enqueue(mutations []Mutation, journalBytes int64) {
-	estimatedBytes := max(journalBytes, estimateBufferBytes(mutations))
+	b.addToQueue(mutations, max(journalBytes, estimateBufferBytes(mutations)))
+	if b.OnEnqueued != nil {
+		b.OnEnqueued(mutations)
+	}
+}
+
+func (b *Set) addToQueue(mutations []Mutation, estimatedBytes int64) {
 	b.queueMutex.Lock()
 	defer b.queueMutex.Unlock()
 	b.activeBytes.Add(estimatedBytes)

@@ -1,0 +1,60 @@
+package export
+
+import (
+	"context"
+	"net/url"
+	"strings"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/gateway/events"
+	"github.com/phasordb/phasordb/series"
+)
+
+// EventOutput receives the events of a subscription.
+type EventOutput interface {
+	WriteEvent(events.Event) error
+	// Flush is called whenever no further event is ready.
+	Flush() error
+}
+
+// Subscribe passes the events of the subscription that parameters describe to output, until
+// an error or the end of ctx. The first event has only the cursor at which the subscription starts.
+func Subscribe(ctx context.Context, connection *client.Client, parameters url.Values, output EventOutput) error {
+	options, listed, err := parseSubscription(parameters)
+	if err != nil {
+		return err
+	}
+	subscription, err := connection.Subscribe(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer subscription.Close()
+	batch := series.ChangeBatch{Cursor: subscription.StartCursor()}
+	encoder := events.NewEncoder(batch.Cursor, listed, output.WriteEvent)
+	for ; err == nil; batch, err = subscription.Next(ctx) {
+		if err := encoder.EncodeBatch(batch); err != nil {
+			return err
+		}
+		if err := output.Flush(); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func parseSubscription(parameters url.Values) (options client.SubscribeOptions, listed []series.Stream, err error) {
+	if err := CheckParameters(parameters, strings.Fields(manyStreams+" cursor")); err != nil {
+		return options, nil, err
+	}
+	options.Cursor = parameters.Get("cursor")
+	if request := (&Request{Parameters: parameters}); request.hasFilter() {
+		options.Filter, err = request.parseFilter()
+		return options, nil, err
+	}
+	listed, err = ParseStreams(parameters)
+	if err == nil && len(listed) == 0 {
+		err = invalidf("no stream is selected: the parameter stream is missing")
+	}
+	options.IDs = series.ListIDs(listed)
+	return options, listed, err
+}

@@ -1,0 +1,88 @@
+//go:build e2e
+
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/test/eventclient"
+)
+
+// subscribe returns a subscription and its first cursor.
+func (s *testServer) subscribe(t *testing.T, query, cursor string) (*eventclient.Subscription, string) {
+	parameters, err := url.ParseQuery(query)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	subscription, err := eventclient.Open(ctx, http.DefaultClient.Do, s.url, parameters, cursor)
+	require.NoError(t, err)
+	t.Cleanup(subscription.Close)
+	first, err := subscription.ReadEvent()
+	require.NoError(t, err)
+	return subscription, first.ID
+}
+
+// readUntil returns the types and the data of the events up to the first that contains text.
+func readUntil(t *testing.T, subscription *eventclient.Subscription, text string) string {
+	t.Helper()
+	var received strings.Builder
+	for !strings.Contains(received.String(), text) {
+		event, err := subscription.ReadEvent()
+		require.NoError(t, err, "received %s, expected %s", received.String(), text)
+		received.WriteString(event.Type + string(event.Data))
+	}
+	return received.String()
+}
+
+func TestSubscribe(t *testing.T) {
+	s := startTestServer(t, localcluster.Config{NodeCount: 2})
+	send := func(t *testing.T, line, body string) {
+		t.Helper()
+		status, reply := s.send(t, line, body)
+		require.Equal(t, http.StatusOK, status, reply)
+	}
+
+	t.Run("a new stream, a correction and deletions, with a disconnection", func(t *testing.T) {
+		subscription, _ := s.subscribe(t, "prefix=live/", "")
+		for _, body := range []string{
+			`{"streams":[{"name":"live/a","times":[2,1],"values":[2.5,"NaN"]}]}`,
+			`{"streams":[{"name":"live/a","times":[1],"values":[1]}]}`,
+		} {
+			send(t, "POST /v1/write", strings.ReplaceAll(body, "live/", "other/"))
+			send(t, "POST /v1/write", body)
+			require.NotContains(t, readUntil(t, subscription, body), "other/")
+		}
+		_, cursor := s.subscribe(t, "prefix=live/", "")
+		send(t, "DELETE /v1/points?stream=live/a&start=0&end=2", "")
+		readUntil(t, subscription, `delete{"streams":[{"name":"live/a","start":0,"end":2}]}`)
+		send(t, "DELETE /v1/streams?stream=live/a", "")
+		resumed, _ := s.subscribe(t, "prefix=live/", cursor)
+		for _, receiver := range []*eventclient.Subscription{subscription, resumed} {
+			readUntil(t, receiver, `{"name":"live/a","start":-9223372036854775808,"end":9223372036854775807,"whole_stream":true}`)
+		}
+	})
+
+	t.Run("the stored tags select a stream, not those of a later write", func(t *testing.T) {
+		send(t, "POST /v1/write", `{"streams":[{"name":"volts","tags":{"unit":"V"},"times":[1],"values":[1]},
+			{"name":"amperes","tags":{"unit":"A"},"times":[1],"values":[1]}]}`)
+		subscription, _ := s.subscribe(t, "tag=unit=V", "")
+		send(t, "POST /v1/write", `{"streams":[{"name":"amperes","tags":{"unit":"V"},"times":[2],"values":[2]}]}`)
+		send(t, "POST /v1/write", `{"streams":[{"name":"volts","times":[2],"values":[2]}]}`)
+		require.NotContains(t, readUntil(t, subscription, `{"name":"volts","times":[2],"values":[2]}`), "amperes")
+	})
+
+	t.Run("invalid requests", func(t *testing.T) {
+		for _, query := range []string{"", "stream=a&prefix=a", "prefix=&cursor=x", "prefix=&start=0"} {
+			status, reply := s.send(t, "GET /v1/subscribe?"+query, "")
+			require.Equal(t, http.StatusBadRequest, status, reply)
+		}
+	})
+}

@@ -1,0 +1,43 @@
+package subscription
+
+import (
+	"github.com/google/uuid"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+// selection is the streams of a subscription: ids, or without any, those that filter matches.
+type selection struct {
+	ids    map[series.StreamID]bool
+	filter series.StreamFilter
+}
+
+func parseSelection(request *pb.SubscribeRequest) (*selection, error) {
+	parsed := &selection{
+		ids:    map[series.StreamID]bool{},
+		filter: series.StreamFilter{Prefix: request.Prefix, Contains: request.Contains, Tags: request.Tags},
+	}
+	for index, encoded := range request.Streams {
+		id, err := uuid.FromBytes(encoded)
+		if err != nil {
+			return nil, series.Errorf(series.CodeInvalid, "stream %d: %v", index, err)
+		}
+		parsed.ids[id] = true
+	}
+	return parsed, nil
+}
+
+func (s *selection) matches(stream series.Stream) bool {
+	if len(s.ids) > 0 {
+		return s.ids[stream.ID]
+	}
+	return s.filter.Matches(stream)
+}
+
+// mayHaveMatched takes a deleted stream. Its tags are unknown. Unless
+// its ID derives from its name, it may also have had other names.
+func (s *selection) mayHaveMatched(deleted series.Stream) bool {
+	deleted.Tags = s.filter.Tags
+	return s.matches(deleted) || (len(s.ids) == 0 && deleted.ID != series.IDFromName(deleted.Name))
+}

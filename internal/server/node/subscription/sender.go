@@ -1,0 +1,190 @@
+package subscription
+
+import (
+	"context"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	heartbeatInterval = 100 * time.Millisecond
+	// maxPageEntries bounds the time for which a session holds the Log's mutex.
+	maxPageEntries = 256
+)
+
+// sender is the task of a session that sends. Live ranges have priority over those that catch up.
+type sender struct {
+	*session
+	send func(*pb.SubscribeResponse) error
+	// groups is a result of mergeGroups. The first one advances until it joins the second.
+	groups         []*rangeGroup
+	builder        responseBuilder
+	buffer         []logEntry
+	isHeartbeatDue bool
+	// closedSequence is a result of GetClosedSequence that every group has passed.
+	closedSequence uint64
+}
+
+func newSender(s *session, send func(*pb.SubscribeResponse) error) *sender {
+	return &sender{session: s, send: send, builder: newResponseBuilder(), buffer: make([]logEntry, maxPageEntries), isHeartbeatDue: true}
+}
+
+func (s *sender) run(ctx context.Context) error {
+	ticks := task.NewSignal()
+	s.Scheduler.Go(func() { s.Scheduler.Repeat(ctx, heartbeatInterval, ticks.Notify) })
+	for ctx.Err() == nil {
+		changed, err := s.forwardPage(ctx)
+		if err != nil {
+			return err
+		}
+		s.isHeartbeatDue = task.TryReceive(ticks) || s.isHeartbeatDue
+		if err := s.sendIfDue(); err != nil {
+			return err
+		}
+		if changed == nil {
+			continue
+		}
+		const offered, ticked = 0, 1
+		switch s.Scheduler.Select(task.Channels{offered: s.isOffered, ticked: ticks, changed, ctx.Done()}) {
+		case offered:
+			if err := s.takeOffer(); err != nil {
+				return err
+			}
+		case ticked:
+			s.isHeartbeatDue = true
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *sender) sendIfDue() error {
+	if !s.isHeartbeatDue && s.builder.isEmpty() {
+		return nil
+	}
+	s.isHeartbeatDue = false
+	response := s.builder.takeResponse()
+	if len(s.groups) > 0 {
+		response.Progress, response.Sequence = s.groups[0].position.ToMessage(), s.closedSequence
+	}
+	return s.send(response)
+}
+
+// takeOffer reports the position of the new groups before it reads the Log, which may already lack their next entry.
+func (s *sender) takeOffer() error {
+	taken := s.offered
+	s.offered = offer{}
+	s.isTaken.Notify()
+	for _, change := range taken.changes {
+		s.builder.addChange(change)
+		if s.builder.isFull() {
+			if err := s.sendIfDue(); err != nil {
+				return err
+			}
+		}
+	}
+	for _, group := range taken.groups {
+		s.builder.addJoinedRanges(group.ranges)
+		s.closedSequence = 0
+	}
+	s.setGroups(append(s.groups, taken.groups...))
+	return s.sendIfDue()
+}
+
+func (s *sender) setGroups(groups []*rangeGroup) {
+	s.groups = mergeGroups(groups)
+	s.builder.invalidateProjections()
+}
+
+// forwardPage advances the first group. If no entry remains, it returns a channel that the next one closes.
+func (s *sender) forwardPage(ctx context.Context) (changed <-chan struct{}, _ error) {
+	if len(s.groups) == 0 {
+		return ctx.Done(), nil
+	}
+	group, closedSequence := s.groups[0], s.GetClosedSequence()
+	page, err := s.Log.readPage(group, s.buffer)
+	if err != nil {
+		return nil, err
+	}
+	defer clear(page.entries) // A blocked session must not keep them in memory.
+	reachesNextGroup := len(s.groups) > 1 && !page.end.Before(s.groups[1].position)
+	if reachesNextGroup {
+		page.end = s.groups[1].position
+	}
+	for _, entry := range page.entries {
+		if page.end.Before(entry.stamp) {
+			break
+		}
+		if s.builder.isFull() {
+			return nil, nil
+		}
+		if err := s.forwardEntry(ctx, group, entry); err != nil {
+			return nil, err
+		}
+		group.position = entry.stamp
+	}
+	group.position = page.end
+	if reachesNextGroup {
+		s.setGroups(s.groups)
+		return nil, nil
+	}
+	if page.changed != nil {
+		s.closedSequence = closedSequence
+	}
+	return page.changed, nil
+}
+
+func (s *sender) forwardEntry(ctx context.Context, group *rangeGroup, entry logEntry) error {
+	switch entry.Kind {
+	case pb.Mutation_KIND_POINTS, pb.Mutation_KIND_DELETE_INTERVAL:
+		return s.builder.addProjection(entry.Mutation, group.selected)
+	case pb.Mutation_KIND_DELETE_STREAM:
+		s.removeStreams(group, entry.Columns.ListIDs())
+	case pb.Mutation_KIND_DESCRIBE:
+		return s.addStreams(ctx, group, entry.Streams)
+	}
+	return nil
+}
+
+func (s *sender) removeStreams(group *rangeGroup, ids []series.StreamID) {
+	for _, id := range ids {
+		stream := group.deleted[id]
+		if group.selected[id] != nil {
+			stream = group.selected[id]
+			s.builder.invalidateProjections()
+		}
+		if stream != nil {
+			s.builder.addChange(newStreamDeletion(stream))
+		}
+		delete(group.selected, id)
+		delete(group.deleted, id)
+	}
+}
+
+// addStreams takes a description, which precedes the first point of each new stream.
+// It also precedes some writes to existing streams, whose stored metadata it does not replace.
+func (s *sender) addStreams(ctx context.Context, group *rangeGroup, described []*pb.Stream) error {
+	var candidates []series.Stream
+	for _, message := range described {
+		stream := message.ToSeries()
+		isInGroup := group.hasRange[series.RangeOf(stream.ID, len(s.Log.ranges))]
+		if isInGroup && group.selected[stream.ID] == nil && s.selection.matches(stream) {
+			candidates = append(candidates, stream)
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	if err := s.loadStoredMetadata(ctx, candidates); err != nil {
+		return err
+	}
+	for _, stream := range candidates {
+		if s.selection.matches(stream) {
+			group.selected[stream.ID] = newStreamMessage(stream)
+			s.builder.invalidateProjections()
+		}
+	}
+	return nil
+}

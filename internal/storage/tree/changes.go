@@ -1,0 +1,220 @@
+package tree
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/stamp"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Unflushed points that are at most maxChangeGap apart are reported as one interval.
+const maxChangeGap = uint64(time.Second)
+
+// Changes describes the mutations of a stream after a version. It may also cover earlier ones.
+type Changes struct {
+	// DeletesStream reports that the whole stream was deleted, before DeletedIntervals.
+	DeletesStream bool
+	// DeletedIntervals are disjoint and in time order. They can contain points that were not deleted.
+	DeletedIntervals []series.Interval
+
+	store *Store
+	since Version
+	tops  []entry
+	runs  []run
+}
+
+// ResolveStamp returns a version of root's range that has no change after a stamp. It
+// fails with series.CodeNotFound if the range has forgotten deletions after that version.
+func (s *Store) ResolveStamp(ctx context.Context, root []byte, after stamp.Stamp) (Version, error) {
+	_, stored, err := s.loadRoot(ctx, root)
+	if err != nil {
+		return 0, err
+	}
+	version := stored.history.findVersion(func(marked stamp.Stamp) bool { return !after.Before(marked) })
+	if version < stored.history.horizon {
+		return 0, series.Errorf(series.CodeNotFound, "the cursor has expired: later deletions are no longer recorded")
+	}
+	return version, nil
+}
+
+func (s *Store) loadRoot(ctx context.Context, encodedRoot []byte) (rangeRoot, catalogBlob, error) {
+	root, err := parseRoot(encodedRoot)
+	if err != nil {
+		return root, catalogBlob{}, err
+	}
+	stored, err := s.newLoader(ctx).loadCatalogBlob(&root)
+	return root, stored, err
+}
+
+// ListDeletedStreams returns the streams that were deleted after since, in the order of their IDs. They may
+// exist again. They have no tags, and no name if that is unknown. state must have no pending mutations.
+func (s *Store) ListDeletedStreams(ctx context.Context, state RangeState, since Version) (streams []series.Stream, _ error) {
+	root, stored, err := s.loadRoot(ctx, state.Root)
+	if err != nil {
+		return nil, err
+	}
+	names, err := s.findDeletedNames(ctx, &root, stored.history, state.Deltas)
+	if err != nil {
+		return nil, err
+	}
+	for id, deletions := range stored.history.deletions {
+		if deletions.streamVersion > since {
+			names[id] = cmp.Or(names[id], deletions.name)
+		}
+	}
+	for id, name := range names {
+		streams = append(streams, series.Stream{ID: id, Name: name})
+	}
+	slices.SortFunc(streams, func(a, b series.Stream) int { return compareIDs(a.ID, b.ID) })
+	return streams, nil
+}
+
+// findDeletedNames returns the name, which may be empty, of each stream that deltas delete.
+func (s *Store) findDeletedNames(
+	ctx context.Context, root *rangeRoot, history changeHistory, deltas map[series.StreamID][]memtable.Delta,
+) (map[series.StreamID]string, error) {
+	names := map[series.StreamID]string{}
+	for id, streamDeltas := range deltas {
+		if slices.ContainsFunc(streamDeltas, memtable.Delta.DeletesStream) {
+			names[id] = cmp.Or(findDescribedName(streamDeltas), history.deletions[id].name)
+		}
+	}
+	if len(names) == 0 {
+		return names, nil
+	}
+	metadata, err := s.newLoader(ctx).loadMetadata(root)
+	for id, name := range names {
+		if stored := findMetadata(metadata, id); stored != nil {
+			names[id] = cmp.Or(stored.Name, name)
+		}
+	}
+	return names, err
+}
+
+func findDescribedName(deltas []memtable.Delta) string {
+	for index := range deltas {
+		if name := deltas[index].KnownName(); name != "" {
+			return name
+		}
+	}
+	return ""
+}
+
+// OpenChanges returns the changes of a stream, which need not exist. state must have no pending mutations.
+func (s *Store) OpenChanges(ctx context.Context, state RangeState, id series.StreamID, since Version) (*Changes, error) {
+	root, stored, err := s.loadRoot(ctx, state.Root)
+	if err != nil {
+		return nil, err
+	}
+	unflushed, deletions := newOverlay(state.Deltas[id]), stored.history.deletions[id]
+	changes := &Changes{store: s, since: since, runs: unflushed.runs}
+	if stream := stored.streams.findStream(id); stream != nil {
+		changes.tops = stream.tops
+	}
+	// A leaf that is as old as since proves that no forgotten deletion concerned this stream.
+	hasOldLeaf := slices.ContainsFunc(changes.tops, func(top entry) bool { return top.versions.oldest <= since })
+	isUnknown := since > root.version || (since < stored.history.horizon && !hasOldLeaf)
+	changes.DeletesStream = unflushed.deletesStream || deletions.streamVersion > since || isUnknown
+	for _, deleted := range deletions.tombstones {
+		if deleted.version > since {
+			changes.DeletedIntervals = append(changes.DeletedIntervals, deleted.Interval)
+		}
+	}
+	for _, deleted := range unflushed.deletions {
+		changes.DeletedIntervals = append(changes.DeletedIntervals, deleted.Interval)
+	}
+	changes.DeletedIntervals = mergeIntervals(changes.DeletedIntervals)
+	return changes, nil
+}
+
+// VisitIntervals emits, in time order, disjoint parts of interval that cover each
+// write and deletion in it. It reads no leaf, and only the nodes that also have older leaves.
+func (c *Changes) VisitIntervals(ctx context.Context, interval series.Interval, emit func(series.Interval) error) error {
+	if err := interval.Validate(); err != nil {
+		return err
+	}
+	union := intervalUnion{bounds: interval, emit: emit}
+	if c.DeletesStream {
+		union.queued = []series.Interval{series.AllTime}
+		return union.finish()
+	}
+	written, err := listWrittenIntervals(c.runs)
+	if err != nil {
+		return err
+	}
+	union.queued = mergeIntervals(append(written, c.DeletedIntervals...))
+	search := changeSearch{loader: c.store.newLoader(ctx), since: c.since, union: &union}
+	if err := search.visitEntries(c.tops); err != nil {
+		return err
+	}
+	return union.finish()
+}
+
+func listWrittenIntervals(runs []run) (intervals []series.Interval, err error) {
+	var decoded series.Points
+	for _, current := range runs {
+		intervals = appendPointIntervals(intervals, current.points.Times)
+		for _, chunk := range current.parts {
+			if chunk.MaxGap <= maxChangeGap {
+				intervals = append(intervals, series.Interval{Start: chunk.First, End: chunk.Last + 1})
+				continue
+			}
+			if decoded, err = chunk.decode(decoded); err != nil {
+				return nil, err
+			}
+			intervals = appendPointIntervals(intervals, decoded.Times)
+		}
+	}
+	return mergeNearbyIntervals(intervals, maxChangeGap-1), nil
+}
+
+func appendPointIntervals(intervals []series.Interval, times []int64) []series.Interval {
+	for index, time := range times {
+		if index == 0 || uint64(time-times[index-1]) > maxChangeGap {
+			intervals = append(intervals, series.Interval{Start: time})
+		}
+		intervals[len(intervals)-1].End = time + 1
+	}
+	return intervals
+}
+
+// changeSearch adds the runs of consecutive leaves that are newer than since to union.
+type changeSearch struct {
+	loader *loader
+	since  Version
+	union  *intervalUnion
+	// runEnd, if not nil, is the end of the previous leaf, which was newer.
+	runEnd *int64
+}
+
+func (s *changeSearch) visitEntries(entries []entry) error {
+	var mixed []*entry
+	for index := range entries {
+		if current := &entries[index]; s.hasChange(current) && current.versions.oldest <= s.since {
+			mixed = append(mixed, current)
+		}
+	}
+	contents, err := s.loader.loadEntries(mixed, false)
+	for index := 0; index < len(entries) && err == nil; index++ {
+		switch current := &entries[index]; {
+		case !s.hasChange(current):
+			s.runEnd = nil
+		case current.versions.oldest <= s.since:
+			err = s.visitEntries(contents[0].children)
+			contents = contents[1:]
+		default:
+			changed := series.Interval{Start: *cmp.Or(s.runEnd, &current.First), End: current.Last + 1}
+			s.runEnd = &changed.End
+			err = s.union.add(changed)
+		}
+	}
+	return err
+}
+
+func (s *changeSearch) hasChange(subtree *entry) bool {
+	return subtree.versions.newest > s.since && subtree.First < s.union.bounds.End && subtree.Last >= s.union.bounds.Start
+}
