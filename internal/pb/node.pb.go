@@ -268,8 +268,10 @@ type NodeStatus struct {
 	ReplayingEpochs     []uint64        `protobuf:"varint,16,rep,packed,name=replaying_epochs,json=replayingEpochs,proto3" json:"replaying_epochs,omitempty"`
 	Program             *ProgramVersion `protobuf:"bytes,27,opt,name=program,proto3" json:"program,omitempty"`
 	IsJournalNearlyFull bool            `protobuf:"varint,28,opt,name=is_journal_nearly_full,json=isJournalNearlyFull,proto3" json:"is_journal_nearly_full,omitempty"` // Its journal group is close to the quota.
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The longest time from the reading of a write request to its acknowledgement, in this journal.
+	MaxWriteQueueMs *float64 `protobuf:"fixed64,40,opt,name=max_write_queue_ms,json=maxWriteQueueMs,proto3,oneof" json:"max_write_queue_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -475,6 +477,13 @@ func (x *NodeStatus) GetIsJournalNearlyFull() bool {
 		return x.IsJournalNearlyFull
 	}
 	return false
+}
+
+func (x *NodeStatus) GetMaxWriteQueueMs() float64 {
+	if x != nil && x.MaxWriteQueueMs != nil {
+		return *x.MaxWriteQueueMs
+	}
+	return 0
 }
 
 type FlushRequest struct {
@@ -803,7 +812,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
 	"\blocation\x18\x05 \x01(\tR\blocation\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xf2\b\n" +
+	"\x14GetNodeStatusRequest\"\xbb\t\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -833,8 +842,10 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x10replaying_ranges\x18\x0f \x03(\rR\x0freplayingRanges\x12)\n" +
 	"\x10replaying_epochs\x18\x10 \x03(\x04R\x0freplayingEpochs\x125\n" +
 	"\aprogram\x18\x1b \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\x123\n" +
-	"\x16is_journal_nearly_full\x18\x1c \x01(\bR\x13isJournalNearlyFullB\x1b\n" +
-	"\x19_recent_points_per_second\"\x0e\n" +
+	"\x16is_journal_nearly_full\x18\x1c \x01(\bR\x13isJournalNearlyFull\x120\n" +
+	"\x12max_write_queue_ms\x18( \x01(\x01H\x01R\x0fmaxWriteQueueMs\x88\x01\x01B\x1b\n" +
+	"\x19_recent_points_per_secondB\x15\n" +
+	"\x13_max_write_queue_ms\"\x0e\n" +
 	"\fFlushRequest\"\x0f\n" +
 	"\rFlushResponse\"\xac\x01\n" +
 	"\x0eHandOffRequest\x12\x16\n" +

@@ -78,11 +78,15 @@ func (Mutation_Kind) EnumDescriptor() ([]byte, []int) {
 // of the same producer with a lower generation, so that a delayed attempt
 // cannot follow its own retry.
 type WriteHello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Producer      uint64                 `protobuf:"fixed64,1,opt,name=producer,proto3" json:"producer,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Producer   uint64                 `protobuf:"fixed64,1,opt,name=producer,proto3" json:"producer,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The generation of the connection whose count of mutations this one should
+	// continue, or `generation` to begin a new count. With zero, the node sends
+	// neither `accepted_count` nor `has_new_ranges`.
+	FirstGeneration uint64 `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WriteHello) Reset() {
@@ -129,14 +133,23 @@ func (x *WriteHello) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *WriteHello) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
+}
+
 type WriteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Discards all layouts of the connection before `layouts` is applied.
-	ResetLayouts  bool        `protobuf:"varint,1,opt,name=reset_layouts,json=resetLayouts,proto3" json:"reset_layouts,omitempty"`
-	Layouts       []*Layout   `protobuf:"bytes,2,rep,name=layouts,proto3" json:"layouts,omitempty"`
-	Mutations     []*Mutation `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ResetLayouts bool        `protobuf:"varint,1,opt,name=reset_layouts,json=resetLayouts,proto3" json:"reset_layouts,omitempty"`
+	Layouts      []*Layout   `protobuf:"bytes,2,rep,name=layouts,proto3" json:"layouts,omitempty"`
+	Mutations    []*Mutation `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	// Marks the first request after the client has read a refusal with `accepted_count`.
+	FollowsRefusal bool `protobuf:"varint,4,opt,name=follows_refusal,json=followsRefusal,proto3" json:"follows_refusal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -188,6 +201,13 @@ func (x *WriteRequest) GetMutations() []*Mutation {
 		return x.Mutations
 	}
 	return nil
+}
+
+func (x *WriteRequest) GetFollowsRefusal() bool {
+	if x != nil {
+		return x.FollowsRefusal
+	}
+	return false
 }
 
 // A Layout names an ordered list of streams once, so that mutations carry only
@@ -386,14 +406,21 @@ func (x *Mutation) GetStreams() []*Stream {
 
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of mutations of this connection that are durable. Mutations
-	// become durable in order.
+	// The number of mutations that are durable, of this connection and of those
+	// that it continues. Mutations become durable in order.
 	DurableCount uint64 `protobuf:"varint,1,opt,name=durable_count,json=durableCount,proto3" json:"durable_count,omitempty"`
-	// If set, this is the last response, and no mutation after the first
-	// durable_count was stored, unless refusal.may_be_stored is true.
+	// If set without `accepted_count`, this is the last response, and no mutation after
+	// the first durable_count was stored, unless refusal.may_be_stored is true.
 	Refusal *Error `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// For the code "not_owner": the ranges that the node does not serve.
 	RefusedRanges []uint32 `protobuf:"varint,3,rep,packed,name=refused_ranges,json=refusedRanges,proto3" json:"refused_ranges,omitempty"`
+	// If set, the node will acknowledge this many mutations, and has discarded the
+	// later ones, which do not count. In the first response, it confirms that the
+	// count continues. In a refusal, it means that the connection stays open, and
+	// that the node discards requests until one has `follows_refusal`.
+	AcceptedCount *uint64 `protobuf:"varint,4,opt,name=accepted_count,json=acceptedCount,proto3,oneof" json:"accepted_count,omitempty"`
+	// The node may now serve ranges that it has refused.
+	HasNewRanges  bool `protobuf:"varint,5,opt,name=has_new_ranges,json=hasNewRanges,proto3" json:"has_new_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,21 +476,37 @@ func (x *WriteResponse) GetRefusedRanges() []uint32 {
 	return nil
 }
 
+func (x *WriteResponse) GetAcceptedCount() uint64 {
+	if x != nil && x.AcceptedCount != nil {
+		return *x.AcceptedCount
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetHasNewRanges() bool {
+	if x != nil {
+		return x.HasNewRanges
+	}
+	return false
+}
+
 var File_phasordb_v1_write_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/write.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"H\n" +
+	"\x17phasordb/v1/write.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"s\n" +
 	"\n" +
 	"WriteHello\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"\x97\x01\n" +
+	"generation\x12)\n" +
+	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\"\xc0\x01\n" +
 	"\fWriteRequest\x12#\n" +
 	"\rreset_layouts\x18\x01 \x01(\bR\fresetLayouts\x12-\n" +
 	"\alayouts\x18\x02 \x03(\v2\x13.phasordb.v1.LayoutR\alayouts\x123\n" +
-	"\tmutations\x18\x03 \x03(\v2\x15.phasordb.v1.MutationR\tmutations\"G\n" +
+	"\tmutations\x18\x03 \x03(\v2\x15.phasordb.v1.MutationR\tmutations\x12'\n" +
+	"\x0ffollows_refusal\x18\x04 \x01(\bR\x0efollowsRefusal\"G\n" +
 	"\x06Layout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\acolumns\x18\x02 \x03(\v2\x13.phasordb.v1.ColumnR\acolumns\"a\n" +
@@ -481,11 +524,14 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\vKIND_POINTS\x10\x00\x12\x18\n" +
 	"\x14KIND_DELETE_INTERVAL\x10\x01\x12\x16\n" +
 	"\x12KIND_DELETE_STREAM\x10\x02\x12\x11\n" +
-	"\rKIND_DESCRIBE\x10\x03\"\x89\x01\n" +
+	"\rKIND_DESCRIBE\x10\x03\"\xee\x01\n" +
 	"\rWriteResponse\x12#\n" +
 	"\rdurable_count\x18\x01 \x01(\x04R\fdurableCount\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.phasordb.v1.ErrorR\arefusal\x12%\n" +
-	"\x0erefused_ranges\x18\x03 \x03(\rR\rrefusedRangesB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
+	"\x0erefused_ranges\x18\x03 \x03(\rR\rrefusedRanges\x12*\n" +
+	"\x0eaccepted_count\x18\x04 \x01(\x04H\x00R\racceptedCount\x88\x01\x01\x12$\n" +
+	"\x0ehas_new_ranges\x18\x05 \x01(\bR\fhasNewRangesB\x11\n" +
+	"\x0f_accepted_countB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
 var (
 	file_phasordb_v1_write_proto_rawDescOnce sync.Once
@@ -535,6 +581,7 @@ func file_phasordb_v1_write_proto_init() {
 		return
 	}
 	file_phasordb_v1_common_proto_init()
+	file_phasordb_v1_write_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -46,6 +46,16 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FollowsRefusal {
+		i--
+		if m.FollowsRefusal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Mutations) > 0 {
 		for iNdEx := len(m.Mutations) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Mutations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -288,6 +298,21 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasNewRanges {
+		i--
+		if m.HasNewRanges {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.AcceptedCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AcceptedCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.RefusedRanges) > 0 {
 		var pksize2 int
 		for _, num := range m.RefusedRanges {
@@ -346,6 +371,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FollowsRefusal {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -439,6 +467,12 @@ func (m *WriteResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AcceptedCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AcceptedCount))
+	}
+	if m.HasNewRanges {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

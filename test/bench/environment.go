@@ -193,10 +193,26 @@ func (e *environment) flushNode(ctx context.Context, node client.Owner) error {
 // for replays, by the ID of its own journal.
 func (e *environment) getReplayedBytes(ctx context.Context) map[uint64]int64 {
 	replayed := map[uint64]int64{}
-	for _, owner := range e.client.Owners() {
-		if status := monitor.GetNodeStatus(ctx, e.dialer, owner.Address); status != nil {
-			replayed[status.Journal] = status.ReplayedBytes
-		}
+	for _, status := range e.listOwnerStatuses(ctx) {
+		replayed[status.Journal] = status.ReplayedBytes
 	}
 	return replayed
+}
+
+// getMaxQueueMs returns the longest time that a write has spent in a current owner, or nil if none reports that.
+func (e *environment) getMaxQueueMs(ctx context.Context) (maxQueueMs *float64) {
+	for _, status := range e.listOwnerStatuses(ctx) {
+		raiseMaximum(&maxQueueMs, status.MaxWriteQueueMs)
+	}
+	return maxQueueMs
+}
+
+// listOwnerStatuses omits the owners that do not answer.
+func (e *environment) listOwnerStatuses(ctx context.Context) (statuses []*pb.NodeStatus) {
+	for _, owner := range e.client.Owners() {
+		if status := monitor.GetNodeStatus(ctx, e.dialer, owner.Address); status != nil {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
 }

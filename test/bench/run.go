@@ -192,6 +192,7 @@ func (r *run) measure(ctx context.Context) {
 	loading.Wait()
 	r.end = time.Now()
 	r.prober.Stop()
+	r.report.MaxServerQueueMs = r.getMaxQueueMs(ctx)
 
 	slog.Info("flushing every node")
 	r.flushAll(ctx)

@@ -107,7 +107,6 @@ func (d mutationDecoder) decodeMutation(encoded *pb.Mutation) (decoded []streamM
 		if err := block.Parse(encoded.Points, len(columns)); err != nil {
 			return nil, err
 		}
-		mutation.Times = makeTimeSet(block.Times)
 	case pb.Mutation_KIND_DELETE_INTERVAL:
 		mutation.Times = makeIntervalSet(encoded.Interval)
 	case pb.Mutation_KIND_DELETE_STREAM:
@@ -116,14 +115,27 @@ func (d mutationDecoder) decodeMutation(encoded *pb.Mutation) (decoded []streamM
 		return nil, nil
 	}
 	for index, column := range columns {
+		mutations := []model.Mutation{mutation}
 		if encoded.Kind == pb.Mutation_KIND_POINTS {
-			_, values := block.AppendColumn(nil, nil, index)
-			mutation.Value = uint32(values[0])
+			mutations = separateWrites(block.AppendColumn(nil, nil, index))
 		}
 		hasID := func(candidate *stream) bool { return bytes.Equal(candidate.ID[:], column.Stream.Id) }
-		decoded = append(decoded, streamMutation{d.streams[slices.IndexFunc(d.streams, hasID)], column.Epoch, mutation})
+		for _, mutation := range mutations {
+			decoded = append(decoded, streamMutation{d.streams[slices.IndexFunc(d.streams, hasID)], column.Epoch, mutation})
+		}
 	}
 	return decoded, nil
+}
+
+// separateWrites returns the writes that a producer has joined into one column. Each has its own value.
+func separateWrites(times []int64, values []float64) (writes []model.Mutation) {
+	for index, value := range values {
+		if index == 0 || value != values[index-1] {
+			writes = append(writes, model.Mutation{Value: uint32(value)})
+		}
+		writes[len(writes)-1].Times |= makeTimeSet(times[index : index+1])
+	}
+	return writes
 }
 
 func makeTimeSet(times []int64) (set uint64) {

@@ -23,6 +23,7 @@ type producer struct {
 
 	queue        *writequeue.Queue
 	connections  map[*writequeue.Session]*writeConnection
+	counts       map[uint64]*countedMutations // By the first generation.
 	pendingCount int
 }
 
@@ -31,6 +32,12 @@ type writeConnection struct {
 	cancel  context.CancelFunc
 	stream  transport.Stream
 	decoder mutationDecoder
+	// counted is nil until the handshake is complete.
+	counted *countedMutations
+}
+
+// countedMutations belongs to the connections that continue one count.
+type countedMutations struct {
 	// The node has acknowledged the first durableCount of sent.
 	sent         []sentMutation
 	durableCount uint64
@@ -47,6 +54,7 @@ func newProducer(w *workload, index int, endpoint *network.Endpoint) *producer {
 	return &producer{
 		cluster: w.cluster, workload: w, index: index, endpoint: endpoint, scheduler: endpoint.Process.GetScheduler(),
 		queue: writequeue.New(config, w.cluster.makeUnassignedRoutes()), connections: map[*writequeue.Session]*writeConnection{},
+		counts: map[uint64]*countedMutations{},
 	}
 }
 
@@ -120,10 +128,7 @@ func (p *producer) runSession(ctx context.Context, session *writequeue.Session, 
 	}
 	connection.stream.Send(session.Hello)
 	return transport.ReceiveEach(connection.stream, func(response *pb.WriteResponse, _ bool) error {
-		if response.DurableCount > connection.durableCount {
-			p.cluster.checker.checkAcknowledgements(connection.sent[connection.durableCount:response.DurableCount])
-			connection.durableCount = response.DurableCount
-		}
+		p.checkResponse(session.Hello, connection, response)
 		if response.Refusal != nil {
 			p.cluster.count("writes refused as " + response.Refusal.Code)
 		}
@@ -131,6 +136,27 @@ func (p *producer) runSession(ctx context.Context, session *writequeue.Session, 
 		p.executeActions()
 		return nil
 	})
+}
+
+// checkResponse passes the mutations that response acknowledges to the checker.
+func (p *producer) checkResponse(hello *pb.WriteHello, connection *writeConnection, response *pb.WriteResponse) {
+	switch {
+	case connection.counted != nil:
+	case response.AcceptedCount != nil:
+		connection.counted = p.counts[hello.FirstGeneration]
+		p.cluster.count("continued sessions")
+	default:
+		connection.counted = new(countedMutations)
+		p.counts[hello.Generation] = connection.counted
+	}
+	counted := connection.counted
+	if response.DurableCount > counted.durableCount {
+		p.cluster.checker.checkAcknowledgements(counted.sent[counted.durableCount:response.DurableCount])
+		counted.durableCount = response.DurableCount
+	}
+	if response.AcceptedCount != nil {
+		counted.sent = counted.sent[:*response.AcceptedCount]
+	}
 }
 
 func (p *producer) sendRequest(session *writequeue.Session) {
@@ -144,7 +170,7 @@ func (p *producer) sendRequest(session *writequeue.Session) {
 	for _, mutation := range message.Mutations {
 		parts, err := connection.decoder.decodeMutation(mutation)
 		p.cluster.requireNoError(err)
-		connection.sent = append(connection.sent, sentMutation{parts, p.cluster.Now()})
+		connection.counted.sent = append(connection.counted.sent, sentMutation{parts, p.cluster.Now()})
 	}
 	connection.stream.Send(message)
 	p.executeActions()

@@ -34,7 +34,7 @@ type connection struct {
 	layouts      map[uint64][]*pb.Column
 }
 
-// point is one column of a sent mutation of one frame.
+// point is one value of a sent mutation.
 type point struct {
 	rangeID uint32
 	epoch   uint64
@@ -191,9 +191,9 @@ func (f *fixture) decodePoints(c *connection, message *pb.WriteRequest) (points 
 		if err := block.Parse(mutation.Points, len(columns)); err != nil {
 			f.t.Fatal(err)
 		}
-		for index, column := range columns {
-			_, values := block.AppendColumn(nil, nil, index)
-			points = append(points, point{column.Range, column.Epoch, values[0]})
+		for index, value := range block.Frames().Values {
+			column := columns[index%len(columns)]
+			points = append(points, point{column.Range, column.Epoch, value})
 		}
 	}
 	return points

@@ -9,11 +9,15 @@ import (
 // link is the queue of the parts for one address. The link of noAddress never has a session.
 type link struct {
 	address string
-	// The first sentCount of parts were sent in the current session. firstUnsent follows them, or is nil.
+	// The first parts were sent, as sentCount mutations. firstUnsent follows them, or is nil.
 	parts       partList
 	sentCount   int
 	firstUnsent *part
 	index       *rangeIndex // Nil unless a route change has needed it.
+
+	// The node has acknowledged durableCount mutations since the session with firstGeneration.
+	firstGeneration uint64
+	durableCount    uint64
 
 	session        *Session // Nil between sessions.
 	hasHadSession  bool
@@ -27,6 +31,8 @@ type link struct {
 	// The latency of the link is the time from timedSince to the release of timedPart.
 	timedPart  *part
 	timedSince time.Time
+	// reportedWait is the threshold that the link exceeded when it was last reported as late.
+	reportedWait time.Duration
 	// No pending part was submitted before minSubmittedAt.
 	minSubmittedAt time.Time
 
@@ -63,7 +69,7 @@ func (q *Queue) enqueuePart(now time.Time, p *part) {
 
 // discardPart removes p from l, and releases it.
 func (q *Queue) discardPart(l *link, p *part) {
-	if p.isSent {
+	if p.isSent && !p.isJoined {
 		l.sentCount--
 	}
 	if l.firstUnsent == p {
@@ -78,26 +84,56 @@ func (q *Queue) discardPart(l *link, p *part) {
 
 // failParts fails all parts of a link that has no session.
 func (q *Queue) failParts(l *link, failure *series.Error) {
+	q.resetSentParts(l, 0)
 	for p := l.parts.first; p != nil; p = l.parts.first {
 		p.write.failure = failure
 		q.discardPart(l, p)
 	}
 }
 
-// resetSentParts makes the sent parts of l unsent, and discards those that have expired.
-func (q *Queue) resetSentParts(l *link, mayBeStored bool) {
-	for next := l.parts.first; l.sentCount > 0; {
+// markSentParts records that the first count sent mutations of l may be stored. It returns the part that follows them.
+func (l *link) markSentParts(count int) *part {
+	p := l.parts.first
+	for ; p != l.firstUnsent && (count > 0 || p.isJoined); p = p.next {
+		p.markMayBeStored()
+		if !p.isJoined {
+			count--
+		}
+	}
+	return p
+}
+
+// resetSentParts makes the parts of l unsent, except its first acceptedCount mutations. It discards the detached ones.
+func (q *Queue) resetSentParts(l *link, acceptedCount int) {
+	end := l.firstUnsent
+	l.firstUnsent = l.markSentParts(acceptedCount)
+	l.sentCount = acceptedCount
+	for next := l.firstUnsent; next != end; {
 		p := next
 		next = p.next
+		p.isSent, p.isJoined = false, false
 		if p.write == nil {
 			q.discardPart(l, p)
-			continue
 		}
-		if mayBeStored {
-			p.markMayBeStored()
-		}
-		p.isSent = false
-		l.sentCount--
 	}
-	l.firstUnsent = l.parts.first
+}
+
+// detachPart ends the wait of a write for p. A sent part stays in l, because the node may still count it.
+func (q *Queue) detachPart(l *link, p *part) {
+	if !p.isSent {
+		q.discardPart(l, p)
+		return
+	}
+	p.markMayBeStored()
+	q.releaseWrite(p.write)
+	p.write = nil
+}
+
+func (l *link) hasDetachedPart() bool {
+	for p := l.parts.first; p != l.firstUnsent; p = p.next {
+		if p.write == nil {
+			return true
+		}
+	}
+	return false
 }

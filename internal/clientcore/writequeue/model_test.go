@@ -16,7 +16,10 @@ const (
 	modelStepCount  = 1500
 )
 
-var modelAddresses = []string{"a", "b", "c"}
+// The node at releasedAddress neither continues a count, nor a connection after a refusal.
+const releasedAddress = "c"
+
+var modelAddresses = []string{"a", "b", releasedAddress}
 
 // model runs a Queue against nodes that follow the write protocol, over connections
 // that delay and lose messages. Write i has the base value i*modelRangeCount.
@@ -26,9 +29,9 @@ type model struct {
 	layouts []*Layout
 	routing *Routing // For the next write. It can be outdated.
 
-	writes      []*modelWrite
-	sessions    []*nodeSession
-	generations map[string]uint64 // The highest that each node has accepted.
+	writes         []*modelWrite
+	sessions       []*nodeSession
+	newestSessions map[string]*nodeSession // Of those that each node has accepted.
 	// lastDurable has the highest index of a write to each range that was reported as durable.
 	lastDurable [modelRangeCount]int
 	trace       []string
@@ -43,14 +46,17 @@ type modelWrite struct {
 type nodeSession struct {
 	*connection
 	isAccepted, hasEnded bool
+	isDiscarding         bool
+	firstGeneration      uint64
 	durableCount         uint64
 	requests             []modelRequest
 	responses            []*pb.WriteResponse
 }
 
 type modelRequest struct {
-	points        []point
-	mutationCount int
+	points         []point
+	mutationCount  int
+	followsRefusal bool
 }
 
 func (m *model) submitRandomFrame() {
@@ -80,25 +86,39 @@ func (m *model) listActiveSessions() (active []*nodeSession) {
 func (m *model) sendRequest(s *nodeSession) {
 	message := m.takeMessage(s.connection)
 	if message != nil {
-		s.requests = append(s.requests, modelRequest{m.decodePoints(s.connection, message), len(message.Mutations)})
+		points := m.decodePoints(s.connection, message)
+		s.requests = append(s.requests, modelRequest{points, len(message.Mutations), message.FollowsRefusal})
 		m.trace = append(m.trace, fmt.Sprint(s.session.Address, s.session.Hello.Generation, s.requests))
 	}
 }
 
+func (m *model) acceptSession(s *nodeSession) {
+	address, hello := s.session.Address, s.session.Hello
+	s.isAccepted, s.firstGeneration = true, hello.Generation
+	greeting := &pb.WriteResponse{}
+	previous := m.newestSessions[address]
+	if previous != nil && previous.firstGeneration == hello.FirstGeneration && address != releasedAddress {
+		s.firstGeneration, s.durableCount = previous.firstGeneration, previous.durableCount
+		greeting.DurableCount, greeting.AcceptedCount = s.durableCount, new(s.durableCount)
+	}
+	m.newestSessions[address] = s
+	s.responses = append(s.responses, greeting)
+}
+
 func (m *model) receiveRequest(s *nodeSession, refusal *series.Error) {
-	address, generation := s.session.Address, s.session.Hello.Generation
+	address := s.session.Address
 	if !s.isAccepted {
-		s.isAccepted, m.generations[address] = true, generation
-		s.responses = append(s.responses, &pb.WriteResponse{})
+		m.acceptSession(s)
 	}
 	if len(s.requests) == 0 {
 		return
 	}
 	request := s.requests[0]
 	s.requests = s.requests[1:]
-	if s.hasEnded || generation < m.generations[address] {
+	if s.hasEnded || s != m.newestSessions[address] || (s.isDiscarding && !request.followsRefusal) {
 		return
 	}
+	s.isDiscarding = false
 	response := &pb.WriteResponse{}
 	for _, p := range request.points {
 		if route := m.routes[p.rangeID]; route.Epoch != p.epoch {
@@ -108,9 +128,12 @@ func (m *model) receiveRequest(s *nodeSession, refusal *series.Error) {
 			m.t.Fatalf("%q received %v, expected %q", address, p, route.Owner.Address)
 		}
 	}
-	if refusal != nil {
+	switch {
+	case response.RefusedRanges != nil && address != releasedAddress:
+		response, s.isDiscarding = makeRangeRefusal(s.durableCount, response.RefusedRanges...), true
+	case refusal != nil:
 		response.Refusal, s.hasEnded = pb.NewError(refusal), true
-	} else {
+	default:
 		m.storePoints(request.points)
 		s.durableCount += uint64(request.mutationCount)
 	}
@@ -223,9 +246,9 @@ func (m *model) drainQueue() {
 func runModel(t *testing.T, seed uint64) []string {
 	config := []Config{{}, {RetryTimeout: 400 * time.Millisecond}, {FailWhenFull: true}}[seed%3]
 	m := &model{
-		fixture:     newFixture(t, config, modelRangeCount),
-		random:      rand.New(rand.NewPCG(seed, 0)),
-		generations: map[string]uint64{},
+		fixture:        newFixture(t, config, modelRangeCount),
+		random:         rand.New(rand.NewPCG(seed, 0)),
+		newestSessions: map[string]*nodeSession{},
 	}
 	m.routing = m.queue.GetRouting()
 	for _, columnCount := range []int{1, 1, 2, 4, modelRangeCount} {

@@ -4,7 +4,7 @@ import "time"
 
 // recordLateness follows the acknowledgement of p.
 func (l *link) recordLateness(now time.Time, p *part) {
-	if isExpired := p.write == nil; !isExpired {
+	if !p.isExpired {
 		l.lateSince = time.Time{}
 	} else if l.lateSince.IsZero() {
 		l.lateSince = now
@@ -21,6 +21,7 @@ func (q *Queue) isOverloaded(l *link) bool {
 // wait behind expired ones for longer than RetryTimeout, and expire too.
 func (q *Queue) abandonParts(now time.Time, l *link) {
 	q.endSession(now, l)
+	q.resetSentParts(l, 0)
 	failure := l.describeExpiry(q.config.RetryTimeout)
 	for p := l.parts.first; p != nil; p = l.parts.first {
 		p.write.failure = failure

@@ -18,7 +18,7 @@ func (f *fixture) runOverloadStep(layout *Layout, writeCount int) (writes []*Wri
 	c := f.completeHandshake("a")
 	f.takeMessage(c)
 	f.advanceClock(10 * time.Millisecond)
-	f.deliverResponse(c, &pb.WriteResponse{DurableCount: c.session.durableCount + 1})
+	f.deliverResponse(c, &pb.WriteResponse{DurableCount: c.session.link.durableCount + 1})
 	return writes
 }
 

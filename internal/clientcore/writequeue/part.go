@@ -1,6 +1,9 @@
 package writequeue
 
-import "github.com/phasordb/phasordb/internal/pb"
+import (
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/batch"
+)
 
 // partOverheadBytes is the memory of a part besides its point block.
 const partOverheadBytes = 192
@@ -20,12 +23,14 @@ type part struct {
 	// payload and shard are nil once the part is released.
 	payload *payload
 	shard   *shard
-	// write is also nil if the part expired after it was sent. It then stays in its
-	// link only until the session counts it or ends.
+	// write is also nil if the part is detached: it expired or moved after it was
+	// sent. It then stays in its link only until the session counts it or ends.
 	write *Write
 	// sequence orders the parts of a stream. A route change preserves it.
 	sequence  uint64
-	isSent    bool // In the current session of its link.
+	isSent    bool // The node may acknowledge it.
+	isJoined  bool // It was sent in the same mutation as the previous part.
+	isExpired bool
 	isIndexed bool // In the rangeIndex of its link, if that has one.
 
 	previous, next *part
@@ -39,6 +44,14 @@ func (p *part) estimateBlockBytes() int64 {
 	}
 	// The timestamps, which are not divided, count as one more column.
 	return size * int64(len(p.shard.columns)+1) / int64(len(p.payload.shard.columns)+1)
+}
+
+// isDivided reports whether the block of p must be encoded again, because p has only some of its columns.
+func (p *part) isDivided() bool { return len(p.shard.columns) < len(p.payload.shard.columns) }
+
+func (p *part) countPoints() int64 {
+	pointCount, _ := batch.Measure(p.payload.block, len(p.shard.columns))
+	return pointCount
 }
 
 func (p *part) markMayBeStored() {

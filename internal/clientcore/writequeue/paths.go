@@ -6,9 +6,17 @@ import (
 	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
 )
 
-// If more than half of the links are late, and more than maxIndependentLateLinks, the
-// cause is probably shared. Only those without any progress are probed then.
-const maxIndependentLateLinks = 4
+const (
+	// If more than half of the links are late, and more than maxIndependentLateLinks, the
+	// cause is probably shared. Only those without any progress are probed then.
+	maxIndependentLateLinks = 4
+
+	// Each probe opens connections, so probes of busy owners would add to an overload. A probe that finds
+	// the path intact raises the tolerated wait above the one that caused it. See journal/flow-control.md.
+	maxToleratedWait = 4 * time.Second
+	// The tolerated wait loses 1/toleranceDecayDivisor at each tick, which halves it in a second.
+	toleranceDecayDivisor = 72
+)
 
 // HandleProbeResult processes the outcome of a StartProbe.
 func (q *Queue) HandleProbeResult(now time.Time, probe *pathselect.Probe, isAnswered bool) {
@@ -18,18 +26,26 @@ func (q *Queue) HandleProbeResult(now time.Time, probe *pathselect.Probe, isAnsw
 
 // checkPaths reports the late links to the selector.
 func (q *Queue) checkPaths(now time.Time) {
+	q.toleratedWait -= q.toleratedWait / toleranceDecayDivisor
+	lateLatency, stallTimeout := max(q.paths.GetLateLatency(), q.toleratedWait), max(StaleRouteTimeout, q.toleratedWait)
+	isStalled := func(l *link) bool { return now.Sub(l.progressAt) > stallTimeout }
 	var lateLinks []*link
 	for _, l := range q.links {
 		isWaiting := l.parts.length > 0 && l.address != noAddress
-		if isWaiting && (now.Sub(l.timedSince) > q.paths.GetLateLatency() || l.isStalled(now)) {
+		if isWaiting && (now.Sub(l.timedSince) > lateLatency || isStalled(l)) {
 			lateLinks = append(lateLinks, l)
 		}
 	}
-	isCauseShared := len(lateLinks) > max(maxIndependentLateLinks, len(q.links)/2)
+	isCauseShared := len(lateLinks) > max(maxIndependentLateLinks, len(q.links)/2) || stallTimeout > StaleRouteTimeout
 	for _, l := range lateLinks {
-		if !isCauseShared || l.isStalled(now) {
-			q.paths.ReportLate(now, l.address)
+		if isCauseShared && !isStalled(l) {
+			continue
 		}
+		l.reportedWait = stallTimeout
+		if !isCauseShared {
+			l.reportedWait = min(lateLatency, stallTimeout)
+		}
+		q.paths.ReportLate(now, l.address)
 	}
 	q.paths.Tick(now)
 	q.applyPathEvents(now)
@@ -55,6 +71,7 @@ func (q *Queue) applyPathEvents(now time.Time) {
 			}
 			q.replaceSession(now, l)
 		case pathselect.PathConfirmed:
+			q.toleratedWait = min(max(q.toleratedWait, l.reportedWait*3/2), maxToleratedWait)
 			// The handshake may have lost packets. It has sent no mutation, so a new one is cheap.
 			if s := l.session; s != nil && !s.isHandshakeComplete && event.Probe.HasOvertaken(now, s.StartAt) {
 				q.replaceSession(now, l)

@@ -19,7 +19,7 @@ func newTwoNodeFixture(t *testing.T, config Config) (*fixture, *Write) {
 }
 
 // answerProbes advances the clock, and answers the probes through forwarder. The others stay pending.
-func (f *fixture) answerProbes(duration time.Duration, forwarder string) {
+func (f *fixture) answerProbes(duration time.Duration, forwarder string) (answeredCount int) {
 	for range duration / TickInterval {
 		f.advanceClock(TickInterval)
 		probes := f.probes
@@ -28,11 +28,13 @@ func (f *fixture) answerProbes(duration time.Duration, forwarder string) {
 			if probe.Forwarder == forwarder {
 				f.queue.HandleProbeResult(f.now, probe, true)
 				f.executeActions()
+				answeredCount++
 			} else {
 				f.probes = append(f.probes, probe)
 			}
 		}
 	}
+	return answeredCount
 }
 
 func TestSilentSessionContinuesThroughAForwarderAndReturns(t *testing.T) {
@@ -41,7 +43,7 @@ func TestSilentSessionContinuesThroughAForwarderAndReturns(t *testing.T) {
 	f.answerProbes(120*time.Millisecond, "b")
 	forwarded := f.completeHandshake("a")
 	require.Equal(t, "b", forwarded.session.Forwarder)
-	require.Equal(t, &pb.WriteHello{Producer: 7, Generation: 2}, forwarded.session.Hello)
+	require.Equal(t, &pb.WriteHello{Producer: 7, Generation: 2, FirstGeneration: 1}, forwarded.session.Hello)
 	f.submitFrame(f.newLayout(0), 20)
 	f.requirePoints(forwarded, point{0, 1, 10}, point{0, 1, 20})
 	f.deliverResponse(forwarded, &pb.WriteResponse{DurableCount: 2})
@@ -95,4 +97,21 @@ func TestLatencyThatIsTypicalStartsNoProbe(t *testing.T) {
 	require.Empty(t, f.probes)
 	f.advanceClock(100 * time.Millisecond)
 	require.Len(t, f.probes, 1)
+}
+
+func TestBusyOwnerIsProbedLessOftenButAnUnreachableOneIsStillFound(t *testing.T) {
+	const writeCount, acknowledgementGap = 20, 400 * time.Millisecond
+	f, _ := newTwoNodeFixture(t, Config{})
+	c := f.completeHandshake("a")
+	probeCount := 0
+	for index := range uint64(writeCount) {
+		f.takeMessage(c)
+		probeCount += f.answerProbes(acknowledgementGap, pathselect.Direct)
+		f.deliverResponse(c, &pb.WriteResponse{DurableCount: index + 1})
+		f.submitFrame(f.newLayout(0), 10)
+	}
+	require.LessOrEqual(t, probeCount, writeCount)
+	f.takeMessage(c)
+	f.answerProbes(3*time.Second, "b")
+	require.Equal(t, "b", f.getConnection("a").session.Forwarder)
 }

@@ -63,6 +63,8 @@ type Queue struct {
 	routing     *Routing
 	rangeCounts map[string]int // By the address of the owner.
 	paths       *pathselect.Selector
+	// No shorter wait for an acknowledgement than toleratedWait starts a probe.
+	toleratedWait time.Duration
 
 	links          []*link // In order of creation.
 	linksByAddress map[string]*link

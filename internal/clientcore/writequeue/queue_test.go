@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
@@ -28,20 +30,74 @@ func TestMovedPartsOfSeveralLayoutsKeepTheirOrder(t *testing.T) {
 	f.requirePoints(f.completeHandshake("c"), point{2, 2, 12}, point{2, 2, 32}, point{2, 2, 42})
 }
 
-func TestRouteChangeEndsASessionOnlyIfASentPartMoves(t *testing.T) {
-	f := newFixture(t, Config{}, 3)
-	f.submitFrame(f.newLayout(0), 10)
-	c := f.completeHandshake("a")
-	f.requirePoints(c, point{0, 1, 10})
-	f.submitFrame(f.newLayout(1), 20)
-	f.moveRange(1, "b")
-	if c.isClosed {
-		t.Fatal("the session ended when an unsent part moved")
-	}
+func TestSessionContinuesWhenSentPartsMove(t *testing.T) {
+	f := newFixture(t, Config{}, 2)
+	moved, divided := f.submitFrame(f.newLayout(0), 10), f.submitFrame(f.newLayout(0, 1), 20)
+	source := f.completeHandshake("a")
+	f.takeMessage(source)
 	f.moveRange(0, "b")
-	if !c.isClosed {
-		t.Fatal("the session is open after its sent part moved")
+	f.deliverResponse(source, &pb.WriteResponse{DurableCount: 1})
+	require.False(t, f.isComplete[moved])
+
+	// The refusal names a range that has already moved, so it must not suspend that.
+	f.deliverResponse(source, makeRangeRefusal(1, 0))
+	f.requirePoints(source, point{1, 1, 21})
+	target := f.completeHandshake("b")
+	f.requirePoints(target, point{0, 2, 10}, point{0, 2, 20})
+	f.deliverResponse(source, &pb.WriteResponse{DurableCount: 2})
+	f.deliverResponse(target, &pb.WriteResponse{DurableCount: 2})
+	require.True(t, f.isComplete[moved] && f.isComplete[divided])
+	require.False(t, source.isClosed)
+}
+
+func makeRangeRefusal(acceptedCount uint64, ranges ...uint32) *pb.WriteResponse {
+	return &pb.WriteResponse{Refusal: pb.NewError(errNotOwner), RefusedRanges: ranges, AcceptedCount: &acceptedCount}
+}
+
+func TestRangeThatTheNodeDoesNotServeYetResumesAtItsNotification(t *testing.T) {
+	f := newFixture(t, Config{}, 2)
+	f.submitFrame(f.newLayout(0, 1), 10)
+	c := f.completeHandshake("a")
+	f.takeMessage(c)
+	f.deliverResponse(c, makeRangeRefusal(0, 0))
+	retry := f.takeMessage(c)
+	require.True(t, retry.FollowsRefusal && retry.ResetLayouts)
+	require.Equal(t, []point{{1, 1, 11}}, f.decodePoints(c, retry))
+	f.deliverResponse(c, &pb.WriteResponse{HasNewRanges: true})
+	f.requirePoints(c, point{0, 1, 10})
+}
+
+func TestNewSessionResendsOnlyWhatTheNodeHasNotAccepted(t *testing.T) {
+	f := newFixture(t, Config{}, 1)
+	var writes []*Write
+	for _, value := range []int{10, 20, 30} {
+		writes = append(writes, f.submitFrame(f.newLayout(0), value))
 	}
+	first := f.completeHandshake("a")
+	f.takeMessage(first)
+	f.breakConnection(first)
+	second := f.getConnection("a")
+	f.deliverResponse(second, &pb.WriteResponse{DurableCount: 1, AcceptedCount: new(uint64(2))})
+	require.Equal(t, map[*Write]bool{writes[0]: true}, f.isComplete)
+	f.requirePoints(second, point{0, 1, 30})
+	f.deliverResponse(second, &pb.WriteResponse{DurableCount: 3})
+	require.Len(t, f.isComplete, 3)
+}
+
+func TestDividedFramesAreJoinedUpToALimit(t *testing.T) {
+	const columnCount, frameCount = 8, maxJoinedPoints/8 + 1
+	f := newFixture(t, Config{}, columnCount+1)
+	layout := f.newLayout(0, 1, 2, 3, 4, 5, 6, 7, 8)
+	for range frameCount {
+		f.submitFrame(layout, 10)
+	}
+	f.moveRange(columnCount, "b")
+	c := f.completeHandshake("a")
+	message := f.takeMessage(c)
+	require.Len(t, message.Mutations, 2)
+	require.Len(t, f.decodePoints(c, message), columnCount*frameCount)
+	f.deliverResponse(c, &pb.WriteResponse{DurableCount: 1})
+	require.Equal(t, 1, c.session.CountQueuedParts())
 }
 
 func TestBlockIsNotEncodedAgainWhenAllOfItsStreamsMove(t *testing.T) {

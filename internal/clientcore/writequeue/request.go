@@ -11,6 +11,8 @@ const (
 	// TargetRequestBytes is the size at which a request takes no further mutation.
 	TargetRequestBytes    = 512 << 10
 	mutationOverheadBytes = 16
+	// maxJoinedPoints keeps a joined mutation within the size that a node admits without a wait.
+	maxJoinedPoints = 4000
 	// A Request keeps the memory of at most maxReusedMutations for its next use.
 	maxReusedMutations = 1024
 	// A node keeps at most 2^20 columns and 256 MiB of layouts for a connection.
@@ -48,6 +50,7 @@ type requestEntry struct {
 	shard         *shard
 	layoutID      uint64
 	definesLayout bool
+	isJoined      bool // It belongs to the mutation of the previous entry.
 }
 
 // TakeRequest fills the empty request with the next unsent mutations of s, which
@@ -63,18 +66,28 @@ func (q *Queue) TakeRequest(s *Session, request *Request) bool {
 		*defined = dictionary{id: q.lastDictionary}
 		request.message.ResetLayouts = true
 	}
+	request.message.FollowsRefusal, s.followsRefusal = s.followsRefusal, false
+	var joinedPointCount int64
 	for sizeBytes := int64(0); sizeBytes < TargetRequestBytes && s.canSend(); {
 		p := s.link.firstUnsent
-		p.isSent = true
 		s.link.firstUnsent = p.next
-		s.link.sentCount++
+		p.isSent = true
+		// A takeover divides a backlog into many small parts, which then share mutations.
+		if len(request.entries) > 0 && p.shard == p.previous.shard && p.isDivided() && p.previous.isDivided() {
+			joinedPointCount += p.previous.countPoints()
+			p.isJoined = joinedPointCount+p.countPoints() <= maxJoinedPoints
+		}
+		if !p.isJoined {
+			s.link.sentCount++
+			joinedPointCount = 0
+		}
 
 		definesLayout := p.shard.dictionaryID != defined.id
 		if definesLayout {
 			defined.addShard(p.shard)
 			sizeBytes += p.shard.sizeBytes
 		}
-		request.entries = append(request.entries, requestEntry{p.payload, p.shard, p.shard.layoutID, definesLayout})
+		request.entries = append(request.entries, requestEntry{p.payload, p.shard, p.shard.layoutID, definesLayout, p.isJoined})
 		blockBytes := p.estimateBlockBytes()
 		sizeBytes += blockBytes + mutationOverheadBytes
 		s.windowBytes -= blockBytes + partOverheadBytes
@@ -86,15 +99,19 @@ func (q *Queue) TakeRequest(s *Session, request *Request) bool {
 // BuildMessage returns the message of r, which is valid until Reset. Call it once after TakeRequest.
 func (r *Request) BuildMessage() *pb.WriteRequest {
 	r.mutations = slices.Grow(r.mutations, len(r.entries))[:len(r.entries)]
-	for index, entry := range r.entries {
+	for start, end := 0, 1; start < len(r.entries); start, end = end, end+1 {
+		for end < len(r.entries) && r.entries[end].isJoined {
+			end++
+		}
+		entry := r.entries[start]
 		if entry.definesLayout {
 			r.message.Layouts = append(r.message.Layouts, entry.shard.buildDefinition(entry.layoutID))
 		}
-		mutation := &r.mutations[index]
+		mutation := &r.mutations[start]
 		mutation.Kind = entry.payload.kind
 		mutation.Layout = entry.layoutID
 		mutation.Interval = entry.payload.interval
-		mutation.Points = entry.payload.selectColumns(entry.shard.columns)
+		mutation.Points = buildBlock(r.entries[start:end])
 		r.message.Mutations = append(r.message.Mutations, mutation)
 	}
 	return &r.message
@@ -112,11 +129,24 @@ func (r *Request) Reset() {
 	r.message = pb.WriteRequest{Mutations: r.message.Mutations[:0]}
 }
 
-// selectColumns returns the point block of a subset of the columns of p.
-func (p *payload) selectColumns(columns []int32) []byte {
-	if len(columns) == len(p.shard.columns) {
-		return p.block
+// buildBlock returns the point block of the entries of one mutation.
+func buildBlock(entries []requestEntry) []byte {
+	first := entries[0]
+	columnCount := len(first.shard.columns)
+	if len(entries) == 1 && columnCount == len(first.payload.shard.columns) {
+		return first.payload.block
 	}
+	joined := first.payload.decodeColumns(first.shard.columns)
+	for _, entry := range entries[1:] {
+		frames := entry.payload.decodeColumns(first.shard.columns)
+		joined.Times = append(joined.Times, frames.Times...)
+		joined.Values = append(joined.Values, frames.Values...)
+	}
+	return batch.Encode(joined, listIndexes(columnCount))
+}
+
+// decodeColumns returns a subset of the columns of p.
+func (p *payload) decodeColumns(columns []int32) batch.Frames {
 	var block batch.Block
 	if err := block.Parse(p.block, len(p.shard.columns)); err != nil {
 		panic("a queued point block cannot be parsed: " + err.Error())
@@ -125,5 +155,5 @@ func (p *payload) selectColumns(columns []int32) []byte {
 	for index, column := range columns {
 		blockColumns[index], _ = slices.BinarySearch(p.shard.columns, column)
 	}
-	return batch.Encode(block.Frames(blockColumns...), listIndexes(len(columns)))
+	return block.Frames(blockColumns...)
 }

@@ -32,7 +32,7 @@ func (q *Queue) SetRoutes(now time.Time, routes []Route) {
 	}
 }
 
-// removeObsoleteLinks removes the links to the nodes that own no range, which are empty.
+// removeObsoleteLinks removes the links to the nodes that own no range, which have only detached parts.
 func (q *Queue) removeObsoleteLinks(now time.Time) {
 	maps.DeleteFunc(q.rangeCounts, func(_ string, count int) bool { return count == 0 })
 	var retained []*link
@@ -47,10 +47,10 @@ func (q *Queue) removeObsoleteLinks(now time.Time) {
 	q.links = retained
 }
 
-// suspendRanges holds back the ranges that a node refused, so that its other ranges continue.
-func (q *Queue) suspendRanges(now time.Time, refusedRanges []uint32) {
+// suspendRanges holds back the ranges that the node at address refused, so that its other ranges continue.
+func (q *Queue) suspendRanges(now time.Time, address string, refusedRanges []uint32) {
 	validRanges := slices.DeleteFunc(slices.Clone(refusedRanges), func(rangeID uint32) bool {
-		return rangeID >= uint32(len(q.routing.routes))
+		return !q.routing.hasOwner(rangeID, address)
 	})
 	if len(validRanges) == 0 {
 		return
@@ -64,10 +64,10 @@ func (q *Queue) suspendRanges(now time.Time, refusedRanges []uint32) {
 }
 
 // resumeRanges ends the suspensions that are over, and reports whether there was one.
-func (q *Queue) resumeRanges(now time.Time) bool {
+func (q *Queue) resumeRanges(now time.Time, isOver func(rangeID uint32, deadline time.Time) bool) bool {
 	var resumedRanges []uint32
 	for rangeID, deadline := range q.routing.suspendedUntil {
-		if now.After(deadline) {
+		if isOver(rangeID, deadline) {
 			resumedRanges = append(resumedRanges, rangeID)
 		}
 	}
@@ -114,6 +114,7 @@ func (q *Queue) applyRouting(now time.Time, next *Routing, changedRanges []uint3
 
 // extractMovedColumns returns new parts for the columns of group whose destination
 // has changed. The parts of group keep their other columns, and their positions in l.
+// The session continues: a node journals nothing at an epoch that has ended, or that it has refused.
 func (q *Queue) extractMovedColumns(now time.Time, l *link, group *partGroup) (moved []*part) {
 	source := group.shard
 	remainder := &shard{layout: source.layout, address: source.address}
@@ -125,19 +126,23 @@ func (q *Queue) extractMovedColumns(now time.Time, l *link, group *partGroup) (m
 			movedColumns = append(movedColumns, column)
 		}
 	}
-	if slices.ContainsFunc(group.parts, func(p *part) bool { return p.isSent }) {
-		q.endSession(now, l) // The node may be paused, or about to refuse that part.
-	}
 	destinations := q.routing.groupColumns(source.layout, movedColumns)
 	group.shard = remainder
 	group.removeReleasedParts()
 	for _, p := range group.parts {
+		if p.write == nil {
+			continue
+		}
+		if p.isSent {
+			p.markMayBeStored()
+		}
 		for _, destination := range destinations {
 			moved = append(moved, q.derivePart(p, destination))
 		}
-		p.shard = remainder
 		if len(remainder.columns) == 0 {
-			q.discardPart(l, p)
+			q.detachPart(l, p)
+		} else {
+			p.shard = remainder
 		}
 	}
 	return moved

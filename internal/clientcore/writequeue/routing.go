@@ -58,6 +58,11 @@ func (r *Routing) resolveRange(rangeID uint32) (address string, epoch uint64) {
 	return r.routes[rangeID].Owner.Address, r.routes[rangeID].Epoch
 }
 
+// hasOwner reports whether rangeID is a range whose route leads to address.
+func (r *Routing) hasOwner(rangeID uint32, address string) bool {
+	return rangeID < uint32(len(r.routes)) && r.routes[rangeID].Owner.Address == address
+}
+
 // isColumnCurrent reports whether s.columns[index] still has the destination of s.
 func (r *Routing) isColumnCurrent(s *shard, index int) bool {
 	address, epoch := r.resolveRange(s.getColumn(index).rangeID)

@@ -27,8 +27,8 @@ type Session struct {
 
 	link                *link // Nil once the session has ended.
 	isHandshakeComplete bool
-	isSendScheduled     bool // A SendRequest awaits its call of TakeRequest.
-	durableCount        uint64
+	isSendScheduled     bool  // A SendRequest awaits its call of TakeRequest.
+	followsRefusal      bool  // The next request ends the node's discarding of requests.
 	windowBytes         int64 // What the session may still send.
 	dictionary          dictionary
 }
@@ -64,10 +64,13 @@ func (q *Queue) scheduleRequest(s *Session) {
 
 func (q *Queue) openSession(now time.Time, l *link) {
 	q.lastGeneration++
+	if l.sentCount == 0 {
+		l.firstGeneration, l.durableCount = q.lastGeneration, 0
+	}
 	s := &Session{
 		Address:     l.address,
 		Forwarder:   q.paths.GetForwarder(l.address),
-		Hello:       &pb.WriteHello{Producer: q.config.Producer, Generation: q.lastGeneration},
+		Hello:       &pb.WriteHello{Producer: q.config.Producer, Generation: q.lastGeneration, FirstGeneration: l.firstGeneration},
 		StartAt:     now,
 		link:        l,
 		windowBytes: unlimitedWindowBytes,
@@ -82,12 +85,15 @@ func (q *Queue) openSession(now time.Time, l *link) {
 	q.addAction(Action{Kind: OpenSession, Session: s})
 }
 
-// endSession ends the session of l, if it has one. The outcome of the parts that it sent is unknown.
+// endSession ends the session of l, if it has one. The next handshake tells which of the sent parts the node has.
 func (q *Queue) endSession(now time.Time, l *link) {
 	if l.session == nil {
 		return
 	}
-	q.resetSentParts(l, true)
+	l.markSentParts(l.sentCount)
+	if l.hasDetachedPart() {
+		q.resetSentParts(l, 0) // Such parts would fill the buffer while the node is unreachable.
+	}
 	q.addAction(Action{Kind: CloseSession, Session: l.session})
 	l.session.link = nil
 	l.session = nil
@@ -119,22 +125,29 @@ func (q *Queue) HandleResponse(now time.Time, s *Session, response *pb.WriteResp
 	if l == nil {
 		return
 	}
+	if !s.isHandshakeComplete && response.AcceptedCount == nil {
+		q.resetSentParts(l, 0)
+		l.firstGeneration, l.durableCount = s.Hello.Generation, 0
+	}
 	s.isHandshakeComplete = true
-	// A refusal can pass the acknowledgement of a mutation that it counts as undecided.
-	newCount := max(response.DurableCount, s.durableCount) - s.durableCount
-	if newCount > uint64(l.sentCount) {
-		q.HandleDisconnect(now, s, series.Errorf(series.CodeUnavailable,
-			"%s acknowledged %d mutations, of %d outstanding", s.Address, newCount, l.sentCount))
+	if failure := l.checkCounts(response); failure != nil {
+		l.markSentParts(l.sentCount)
+		q.resetSentParts(l, 0)
+		q.HandleDisconnect(now, s, failure)
 		return
 	}
-	if newCount > 0 {
-		q.acknowledgeParts(now, l, newCount)
+	// Other responses can pass an acknowledgement, or be passed by one.
+	if response.DurableCount > l.durableCount {
+		q.acknowledgeMutations(now, l, response.DurableCount)
+	}
+	if response.AcceptedCount != nil {
+		q.resetSentParts(l, int(*response.AcceptedCount-l.durableCount))
 	}
 	if response.Refusal != nil {
-		refusal := response.Refusal.ToSeries()
-		q.resetSentParts(l, refusal.MayBeStored)
-		q.failSession(now, l, refusal)
-		q.suspendRanges(now, response.RefusedRanges)
+		q.handleRefusal(now, l, response)
+	}
+	if response.HasNewRanges {
+		q.resumeRanges(now, func(rangeID uint32, _ time.Time) bool { return q.routing.hasOwner(rangeID, l.address) })
 	}
 	if q.isOverloaded(l) {
 		q.abandonParts(now, l)
@@ -142,10 +155,39 @@ func (q *Queue) HandleResponse(now time.Time, s *Session, response *pb.WriteResp
 	q.scheduleLink(now, l)
 }
 
-func (q *Queue) acknowledgeParts(now time.Time, l *link, count uint64) {
-	l.session.durableCount += count
-	for range count {
-		p := l.parts.first
+func (l *link) checkCounts(response *pb.WriteResponse) *series.Error {
+	sentCount := l.durableCount + uint64(l.sentCount)
+	durableCount, acceptedCount := max(l.durableCount, response.DurableCount), sentCount
+	if response.AcceptedCount != nil {
+		acceptedCount = *response.AcceptedCount
+	}
+	if durableCount <= acceptedCount && acceptedCount <= sentCount {
+		return nil
+	}
+	return series.Errorf(series.CodeUnavailable, "%s acknowledged %d and accepted %d mutations, of %d sent",
+		l.address, durableCount, acceptedCount, sentCount)
+}
+
+func (q *Queue) handleRefusal(now time.Time, l *link, response *pb.WriteResponse) {
+	refusal := response.Refusal.ToSeries()
+	if staysOpen := response.AcceptedCount != nil; staysOpen {
+		s := l.session
+		s.followsRefusal, s.dictionary = true, dictionary{} // The node discards definitions too.
+		s.windowBytes = max(s.windowBytes, initialWindowBytes)
+	} else {
+		if !refusal.MayBeStored {
+			q.resetSentParts(l, 0)
+		}
+		q.failSession(now, l, refusal)
+	}
+	q.suspendRanges(now, l.address, response.RefusedRanges)
+}
+
+func (q *Queue) acknowledgeMutations(now time.Time, l *link, durableCount uint64) {
+	for p := l.parts.first; p != nil && (l.durableCount < durableCount || p.isJoined); p = l.parts.first {
+		if !p.isJoined {
+			l.durableCount++
+		}
 		l.recordLateness(now, p)
 		l.session.windowBytes += 2 * (p.estimateBlockBytes() + partOverheadBytes)
 		p.markMayBeStored() // Another part of its write can still fail.

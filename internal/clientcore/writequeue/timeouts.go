@@ -21,7 +21,7 @@ const (
 // Tick applies the timeouts.
 func (q *Queue) Tick(now time.Time) {
 	q.expireAbandonedParts(now)
-	mayHaveStaleRoutes := q.resumeRanges(now)
+	mayHaveStaleRoutes := q.resumeRanges(now, func(_ uint32, deadline time.Time) bool { return now.After(deadline) })
 	for _, l := range q.links {
 		if l.isStalled(now) {
 			mayHaveStaleRoutes = true
@@ -73,22 +73,12 @@ func (q *Queue) expireParts(now time.Time, l *link) {
 		switch {
 		case p.write == nil:
 		case q.isExpired(now, p.write.submittedAt):
-			q.expirePart(l, p, failure)
+			p.write.failure, p.isExpired = failure, true
+			q.detachPart(l, p)
 		case p.write.submittedAt.Before(l.minSubmittedAt):
 			l.minSubmittedAt = p.write.submittedAt
 		}
 	}
-}
-
-func (q *Queue) expirePart(l *link, p *part, failure *series.Error) {
-	p.write.failure = failure
-	if !p.isSent {
-		q.discardPart(l, p)
-		return
-	}
-	p.markMayBeStored()
-	q.releaseWrite(p.write)
-	p.write = nil
 }
 
 func (l *link) describeExpiry(timeout time.Duration) *series.Error {

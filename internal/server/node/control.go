@@ -34,6 +34,7 @@ func (inc *incarnation) getStatus() *pb.NodeStatus {
 		Revision:              load.Revision,
 		AcceptedPointCount:    load.AcceptedPointCount,
 		RecentPointsPerSecond: new(load.RecentPointsPerSecond),
+		MaxWriteQueueMs:       new(load.MaxQueueTime.Seconds() * 1000),
 		WriteStallMs:          stall.Milliseconds(),
 		IsJournalNearlyFull:   protocol.IsNearlyFull(inc.writer.GetUsage()),
 		BufferedBytes:         inc.buffers.SizeBytes(),

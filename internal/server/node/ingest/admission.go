@@ -123,12 +123,13 @@ func (s *session) retryAppend(ctx context.Context) error {
 // tryAppend journals the next portion of the pending mutations. It has the results of Sequencer.appendPortion.
 func (s *session) tryAppend() (progressed <-chan struct{}, err error) {
 	next := selectPortion(s.pending, s.sequencer.window.portionBytes.Load())
-	acceptedCount := s.acceptedCount + uint64(len(next.mutations))
-	sizeBytes := next.sizeBytes
+	sizeBytes, receivedAt := next.sizeBytes, s.receivedAt
 	progressed, err = s.sequencer.appendPortion(next, s.source, func(journaled []writebuffer.Mutation, granted grant) func() {
+		acceptedCount := s.counter.acceptMutations(len(next.mutations))
 		return func() {
 			s.sequencer.window.release(granted)
 			s.acknowledge(journaled, sizeBytes, acceptedCount)
+			s.sequencer.recordQueueTime(s.scheduler.Now().Sub(receivedAt))
 		}
 	})
 	if err != nil {
@@ -137,7 +138,7 @@ func (s *session) tryAppend() (progressed <-chan struct{}, err error) {
 		}
 		return progressed, err
 	}
-	s.pending, s.acceptedCount = s.pending[len(next.mutations):], acceptedCount
+	s.pending = s.pending[len(next.mutations):]
 	s.journal.SendAppended()
 	return nil, nil
 }

@@ -1,10 +1,13 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
@@ -37,7 +40,11 @@ type boundLayout struct {
 }
 
 // notOwnerError refuses a write, and names the ranges that the client must hold back.
-type notOwnerError struct{ ranges []uint32 }
+type notOwnerError struct {
+	ranges []uint32
+	// awaited has those of them that the node may be about to serve.
+	awaited []cluster.RangeEpoch
+}
 
 func (e *notOwnerError) Error() string { return e.Unwrap().Error() }
 
@@ -45,23 +52,19 @@ func (e *notOwnerError) Unwrap() error {
 	return series.Errorf(series.CodeNotOwner, "the node does not serve range %d at the expected epoch", e.ranges[0])
 }
 
-// bindLayout validates a layout, and checks that the node serves its ranges.
-func (s *Sequencer) bindLayout(ctx context.Context, message *pb.Layout) (*boundLayout, error) {
-	layout, err := parseLayout(message, len(s.config.GetState().Ranges))
-	if err != nil {
-		return nil, err
-	}
-	layout.ranges, err = s.resolveRanges(ctx, message.Columns)
-	if err != nil {
-		return nil, err
+// bindLayout completes a result of parseLayout, or else returns the ranges of columns that the node does not own.
+func (s *Sequencer) bindLayout(layout *boundLayout, columns []*pb.Column) (missing []cluster.RangeEpoch) {
+	layout.ranges, missing = s.resolveRanges(columns)
+	if missing != nil {
+		return missing
 	}
 	buffers := make([]*writebuffer.Range, len(layout.ranges))
 	for column, owned := range layout.ranges {
 		buffers[column] = owned.buffer
 	}
 	layout.buffers = s.config.Buffers.Bind(buffers, layout.ids)
-	layout.journaled = record.NewLayout(message.Columns)
-	return layout, nil
+	layout.journaled = record.NewLayout(columns)
+	return nil
 }
 
 // parseLayout returns a layout that has only its streams and their IDs.
@@ -87,51 +90,78 @@ func parseLayout(message *pb.Layout, rangeCount int) (*boundLayout, error) {
 	return layout, nil
 }
 
-// resolveRanges returns the range of each column. It waits for assignments that the node has yet to apply.
-func (s *Sequencer) resolveRanges(ctx context.Context, columns []*pb.Column) ([]*ownedRange, error) {
-	ctx, cancel := s.config.Scheduler.WithTimeout(ctx, activationTimeout)
-	defer cancel()
-	var refused []uint32
-	ranges := make([]*ownedRange, len(columns))
-	s.waitForRanges(ctx, func() bool {
-		state := s.config.GetState()
-		isSettled := true
-		refused = nil
-		for position, column := range columns {
-			owned := s.ranges[column.Range]
-			ranges[position] = owned
-			if owned != nil && owned.Epoch == column.Epoch {
-				continue
-			}
-			refused = append(refused, column.Range)
-			if latest := state.Ranges[column.Range]; latest.Epoch < column.Epoch || s.revision < latest.Revision {
-				isSettled = false
-			}
+// resolveRanges returns the range of each column, and those that the node does not own.
+func (s *Sequencer) resolveRanges(columns []*pb.Column) (ranges []*ownedRange, missing []cluster.RangeEpoch) {
+	ranges = make([]*ownedRange, len(columns))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for position, column := range columns {
+		key := cluster.RangeEpoch{Range: column.Range, Epoch: column.Epoch}
+		ranges[position] = s.findRange(key)
+		if ranges[position] == nil {
+			missing = append(missing, key)
 		}
-		return isSettled
-	})
-	if refused != nil {
-		return nil, &notOwnerError{refused}
 	}
-	return ranges, nil
+	return ranges, missing
 }
 
-// checkServed requires the Sequencer's mutex.
-func (l *boundLayout) checkServed(version uint64) error {
-	if l.servedVersion == version {
+// findRange returns nil unless the node owns the epoch of key. It requires the mutex.
+func (s *Sequencer) findRange(key cluster.RangeEpoch) *ownedRange {
+	if owned := s.ranges[key.Range]; owned != nil && owned.Epoch == key.Epoch {
+		return owned
+	}
+	return nil
+}
+
+// mayReceiveRange reports whether the node does not yet know the owner of the epoch of key. It requires the mutex.
+func (s *Sequencer) mayReceiveRange(key cluster.RangeEpoch) bool {
+	latest := s.config.GetState().Ranges[key.Range]
+	return s.findRange(key) == nil && (latest.Epoch < key.Epoch || s.revision < latest.Revision)
+}
+
+// describeMissingRanges returns the refusal for results of bindLayout.
+func (s *Sequencer) describeMissingRanges(missing []cluster.RangeEpoch) *notOwnerError {
+	slices.SortFunc(missing, func(a, b cluster.RangeEpoch) int {
+		return cmp.Or(cmp.Compare(a.Range, b.Range), cmp.Compare(b.Epoch, a.Epoch))
+	})
+	missing = slices.CompactFunc(missing, func(a, b cluster.RangeEpoch) bool { return a.Range == b.Range })
+	refusal := new(notOwnerError)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, key := range missing {
+		refusal.ranges = append(refusal.ranges, key.Range)
+		if s.mayReceiveRange(key) || s.findRange(key) != nil { // The assignment can have arrived since bindLayout.
+			refusal.awaited = append(refusal.awaited, key)
+		}
+	}
+	return refusal
+}
+
+// waitForAssignments returns when the node knows the owners of keys, or after activationTimeout.
+func (s *Sequencer) waitForAssignments(ctx context.Context, keys []cluster.RangeEpoch) {
+	ctx, cancel := s.config.Scheduler.WithTimeout(ctx, activationTimeout)
+	defer cancel()
+	s.waitForRanges(ctx, func() bool { return !slices.ContainsFunc(keys, s.mayReceiveRange) })
+}
+
+// checkServed also names the node's other stopped ranges, which later mutations may have. It requires the mutex.
+func (s *Sequencer) checkServed(layout *boundLayout) error {
+	if layout.servedVersion == s.version {
+		return nil
+	}
+	isStopped := func(owned *ownedRange) bool { return !owned.buffer.IsServed() }
+	if !slices.ContainsFunc(layout.ranges, isStopped) {
+		layout.servedVersion = s.version
 		return nil
 	}
 	var refused []uint32
-	for _, owned := range l.ranges {
-		if !owned.buffer.IsServed() {
+	for _, owned := range slices.AppendSeq(slices.Clone(layout.ranges), maps.Values(s.ranges)) {
+		if isStopped(owned) {
 			refused = append(refused, owned.Range)
 		}
 	}
-	if refused != nil {
-		return &notOwnerError{slices.Compact(refused)}
-	}
-	l.servedVersion = version
-	return nil
+	slices.Sort(refused)
+	return &notOwnerError{ranges: slices.Compact(refused)}
 }
 
 // describe returns the mutation that journals the layout's metadata, or nil if

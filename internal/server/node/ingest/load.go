@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 )
 
@@ -71,7 +74,8 @@ type Load struct {
 	Revision              int64
 	AcceptedPointCount    int64
 	RecentPointsPerSecond float64
-	Ranges                []RangeLoad // In the order of their indexes.
+	MaxQueueTime          time.Duration // Of any write since the journal was opened.
+	Ranges                []RangeLoad   // In the order of their indexes.
 }
 
 // RangeLoad is the sustained rate of a range, or -1 if the range is too new.
@@ -89,8 +93,23 @@ func (s *Sequencer) GetLoad() Load {
 		load.Ranges = append(load.Ranges, RangeLoad{owned.RangeEpoch, owned.load.getRate()})
 	}
 	s.mutex.Unlock()
+	load.MaxQueueTime = time.Duration(s.maxQueueTime.Load())
 	slices.SortFunc(load.Ranges, func(a, b RangeLoad) int { return cmp.Compare(a.Range, b.Range) })
 	return load
+}
+
+var queueSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+	Name:    "phasordb_node_write_queue_seconds",
+	Help:    "Time from the reading of a write request to its acknowledgement.",
+	Buckets: []float64{0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1, 3, 10},
+})
+
+// recordQueueTime runs in the journal's completions, which are not concurrent.
+func (s *Sequencer) recordQueueTime(queueTime time.Duration) {
+	queueSeconds.Observe(queueTime.Seconds())
+	if int64(queueTime) > s.maxQueueTime.Load() {
+		s.maxQueueTime.Store(int64(queueTime))
+	}
 }
 
 // MeasureLoad samples the rates until ctx ends.

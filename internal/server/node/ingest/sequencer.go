@@ -32,6 +32,8 @@ type SequencerConfig struct {
 type Sequencer struct {
 	config SequencerConfig
 	window *window
+	// maxQueueTime is the highest argument of recordQueueTime.
+	maxQueueTime atomic.Int64
 
 	// mutex makes the ownership check of a write atomic with its position in the journal. Every
 	// write needs it, so it is never held while mutations are encoded or the buffers are changed.
@@ -50,10 +52,12 @@ type Sequencer struct {
 
 // source is the Sequencer's view of a session.
 type source struct {
-	producer     uint64
-	isSuperseded atomic.Bool
-	flow         *flow
-	volume       *producerVolume // The Sequencer's mutex guards it.
+	producer uint64
+	flow     *flow
+
+	// The Sequencer's mutex guards these fields.
+	volume       *producerVolume
+	isSuperseded bool
 }
 
 // NewSequencer returns a sequencer without ranges.
@@ -68,6 +72,13 @@ func (s *Sequencer) addSource(added *source) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	added.volume = s.volumes.addSession(added.producer)
+}
+
+// supersedeSource returns when no portion of superseded can be accepted any more.
+func (s *Sequencer) supersedeSource(superseded *source) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	superseded.isSuperseded = true
 }
 
 func (s *Sequencer) removeSource(removed *source) {
@@ -95,11 +106,11 @@ func (s *Sequencer) appendPortion(
 ) (progressed <-chan struct{}, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if from.isSuperseded.Load() {
+	if from.isSuperseded {
 		return nil, series.Errorf(series.CodeNotOwner, "the producer has a newer connection")
 	}
 	for _, pending := range next.mutations {
-		if err := pending.layout.checkServed(s.version); err != nil {
+		if err := s.checkServed(pending.layout); err != nil {
 			return nil, err
 		}
 	}

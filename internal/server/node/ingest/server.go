@@ -85,7 +85,7 @@ func (s *Server) Serve(ctx context.Context, stream transport.Stream) {
 		return
 	}
 	started := newSession(s.dependencies, s.layoutMemory, stream, &hello)
-	isNewest := s.registerSession(hello.Producer, started)
+	isNewest := s.registerSession(&hello, started)
 	if !isNewest {
 		return
 	}
@@ -93,23 +93,25 @@ func (s *Server) Serve(ctx context.Context, stream transport.Stream) {
 	started.run(ctx)
 }
 
-// registerSession ends the producer's older session, which a paused forwarder may still hold open.
-func (s *Server) registerSession(producer uint64, added *session) (isNewest bool) {
+// registerSession ends the producer's older session, which a paused forwarder may still hold open, and greets added.
+func (s *Server) registerSession(hello *pb.WriteHello, added *session) (isNewest bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isNewest = s.generations.advanceGeneration(producer, added.generation)
-	previous := s.sessions[producer] // It can be older than all entries of the table.
-	if !isNewest || (previous != nil && previous.generation >= added.generation) {
+	added.counter = s.generations.advanceGeneration(hello)
+	previous := s.sessions[hello.Producer] // It can be older than all entries of the table.
+	if added.counter == nil || (previous != nil && previous.generation >= added.generation) {
 		return false
 	}
 	if previous != nil {
 		previous.supersede()
 	}
-	s.sessions[producer] = added
+	s.sessions[hello.Producer] = added
+	added.counter.attachStream(added.stream, added.generation)
 	return true
 }
 
 func (s *Server) unregisterSession(producer uint64, removed *session) {
+	removed.counter.detachStream(removed.stream)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.sessions[producer] == removed {

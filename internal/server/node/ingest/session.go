@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -25,16 +26,10 @@ const (
 	// Only a small request is joined with the next, because reading that ends its memory lease.
 	maxJoinedBytes     = 16 << 10
 	maxJoinedMutations = 128
-	// A refusal follows the acknowledgements of the accepted mutations, unless
-	// they take outcomeTimeout. A shorter wait would make the clients of a slow
-	// journal resend what it has accepted, and never make progress.
-	outcomeTimeout = 30 * time.Second
-	// refusalTimeout bounds the wait for the client to read a refusal.
-	refusalTimeout = time.Second
 )
 
-// session is one connection of a producer. It accepts mutations in order
-// until its first refusal, so that a retry cannot be overtaken.
+// session is one connection of a producer. It accepts mutations in order, and none that
+// was sent between a refused one and its retry, so that a retry cannot be overtaken.
 type session struct {
 	scheduler   task.Scheduler
 	journal     Journal
@@ -46,6 +41,12 @@ type session struct {
 	stream     transport.Stream
 	generation uint64
 	source     *source
+	counter    *mutationCounter
+	// canResume means that the producer continues on this connection after a refusal of ranges.
+	canResume bool
+	// isDiscarding is set from such a refusal until the producer has read it.
+	isDiscarding     bool
+	isAwaitingRanges atomic.Bool
 
 	layouts       map[uint64]*boundLayout
 	layoutMemory  *layoutMemory
@@ -53,12 +54,10 @@ type session struct {
 
 	// pending holds the validated mutations that await their admission.
 	pending []pendingMutation
+	// receivedAt is the time at which the node read the oldest request that is in pending.
+	receivedAt time.Time
 	// isRequestPending means that the next call of handleRequest repeats a request that is in pending.
 	isRequestPending bool
-
-	acceptedCount   uint64
-	durableCount    atomic.Uint64
-	hasAcknowledged task.Signal
 }
 
 // pendingMutation is a validated mutation of a request.
@@ -80,17 +79,16 @@ func newSession(dependencies Dependencies, memory *layoutMemory, stream transpor
 		scheduler: dependencies.Scheduler, journal: dependencies.Journal, buffers: dependencies.Buffers,
 		sequencer: dependencies.Sequencer, onCommitted: dependencies.OnCommitted, onRefused: dependencies.OnRefused,
 		stream: stream, generation: hello.Generation, source: &source{producer: hello.Producer, flow: newFlow()},
-		layouts: map[uint64]*boundLayout{}, hasAcknowledged: task.NewSignal(),
+		canResume: hello.FirstGeneration != 0, layouts: map[uint64]*boundLayout{},
 		layoutMemory: memory, layoutAccount: layoutAccount{endSession: stream.Close},
 	}
 }
 
-// run greets the producer, and handles its requests.
+// run handles the requests of the producer.
 func (s *session) run(ctx context.Context) {
-	s.stream.Send(&pb.WriteResponse{})
 	s.sequencer.addSource(s.source)
 	err := transport.ReceiveEach(s.stream, func(request *pb.WriteRequest, mayBlock bool) error {
-		return s.handleRequest(ctx, request, mayBlock)
+		return s.receiveRequest(ctx, request, mayBlock)
 	})
 	// The requests that arrived together with a rejected one precede it.
 	if earlierError := s.admitPending(ctx, true); earlierError != nil {
@@ -99,14 +97,29 @@ func (s *session) run(ctx context.Context) {
 	s.sequencer.removeSource(s.source)
 	s.resetLayouts()
 	if _, isRefusal := errors.AsType[*series.Error](err); isRefusal {
-		s.sendRefusal(ctx, err)
+		s.sendFinalRefusal(ctx, err)
 	}
 }
 
 // supersede ends the session. No mutation of it can follow one that is journaled after the call.
 func (s *session) supersede() {
-	s.source.isSuperseded.Store(true)
+	s.sequencer.supersedeSource(s.source)
+	s.counter.detachStream(s.stream)
 	s.stream.Close()
+}
+
+// receiveRequest returns an error only if the session must end, or transport.ErrWouldBlock.
+func (s *session) receiveRequest(ctx context.Context, request *pb.WriteRequest, mayBlock bool) error {
+	if s.isDiscarding && !request.FollowsRefusal {
+		return nil
+	}
+	s.isDiscarding = false
+	err := s.handleRequest(ctx, request, mayBlock)
+	if notOwner, ok := errors.AsType[*notOwnerError](err); ok && s.canResume {
+		s.refuseRanges(ctx, notOwner)
+		return nil
+	}
+	return err
 }
 
 // handleRequest journals the mutations of a request in order. Requests that have arrived together
@@ -146,28 +159,43 @@ func (s *session) addPending(ctx context.Context, request *pb.WriteRequest, mayB
 	if !mayBlock && slices.ContainsFunc(mutations, pendingMutation.isSlow) {
 		return transport.ErrWouldBlock
 	}
-	if len(s.pending) > 0 {
-		mutations = append(s.pending, mutations...)
+	if len(s.pending) == 0 {
+		s.pending, s.receivedAt = mutations, s.scheduler.Now()
+	} else {
+		s.pending = append(s.pending, mutations...)
 	}
-	s.pending = mutations
 	return nil
 }
 
+// defineLayouts names the refused ranges of all layouts, so that one retry is enough.
 func (s *session) defineLayouts(ctx context.Context, request *pb.WriteRequest) error {
 	if request.ResetLayouts {
 		s.resetLayouts()
 	}
+	var refused []cluster.RangeEpoch
 	for _, message := range request.Layouts {
 		memoryBytes := measureLayout(message)
 		if err := s.layoutMemory.reserveBytes(&s.layoutAccount, memoryBytes); err != nil {
 			return err
 		}
-		layout, err := s.sequencer.bindLayout(ctx, message)
+		layout, err := parseLayout(message, len(s.sequencer.config.GetState().Ranges))
 		if err != nil {
 			return err
 		}
+		missing := s.sequencer.bindLayout(layout, message.Columns)
+		if missing != nil && refused == nil && !s.canResume {
+			s.sequencer.waitForAssignments(ctx, missing)
+			missing = s.sequencer.bindLayout(layout, message.Columns)
+		}
+		if missing != nil {
+			refused = append(refused, missing...)
+			continue
+		}
 		layout.memoryBytes = memoryBytes
 		s.layouts[message.Id] = layout
+	}
+	if refused != nil {
+		return s.sequencer.describeMissingRanges(refused)
 	}
 	return nil
 }
@@ -216,29 +244,5 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 func (s *session) acknowledge(committed []writebuffer.Mutation, journalBytes int64, durableCount uint64) {
 	s.buffers.Enqueue(committed, journalBytes)
 	s.onCommitted(journalBytes)
-	s.stream.Send(&pb.WriteResponse{DurableCount: durableCount})
-	s.durableCount.Store(durableCount)
-	s.hasAcknowledged.Notify()
-}
-
-// sendRefusal sends the last response, after the acknowledgements of the accepted mutations.
-func (s *session) sendRefusal(ctx context.Context, cause error) {
-	s.waitForAcknowledgements(ctx)
-	response := &pb.WriteResponse{DurableCount: s.durableCount.Load(), Refusal: pb.NewError(cause)}
-	response.Refusal.MayBeStored = response.DurableCount < s.acceptedCount
-	if notOwner, ok := errors.AsType[*notOwnerError](cause); ok {
-		response.RefusedRanges = notOwner.ranges
-	}
-	refusedWrites.WithLabelValues(response.Refusal.Code).Inc()
-	s.onRefused(cause)
-	s.stream.Send(response)
-	s.stream.DiscardInput(refusalTimeout)
-}
-
-func (s *session) waitForAcknowledgements(ctx context.Context) {
-	ctx, cancel := s.scheduler.WithTimeout(ctx, outcomeTimeout)
-	defer cancel()
-	for s.durableCount.Load() < s.acceptedCount && ctx.Err() == nil {
-		s.scheduler.Wait(ctx, s.hasAcknowledged)
-	}
+	s.counter.sendAcknowledgement(durableCount)
 }

@@ -1,0 +1,69 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+const (
+	// A final refusal follows the acknowledgements of the accepted mutations, unless they take outcomeTimeout. A shorter
+	// wait would make a client that cannot continue its count resend what a slow journal has, and never make progress.
+	outcomeTimeout = 30 * time.Second
+	// refusalTimeout bounds the wait for the client to read a final refusal.
+	refusalTimeout = time.Second
+)
+
+// refuseRanges discards the mutations that are not yet accepted, and keeps the session. The producer
+// sends them again without the refused ranges, so its other ranges lose only one round trip.
+func (s *session) refuseRanges(ctx context.Context, cause *notOwnerError) {
+	s.pending, s.isDiscarding = nil, true
+	acceptedCount, _ := s.counter.getCounts()
+	response := s.recordRefusal(cause)
+	response.AcceptedCount = &acceptedCount
+	s.stream.Send(response)
+	if len(cause.awaited) == 0 || s.isAwaitingRanges.Swap(true) {
+		return
+	}
+	s.scheduler.Go(func() {
+		s.sequencer.waitForAssignments(ctx, cause.awaited)
+		s.isAwaitingRanges.Store(false)
+		_, durableCount := s.counter.getCounts()
+		s.stream.Send(&pb.WriteResponse{DurableCount: durableCount, HasNewRanges: true})
+	})
+}
+
+// sendFinalRefusal sends the last response, after the acknowledgements of the accepted mutations.
+func (s *session) sendFinalRefusal(ctx context.Context, cause error) {
+	s.waitForAcknowledgements(ctx)
+	response := s.recordRefusal(cause)
+	acceptedCount, _ := s.counter.getCounts()
+	response.Refusal.MayBeStored = response.DurableCount < acceptedCount
+	s.stream.Send(response)
+	s.stream.DiscardInput(refusalTimeout)
+}
+
+// recordRefusal counts a refusal, and returns its response.
+func (s *session) recordRefusal(cause error) *pb.WriteResponse {
+	_, durableCount := s.counter.getCounts()
+	response := &pb.WriteResponse{DurableCount: durableCount, Refusal: pb.NewError(cause)}
+	if notOwner, ok := errors.AsType[*notOwnerError](cause); ok {
+		response.RefusedRanges = notOwner.ranges
+	}
+	refusedWrites.WithLabelValues(response.Refusal.Code).Inc()
+	s.onRefused(cause)
+	return response
+}
+
+func (s *session) waitForAcknowledgements(ctx context.Context) {
+	ctx, cancel := s.scheduler.WithTimeout(ctx, outcomeTimeout)
+	defer cancel()
+	for {
+		hasAdvanced := s.counter.watchAcknowledgements(s.stream)
+		if hasAdvanced == nil || !s.scheduler.Wait(ctx, hasAdvanced) {
+			return
+		}
+	}
+}
