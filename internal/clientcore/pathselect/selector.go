@@ -25,6 +25,9 @@ const (
 	lateFactor     = 3
 	// A new sample has the weight 1/latencySmoothing in the typical latency.
 	latencySmoothing = 16
+	// A race opens up to 11 connections, so racing for all owners would overload a busy cluster further.
+	// Each owner that needs a forwarder permits one more race than baseRaceLimit.
+	baseRaceLimit = 5
 )
 
 // Node is an owner, and a possible forwarder.
@@ -124,7 +127,7 @@ func (s *Selector) GetLateLatency() time.Duration {
 	return max(minLateLatency, lateFactor*s.typicalLatency)
 }
 
-// ReportLate starts a race of the paths to owner, unless one is running or has just ended.
+// ReportLate starts a race of the paths to owner, unless one has just ended, or too many are running.
 func (s *Selector) ReportLate(now time.Time, owner string) {
 	p := s.pathsByOwner[owner]
 	if p == nil {
@@ -136,9 +139,22 @@ func (s *Selector) ReportLate(now time.Time, owner string) {
 		s.pathsByOwner[owner] = p
 		s.paths = append(s.paths, p)
 	}
-	if p.canStartRace(now) {
+	if p.canStartRace(now) && !s.isAtRaceLimit() {
 		p.startRace(now, s.startProbe(now, p, p.forwarder))
 	}
+}
+
+func (s *Selector) isAtRaceLimit() bool {
+	raceCount, limit := 0, baseRaceLimit
+	for _, p := range s.paths {
+		if p.race != nil {
+			raceCount++
+		}
+		if p.forwarder != Direct {
+			limit++
+		}
+	}
+	return raceCount >= limit
 }
 
 // NeedsTicks reports whether Tick can have an effect before the next ReportLate.

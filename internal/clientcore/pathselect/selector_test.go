@@ -162,3 +162,22 @@ func TestOneLostProbeDoesNotChangeThePath(t *testing.T) {
 	require.Zero(t, f.changeCount)
 	require.False(t, f.NeedsTicks())
 }
+
+func TestRacesAreLimitedUntilForwardersProveUseful(t *testing.T) {
+	f := newFixture(0, silent, fast)
+	reportAll := func() {
+		for _, node := range f.nodes {
+			if f.GetForwarder(node.Address) == Direct {
+				f.ReportLate(f.now, node.Address)
+			}
+		}
+	}
+	reportAll()
+	require.Len(t, f.events, baseRaceLimit)
+	f.advanceClock(3*TickInterval, false)
+	reportAll()
+	f.advanceClock(3*TickInterval, false)
+	for _, node := range f.nodes {
+		require.NotEqual(t, Direct, f.GetForwarder(node.Address))
+	}
+}

@@ -1,6 +1,7 @@
 package writequeue
 
 import (
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
@@ -37,6 +38,7 @@ func (q *Queue) checkPaths(now time.Time) {
 		}
 	}
 	isCauseShared := len(lateLinks) > max(maxIndependentLateLinks, len(q.links)/2) || stallTimeout > StaleRouteTimeout
+	slices.SortStableFunc(lateLinks, func(a, b *link) int { return a.progressAt.Compare(b.progressAt) })
 	for _, l := range lateLinks {
 		if isCauseShared && !isStalled(l) {
 			continue
