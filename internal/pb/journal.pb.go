@@ -421,8 +421,10 @@ type JournalUsage struct {
 	WriterCount int64                  `protobuf:"varint,3,opt,name=writer_count,json=writerCount,proto3" json:"writer_count,omitempty"`
 	// The replica's memory limit, less the records that are in no segment file yet. It can be negative.
 	FreeMemoryBytes int64 `protobuf:"varint,4,opt,name=free_memory_bytes,json=freeMemoryBytes,proto3" json:"free_memory_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The used part of the directory, from 0 to 100. A record without a segment file counts twice.
+	DirectoryPercent int64 `protobuf:"varint,5,opt,name=directory_percent,json=directoryPercent,proto3" json:"directory_percent,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JournalUsage) Reset() {
@@ -479,6 +481,13 @@ func (x *JournalUsage) GetWriterCount() int64 {
 func (x *JournalUsage) GetFreeMemoryBytes() int64 {
 	if x != nil {
 		return x.FreeMemoryBytes
+	}
+	return 0
+}
+
+func (x *JournalUsage) GetDirectoryPercent() int64 {
+	if x != nil {
+		return x.DirectoryPercent
 	}
 	return 0
 }
@@ -1984,14 +1993,15 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\bR\x06sealed\x12/\n" +
 	"\x05usage\x18\x04 \x01(\v2\x19.phasordb.v1.JournalUsageR\x05usage\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x10R\x04time\"\x9d\x01\n" +
+	"\x04time\x18\x05 \x01(\x10R\x04time\"\xca\x01\n" +
 	"\fJournalUsage\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x03R\tusedBytes\x12\x1f\n" +
 	"\vquota_bytes\x18\x02 \x01(\x03R\n" +
 	"quotaBytes\x12!\n" +
 	"\fwriter_count\x18\x03 \x01(\x03R\vwriterCount\x12*\n" +
-	"\x11free_memory_bytes\x18\x04 \x01(\x03R\x0ffreeMemoryBytes\"0\n" +
+	"\x11free_memory_bytes\x18\x04 \x01(\x03R\x0ffreeMemoryBytes\x12+\n" +
+	"\x11directory_percent\x18\x05 \x01(\x03R\x10directoryPercent\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\xfb\x01\n" +

@@ -425,6 +425,11 @@ func (m *JournalUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectoryPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryPercent))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.FreeMemoryBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FreeMemoryBytes))
 		i--
@@ -915,6 +920,9 @@ func (m *JournalUsage) SizeVT() (n int) {
 	}
 	if m.FreeMemoryBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FreeMemoryBytes))
+	}
+	if m.DirectoryPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectoryPercent))
 	}
 	n += len(m.unknownFields)
 	return n

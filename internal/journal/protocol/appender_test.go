@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/phasordb/phasordb/internal/journal/record"
@@ -203,6 +204,13 @@ func TestFlushIsNeededAboveAFairShareOfHalfTheQuota(t *testing.T) {
 			t.Errorf("IsFlushNeeded=%t for %+v", actual, test)
 		}
 	}
+}
+
+func TestLargeJournalsFlushWhenTheLogFillsTheDirectory(t *testing.T) {
+	usage := &pb.JournalUsage{UsedBytes: 400, QuotaBytes: 1000, WriterCount: 5, DirectoryPercent: 75}
+	require.True(t, IsFlushCheaperThanRewrite(usage, 50, 0.7))
+	require.False(t, IsFlushCheaperThanRewrite(usage, 49, 0.7))
+	require.False(t, IsFlushCheaperThanRewrite(usage, 50, 0.8))
 }
 
 func TestReserveCoversEveryWriterUpToAPartOfTheQuota(t *testing.T) {

@@ -51,6 +51,7 @@ func (s *Store) getExcessLogBytes() int64 {
 // getUsage reports as FreeMemoryBytes the smallest of the limits that rewrites relieve without a flush.
 func (s *Store) getUsage() *pb.JournalUsage {
 	freeBytes := min(s.config.MemoryLimitBytes-s.memoryBytes, maxLoggedBytes-s.loggedBytes, s.getDirectoryFreeBytes()/2)
+	directoryPercent := 100 - 100*max(s.getDirectoryFreeBytes(), 0)/max(s.directoryLimitBytes, 1)
 	return &pb.JournalUsage{UsedBytes: s.usedBytes, QuotaBytes: s.quotaBytes, WriterCount: s.writerCount,
-		FreeMemoryBytes: freeBytes}
+		FreeMemoryBytes: freeBytes, DirectoryPercent: directoryPercent}
 }

@@ -25,6 +25,8 @@ const (
 	// each raises it by a random part of the remaining quota, and of the buffer limit.
 	maxQuotaJitter  = 0.4
 	maxBufferJitter = 0.1
+	// The threshold for a replica's directory leaves this part of what the one for the quota leaves: 70% for 50%.
+	directoryReserveRatio = 0.6
 )
 
 // Journal is the part of *writer.Writer that a Flusher uses.
@@ -134,6 +136,9 @@ func (f *Flusher) isQuotaLow() bool {
 	usage := f.config.Journal.GetUsage()
 	threshold := float64(f.config.QuotaPercent) / 100
 	threshold += f.jitter * maxQuotaJitter * (1 - threshold)
+	if protocol.IsFlushCheaperThanRewrite(usage, f.GetUnflushedBytes(), 1-directoryReserveRatio*(1-threshold)) {
+		return true
+	}
 	return protocol.IsFlushNeeded(usage, f.GetUnflushedBytes()) &&
 		float64(usage.UsedBytes) >= threshold*float64(usage.QuotaBytes)
 }
