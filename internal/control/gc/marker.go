@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
@@ -70,14 +71,11 @@ func (c *Collector) claimStore(ctx context.Context, readState func(context.Conte
 			return err
 		case info.Name == ownName, info.Name == formatGenerationMarkerName(snapshot):
 			// The names differ if the config store has returned to a state before its finalization.
-			data, err := c.objects.ReadAt(ctx, info.Name, 0, int(info.Size))
+			markerRevision, err := c.readMarker(ctx, info, snapshot)
 			if err != nil {
 				return err
 			}
-			decoder := wire.NewCheckedDecoder(data, markerVersion)
-			if revision = max(revision, decoder.ReadUint64()); decoder.Finish() != nil {
-				return fmt.Errorf("%w: object %q is corrupt: %w", ErrSuspended, info.Name, decoder.Finish())
-			}
+			revision = max(revision, markerRevision)
 		case strings.HasPrefix(info.Name, formatMarkerName(snapshot.ClusterID)):
 			// It belongs to another generation. The checkpoints fence the collectors of the earlier one.
 		case len(info.Name) == markerNameLength, len(info.Name) == generationMarkerNameLength, info.Name == restoredMarker:
@@ -104,4 +102,27 @@ func (c *Collector) claimStore(ctx context.Context, readState func(context.Conte
 		return fmt.Errorf("%w: object %q shows that the store holds data that this config store does not know; delete that object to give the data up", ErrSuspended, foreignName)
 	}
 	return nil
+}
+
+// readMarker returns the revision of a marker of the cluster of state. Before format version 2, the collectors
+// of all generations share one. After a restore, it therefore counts only as far as a checkpoint confirms it.
+func (c *Collector) readMarker(ctx context.Context, info objectstore.ObjectInfo, state *cluster.State) (uint64, error) {
+	data, err := c.objects.ReadAt(ctx, info.Name, 0, int(info.Size))
+	if err != nil {
+		return 0, err
+	}
+	decoder := wire.NewCheckedDecoder(data, markerVersion)
+	revision := decoder.ReadUint64()
+	if err := decoder.Finish(); err != nil {
+		return 0, fmt.Errorf("%w: object %q is corrupt: %w", ErrSuspended, info.Name, err)
+	}
+	if state.Generation == 0 || info.Name != formatMarkerName(state.ClusterID) {
+		return revision, nil
+	}
+	entries, err := checkpoint.List(ctx, c.objects)
+	newest, isFound := checkpoint.FindNewest(entries)
+	if isFound && newest.Version.Generation == state.Generation {
+		revision = min(revision, uint64(newest.Version.Revision))
+	}
+	return revision, err
 }
