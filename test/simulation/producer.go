@@ -109,6 +109,7 @@ func (p *producer) openSession(session *writequeue.Session) {
 	ctx, cancel := context.WithCancel(context.Background())
 	connection := &writeConnection{cancel: cancel, decoder: newMutationDecoder(p.workload.streams)}
 	p.connections[session] = connection
+	p.cluster.count("sessions")
 	p.workload.forwarders[session.Address] = session.Forwarder
 	if session.Forwarder != pathselect.Direct {
 		p.cluster.count("forwarded sessions")
