@@ -93,7 +93,7 @@ func TestAttestedMajorityWaitsForTheRemainingReplica(t *testing.T) {
 }
 
 func TestSealFailsIfOnlyAMinorityStoresTheTail(t *testing.T) {
-	state, client := startGroup(t, &mockReplica{last: 4}, &mockReplica{last: 4, refusesTail: true}, &mockReplica{last: 4, refusesTail: true})
+	state, client := startGroup(t, &mockReplica{last: 4}, &mockReplica{last: 3, refusesTail: true}, &mockReplica{last: 2, refusesTail: true})
 	if _, err := client.Seal(t.Context(), state, state.Journals[1]); !errors.Is(err, protocol.ErrNoSealQuorum) {
 		t.Fatalf("err=%v, expected %v", err, protocol.ErrNoSealQuorum)
 	}

@@ -17,7 +17,7 @@ var (
 // Seal is a proposal for the end of a journal.
 type Seal struct {
 	End uint64
-	// Tail must be durable on a majority before End is proposed to the config store.
+	// Tail has the records that must be copied to a majority before End is proposed to the config store.
 	Tail []*pb.Record
 }
 
@@ -28,7 +28,7 @@ type Seal struct {
 func DecideSeal(replies []*pb.SealResponse) (Seal, error) {
 	var replyCount, voterCount, lostCount int
 	var seal Seal
-	records := map[uint64]*pb.Record{}
+	records, copyCounts := map[uint64]*pb.Record{}, map[uint64]int{}
 	for _, reply := range replies {
 		if reply == nil {
 			continue
@@ -42,6 +42,7 @@ func DecideSeal(replies []*pb.SealResponse) (Seal, error) {
 		seal.End = max(seal.End, reply.Commit)
 		for _, record := range reply.Tail {
 			records[record.Sequence] = record
+			copyCounts[record.Sequence]++
 		}
 	}
 	majority := cluster.Majority(len(replies))
@@ -53,7 +54,9 @@ func DecideSeal(replies []*pb.SealResponse) (Seal, error) {
 			ErrNoSealQuorum, replyCount, len(replies), replyCount-voterCount)
 	}
 	for ; records[seal.End+1] != nil; seal.End++ {
-		seal.Tail = append(seal.Tail, records[seal.End+1])
+		if copyCounts[seal.End+1] < majority {
+			seal.Tail = append(seal.Tail, records[seal.End+1])
+		}
 	}
 	return seal, nil
 }

@@ -29,6 +29,8 @@ func TestDecideSeal(t *testing.T) {
 		"a majority decides without the rest":        {replies: replies{makeVote(2, 3), nil, makeVote(1)}, end: 3, tailCount: 1},
 		"a gap below a commit index does not count":  {replies: replies{makeVote(0, 1), makeVote(5, 6), nil}, end: 6, tailCount: 1},
 		"the union ends at its first gap":            {replies: replies{makeVote(0, 1, 5), makeVote(0, 2, 3), nil}, end: 3, tailCount: 3},
+		"a record on a majority is not copied":       {replies: replies{makeVote(0, 1), makeVote(0, 1, 2), nil}, end: 2, tailCount: 1},
+		"two copies of five are too few":             {replies: replies{makeVote(0, 1), makeVote(0, 1), makeVote(0), nil, nil}, end: 1, tailCount: 1},
 		"all replicas decide though they abstain":    {replies: replies{restarted, restarted, replaced}, end: 4},
 		"three voters of five decide":                {replies: replies{makeVote(1), makeVote(1), restarted, nil, makeVote(1)}, end: 4},
 		"one reply is no quorum":                     {replies: replies{makeVote(1), nil, nil}, err: ErrNoSealQuorum},
