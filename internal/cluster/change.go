@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"maps"
 	"slices"
 )
 
@@ -42,7 +43,8 @@ func (s Step) GetJournalID() JournalID {
 
 // A Decision computes the steps that remain to reach a goal, and none once it
 // is reached. The config store evaluates it again after every attempt, whether
-// that succeeded, failed or has an unknown outcome. Steps are independent.
+// that succeeded, failed or has an unknown outcome. Steps are independent, except that
+// from format version 2 on, those on a journal and on the ranges that it owns commit together.
 type Decision func(*State) ([]Step, error)
 
 // updateJournals applies update to each journal that exists and that it changes.
@@ -74,6 +76,20 @@ func DecideEnd(id JournalID, end uint64) Decision {
 			journal.State, journal.End = Sealed, end
 		}
 	})
+}
+
+// ProjectSeals returns the state that the steps of seals would produce. Its records keep
+// their revisions, so that further steps can be decided on it and committed with those.
+func (s *State) ProjectSeals(steps []Step) *State {
+	if len(steps) == 0 {
+		return s
+	}
+	projected := *s
+	projected.Journals = maps.Clone(s.Journals)
+	for _, step := range steps {
+		projected.Journals[step.Journal.ID] = step.Journal
+	}
+	return &projected
 }
 
 // BeginDrain excludes a node from placement.

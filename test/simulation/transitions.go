@@ -110,7 +110,7 @@ func (k *checker) checkJournalChange(before, after *cluster.Journal) {
 
 func (k *checker) checkRangeTransfer(previous *cluster.State, before, after *cluster.Range) {
 	c, history := k.cluster, k.ranges[after.Index]
-	source := previous.Journals[before.Owner]
+	source := k.state.Journals[before.Owner] // A takeover decides the end in the same transaction.
 	isValid := after.Epoch == before.Epoch+1 && previous.IsOpen(after.Owner) && bytes.Equal(before.Root, after.Root)
 	if source != nil {
 		keepsSlices := len(after.Pending) == len(before.Pending)+1 && after.Flushed == before.Flushed

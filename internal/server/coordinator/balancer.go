@@ -29,7 +29,7 @@ type balancer struct {
 	network             peer.Network
 	store               configStore
 	beginSeals          beginSealsFunc
-	getPlanner          func() placement.Planner
+	getPlanner          func(*cluster.State) placement.Planner
 	countHealthyMembers func(state *cluster.State, group string) int
 
 	// shortageStart is zero unless a journal group is nearly full.
@@ -66,7 +66,7 @@ func (b *balancer) reconcilePlacement(
 	if err != nil {
 		return
 	}
-	planner := b.getPlanner()
+	planner := b.getPlanner(state)
 	handoffs := planner.PlanDrains(state)
 	for source, ranges := range diagnosis.SlowReplays {
 		handoffs[source] = planner.Evacuate(state, source, ranges)

@@ -38,11 +38,13 @@ type Controller struct {
 func startController(
 	ctx context.Context, scheduler task.Scheduler, network peer.Network, store *configstore.Store, config Config,
 ) *Controller {
-	sealer := &sealer{scheduler: scheduler, store: store, groups: group.Client{Scheduler: scheduler, Network: network}}
+	proposals := newEndProposals(scheduler)
+	groups := group.Client{Scheduler: scheduler, Network: network}
+	sealer := &sealer{scheduler: scheduler, store: store, groups: groups, proposals: proposals}
 	detector := newDetector(scheduler, network, store, sealer.beginSeals)
 	controller := &Controller{store: store, detector: detector}
-	measurements := &measurements{store: store, detector: detector, ignoresLoad: config.IgnoreLoad}
-	reassigner := &reassigner{scheduler: scheduler, store: store, getPlanner: measurements.getPlanner}
+	measurements := &measurements{detector: detector, ignoresLoad: config.IgnoreLoad}
+	reassigner := &reassigner{scheduler: scheduler, store: store, proposals: proposals, getPlanner: measurements.getPlanner}
 	balancer := &balancer{
 		scheduler:           scheduler,
 		network:             network,

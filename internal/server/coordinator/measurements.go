@@ -11,7 +11,6 @@ import (
 
 // measurements holds what placement knows about the load and the health of the nodes.
 type measurements struct {
-	store       configStore
 	detector    *detector
 	ignoresLoad bool
 	latest      atomic.Pointer[placement.Planner]
@@ -45,8 +44,8 @@ func (m *measurements) recordStatuses(rangeCount int, statuses nodeStatuses, unh
 }
 
 // getPlanner also excludes the nodes that are quarantined or slow, or whose heartbeats do not reach their replicas now.
-func (m *measurements) getPlanner() placement.Planner {
-	planner, state := m.getLatest(), m.store.Snapshot()
+func (m *measurements) getPlanner(state *cluster.State) placement.Planner {
+	planner := m.getLatest()
 	restrictions := m.detector.findRestrictions(state)
 	for id, isUnhealthy := range planner.Excluded {
 		restrictions.Excluded[id] = restrictions.Excluded[id] || isUnhealthy

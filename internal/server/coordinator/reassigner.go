@@ -12,11 +12,12 @@ import (
 
 const reassignRetryDelay = 100 * time.Millisecond
 
-// reassigner gives every orphaned range an owner.
+// reassigner commits the proposed ends, and gives every orphaned range an owner.
 type reassigner struct {
 	scheduler  task.Scheduler
 	store      configStore
-	getPlanner func() placement.Planner
+	proposals  *endProposals
+	getPlanner func(*cluster.State) placement.Planner
 
 	joins joinTracker
 	// orphanedSince is the zero time while every range has an owner.
@@ -25,31 +26,47 @@ type reassigner struct {
 
 func (r *reassigner) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		state, superseded := r.store.Watch()
-		if len(placement.ListOrphans(state)) == 0 {
-			r.orphanedSince = time.Time{}
-			r.scheduler.Wait(ctx, superseded)
-			continue
+		_, superseded := r.store.Watch()
+		state, steps := r.proposals.listSteps(r.store)
+		sealed := state
+		// At format version 1, the end and the transfers do not fit into one transaction.
+		if state.Permits(cluster.FormatVersion2) {
+			sealed = state.ProjectSeals(steps)
 		}
-		r.reassignOrphans(ctx, state)
-		retryContext, cancel := r.scheduler.WithTimeout(ctx, reassignRetryDelay)
-		r.scheduler.Wait(retryContext, superseded)
-		cancel()
+		if len(placement.ListOrphans(sealed)) > 0 {
+			steps = append(steps, r.planTransfers(sealed)...)
+		} else {
+			r.orphanedSince = time.Time{}
+		}
+		if len(steps) > 0 {
+			_ = r.store.Commit(ctx, state, steps) // It fails only when ctx ends.
+		} else {
+			r.waitForWork(ctx, superseded)
+		}
 	}
 }
 
-func (r *reassigner) reassignOrphans(ctx context.Context, state *cluster.State) {
+func (r *reassigner) waitForWork(ctx context.Context, superseded <-chan struct{}) {
+	if !r.orphanedSince.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = r.scheduler.WithTimeout(ctx, reassignRetryDelay)
+		defer cancel()
+	}
+	r.scheduler.Select(task.Channels{superseded, r.proposals.isReady, ctx.Done()})
+}
+
+func (r *reassigner) planTransfers(state *cluster.State) []cluster.Step {
 	now := r.scheduler.Now()
 	if r.orphanedSince.IsZero() {
 		r.orphanedSince = now
 	}
 	r.joins.observeState(now, state)
 	waited := min(now.Sub(r.orphanedSince), now.Sub(r.joins.lastJoinTime))
-	steps := r.getPlanner().Reassign(state, waited)
+	steps := r.getPlanner(state).Reassign(state, waited)
 	if len(steps) > 0 {
 		slog.Info("reassigning ranges", "ranges", len(steps))
-		_ = r.store.Commit(ctx, state, steps) // It fails only when ctx ends.
 	}
+	return steps
 }
 
 // joinTracker records when the newest journal was first observed.

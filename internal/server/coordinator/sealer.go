@@ -28,6 +28,7 @@ type sealer struct {
 	scheduler task.Scheduler
 	store     configStore
 	groups    group.Client
+	proposals *endProposals
 }
 
 // beginSeals records the seals in the config store. After a failure, the caller decides again.
@@ -92,10 +93,14 @@ func (s *sealer) finishSeal(ctx context.Context, id cluster.JournalID) {
 		if journal == nil || journal.State != cluster.Sealing {
 			return
 		}
-		end, err := s.groups.Seal(ctx, state, journal)
+		err := s.proposals.runSeal(id, func() (cluster.Decision, error) {
+			end, err := s.groups.Seal(ctx, state, journal)
+			if err == nil {
+				slog.Info("sealed a journal", "node", journal.Node, "journal", id, "end", end)
+			}
+			return cluster.DecideEnd(id, end), err
+		})
 		if err == nil {
-			slog.Info("sealed a journal", "node", journal.Node, "journal", id, "end", end)
-			_, _ = s.store.Update(ctx, cluster.DecideEnd(id, end)) // It fails only when ctx ends.
 			return
 		}
 		if attempt%sealAttemptsPerError == 0 {
