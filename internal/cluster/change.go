@@ -33,12 +33,16 @@ type Step struct {
 	DeleteSnapshot   *Snapshot
 }
 
-// GetJournalID returns the journal that the step changes, or zero.
+// GetJournalID returns the journal that the step changes or whose node it quarantines, or zero.
 func (s Step) GetJournalID() JournalID {
-	if s.Journal == nil {
+	switch {
+	case s.Journal != nil:
+		return s.Journal.ID
+	case s.Quarantine != nil && len(s.Guards) > 0:
+		return s.Guards[0].ID
+	default:
 		return 0
 	}
-	return s.Journal.ID
 }
 
 // A Decision computes the steps that remain to reach a goal, and none once it
@@ -86,8 +90,13 @@ func (s *State) ProjectSeals(steps []Step) *State {
 	}
 	projected := *s
 	projected.Journals = maps.Clone(s.Journals)
+	projected.Quarantines = maps.Clone(s.Quarantines)
 	for _, step := range steps {
-		projected.Journals[step.Journal.ID] = step.Journal
+		if step.Quarantine != nil {
+			projected.Quarantines[step.Quarantine.Node] = step.Quarantine
+		} else {
+			projected.Journals[step.Journal.ID] = step.Journal
+		}
 	}
 	return &projected
 }

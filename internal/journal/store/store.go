@@ -7,8 +7,8 @@
 //     journal is sealed here.
 //   - A segment is freed only after every range that it covers has released it,
 //     and its bytes are deleted only after that is durable.
-//   - A seal need not be stored: it is in the config store before any replica
-//     hears of it, and Open takes a linearizable read of the config store.
+//   - A seal need not be stored. Open takes a state that either shows the seal, or whose
+//     announcement of this start keeps its end from committing: see cluster.SealDirectly.
 package store
 
 import (

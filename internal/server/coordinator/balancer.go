@@ -55,9 +55,9 @@ func (b *balancer) observeShortage(statuses nodeStatuses) (mustWait bool) {
 func (b *balancer) reconcilePlacement(
 	ctx context.Context, diagnosis placement.Diagnosis, statuses nodeStatuses, mayRebalance bool,
 ) {
+	b.beginSeals(ctx, listFailures(diagnosis.Failed))
 	ctx, cancel := b.scheduler.WithTimeout(ctx, actionTimeout)
 	defer cancel()
-	b.beginSeals(ctx, listFailures(diagnosis.Failed))
 	hasDecayed := func(quarantine *cluster.Quarantine) bool { return quarantine.GetLevel(b.scheduler.Now()) == 0 }
 	if _, err := b.store.Update(ctx, cluster.DeleteQuarantines(hasDecayed)); err != nil {
 		return

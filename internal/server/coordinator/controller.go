@@ -25,6 +25,7 @@ type configStore interface {
 	Follow(context.Context, func(*cluster.State))
 	Update(context.Context, cluster.Decision) (*cluster.State, error)
 	Commit(context.Context, *cluster.State, []cluster.Step) error
+	WaitForQuorum(context.Context) error
 }
 
 // Controller is the running reconciliation loops of one generation.

@@ -21,11 +21,11 @@ type endProposals struct {
 
 	mutex            sync.Mutex
 	runningSealCount int
-	decisions        map[cluster.JournalID]cluster.Decision
+	decisions        map[cluster.JournalID][]cluster.Decision
 }
 
 func newEndProposals(scheduler task.Scheduler) *endProposals {
-	return &endProposals{scheduler: scheduler, isReady: task.NewSignal(), decisions: map[cluster.JournalID]cluster.Decision{}}
+	return &endProposals{scheduler: scheduler, isReady: task.NewSignal(), decisions: map[cluster.JournalID][]cluster.Decision{}}
 }
 
 // runSeal proposes the decision that seal returns, unless that fails.
@@ -40,7 +40,7 @@ func (p *endProposals) runSeal(id cluster.JournalID, seal func() (cluster.Decisi
 	if err != nil {
 		return err
 	}
-	p.decisions[id] = decide
+	p.decisions[id] = append(p.decisions[id], decide)
 	if p.runningSealCount == 0 {
 		p.isReady.Notify()
 	} else {
@@ -55,8 +55,13 @@ func (p *endProposals) listSteps(store configStore) (_ *cluster.State, steps []c
 	defer p.mutex.Unlock()
 	state := store.Snapshot() // With the mutex held, no proposal was made on a later state.
 	for _, id := range slices.Sorted(maps.Keys(p.decisions)) {
-		remaining, _ := p.decisions[id](state) // These decisions have no error.
-		steps = append(steps, remaining...)
+		var remaining []cluster.Step
+		for _, decide := range p.decisions[id] {
+			if len(remaining) == 0 {
+				remaining, _ = decide(state) // These decisions have no error.
+			}
+		}
+		steps = cluster.AppendSealSteps(steps, remaining...)
 		if len(remaining) == 0 {
 			delete(p.decisions, id)
 		}

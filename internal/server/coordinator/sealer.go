@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -15,7 +16,9 @@ import (
 const (
 	// A decision to seal is dropped if the config store does not take it in this
 	// time, because the node may have recovered.
-	beginSealTimeout     = 2 * time.Second
+	beginSealTimeout = 2 * time.Second
+	// A direct seal that has not committed in this time is followed by a mark.
+	directSealTimeout    = 30 * time.Millisecond
 	sealRetryDelay       = 50 * time.Millisecond
 	sealAttemptsPerError = 100
 )
@@ -23,28 +26,75 @@ const (
 // beginSealsFunc is sealer.beginSeals.
 type beginSealsFunc func(ctx context.Context, failures []cluster.Failure)
 
-// sealer takes journals from Open through Sealing to Sealed.
+// sealer takes journals from Open to Sealed, directly or through the mark Sealing.
 type sealer struct {
 	scheduler task.Scheduler
 	store     configStore
 	groups    group.Client
 	proposals *endProposals
+	// directSeals has the ID of each journal for which sealDirectly runs.
+	directSeals sync.Map
 }
 
-// beginSeals records the seals in the config store. After a failure, the caller decides again.
+// beginSeals returns once the suspicions are in the config store, which holds their budget.
+// If a seal does not begin, the caller decides again.
 func (s *sealer) beginSeals(ctx context.Context, failures []cluster.Failure) {
-	if len(failures) == 0 {
-		return
-	}
 	state := s.store.Snapshot()
+	var marked []cluster.Failure
 	for _, failure := range failures {
-		if state.IsOpen(failure.Journal) {
-			logSeal(state, state.Journals[failure.Journal], failure.Reason)
+		if !state.IsOpen(failure.Journal) {
+			continue
 		}
+		if failure.IsSuspicion || !state.Permits(cluster.FormatVersion2) {
+			marked = append(marked, failure)
+		} else {
+			_, isRunning := s.directSeals.LoadOrStore(failure.Journal, true)
+			if isRunning {
+				continue
+			}
+			s.scheduler.Go(func() { s.sealDirectly(ctx, state, failure) })
+		}
+		logSeal(state, state.Journals[failure.Journal], failure.Reason)
 	}
+	s.markJournals(ctx, marked...)
+}
+
+func (s *sealer) markJournals(ctx context.Context, failures ...cluster.Failure) {
 	ctx, cancel := s.scheduler.WithTimeout(ctx, beginSealTimeout)
 	defer cancel()
 	_, _ = s.store.Update(ctx, cluster.SealAndQuarantine(s.scheduler.Now(), failures))
+}
+
+// sealDirectly saves the commit of the mark, unless the seal is slow or a replica restarts meanwhile.
+func (s *sealer) sealDirectly(ctx context.Context, state *cluster.State, failure cluster.Failure) {
+	defer s.directSeals.Delete(failure.Journal)
+	attemptContext, cancel := s.scheduler.WithTimeout(ctx, directSealTimeout)
+	defer cancel()
+	// Without a config store, no other node could take the ranges of one that recovers.
+	if s.store.WaitForQuorum(attemptContext) == nil {
+		journal := state.Journals[failure.Journal]
+		s.scheduler.Go(func() {
+			_ = s.proposeEnd(ctx, state, journal, func(end uint64) cluster.Decision {
+				return cluster.SealDirectly(s.scheduler.Now(), failure, end, state.ListMembers(journal.Group))
+			})
+		})
+		_, _ = s.store.WaitUntil(attemptContext, func(state *cluster.State) bool { return !state.IsOpen(journal.ID) })
+	}
+	s.markJournals(ctx, failure)
+}
+
+// proposeEnd seals journal on its replicas, and proposes the result of makeDecision.
+func (s *sealer) proposeEnd(
+	ctx context.Context, state *cluster.State, journal *cluster.Journal, makeDecision func(end uint64) cluster.Decision,
+) error {
+	return s.proposals.runSeal(journal.ID, func() (cluster.Decision, error) {
+		end, err := s.groups.Seal(ctx, state, journal)
+		if err != nil {
+			return nil, err
+		}
+		slog.Info("sealed a journal", "node", journal.Node, "journal", journal.ID, "end", end)
+		return makeDecision(end), nil
+	})
 }
 
 func listFailures(reasons map[cluster.JournalID]string) (failures []cluster.Failure) {
@@ -93,13 +143,7 @@ func (s *sealer) finishSeal(ctx context.Context, id cluster.JournalID) {
 		if journal == nil || journal.State != cluster.Sealing {
 			return
 		}
-		err := s.proposals.runSeal(id, func() (cluster.Decision, error) {
-			end, err := s.groups.Seal(ctx, state, journal)
-			if err == nil {
-				slog.Info("sealed a journal", "node", journal.Node, "journal", id, "end", end)
-			}
-			return cluster.DecideEnd(id, end), err
-		})
+		err := s.proposeEnd(ctx, state, journal, func(end uint64) cluster.Decision { return cluster.DecideEnd(id, end) })
 		if err == nil {
 			return
 		}

@@ -128,6 +128,10 @@ func (r *Replica) openStore(ctx context.Context) error {
 		return err
 	}
 	r.diskID = state.Replicas[r.config.ID].DiskID
+	state, err = r.configStore.Update(ctx, cluster.AnnounceStart(state.Replicas[r.config.ID]))
+	if err != nil {
+		return err
+	}
 	storeConfig := r.makeStoreConfig()
 	storeConfig.DiskID, storeConfig.BeforeDelete = r.diskID, r.checkpoints.save
 	r.store, err = store.Open(r.directory, storeConfig, state)

@@ -1,0 +1,49 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+)
+
+// SealDirectly is SealAndQuarantine and DecideEnd in one transaction, for a journal that its replicas have
+// sealed while it was still open. members are their records from before that. A replica that has restarted
+// since then has forgotten the seal, so its AnnounceStart voids this decision.
+func SealDirectly(now time.Time, failure Failure, end uint64, members []*Replica) Decision {
+	return func(state *State) ([]Step, error) {
+		hasChanged := func(member *Replica) bool { return state.Replicas[member.ID].Revision != member.Revision }
+		if slices.ContainsFunc(members, hasChanged) {
+			return nil, nil
+		}
+		steps, err := SealAndQuarantine(now, []Failure{failure})(state)
+		for index := range steps {
+			step := &steps[index]
+			step.Guards, step.ReplicaGuards = []*Journal{state.Journals[failure.Journal]}, members
+			if step.Journal != nil {
+				step.Journal.State, step.Journal.End = Sealed, end
+			}
+		}
+		return steps, err
+	}
+}
+
+// AppendSealSteps omits a second quarantine of a node, because etcd refuses a request that writes one key twice.
+func AppendSealSteps(steps []Step, added ...Step) []Step {
+	for _, step := range added {
+		isSameKey := func(other Step) bool { return other.Quarantine != nil && other.Quarantine.Node == step.Quarantine.Node }
+		if step.Quarantine == nil || !slices.ContainsFunc(steps, isSameKey) {
+			steps = append(steps, step)
+		}
+	}
+	return steps
+}
+
+// AnnounceStart changes the revision of the record that a starting replica has loaded.
+// The replica must not serve any journal on an earlier state than the resulting one.
+func AnnounceStart(loaded *Replica) Decision {
+	return func(state *State) ([]Step, error) {
+		if state.Permits(FormatVersion2) && state.Replicas[loaded.ID].Revision == loaded.Revision {
+			return []Step{{Replica: loaded}}, nil
+		}
+		return nil, state.CheckDisk(loaded.ID, loaded.DiskID)
+	}
+}
