@@ -46,8 +46,10 @@ type Client struct {
 	cancel context.CancelFunc
 
 	queryPaths    *queryPaths
-	queryServices sync.Map // From queryEndpoint to pbconnect.QueryServiceClient.
-	callPacers    sync.Map // From address to *callPacer.
+	queryServices *sync.Map // From queryEndpoint to pbconnect.QueryServiceClient.
+	callPacers    *sync.Map // From address to *callPacer.
+	// snapshotID is set in a result of OpenSnapshot, which shares all other fields.
+	snapshotID series.SnapshotID
 }
 
 // Owner identifies a storage node.
@@ -74,7 +76,7 @@ func Connect(ctx context.Context, urls string, options Options) (*Client, error)
 			}
 		}
 	}
-	c := &Client{dialer: transport.NewDialer(tlsConfig, options.Token)}
+	c := &Client{dialer: transport.NewDialer(tlsConfig, options.Token), queryServices: new(sync.Map), callPacers: new(sync.Map)}
 	c.dialer.SetDialFunc(options.DialContext)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.routes = newRouteWatcher(c.dialer, seeds)
@@ -88,8 +90,11 @@ func Connect(ctx context.Context, urls string, options Options) (*Client, error)
 }
 
 // Close releases the connections, and closes the Client's Writers. Pending
-// and later operations fail with ErrClosed.
+// and later operations fail with ErrClosed. It does nothing on a result of OpenSnapshot.
 func (c *Client) Close() {
+	if c.snapshotID != 0 {
+		return
+	}
 	c.cancel()
 	c.dialer.Close()
 }

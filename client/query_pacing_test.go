@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,7 +16,8 @@ import (
 
 func TestConcurrencyOfQueriesToOneNodeRisesGradually(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &Client{ctx: t.Context(), dialer: transport.NewDialer(nil, ""), routes: newRouteWatcher(nil, nil)}
+		c := &Client{ctx: t.Context(), dialer: transport.NewDialer(nil, ""), routes: newRouteWatcher(nil, nil),
+			queryServices: new(sync.Map), callPacers: new(sync.Map)}
 		c.queryPaths = newQueryPaths(c)
 		c.dialer.SetDialFunc(func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed })
 		c.routes.current.Store(&routeTable{routes: []writequeue.Route{

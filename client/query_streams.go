@@ -31,16 +31,10 @@ func (c *Client) FindStreams(ctx context.Context, filter series.StreamFilter, li
 	if limit < 0 || limit > math.MaxInt32 {
 		return nil, 0, series.Errorf(series.CodeInvalid, "limit=%d, expected 0 to %d", limit, math.MaxInt32)
 	}
-	call := routedCall{client: c, ranges: make([]uint32, c.RangeCount())}
-	for index := range call.ranges {
-		call.ranges[index] = uint32(index)
-	}
 	var mutex sync.Mutex
-	call.send = func(ctx context.Context, service pbconnect.QueryServiceClient, indexes []int) error {
-		request := &pb.ListStreamsRequest{Prefix: filter.Prefix, Contains: filter.Contains, Tags: filter.Tags, After: pb.NewStream(filter.After), Limit: uint32(limit)}
-		for _, index := range indexes {
-			request.Ranges = append(request.Ranges, uint32(index))
-		}
+	err = c.callAllRanges(ctx, func(ctx context.Context, service pbconnect.QueryServiceClient, ranges []uint32) error {
+		request := &pb.ListStreamsRequest{Ranges: ranges, Prefix: filter.Prefix, Contains: filter.Contains, Tags: filter.Tags,
+			After: pb.NewStream(filter.After), Limit: uint32(limit), Snapshot: uint64(c.snapshotID)}
 		response, err := service.ListStreams(ctx, request)
 		if err != nil {
 			return err
@@ -54,9 +48,25 @@ func (c *Client) FindStreams(ctx context.Context, filter series.StreamFilter, li
 			streams = series.SortStreams(streams, limit)
 		}
 		return nil
-	}
-	if err := call.run(ctx); err != nil {
+	})
+	if err != nil {
 		return nil, 0, err
 	}
 	return series.SortStreams(streams, limit), matchCount, nil
+}
+
+// callAllRanges is a routedCall with one item for each range.
+func (c *Client) callAllRanges(ctx context.Context, send func(context.Context, pbconnect.QueryServiceClient, []uint32) error) error {
+	call := routedCall{client: c, ranges: make([]uint32, c.RangeCount())}
+	for index := range call.ranges {
+		call.ranges[index] = uint32(index)
+	}
+	call.send = func(ctx context.Context, service pbconnect.QueryServiceClient, indexes []int) error {
+		ranges := make([]uint32, len(indexes))
+		for position, index := range indexes {
+			ranges[position] = uint32(index)
+		}
+		return send(ctx, service, ranges)
+	}
+	return call.run(ctx)
 }

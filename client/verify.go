@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/phasordb/phasordb/internal/pb"
@@ -129,10 +130,18 @@ func (v *Verification) addRange(index uint32, response *pb.VerifyRangeResponse) 
 	}
 }
 
-// callAnyNode tries the nodes in turn, from the one that firstNode selects. It
-// abandons a call to a node that has lost all its ranges, which may be paused.
+// callAnyNode is callServiceOnAnyNode for the storage service.
 func callAnyNode[Request, Response any](ctx context.Context, c *Client, firstNode int,
 	method func(pbconnect.StorageServiceClient, context.Context, Request) (Response, error), request Request,
+) (Response, error) {
+	return callServiceOnAnyNode(ctx, c, firstNode, pbconnect.NewStorageServiceClient, method, request)
+}
+
+// callServiceOnAnyNode tries the nodes in turn, from the one that firstNode selects. It
+// abandons a call to a node that has lost all its ranges, which may be paused.
+func callServiceOnAnyNode[Service, Request, Response any](ctx context.Context, c *Client, firstNode int,
+	newService func(connect.HTTPClient, string, ...connect.ClientOption) Service,
+	method func(Service, context.Context, Request) (Response, error), request Request,
 ) (response Response, err error) {
 	err = series.Errorf(series.CodeUnavailable, "no node owns a range")
 	for attempt := 0; attempt < maxVerifyAttempts && series.AsError(err).Retryable(); attempt++ {
@@ -153,7 +162,7 @@ func callAnyNode[Request, Response any](ctx context.Context, c *Client, firstNod
 				cancel()
 			}
 		})
-		response, err = method(transport.NewClient(c.dialer, owner.Address, pbconnect.NewStorageServiceClient), callContext, request)
+		response, err = method(transport.NewClient(c.dialer, owner.Address, newService), callContext, request)
 		if cancel(); err == nil {
 			return response, nil
 		}

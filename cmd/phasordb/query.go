@@ -58,11 +58,12 @@ func (f *streamFlags) buildParameters(pairs ...string) url.Values {
 // selectionFlags are the flags of the commands that print a table.
 type selectionFlags struct {
 	streamFlags
+	Snapshot   string `placeholder:"NAME" help:"Read this snapshot instead of the live streams."`
 	TimeFormat string `enum:"rfc3339,ns" default:"rfc3339" help:"The form of times in CSV: ${enum}."`
 }
 
 func (f *selectionFlags) buildParameters(pairs ...string) url.Values {
-	return f.streamFlags.buildParameters(append(pairs, "time_format", f.TimeFormat)...)
+	return f.streamFlags.buildParameters(append(pairs, "snapshot", f.Snapshot, "time_format", f.TimeFormat)...)
 }
 
 type intervalFlags struct {

@@ -76,6 +76,7 @@ type QueryRequest struct {
 	// The size at which the page of each target ends. The node may use a smaller one.
 	// With 0, the targets share 3 MiB.
 	PageBytes uint32 `protobuf:"varint,2,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
+	Snapshot  uint64 `protobuf:"fixed64,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // The ID of the snapshot to read, or 0 for the live streams.
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*QueryRequest_Raw_
@@ -129,6 +130,13 @@ func (x *QueryRequest) GetTargets() []*QueryRequest_Target {
 func (x *QueryRequest) GetPageBytes() uint32 {
 	if x != nil {
 		return x.PageBytes
+	}
+	return 0
+}
+
+func (x *QueryRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
 	}
 	return 0
 }
@@ -677,7 +685,8 @@ type ListStreamsRequest struct {
 	Tags     map[string]string      `protobuf:"bytes,4,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Only streams that follow this one in the order of (name, ID) match.
 	After         *Stream `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32  `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"` // 0 is unlimited.
+	Limit         uint32  `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`         // 0 is unlimited.
+	Snapshot      uint64  `protobuf:"fixed64,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // The ID of the snapshot to read, or 0 for the live streams.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +763,13 @@ func (x *ListStreamsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListStreamsRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
 type ListStreamsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Streams       []*Stream              `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"` // The first `limit` matches, in the order of (name, ID).
@@ -806,6 +822,58 @@ func (x *ListStreamsResponse) GetMatchCount() uint64 {
 	return 0
 }
 
+type MeasureSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      uint64                 `protobuf:"fixed64,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Ranges        []uint32               `protobuf:"varint,2,rep,packed,name=ranges,proto3" json:"ranges,omitempty"` // At most 128.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeasureSnapshotRequest) Reset() {
+	*x = MeasureSnapshotRequest{}
+	mi := &file_phasordb_v1_query_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeasureSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeasureSnapshotRequest) ProtoMessage() {}
+
+func (x *MeasureSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_query_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeasureSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*MeasureSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MeasureSnapshotRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *MeasureSnapshotRequest) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
 type QueryRequest_Target struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        []byte                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"` // The 16-byte ID.
@@ -816,7 +884,7 @@ type QueryRequest_Target struct {
 
 func (x *QueryRequest_Target) Reset() {
 	*x = QueryRequest_Target{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[9]
+	mi := &file_phasordb_v1_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +896,7 @@ func (x *QueryRequest_Target) String() string {
 func (*QueryRequest_Target) ProtoMessage() {}
 
 func (x *QueryRequest_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[9]
+	mi := &file_phasordb_v1_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +936,7 @@ type QueryRequest_Raw struct {
 
 func (x *QueryRequest_Raw) Reset() {
 	*x = QueryRequest_Raw{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[10]
+	mi := &file_phasordb_v1_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +948,7 @@ func (x *QueryRequest_Raw) String() string {
 func (*QueryRequest_Raw) ProtoMessage() {}
 
 func (x *QueryRequest_Raw) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[10]
+	mi := &file_phasordb_v1_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +981,7 @@ type QueryRequest_Windows struct {
 
 func (x *QueryRequest_Windows) Reset() {
 	*x = QueryRequest_Windows{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[11]
+	mi := &file_phasordb_v1_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +993,7 @@ func (x *QueryRequest_Windows) String() string {
 func (*QueryRequest_Windows) ProtoMessage() {}
 
 func (x *QueryRequest_Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[11]
+	mi := &file_phasordb_v1_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1027,7 @@ type QueryRequest_Nearest struct {
 
 func (x *QueryRequest_Nearest) Reset() {
 	*x = QueryRequest_Nearest{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[12]
+	mi := &file_phasordb_v1_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1039,7 @@ func (x *QueryRequest_Nearest) String() string {
 func (*QueryRequest_Nearest) ProtoMessage() {}
 
 func (x *QueryRequest_Nearest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[12]
+	mi := &file_phasordb_v1_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1083,7 @@ type QueryRequest_Excursions struct {
 
 func (x *QueryRequest_Excursions) Reset() {
 	*x = QueryRequest_Excursions{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[13]
+	mi := &file_phasordb_v1_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1095,7 @@ func (x *QueryRequest_Excursions) String() string {
 func (*QueryRequest_Excursions) ProtoMessage() {}
 
 func (x *QueryRequest_Excursions) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[13]
+	mi := &file_phasordb_v1_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1142,7 @@ type QueryRequest_Completeness struct {
 
 func (x *QueryRequest_Completeness) Reset() {
 	*x = QueryRequest_Completeness{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[14]
+	mi := &file_phasordb_v1_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1154,7 @@ func (x *QueryRequest_Completeness) String() string {
 func (*QueryRequest_Completeness) ProtoMessage() {}
 
 func (x *QueryRequest_Completeness) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[14]
+	mi := &file_phasordb_v1_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1192,7 @@ type QueryRequest_Describe struct {
 
 func (x *QueryRequest_Describe) Reset() {
 	*x = QueryRequest_Describe{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[15]
+	mi := &file_phasordb_v1_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1204,7 @@ func (x *QueryRequest_Describe) String() string {
 func (*QueryRequest_Describe) ProtoMessage() {}
 
 func (x *QueryRequest_Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[15]
+	mi := &file_phasordb_v1_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1230,7 @@ type CompletenessReport_Gap struct {
 
 func (x *CompletenessReport_Gap) Reset() {
 	*x = CompletenessReport_Gap{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[16]
+	mi := &file_phasordb_v1_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1242,7 @@ func (x *CompletenessReport_Gap) String() string {
 func (*CompletenessReport_Gap) ProtoMessage() {}
 
 func (x *CompletenessReport_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[16]
+	mi := &file_phasordb_v1_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,11 +1276,12 @@ var File_phasordb_v1_query_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"\x82\b\n" +
+	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\"\x9e\b\n" +
 	"\fQueryRequest\x12:\n" +
 	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\x12\x1d\n" +
 	"\n" +
-	"page_bytes\x18\x02 \x01(\rR\tpageBytes\x121\n" +
+	"page_bytes\x18\x02 \x01(\rR\tpageBytes\x12\x1a\n" +
+	"\bsnapshot\x18\x0f \x01(\x06R\bsnapshot\x121\n" +
 	"\x03raw\x18\x03 \x01(\v2\x1d.phasordb.v1.QueryRequest.RawH\x00R\x03raw\x12=\n" +
 	"\awindows\x18\x04 \x01(\v2!.phasordb.v1.QueryRequest.WindowsH\x00R\awindows\x12=\n" +
 	"\anearest\x18\x05 \x01(\v2!.phasordb.v1.QueryRequest.NearestH\x00R\anearest\x12F\n" +
@@ -1287,24 +1356,29 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x04gaps\x18\x05 \x03(\v2#.phasordb.v1.CompletenessReport.GapR\x04gaps\x1aR\n" +
 	"\x03Gap\x121\n" +
 	"\binterval\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x18\n" +
-	"\amissing\x18\x02 \x01(\x04R\amissing\"\x99\x02\n" +
+	"\amissing\x18\x02 \x01(\x04R\amissing\"\xb5\x02\n" +
 	"\x12ListStreamsRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
 	"\bcontains\x18\x03 \x01(\tR\bcontains\x12=\n" +
 	"\x04tags\x18\x04 \x03(\v2).phasordb.v1.ListStreamsRequest.TagsEntryR\x04tags\x12)\n" +
 	"\x05after\x18\x05 \x01(\v2\x13.phasordb.v1.StreamR\x05after\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\x1a7\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1a\n" +
+	"\bsnapshot\x18\x0f \x01(\x06R\bsnapshot\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"e\n" +
 	"\x13ListStreamsResponse\x12-\n" +
 	"\astreams\x18\x01 \x03(\v2\x13.phasordb.v1.StreamR\astreams\x12\x1f\n" +
 	"\vmatch_count\x18\x02 \x01(\x04R\n" +
-	"matchCount2\xa0\x01\n" +
+	"matchCount\"L\n" +
+	"\x16MeasureSnapshotRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x16\n" +
+	"\x06ranges\x18\x02 \x03(\rR\x06ranges2\xf3\x01\n" +
 	"\fQueryService\x12>\n" +
 	"\x05Query\x12\x19.phasordb.v1.QueryRequest\x1a\x1a.phasordb.v1.QueryResponse\x12P\n" +
-	"\vListStreams\x12\x1f.phasordb.v1.ListStreamsRequest\x1a .phasordb.v1.ListStreamsResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
+	"\vListStreams\x12\x1f.phasordb.v1.ListStreamsRequest\x1a .phasordb.v1.ListStreamsResponse\x12Q\n" +
+	"\x0fMeasureSnapshot\x12#.phasordb.v1.MeasureSnapshotRequest\x1a\x19.phasordb.v1.SnapshotCostB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
 var (
 	file_phasordb_v1_query_proto_rawDescOnce sync.Once
@@ -1319,7 +1393,7 @@ func file_phasordb_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_phasordb_v1_query_proto_goTypes = []any{
 	(QueryRequest_Nearest_Direction)(0), // 0: phasordb.v1.QueryRequest.Nearest.Direction
 	(*QueryRequest)(nil),                // 1: phasordb.v1.QueryRequest
@@ -1331,46 +1405,50 @@ var file_phasordb_v1_query_proto_goTypes = []any{
 	(*CompletenessReport)(nil),          // 7: phasordb.v1.CompletenessReport
 	(*ListStreamsRequest)(nil),          // 8: phasordb.v1.ListStreamsRequest
 	(*ListStreamsResponse)(nil),         // 9: phasordb.v1.ListStreamsResponse
-	(*QueryRequest_Target)(nil),         // 10: phasordb.v1.QueryRequest.Target
-	(*QueryRequest_Raw)(nil),            // 11: phasordb.v1.QueryRequest.Raw
-	(*QueryRequest_Windows)(nil),        // 12: phasordb.v1.QueryRequest.Windows
-	(*QueryRequest_Nearest)(nil),        // 13: phasordb.v1.QueryRequest.Nearest
-	(*QueryRequest_Excursions)(nil),     // 14: phasordb.v1.QueryRequest.Excursions
-	(*QueryRequest_Completeness)(nil),   // 15: phasordb.v1.QueryRequest.Completeness
-	(*QueryRequest_Describe)(nil),       // 16: phasordb.v1.QueryRequest.Describe
-	(*CompletenessReport_Gap)(nil),      // 17: phasordb.v1.CompletenessReport.Gap
-	nil,                                 // 18: phasordb.v1.ListStreamsRequest.TagsEntry
-	(*Interval)(nil),                    // 19: phasordb.v1.Interval
-	(*Stream)(nil),                      // 20: phasordb.v1.Stream
+	(*MeasureSnapshotRequest)(nil),      // 10: phasordb.v1.MeasureSnapshotRequest
+	(*QueryRequest_Target)(nil),         // 11: phasordb.v1.QueryRequest.Target
+	(*QueryRequest_Raw)(nil),            // 12: phasordb.v1.QueryRequest.Raw
+	(*QueryRequest_Windows)(nil),        // 13: phasordb.v1.QueryRequest.Windows
+	(*QueryRequest_Nearest)(nil),        // 14: phasordb.v1.QueryRequest.Nearest
+	(*QueryRequest_Excursions)(nil),     // 15: phasordb.v1.QueryRequest.Excursions
+	(*QueryRequest_Completeness)(nil),   // 16: phasordb.v1.QueryRequest.Completeness
+	(*QueryRequest_Describe)(nil),       // 17: phasordb.v1.QueryRequest.Describe
+	(*CompletenessReport_Gap)(nil),      // 18: phasordb.v1.CompletenessReport.Gap
+	nil,                                 // 19: phasordb.v1.ListStreamsRequest.TagsEntry
+	(*Interval)(nil),                    // 20: phasordb.v1.Interval
+	(*Stream)(nil),                      // 21: phasordb.v1.Stream
+	(*SnapshotCost)(nil),                // 22: phasordb.v1.SnapshotCost
 }
 var file_phasordb_v1_query_proto_depIdxs = []int32{
-	10, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
-	11, // 1: phasordb.v1.QueryRequest.raw:type_name -> phasordb.v1.QueryRequest.Raw
-	12, // 2: phasordb.v1.QueryRequest.windows:type_name -> phasordb.v1.QueryRequest.Windows
-	13, // 3: phasordb.v1.QueryRequest.nearest:type_name -> phasordb.v1.QueryRequest.Nearest
-	14, // 4: phasordb.v1.QueryRequest.excursions:type_name -> phasordb.v1.QueryRequest.Excursions
-	15, // 5: phasordb.v1.QueryRequest.completeness:type_name -> phasordb.v1.QueryRequest.Completeness
-	16, // 6: phasordb.v1.QueryRequest.describe:type_name -> phasordb.v1.QueryRequest.Describe
+	11, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
+	12, // 1: phasordb.v1.QueryRequest.raw:type_name -> phasordb.v1.QueryRequest.Raw
+	13, // 2: phasordb.v1.QueryRequest.windows:type_name -> phasordb.v1.QueryRequest.Windows
+	14, // 3: phasordb.v1.QueryRequest.nearest:type_name -> phasordb.v1.QueryRequest.Nearest
+	15, // 4: phasordb.v1.QueryRequest.excursions:type_name -> phasordb.v1.QueryRequest.Excursions
+	16, // 5: phasordb.v1.QueryRequest.completeness:type_name -> phasordb.v1.QueryRequest.Completeness
+	17, // 6: phasordb.v1.QueryRequest.describe:type_name -> phasordb.v1.QueryRequest.Describe
 	3,  // 7: phasordb.v1.QueryResponse.pages:type_name -> phasordb.v1.Page
-	19, // 8: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
+	20, // 8: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
 	4,  // 9: phasordb.v1.Page.chunks:type_name -> phasordb.v1.Chunk
 	5,  // 10: phasordb.v1.Page.windows:type_name -> phasordb.v1.WindowColumns
 	6,  // 11: phasordb.v1.Page.excursions:type_name -> phasordb.v1.Excursion
 	7,  // 12: phasordb.v1.Page.completeness:type_name -> phasordb.v1.CompletenessReport
-	20, // 13: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
-	17, // 14: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
-	18, // 15: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
-	20, // 16: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
-	20, // 17: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
-	19, // 18: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
+	21, // 13: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
+	18, // 14: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
+	19, // 15: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
+	21, // 16: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
+	21, // 17: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
+	20, // 18: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
 	0,  // 19: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
-	19, // 20: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
+	20, // 20: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
 	1,  // 21: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
 	8,  // 22: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
-	2,  // 23: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
-	9,  // 24: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
-	23, // [23:25] is the sub-list for method output_type
-	21, // [21:23] is the sub-list for method input_type
+	10, // 23: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
+	2,  // 24: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
+	9,  // 25: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
+	22, // 26: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
+	24, // [24:27] is the sub-list for method output_type
+	21, // [21:24] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -1382,6 +1460,7 @@ func file_phasordb_v1_query_proto_init() {
 		return
 	}
 	file_phasordb_v1_common_proto_init()
+	file_phasordb_v1_snapshot_proto_init()
 	file_phasordb_v1_query_proto_msgTypes[0].OneofWrappers = []any{
 		(*QueryRequest_Raw_)(nil),
 		(*QueryRequest_Windows_)(nil),
@@ -1397,7 +1476,7 @@ func file_phasordb_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_query_proto_rawDesc), len(file_phasordb_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

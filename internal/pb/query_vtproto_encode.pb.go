@@ -363,6 +363,12 @@ func (m *QueryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Snapshot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Snapshot))
+		i--
+		dAtA[i] = 0x79
+	}
 	if m.PageBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PageBytes))
 		i--
@@ -1043,6 +1049,12 @@ func (m *ListStreamsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Snapshot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Snapshot))
+		i--
+		dAtA[i] = 0x79
+	}
 	if m.Limit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
 		i--
@@ -1286,6 +1298,9 @@ func (m *QueryRequest) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.Snapshot != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1595,6 +1610,9 @@ func (m *ListStreamsRequest) SizeVT() (n int) {
 	}
 	if m.Limit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Limit))
+	}
+	if m.Snapshot != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n

@@ -197,6 +197,7 @@ func (s *scenario) finish() {
 	s.waitUntil(recoveryTimeout, s.flushNodes)
 	reclaimDelay := s.waitUntil(reclaimTimeout, s.checkReclaimed)
 	s.runWithTimeout(s.clients.ReadAll)
+	s.runWithTimeout(s.clients.ReadSnapshots)
 	s.require(s.cluster.CheckExits())
 
 	report := history.Check(s.clients.GetHistory(), history.PromisedMaxStall)

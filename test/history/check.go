@@ -75,6 +75,7 @@ func Check(history *History, maxStall time.Duration) *Report {
 		c := checkers[name]
 		c.checkFinalRead()
 		c.checkFencing()
+		c.checkSnapshots()
 		c.indexKeys()
 		for _, subscription := range history.Subscriptions {
 			c.checkSubscription(history, subscription, maxStall)

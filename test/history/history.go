@@ -55,6 +55,8 @@ type Read struct {
 	Width    time.Duration
 	Points   series.Points
 	Windows  []series.Window
+	// Snapshot, if not empty, names the snapshot that was read. Span is then that of its creation.
+	Snapshot string
 	Failure  *series.Error
 }
 
@@ -89,6 +91,8 @@ const (
 	KindNotRetryable Kind = "not_retryable" // A valid request failed with a permanent error.
 	KindStall        Kind = "stall"         // An operation exceeded the stall limit.
 	KindUnverified   Kind = "unverified"    // The history is insufficient for a verdict.
+
+	KindSnapshotChanged Kind = "snapshot_changed" // Two reads of one snapshot differ.
 )
 
 // Violation is one broken guarantee.
@@ -108,6 +112,7 @@ type Report struct {
 	NotStoredCount      int   `json:"not_stored_writes"`
 	IndeterminateCount  int   `json:"indeterminate_writes"`
 	AnsweredReadCount   int   `json:"answered_reads"`
+	SnapshotReadCount   int   `json:"snapshot_reads"`
 	FailedReadCount     int   `json:"failed_reads"`
 	OverwrittenKeyCount int   `json:"overwritten_keys"`
 	MaxWriteStallMillis int64 `json:"max_write_stall_ms"`

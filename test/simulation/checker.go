@@ -45,6 +45,7 @@ type checker struct {
 	retentions []time.Duration
 	// supersededAddresses holds the machines that were replaced in the current generation.
 	supersededAddresses []string
+	snapshots           []*namedSnapshot
 }
 
 // journaledWrite is one attempt of a mutation that a node put into its journal.
@@ -249,4 +250,5 @@ func (k *checker) checkDeletion(names []string) {
 	for _, target := range k.streams {
 		k.readRoot(target)
 	}
+	k.checkNamedSnapshots()
 }

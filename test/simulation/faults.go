@@ -23,7 +23,7 @@ func makeFault(name string, inject func(*Cluster)) fault {
 	}}
 }
 
-var faults = slices.Concat(processFaults, networkFaults, placementFaults, diskFaults, restoreFaults)
+var faults = slices.Concat(processFaults, networkFaults, placementFaults, diskFaults, snapshotOperations, restoreFaults)
 
 var processFaults = []fault{
 	{"node crash", func(c *Cluster) bool { return c.crashServer(c.drawNode().Server, 0.3) }},

@@ -69,6 +69,7 @@ func (c *Cluster) checkRecovery() {
 	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedObject)
 	// A write that failed with MayBeStored can arrive during that wait. No root holds it before its flush.
 	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedJournal)
+	c.checker.checkNamedSnapshots()
 	for _, target := range c.workload.streams {
 		if err := target.history.CompleteRead(target.history.BeginRead(), c.checker.readRoot(target)); err != nil {
 			c.Fail(checkQueryResult, "the last root of stream %d: %v", target.index, err)
@@ -144,5 +145,5 @@ func (c *Cluster) describeUnreclaimedObject() string {
 	if hints := c.Bucket.ListObjects(tree.HintPrefix); len(hints) > 0 {
 		return fmt.Sprintf("the object %q remains", hints[0].Name)
 	}
-	return ""
+	return c.describeUnreclaimedSnapshot()
 }

@@ -1,7 +1,7 @@
 // Package gc deletes unreachable objects and compacts sparse ones.
 //
 // Invariant: an object is deleted only if the flush that wrote it is settled,
-// and neither a committed root nor a root that an unfenced node can still read
+// and no committed root, snapshot, or root that an unfenced node can still read
 // reaches it. A new root reaches only what its predecessor did and its own
 // objects, so such an object stays unreachable. The proof uses no clock, and
 // holds if several collectors run at once or one is paused.
@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -82,6 +83,7 @@ type Collector struct {
 	store      TreeStore
 	scheduler  task.Scheduler
 	hasClaimed bool
+	snapshots  snapshot.RetainedRoots
 	queue      map[string]*hintedFlush // By the name of the hints.
 	// candidates holds those of the queue and of the sweep, by object name. Many flushes can name one object.
 	candidates map[string]*candidate
@@ -171,6 +173,11 @@ func (c *Collector) RunCycle(ctx context.Context, now time.Time) (hasMore bool, 
 	}); err != nil {
 		return false, err
 	}
+	if err := c.snapshots.Update(ctx, c.objects, v.state); errors.Is(err, snapshot.ErrCreating) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
 	if c.config.BeforeDelete != nil {
 		if err := c.config.BeforeDelete(ctx, v.state); err != nil {
 			return false, err
@@ -189,6 +196,19 @@ func (c *Collector) RunCycle(ctx context.Context, now time.Time) (hasMore bool, 
 	}
 	relocations := c.updateCandidates(v, selected, findings, now)
 	return hasMore, errors.Join(c.deleteFinishedHints(ctx), c.requestRelocations(ctx, v, relocations))
+}
+
+// ReadSavedState returns a current state that can justify a deletion: Config.BeforeDelete has
+// accepted it, and collection is not suspended. It may run concurrently with a cycle.
+func (c *Collector) ReadSavedState(ctx context.Context) (state *cluster.State, _ error) {
+	err := c.claimStore(ctx, func(ctx context.Context) (_ *cluster.State, err error) {
+		state, err = c.cluster.ReadState(ctx)
+		return state, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return state, c.config.BeforeDelete(ctx, state)
 }
 
 func (c *Collector) deleteUnreachable(ctx context.Context, findings []finding) error {

@@ -66,7 +66,7 @@ var Kinds = map[string]Kind{
 
 // ListParameters returns the names of the parameters that the kind accepts.
 func (k Kind) ListParameters() []string {
-	return strings.Fields(strings.Join(k.parameters, " ") + " format time_format")
+	return strings.Fields(strings.Join(k.parameters, " ") + " snapshot format time_format")
 }
 
 // Run writes the result to request.Output. After an error, the output is incomplete.
@@ -80,7 +80,16 @@ func (k Kind) Run(ctx context.Context, request *Request) error {
 	if value := request.Parameters.Get("time_format"); value != "" && value != "ns" && value != "rfc3339" {
 		return invalidf("time_format=%.32q, expected ns or rfc3339", value)
 	}
-	return k.run(request, ctx)
+	if !request.Parameters.Has("snapshot") {
+		return k.run(request, ctx)
+	}
+	view, err := request.Client.OpenSnapshot(ctx, request.Parameters.Get("snapshot"))
+	if err != nil {
+		return err
+	}
+	snapshotRequest := *request
+	snapshotRequest.Client = view
+	return k.run(&snapshotRequest, ctx)
 }
 
 // CheckParameters rejects unknown and repeated names, which would otherwise be ignored.

@@ -75,6 +75,11 @@ func (a *api) listRoutes() map[string]handlerFunc {
 		"POST /api/v2/write":   a.handleLineProtocol,
 		"POST /write":          a.handleLineProtocol,
 		"GET /ping":            handlePing,
+
+		"POST /v1/snapshots":          a.handleCreateSnapshot,
+		"GET /v1/snapshots":           a.handleListSnapshots,
+		"GET /v1/snapshots/{name}":    a.handleGetSnapshot,
+		"DELETE /v1/snapshots/{name}": a.handleDeleteSnapshot,
 	}
 	for path, kind := range export.Kinds {
 		routes["GET /v1/"+path], routes["POST /v1/"+path] = a.newQueryHandler(kind), a.newQueryHandler(kind)

@@ -71,13 +71,20 @@ func (s *testServer) send(t *testing.T, line, body string) (status int, reply st
 	}
 	if response.Header.Get("Content-Type") == "application/json" {
 		input := &openapi3filter.ResponseValidationInput{Status: response.StatusCode, Header: response.Header, RequestValidationInput: &openapi3filter.RequestValidationInput{
-			Request: request, Route: &routers.Route{Spec: s.specification, Operation: s.specification.Paths.Find(request.URL.Path).GetOperation(method)},
+			Request: request, Route: &routers.Route{Spec: s.specification, Operation: s.specification.Paths.Find(findPathTemplate(request.URL.Path)).GetOperation(method)},
 		}}
 		if err := openapi3filter.ValidateResponse(t.Context(), input.SetBodyBytes(content)); err != nil {
 			t.Errorf("%s: %v", line, err)
 		}
 	}
 	return response.StatusCode, strings.ReplaceAll(string(content), "}\n", "}")
+}
+
+func findPathTemplate(path string) string {
+	if strings.HasPrefix(path, "/v1/snapshots/") {
+		return "/v1/snapshots/{name}"
+	}
+	return path
 }
 
 func (s *testServer) expectReply(t *testing.T, line, body, expected string) {

@@ -35,6 +35,7 @@ paths:
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/start'
         - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
       responses:
@@ -58,6 +59,7 @@ paths:
         - $ref: '#/components/parameters/end'
         - $ref: '#/components/parameters/width'
         - $ref: '#/components/parameters/max_windows'
+        - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
       responses:
@@ -83,6 +85,7 @@ paths:
         - $ref: '#/components/parameters/start'
         - $ref: '#/components/parameters/end'
         - $ref: '#/components/parameters/tolerance'
+        - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
       responses:
@@ -107,6 +110,7 @@ paths:
         - $ref: '#/components/parameters/tag'
         - $ref: '#/components/parameters/start'
         - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
       responses:
@@ -130,6 +134,7 @@ paths:
         - $ref: '#/components/parameters/end'
         - $ref: '#/components/parameters/width'
         - $ref: '#/components/parameters/max_windows'
+        - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
       responses:
@@ -149,6 +154,7 @@ paths:
         - $ref: '#/components/parameters/prefix'
         - $ref: '#/components/parameters/contains'
         - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
       responses:
@@ -168,6 +174,7 @@ paths:
         - $ref: '#/components/parameters/prefix'
         - $ref: '#/components/parameters/contains'
         - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
       responses:
@@ -189,6 +196,7 @@ paths:
         - $ref: '#/components/parameters/tag'
         - $ref: '#/components/parameters/time'
         - $ref: '#/components/parameters/direction'
+        - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
       responses:
@@ -213,6 +221,7 @@ paths:
         - $ref: '#/components/parameters/above'
         - $ref: '#/components/parameters/below'
         - $ref: '#/components/parameters/max_gap'
+        - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
       responses:
@@ -254,6 +263,7 @@ paths:
         - $ref: '#/components/parameters/end'
         - $ref: '#/components/parameters/rate'
         - $ref: '#/components/parameters/max_gaps'
+        - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
       responses:
@@ -276,6 +286,7 @@ paths:
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/after'
         - $ref: '#/components/parameters/after_id'
+        - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
       responses:
@@ -311,6 +322,52 @@ paths:
           description: The deletion is durable.
           content:
             application/json: {schema: {$ref: '#/components/schemas/DeleteResult'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/snapshots:
+    post:
+      operationId: createSnapshot
+      summary: Create a snapshot with every write acknowledged before the request, and none sent after the reply
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/SnapshotRequest'}}
+      responses:
+        '200':
+          description: The snapshot is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Snapshot'}}
+        default: {$ref: '#/components/responses/Error'}
+    get:
+      operationId: listSnapshots
+      summary: The snapshots, from the oldest to the newest
+      parameters:
+        - {name: measure, in: query, schema: {type: boolean, default: true}, description: Measure the cost of whole snapshots.}
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Snapshots'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/snapshots/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getSnapshot
+      summary: One snapshot, with its present cost
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Snapshot'}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: deleteSnapshot
+      summary: Permanently delete a snapshot
+      responses:
+        '200':
+          description: The deletion is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/DeletedSnapshot'}}
         default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
@@ -355,7 +412,7 @@ components:
         text/plain: {schema: {type: string}}
   responses:
     Error:
-      description: 429 and 503 are retryable. 400, 401, 403, 404, 413 and 500 are not.
+      description: 429 and 503 are retryable. 400, 401, 403, 404, 409, 413 and 500 are not.
       content:
         application/json: {schema: {$ref: '#/components/schemas/Error'}}
   parameters:
@@ -465,6 +522,11 @@ components:
       in: query
       schema: {type: string, format: uuid}
       description: The ID of that stream, if names are not unique.
+    snapshot:
+      name: snapshot
+      in: query
+      schema: {type: string}
+      description: The name of a snapshot to read instead of the live streams.
     format:
       name: format
       in: query
@@ -492,7 +554,7 @@ components:
       additionalProperties: false
       required: [code, message, retryable, may_be_stored]
       properties:
-        code: {type: string, enum: [invalid, too_large, not_found, unauthorized, forbidden, not_owner, journal_full, overloaded, unavailable, data_loss]}
+        code: {type: string, enum: [invalid, too_large, not_found, exists, unauthorized, forbidden, not_owner, journal_full, overloaded, unavailable, data_loss]}
         message: {type: string}
         retryable: {type: boolean}
         may_be_stored: {type: boolean}
@@ -643,6 +705,49 @@ components:
         name: {type: string}
         id: {type: string, format: uuid}
         tags: {$ref: '#/components/schemas/Tags'}
+    TimeInput:
+      nullable: true
+      oneOf:
+        - $ref: '#/components/schemas/Time'
+        - {type: string, description: Any form of the parameter start.}
+    SnapshotRequest:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$'}
+        streams: {type: array, items: {type: string}}
+        ids: {type: array, items: {type: string, format: uuid}}
+        prefix: {type: string}
+        contains: {type: string}
+        tags: {$ref: '#/components/schemas/Tags'}
+        start: {$ref: '#/components/schemas/TimeInput'}
+        end: {$ref: '#/components/schemas/TimeInput'}
+    Snapshot:
+      type: object
+      additionalProperties: false
+      required: [name, created, partial, start, end]
+      properties:
+        name: {type: string}
+        created: {$ref: '#/components/schemas/Time'}
+        partial: {type: boolean, description: It is a copy of some streams or of an interval.}
+        start: {$ref: '#/components/schemas/Time'}
+        end: {$ref: '#/components/schemas/Time'}
+        stream_count: {type: integer, format: int64}
+        point_count: {type: integer, format: int64}
+        size_bytes: {type: integer, format: int64, description: The stored data that it holds and the live streams do not.}
+    Snapshots:
+      type: object
+      additionalProperties: false
+      required: [snapshots]
+      properties:
+        snapshots: {type: array, items: {$ref: '#/components/schemas/Snapshot'}}
+    DeletedSnapshot:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string}
     Status:
       type: object
       additionalProperties: false

@@ -38,6 +38,9 @@ const (
 	// QueryServiceListStreamsProcedure is the fully-qualified name of the QueryService's ListStreams
 	// RPC.
 	QueryServiceListStreamsProcedure = "/phasordb.v1.QueryService/ListStreams"
+	// QueryServiceMeasureSnapshotProcedure is the fully-qualified name of the QueryService's
+	// MeasureSnapshot RPC.
+	QueryServiceMeasureSnapshotProcedure = "/phasordb.v1.QueryService/MeasureSnapshot"
 )
 
 // QueryServiceClient is a client for the phasordb.v1.QueryService service.
@@ -46,6 +49,8 @@ type QueryServiceClient interface {
 	// the next page is a new call, possibly to a new owner.
 	Query(context.Context, *pb.QueryRequest) (*pb.QueryResponse, error)
 	ListStreams(context.Context, *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error)
+	// MeasureSnapshot compares some ranges of a snapshot with their live trees.
+	MeasureSnapshot(context.Context, *pb.MeasureSnapshotRequest) (*pb.SnapshotCost, error)
 }
 
 // NewQueryServiceClient constructs a client for the phasordb.v1.QueryService service. By default,
@@ -71,13 +76,20 @@ func NewQueryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(queryServiceMethods.ByName("ListStreams")),
 			connect.WithClientOptions(opts...),
 		),
+		measureSnapshot: connect.NewClient[pb.MeasureSnapshotRequest, pb.SnapshotCost](
+			httpClient,
+			baseURL+QueryServiceMeasureSnapshotProcedure,
+			connect.WithSchema(queryServiceMethods.ByName("MeasureSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // queryServiceClient implements QueryServiceClient.
 type queryServiceClient struct {
-	query       *connect.Client[pb.QueryRequest, pb.QueryResponse]
-	listStreams *connect.Client[pb.ListStreamsRequest, pb.ListStreamsResponse]
+	query           *connect.Client[pb.QueryRequest, pb.QueryResponse]
+	listStreams     *connect.Client[pb.ListStreamsRequest, pb.ListStreamsResponse]
+	measureSnapshot *connect.Client[pb.MeasureSnapshotRequest, pb.SnapshotCost]
 }
 
 // Query calls phasordb.v1.QueryService.Query.
@@ -98,12 +110,23 @@ func (c *queryServiceClient) ListStreams(ctx context.Context, req *pb.ListStream
 	return nil, err
 }
 
+// MeasureSnapshot calls phasordb.v1.QueryService.MeasureSnapshot.
+func (c *queryServiceClient) MeasureSnapshot(ctx context.Context, req *pb.MeasureSnapshotRequest) (*pb.SnapshotCost, error) {
+	response, err := c.measureSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // QueryServiceHandler is an implementation of the phasordb.v1.QueryService service.
 type QueryServiceHandler interface {
 	// Query returns one page of the result of each target. Calls are stateless:
 	// the next page is a new call, possibly to a new owner.
 	Query(context.Context, *pb.QueryRequest) (*pb.QueryResponse, error)
 	ListStreams(context.Context, *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error)
+	// MeasureSnapshot compares some ranges of a snapshot with their live trees.
+	MeasureSnapshot(context.Context, *pb.MeasureSnapshotRequest) (*pb.SnapshotCost, error)
 }
 
 // NewQueryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -125,12 +148,20 @@ func NewQueryServiceHandler(svc QueryServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(queryServiceMethods.ByName("ListStreams")),
 		connect.WithHandlerOptions(opts...),
 	)
+	queryServiceMeasureSnapshotHandler := connect.NewUnaryHandlerSimple(
+		QueryServiceMeasureSnapshotProcedure,
+		svc.MeasureSnapshot,
+		connect.WithSchema(queryServiceMethods.ByName("MeasureSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/phasordb.v1.QueryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case QueryServiceQueryProcedure:
 			queryServiceQueryHandler.ServeHTTP(w, r)
 		case QueryServiceListStreamsProcedure:
 			queryServiceListStreamsHandler.ServeHTTP(w, r)
+		case QueryServiceMeasureSnapshotProcedure:
+			queryServiceMeasureSnapshotHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -146,4 +177,8 @@ func (UnimplementedQueryServiceHandler) Query(context.Context, *pb.QueryRequest)
 
 func (UnimplementedQueryServiceHandler) ListStreams(context.Context, *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.QueryService.ListStreams is not implemented"))
+}
+
+func (UnimplementedQueryServiceHandler) MeasureSnapshot(context.Context, *pb.MeasureSnapshotRequest) (*pb.SnapshotCost, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.QueryService.MeasureSnapshot is not implemented"))
 }

@@ -52,6 +52,9 @@ const (
 	// StorageServiceSetRetentionProcedure is the fully-qualified name of the StorageService's
 	// SetRetention RPC.
 	StorageServiceSetRetentionProcedure = "/phasordb.v1.StorageService/SetRetention"
+	// StorageServiceCaptureRangesProcedure is the fully-qualified name of the StorageService's
+	// CaptureRanges RPC.
+	StorageServiceCaptureRangesProcedure = "/phasordb.v1.StorageService/CaptureRanges"
 )
 
 // StorageServiceClient is a client for the phasordb.v1.StorageService service.
@@ -70,6 +73,8 @@ type StorageServiceClient interface {
 	FindProbe(context.Context, *pb.FindProbeRequest) (*pb.FindProbeResponse, error)
 	// SetRetention changes the retention of the whole cluster.
 	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
+	// CaptureRanges flushes ranges of the node, and returns their roots for a new snapshot.
+	CaptureRanges(context.Context, *pb.CaptureRangesRequest) (*pb.CaptureRangesResponse, error)
 }
 
 // NewStorageServiceClient constructs a client for the phasordb.v1.StorageService service. By
@@ -125,18 +130,25 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("SetRetention")),
 			connect.WithClientOptions(opts...),
 		),
+		captureRanges: connect.NewClient[pb.CaptureRangesRequest, pb.CaptureRangesResponse](
+			httpClient,
+			baseURL+StorageServiceCaptureRangesProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("CaptureRanges")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // storageServiceClient implements StorageServiceClient.
 type storageServiceClient struct {
-	getPins      *connect.Client[pb.GetPinsRequest, pb.GetPinsResponse]
-	relocate     *connect.Client[pb.RelocateRequest, pb.RelocateResponse]
-	verifyRange  *connect.Client[pb.VerifyRangeRequest, pb.VerifyRangeResponse]
-	dropDamage   *connect.Client[pb.DropDamageRequest, pb.DropDamageResponse]
-	measureStore *connect.Client[pb.MeasureStoreRequest, pb.MeasureStoreResponse]
-	findProbe    *connect.Client[pb.FindProbeRequest, pb.FindProbeResponse]
-	setRetention *connect.Client[pb.SetRetentionRequest, pb.SetRetentionResponse]
+	getPins       *connect.Client[pb.GetPinsRequest, pb.GetPinsResponse]
+	relocate      *connect.Client[pb.RelocateRequest, pb.RelocateResponse]
+	verifyRange   *connect.Client[pb.VerifyRangeRequest, pb.VerifyRangeResponse]
+	dropDamage    *connect.Client[pb.DropDamageRequest, pb.DropDamageResponse]
+	measureStore  *connect.Client[pb.MeasureStoreRequest, pb.MeasureStoreResponse]
+	findProbe     *connect.Client[pb.FindProbeRequest, pb.FindProbeResponse]
+	setRetention  *connect.Client[pb.SetRetentionRequest, pb.SetRetentionResponse]
+	captureRanges *connect.Client[pb.CaptureRangesRequest, pb.CaptureRangesResponse]
 }
 
 // GetPins calls phasordb.v1.StorageService.GetPins.
@@ -202,6 +214,15 @@ func (c *storageServiceClient) SetRetention(ctx context.Context, req *pb.SetRete
 	return nil, err
 }
 
+// CaptureRanges calls phasordb.v1.StorageService.CaptureRanges.
+func (c *storageServiceClient) CaptureRanges(ctx context.Context, req *pb.CaptureRangesRequest) (*pb.CaptureRangesResponse, error) {
+	response, err := c.captureRanges.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StorageServiceHandler is an implementation of the phasordb.v1.StorageService service.
 type StorageServiceHandler interface {
 	// GetPins tells the garbage collector what the node may still read or commit.
@@ -218,6 +239,8 @@ type StorageServiceHandler interface {
 	FindProbe(context.Context, *pb.FindProbeRequest) (*pb.FindProbeResponse, error)
 	// SetRetention changes the retention of the whole cluster.
 	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
+	// CaptureRanges flushes ranges of the node, and returns their roots for a new snapshot.
+	CaptureRanges(context.Context, *pb.CaptureRangesRequest) (*pb.CaptureRangesResponse, error)
 }
 
 // NewStorageServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -269,6 +292,12 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("SetRetention")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceCaptureRangesHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceCaptureRangesProcedure,
+		svc.CaptureRanges,
+		connect.WithSchema(storageServiceMethods.ByName("CaptureRanges")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/phasordb.v1.StorageService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StorageServiceGetPinsProcedure:
@@ -285,6 +314,8 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceFindProbeHandler.ServeHTTP(w, r)
 		case StorageServiceSetRetentionProcedure:
 			storageServiceSetRetentionHandler.ServeHTTP(w, r)
+		case StorageServiceCaptureRangesProcedure:
+			storageServiceCaptureRangesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -320,4 +351,8 @@ func (UnimplementedStorageServiceHandler) FindProbe(context.Context, *pb.FindPro
 
 func (UnimplementedStorageServiceHandler) SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.SetRetention is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) CaptureRanges(context.Context, *pb.CaptureRangesRequest) (*pb.CaptureRangesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.CaptureRanges is not implemented"))
 }

@@ -39,6 +39,14 @@ var rules = addQueryRules(map[string]rule{
 	pbconnect.SubscriptionServiceSubscribeProcedure:  readers,
 	pbconnect.StatusServiceGetClusterStatusProcedure: readers,
 
+	"GET /v1/snapshots":                             readers,
+	"GET /v1/snapshots/{name}":                      readers,
+	pbconnect.SnapshotServiceListSnapshotsProcedure: readers,
+	pbconnect.QueryServiceMeasureSnapshotProcedure:  readers,
+	// A snapshot holds space, as a write does. Only an administrator can delete one.
+	"POST /v1/snapshots":                             writers,
+	pbconnect.SnapshotServiceCreateSnapshotProcedure: writers,
+
 	// Deletes need no stronger scope, because a write can replace any point.
 	"POST /v1/write":     writers,
 	"POST /api/v2/write": writers,

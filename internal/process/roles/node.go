@@ -70,6 +70,7 @@ func RunNode(ctx context.Context, env *server.Environment, objects objectstore.S
 // serveNode registers the write stream, the RPCs and the metrics.
 func serveNode(env *server.Environment, component *node.Node, config node.Config) {
 	trees := component.GetTreeStore().(*tree.Store)
+	snapshots := component.GetSnapshotService()
 	status := clusterstatus.NewService(clusterstatus.Dependencies{
 		Scheduler: task.System, Network: peer.NewNetwork(env.Dialer), ConfigStore: env.Config,
 		CheckHealth: env.Dialer.CheckHealth,
@@ -79,7 +80,8 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 	env.Mux.Handle(transport.WritePath, newWriteHandler(component))
 	serveForwarding(env)
 	env.Mux.Handle(limitCalls(pbconnect.NewRoutingServiceHandler(streamingService{component}, publicOptions)))
-	env.Mux.Handle(limitCalls(pbconnect.NewQueryServiceHandler(query.NewService(component, trees), publicOptions)))
+	env.Mux.Handle(limitCalls(pbconnect.NewQueryServiceHandler(query.NewService(component, snapshots, trees), publicOptions)))
+	env.Mux.Handle(limitCalls(pbconnect.NewSnapshotServiceHandler(snapshots, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewSubscriptionServiceHandler(streamingService{component}, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewStatusServiceHandler(status, publicOptions)))
 	env.Mux.Handle(pbconnect.NewNodeServiceHandler(component, options))

@@ -45,6 +45,7 @@ func (n *Node) runGarbageCollector(ctx context.Context, journal cluster.JournalI
 		Cluster: gc.RemoteCluster{StateReader: n.configStore, Scheduler: n.scheduler, Network: n.network},
 	}, config)
 	defer collector.Close()
+	n.scheduler.Go(func() { n.reclaimSnapshots(ctx, journal, config.Interval, collector.ReadSavedState) })
 	collector.Run(ctx)
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/control/placement"
+	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -64,6 +65,7 @@ type ConfigStore interface {
 	Follow(context.Context, func(*cluster.State))
 	Update(context.Context, cluster.Decision) (*cluster.State, error)
 	Commit(context.Context, *cluster.State, []cluster.Step) error
+	SynchronizeSnapshots(context.Context) (*cluster.State, error)
 	IsBlocked() bool
 	WaitForQuorum(context.Context) error
 	Register(context.Context, configstore.Registration) error
@@ -76,6 +78,8 @@ type TreeStore interface {
 	gc.TreeStore
 	PlanRelocation(ctx context.Context, names []string) (*tree.Relocation, error)
 	VerifyRange(ctx context.Context, rangeIndex uint32, root []byte, result *tree.Verification) error
+	Copy(ctx context.Context, objectPrefix string, roots [][]byte, selection tree.CopySelection) ([][]byte, series.SnapshotCost, error)
+	HintDifferences(ctx context.Context, objectPrefix string, roots, bases [][]byte) error
 }
 
 // Dependencies are a node's access to the outside.
@@ -108,6 +112,7 @@ type Node struct {
 	groups      group.Client
 	sliceReader *group.SliceReader
 	relocations *mailbox[[]string] // The objects that the collector asks to compact.
+	snapshots   *snapshot.Service
 	diagnostics diagnostics
 
 	current atomic.Pointer[incarnation]
@@ -129,6 +134,10 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
 		NewPresenceCheck: dependencies.NewPresenceCheck,
 	}
+	n.snapshots = snapshot.NewService(snapshot.Dependencies{
+		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
+		WaitUntilWritable: n.waitUntilWritable, SaveCheckpoint: n.saveCheckpoint,
+	})
 	n.groups = group.Client{Scheduler: n.scheduler, Network: n.network}
 	n.sliceReader = group.NewSliceReader(n.groups)
 	n.pins = gc.NewTracker(n.configStore.Snapshot)

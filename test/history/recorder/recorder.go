@@ -55,6 +55,8 @@ type Recorder struct {
 	// contended are the streams whose points are overwritten.
 	contended []series.Stream
 	lastValue atomic.Int64
+	// snapshots belongs to the client of StartSnapshots, until that has stopped.
+	snapshots []recordedSnapshot
 
 	// No operation starts after running ends. The pending ones are abandoned when lifetime ends.
 	running, lifetime context.Context
@@ -167,10 +169,14 @@ func (r *Recorder) recordRead(read *history.Read, query func() error) error {
 	read.Call = r.getElapsed()
 	err := query()
 	read.Return, read.Failure = r.getElapsed(), series.AsError(err)
+	r.addRead(read)
+	return err
+}
+
+func (r *Recorder) addRead(read *history.Read) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.history.Reads = append(r.history.Reads, read)
-	return err
 }
 
 // BeginOutage declares that progress is not guaranteed until end is called.

@@ -136,3 +136,9 @@ func (r remoteServer) SetRetention(
 ) (*pb.SetRetentionResponse, error) {
 	return Call(ctx, r.from, r.address, peer.Node.SetRetention, request)
 }
+
+func (r remoteServer) CaptureRanges(
+	ctx context.Context, request *pb.CaptureRangesRequest,
+) (*pb.CaptureRangesResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.CaptureRanges, request)
+}

@@ -50,7 +50,7 @@ func newFixture(t testing.TB) *fixture {
 	for index := range f.addresses {
 		node, mux := &fixtureNode{fixture: f, index: uint64(index)}, http.NewServeMux()
 		mux.Handle(pbconnect.NewRoutingServiceHandler(node, transport.HandlerOptions()))
-		path, handler := pbconnect.NewQueryServiceHandler(query.NewService(node, f.store), transport.HandlerOptions())
+		path, handler := pbconnect.NewQueryServiceHandler(query.NewService(node, nil, f.store), transport.HandlerOptions())
 		mux.HandleFunc(path, func(response http.ResponseWriter, request *http.Request) {
 			f.mutex.Lock()
 			intercept := f.intercept

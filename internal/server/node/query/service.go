@@ -44,28 +44,31 @@ type Source interface {
 
 type service struct {
 	source         Source
+	snapshots      NamedSnapshots
 	store          *tree.Store
 	pendingCalls   *semaphore.Weighted
 	largeResponses *semaphore.Weighted
 	gaps           *semaphore.Weighted
 	lists          *semaphore.Weighted
+	measurements   *semaphore.Weighted
 	sections       sectionLimiter
 }
 
 // NewService returns the query service of a node.
-func NewService(source Source, store *tree.Store) pbconnect.QueryServiceHandler {
+func NewService(source Source, snapshots NamedSnapshots, store *tree.Store) pbconnect.QueryServiceHandler {
 	return &service{
-		source: source, store: store, sections: newSectionLimiter(),
+		source: source, snapshots: snapshots, store: store, sections: newSectionLimiter(),
 		pendingCalls: semaphore.NewWeighted(maxPendingCalls), largeResponses: semaphore.NewWeighted(maxLargeResponses),
 		gaps: semaphore.NewWeighted(maxConcurrentGaps), lists: semaphore.NewWeighted(maxConcurrentLists),
+		measurements: semaphore.NewWeighted(maxConcurrentMeasurements),
 	}
 }
 
 func (s *service) Query(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
-	return repeatAfterReplay(objectstore.WithUrgency(ctx), request, s.buildPages)
+	return readSource(objectstore.WithUrgency(ctx), s, series.SnapshotID(request.Snapshot), request, s.buildPages)
 }
 
-func (s *service) buildPages(ctx context.Context, request *pb.QueryRequest) (*pb.QueryResponse, error) {
+func (s *service) buildPages(ctx context.Context, source Source, request *pb.QueryRequest) (*pb.QueryResponse, error) {
 	ids, err := validateQuery(request)
 	if err != nil {
 		return nil, err
@@ -74,7 +77,7 @@ func (s *service) buildPages(ctx context.Context, request *pb.QueryRequest) (*pb
 		return nil, errOverloaded
 	}
 	defer s.pendingCalls.Release(1)
-	states, release, err := s.source.SnapshotStreams(ctx, ids)
+	states, release, err := source.SnapshotStreams(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
@@ -146,10 +149,10 @@ func validateTargetCount(count int) error {
 }
 
 func (s *service) ListStreams(ctx context.Context, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
-	return repeatAfterReplay(objectstore.WithUrgency(ctx), request, s.buildStreamList)
+	return readSource(objectstore.WithUrgency(ctx), s, series.SnapshotID(request.Snapshot), request, s.buildStreamList)
 }
 
-func (s *service) buildStreamList(ctx context.Context, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
+func (s *service) buildStreamList(ctx context.Context, source Source, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
 	if err := validateTargetCount(len(request.Ranges)); err != nil {
 		return nil, err
 	}
@@ -160,7 +163,7 @@ func (s *service) buildStreamList(ctx context.Context, request *pb.ListStreamsRe
 		return nil, errOverloaded
 	}
 	defer s.pendingCalls.Release(1)
-	states, release, err := s.source.SnapshotRanges(ctx, request.Ranges)
+	states, release, err := source.SnapshotRanges(ctx, request.Ranges)
 	if err != nil {
 		return nil, err
 	}

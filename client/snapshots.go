@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/series"
+)
+
+// CreateSnapshot stores an immutable version of the selected data under name. That holds every write
+// acknowledged before the call and none sent after it, and keeps them beyond the retention.
+// The error has series.CodeExists if the name is in use. After a retryable one, the snapshot may exist.
+func (c *Client) CreateSnapshot(ctx context.Context, name string, selection series.SnapshotSelection) (series.Snapshot, error) {
+	request := &pb.CreateSnapshotRequest{Name: name, Request: rand.Uint64(), Selection: pb.NewSnapshotSelection(selection)}
+	response, err := callSnapshotService(ctx, c, pbconnect.SnapshotServiceClient.CreateSnapshot, request)
+	return response.ToSeries(), err
+}
+
+// ListSnapshots returns all snapshots, from the oldest to the newest.
+func (c *Client) ListSnapshots(ctx context.Context) (snapshots []series.Snapshot, _ error) {
+	response, err := callSnapshotService(ctx, c, pbconnect.SnapshotServiceClient.ListSnapshots, &pb.ListSnapshotsRequest{})
+	for _, snapshot := range response.GetSnapshots() {
+		snapshots = append(snapshots, snapshot.ToSeries())
+	}
+	return snapshots, err
+}
+
+// GetSnapshot returns the snapshot called name, or an error with series.CodeNotFound.
+func (c *Client) GetSnapshot(ctx context.Context, name string) (series.Snapshot, error) {
+	if err := series.ValidateSnapshotName(name); err != nil {
+		return series.Snapshot{}, err
+	}
+	request := &pb.ListSnapshotsRequest{Name: name}
+	response, err := callSnapshotService(ctx, c, pbconnect.SnapshotServiceClient.ListSnapshots, request)
+	if err != nil {
+		return series.Snapshot{}, err
+	}
+	if len(response.Snapshots) == 0 {
+		return series.Snapshot{}, series.Errorf(series.CodeNotFound, "snapshot %q does not exist", name)
+	}
+	return response.Snapshots[0].ToSeries(), nil
+}
+
+// DeleteSnapshot permanently deletes the snapshot called name, or returns an error with series.CodeNotFound.
+func (c *Client) DeleteSnapshot(ctx context.Context, name string) error {
+	snapshot, err := c.GetSnapshot(ctx, name)
+	if err != nil {
+		return err
+	}
+	request := &pb.DeleteSnapshotRequest{Id: uint64(snapshot.ID)}
+	_, err = callSnapshotService(ctx, c, pbconnect.SnapshotServiceClient.DeleteSnapshot, request)
+	return err
+}
+
+// OpenSnapshot returns a Client whose queries read the snapshot called name. They fail with
+// series.CodeNotFound once it is deleted. The result shares the connections of c, and is closed with c.
+func (c *Client) OpenSnapshot(ctx context.Context, name string) (*Client, error) {
+	snapshot, err := c.GetSnapshot(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	view := *c
+	view.snapshotID = snapshot.ID
+	return &view, nil
+}
+
+// MeasureSnapshot returns the present cost of a snapshot. It compares a whole one with
+// the live trees, which takes longer the more they differ.
+func (c *Client) MeasureSnapshot(ctx context.Context, snapshot series.Snapshot) (cost series.SnapshotCost, _ error) {
+	if snapshot.IsPartial {
+		return snapshot.Cost, nil
+	}
+	var mutex sync.Mutex
+	err := c.callAllRanges(ctx, func(ctx context.Context, service pbconnect.QueryServiceClient, ranges []uint32) error {
+		response, err := service.MeasureSnapshot(ctx, &pb.MeasureSnapshotRequest{Snapshot: uint64(snapshot.ID), Ranges: ranges})
+		mutex.Lock()
+		defer mutex.Unlock()
+		cost.Add(response.ToSeries())
+		return err
+	})
+	return cost, err
+}
+
+func callSnapshotService[Request, Response any](ctx context.Context, c *Client,
+	method func(pbconnect.SnapshotServiceClient, context.Context, Request) (Response, error), request Request,
+) (Response, error) {
+	return callServiceOnAnyNode(ctx, c, int(rand.Int32()), pbconnect.NewSnapshotServiceClient, method, request)
+}

@@ -1,0 +1,128 @@
+package snapshot
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// creationTimeout bounds the time for which a creation can suspend garbage collection.
+	creationTimeout = 10 * time.Minute
+	// abandonedCheckInterval applies only while a snapshot is incomplete.
+	abandonedCheckInterval = 500 * time.Millisecond
+)
+
+// CreateSnapshot implements pbconnect.SnapshotServiceHandler.
+func (s *Service) CreateSnapshot(ctx context.Context, request *pb.CreateSnapshotRequest) (*pb.Snapshot, error) {
+	if err := series.ValidateSnapshotName(request.Name); err != nil {
+		return nil, err
+	}
+	selection, err := request.Selection.ToSeries()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := s.Scheduler.WithTimeout(ctx, creationTimeout)
+	defer cancel()
+	begun := cluster.Snapshot{RequestID: request.Request, Snapshot: series.Snapshot{
+		ID: series.SnapshotID(max(s.Scheduler.Random().Uint64(), 1)), Name: request.Name,
+		CreationTime: s.Scheduler.Now().UnixNano(), IsPartial: selection.IsPartial(), Interval: selection.GetInterval(),
+	}}
+	if begun.RequestID == 0 {
+		begun.RequestID = uint64(begun.ID)
+	}
+	s.setRunning(begun.ID, true)
+	defer s.setRunning(begun.ID, false)
+
+	record, err := s.beginCreation(ctx, begun)
+	if err == nil && !record.IsComplete() {
+		record, err = s.completeCreation(ctx, begun.ID, selection)
+	}
+	if err == nil {
+		err = s.SaveCheckpoint(ctx, s.ConfigStore.Snapshot())
+	}
+	if err != nil {
+		return nil, series.AsError(err).WithPrefix("create snapshot %q", request.Name)
+	}
+	slog.Info("created a snapshot", "name", record.Name, "id", record.ID.String(), "partial", record.IsPartial)
+	return pb.NewSnapshot(record.Snapshot), nil
+}
+
+// beginCreation returns the record of begun, or the complete one of an earlier attempt of its request.
+func (s *Service) beginCreation(ctx context.Context, begun cluster.Snapshot) (*cluster.Snapshot, error) {
+	state, err := s.ConfigStore.SynchronizeSnapshots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !state.Permits(cluster.FormatVersion2) {
+		return nil, series.Errorf(series.CodeInvalid, "snapshots need format version 2: run 'phasordb finalize'")
+	}
+	if begun.Creator, err = s.WaitUntilWritable(ctx); err != nil {
+		return nil, err
+	}
+	if state, err = s.ConfigStore.Update(ctx, cluster.BeginSnapshot(begun)); err != nil {
+		return nil, err
+	}
+	record := state.Snapshots[begun.Name]
+	if record.RequestID != begun.RequestID {
+		return nil, series.Errorf(series.CodeExists, "the name is in use")
+	}
+	return record, nil
+}
+
+func (s *Service) completeCreation(ctx context.Context, id series.SnapshotID, selection series.SnapshotSelection,
+) (*cluster.Snapshot, error) {
+	c := &capture{id: id, selection: selection, roots: make(Roots, len(s.ConfigStore.Snapshot().Ranges))}
+	if err := s.CallOwners(ctx, c.listRanges(), c.captureRanges); err != nil {
+		return nil, err
+	}
+	if err := c.checkStreamCount(); err != nil {
+		return nil, err
+	}
+	if err := WriteManifest(ctx, s.Objects, id, c.roots); err != nil {
+		return nil, err
+	}
+	state, err := s.ConfigStore.Update(ctx, cluster.CompleteSnapshot(id, c.cost))
+	if err != nil {
+		return nil, err
+	}
+	return state.FindSnapshot(id), nil
+}
+
+func (s *Service) setRunning(id series.SnapshotID, isRunning bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isRunning {
+		s.isRunning[id] = true
+	} else {
+		delete(s.isRunning, id)
+	}
+}
+
+// DeleteAbandoned deletes the records of the failed creations of journal, until ctx ends. The
+// oldest node also deletes those of failed nodes. A delayed transaction can store such a record at any time.
+func (s *Service) DeleteAbandoned(ctx context.Context, journal cluster.JournalID) {
+	isResponsible := func(state *cluster.State, record *cluster.Snapshot) bool {
+		hasFailedCreator := !record.IsComplete() && !state.IsOpen(record.Creator)
+		return record.Creator == journal || (hasFailedCreator && state.IsOldestOpen(journal))
+	}
+	hasWork := func(state *cluster.State) bool {
+		steps, _ := cluster.DeleteSnapshots(isResponsible)(state)
+		return len(steps) > 0
+	}
+	isAbandoned := func(state *cluster.State, record *cluster.Snapshot) bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return isResponsible(state, record) && !s.isRunning[record.ID]
+	}
+	// Both calls fail only when ctx ends.
+	for s.Scheduler.Sleep(ctx, abandonedCheckInterval) {
+		if _, err := s.ConfigStore.WaitUntil(ctx, hasWork); err == nil {
+			_, _ = s.ConfigStore.Update(ctx, cluster.DeleteSnapshots(isAbandoned))
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package httpapi
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/phasordb/phasordb/internal/gateway/export"
+	"github.com/phasordb/phasordb/internal/platform/httpreply"
+	"github.com/phasordb/phasordb/series"
+)
+
+// maxDocumentBytes limits a JSON body that has no points.
+const maxDocumentBytes = 2 << 20
+
+// snapshotRequest is the body of POST /v1/snapshots.
+type snapshotRequest struct {
+	Name     string            `json:"name"`
+	Streams  []string          `json:"streams"`
+	IDs      []string          `json:"ids"`
+	Prefix   string            `json:"prefix"`
+	Contains string            `json:"contains"`
+	Tags     map[string]string `json:"tags"`
+	// Start and End are numbers or strings.
+	Start jsontext.Value `json:"start"`
+	End   jsontext.Value `json:"end"`
+}
+
+type snapshotDocument struct {
+	Name        string  `json:"name"`
+	Created     int64   `json:"created"`
+	IsPartial   bool    `json:"partial"`
+	Start       int64   `json:"start"`
+	End         int64   `json:"end"`
+	StreamCount *uint64 `json:"stream_count,omitzero"`
+	PointCount  *uint64 `json:"point_count,omitzero"`
+	SizeBytes   *uint64 `json:"size_bytes,omitzero"`
+}
+
+func newSnapshotDocument(snapshot series.Snapshot, isMeasured bool) snapshotDocument {
+	document := snapshotDocument{Name: snapshot.Name, Created: snapshot.CreationTime, IsPartial: snapshot.IsPartial,
+		Start: snapshot.Interval.Start, End: snapshot.Interval.End}
+	if cost := snapshot.Cost; isMeasured || snapshot.IsPartial {
+		document.StreamCount, document.PointCount, document.SizeBytes = &cost.StreamCount, &cost.PointCount, &cost.SizeBytes
+	}
+	return document
+}
+
+// readDocument decodes the JSON body of request, and rejects unknown members.
+func readDocument(response http.ResponseWriter, request *http.Request, document any) error {
+	if err := export.CheckParameters(request.URL.Query(), nil); err != nil {
+		return series.Errorf(series.CodeInvalid, "this request takes a JSON body, and no parameters in its URL")
+	}
+	body := http.MaxBytesReader(response, request.Body, maxDocumentBytes)
+	err := json.UnmarshalRead(body, document, json.RejectUnknownMembers(true))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return series.Errorf(series.CodeTooLarge, "the body exceeds the limit of %d bytes", maxDocumentBytes)
+	}
+	if err != nil {
+		return series.Errorf(series.CodeInvalid, "parse the body: %v", err)
+	}
+	return nil
+}
+
+// buildParameters returns the selection as the parameters of a query.
+func (r *snapshotRequest) buildParameters() url.Values {
+	parameters := url.Values{}
+	for name, values := range map[string][]string{"stream": r.Streams, "id": r.IDs} {
+		if values != nil {
+			parameters[name] = values
+		}
+	}
+	for key, value := range r.Tags {
+		parameters.Add("tag", key+"="+value)
+	}
+	texts := map[string]string{"prefix": r.Prefix, "contains": r.Contains, "start": formatTime(r.Start), "end": formatTime(r.End)}
+	for name, text := range texts {
+		if text != "" {
+			parameters.Set(name, text)
+		}
+	}
+	return parameters
+}
+
+// formatTime returns the text of a time that is a JSON number, a string or null.
+func formatTime(value jsontext.Value) string {
+	if value.Kind() == 'n' {
+		return ""
+	}
+	return strings.Trim(string(value), `"`)
+}
+
+func (a *api) handleCreateSnapshot(response http.ResponseWriter, request *http.Request) error {
+	var body snapshotRequest
+	if err := readDocument(response, request, &body); err != nil {
+		return err
+	}
+	selection := export.Request{Client: a.client, Parameters: body.buildParameters()}
+	snapshot, err := selection.CreateSnapshot(request.Context(), body.Name)
+	if err == nil {
+		httpreply.WriteJSON(response, http.StatusOK, newSnapshotDocument(snapshot, false))
+	}
+	return err
+}
+
+func (a *api) handleListSnapshots(response http.ResponseWriter, request *http.Request) error {
+	parameters := request.URL.Query()
+	if err := export.CheckParameters(parameters, []string{"measure"}); err != nil {
+		return err
+	}
+	isMeasured, err := strconv.ParseBool(cmp.Or(parameters.Get("measure"), "true"))
+	if err != nil {
+		return series.Errorf(series.CodeInvalid, "measure=%.32q, expected true or false", parameters.Get("measure"))
+	}
+	snapshots, err := a.client.ListSnapshots(request.Context())
+	if err == nil && isMeasured {
+		snapshots, err = export.MeasureSnapshots(request.Context(), a.client, snapshots)
+	}
+	if err != nil {
+		return err
+	}
+	documents := make([]snapshotDocument, len(snapshots))
+	for index, snapshot := range snapshots {
+		documents[index] = newSnapshotDocument(snapshot, isMeasured)
+	}
+	httpreply.WriteJSON(response, http.StatusOK, map[string]any{"snapshots": documents})
+	return nil
+}
+
+func (a *api) handleGetSnapshot(response http.ResponseWriter, request *http.Request) error {
+	snapshot, err := a.client.GetSnapshot(request.Context(), request.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	snapshot.Cost, err = a.client.MeasureSnapshot(request.Context(), snapshot)
+	if err == nil {
+		httpreply.WriteJSON(response, http.StatusOK, newSnapshotDocument(snapshot, true))
+	}
+	return err
+}
+
+func (a *api) handleDeleteSnapshot(response http.ResponseWriter, request *http.Request) error {
+	name := request.PathValue("name")
+	err := a.client.DeleteSnapshot(request.Context(), name)
+	if err == nil {
+		httpreply.WriteJSON(response, http.StatusOK, map[string]string{"name": name})
+	}
+	return err
+}

@@ -1,0 +1,119 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/snapshot"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+// GetSnapshotService returns the node's access to the named snapshots.
+func (n *Node) GetSnapshotService() *snapshot.Service { return n.snapshots }
+
+// CaptureRanges implements peer.Node.
+func (n *Node) CaptureRanges(ctx context.Context, request *pb.CaptureRangesRequest) (*pb.CaptureRangesResponse, error) {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return nil, err
+	}
+	hold := n.pins.NewHold(inc.journal.ID)
+	defer hold.Release()
+	roots, err := inc.flushRanges(ctx, request.Ranges, hold.PinRange)
+	if err != nil {
+		return nil, err
+	}
+	if request.Selection == nil {
+		return &pb.CaptureRangesResponse{Roots: roots}, nil
+	}
+	selection, err := makeCopySelection(request.Selection)
+	if err != nil {
+		return nil, err
+	}
+	if err := inc.storeGate.WaitUntilConfirmed(ctx); err != nil {
+		return nil, err
+	}
+	objectPrefix := fmt.Sprintf("%s%016x", snapshot.FormatPrefix(series.SnapshotID(request.Snapshot)), n.scheduler.Random().Uint64())
+	copies, cost, err := n.trees.Copy(ctx, objectPrefix, roots, selection)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.CaptureRangesResponse{Roots: copies, Cost: pb.NewSnapshotCost(cost)}, nil
+}
+
+// flushRanges returns, for each of indexes, a committed root that holds every write acknowledged before the call.
+func (inc *incarnation) flushRanges(ctx context.Context, indexes []uint32, pinRange func(uint32) *cluster.State) ([][]byte, error) {
+	inc.sequencer.WaitForRevision(ctx, inc.configStore.Snapshot().Revision)
+	ranges, err := inc.sequencer.FindBuffers(indexes)
+	if err != nil {
+		return nil, err
+	}
+	confirmAndFlush := func() error {
+		if err := inc.writer.ConfirmOpen(ctx); err != nil {
+			return err
+		}
+		err := inc.flusher.Flush(inc.ctx)
+		if skipped, isPartial := errors.AsType[tree.SkippedRangesError](err); isPartial {
+			err = nil
+			for _, index := range indexes {
+				err = cmp.Or(err, skipped[index])
+			}
+		}
+		return err
+	}
+	states, err := inc.buffers.Read(writebuffer.Query{
+		Ranges: ranges, OmitsPoints: true, GetState: pinRange, ConfirmOpen: confirmAndFlush,
+		WaitForReplay: func(listReplaying func(*cluster.State) []uint32) error { return inc.waitForReplay(ctx, listReplaying) },
+	})
+	roots := make([][]byte, len(indexes))
+	for position, index := range indexes {
+		roots[position] = states[index].Root
+	}
+	return roots, err
+}
+
+func makeCopySelection(message *pb.SnapshotSelection) (tree.CopySelection, error) {
+	selection, err := message.ToSeries()
+	resolved := tree.CopySelection{Accepts: selection.Filter.Matches, Interval: selection.GetInterval()}
+	if err != nil || len(selection.Streams) == 0 {
+		return resolved, err
+	}
+	isListed := map[series.StreamID]bool{}
+	for _, id := range selection.Streams {
+		isListed[id] = true
+	}
+	resolved.Accepts = func(stream series.Stream) bool { return isListed[stream.ID] }
+	return resolved, nil
+}
+
+// waitUntilWritable implements snapshot.Dependencies.WaitUntilWritable.
+func (n *Node) waitUntilWritable(ctx context.Context) (cluster.JournalID, error) {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return 0, err
+	}
+	return inc.journal.ID, inc.storeGate.WaitUntilConfirmed(ctx)
+}
+
+// reclaimSnapshots runs beside the garbage collector of journal, until ctx ends.
+func (n *Node) reclaimSnapshots(ctx context.Context, journal cluster.JournalID, interval time.Duration,
+	readSavedState func(context.Context) (*cluster.State, error),
+) {
+	trees := n.newTreeStore(n.objects, 0)
+	hintDifferences := func(ctx context.Context, roots, bases [][]byte) error {
+		objectPrefix, settle := n.pins.BeginFlush(journal)
+		settle() // It stores no root, and a long comparison must not delay the collection of later flushes.
+		return trees.HintDifferences(ctx, objectPrefix, roots, bases)
+	}
+	reclaimer := snapshot.Reclaimer{
+		Dependencies: n.snapshots.Dependencies, ReadSavedState: readSavedState, HintDifferences: hintDifferences,
+	}
+	reclaimer.Run(ctx, interval)
+}

@@ -1,0 +1,212 @@
+package tree
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// maxCopiedPoints limits one call of Copy, to about 4 GB.
+	maxCopiedPoints = 1 << 31
+	// maxCopiedNodes is the number of bottom nodes of one stream that Copy reads at once.
+	maxCopiedNodes = 8
+)
+
+// CopySelection says what Copy copies.
+type CopySelection struct {
+	Accepts  func(series.Stream) bool
+	Interval series.Interval
+}
+
+// rangeCopy is the selected part of one range.
+type rangeCopy struct {
+	root     rangeRoot
+	metadata []series.Stream
+	streams  catalog
+}
+
+// streamCopy copies the part of a tree that lies in an interval.
+type streamCopy struct {
+	loader   *loader
+	writer   draftWriter
+	interval series.Interval
+	stream   *catalogStream
+}
+
+// Copy stores the selected data of each root in the objects objectPrefix-0, objectPrefix-1, ...
+// It returns roots that reach only those, with nil for a range without a selected stream.
+func (s *Store) Copy(ctx context.Context, objectPrefix string, roots [][]byte, selection CopySelection,
+) (copies [][]byte, cost series.SnapshotCost, err error) {
+	objects, store := &copyObjects{Store: s.objects}, *s
+	store.objects = objects
+	f := newFlush(ctx, store, objectPrefix, nil, FlushHooks{})
+	defer f.cancel(nil)
+	f.uploader.announce.Do(func() {}) // The garbage collector does not manage these objects.
+
+	ranges := make([]rangeCopy, len(roots))
+	err = s.forEach(len(roots), maxConcurrentRanges, func(index int) (err error) {
+		ranges[index], err = f.selectStreams(roots[index], selection.Accepts)
+		return err
+	})
+	if err == nil {
+		err = f.copyTrees(ranges, selection.Interval)
+	}
+	if err != nil {
+		return nil, cost, err
+	}
+	copies = make([][]byte, len(roots))
+	for index, copied := range ranges {
+		copies[index] = f.writeCopiedRoot(copied)
+		cost.Add(copied.streams.countContent())
+	}
+	f.uploader.closeObject(&f.uploader.open[longLived])
+	if f.uploader.waitForUploads(f.skipped); len(f.skipped) > 0 {
+		return nil, cost, f.skipped.Unwrap()
+	}
+	cost.SizeBytes = objects.storedBytes.Load()
+	return copies, cost, nil
+}
+
+func (f *flush) selectStreams(encodedRoot []byte, accepts func(series.Stream) bool) (selected rangeCopy, err error) {
+	if selected.root, err = parseRoot(encodedRoot); err != nil {
+		return selected, err
+	}
+	selected.metadata, err = f.store.ListStreams(f.ctx, RangeState{Root: encodedRoot}, accepts)
+	if err != nil || len(selected.metadata) == 0 {
+		return selected, err
+	}
+	stored, err := f.store.newLoader(f.ctx).loadCatalog(&selected.root)
+	selected.streams = slices.DeleteFunc(slices.Clone(stored), func(stream catalogStream) bool {
+		return findMetadata(selected.metadata, stream.id) == nil
+	})
+	return selected, err
+}
+
+// copyTrees replaces the tops of each stream by their copies.
+func (f *flush) copyTrees(ranges []rangeCopy, interval series.Interval) error {
+	var copies []streamCopy
+	for _, selected := range ranges {
+		update := &RangeUpdate{Range: selected.root.rangeIndex, PermitsVersion2: true}
+		for index := range selected.streams {
+			stream := &selected.streams[index]
+			copies = append(copies, streamCopy{f.store.newLoader(f.ctx), f.newDraftWriter(update, stream.id), interval, stream})
+		}
+	}
+	var pointCount atomic.Uint64
+	err := f.store.forEach(len(copies), maxConcurrentStreams, func(index int) error {
+		count, err := copies[index].estimatePointCount(copies[index].stream.tops)
+		if pointCount.Add(count) > maxCopiedPoints {
+			return series.Errorf(series.CodeTooLarge,
+				"a partial snapshot copies at most %d points on each node; select less, or create a whole snapshot", maxCopiedPoints)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return f.store.forEach(len(copies), maxConcurrentStreams, func(index int) error {
+		tops, err := copies[index].copyEntries(copies[index].stream.tops)
+		copies[index].stream.tops = unwrapDrafts(tops)
+		return err
+	})
+}
+
+func (f *flush) writeCopiedRoot(copied rangeCopy) []byte {
+	if len(copied.streams) == 0 {
+		return nil
+	}
+	location := extent{rangeIndex: copied.root.rangeIndex, height: rootHeight}
+	f.uploader.writeBlobs(longLived, []newBlob{
+		{(&catalogBlob{streams: copied.streams}).encode(), location, &copied.root.catalog},
+		{encodeMetadata(copied.metadata), location, &copied.root.metadata},
+	})
+	return copied.root.encode()
+}
+
+func (c *streamCopy) selectEntries(entries []entry) []entry {
+	return selectOverlapping(entries, c.interval.Start, c.interval.End-1)
+}
+
+func (c *streamCopy) containsEntry(subtree *entry) bool {
+	return subtree.First >= c.interval.Start && subtree.Last < c.interval.End
+}
+
+// estimatePointCount counts all points of the bottom nodes that overlap the interval.
+func (c *streamCopy) estimatePointCount(entries []entry) (pointCount uint64, _ error) {
+	for _, subtree := range c.selectEntries(entries) {
+		count := subtree.Count
+		if subtree.height > 1 && !c.containsEntry(&subtree) {
+			children, err := c.loader.loadChildren(&subtree)
+			if err == nil {
+				count, err = c.estimatePointCount(children)
+			}
+			if err != nil {
+				return 0, err
+			}
+		}
+		pointCount += count
+	}
+	return pointCount, nil
+}
+
+// copyEntries returns a stored subtree for each of entries that has a point in the interval.
+func (c *streamCopy) copyEntries(entries []entry) ([]draft, error) {
+	entries = c.selectEntries(entries)
+	sources := make([]*entry, len(entries))
+	for index := range entries {
+		sources[index] = &entries[index]
+	}
+	contents, err := c.loader.loadEntries(sources, false)
+	if err != nil || len(entries) == 0 {
+		return nil, err
+	}
+	copies, limit := make([]draft, len(entries)), 1
+	if entries[0].height == 1 {
+		limit = maxCopiedNodes
+	}
+	err = c.loader.store.forEach(len(entries), limit, func(index int) (err error) {
+		copies[index], err = c.copyEntry(sources[index], contents[index])
+		return err
+	})
+	copies = slices.DeleteFunc(copies, func(copied draft) bool { return copied.Count == 0 })
+	if err == nil && len(copies) > 0 {
+		c.writer.writeSubtrees(copies, 0)
+	}
+	return copies, err
+}
+
+// copyEntry returns the zero draft if source has no point in the interval.
+func (c *streamCopy) copyEntry(source *entry, loaded content) (draft, error) {
+	if source.height > 0 {
+		children, err := c.copyEntries(loaded.children)
+		if err != nil || len(children) == 0 {
+			return draft{}, err
+		}
+		return newNodeDraft(children), nil
+	}
+	if c.containsEntry(source) {
+		return newLeafDraft(&source.Summary, loaded.block), nil
+	}
+	points, err := part{entry: source, block: loaded.block}.decode(series.Points{})
+	if points = clipPoints(points, c.interval); err != nil || len(points.Times) == 0 {
+		return draft{}, err
+	}
+	chunk := memtable.NewChunk(points.Times, points.Values)
+	return newLeafDraft(&chunk.Summary, chunk.Block), nil
+}
+
+// copyObjects counts the bytes that it stores.
+type copyObjects struct {
+	objectstore.Store
+	storedBytes atomic.Uint64
+}
+
+func (o *copyObjects) Put(ctx context.Context, name string, data []byte) error {
+	o.storedBytes.Add(uint64(len(data)))
+	return o.Store.Put(ctx, name, data)
+}

@@ -1,0 +1,229 @@
+package tree
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// maxWalkedStreams is the number of streams of one range that a differenceWalk visits at once.
+	maxWalkedStreams = 8
+	// MeasureDifference estimates the size of an unshared subtree with more than maxMeasuredPoints.
+	maxMeasuredPoints = 1 << 24
+)
+
+// differenceWalk visits the blobs that one root reaches and a base root does not. Its cost follows
+// their difference, and it holds the children of one node for each level. A damaged base only makes it longer.
+type differenceWalk struct {
+	loader, baseLoader *loader
+	// visitBlob is called concurrently. It may receive adjacent leaves as one pointer without a checksum.
+	visitBlob func(*pointer) error
+	// skipsSubtree, if not nil, is asked before the descent into a subtree that no entry of the base overlaps.
+	skipsSubtree func(*entry) (bool, error)
+}
+
+func newDifferenceWalk(ctx context.Context, store, baseStore *Store, visitBlob func(*pointer) error) *differenceWalk {
+	return &differenceWalk{
+		loader:     &loader{store: store, ctx: ctx, skipsCache: true},
+		baseLoader: &loader{store: baseStore, ctx: ctx, skipsCache: true},
+		visitBlob:  visitBlob,
+	}
+}
+
+// visitRoot returns the catalog of encodedRoot.
+func (w *differenceWalk) visitRoot(encodedRoot, encodedBase []byte) (catalog, error) {
+	root, err := parseRoot(encodedRoot)
+	if err != nil {
+		return nil, err
+	}
+	base, _ := parseRoot(encodedBase) // A damaged base is empty.
+	for _, blob := range []pointer{root.catalog, root.metadata} {
+		if blob.isStored() && blob != base.catalog && blob != base.metadata {
+			if err := w.visitBlob(&blob); err != nil {
+				return nil, err
+			}
+		}
+	}
+	streams, _, err := readParsed(w.loader, &root.catalog, parseCatalog)
+	if err != nil || len(streams) == 0 || root.catalog == base.catalog {
+		return streams, err
+	}
+	baseStreams, _, err := readParsed(w.baseLoader, &base.catalog, parseCatalog)
+	if err != nil && !series.HasCode(err, series.CodeDataLoss) {
+		return nil, err
+	}
+	return streams, w.loader.store.forEach(len(streams), maxWalkedStreams, func(index int) error {
+		var baseTops []entry
+		if baseStream := baseStreams.findStream(streams[index].id); baseStream != nil {
+			baseTops = baseStream.tops
+		}
+		for top := range slices.Chunk(streams[index].tops, 1) {
+			if err := w.visitSiblings(top, baseTops); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// visitSiblings takes entries of one height. base is in time order, and has any heights.
+func (w *differenceWalk) visitSiblings(siblings, base []entry) error {
+	base, err := w.expandBase(siblings, base)
+	if err != nil {
+		return err
+	}
+	var parents []*entry
+	for index := range siblings {
+		sibling := &siblings[index]
+		needsChildren, err := w.visitEntry(sibling, selectOverlapping(base, sibling.First, sibling.Last))
+		if err != nil {
+			return err
+		}
+		if needsChildren {
+			parents = append(parents, sibling)
+		}
+	}
+	contents, err := w.loader.loadEntries(parents, false)
+	for index := 0; index < len(contents) && err == nil; index++ {
+		err = w.visitSiblings(contents[index].children, base)
+	}
+	return err
+}
+
+// expandBase returns the subtrees of base that overlap siblings and are not taller than they are.
+func (w *differenceWalk) expandBase(siblings, base []entry) (expanded []entry, _ error) {
+	for _, subtree := range selectOverlapping(base, siblings[0].First, siblings[len(siblings)-1].Last) {
+		if subtree.height <= siblings[0].height {
+			expanded = append(expanded, subtree)
+			continue
+		}
+		children, err := w.baseLoader.loadChildren(&subtree)
+		if err == nil {
+			children, err = w.expandBase(siblings, children)
+		}
+		if err != nil && !series.HasCode(err, series.CodeDataLoss) {
+			return nil, err
+		}
+		expanded = append(expanded, children...)
+	}
+	return expanded, nil
+}
+
+// visitEntry visits the blobs that subtree locates, unless it is among base, which overlaps it.
+func (w *differenceWalk) visitEntry(subtree *entry, base []entry) (needsChildren bool, err error) {
+	if slices.ContainsFunc(base, func(other entry) bool { return other.pointer == subtree.pointer }) {
+		return false, nil
+	}
+	if err := w.visitBlob(&subtree.pointer); err != nil || subtree.height == 0 {
+		return false, err
+	}
+	switch {
+	case len(base) > 0:
+		return true, nil
+	case len(subtree.leafSpans) > 0:
+		for index := 0; index < len(subtree.leafSpans) && err == nil; index++ {
+			err = w.visitBlob(&subtree.leafSpans[index])
+		}
+		return false, err
+	case w.skipsSubtree != nil:
+		isSkipped, err := w.skipsSubtree(subtree)
+		return !isSkipped, err
+	default:
+		return true, nil
+	}
+}
+
+// selectOverlapping returns the entries that have a time from first to last in their span.
+func selectOverlapping(entries []entry, first, last int64) []entry {
+	end := sort.Search(len(entries), func(index int) bool { return entries[index].First > last })
+	start := sort.Search(end, func(index int) bool { return entries[index].Last >= first })
+	return entries[start:end]
+}
+
+// MeasureDifference returns what root holds, and the bytes that it reaches and base does not.
+func (s *Store) MeasureDifference(ctx context.Context, root, base []byte) (series.SnapshotCost, error) {
+	var sizeBytes atomic.Uint64
+	walk := newDifferenceWalk(ctx, s, s, func(blob *pointer) error {
+		sizeBytes.Add(uint64(blob.length))
+		return nil
+	})
+	walk.skipsSubtree = func(subtree *entry) (bool, error) {
+		if subtree.Count <= maxMeasuredPoints {
+			return false, nil
+		}
+		pointBytes, err := samplePointBytes(walk.loader, subtree)
+		sizeBytes.Add(uint64(pointBytes * float64(subtree.Count)))
+		return true, err
+	}
+	streams, err := walk.visitRoot(root, base)
+	cost := streams.countContent()
+	cost.SizeBytes = sizeBytes.Load()
+	return cost, err
+}
+
+// samplePointBytes returns the bytes of each point in the descendants of node, along its middle path.
+func samplePointBytes(l *loader, node *entry) (pointBytes float64, _ error) {
+	for node.height > 0 {
+		children, err := l.loadChildren(node)
+		if err != nil {
+			return 0, err
+		}
+		for index := range children {
+			pointBytes += float64(children[index].length) / float64(node.Count)
+		}
+		node = &children[len(children)/2]
+	}
+	return pointBytes, nil
+}
+
+// countContent returns the numbers of streams and points.
+func (c catalog) countContent() series.SnapshotCost {
+	cost := series.SnapshotCost{StreamCount: uint64(len(c))}
+	for _, stream := range c {
+		for index := range stream.tops {
+			cost.PointCount += stream.tops[index].Count
+		}
+	}
+	return cost
+}
+
+// HintDifferences writes the hints of objectPrefix, which make the garbage collector examine
+// the objects in which roots[i] reaches a blob and bases[i] does not. It omits what damage hides.
+func (s *Store) HintDifferences(ctx context.Context, objectPrefix string, roots, bases [][]byte) error {
+	var hints garbageHints
+	walk := newDifferenceWalk(ctx, s, s, func(blob *pointer) error {
+		hints.addObjects(blob.object)
+		return nil
+	})
+	err := s.forEach(len(roots), maxConcurrentRanges, func(index int) error {
+		if _, err := walk.visitRoot(roots[index], bases[index]); !series.HasCode(err, series.CodeDataLoss) {
+			return err
+		}
+		return nil
+	})
+	if err != nil || hints.isEmpty() {
+		return err
+	}
+	return s.objects.Put(ctx, HintPrefix+objectPrefix, encodeHints(&hints))
+}
+
+// forEach calls work for each index below count, at most limit at once, until one fails.
+func (s *Store) forEach(count, limit int, work func(index int) error) error {
+	var hasFailed atomic.Bool
+	group := s.newGroup()
+	group.SetLimit(limit)
+	for index := 0; index < count && !hasFailed.Load(); index++ {
+		group.Go(func() error {
+			err := work(index)
+			if err != nil {
+				hasFailed.Store(true)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
