@@ -28,6 +28,14 @@ func (c *testCluster) findEtcdLeader(candidates []string) string {
 }
 
 func TestExitOfTheEtcdLeaderStartsAnElectionBeforeTheTimeout(t *testing.T) {
+	requireEarlyElection(t, (*testCluster).Kill, "the process of the etcd leader has ended")
+}
+
+func TestSilenceOfTheEtcdLeaderStartsAnElectionBeforeTheTimeout(t *testing.T) {
+	requireEarlyElection(t, (*testCluster).Pause, "the etcd leader answers no majority")
+}
+
+func requireEarlyElection(t *testing.T, injectFault func(*testCluster, string) error, entry string) {
 	const (
 		electionTimeout = 5 * time.Second
 		// A follower campaigns at least ten ticks after the last heartbeat. That heartbeat can
@@ -38,11 +46,10 @@ func TestExitOfTheEtcdLeaderStartsAnElectionBeforeTheTimeout(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1, ExtraArgs: arguments})
 	leader := c.findEtcdLeader(coordinators)
 	survivors := slices.DeleteFunc(slices.Clone(coordinators), func(name string) bool { return name == leader })
-	killTime := time.Now()
-	c.apply(c.Kill, leader)
+	faultTime := time.Now()
+	require.NoError(t, injectFault(c, leader))
 	waitUntil(t, "another member leads", func() bool { return c.findEtcdLeader(survivors) != "" })
-	require.Less(t, time.Since(killTime), earliestElectionByTimeout)
-	const entry = "the process of the etcd leader has ended"
+	require.Less(t, time.Since(faultTime), earliestElectionByTimeout)
 	waitUntil(t, "a survivor logs its campaign", func() bool {
 		return c.countLogEntries(survivors[0], entry)+c.countLogEntries(survivors[1], entry) > 0
 	})

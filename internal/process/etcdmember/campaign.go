@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
+	"sync"
 	"syscall"
 	"time"
 
@@ -23,16 +24,27 @@ const campaignDelay = 50 * time.Millisecond
 // After maxCampaignCount early campaigns, a member leaves the election to etcd.
 const maxCampaignCount = 4
 
-// monitorLeader starts an election as soon as the leader's process has ended,
+const (
+	exitReason    = "the process of the etcd leader has ended"
+	silenceReason = "the etcd leader answers no majority"
+)
+
+// monitorLeader starts an election as soon as the leader's process has ended or is silent,
 // without waiting for the election timeout. Raft is safe whenever a member campaigns.
-func monitorLeader(ctx context.Context, server *etcdserver.EtcdServer, onChange func()) {
+func monitorLeader(ctx context.Context, server *etcdserver.EtcdServer, silence *silenceDetector, onChange func()) {
 	for ctx.Err() == nil {
 		changed, leader := server.LeaderChangedNotify(), server.Cluster().Member(server.Leader())
 		termContext, cancel := context.WithCancel(ctx)
 		if leader != nil && leader.ID != server.MemberID() {
+			var election sync.Once
 			go func() {
 				if waitForExit(termContext, leader.PeerURLs[0]) {
-					startElection(termContext, server, uint64(leader.ID))
+					election.Do(func() { startElection(termContext, server, uint64(leader.ID), exitReason) })
+				}
+			}()
+			go func() {
+				if silence.waitForSilence(termContext, server, leader) {
+					election.Do(func() { startElection(termContext, server, uint64(leader.ID), silenceReason) })
 				}
 			}()
 		}
@@ -68,7 +80,7 @@ func waitForExit(ctx context.Context, peerURL string) bool {
 
 // startElection sends this member the message with which a leader transfers its
 // role, unless ctx ends during the turns of the voters with lower IDs.
-func startElection(ctx context.Context, server *etcdserver.EtcdServer, leader uint64) {
+func startElection(ctx context.Context, server *etcdserver.EtcdServer, leader uint64, reason string) {
 	self := uint64(server.MemberID())
 	for _, member := range server.Cluster().Members() {
 		if !member.IsLearner && uint64(member.ID) < self && uint64(member.ID) != leader && !task.System.Sleep(ctx, campaignDelay) {
@@ -78,7 +90,7 @@ func startElection(ctx context.Context, server *etcdserver.EtcdServer, leader ui
 	// If a member is delayed, two campaign at once and split the vote.
 	for attempt := range maxCampaignCount {
 		err := server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &leader, To: &self})
-		slog.Warn("started an election, because the process of the etcd leader has ended", "error", err)
+		slog.Warn("started an election, because "+reason, "error", err)
 		delay := 2 * campaignDelay << attempt
 		if !task.System.Sleep(ctx, delay+rand.N(delay)) {
 			return

@@ -3,7 +3,6 @@ package etcdmember
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -94,22 +93,4 @@ func (m *diskMeter) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	_ = json.NewEncoder(writer).Encode(latency)
-}
-
-// fetchDiskLatency asks the member at clientURL.
-func fetchDiskLatency(ctx context.Context, client *http.Client, clientURL string) (latency time.Duration, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, clientURL+diskLatencyPath, nil)
-	if err != nil {
-		return 0, err
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return 0, fmt.Errorf("get the disk latency of %s: %s", clientURL, response.Status)
-	}
-	err = json.NewDecoder(response.Body).Decode(&latency)
-	return latency, err
 }

@@ -70,8 +70,13 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 		return nil, err
 	}
 	meter := cmp.Or(config.diskMeter, newDiskMeter())
-	settings.UserHandlers = map[string]http.Handler{diskLatencyPath: meter}
 	s := &starter{Config: config, settings: settings, clientTLS: policy.Identity.NewMutualConfig()}
+	client := &http.Client{
+		Timeout:   max(probeTimeout, config.ElectionTimeout),
+		Transport: &http.Transport{TLSClientConfig: s.clientTLS},
+	}
+	silence := &silenceDetector{client: client, timeout: config.ElectionTimeout / silenceDivisor}
+	settings.UserHandlers = map[string]http.Handler{diskLatencyPath: meter, silentLeaderPath: silence}
 	member, err := s.startEtcd(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd member %q in %s: %w", config.Name, config.DataDirectory, err)
@@ -89,6 +94,7 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	}()
 	stop = func() {
 		cancel(nil)
+		client.CloseIdleConnections()
 		closeEtcd(member)
 	}
 	if err = promote(ctx, member.Server); err == nil {
@@ -99,9 +105,9 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 		return nil, err
 	}
 	go task.System.Repeat(ctx, quotaCheckInterval, func() { reclaimSpace(ctx, member.Server) })
-	go monitorLeader(ctx, member.Server, config.OnLeaderChange)
+	go monitorLeader(ctx, member.Server, silence, config.OnLeaderChange)
 	go meter.run(ctx, config.DataDirectory)
-	go avoidSlowLeadership(ctx, member.Server, meter, s.clientTLS)
+	go avoidSlowLeadership(ctx, member.Server, meter, client)
 	return stop, nil
 }
 

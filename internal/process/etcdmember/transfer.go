@@ -2,7 +2,6 @@ package etcdmember
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net/http"
 	"time"
@@ -23,9 +22,7 @@ const (
 
 // avoidSlowLeadership transfers the leadership whenever this member has it with a slow disk. A
 // quorum can commit without a slow follower, but every commit waits for the leader's fdatasync.
-func avoidSlowLeadership(ctx context.Context, server *etcdserver.EtcdServer, meter *diskMeter, clientTLS *tls.Config) {
-	client := &http.Client{Timeout: probeTimeout, Transport: &http.Transport{TLSClientConfig: clientTLS}}
-	defer client.CloseIdleConnections()
+func avoidSlowLeadership(ctx context.Context, server *etcdserver.EtcdServer, meter *diskMeter, client *http.Client) {
 	for task.System.Sleep(ctx, syncProbeInterval) {
 		latency, _ := meter.getLatency()
 		if server.Leader() != server.MemberID() || latency < minSlowDiskLatency {
@@ -49,10 +46,10 @@ func findFastestPeer(
 	ctx context.Context, server *etcdserver.EtcdServer, client *http.Client,
 ) (fastest *membership.Member, lowestLatency time.Duration) {
 	for _, member := range server.Cluster().Members() {
-		if member.ID == server.MemberID() || member.IsLearner || len(member.ClientURLs) == 0 {
+		if member.ID == server.MemberID() || member.IsLearner {
 			continue
 		}
-		latency, err := fetchDiskLatency(ctx, client, member.ClientURLs[0])
+		latency, err := fetchValue[time.Duration](ctx, client, member, diskLatencyPath)
 		if err == nil && (fastest == nil || latency < lowestLatency) {
 			fastest, lowestLatency = member, latency
 		}
