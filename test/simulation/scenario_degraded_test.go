@@ -164,6 +164,25 @@ func TestScenarioOneHostIsDegraded(t *testing.T) {
 	}
 }
 
+func TestScenarioAThirdOfTheHostsIsDegraded(t *testing.T) {
+	for name, inject := range map[string]hostFault{
+		"slow link":            limitBandwidth(4000),
+		"round trip of 300 ms": addRoundTrip(300 * ms),
+		"silence":              cutPower,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFleetScript(t, func(c *Cluster) {
+				victims := c.listNodeHosts()[:2]
+				c.requireImpact(impact{450 * ms, healthyLatency, 8}, victims, func() {
+					for _, victim := range victims {
+						inject(victim)
+					}
+				})
+			})
+		})
+	}
+}
+
 func TestScenarioNoNodeIsSealedWhileAllAreSlow(t *testing.T) {
 	for name, test := range map[string]degradation{
 		"round trip of 100 ms": {addRoundTrip(100 * ms), impact{400 * ms, 320 * ms, 0}},

@@ -12,6 +12,7 @@ import (
 
 const (
 	// Suspicion seals the nodes of one host, or else at most 1 in suspicionBudgetDivisor nodes.
+	// After a long stall, as that of a whole rack, it seals any minority.
 	suspicionBudgetDivisor = 10
 	// A suspected node counts against that budget for suspicionBudgetPeriod, or until its quarantine ends.
 	// A current outlier therefore takes the place of a host that has long been without ranges.
@@ -25,12 +26,18 @@ const (
 // ChooseSuspects returns the outliers to seal, within the budget.
 func ChooseSuspects(now time.Time, state *cluster.State, outliers []protocol.Outlier, excluded map[cluster.JournalID]bool) (failures []cluster.Failure) {
 	var hosts []cluster.Location // One element for each suspected node.
+	nodeNames := map[string]bool{}
 	for _, quarantine := range state.Quarantines {
 		if quarantine.IsSuspicion && quarantine.IsActive(now) && now.Sub(quarantine.Start) < suspicionBudgetPeriod {
 			hosts = append(hosts, quarantine.Host)
+			nodeNames[quarantine.Node] = true
 		}
 	}
 	open := state.ListOpenJournals()
+	for _, journal := range open {
+		nodeNames[journal.Node] = true
+	}
+	nodeCount := len(nodeNames)
 	byLateness := func(a, b protocol.Outlier) int { return cmp.Compare(b.Lateness, a.Lateness) }
 	for _, outlier := range slices.SortedStableFunc(slices.Values(outliers), byLateness) {
 		suspect := outlier.Journal
@@ -44,7 +51,11 @@ func ChooseSuspects(now time.Time, state *cluster.State, outliers []protocol.Out
 			return other.ID != suspect.ID && !other.Draining && !excluded[other.ID]
 		})
 		hasOtherHost := slices.ContainsFunc(hosts, func(host cluster.Location) bool { return host != suspect.GetHost() })
-		isWithinBudget := len(hosts) < max(len(open)/suspicionBudgetDivisor, 1) || (!hasOtherHost && hasSeveralHosts(open))
+		budget := nodeCount / suspicionBudgetDivisor
+		if outlier.Lateness == protocol.LongStalled {
+			budget = nodeCount - cluster.Majority(nodeCount)
+		}
+		isWithinBudget := len(hosts) < max(budget, 1) || (!hasOtherHost && hasSeveralHosts(open))
 		if hasSuccessor && isWithinBudget {
 			hosts = append(hosts, suspect.GetHost())
 			failures = append(failures, cluster.Failure{Journal: suspect.ID, Reason: describeOutlier(outlier), IsSuspicion: true})

@@ -106,3 +106,17 @@ func TestSlowNodeIsSealedWithAStalledOneOfItsHost(t *testing.T) {
 	}
 	require.ElementsMatch(t, []cluster.JournalID{1, 2}, actual)
 }
+
+func TestLongStallsSealAtMostAMinority(t *testing.T) {
+	state := newFleetState()
+	var outliers []protocol.Outlier
+	for id := cluster.JournalID(1); id <= 50; id++ {
+		outliers = append(outliers, protocol.Outlier{Journal: state.Journals[id], Lateness: protocol.LongStalled})
+	}
+	require.Len(t, ChooseSuspects(exclusionTime, state, outliers, nil), 31)
+	for id := cluster.JournalID(1); id <= 10; id++ {
+		addQuarantine(state, id, -time.Second)
+		state.Journals[id].State = cluster.Sealed
+	}
+	require.Len(t, ChooseSuspects(exclusionTime, state, outliers[10:], nil), 21)
+}

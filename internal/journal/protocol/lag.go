@@ -69,10 +69,6 @@ type lagSample struct {
 	sizeBytes int64
 }
 
-func (m *lagMeter) getLag(now time.Duration) time.Duration {
-	return m.roundTrip + max(now-m.echoedAt-maxEchoGap, 0)
-}
-
 func (m *lagMeter) recordRequest(now, echo time.Duration, sizeBytes int) {
 	m.current.sizeBytes += int64(sizeBytes)
 	if echo != 0 {
@@ -89,10 +85,12 @@ func (m *lagMeter) report(now time.Duration) *pb.WriterLag {
 	if now-m.windowStart >= lagWindow {
 		m.windowStart, m.previous, m.current = now, m.current, lagSample{}
 	}
-	lag := m.getLag(now)
+	overdue := max(now-m.echoedAt-maxEchoGap, 0)
+	lag := m.roundTrip + overdue
 	m.current.peak = max(m.current.peak, lag)
 	return &pb.WriterLag{
 		Current:        int64(lag),
+		Overdue:        int64(overdue),
 		Peak:           int64(max(m.current.peak, m.previous.peak)),
 		BytesPerSecond: max(m.current.sizeBytes, m.previous.sizeBytes) * int64(time.Second/lagWindow),
 	}

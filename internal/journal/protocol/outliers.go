@@ -9,26 +9,6 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
-// The thresholds of an OutlierDetector. journal/degraded-machines.md has the measurements behind them.
-const (
-	// MinStalledLag is the lowest lag at which a writer is an outlier at once.
-	MinStalledLag = 80 * time.Millisecond
-	// minSlowLag is the lowest peak that makes an interval slow.
-	minSlowLag = 30 * time.Millisecond
-	// Both also require outlierFactor times the lag of the writer's peers.
-	outlierFactor = 4
-	// Once the peers reach maxPeerLag, the cluster is overloaded, and no writer is an outlier.
-	maxPeerLag = 50 * time.Millisecond
-	// A replay takes the processors of its host, so that needs replayFactor times the lag.
-	replayFactor = 2
-	// A writer with minSlowIntervals among the last historyIntervals is an outlier too.
-	outlierInterval  = 250 * time.Millisecond
-	historyIntervals = 12
-	minSlowIntervals = 5
-	// A writer that sends minHotBytesPerSecond, and outlierFactor times as much as its peers, is busy and not degraded.
-	minHotBytesPerSecond = 4 << 20
-)
-
 // Lateness classifies a writer by comparison with its peers.
 type Lateness int
 
@@ -39,8 +19,10 @@ const (
 	RecentlySlow
 	// RepeatedlySlow means that the writer has many slow intervals.
 	RepeatedlySlow
-	// Stalled means that the writer is far behind now.
+	// Stalled means that the writer is far behind most of its peers now.
 	Stalled
+	// LongStalled means that it has passed the highest limits, while a majority of the writers keeps up.
+	LongStalled
 )
 
 // Outlier describes a writer that is not punctual.
@@ -51,18 +33,26 @@ type Outlier struct {
 	Lag, PeerLag time.Duration
 }
 
-// OutlierDetector compares each writer with the writers of its group on other hosts. It finds
-// none while a quarter of them are slow, as they are under overload or with slow replicas. The zero value is ready.
+// OutlierDetector compares each writer with the writers of its group on other hosts. While a quarter
+// of them are slow, it finds only long stalls. While half are, as under overload or with slow replicas, it finds none.
+// The zero value is ready.
 type OutlierDetector struct {
 	writers       map[cluster.JournalID]*lagHistory
 	intervalStart time.Time
 }
 
+// MayBeStalled reports whether the coordinators need a measurement without delay.
+func MayBeStalled(lag *pb.WriterLag) bool {
+	return time.Duration(lag.Current) >= probationLag || time.Duration(lag.Overdue) >= minOverdue
+}
+
 type lagHistory struct {
 	journal    *cluster.Journal
 	currentLag time.Duration
+	overdue    time.Duration
 	// intervals has the running interval first.
 	intervals [historyIntervals]lagInterval
+	maxima    lagInterval
 }
 
 type lagInterval struct {
@@ -71,12 +61,16 @@ type lagInterval struct {
 	isSlow         bool
 }
 
-func (h *lagHistory) getMaxima() (maxima lagInterval) {
+func (h *lagHistory) getPeak() time.Duration { return h.maxima.peak }
+
+func (h *lagHistory) getPeakRate() int64 { return h.maxima.bytesPerSecond }
+
+func (h *lagHistory) updateMaxima() {
+	h.maxima = lagInterval{}
 	for _, interval := range h.intervals {
-		maxima.peak = max(maxima.peak, interval.peak)
-		maxima.bytesPerSecond = max(maxima.bytesPerSecond, interval.bytesPerSecond)
+		h.maxima.peak = max(h.maxima.peak, interval.peak)
+		h.maxima.bytesPerSecond = max(h.maxima.bytesPerSecond, interval.bytesPerSecond)
 	}
-	return maxima
 }
 
 func (h *lagHistory) countSlowIntervals(intervalCount int) (count int) {
@@ -93,13 +87,16 @@ func (d *OutlierDetector) FindOutliers(now time.Time, state *cluster.State, repo
 	histories := d.recordReports(now, state, reports)
 	var isReplaying map[cluster.Location]bool
 	for _, history := range histories {
-		if history.getMaxima().peak < minSlowLag {
+		if history.getPeak() < minSlowLag {
 			continue
 		}
 		if isReplaying == nil {
 			isReplaying = findReplayingHosts(state)
 		}
-		outlier := history.classify(selectPeers(histories, history), isReplaying[history.journal.GetHost()])
+		comparison := newComparison(histories, history)
+		comparison.isReplaying = isReplaying[history.journal.GetHost()]
+		comparison.isOnProbation = state.Quarantines[history.journal.Node].IsOnProbation(now)
+		outlier := comparison.classify()
 		if outlier.Lateness != Punctual {
 			outliers = append(outliers, outlier)
 		}
@@ -145,9 +142,11 @@ func (d *OutlierDetector) recordReports(now time.Time, state *cluster.State, rep
 		}
 		history.journal = journal
 		history.currentLag = time.Duration(selectRank(measured, majority-1, (*pb.WriterLag).GetCurrent))
+		history.overdue = time.Duration(selectRank(measured, majority-1, (*pb.WriterLag).GetOverdue))
 		running := &history.intervals[0]
 		running.peak = max(running.peak, time.Duration(selectRank(measured, majority-1, (*pb.WriterLag).GetPeak)))
 		running.bytesPerSecond = max(running.bytesPerSecond, selectRank(measured, len(measured)-1, (*pb.WriterLag).GetBytesPerSecond))
+		history.updateMaxima()
 		writers[journal.ID] = history
 		histories = append(histories, history)
 	}
@@ -163,55 +162,4 @@ func selectRank[Item any, Value cmp.Ordered](items []Item, rank int, getValue fu
 	}
 	slices.Sort(values)
 	return values[rank]
-}
-
-// selectPeers returns the writers of the same group on other hosts, or else those on the same host.
-func selectPeers(histories []*lagHistory, subject *lagHistory) []*lagHistory {
-	var sameHost, otherHosts []*lagHistory
-	for _, other := range histories {
-		switch {
-		case other == subject || other.journal.Group != subject.journal.Group:
-		case other.journal.GetHost() == subject.journal.GetHost():
-			sameHost = append(sameHost, other)
-		default:
-			otherHosts = append(otherHosts, other)
-		}
-	}
-	if len(otherHosts) == 0 {
-		return sameHost
-	}
-	return otherHosts
-}
-
-// classify also marks the running interval if that is slow.
-func (h *lagHistory) classify(peers []*lagHistory, isReplaying bool) Outlier {
-	outlier := Outlier{Journal: h.journal}
-	if len(peers) == 0 {
-		return outlier
-	}
-	median, upperQuartile := len(peers)/2, len(peers)-1-len(peers)/4
-	own := h.getMaxima()
-	peerRate := selectRank(peers, median, func(peer *lagHistory) int64 { return peer.getMaxima().bytesPerSecond })
-	if own.bytesPerSecond >= max(minHotBytesPerSecond, outlierFactor*peerRate) {
-		return outlier
-	}
-	outlier.Lag = own.peak
-	outlier.PeerLag = selectRank(peers, upperQuartile, func(peer *lagHistory) time.Duration { return peer.getMaxima().peak })
-	if outlier.PeerLag >= maxPeerLag {
-		return outlier
-	}
-	tolerance := time.Duration(1)
-	if isReplaying {
-		tolerance = replayFactor
-	}
-	h.intervals[0].isSlow = h.intervals[0].peak >= tolerance*max(minSlowLag, outlierFactor*outlier.PeerLag)
-	switch {
-	case h.currentLag >= tolerance*max(MinStalledLag, outlierFactor*outlier.PeerLag):
-		outlier.Lateness = Stalled
-	case h.intervals[0].isSlow && h.countSlowIntervals(historyIntervals) >= minSlowIntervals:
-		outlier.Lateness = RepeatedlySlow
-	case h.countSlowIntervals(int(time.Second/outlierInterval)) > 0:
-		outlier.Lateness = RecentlySlow
-	}
-	return outlier
 }

@@ -52,12 +52,13 @@ func TestOnlyAWriterThatIsSlowerThanItsPeersIsAnOutlier(t *testing.T) {
 		bytesPerSecond            int64
 		expected                  latenesses
 	}{
-		"a stalled host":             {2, 2, MinStalledLag, always, 0, latenesses{1: Stalled, 2: Stalled}},
-		"frequent short pauses":      {1, 3, MinStalledLag - 1, 500 * time.Millisecond, 0, latenesses{1: RepeatedlySlow}},
-		"rare short pauses":          {1, 3, MinStalledLag - 1, 2 * time.Second, 0, latenesses{1: RecentlySlow}},
+		"a stalled host":             {2, 2, stalledLag, always, 0, latenesses{1: LongStalled, 2: LongStalled}},
+		"a stalled minority":         {3, 3, stalledLag, always, 0, latenesses{1: LongStalled, 2: LongStalled, 3: LongStalled}},
+		"frequent short pauses":      {1, 3, stalledLag - 1, 500 * time.Millisecond, 0, latenesses{1: RepeatedlySlow}},
+		"rare short pauses":          {1, 3, stalledLag - 1, 2 * time.Second, 0, latenesses{1: RecentlySlow}},
 		"a slow link to one replica": {2, 1, time.Second, always, 0, latenesses{}},
 		"many writers are slow":      {4, 3, time.Second, always, 0, latenesses{}},
-		"a busy writer":              {1, 3, 2 * MinStalledLag, always, minHotBytesPerSecond, latenesses{}},
+		"a busy writer":              {1, 3, 2 * stalledLag, always, minHotBytesPerSecond, latenesses{}},
 	} {
 		actual := findWorstLateness(func(elapsed time.Duration, journal cluster.JournalID, member int) (time.Duration, int64) {
 			if int(journal) <= test.journalCount && member < test.memberCount && elapsed%test.period == 0 {
@@ -70,14 +71,14 @@ func TestOnlyAWriterThatIsSlowerThanItsPeersIsAnOutlier(t *testing.T) {
 }
 
 func TestReplayingHostNeedsTwiceTheLag(t *testing.T) {
-	for hostLag, isStalled := range map[time.Duration]bool{MinStalledLag: false, 2 * MinStalledLag: true} {
+	for hostLag, isStalled := range map[time.Duration]bool{stalledLag: false, 2 * stalledLag: true} {
 		actual := findWorstLateness(func(_ time.Duration, journal cluster.JournalID, _ int) (time.Duration, int64) {
 			if journal == 7 {
 				return hostLag, 0
 			}
 			return time.Millisecond, 0
 		})
-		require.Equal(t, isStalled, actual[7] == Stalled, "lag %v", hostLag)
+		require.Equal(t, isStalled, actual[7] == LongStalled, "lag %v", hostLag)
 	}
 }
 

@@ -74,9 +74,7 @@ func (d *detector) update(listOpen func() []cluster.JournalID) {
 	defer d.mutex.Unlock()
 	now := d.scheduler.Now()
 	report := d.liveness.Report(now, listOpen())
-	hasStalledWriter := slices.ContainsFunc(report.Lags, func(lag *pb.WriterLag) bool {
-		return time.Duration(lag.Current) >= protocol.MinStalledLag
-	})
+	hasStalledWriter := slices.ContainsFunc(report.Lags, protocol.MayBeStalled)
 	if hasStalledWriter || now.Sub(d.publishedAt) >= protocol.HeartbeatInterval || !slices.Equal(report.Failed, d.report.Failed) {
 		d.report, d.publishedAt = report, now
 		d.published.Notify()
