@@ -14,10 +14,12 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// These limits bound the memory of all filtered reads to about 400 MiB. Large
-// inputs have their own limit, so that a short query never waits for them.
+// These limits bound the memory of all filtered reads to about 500 MiB. Large results
+// and large blocks have their own limits, so that a short query never waits for them.
 const (
-	maxFilteredReads = 16
+	maxSmallResults  = 32
+	maxLargeResults  = 8
+	largeResultBytes = 128 << 10
 	maxSmallInputs   = 16
 	maxLargeInputs   = 3
 	largeInputBytes  = 4 << 20
@@ -29,25 +31,30 @@ const (
 
 var errReleased = errors.New("the range has released a part of the slice")
 
-// filterTokens holds a semaphore for each limit of the filtered reads.
-type filterTokens struct{ reads, smallInputs, largeInputs task.Mutex }
-
-func newFilterTokens(scheduler task.Scheduler) filterTokens {
-	return filterTokens{
-		reads:       scheduler.NewSemaphore(maxFilteredReads),
-		smallInputs: scheduler.NewSemaphore(maxSmallInputs),
-		largeInputs: scheduler.NewSemaphore(maxLargeInputs),
-	}
+// sizedSemaphore admits small and large operations separately.
+type sizedSemaphore struct {
+	small, large task.Mutex
+	largeBytes   int64
 }
 
-// reserveInput waits until sizeBytes of one segment may be loaded.
-func (t filterTokens) reserveInput(sizeBytes int64) (release func()) {
-	tokens := t.smallInputs
-	if sizeBytes >= largeInputBytes {
-		tokens = t.largeInputs
+func (s sizedSemaphore) acquire(sizeBytes int64) (release func()) {
+	tokens := s.small
+	if sizeBytes >= s.largeBytes {
+		tokens = s.large
 	}
 	tokens.Lock()
 	return tokens.Unlock
+}
+
+// filterTokens admits the filtered reads, and their loads of one segment.
+type filterTokens struct{ results, inputs sizedSemaphore }
+
+func newFilterTokens(scheduler task.Scheduler) filterTokens {
+	newSemaphore := scheduler.NewSemaphore
+	return filterTokens{
+		results: sizedSemaphore{newSemaphore(maxSmallResults), newSemaphore(maxLargeResults), largeResultBytes},
+		inputs:  sizedSemaphore{newSemaphore(maxSmallInputs), newSemaphore(maxLargeInputs), largeInputBytes},
+	}
 }
 
 // FilterSlice is ReadSlice for a request with a filter. It never takes a released segment for an empty one.
@@ -56,8 +63,8 @@ func (s *Store) FilterSlice(ctx context.Context, request *pb.ReadSliceRequest) (
 	if err != nil {
 		return nil, err
 	}
-	s.filterTokens.reads.Lock()
-	defer s.filterTokens.reads.Unlock()
+	release := s.filterTokens.results.acquire(request.Filter.MaxBytes)
+	defer release()
 	read := &filteredRead{
 		store: s, journal: cluster.JournalID(request.Journal), requested: span.FromMessage(request.Span),
 		key: cluster.RangeEpoch{Range: request.Range, Epoch: request.Epoch}, filter: filter,
@@ -169,15 +176,15 @@ func (r *filteredRead) readSegment(stored *storedSegment) error {
 	s := r.store
 	s.mutex.Lock()
 	index, outline, logged := stored.index, stored.outline, stored.records
-	isReadable := stored.isComplete() && !stored.isRemoved
+	isReadable, mayRewrite := stored.isComplete() && !stored.isRemoved, stored.awaitsRewrite()
 	s.mutex.Unlock()
 	if !isReadable {
 		return s.newMissingSegmentError(r.journal, stored.first)
 	}
 	if index == nil {
-		return r.readRecords(stored, r.selectRecords(outline, logged))
+		return r.readRecords(stored, r.selectRecords(outline, logged), mayRewrite)
 	}
-	release := s.filterTokens.reserveInput(index.BlockSize(r.key))
+	release := s.filterTokens.inputs.acquire(index.BlockSize(r.key))
 	defer release()
 	block, err := s.readBlock(stored, index, r.key, nil)
 	if err != nil {
@@ -186,13 +193,22 @@ func (r *filteredRead) readSegment(stored *storedSegment) error {
 	return r.addBlock(block, index.Span.Last, index.GetSummary(r.key).IdentityDigest)
 }
 
-// readRecords extracts blocks from some records of a segment. That takes a small fraction of the time of its rewrite.
-func (r *filteredRead) readRecords(stored *storedSegment, logged []loggedRecord) error {
-	var sizeBytes int64
+// readRecords extracts blocks from some records of a segment, in a small fraction of the time of its rewrite.
+// But each query would load evicted records again, so if those are many, all queries share the rewrite.
+func (r *filteredRead) readRecords(stored *storedSegment, logged []loggedRecord, mayRewrite bool) error {
+	var evictedBytes int64
 	for _, record := range logged {
-		sizeBytes += record.entry.SizeBytes
+		if record.cached == nil {
+			evictedBytes += record.entry.SizeBytes
+		}
 	}
-	release := r.store.filterTokens.reserveInput(sizeBytes)
+	if mayRewrite && evictedBytes >= largeInputBytes {
+		if err := r.store.rewrite(stored); err != nil {
+			return err
+		}
+		return r.readSegment(stored)
+	}
+	release := r.store.filterTokens.inputs.acquire(evictedBytes)
 	defer release()
 	records, err := r.store.loadRecords(stored, logged)
 	if err != nil {

@@ -55,7 +55,7 @@ func (r *Replica) ReadSlice(ctx context.Context, request *pb.ReadSliceRequest, s
 	}
 	response, err := r.store.FilterSlice(ctx, request)
 	if err != nil {
-		return err
+		return r.checkDisk(err)
 	}
 	return send(response)
 }
