@@ -959,7 +959,9 @@ type ReadSliceRequest struct {
 	Target       *ReplicaTarget         `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
 	AcceptsParts bool                   `protobuf:"varint,7,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"` // Allows `block_part` in the responses.
 	// If set, there is one response, for the whole span. The first release ignores it.
-	Filter        *SliceFilter `protobuf:"bytes,8,opt,name=filter,proto3" json:"filter,omitempty"`
+	Filter *SliceFilter `protobuf:"bytes,8,opt,name=filter,proto3" json:"filter,omitempty"`
+	// If positive, the responses end once their blocks have this size. The first release ignores it.
+	MaxBytes      int64 `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1050,13 @@ func (x *ReadSliceRequest) GetFilter() *SliceFilter {
 		return x.Filter
 	}
 	return nil
+}
+
+func (x *ReadSliceRequest) GetMaxBytes() int64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 // The part of a slice that one query needs.
@@ -2041,7 +2050,7 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x03(\v2\x13.phasordb.v1.RecordR\arecords\x12\x18\n" +
 	"\areplica\x18\x04 \x01(\tR\areplica\x122\n" +
 	"\x06target\x18\x05 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\x13\n" +
-	"\x11StoreTailResponse\"\xa6\x02\n" +
+	"\x11StoreTailResponse\"\xc3\x02\n" +
 	"\x10ReadSliceRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\rR\x05range\x12\x14\n" +
@@ -2050,7 +2059,8 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x03R\brevision\x122\n" +
 	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\x12#\n" +
 	"\raccepts_parts\x18\a \x01(\bR\facceptsParts\x120\n" +
-	"\x06filter\x18\b \x01(\v2\x18.phasordb.v1.SliceFilterR\x06filter\"\x96\x01\n" +
+	"\x06filter\x18\b \x01(\v2\x18.phasordb.v1.SliceFilterR\x06filter\x12\x1b\n" +
+	"\tmax_bytes\x18\t \x01(\x03R\bmaxBytes\"\x96\x01\n" +
 	"\vSliceFilter\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x121\n" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x1b\n" +

@@ -43,12 +43,14 @@ func NewSliceReader(client Client) *SliceReader {
 }
 
 // Read passes the responses for the first pending slice of a range to visit, in
-// order and with whole blocks, until that returns false. It returns the sequence
-// number that they reach.
-func (r *SliceReader) Read(ctx context.Context, state *cluster.State, index uint32,
+// order and with whole blocks, until that returns false or they have maxBytes. It
+// returns the sequence number that they reach.
+func (r *SliceReader) Read(ctx context.Context, state *cluster.State, index uint32, maxBytes int64,
 	visit func(*pb.ReadSliceResponse) (shouldContinue bool),
 ) (last uint64, err error) {
-	return r.readSlice(ctx, state, protocol.NewSliceCursor(state.Ranges[index]), visit)
+	cursor := protocol.NewSliceCursor(state.Ranges[index])
+	cursor.RemainingBytes = maxBytes
+	return r.readSlice(ctx, state, cursor, visit)
 }
 
 func (r *SliceReader) readSlice(ctx context.Context, state *cluster.State, start *protocol.SliceCursor,

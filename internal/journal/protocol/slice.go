@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -19,6 +20,8 @@ type SliceCursor struct {
 	Base *cluster.Range
 	// Filter is nil for a replay.
 	Filter *pb.SliceFilter
+	// RemainingBytes is the size of further blocks after which the cursor is done.
+	RemainingBytes int64
 	// Last is the sequence number up to which the slice has been read.
 	Last uint64
 	// parts is the start of a block that the current request has not yet completed.
@@ -27,11 +30,11 @@ type SliceCursor struct {
 
 // NewSliceCursor starts after the flushed position of base, which must have a pending slice.
 func NewSliceCursor(base *cluster.Range) *SliceCursor {
-	return &SliceCursor{Base: base, Last: base.Flushed.Sequence}
+	return &SliceCursor{Base: base, RemainingBytes: math.MaxInt64, Last: base.Flushed.Sequence}
 }
 
-// IsDone reports whether the slice has been read to its end.
-func (c *SliceCursor) IsDone() bool { return c.Last >= c.Base.Pending[0].End }
+// IsDone reports whether the slice has been read to its end, or to the size limit.
+func (c *SliceCursor) IsDone() bool { return c.Last >= c.Base.Pending[0].End || c.RemainingBytes <= 0 }
 
 // MakeRequest returns the request for the rest of the slice. It discards an
 // incomplete block: that is not verified, and differs between replicas.
@@ -40,7 +43,7 @@ func (c *SliceCursor) MakeRequest() *pb.ReadSliceRequest {
 	slice := c.Base.Pending[0]
 	return &pb.ReadSliceRequest{Journal: uint64(slice.Journal), Range: c.Base.Index, Epoch: slice.Epoch,
 		Span: span.Span{First: c.Last + 1, Last: slice.End}.ToMessage(), Revision: c.Base.Revision, AcceptsParts: true,
-		Filter: c.Filter}
+		Filter: c.Filter, MaxBytes: c.RemainingBytes}
 }
 
 // Advance accepts a response that continues the slice. If parts preceded it, it
@@ -63,6 +66,9 @@ func (c *SliceCursor) Advance(response *pb.ReadSliceResponse) error {
 		}
 		response.Blocks[0] = slices.Concat(append(c.parts, response.Blocks[0])...)
 		c.parts = nil
+	}
+	for _, block := range response.Blocks {
+		c.RemainingBytes -= int64(len(block))
 	}
 	c.Last = read.Last
 	return nil

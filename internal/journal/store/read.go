@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"math"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/segment"
@@ -22,7 +24,8 @@ const targetResponseBytes = 1 << 20
 func (s *Store) ReadSlice(request *pb.ReadSliceRequest, send func(*pb.ReadSliceResponse) error) error {
 	remaining, key := span.FromMessage(request.Span), cluster.RangeEpoch{Range: request.Range, Epoch: request.Epoch}
 	sender := &sliceSender{send: send, acceptsParts: request.AcceptsParts}
-	for remaining.First <= remaining.Last {
+	maxBytes := cmp.Or(request.MaxBytes, math.MaxInt64)
+	for remaining.First <= remaining.Last && sender.totalBytes < maxBytes {
 		block, last, didDecode, failure := s.readNext(cluster.JournalID(request.Journal), key, remaining, sender)
 		if failure != nil {
 			_ = sender.flush() // The reader continues on another replica, from what it has received.
@@ -45,6 +48,8 @@ type sliceSender struct {
 	acceptsParts bool
 	response     *pb.ReadSliceResponse // Nil if everything is sent.
 	blockBytes   int
+	// totalBytes is the size of all blocks and parts so far.
+	totalBytes int64
 }
 
 // add adds the block of the records in read. It is nil if they lack the range.
@@ -56,6 +61,7 @@ func (s *sliceSender) add(block []byte, read span.Span) {
 	if block != nil {
 		s.response.Blocks = append(s.response.Blocks, block)
 		s.blockBytes += len(block)
+		s.totalBytes += int64(len(block))
 	}
 }
 
@@ -79,6 +85,7 @@ func (s *sliceSender) makePartWriter(blockBytes int64) func([]byte) error {
 		if err := s.flush(); err != nil {
 			return err
 		}
+		s.totalBytes += int64(len(part))
 		return s.send(&pb.ReadSliceResponse{BlockPart: part, BlockBytes: blockBytes})
 	}
 }

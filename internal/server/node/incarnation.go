@@ -88,7 +88,7 @@ func (n *Node) connectComponents(inc *incarnation) {
 	})
 	inc.replayer = replay.New(replay.Config{
 		Scheduler: n.scheduler, JournalID: id, Slices: n.sliceReader, Committer: inc.committer,
-		GetState: getState, StepBytes: n.config.ReplayStepBytes,
+		GetState: getState, TakeWriteDelay: inc.sequencer.TakePeakQueueDelay, StepBytes: n.config.ReplayStepBytes,
 	})
 	inc.querySlices = group.NewSliceReader(n.groups)
 	inc.ingest = ingest.NewServer(ingest.Dependencies{

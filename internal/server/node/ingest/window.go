@@ -30,6 +30,8 @@ type window struct {
 	isSampling  bool
 	sampleStart time.Time
 	sample      delaySample
+	// peakDelay is the highest sample since TakePeakQueueDelay.
+	peakDelay time.Duration
 }
 
 // flow is a session's use of a window, whose mutex guards it.
@@ -124,6 +126,7 @@ func (w *window) release(granted grant) {
 	if granted.isSample {
 		w.isSampling = false
 		w.sample.delay, w.sample.writerCount = w.getTime().Sub(w.sampleStart), w.getWriterCount()
+		w.peakDelay = max(w.peakDelay, w.sample.delay)
 		w.controller.addSample(w.sample)
 		w.portionBytes.Store(w.controller.allowanceBytes / 2)
 	}
@@ -132,6 +135,20 @@ func (w *window) release(granted grant) {
 	}
 	w.deactivateIfIdle(f)
 	w.notifyNext()
+}
+
+// TakePeakQueueDelay returns the most by which a commit, finished or not, has
+// been slower than that of an idle journal since the previous call.
+func (s *Sequencer) TakePeakQueueDelay() time.Duration {
+	w := s.window
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	peak := w.peakDelay
+	w.peakDelay = 0
+	if w.isSampling {
+		peak = max(peak, w.getTime().Sub(w.sampleStart))
+	}
+	return max(peak-w.controller.baseDelay, 0)
 }
 
 func (w *window) leaveQueue(f *flow) {

@@ -24,8 +24,10 @@ import (
 const (
 	// While a query waits, a step reads no range that is not awaited after its first
 	// shortStepRanges. Each range costs a round trip, however few bytes it has.
-	shortStepRanges    = 256
+	shortStepRanges = 256
+	// A step has one concurrent read for each minReadBytes.
 	maxConcurrentReads = 6
+	minReadBytes       = 2 << 20
 	replayRetryDelay   = 250 * time.Millisecond
 	// The writes that waited for a takeover get the processors and disks first. See journal/takeover.md.
 	replayStartDelay = 40 * time.Millisecond
@@ -33,7 +35,7 @@ const (
 
 // SliceReader is *group.SliceReader.
 type SliceReader interface {
-	Read(ctx context.Context, state *cluster.State, rangeIndex uint32,
+	Read(ctx context.Context, state *cluster.State, rangeIndex uint32, maxBytes int64,
 		visit func(*pb.ReadSliceResponse) (shouldContinue bool)) (last uint64, err error)
 }
 
@@ -50,7 +52,9 @@ type Config struct {
 	Slices    SliceReader
 	Committer Committer
 	GetState  func() *cluster.State
-	// StepBytes is about what a step reads before it flushes. The default is 48 MiB.
+	// TakeWriteDelay returns the highest queue delay of a live write since its previous call.
+	TakeWriteDelay func() time.Duration
+	// StepBytes is about the most that a step reads before it flushes. The default is 32 MiB.
 	StepBytes int64
 }
 
@@ -96,6 +100,12 @@ func (r *Replayer) Prioritize(index uint32) {
 	r.isAwaited[index] = true
 }
 
+func (r *Replayer) isAnyAwaited() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.isAwaited) > 0
+}
+
 // shouldPostpone reports whether queries wait for a range that can be replayed, and none for the range index.
 func (r *Replayer) shouldPostpone(index uint32) bool {
 	r.mutex.Lock()
@@ -136,26 +146,65 @@ func (r *Replayer) Run(ctx context.Context) {
 	}
 }
 
+// replayPending reads each step while the previous one, which has other ranges, is flushed and committed.
 func (r *Replayer) replayPending(ctx context.Context) {
+	scheduler, pace := r.config.Scheduler, newPacer()
+	r.config.TakeWriteDelay() // The replay has not caused the earlier delays.
+	var previous runningCommit
 	for ctx.Err() == nil {
-		state := r.config.GetState()
-		pending := r.listPending(state)
-		if len(pending) == 0 {
+		startedAt, state := scheduler.Now(), r.config.GetState()
+		pending := slices.DeleteFunc(r.listPending(state), previous.hasRange)
+		if len(pending) == 0 && len(previous.ranges) == 0 {
 			return
 		}
-		updates := r.readStep(ctx, state, pending)
-		hasAdvanced := r.commitStep(ctx, updates)
-		if !hasAdvanced {
-			r.config.Scheduler.Sleep(ctx, replayRetryDelay)
+		step := &replayStep{limitBytes: cmp.Or(r.config.StepBytes, defaultStepBytes)}
+		isPaced := !r.isAnyAwaited()
+		if isPaced {
+			step.limitBytes = min(step.limitBytes, pace.stepBytes)
+		}
+		updates := r.readStep(ctx, state, pending, step)
+		if hasAdvanced := previous.wait(); !hasAdvanced && (len(previous.ranges) > 0 || len(updates) == 0) {
+			scheduler.Sleep(ctx, replayRetryDelay)
+		}
+		previous = r.startCommit(ctx, updates)
+		if isPaced && len(updates) > 0 {
+			scheduler.Sleep(ctx, pace.getStepDuration(step.blockBytes)-max(scheduler.Since(startedAt), 0))
+			pace.adjustStep(r.config.TakeWriteDelay())
 		}
 	}
+	previous.wait()
+}
+
+// runningCommit is a step that is being flushed and committed. The zero value has no ranges.
+type runningCommit struct {
+	ranges map[uint32]bool
+	result task.Calls[bool]
+}
+
+func (r *Replayer) startCommit(ctx context.Context, updates []writebuffer.Update) runningCommit {
+	if len(updates) == 0 {
+		return runningCommit{}
+	}
+	commit := runningCommit{ranges: map[uint32]bool{}}
+	for _, update := range updates {
+		commit.ranges[update.Base.Index] = true
+	}
+	commit.result = task.StartCalls(r.config.Scheduler, 1, func(int) bool { return r.commitStep(ctx, updates) })
+	return commit
+}
+
+func (c runningCommit) hasRange(record *cluster.Range) bool { return c.ranges[record.Index] }
+
+// wait may be called once.
+func (c runningCommit) wait() (hasAdvanced bool) {
+	if len(c.ranges) > 0 {
+		_, hasAdvanced = c.result.Next()
+	}
+	return hasAdvanced
 }
 
 // commitStep reports whether any range advanced.
 func (r *Replayer) commitStep(ctx context.Context, updates []writebuffer.Update) bool {
-	if len(updates) == 0 {
-		return false
-	}
 	unreadable, err := r.config.Committer.CommitUpdates(ctx, updates)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -165,20 +214,32 @@ func (r *Replayer) commitStep(ctx context.Context, updates []writebuffer.Update)
 	return err == nil && len(unreadable) < len(updates)
 }
 
-// readStep reads from the first pending slice of as many ranges as fit in a step.
-func (r *Replayer) readStep(ctx context.Context, state *cluster.State, pending []*cluster.Range) []writebuffer.Update {
-	step := &replayStep{limitBytes: cmp.Or(r.config.StepBytes, defaultStepBytes)}
+// readStep reads from the first pending slice of as many ranges as fit in step. Each concurrent
+// read has its own share, so that the replicas need not send blocks for which the step has no room.
+func (r *Replayer) readStep(
+	ctx context.Context, state *cluster.State, pending []*cluster.Range, step *replayStep,
+) []writebuffer.Update {
 	updates := make([]writebuffer.Update, len(pending))
+	readCount := min(int(max(step.limitBytes/minReadBytes, 1)), maxConcurrentReads, len(pending))
+	var startedCount atomic.Int64
 	// The body returns no error, because a range that fails must not hold back the others.
-	_ = r.config.Scheduler.ForEach(ctx, len(pending), maxConcurrentReads, func(ctx context.Context, position int) error {
-		record := pending[position]
-		if step.isFull() || (position >= shortStepRanges && r.shouldPostpone(record.Index)) {
-			return nil
-		}
-		update, err := r.readRange(ctx, state, record, step)
-		updates[position] = update
-		if err != nil && ctx.Err() == nil {
-			r.recordFailedRead(record.Index, err)
+	_ = r.config.Scheduler.ForEach(ctx, readCount, readCount, func(ctx context.Context, _ int) error {
+		for shareBytes := step.limitBytes / int64(readCount); shareBytes > 0 && !step.isFull(); {
+			position := int(startedCount.Add(1)) - 1
+			if position >= len(pending) {
+				break
+			}
+			record := pending[position]
+			if position >= shortStepRanges && r.shouldPostpone(record.Index) {
+				continue
+			}
+			read := &rangeRead{step: step, deltas: writebuffer.Deltas{}}
+			update, err := r.readRange(ctx, state, record, read, shareBytes)
+			updates[position] = update
+			shareBytes -= read.sizeBytes
+			if err != nil && ctx.Err() == nil {
+				r.recordFailedRead(record.Index, err)
+			}
 		}
 		return nil
 	})
@@ -187,10 +248,9 @@ func (r *Replayer) readStep(ctx context.Context, state *cluster.State, pending [
 
 // readRange returns an update without a base if the step became full before the range had a whole block.
 func (r *Replayer) readRange(
-	ctx context.Context, state *cluster.State, record *cluster.Range, step *replayStep,
+	ctx context.Context, state *cluster.State, record *cluster.Range, read *rangeRead, maxBytes int64,
 ) (writebuffer.Update, error) {
-	read := &rangeRead{step: step, deltas: writebuffer.Deltas{}}
-	last, err := r.config.Slices.Read(ctx, state, record.Index, func(response *pb.ReadSliceResponse) bool {
+	last, err := r.config.Slices.Read(ctx, state, record.Index, maxBytes, func(response *pb.ReadSliceResponse) bool {
 		r.replayedBytes.Add(int64(response.SizeVT()))
 		return read.addResponse(response)
 	})

@@ -39,7 +39,7 @@ func TestReplayStepIsShortOnlyWhileAQueryWaits(t *testing.T) {
 			}
 			r := New(Config{Scheduler: task.System, JournalID: owner, Slices: group.NewSliceReader(group.Client{})})
 			test.prepare(r, state)
-			updates := r.readStep(t.Context(), state, r.listPending(state))
+			updates := r.readStep(t.Context(), state, r.listPending(state), &replayStep{limitBytes: defaultStepBytes})
 			hasAwaited := slices.ContainsFunc(updates, func(update writebuffer.Update) bool { return update.Base.Index == awaited })
 			if len(updates) != test.expectedCount || !hasAwaited {
 				t.Fatalf("the step has %d ranges and hasAwaited=%t, expected %d and true", len(updates), hasAwaited, test.expectedCount)

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// A step reads about defaultStepBytes, and then flushes. This memory is apart
-	// from the buffer limit: new writes cannot flush before the replay ends, so
-	// they must not be able to starve it.
-	defaultStepBytes = 48 << 20
+	// A step reads up to about defaultStepBytes, and then flushes. The memory of two
+	// steps is apart from the buffer limit: new writes cannot flush before the replay
+	// ends, so they must not be able to starve it.
+	defaultStepBytes = 32 << 20
 
 	// The estimated memory of each item of a block, once it is parsed and a flush has indexed it.
 	replayedStreamBytes   = 1024
@@ -25,7 +25,7 @@ const (
 )
 
 // replayStepSize ends a step whose blocks compress very well. See journal/decoded-size.md.
-var replayStepSize = record.DecodedSize{PointCount: 64 << 20, MemoryBytes: 96 << 20}
+var replayStepSize = record.DecodedSize{PointCount: 64 << 20, MemoryBytes: 48 << 20}
 
 // replayStep is the size of the blocks that the concurrent reads of one step have received or begun.
 type replayStep struct {
@@ -61,6 +61,8 @@ type rangeRead struct {
 	step   *replayStep
 	deltas writebuffer.Deltas
 	err    error
+	// sizeBytes is the size of the blocks in deltas.
+	sizeBytes int64
 	// reservedBytes is the size of a block that the step counts, although only parts of it have arrived.
 	reservedBytes int64
 }
@@ -99,6 +101,7 @@ func (r *rangeRead) addBlock(block []byte) error {
 		r.deltas[id] = append(previous, delta)
 	})
 	r.step.add(int64(len(block))-r.reservedBytes, decoded)
+	r.sizeBytes += int64(len(block))
 	r.reservedBytes = 0
 	return err
 }

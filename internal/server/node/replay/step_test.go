@@ -97,7 +97,7 @@ func TestReplayStepIsBoundedByItsDecodedSize(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r, state := startReplay(t, block, 8, 10_000)
 			baseBytes := journaltest.MeasureLiveBytes()
-			updates := r.readStep(t.Context(), state, r.listPending(state))
+			updates := r.readStep(t.Context(), state, r.listPending(state), &replayStep{limitBytes: defaultStepBytes})
 			require.Less(t, journaltest.MeasureLiveBytes()-baseBytes, 112<<20)
 			require.NotEmpty(t, updates)
 			var pointCount uint64
@@ -121,7 +121,7 @@ func TestNextOwnerContinuesAfterTheCommittedStep(t *testing.T) {
 	r, state := startReplay(t, makeBlock(t, 1, writeZeros(journaltest.MakeRegularTimes(0, 1<<20))), 1, segmentCount)
 	var blockCounts []int
 	for len(state.Ranges[0].Pending) > 0 && state.Ranges[0].Pending[0].Journal == 1 {
-		update := r.readStep(t.Context(), state, r.listPending(state))[0]
+		update := r.readStep(t.Context(), state, r.listPending(state), &replayStep{limitBytes: defaultStepBytes})[0]
 		blockCounts = append(blockCounts, len(update.Deltas[journaltest.GetStreamID(0)]))
 		r.config.JournalID++
 		r = New(r.config)
@@ -141,7 +141,7 @@ func BenchmarkReadReplayStep(b *testing.B) {
 			r, state := startReplay(b, block, test.rangeCount, 100)
 			blockCount := 0
 			for b.Loop() {
-				for _, update := range r.readStep(b.Context(), state, r.listPending(state)) {
+				for _, update := range r.readStep(b.Context(), state, r.listPending(state), &replayStep{limitBytes: defaultStepBytes}) {
 					blockCount += int(update.Sequence)
 				}
 			}

@@ -1,0 +1,38 @@
+package replay
+
+import "time"
+
+// journal/reads-during-replay.md has the measurements behind these values.
+const (
+	// The replay takes one step of pacer.stepBytes in each stepInterval.
+	stepInterval = 100 * time.Millisecond
+	// minStepBytes is the share that the replay keeps under any load.
+	minStepBytes      = 2 << 20
+	firstStepBytes    = 6 << 20
+	stepIncreaseBytes = 2 << 20
+	// maxWriteDelay is what the replay may add to the commit of a live write. It exceeds
+	// the queue delay at which flow control holds a backfill, which would otherwise starve the replay.
+	maxWriteDelay = 25 * time.Millisecond
+)
+
+// pacer is the congestion control of a replay. The size of a step determines both its rate and the burst
+// that its flush sends to processors, disks and links. All survivors of a group see the delay of the same
+// replicas, so additive increases and multiplicative decreases give them equal shares.
+type pacer struct{ stepBytes int64 }
+
+func newPacer() pacer { return pacer{firstStepBytes} }
+
+// adjustStep takes the highest delay of a live write during the last step.
+func (p *pacer) adjustStep(writeDelay time.Duration) {
+	if writeDelay <= maxWriteDelay {
+		p.stepBytes = min(p.stepBytes+stepIncreaseBytes, defaultStepBytes)
+		return
+	}
+	factor := max(float64(maxWriteDelay)/float64(writeDelay), 0.5)
+	p.stepBytes = max(int64(factor*float64(p.stepBytes)), minStepBytes)
+}
+
+// getStepDuration returns the least time between the start of a step that has read sizeBytes and the next.
+func (p *pacer) getStepDuration(sizeBytes int64) time.Duration {
+	return stepInterval * time.Duration(sizeBytes) / time.Duration(p.stepBytes)
+}
