@@ -17,6 +17,9 @@ import (
 	"github.com/phasordb/phasordb/test/simulation/virtual"
 )
 
+// maxSectionBytes holds a few mutations, so that a query of pending slices needs several sections.
+const maxSectionBytes = 1000
+
 // firstTime is the timestamp with the index 0 in a model.Content.
 var firstTime = virtual.StartTime.UnixNano()
 
@@ -60,7 +63,7 @@ func readContent(ctx context.Context, trees *tree.Store, state tree.RangeState, 
 		return content, err
 	}
 	previousTime := firstTime - 1
-	err = reader.Raw(ctx, series.AllTime, func(points series.Points) error {
+	err = reader.WithMaxSectionBytes(maxSectionBytes).Raw(ctx, series.AllTime, func(points series.Points) error {
 		for index, time := range points.Times {
 			if time <= previousTime {
 				return series.Errorf(series.CodeDataLoss, "time=%d is repeated or out of order", time-firstTime)

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+)
+
+const inheritedTime = 7
+
+// sliceReplica holds a slice with one point of testStream.
+type sliceReplica struct {
+	peer.Replica
+	// mayReplay is closed to answer the reads without a filter.
+	mayReplay chan struct{}
+	// getFilterResult returns nil to act as a replica of the first release.
+	getFilterResult func(*pb.SliceFilter) *pb.FilterResult
+}
+
+func (r *sliceReplica) ReadSlice(_ context.Context, request *pb.ReadSliceRequest, send func(*pb.ReadSliceResponse) error) error {
+	var buffer memtable.Buffer
+	buffer.AppendPoint(inheritedTime, 0)
+	block := &pb.RangeBlock{StreamIds: [][]byte{testStream.ID[:]}, Deltas: [][]byte{buffer.Take().AppendBinary(nil)}}
+	response := &pb.ReadSliceResponse{Span: request.Span, Blocks: [][]byte{pb.Marshal(block)}}
+	if request.Filter == nil {
+		<-r.mayReplay
+	} else {
+		response.FilterResult = r.getFilterResult(request.Filter)
+	}
+	return send(response)
+}
+
+type sliceNetwork struct {
+	peer.Network
+	replica peer.Replica
+}
+
+func (n sliceNetwork) Replica(string) peer.Replica { return n.replica }
+
+// inheritSlice gives the range the epoch 2 and a pending slice.
+func (f *fixture) inheritSlice(getFilterResult func(*pb.SliceFilter) *pb.FilterResult) (allowReplay func()) {
+	replica := &sliceReplica{mayReplay: make(chan struct{}), getFilterResult: getFilterResult}
+	f.journal.Network = sliceNetwork{replica: replica}
+	f.commitStep(cluster.Step{Range: f.getRange().Transfer(f.journalID, 1)})
+	return func() { close(replica.mayReplay) }
+}
+
+func TestQueryMergesAPendingSliceAndThenWaitsForAnotherBarrier(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		mayFilter := make(chan struct{}, 1)
+		allowReplay := f.inheritSlice(func(filter *pb.SliceFilter) *pb.FilterResult {
+			<-mayFilter
+			return &pb.FilterResult{Interval: filter.Interval}
+		})
+		defer allowReplay()
+		f.connectProducer(1, 2).writePoint(1)
+		mayFilter <- struct{}{}
+		f.requireTimes(1, inheritedTime)
+
+		query := f.startQuery()
+		f.journal.setBehavior(journalBehavior{isSilent: true})
+		mayFilter <- struct{}{}
+		synctest.Wait()
+		require.Empty(t, query)
+		f.journal.setBehavior(journalBehavior{})
+		require.NoError(t, <-query)
+	})
+}
+
+func TestQueryOfAnUnreadableSliceRestartsAfterTheReplay(t *testing.T) {
+	for name, result := range map[string]*pb.FilterResult{
+		"first release": nil,
+		"released":      {Status: pb.FilterResult_STATUS_RELEASED},
+		"too large":     {Status: pb.FilterResult_STATUS_TOO_LARGE},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithNode(t, func(t *testing.T, f *fixture) {
+				allowReplay := f.inheritSlice(func(*pb.SliceFilter) *pb.FilterResult { return result })
+				query := f.startQuery()
+				require.Empty(t, query)
+				allowReplay()
+				require.ErrorIs(t, <-query, tree.ErrPendingReplayed)
+				f.requireTimes(inheritedTime)
+			})
+		})
+	}
+}
