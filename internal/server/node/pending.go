@@ -7,6 +7,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -46,11 +47,36 @@ func (p pendingSlices) filterSlices(
 	inc := p.incarnation
 	ctx, cancel := inc.scheduler.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
+	if err := p.waitForConfirmedStore(ctx); err != nil {
+		return nil, series.Interval{}, err
+	}
 	deltas, interval, err := inc.querySlices.Filter(ctx, p.state, p.rangeIndex, filter)
 	if err != nil {
 		return nil, interval, p.waitForNewerRoot(ctx, err)
 	}
 	return deltas, interval, inc.writer.ConfirmOpen(ctx)
+}
+
+// waitForConfirmedStore keeps a new node with a wrong object store from reporting the inherited root as lost.
+func (p pendingSlices) waitForConfirmedStore(ctx context.Context) error {
+	inc := p.incarnation
+	for !task.TryReceive(inc.storeGate.confirmed) {
+		state, changed := inc.configStore.Watch()
+		if p.isObsolete(state) {
+			return tree.ErrPendingReplayed
+		}
+		if inc.scheduler.Select(task.Channels{ctx.Done(), inc.storeGate.confirmed, changed}) == 0 {
+			return series.Errorf(series.CodeUnavailable,
+				"node %s has not confirmed its object store: %v", inc.journal.Node, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// isObsolete reports whether the range is replayed or transferred in state.
+func (p pendingSlices) isObsolete(state *cluster.State) bool {
+	record := state.Ranges[p.rangeIndex]
+	return record.Epoch != p.state.Ranges[p.rangeIndex].Epoch || len(record.Pending) == 0
 }
 
 // waitForNewerRoot returns tree.ErrPendingReplayed once a new snapshot will not fail with cause again.
@@ -59,8 +85,7 @@ func (p pendingSlices) filterSlices(
 func (p pendingSlices) waitForNewerRoot(ctx context.Context, cause error) error {
 	base, isReleased := p.state.Ranges[p.rangeIndex], errors.Is(cause, group.ErrReleased)
 	err := p.incarnation.waitForReplay(ctx, func(state *cluster.State) []uint32 {
-		record := state.Ranges[p.rangeIndex]
-		if record.Epoch != base.Epoch || len(record.Pending) == 0 || (isReleased && record.Flushed != base.Flushed) {
+		if p.isObsolete(state) || (isReleased && state.Ranges[p.rangeIndex].Flushed != base.Flushed) {
 			return nil
 		}
 		return []uint32{p.rangeIndex}
