@@ -7,12 +7,13 @@ const (
 	// The replay takes one step of pacer.stepBytes in each stepInterval.
 	stepInterval = 100 * time.Millisecond
 	// minStepBytes is the share that the replay keeps under any load.
-	minStepBytes      = 2 << 20
-	firstStepBytes    = 6 << 20
+	minStepBytes   = 2 << 20
+	firstStepBytes = 8 << 20
+	// stepIncreaseBytes applies to each stepInterval, so the long steps of a slow object store grow as fast.
 	stepIncreaseBytes = 2 << 20
 	// maxWriteDelay is what the replay may add to the commit of a live write. It exceeds
 	// the queue delay at which flow control holds a backfill, which would otherwise starve the replay.
-	maxWriteDelay = 25 * time.Millisecond
+	maxWriteDelay = 35 * time.Millisecond
 )
 
 // pacer is the congestion control of a replay. The size of a step determines both its rate and the burst
@@ -22,10 +23,11 @@ type pacer struct{ stepBytes int64 }
 
 func newPacer() pacer { return pacer{firstStepBytes} }
 
-// adjustStep takes the highest delay of a live write during the last step.
-func (p *pacer) adjustStep(writeDelay time.Duration) {
+// adjustStep takes the duration of the last step, and the highest delay of a live write in it.
+func (p *pacer) adjustStep(duration, writeDelay time.Duration) {
 	if writeDelay <= maxWriteDelay {
-		p.stepBytes = min(p.stepBytes+stepIncreaseBytes, defaultStepBytes)
+		increaseBytes := int64(stepIncreaseBytes * max(duration, 0).Seconds() / stepInterval.Seconds())
+		p.stepBytes = min(p.stepBytes+increaseBytes, 2*p.stepBytes, defaultStepBytes)
 		return
 	}
 	factor := max(float64(maxWriteDelay)/float64(writeDelay), 0.5)

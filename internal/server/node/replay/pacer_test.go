@@ -52,15 +52,13 @@ func TestReplayRateFollowsTheDelayOfLiveWrites(t *testing.T) {
 	block := makeBlock(t, 20, writeZeros(journaltest.MakeIrregularTimes(0, 1024)))
 	for name, test := range map[string]struct {
 		writeDelay, latency time.Duration
-		isAwaited           bool
 		// The rates are in MiB/s.
 		minRate, maxRate float64
 	}{
-		"idle":                 {0, time.Millisecond, false, 150, 320},
-		"congested":            {time.Second, time.Millisecond, false, 19, 21},
-		"congested and waited": {time.Second, time.Millisecond, true, 1000, 32_000},
+		"idle":      {0, time.Millisecond, 150, 320},
+		"congested": {time.Second, time.Millisecond, 19, 21},
 		// Without the overlap of reads and flushes, the rate would be at most 16 MiB/s.
-		"slow store": {0, time.Second, true, 24, 32},
+		"slow store": {0, time.Second, 20, 32},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -72,9 +70,6 @@ func TestReplayRateFollowsTheDelayOfLiveWrites(t *testing.T) {
 				})
 				for index, record := range state.Ranges {
 					state.Ranges[index] = record.Transfer(1, 0).Transfer(2, recordCount)
-					if test.isAwaited {
-						r.Prioritize(record.Index)
-					}
 				}
 				start := time.Now()
 				r.replayPending(t.Context())

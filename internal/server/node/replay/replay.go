@@ -100,12 +100,6 @@ func (r *Replayer) Prioritize(index uint32) {
 	r.isAwaited[index] = true
 }
 
-func (r *Replayer) isAnyAwaited() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return len(r.isAwaited) > 0
-}
-
 // shouldPostpone reports whether queries wait for a range that can be replayed, and none for the range index.
 func (r *Replayer) shouldPostpone(index uint32) bool {
 	r.mutex.Lock()
@@ -157,19 +151,15 @@ func (r *Replayer) replayPending(ctx context.Context) {
 		if len(pending) == 0 && len(previous.ranges) == 0 {
 			return
 		}
-		step := &replayStep{limitBytes: cmp.Or(r.config.StepBytes, defaultStepBytes)}
-		isPaced := !r.isAnyAwaited()
-		if isPaced {
-			step.limitBytes = min(step.limitBytes, pace.stepBytes)
-		}
+		step := &replayStep{limitBytes: min(cmp.Or(r.config.StepBytes, defaultStepBytes), pace.stepBytes)}
 		updates := r.readStep(ctx, state, pending, step)
 		if hasAdvanced := previous.wait(); !hasAdvanced && (len(previous.ranges) > 0 || len(updates) == 0) {
 			scheduler.Sleep(ctx, replayRetryDelay)
 		}
 		previous = r.startCommit(ctx, updates)
-		if isPaced && len(updates) > 0 {
+		if len(updates) > 0 {
 			scheduler.Sleep(ctx, pace.getStepDuration(step.blockBytes)-max(scheduler.Since(startedAt), 0))
-			pace.adjustStep(r.config.TakeWriteDelay())
+			pace.adjustStep(scheduler.Since(startedAt), r.config.TakeWriteDelay())
 		}
 	}
 	previous.wait()
