@@ -66,6 +66,6 @@ func diagnoseRanges(problems *problemList, status series.ClusterStatus) {
 	if ranges.Replaying > 0 {
 		problems.add(warning, "ranges_replaying",
 			"None, unless the count stops falling: then check the object store and the replaying nodes.",
-			"%d ranges are replaying; they accept writes, and their queries wait", ranges.Replaying)
+			"%d ranges are replaying; they serve writes and queries, but flush nothing new", ranges.Replaying)
 	}
 }

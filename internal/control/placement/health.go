@@ -17,7 +17,7 @@ const (
 	unresponsiveTimeout = 3 * time.Second
 	// So is a node that fails to flush for this long after a peer has succeeded.
 	flushFailureTimeout = 10 * time.Second
-	// Its pending ranges move earlier, because their queries wait.
+	// Its pending ranges move earlier, because they hold the journal space of their former owner.
 	replayFailureTimeout = time.Second
 	// A replay is slow if it takes minSlowReplay and slowReplayFactor times as
 	// long as that of a peer. Without a peer to compare with, it is slow once it

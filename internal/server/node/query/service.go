@@ -32,7 +32,7 @@ const (
 
 var errOverloaded = series.Errorf(series.CodeOverloaded, "the node has reached its limit of %d pending queries", maxPendingCalls)
 
-// Source supplies linearizable snapshots. Both methods wait for replay, run
+// Source supplies linearizable snapshots. Both methods run
 // the read barrier, and fail with series.CodeNotOwner unless the node serves
 // every range. A snapshot is readable until release is called.
 type Source interface {
