@@ -63,30 +63,36 @@ func (l *Layout) getShards(routing *Routing) []*shard {
 		return previous.shards
 	}
 	var shards []*shard
-	if previous != nil {
-		shards = previous.shards
-	}
-	if shards == nil || slices.ContainsFunc(shards, routing.isShardOutdated) {
-		regrouped := routing.groupColumns(l, listIndexes(len(l.columns)))
-		reuseShards(regrouped, shards)
-		shards = regrouped
+	if previous == nil {
+		shards = routing.groupColumns(l, listIndexes(len(l.columns)))
+	} else {
+		shards = l.updateShards(routing, previous.shards)
 	}
 	l.cachedSplit.Store(&split{routing.version, shards})
 	return shards
 }
 
-// reuseShards replaces each of shards by an equal one of previous, if there is one.
-func reuseShards(shards, previous []*shard) {
-	previousByAddress := map[string]*shard{}
+// updateShards groups only the columns of the shards that lose or gain some.
+func (l *Layout) updateShards(routing *Routing, previous []*shard) (updated []*shard) {
+	isAffected := map[string]bool{}
 	for _, s := range previous {
-		previousByAddress[s.address] = s
-	}
-	for index, s := range shards {
-		candidate := previousByAddress[s.address]
-		if candidate != nil && slices.Equal(candidate.columns, s.columns) && slices.Equal(candidate.epochs, s.epochs) {
-			shards[index] = candidate
+		for index := range s.columns {
+			if !routing.isColumnCurrent(s, index) {
+				destination, _ := routing.resolveRange(s.getColumn(index).rangeID)
+				isAffected[s.address], isAffected[destination] = true, true
+			}
 		}
 	}
+	var affectedColumns []int32
+	for _, s := range previous {
+		if isAffected[s.address] {
+			affectedColumns = append(affectedColumns, s.columns...)
+		} else {
+			updated = append(updated, s)
+		}
+	}
+	slices.Sort(affectedColumns)
+	return append(updated, routing.groupColumns(l, affectedColumns)...)
 }
 
 // listIndexes returns 0 to count-1.

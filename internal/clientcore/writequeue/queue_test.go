@@ -286,3 +286,27 @@ func BenchmarkMoveRangesOneByOne(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkEncodeFrameAfterAHandoff moves one of 16,384 ranges among 64 nodes before each frame of 50,000 streams.
+func BenchmarkEncodeFrameAfterAHandoff(b *testing.B) {
+	const rangeCount, nodeCount, streamCount = 16384, 64, 50_000
+	var streams []series.Stream
+	for index := range streamCount {
+		streams = append(streams, series.Named(fmt.Sprint(index)))
+	}
+	layout := NewLayout(streams, rangeCount)
+	routing := &Routing{routes: make([]Route, rangeCount)}
+	for index := range nodeCount {
+		owner := &Owner{Address: fmt.Sprint("192.0.2.1:", 8000+index)}
+		for rangeID := index; rangeID < rangeCount; rangeID += nodeCount {
+			routing.routes[rangeID] = Route{owner, 1}
+		}
+	}
+	frames := batch.Frames{Times: []int64{1}, Values: make([]float64, streamCount), ColumnCount: streamCount}
+	for b.Loop() {
+		routing.version++
+		routing.routes[layout.columns[0].rangeID] = Route{routing.routes[routing.version%nodeCount].Owner, routing.version}
+		write := MakeWrite(routing, nil)
+		write.AddFrames(layout, frames)
+	}
+}
