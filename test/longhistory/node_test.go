@@ -92,6 +92,21 @@ func (n *syntheticNode) flushNextInterval() {
 	require.NoError(n.b, n.flushUpdates(updates))
 }
 
+// flushConstantIntervals flushes the first intervalCount intervals at once, with a constant
+// value. That gives the trees a right edge of the usual size, in few bytes.
+func (n *syntheticNode) flushConstantIntervals(intervalCount int) {
+	var buffer memtable.Buffer
+	for frame := range intervalCount * framesPerFlush {
+		buffer.AppendPoint(getFrameTime(frame), 200)
+	}
+	deltas, updates := []memtable.Delta{buffer.Take()}, n.newUpdates(tree.Maintenance{})
+	for index, id := range n.ids {
+		updates[index%len(updates)].Deltas[id] = deltas
+	}
+	n.intervalCount = intervalCount
+	require.NoError(n.b, n.flushUpdates(updates))
+}
+
 func (n *syntheticNode) newUpdates(work tree.Maintenance) []tree.RangeUpdate {
 	updates := make([]tree.RangeUpdate, len(n.roots))
 	for index, root := range n.roots {
