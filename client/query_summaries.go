@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"iter"
 	"time"
 
@@ -77,9 +78,11 @@ func (c *Client) Completeness(ctx context.Context, ids []series.StreamID, interv
 // Nearest returns, for each of ids, the point next to timestamp in direction,
 // or nil if there is none.
 func (c *Client) Nearest(ctx context.Context, ids []series.StreamID, timestamp int64, direction series.Direction) ([]*series.Point, error) {
-	query := &pb.QueryRequest{Kind: &pb.QueryRequest_Nearest_{Nearest: &pb.QueryRequest_Nearest{
-		Time: timestamp, Direction: pb.QueryRequest_Nearest_Direction(direction),
-	}}}
+	return c.fetchNearest(ctx, ids, &pb.QueryRequest_Nearest{Time: timestamp, Direction: pb.QueryRequest_Nearest_Direction(direction)})
+}
+
+func (c *Client) fetchNearest(ctx context.Context, ids []series.StreamID, nearest *pb.QueryRequest_Nearest) ([]*series.Point, error) {
+	query := &pb.QueryRequest{Kind: &pb.QueryRequest_Nearest_{Nearest: nearest}}
 	pages, err := c.fetchSinglePages(ctx, query, ids, series.AllTime)
 	if err != nil {
 		return nil, err
@@ -105,4 +108,28 @@ func (c *Client) Earliest(ctx context.Context, ids []series.StreamID) ([]*series
 // Latest returns the last point of each of ids, or nil if it has none.
 func (c *Client) Latest(ctx context.Context, ids []series.StreamID) ([]*series.Point, error) {
 	return c.Nearest(ctx, ids, series.EndOfTime, series.Backward)
+}
+
+// Extent returns the smallest interval that holds all points of ids, or false if
+// they have none. It is faster than Earliest and Latest, because it needs no values.
+func (c *Client) Extent(ctx context.Context, ids []series.StreamID) (_ series.Interval, hasPoints bool, _ error) {
+	var times []int64
+	for _, nearest := range []*pb.QueryRequest_Nearest{
+		{Time: series.MinTime, Direction: pb.QueryRequest_Nearest_DIRECTION_FORWARD, IgnoresValue: true},
+		{Time: series.EndOfTime, Direction: pb.QueryRequest_Nearest_DIRECTION_BACKWARD, IgnoresValue: true},
+	} {
+		points, err := c.fetchNearest(ctx, ids, nearest)
+		if err != nil {
+			return series.Interval{}, false, err
+		}
+		for _, point := range points {
+			if point != nil {
+				times = append(times, point.Time)
+			}
+		}
+	}
+	if len(times) == 0 {
+		return series.Interval{}, false, nil
+	}
+	return series.Interval{Start: slices.Min(times), End: slices.Max(times) + 1}, true, nil
 }

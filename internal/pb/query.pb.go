@@ -1018,9 +1018,11 @@ func (x *QueryRequest_Windows) GetWidth() int64 {
 
 // The point next to a time, as one Chunk. It ignores the interval.
 type QueryRequest_Nearest struct {
-	state         protoimpl.MessageState         `protogen:"open.v1"`
-	Time          int64                          `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
-	Direction     QueryRequest_Nearest_Direction `protobuf:"varint,2,opt,name=direction,proto3,enum=phasordb.v1.QueryRequest_Nearest_Direction" json:"direction,omitempty"`
+	state     protoimpl.MessageState         `protogen:"open.v1"`
+	Time      int64                          `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
+	Direction QueryRequest_Nearest_Direction `protobuf:"varint,2,opt,name=direction,proto3,enum=phasordb.v1.QueryRequest_Nearest_Direction" json:"direction,omitempty"`
+	// The caller ignores the value, so the node may send 0 instead of reading it.
+	IgnoresValue  bool `protobuf:"varint,3,opt,name=ignores_value,json=ignoresValue,proto3" json:"ignores_value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1069,13 @@ func (x *QueryRequest_Nearest) GetDirection() QueryRequest_Nearest_Direction {
 		return x.Direction
 	}
 	return QueryRequest_Nearest_DIRECTION_FORWARD
+}
+
+func (x *QueryRequest_Nearest) GetIgnoresValue() bool {
+	if x != nil {
+		return x.IgnoresValue
+	}
+	return false
 }
 
 // The maximal runs of points strictly above, or below, a value.
@@ -1276,7 +1285,7 @@ var File_phasordb_v1_query_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\"\x9e\b\n" +
+	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\"\xc3\b\n" +
 	"\fQueryRequest\x12:\n" +
 	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\x12\x1d\n" +
 	"\n" +
@@ -1296,10 +1305,11 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x03Raw\x12%\n" +
 	"\x0eaccepts_blocks\x18\x01 \x01(\bR\racceptsBlocks\x1a\x1f\n" +
 	"\aWindows\x12\x14\n" +
-	"\x05width\x18\x01 \x01(\x03R\x05width\x1a\xbb\x01\n" +
+	"\x05width\x18\x01 \x01(\x03R\x05width\x1a\xe0\x01\n" +
 	"\aNearest\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12I\n" +
-	"\tdirection\x18\x02 \x01(\x0e2+.phasordb.v1.QueryRequest.Nearest.DirectionR\tdirection\"Q\n" +
+	"\tdirection\x18\x02 \x01(\x0e2+.phasordb.v1.QueryRequest.Nearest.DirectionR\tdirection\x12#\n" +
+	"\rignores_value\x18\x03 \x01(\bR\fignoresValue\"Q\n" +
 	"\tDirection\x12\x15\n" +
 	"\x11DIRECTION_FORWARD\x10\x00\x12\x16\n" +
 	"\x12DIRECTION_BACKWARD\x10\x01\x12\x15\n" +

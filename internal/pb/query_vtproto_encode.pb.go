@@ -179,6 +179,16 @@ func (m *QueryRequest_Nearest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IgnoresValue {
+		i--
+		if m.IgnoresValue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Direction != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Direction))
 		i--
@@ -1231,6 +1241,9 @@ func (m *QueryRequest_Nearest) SizeVT() (n int) {
 	}
 	if m.Direction != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Direction))
+	}
+	if m.IgnoresValue {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

@@ -142,20 +142,12 @@ func (r *Request) parseNumber(name string) (float64, error) {
 
 // limitToData replaces each omitted bound of interval by that of the streams' points.
 func (r *Request) limitToData(ctx context.Context, ids []series.StreamID, interval series.Interval) (series.Interval, error) {
-	extent := series.Interval{Start: series.EndOfTime, End: series.MinTime}
-	for name, find := range map[string]func(context.Context, []series.StreamID) ([]*series.Point, error){"start": r.Client.Earliest, "end": r.Client.Latest} {
-		if r.Parameters.Get(name) != "" {
-			continue
-		}
-		points, err := find(ctx, ids)
-		if err != nil {
-			return interval, err
-		}
-		for _, point := range points {
-			if point != nil {
-				extent = series.Interval{Start: min(extent.Start, point.Time), End: max(extent.End, point.Time+1)}
-			}
-		}
+	if r.Parameters.Get("start") != "" && r.Parameters.Get("end") != "" {
+		return interval, nil
+	}
+	extent, hasPoints, err := r.Client.Extent(ctx, ids)
+	if !hasPoints {
+		return series.Interval{Start: interval.Start, End: interval.Start}, err
 	}
 	if r.Parameters.Get("start") == "" {
 		interval.Start = min(extent.Start, interval.End)

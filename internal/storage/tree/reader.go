@@ -169,8 +169,20 @@ func (r *Reader) Latest(ctx context.Context) (series.Point, error) {
 // Nearest returns the point next to time in direction, or an error with
 // series.CodeNotFound.
 func (r *Reader) Nearest(ctx context.Context, time int64, direction series.Direction) (point series.Point, err error) {
+	if point.Time, err = r.FindNearestTime(ctx, time, direction); err != nil {
+		return point, err
+	}
+	err = r.Raw(ctx, series.Interval{Start: point.Time, End: point.Time + 1}, func(points series.Points) error {
+		point.Value = points.Values[0]
+		return nil
+	})
+	return point, err
+}
+
+// FindNearestTime returns the time of the result of Nearest. A summary often has it.
+func (r *Reader) FindNearestTime(ctx context.Context, time int64, direction series.Direction) (_ int64, err error) {
 	if direction < series.Forward || direction > series.Closest {
-		return point, series.Errorf(series.CodeInvalid, "find nearest point: direction=%d is unknown", direction)
+		return 0, series.Errorf(series.CodeInvalid, "find nearest point: direction=%d is unknown", direction)
 	}
 	var before, after int64
 	var hasBefore, hasAfter bool
@@ -182,19 +194,14 @@ func (r *Reader) Nearest(ctx context.Context, time int64, direction series.Direc
 	}
 	switch {
 	case err != nil:
-		return point, err
+		return 0, err
 	case hasBefore && (!hasAfter || uint64(time-before) <= uint64(after-time)):
-		point.Time = before
+		return before, nil
 	case hasAfter:
-		point.Time = after
+		return after, nil
 	default:
-		return point, series.Errorf(series.CodeNotFound, "stream %s has no matching point: time=%d direction=%d", r.id, time, direction)
+		return 0, series.Errorf(series.CodeNotFound, "stream %s has no matching point: time=%d direction=%d", r.id, time, direction)
 	}
-	err = r.Raw(ctx, series.Interval{Start: point.Time, End: point.Time + 1}, func(points series.Points) error {
-		point.Value = points.Values[0]
-		return nil
-	})
-	return point, err
 }
 
 func (p *piece) getSpan() (first, last int64) {

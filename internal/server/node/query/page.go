@@ -69,7 +69,7 @@ func (b *pageBuilder) build(ctx context.Context, request *pb.QueryRequest, strea
 	case *pb.QueryRequest_Completeness_:
 		err = b.addCompleteness(ctx, kind.Completeness.GetRate(), int(kind.Completeness.GetMaxGaps()))
 	case *pb.QueryRequest_Nearest_:
-		err = b.addNearest(ctx, kind.Nearest.GetTime(), series.Direction(kind.Nearest.GetDirection()))
+		err = b.addNearest(ctx, kind.Nearest)
 	case *pb.QueryRequest_Describe_:
 		if streamExists {
 			err = b.addMetadata(ctx)
@@ -196,8 +196,13 @@ func (b *pageBuilder) addMetadata(ctx context.Context) error {
 	return err
 }
 
-func (b *pageBuilder) addNearest(ctx context.Context, timestamp int64, direction series.Direction) error {
-	point, err := b.reader.Nearest(ctx, timestamp, direction)
+func (b *pageBuilder) addNearest(ctx context.Context, request *pb.QueryRequest_Nearest) (err error) {
+	var point series.Point
+	if direction := series.Direction(request.GetDirection()); request.GetIgnoresValue() {
+		point.Time, err = b.reader.FindNearestTime(ctx, request.GetTime(), direction)
+	} else {
+		point, err = b.reader.Nearest(ctx, request.GetTime(), direction)
+	}
 	if series.HasCode(err, series.CodeNotFound) {
 		return nil
 	}
