@@ -21,7 +21,7 @@ const (
 	maxReadBytes       = 1 << 20
 	maxConcurrentReads = 64
 	// maxBurstReads lets one zoom read from each flush that it covers at once.
-	maxBurstReads = 1024
+	maxBurstReads = 2048
 )
 
 // burstReads bounds the requests by which the urgent batches of this process exceed their own limits.

@@ -36,7 +36,7 @@ var defaultShape = shape{
 	leafPoints:      memtable.ChunkPoints,
 	minChunkPoints:  memtable.ChunkPoints * 7 / 16,
 	minLeafPoints:   64,
-	maxChildren:     [3]int{44, 20, 160},
+	maxChildren:     [3]int{24, 40, 160},
 	maxEdgeChildren: 128,
 	alignedPoints:   18 * memtable.ChunkPoints,
 	objectBytes:     24 << 20,

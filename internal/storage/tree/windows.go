@@ -84,7 +84,7 @@ func (r *Reader) partitionWindows(interval series.Interval, width, maxWindowCoun
 	return append(partitions, series.Interval{Start: start, End: interval.End})
 }
 
-// loadUpperNodes returns the nodes above height 2 that a query needs, down to the first
+// loadUpperNodes returns the tall nodes that a query needs, down to the first
 // level that has many. Each partition would otherwise read them, and wait for its own request.
 func (r *Reader) loadUpperNodes(ctx context.Context, interval series.Interval, width uint64) (map[pointer][]entry, error) {
 	c := r.newCursor(ctx, interval, windowGrid{interval.Start, width}.fitsInWindow)
@@ -92,11 +92,11 @@ func (r *Reader) loadUpperNodes(ctx context.Context, interval series.Interval, w
 	for level := c.appendParts(nil, r.tops); ; {
 		var nodes []*entry
 		for _, current := range level {
-			if current.height > 2 && c.needsContent(current.entry) {
+			if current.height > 1 && c.needsContent(current.entry) {
 				nodes = append(nodes, current.entry)
 			}
 		}
-		if len(nodes) == 0 || len(nodes) > maxPartitions {
+		if len(nodes) == 0 || len(nodes) > maxPartitions || nodes[0].height == 2 {
 			return loaded, nil
 		}
 		contents, err := c.loader.loadEntries(nodes, false)
@@ -171,9 +171,10 @@ func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, widt
 		querySpan = min(querySpan, span)
 	}
 	c.loader.needsLeaves = func(node *entry) bool {
-		// Wider windows, or a shorter query, need too few of the leaves.
-		nodeSpan := uint64(node.Last - node.First)
-		return width < nodeSpan && querySpan > nodeSpan/2 && !grid.endsBetweenLeaves(&node.Summary, &r.store.shape)
+		// Windows that are wider than a full node, or a shorter query, need too few of the leaves.
+		fullNodeSpan := float64(r.store.shape.alignedPoints) / computeDensity(&node.Summary)
+		needsMany := float64(width) < fullNodeSpan && float64(querySpan) > fullNodeSpan
+		return needsMany && !grid.endsBetweenLeaves(&node.Summary, &r.store.shape)
 	}
 	err := c.visitPieces(interval.End, func(next *piece) error {
 		if next.entry != nil {
