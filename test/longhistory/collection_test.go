@@ -24,9 +24,10 @@ const (
 	streamsPerRange   = 49
 )
 
-// BenchmarkCollectFlush collects the garbage of each flush of one node. A node of the target cluster has 12,500 streams.
+// BenchmarkCollectFlush collects the garbage of each flush in its own cycle.
+// The target cluster flushes about 25,000 streams between two cycles.
 func BenchmarkCollectFlush(b *testing.B) {
-	for _, streamCount := range []int{1250, 12_500} {
+	for _, streamCount := range []int{2500, 25_000} {
 		b.Run(fmt.Sprint("streams=", streamCount), func(b *testing.B) {
 			c := newCollectedCluster(b, streamCount)
 			c.node.maxLateIntervals = 3 // The late writes reach their full rate within the short history.
@@ -38,7 +39,7 @@ func BenchmarkCollectFlush(b *testing.B) {
 				c.measureCost(&total, c.collectGarbage)
 			}
 			total.reportMetrics(b, "", flushInterval*time.Duration(streamCount)/targetStreamCount)
-			c.checkObjects(c.node.intervalCount * framesPerFlush)
+			c.checkObjects(countFrames(c.node.intervalCount))
 		})
 	}
 }
@@ -52,7 +53,7 @@ func BenchmarkExpireDay(b *testing.B) {
 			c := newCollectedCluster(b, streamCount)
 			c.node.maxLateIntervals = intervalCount - flushesPerDay // The expired day is complete.
 			c.writeHistory(intervalCount)
-			expiry := tree.Maintenance{ExpireBefore: new(getFrameTime(flushesPerDay * framesPerFlush))}
+			expiry := tree.Maintenance{ExpireBefore: new(getFrameTime(countFrames(flushesPerDay)))}
 			var expiryCost, total collectionCost
 			for b.Loop() {
 				c.measureCost(&expiryCost, func() { require.NoError(b, c.node.flushUpdates(c.node.newUpdates(expiry))) })
@@ -62,7 +63,7 @@ func BenchmarkExpireDay(b *testing.B) {
 			available := 24 * time.Hour / targetStreamCount * time.Duration(streamCount)
 			expiryCost.reportMetrics(b, "expiry-", nodeCount*available)
 			total.reportMetrics(b, "", available)
-			c.checkObjects((intervalCount - flushesPerDay) * framesPerFlush)
+			c.checkObjects(countFrames(intervalCount - flushesPerDay))
 		})
 	}
 }
@@ -181,7 +182,7 @@ func (c *collectedCluster) checkObjects(frameCount int) {
 		}
 	}
 	for _, writes := range c.node.lateWrites {
-		pointCount += len(writes) * outageFrames
+		pointCount += len(writes) * outageSeconds * frameRate
 	}
 	require.Equal(c.b, frameCount*len(c.node.ids), pointCount)
 	for _, info := range c.store.listObjects(c.b, journalID.String()) {

@@ -14,19 +14,19 @@ import (
 	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
 const (
-	journalID      = cluster.JournalID(0x5f3a9c0e12b47d68)
-	flushInterval  = 5 * time.Minute
-	flushesPerDay  = 288
-	framesPerFlush = 36_000
-	// In each flush, lateFraction of the streams lack outageFrames, which arrive up to a day later.
-	// That is about three outages of 30 s for each stream in a day.
-	lateFraction = 0.01
-	outageFrames = 3600
+	journalID     = cluster.JournalID(0x5f3a9c0e12b47d68)
+	flushInterval = 5 * time.Minute
+	flushesPerDay = 288
+	// In each flush, lateFraction of the streams lack outageSeconds, which arrive up to a day later.
+	// That is about three outages for each stream in a day.
+	lateFraction  = 0.01
+	outageSeconds = 30
 )
 
 // syntheticNode does the flushes of one node, without waiting for the flush interval.
@@ -61,8 +61,8 @@ func newSyntheticNode(b *testing.B, objects objectstore.Store, streamCount, rang
 
 // flushNextInterval flushes 5 minutes of every stream, and the late writes that are due.
 func (n *syntheticNode) flushNextInterval() {
-	start := n.intervalCount * framesPerFlush
-	end := start + framesPerFlush
+	start, end := countFrames(n.intervalCount), countFrames(n.intervalCount+1)
+	outageFrames := outageSeconds * frameRate
 	updates := n.newUpdates(tree.Maintenance{})
 	addDelta := func(streamIndex int, delta memtable.Delta) {
 		deltas, id := updates[streamIndex%len(updates)].Deltas, n.ids[streamIndex]
@@ -76,7 +76,7 @@ func (n *syntheticNode) flushNextInterval() {
 			addDelta(index, complete)
 			continue
 		}
-		outageStart := start + n.random.IntN(framesPerFlush-outageFrames)
+		outageStart := start + n.random.IntN(end-start-outageFrames)
 		appendFrames(&buffer, start, outageStart)
 		appendFrames(&buffer, outageStart+outageFrames, end)
 		addDelta(index, buffer.Take())
@@ -96,7 +96,7 @@ func (n *syntheticNode) flushNextInterval() {
 // value. That gives the trees a right edge of the usual size, in few bytes.
 func (n *syntheticNode) flushConstantIntervals(intervalCount int) {
 	var buffer memtable.Buffer
-	for frame := range intervalCount * framesPerFlush {
+	for frame := range countFrames(intervalCount) {
 		buffer.AppendPoint(getFrameTime(frame), 200)
 	}
 	deltas, updates := []memtable.Delta{buffer.Take()}, n.newUpdates(tree.Maintenance{})
@@ -109,9 +109,11 @@ func (n *syntheticNode) flushConstantIntervals(intervalCount int) {
 
 func (n *syntheticNode) newUpdates(work tree.Maintenance) []tree.RangeUpdate {
 	updates := make([]tree.RangeUpdate, len(n.roots))
+	flushTime := getFrameTime(countFrames(n.intervalCount)) + int64(n.flushCount)
 	for index, root := range n.roots {
 		state := tree.RangeState{Root: root, Deltas: map[series.StreamID][]memtable.Delta{}}
-		updates[index] = tree.RangeUpdate{RangeState: state, Range: uint32(index), PermitsVersion2: true, Maintenance: work}
+		updates[index] = tree.RangeUpdate{RangeState: state, Range: uint32(index), Maintenance: work,
+			PermitsVersion2: true, Stamp: stamp.Stamp{EpochSum: 16_384, Time: flushTime}}
 	}
 	return updates
 }

@@ -3,6 +3,7 @@
 package longhistory
 
 import (
+	"flag"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -17,11 +18,21 @@ const (
 	signalPeriod = 100_003
 )
 
-// getFrameTime returns the time of a frame at 120 Hz.
-func getFrameTime(frame int) int64 { return baseTime + int64(frame)*25_000_000/3 }
+var frameRate int
+
+func init() { flag.IntVar(&frameRate, "history-rate", 120, "points of each stream in a second") }
+
+func countFrames(intervalCount int) int {
+	return intervalCount * int(flushInterval.Seconds()) * frameRate
+}
+
+func getFrameTime(frame int) int64 {
+	return baseTime + int64(frame/frameRate)*1e9 + int64(frame%frameRate*1e9/frameRate)
+}
 
 func countFramesBefore(time int64) int {
-	return int((max(time-baseTime, 0)*3 + 24_999_999) / 25_000_000)
+	elapsed := int(max(time-baseTime, 0))
+	return elapsed/1e9*frameRate + (elapsed%1e9*frameRate+1e9-1)/1e9
 }
 
 // getSignal returns one period of the values of every stream: a float32 random walk.

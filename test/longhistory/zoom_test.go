@@ -36,20 +36,13 @@ const (
 func BenchmarkColdZoom(b *testing.B) {
 	for _, dayCount := range []int{73, 730} {
 		b.Run(fmt.Sprint("days=", dayCount), func(b *testing.B) {
-			h := &history{store: openRemoteStore(b, fmt.Sprint("zoom-", dayCount)), flushCount: dayCount * flushesPerDay}
+			h := &history{store: openRemoteStore(b, fmt.Sprintf("zoom-%d-%d", dayCount, frameRate)), flushCount: dayCount * flushesPerDay}
 			h.loadRoot(b)
 			b.Run("uncached", func(b *testing.B) {
-				running := h.startCluster(b, "--cache-size=1")
-				for _, exponent := range []int{45, 44, 43, 42, 41, 40, 39, 38, 37, 36, 35, 34, 33, 31, 29, 21, 13} {
-					b.Run(fmt.Sprint("exponent=", exponent), func(b *testing.B) { h.measureZoom(b, running, exponent, false) })
-				}
+				exponents := []int{45, 44, 43, 42, 41, 40, 39, 38, 37, 36, 35, 34, 33, 31, 29, 21, 13}
+				h.measureZooms(b, h.startCluster(b, "--cache-size=1"), exponents, false)
 			})
-			b.Run("restarted", func(b *testing.B) {
-				running := h.startCluster(b)
-				for _, exponent := range []int{45, 37, 36, 21} {
-					b.Run(fmt.Sprint("exponent=", exponent), func(b *testing.B) { h.measureZoom(b, running, exponent, true) })
-				}
-			})
+			b.Run("restarted", func(b *testing.B) { h.measureZooms(b, h.startCluster(b), []int{45, 41, 36, 21}, true) })
 		})
 	}
 }
@@ -80,7 +73,7 @@ func (h *history) loadRoot(b *testing.B) {
 	require.NoError(b, staging.uploads.Wait())
 	h.root = node.roots[0]
 	require.NoError(b, h.store.direct.Put(b.Context(), rootName, h.root))
-	pointCount := h.flushCount * framesPerFlush
+	pointCount := countFrames(h.flushCount)
 	fmt.Printf("stored %d points in %.4f bytes each\n", pointCount, float64(staging.uploadedBytes)/float64(pointCount))
 }
 
@@ -124,23 +117,31 @@ func fetchBody(b *testing.B, url string) []byte {
 	return body
 }
 
-func (h *history) measureZoom(b *testing.B, running *localcluster.Cluster, exponent int, restartsNode bool) {
-	whole := series.Interval{Start: baseTime, End: getFrameTime(h.flushCount*framesPerFlush-1) + 1}
-	span, random := int64(maxWindows)<<exponent, rand.New(rand.NewPCG(uint64(exponent), 0))
-	if span/2 > whole.End-whole.Start && exponent < 45 {
-		return // The next smaller exponent also covers the whole history.
+func (h *history) getExtent() series.Interval {
+	return series.Interval{Start: baseTime, End: getFrameTime(countFrames(h.flushCount)-1) + 1}
+}
+
+// measureZooms omits the exponents after the first that also give the windows of the whole history.
+func (h *history) measureZooms(b *testing.B, running *localcluster.Cluster, exponents []int, restartsNode bool) {
+	_, maxWidth := h.getExtent().AlignWindows(maxWindows)
+	for index, exponent := range exponents {
+		if index == 0 || 1<<exponent < maxWidth {
+			b.Run(fmt.Sprint("exponent=", exponent), func(b *testing.B) { h.measureZoom(b, running, exponent, restartsNode) })
+		}
 	}
+}
+
+func (h *history) measureZoom(b *testing.B, running *localcluster.Cluster, exponent int, restartsNode bool) {
+	whole, span := h.getExtent(), int64(maxWindows)<<exponent
+	random := rand.New(rand.NewPCG(uint64(exponent), 0))
 	var durationsMs []float64
 	var requestCount int64
 	for b.Loop() {
 		interval := whole
+		path := fmt.Sprintf("/v1/windows?id=%s&max_windows=%d", getStreamID(0), maxWindows)
 		if slack := whole.End - whole.Start - span; slack > 0 {
 			interval.Start = (whole.Start + random.Int64N(slack)) >> exponent << exponent
 			interval.End = interval.Start + span
-		}
-		path := fmt.Sprintf("/v1/windows?id=%s&max_windows=%d", getStreamID(0), maxWindows)
-		// Without bounds, the node first finds the earliest and the latest point, and relies on its cache for the rest.
-		if interval != whole || !restartsNode {
 			path += fmt.Sprintf("&start=%d&end=%d", interval.Start, interval.End)
 		}
 		if restartsNode {
@@ -173,7 +174,7 @@ func (h *history) checkWindows(b *testing.B, interval series.Interval, body []by
 	require.NoError(b, json.Unmarshal(body, &actual))
 	aligned, width := interval.AlignWindows(maxWindows)
 	findFrames := func(start int64) (int, int) {
-		return countFramesBefore(start), min(countFramesBefore(start+int64(width)), h.flushCount*framesPerFlush)
+		return countFramesBefore(start), min(countFramesBefore(start+int64(width)), countFrames(h.flushCount))
 	}
 	var expectedTimes []int64
 	for start := aligned.Start; start < aligned.End; start += int64(width) {

@@ -1,0 +1,71 @@
+package flush
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/gc"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/stamp"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+)
+
+type openGate struct{ StoreGate }
+
+func (openGate) WaitUntilConfirmed(context.Context) error { return nil }
+
+var errUnreadable = errors.New("range is unreadable")
+
+// slowTrees takes 300 ms for each range, and cannot read range 0.
+type slowTrees struct{ rangeIndexes []uint32 }
+
+func (s *slowTrees) FlushWithHooks(_ context.Context, _ string, updates []tree.RangeUpdate, _ tree.FlushHooks) (roots [][]byte, err error) {
+	for _, update := range updates {
+		time.Sleep(300 * time.Millisecond)
+		s.rangeIndexes = append(s.rangeIndexes, update.Range)
+		roots = append(roots, update.Root)
+		if update.Range == 0 {
+			err = tree.SkippedRangesError{0: errUnreadable}
+		}
+	}
+	return roots, err
+}
+
+func TestSlowExpiryLetsFlushesRunAndContinuesAfterAnUnreadableRange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state, trees := cluster.NewState(1, 256), new(slowTrees)
+		var expected []uint32
+		for index, record := range state.Ranges {
+			state.Ranges[index] = record.Transfer(1, 0)
+			state.Ranges[index].Root = []byte("root")
+			expected = append(expected, record.Index)
+		}
+		getState := func() *cluster.State { return state }
+		committer := NewCommitter(CommitterConfig{
+			Scheduler: task.System, JournalID: 1, Trees: trees, StoreGate: openGate{}, Pins: gc.NewTracker(getState),
+			TakeStamp:   func() stamp.Stamp { return stamp.Stamp{} },
+			UpdateState: func(context.Context, cluster.Decision) (*cluster.State, error) { return state, nil },
+		})
+		flusher := NewFlusher(FlusherConfig{Scheduler: task.System, JournalID: 1, Committer: committer, GetState: getState})
+		result := make(chan error, 1)
+		go func() {
+			result <- flusher.MaintainTrees(t.Context(), Maintenance{Maintenance: tree.Maintenance{ExpireBefore: new(int64)}})
+		}()
+		for len(result) == 0 {
+			time.Sleep(time.Millisecond)
+			startTime := time.Now()
+			flusher.mutex.Lock() // As a flush does.
+			waitTime := time.Since(startTime)
+			flusher.mutex.Unlock()
+			require.LessOrEqual(t, waitTime, maintenanceStepTime)
+		}
+		require.ErrorIs(t, <-result, errUnreadable)
+		require.Equal(t, expected, trees.rangeIndexes)
+	})
+}
