@@ -42,11 +42,11 @@ func (k *checker) readChangedTimes(target *stream, earlierRoot, root []byte) (ti
 		return model.AllTimes, err
 	}
 	trees := tree.NewSerialStore(k.cluster.operator.Process.GetScheduler(), k.cluster.Bucket.Objects)
-	changes, err := trees.OpenChanges(context.Background(), tree.RangeState{Root: root}, target.ID, since)
+	changes, err := trees.OpenChanges(context.Background(), tree.RangeState{Root: root}, target.ID, since, series.AllTime)
 	if err != nil {
 		return 0, err
 	}
-	err = changes.VisitIntervals(context.Background(), series.AllTime, func(changed series.Interval) error {
+	err = changes.VisitIntervals(context.Background(), func(changed series.Interval) error {
 		times |= makeClippedSet(changed)
 		return nil
 	})

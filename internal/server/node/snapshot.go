@@ -16,15 +16,6 @@ const snapshotTimeout = 10 * time.Second
 
 // SnapshotStreams implements query.Source.
 func (n *Node) SnapshotStreams(ctx context.Context, ids []series.StreamID) ([]tree.RangeState, func(), error) {
-	return n.snapshotStreams(ctx, ids, false)
-}
-
-// SnapshotReplayedStreams is SnapshotStreams, but waits until no state has pending mutations.
-func (n *Node) SnapshotReplayedStreams(ctx context.Context, ids []series.StreamID) ([]tree.RangeState, func(), error) {
-	return n.snapshotStreams(ctx, ids, true)
-}
-
-func (n *Node) snapshotStreams(ctx context.Context, ids []series.StreamID, awaitsReplay bool) ([]tree.RangeState, func(), error) {
 	rangeCount := len(n.configStore.Snapshot().Ranges)
 	selection := map[uint32][]series.StreamID{}
 	indexes := make([]uint32, len(ids))
@@ -32,7 +23,7 @@ func (n *Node) snapshotStreams(ctx context.Context, ids []series.StreamID, await
 		indexes[position] = series.RangeOf(id, rangeCount)
 		selection[indexes[position]] = append(selection[indexes[position]], id)
 	}
-	return n.takeSnapshot(ctx, indexes, selection, awaitsReplay)
+	return n.takeSnapshot(ctx, indexes, selection)
 }
 
 // SnapshotRanges implements query.Source.
@@ -40,13 +31,13 @@ func (n *Node) SnapshotRanges(ctx context.Context, indexes []uint32) ([]tree.Ran
 	if rangeCount := len(n.configStore.Snapshot().Ranges); int(slices.Max(indexes)) >= rangeCount {
 		return nil, nil, series.Errorf(series.CodeInvalid, "range %d does not exist: the cluster has %d ranges", slices.Max(indexes), rangeCount)
 	}
-	return n.takeSnapshot(ctx, indexes, nil, false)
+	return n.takeSnapshot(ctx, indexes, nil)
 }
 
 // takeSnapshot returns one state for each element of indexes. It has the streams
 // that selection lists for the range, or the identities of all if selection is nil.
 func (n *Node) takeSnapshot(
-	ctx context.Context, indexes []uint32, selection map[uint32][]series.StreamID, awaitsReplay bool,
+	ctx context.Context, indexes []uint32, selection map[uint32][]series.StreamID,
 ) ([]tree.RangeState, func(), error) {
 	inc, err := n.getIncarnation()
 	if err != nil {
@@ -60,15 +51,11 @@ func (n *Node) takeSnapshot(
 		return nil, nil, err
 	}
 	hold := n.pins.NewHold(inc.journal.ID)
-	query := writebuffer.Query{
+	snapshots, err := inc.buffers.Read(writebuffer.Query{
 		Ranges: ranges, Streams: selection, OmitsPoints: selection == nil, GetState: hold.PinRange,
-		WaitForReplay: func(listReplaying func(*cluster.State) []uint32) error { return inc.waitForReplay(ctx, listReplaying) },
-		ConfirmOpen:   func() error { return inc.writer.ConfirmOpen(ctx) },
-	}
-	if !awaitsReplay {
-		query.OpenPending = inc.openPendingSlices
-	}
-	snapshots, err := inc.buffers.Read(query)
+		OpenPending: inc.openPendingSlices,
+		ConfirmOpen: func() error { return inc.writer.ConfirmOpen(ctx) },
+	})
 	if err != nil {
 		hold.Release()
 		return nil, nil, err

@@ -2,25 +2,16 @@ package node
 
 import (
 	"context"
-	"errors"
-	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/server/node/subscription"
-	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
-const (
-	// The log of the subscribers has at most 1/changeLogDivisor of the buffer limit, in addition to the buffers.
-	changeLogDivisor = 8
-	// maxUnflushedReads bounds the concurrent requests of one call of ReadUnflushed.
-	maxUnflushedReads = 2
-)
-
-var errUnflushedTooLarge = errors.New("the unflushed mutations exceed the size limit")
+// The log of the subscribers has at most 1/changeLogDivisor of the buffer limit, in addition to the buffers.
+const changeLogDivisor = 8
 
 // Subscribe passes the responses of that RPC to send, until it fails or ctx ends.
 func (n *Node) Subscribe(ctx context.Context, request *pb.SubscribeRequest, send func(*pb.SubscribeResponse) error) error {
@@ -58,61 +49,19 @@ func (n *Node) GetSubscriptionUsage() (count int, logBytes int64) {
 	return inc.changeLog.GetUsage()
 }
 
-// ReadUnflushed implements subscription.Source.
-func (n *Node) ReadUnflushed(
-	ctx context.Context, ids []series.StreamID, after cluster.Position, maxBytes int,
-) (tree.RangeState, error) {
-	states, release, err := n.SnapshotStreams(ctx, ids)
-	if err != nil {
-		return tree.RangeState{}, err
+// SkipPending implements subscription.Source.
+func (n *Node) SkipPending(pending tree.PendingMutations, position cluster.Position) tree.PendingMutations {
+	remaining, isPending := pending.(pendingSlices)
+	if !isPending {
+		return nil
 	}
-	release()
-	state, maxStreamBytes := states[0], maxBytes/len(ids)/2 // For its buffers, and again for its slices.
-	for _, deltas := range state.Deltas {
-		if slices.ContainsFunc(deltas, func(delta memtable.Delta) bool { return delta.SizeBytes() > maxStreamBytes }) {
-			return state, errUnflushedTooLarge
-		}
+	record := skipSlices(remaining.state.Ranges[remaining.rangeIndex], position)
+	if len(record.Pending) == 0 {
+		return nil
 	}
-	pending, hasPending := state.Pending.(pendingSlices)
-	if !hasPending {
-		return state, nil
-	}
-	inherited, err := pending.readAfter(ctx, ids, after, maxStreamBytes)
-	if err != nil {
-		return state, err
-	}
-	for index, id := range ids {
-		state.Deltas[id] = append(inherited[index], state.Deltas[id]...)
-	}
-	state.Pending = nil
-	return state, nil
-}
-
-// readAfter returns the deltas of each of ids that follow a position.
-func (p pendingSlices) readAfter(
-	ctx context.Context, ids []series.StreamID, after cluster.Position, maxStreamBytes int,
-) ([][]memtable.Delta, error) {
-	inc, byStream := p.incarnation, make([][]memtable.Delta, len(ids))
-	state := p.state.Clone()
-	state.Ranges[p.rangeIndex] = skipSlices(state.Ranges[p.rangeIndex], after)
-	if len(state.Ranges[p.rangeIndex].Pending) == 0 {
-		return byStream, nil
-	}
-	ctx, cancel := inc.scheduler.WithTimeout(ctx, snapshotTimeout)
-	defer cancel()
-	err := inc.scheduler.ForEach(ctx, len(ids), maxUnflushedReads, func(ctx context.Context, index int) error {
-		filter := &pb.SliceFilter{Stream: ids[index][:], Interval: pb.NewInterval(series.AllTime), MaxBytes: int64(maxStreamBytes)}
-		deltas, interval, err := inc.querySlices.Filter(ctx, state, p.rangeIndex, filter)
-		if err == nil && interval != series.AllTime {
-			return errUnflushedTooLarge
-		}
-		byStream[index] = deltas[ids[index]]
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return byStream, inc.writer.ConfirmOpen(ctx)
+	remaining.state = remaining.state.Clone()
+	remaining.state.Ranges[remaining.rangeIndex] = record
+	return remaining
 }
 
 // skipSlices returns r as if it had replayed its pending slices up to a position.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/series"
@@ -16,9 +17,11 @@ const maxChangeGap = uint64(time.Second)
 
 // Changes describes the mutations of a stream after a version. It may also cover earlier ones.
 type Changes struct {
+	// Interval is the part of the stream that is described.
+	Interval series.Interval
 	// DeletesStream reports that the whole stream was deleted, before DeletedIntervals.
 	DeletesStream bool
-	// DeletedIntervals are disjoint and in time order. They can contain points that were not deleted.
+	// DeletedIntervals are disjoint and in time order. They can contain points that were not deleted, and exceed Interval.
 	DeletedIntervals []series.Interval
 
 	store *Store
@@ -104,14 +107,24 @@ func findDescribedName(deltas []memtable.Delta) string {
 	return ""
 }
 
-// OpenChanges returns the changes of a stream, which need not exist. state must have no pending mutations.
-func (s *Store) OpenChanges(ctx context.Context, state RangeState, id series.StreamID, since Version) (*Changes, error) {
+// OpenChanges returns the changes of a stream, which need not exist, in interval.
+// If state has many pending mutations, the result describes only a prefix of interval.
+func (s *Store) OpenChanges(
+	ctx context.Context, state RangeState, id series.StreamID, since Version, interval series.Interval,
+) (*Changes, error) {
+	if err := interval.Validate(); err != nil {
+		return nil, err
+	}
+	deltas, interval, err := readDeltas(ctx, state, id, interval)
+	if err != nil {
+		return nil, err
+	}
 	root, stored, err := s.loadRoot(ctx, state.Root)
 	if err != nil {
 		return nil, err
 	}
-	unflushed, deletions := newOverlay(state.Deltas[id]), stored.history.deletions[id]
-	changes := &Changes{store: s, since: since, runs: unflushed.runs}
+	unflushed, deletions := newOverlay(deltas), stored.history.deletions[id]
+	changes := &Changes{Interval: interval, store: s, since: since, runs: unflushed.runs}
 	if stream := stored.streams.findStream(id); stream != nil {
 		changes.tops = stream.tops
 	}
@@ -131,13 +144,21 @@ func (s *Store) OpenChanges(ctx context.Context, state RangeState, id series.Str
 	return changes, nil
 }
 
-// VisitIntervals emits, in time order, disjoint parts of interval that cover each
-// write and deletion in it. It reads no leaf, and only the nodes that also have older leaves.
-func (c *Changes) VisitIntervals(ctx context.Context, interval series.Interval, emit func(series.Interval) error) error {
-	if err := interval.Validate(); err != nil {
-		return err
+// readDeltas returns the unflushed mutations of a stream, and the prefix of interval in which they are complete.
+func readDeltas(
+	ctx context.Context, state RangeState, id series.StreamID, interval series.Interval,
+) (deltas []memtable.Delta, _ series.Interval, err error) {
+	if state.Pending != nil && interval.Start < interval.End {
+		request := SectionRequest{ID: id, Interval: interval, MaxBytes: DefaultMaxSectionBytes}
+		timeslice.WaitForIO(ctx, func() { deltas, interval, err = state.Pending.ReadSection(ctx, request) })
 	}
-	union := intervalUnion{bounds: interval, emit: emit}
+	return slices.Concat(deltas, state.Deltas[id]), interval, err
+}
+
+// VisitIntervals emits, in time order, disjoint parts of c.Interval that cover each
+// write and deletion in it. It reads no leaf, and only the nodes that also have older leaves.
+func (c *Changes) VisitIntervals(ctx context.Context, emit func(series.Interval) error) error {
+	union := intervalUnion{bounds: c.Interval, emit: emit}
 	if c.DeletesStream {
 		union.queued = []series.Interval{series.AllTime}
 		return union.finish()

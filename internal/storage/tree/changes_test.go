@@ -37,12 +37,12 @@ func (r *testRange) getVersion() Version {
 
 func (r *testRange) openChanges(id series.StreamID, since Version) (*Changes, []series.Interval) {
 	r.Helper()
-	changes, err := r.store.OpenChanges(r.Context(), r.getSnapshot(), id, since)
+	changes, err := r.store.OpenChanges(r.Context(), r.getSnapshot(), id, since, series.AllTime)
 	if err != nil {
 		r.Fatal(err)
 	}
 	return changes, collect(r, func(emit func(series.Interval) error) error {
-		return changes.VisitIntervals(r.Context(), series.AllTime, emit)
+		return changes.VisitIntervals(r.Context(), emit)
 	})
 }
 

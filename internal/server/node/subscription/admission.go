@@ -19,9 +19,8 @@ const (
 type rangeListing struct {
 	rangeStart
 	// The subscriber has the changes up to the version since.
-	since      tree.Version
-	hasPending bool
-	selected   []series.Stream
+	since    tree.Version
+	selected []series.Stream
 	// deleted holds the other streams that the subscriber may have, and that were deleted after since.
 	deleted []series.Stream
 }
@@ -60,11 +59,7 @@ func (s *session) catchUp(ctx context.Context, starts []rangeStart) error {
 	if err != nil {
 		return err
 	}
-	remaining, err := s.offerUnflushed(ctx, listings)
-	if err != nil {
-		return err
-	}
-	if err := s.offerChangedIntervals(ctx, remaining); err != nil {
+	if err := s.offerChangedIntervals(ctx, listings); err != nil {
 		return err
 	}
 	var joining offer
@@ -96,7 +91,7 @@ func (s *session) listRanges(ctx context.Context, starts []rangeStart) ([]*range
 }
 
 func (s *session) listRange(ctx context.Context, start rangeStart, state tree.RangeState) (_ *rangeListing, err error) {
-	listing := &rangeListing{rangeStart: start, hasPending: state.Pending != nil}
+	listing := &rangeListing{rangeStart: start}
 	if state, err = state.LoadIdentities(ctx); err != nil {
 		return nil, err
 	}

@@ -16,11 +16,8 @@ import (
 type Source interface {
 	SnapshotRanges(ctx context.Context, ranges []uint32) (states []tree.RangeState, release func(), err error)
 	SnapshotStreams(ctx context.Context, ids []series.StreamID) (states []tree.RangeState, release func(), err error)
-	// SnapshotReplayedStreams is SnapshotStreams, but waits until no state has pending mutations.
-	SnapshotReplayedStreams(ctx context.Context, ids []series.StreamID) (states []tree.RangeState, release func(), err error)
-	// ReadUnflushed takes streams of one range. It returns the root, which is not pinned, with their later mutations,
-	// pending and buffered. It may omit those up to a position. It fails if they have more than about maxBytes.
-	ReadUnflushed(ctx context.Context, ids []series.StreamID, after cluster.Position, maxBytes int) (tree.RangeState, error)
+	// SkipPending returns the pending mutations of a state after a position. The argument and the result may be nil.
+	SkipPending(pending tree.PendingMutations, position cluster.Position) tree.PendingMutations
 }
 
 // Server serves the subscriptions of one journal.

@@ -23,7 +23,7 @@ var errPageFull = errors.New("the page is full")
 type streamScan struct {
 	id        series.StreamID
 	stream    *pb.Stream
-	since     tree.Version
+	listing   *rangeListing
 	isStarted bool
 	// remaining is empty at the end.
 	remaining series.Interval
@@ -37,7 +37,7 @@ func (s *session) offerChangedIntervals(ctx context.Context, listings []*rangeLi
 	var waiting, active []*streamScan
 	for _, listing := range listings {
 		for _, stream := range listing.selected {
-			scan := &streamScan{id: stream.ID, stream: newStreamMessage(stream), since: listing.since, remaining: series.AllTime}
+			scan := &streamScan{id: stream.ID, stream: newStreamMessage(stream), listing: listing, remaining: series.AllTime}
 			waiting = append(waiting, scan)
 		}
 	}
@@ -61,77 +61,86 @@ func (s *session) readPage(ctx context.Context, scans []*streamScan) ([]streamCh
 	for index, scan := range scans {
 		ids[index] = scan.id
 	}
-	states, release, err := s.Source.SnapshotReplayedStreams(ctx, ids)
+	states, release, err := s.Source.SnapshotStreams(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	byStream := make([][]streamChange, len(scans))
 	err = s.Scheduler.ForEach(ctx, len(scans), len(scans), func(ctx context.Context, index int) (err error) {
-		byStream[index], err = scans[index].readNext(ctx, s.Trees, states[index], maxPagePoints/len(scans))
+		byStream[index], err = s.advanceScan(ctx, scans[index], states[index], maxPagePoints/len(scans))
 		return err
 	})
 	return slices.Concat(byStream...), err
 }
 
-// readNext returns the next changes of the scan, with at most maxPoints.
-func (s *streamScan) readNext(ctx context.Context, trees *tree.Store, state tree.RangeState, maxPoints int) ([]streamChange, error) {
-	changes, err := trees.OpenChanges(ctx, state, s.id, s.since)
+// advanceScan returns the next changes of scan, with at most maxPoints.
+func (s *session) advanceScan(ctx context.Context, scan *streamScan, state tree.RangeState, maxPoints int) ([]streamChange, error) {
+	// Only the end of an inherited slice is new to a subscriber that followed its former owner.
+	undelivered := state
+	undelivered.Pending = s.Source.SkipPending(state.Pending, scan.listing.position)
+	changes, err := s.Trees.OpenChanges(ctx, undelivered, scan.id, scan.listing.since, scan.remaining)
 	if err != nil {
 		return nil, err
 	}
-	var result []streamChange
-	if !s.isStarted {
-		s.isStarted, result = true, s.listDeletions(changes)
-	}
-	reader, err := trees.OpenStream(ctx, state, s.id)
+	reader, err := s.Trees.OpenStream(ctx, state, scan.id)
 	if series.HasCode(err, series.CodeNotFound) {
-		reader = trees.OpenEmptyStream()
+		reader = s.Trees.OpenEmptyStream()
 	} else if err != nil {
 		return nil, err
 	}
-	points, err := s.readPoints(ctx, changes, reader.WithReadAhead(maxPoints), maxPoints)
-	if len(points.Times) > 0 {
-		result = append(result, newWrite(s.stream, points))
+	points, end, err := readChangedPoints(ctx, changes, reader.WithReadAhead(maxPoints), maxPoints)
+	if err != nil {
+		return nil, err
 	}
-	return result, err
+	result := scan.listDeletions(changes, end)
+	if len(points.Times) > 0 {
+		result = append(result, newWrite(scan.stream, points))
+	}
+	scan.isStarted, scan.remaining.Start = true, end
+	return result, nil
 }
 
-func (s *streamScan) listDeletions(changes *tree.Changes) (deletions []streamChange) {
-	if changes.DeletesStream {
+// listDeletions returns the deletions in the remaining times before end.
+func (s *streamScan) listDeletions(changes *tree.Changes, end int64) (deletions []streamChange) {
+	if changes.DeletesStream && !s.isStarted {
 		return []streamChange{newStreamDeletion(s.stream)}
 	}
-	for _, interval := range changes.DeletedIntervals {
-		deletions = append(deletions, newIntervalDeletion(s.stream, interval))
+	for _, deleted := range changes.DeletedIntervals {
+		deleted = series.Interval{Start: max(deleted.Start, s.remaining.Start), End: min(deleted.End, end)}
+		if deleted.Start < deleted.End {
+			deletions = append(deletions, newIntervalDeletion(s.stream, deleted))
+		}
 	}
 	return deletions
 }
 
-// readPoints advances s.remaining.
-func (s *streamScan) readPoints(ctx context.Context, changes *tree.Changes, reader *tree.Reader, maxPoints int) (series.Points, error) {
-	var points series.Points
+// readChangedPoints returns the points of the changed intervals before end.
+func readChangedPoints(
+	ctx context.Context, changes *tree.Changes, reader *tree.Reader, maxPoints int,
+) (points series.Points, end int64, _ error) {
+	end = changes.Interval.End
 	addPoints := func(next series.Points) error {
 		count := min(len(next.Times), maxPoints-len(points.Times))
 		points.Times = append(points.Times, next.Times[:count]...)
 		points.Values = append(points.Values, next.Values[:count]...)
 		if count < len(next.Times) {
-			s.remaining.Start = next.Times[count]
+			end = next.Times[count]
 			return errPageFull
 		}
 		return nil
 	}
 	intervalCount := 0
-	err := changes.VisitIntervals(ctx, s.remaining, func(changed series.Interval) error {
+	err := changes.VisitIntervals(ctx, func(changed series.Interval) error {
 		intervalCount++
 		if intervalCount > maxPageIntervals {
-			s.remaining.Start = changed.Start
+			end = changed.Start
 			return errPageFull
 		}
 		return reader.Raw(ctx, changed, addPoints)
 	})
 	if errors.Is(err, errPageFull) {
-		return points, nil
+		err = nil
 	}
-	s.remaining.Start = s.remaining.End
-	return points, err
+	return points, end, err
 }
