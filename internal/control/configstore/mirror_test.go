@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 )
 
 // testProxy stands for one member. It forwards connections to etcd.
@@ -67,6 +68,18 @@ func TestMirrorAdvancesAfterEitherMemberFails(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestHedgedTransactionCommitsInOneAttemptDespiteASilentMember(t *testing.T) {
+	target := startTestStore(t, 1).pool.members[0].Endpoint()
+	silent := startTestProxy(t, target)
+	silent.isSilent.Store(true)
+	pool := openStore(t, silent.Addr().String(), target).pool
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	response, err := pool.hedgeMember(0, 1).Commit(ctx, etcd.Transaction{Then: []etcd.Operation{makePut("key", "")}})
+	require.NoError(t, err)
+	require.True(t, response.Succeeded)
 }
 
 // catchUpWith returns the first state of s that has the revision of other.

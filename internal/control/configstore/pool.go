@@ -33,6 +33,7 @@ type memberPool struct {
 	members      []etcd.Member
 	preferred    atomic.Int32
 	blockedCount atomic.Int32
+	isHedged     bool
 
 	mutex           sync.Mutex
 	runningAttempts []*context.CancelFunc
@@ -71,11 +72,14 @@ func (p *memberPool) runAttempts(
 ) error {
 	for attempt := 1; ; attempt++ {
 		index, member := p.pickMember()
-		hasTimedOut, err := p.runAttempt(ctx, member, timeout, request)
+		if p.isHedged {
+			member = p.hedgeMember(index, attempt)
+		}
+		cause, err := p.runAttempt(ctx, member, timeout, request)
 		if err == nil {
 			return nil
 		}
-		if hasTimedOut {
+		if errors.Is(cause, context.DeadlineExceeded) {
 			timeout = max(timeout, min(timeout*5/4, maxRequestTimeout))
 		}
 		p.preferMember((index + 1) % len(p.members))
@@ -86,21 +90,26 @@ func (p *memberPool) runAttempts(
 		if attempt%attemptsPerWarning == 0 {
 			slog.Warn("config store request keeps failing", "operation", operation, "attempts", attempt, "error", err)
 		}
-		if !p.scheduler.Sleep(ctx, min(retryDelay*time.Duration(attempt), maxRetryDelay)) {
+		delay := min(retryDelay*time.Duration(attempt), maxRetryDelay)
+		if errors.Is(cause, context.Canceled) {
+			delay = 0 // etcd has a new leader.
+		}
+		if !p.scheduler.Sleep(ctx, delay) {
 			return fmt.Errorf("%s: %w (last error: %w)", operation, ctx.Err(), err)
 		}
 	}
 }
 
+// runAttempt also returns the cause for which the context of the attempt has ended, or nil.
 func (p *memberPool) runAttempt(
 	ctx context.Context, member etcd.Member, timeout time.Duration, request requestFunc,
-) (hasTimedOut bool, err error) {
+) (cause, err error) {
 	ctx, cancel := p.scheduler.WithTimeout(ctx, timeout)
 	defer cancel()
 	p.addAttempt(&cancel)
 	defer p.removeAttempt(&cancel)
 	err = request(ctx, member)
-	return errors.Is(context.Cause(ctx), context.DeadlineExceeded), err
+	return context.Cause(ctx), err
 }
 
 func (p *memberPool) addAttempt(cancel *context.CancelFunc) {

@@ -71,9 +71,12 @@ func (s *Store) CreateCluster(ctx context.Context, rangeCount int) error {
 	})
 }
 
-// MinimizeLag makes the mirror publish each revision at once.
-// Call it before Load. It is too costly to use on every server.
-func (s *Store) MinimizeLag() { s.snapshots.minimizesLag = true }
+// MinimizeLag makes the mirror publish each revision at once, and sends a late transaction
+// to every member. Call it before any request. It is too costly to use on every server.
+func (s *Store) MinimizeLag() {
+	s.snapshots.minimizesLag = true
+	s.pool.isHedged = true
+}
 
 // Load waits until the cluster exists, reads it linearizably, and starts the mirror.
 func (s *Store) Load(ctx context.Context) error {
