@@ -4,6 +4,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -121,6 +122,25 @@ func (p *plan) spread(ranges []*cluster.Range, targetCount, rangeLimit int) []cl
 	return moves
 }
 
+// spreadByOwner spreads the ranges of each former owner by themselves. Each pair of a former owner and a
+// successor costs a read of roots, and a new layout for the unacknowledged writes of every client.
+func (p *plan) spreadByOwner(ranges []*cluster.Range, targetCount, rangeLimit int) (moves []cluster.Move) {
+	byOwner := map[cluster.JournalID][]*cluster.Range{}
+	for _, r := range ranges {
+		byOwner[r.Owner] = append(byOwner[r.Owner], r)
+	}
+	isEmpty := func(c *candidate) bool { return len(c.ranges) == 0 }
+	for index, owner := range slices.Sorted(maps.Keys(byOwner)) {
+		emptyCount := len(p.candidates) - len(slices.DeleteFunc(slices.Clone(p.candidates), isEmpty))
+		successorCount := targetCount
+		if emptyCount > 0 && emptyCount <= len(byOwner)-index && len(byOwner) > 1 {
+			successorCount = 1 // After a mass failure, each node that returns replaces one former owner.
+		}
+		moves = append(moves, p.spread(byOwner[owner], successorCount, rangeLimit)...)
+	}
+	return moves
+}
+
 // Evacuate spreads ranges of the node source over other nodes.
 func (p Planner) Evacuate(state *cluster.State, source cluster.JournalID, ranges []*cluster.Range) []cluster.Move {
 	plan := p.newPlan(state)
@@ -162,7 +182,7 @@ func (p Planner) Reassign(state *cluster.State, waited time.Duration) []cluster.
 	for _, r := range orphans {
 		formerOwners[r.Owner] = true
 	}
-	nodeCount, targetCount := max(len(nodeNames), 1), survivorCount*len(formerOwners)
+	nodeCount, targetCount := max(len(nodeNames), 1), survivorCount
 	if formerOwners[0] {
 		nodeCount, targetCount = max(nodeCount, len(state.Ranges)/DefaultRangesPerNode), len(state.Journals)
 	}
@@ -174,7 +194,7 @@ func (p Planner) Reassign(state *cluster.State, waited time.Duration) []cluster.
 
 	plan := p.newPlan(state)
 	moves, remaining := plan.returnRestoredRanges(state, orphans, waited < limitDoublingInterval)
-	moves = append(moves, plan.spread(remaining, targetCount, rangeLimit)...)
+	moves = append(moves, plan.spreadByOwner(remaining, targetCount, rangeLimit)...)
 	var steps []cluster.Step
 	for _, move := range moves {
 		r := state.Ranges[move.Range]

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 )
@@ -77,6 +79,32 @@ func TestFirstNodeAfterAMassFailureInheritsEverythingOnlyAfterAWait(t *testing.T
 			t.Errorf("after %v the node receives %d ranges, expected %d", waited, actual, expected)
 		}
 	}
+}
+
+func countOwnerPairs(state *cluster.State, steps []cluster.Step) int {
+	pairs := map[[2]cluster.JournalID]bool{}
+	for _, step := range steps {
+		pairs[[2]cluster.JournalID{state.Ranges[step.Range.Index].Owner, step.Range.Owner}] = true
+	}
+	return len(pairs)
+}
+
+func TestNodesThatFailTogetherEachHaveFewSuccessors(t *testing.T) {
+	const nodeCount, failedCount = 64, 4
+	state := makeState(nodeCount, 48)
+	for id := range cluster.JournalID(failedCount) {
+		state.Journals[id+1].State = cluster.Sealed
+	}
+	steps := Planner{}.Reassign(state, 0)
+	require.Len(t, countTargets(steps), failedCount*survivorCount)
+	require.Equal(t, failedCount*survivorCount, countOwnerPairs(state, steps))
+
+	for range failedCount {
+		addNode(state)
+	}
+	steps = Planner{}.Reassign(state, 0)
+	require.Len(t, countTargets(steps), failedCount)
+	require.Equal(t, failedCount, countOwnerPairs(state, steps))
 }
 
 // rebalanceOnce applies the moves with their replays, and expects no further move.
