@@ -37,13 +37,16 @@ func AppendSealSteps(steps []Step, added ...Step) []Step {
 	return steps
 }
 
-// AnnounceStart changes the revision of the record that a starting replica has loaded.
-// The replica must not serve any journal on an earlier state than the resulting one.
-func AnnounceStart(loaded *Replica) Decision {
+// AnnounceStart rewrites the record of a starting replica, unless it has changed since the
+// state that the replica loaded first. No journal may be served on an earlier state than the result.
+func AnnounceStart(id ReplicaID, diskID uint64, loaded *State) Decision {
 	return func(state *State) ([]Step, error) {
-		if state.Permits(FormatVersion2) && state.Replicas[loaded.ID].Revision == loaded.Revision {
-			return []Step{{Replica: loaded}}, nil
+		if err := state.CheckDisk(id, diskID); err != nil {
+			return nil, err
 		}
-		return nil, state.CheckDisk(loaded.ID, loaded.DiskID)
+		if !state.Permits(FormatVersion2) || state.Replicas[id].Revision > loaded.Revision {
+			return nil, nil
+		}
+		return []Step{{Replica: state.Replicas[id]}}, nil
 	}
 }

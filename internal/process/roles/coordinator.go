@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -27,14 +28,16 @@ func RunCoordinator(ctx context.Context, env *server.Environment, config Coordin
 	defer stop(nil)
 	config.Coordinator.Address = env.Address
 	config.Coordinator.Location = env.Location
+	takeovers := &takeoverTimer{startTimes: map[cluster.JournalID]time.Time{}}
 	component := coordinator.New(coordinator.Dependencies{
 		Scheduler:       task.System,
 		Network:         peer.NewNetwork(env.Dialer),
 		OpenConfigStore: env.Config.Redial,
 		OnLoad: func(ctx context.Context, store *configstore.Store) {
 			env.SetReady()
-			measureTakeovers(ctx, store)
+			takeovers.measureTakeovers(ctx, store)
 		},
+		OnDirectSeal: takeovers.recordStart,
 	}, config.Coordinator)
 	env.ExportMetrics(func(samples server.Samples) {
 		collectCoordinatorMetrics(ctx, samples, component.GetController(), env.Dialer)

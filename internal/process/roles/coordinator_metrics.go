@@ -2,6 +2,8 @@ package roles
 
 import (
 	"context"
+	"maps"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -21,36 +23,63 @@ import (
 // takeoverSampleDelay limits the scans of all ranges while they change quickly.
 const takeoverSampleDelay = 5 * time.Millisecond
 
+// A direct seal that has left its journal open for maxDirectSealAge was dropped.
+const maxDirectSealAge = 3 * time.Second
+
 var takeoverSeconds = promauto.NewHistogram(prometheus.HistogramOpts{Name: "phasordb_takeover_duration_seconds",
 	Help:    "The time from the start of a seal until all ranges of that node have new owners.",
 	Buckets: []float64{0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10, 30}})
 
-// measureTakeovers observes the state, so that every coordinator reports every takeover.
-func measureTakeovers(ctx context.Context, store *configstore.Store) {
-	startTimes := map[cluster.JournalID]time.Time{}
+// takeoverTimer measures takeoverSeconds.
+type takeoverTimer struct {
+	mutex      sync.Mutex
+	startTimes map[cluster.JournalID]time.Time
+}
+
+func (t *takeoverTimer) recordStart(id cluster.JournalID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.startTimes[id] = time.Now()
+}
+
+// measureTakeovers observes the state, so that it includes the takeovers that other coordinators commit.
+func (t *takeoverTimer) measureTakeovers(ctx context.Context, store *configstore.Store) {
+	previous := store.Snapshot()
 	store.Follow(ctx, func(state *cluster.State) {
-		if len(startTimes) == 0 && len(state.ListOpenJournals()) == len(state.Journals) {
-			return
+		if len(state.ListOpenJournals()) < len(state.Journals) {
+			t.observeChange(previous, state)
+			task.System.Sleep(ctx, takeoverSampleDelay)
 		}
-		isInTakeover := map[cluster.JournalID]bool{}
-		for _, r := range state.Ranges {
-			if r.Owner != 0 && !state.IsOpen(r.Owner) {
-				isInTakeover[r.Owner] = true
-			}
-		}
-		for id := range isInTakeover {
-			if startTimes[id].IsZero() {
-				startTimes[id] = time.Now()
-			}
-		}
-		for id, start := range startTimes {
-			if !isInTakeover[id] {
-				takeoverSeconds.Observe(time.Since(start).Seconds())
-				delete(startTimes, id)
-			}
-		}
-		task.System.Sleep(ctx, takeoverSampleDelay)
+		previous = state
 	})
+}
+
+func (t *takeoverTimer) observeChange(previous, state *cluster.State) {
+	now := time.Now()
+	formerOwners, owners := findSealedOwners(state, previous.Ranges), findSealedOwners(state, state.Ranges)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for id := range formerOwners {
+		start, hasStart := t.startTimes[id]
+		if !hasStart || (previous.IsOpen(id) && now.Sub(start) > maxDirectSealAge) {
+			t.startTimes[id] = now
+		}
+		if !owners[id] {
+			takeoverSeconds.Observe(now.Sub(t.startTimes[id]).Seconds())
+		}
+	}
+	maps.DeleteFunc(t.startTimes, func(id cluster.JournalID, _ time.Time) bool { return !state.IsOpen(id) && !owners[id] })
+}
+
+// findSealedOwners returns the owners of ranges whose journals are not open in state.
+func findSealedOwners(state *cluster.State, ranges []*cluster.Range) map[cluster.JournalID]bool {
+	owners := map[cluster.JournalID]bool{}
+	for _, r := range ranges {
+		if r.Owner != 0 && !state.IsOpen(r.Owner) {
+			owners[r.Owner] = true
+		}
+	}
+	return owners
 }
 
 // collectCoordinatorMetrics takes a nil controller while the coordinator waits for the config store.

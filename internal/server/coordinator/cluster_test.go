@@ -202,6 +202,7 @@ type fakeReplica struct {
 	// lastSequence is the last record of every journal. None is known to be committed.
 	lastSequence uint64
 	sealLatency  time.Duration
+	afterSeal    func() // It may be nil.
 }
 
 func (r *fakeReplica) WatchWriters(
@@ -237,6 +238,9 @@ func (r *fakeReplica) Seal(ctx context.Context, _ *pb.SealRequest) (*pb.SealResp
 	response := &pb.SealResponse{Abstains: r.abstains}
 	for index := range r.lastSequence {
 		response.Tail = append(response.Tail, &pb.Record{Sequence: index + 1})
+	}
+	if r.afterSeal != nil {
+		r.afterSeal()
 	}
 	r.cluster.scheduler.Sleep(ctx, r.sealLatency)
 	return response, ctx.Err()

@@ -8,7 +8,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/buildinfo"
-	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -36,12 +35,13 @@ type Controller struct {
 }
 
 // startController starts tasks that end with ctx.
-func startController(
-	ctx context.Context, scheduler task.Scheduler, network peer.Network, store *configstore.Store, config Config,
-) *Controller {
+func startController(ctx context.Context, dependencies Dependencies, store *configstore.Store, config Config) *Controller {
+	scheduler, network := dependencies.Scheduler, dependencies.Network
 	proposals := newEndProposals(scheduler)
 	groups := group.Client{Scheduler: scheduler, Network: network}
-	sealer := &sealer{scheduler: scheduler, store: store, groups: groups, proposals: proposals}
+	sealer := &sealer{
+		scheduler: scheduler, store: store, groups: groups, proposals: proposals, onDirectSeal: dependencies.OnDirectSeal,
+	}
 	detector := newDetector(scheduler, network, store, sealer.beginSeals)
 	controller := &Controller{store: store, detector: detector}
 	measurements := &measurements{detector: detector, ignoresLoad: config.IgnoreLoad}

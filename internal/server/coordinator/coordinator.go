@@ -25,6 +25,8 @@ type Dependencies struct {
 	OpenConfigStore func() (*configstore.Store, error)
 	// OnLoad, unless nil, runs as a task for each loaded Store. ctx ends before that is closed.
 	OnLoad func(ctx context.Context, store *configstore.Store)
+	// OnDirectSeal, unless nil, is called at the start of a seal that the state shows only once it has ended.
+	OnDirectSeal func(cluster.JournalID)
 }
 
 // Config describes a coordinator.
@@ -82,7 +84,7 @@ func (c *Coordinator) runGeneration(ctx context.Context, store *configstore.Stor
 		slog.Info("the cluster keeps the range count of its creation", "ranges", rangeCount)
 	}
 	scheduler := c.dependencies.Scheduler
-	c.controller.Store(startController(ctx, scheduler, c.dependencies.Network, store, c.config))
+	c.controller.Store(startController(ctx, c.dependencies, store, c.config))
 	defer c.controller.Store(nil)
 	if c.dependencies.OnLoad != nil {
 		scheduler.Go(func() { c.dependencies.OnLoad(ctx, store) })

@@ -28,10 +28,11 @@ type beginSealsFunc func(ctx context.Context, failures []cluster.Failure)
 
 // sealer takes journals from Open to Sealed, directly or through the mark Sealing.
 type sealer struct {
-	scheduler task.Scheduler
-	store     configStore
-	groups    group.Client
-	proposals *endProposals
+	scheduler    task.Scheduler
+	store        configStore
+	groups       group.Client
+	proposals    *endProposals
+	onDirectSeal func(cluster.JournalID) // It may be nil.
 	// directSeals has the ID of each journal for which sealDirectly runs.
 	directSeals sync.Map
 }
@@ -68,6 +69,9 @@ func (s *sealer) markJournals(ctx context.Context, failures ...cluster.Failure) 
 // sealDirectly saves the commit of the mark, unless the seal is slow or a replica restarts meanwhile.
 func (s *sealer) sealDirectly(ctx context.Context, state *cluster.State, failure cluster.Failure) {
 	defer s.directSeals.Delete(failure.Journal)
+	if s.onDirectSeal != nil {
+		s.onDirectSeal(failure.Journal)
+	}
 	attemptContext, cancel := s.scheduler.WithTimeout(ctx, directSealTimeout)
 	defer cancel()
 	// Without a config store, no other node could take the ranges of one that recovers.

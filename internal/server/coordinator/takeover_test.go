@@ -38,6 +38,34 @@ func TestFailedNodeIsSealedAndReassignedAtTheNextReport(t *testing.T) {
 	})
 }
 
+func TestTakeoverOfFailedNodesIsOneRevision(t *testing.T) {
+	runTest(t, func(t taskT, c *testCluster) {
+		before := c.store.Snapshot()
+		c.getNode(1).crash()
+		c.getNode(2).crash()
+		state, err := c.store.WaitUntil(t.Context(), func(state *cluster.State) bool { return state != before })
+		require.NoError(t, err)
+		require.Equal(t, rangeCounts{3: 12}, c.countRanges())
+		require.Len(t, state.Quarantines, 2)
+		require.Equal(t, before.Revision+1, state.Revision)
+	})
+}
+
+func TestEndIsDecidedAgainIfAReplicaRestartsDuringADirectSeal(t *testing.T) {
+	runTest(t, func(_ taskT, c *testCluster) {
+		restarting := c.getReplica("a", 0)
+		c.getReplica("a", 2).isDown = true
+		restarting.afterSeal = func() {
+			restarting.afterSeal = nil
+			c.updateState(cluster.AnnounceStart(cluster.ReplicaID{Group: "a"}, 0, c.store.Snapshot()))
+			restarting.lastSequence = 1 // It has forgotten the seal, and acknowledges a record.
+		}
+		c.getNode(1).crash()
+		c.advanceTime(settleTime)
+		c.requireTakeover(1)
+	})
+}
+
 func TestMinorityOfReplicasGetsNoNodeSealed(t *testing.T) {
 	runTest(t, func(_ taskT, c *testCluster) {
 		c.getReplica("a", 1).isDown = true

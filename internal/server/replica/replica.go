@@ -123,12 +123,13 @@ func (r *Replica) openStore(ctx context.Context) error {
 	if err := r.loadConfigStore(ctx); err != nil {
 		return err
 	}
+	loaded := r.configStore.Snapshot()
 	state, err := r.registerDisk(ctx)
 	if err != nil {
 		return err
 	}
 	r.diskID = state.Replicas[r.config.ID].DiskID
-	state, err = r.configStore.Update(ctx, cluster.AnnounceStart(state.Replicas[r.config.ID]))
+	state, err = r.configStore.Update(ctx, cluster.AnnounceStart(r.config.ID, r.diskID, loaded))
 	if err != nil {
 		return err
 	}
