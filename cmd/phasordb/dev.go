@@ -25,6 +25,9 @@ type devCommand struct {
 }
 
 func (c *devCommand) Run(ctx context.Context) error {
+	if err := checkServerPlatform(); err != nil {
+		return err
+	}
 	binary, err := os.Executable()
 	if err != nil {
 		return fmt.Errorf("find the phasordb executable: %w", err)

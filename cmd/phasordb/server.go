@@ -3,10 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -38,6 +40,9 @@ type serverFlags struct {
 const defaultEtcdAddress = "127.0.0.1:8379"
 
 func (f *serverFlags) run(ctx context.Context, role func(context.Context, *server.Environment) error) error {
+	if err := checkServerPlatform(); err != nil {
+		return err
+	}
 	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})))
 	policy, err := access.LoadPolicy(f.TLSDir, f.TokensFile, f.Insecure)
 	if err != nil {
@@ -78,5 +83,12 @@ func (s *byteSize) UnmarshalText(text []byte) error {
 		return fmt.Errorf("expected a positive size such as 512MiB, got %q", text)
 	}
 	*s = byteSize(size)
+	return nil
+}
+
+func checkServerPlatform() error {
+	if runtime.GOOS == "windows" {
+		return errors.New("the servers are not supported on Windows")
+	}
 	return nil
 }

@@ -292,12 +292,12 @@ func (c *Cluster) Terminate(name string) error {
 
 // Pause sends SIGSTOP to the named process.
 func (c *Cluster) Pause(name string) error {
-	return c.apply(name, func(s *supervisor) error { return s.signal(syscall.SIGSTOP) })
+	return c.apply(name, func(s *supervisor) error { return s.signal(pauseSignal) })
 }
 
 // Resume sends SIGCONT to the named process.
 func (c *Cluster) Resume(name string) error {
-	return c.apply(name, func(s *supervisor) error { return s.signal(syscall.SIGCONT) })
+	return c.apply(name, func(s *supervisor) error { return s.signal(resumeSignal) })
 }
 
 // Restart starts the named process unless it is running.

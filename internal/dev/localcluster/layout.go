@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/google/renameio/v2"
+	renameio "github.com/google/renameio/v2/maybe"
 )
 
 // Ports come from blocks outside the ephemeral range, so that no outgoing

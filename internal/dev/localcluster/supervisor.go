@@ -85,12 +85,7 @@ func (s *supervisor) spawnLocked() error {
 	defer logFile.Close()
 	command := exec.Command(s.description.Args[0], s.description.Args[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
-	// A separate process group keeps a terminal's Ctrl-C from stopping the roles out of order.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if s.groupID != 0 {
-		command.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(os.Geteuid()), Gid: s.groupID, NoSetGroups: true}
-	}
-	killOnParentExit(command.SysProcAttr)
+	command.SysProcAttr = newProcessAttributes(s.groupID)
 
 	started, child := make(chan error), &incarnation{exited: make(chan struct{})}
 	go func() {
@@ -173,7 +168,7 @@ func (s *supervisor) stop(signal syscall.Signal, timeout time.Duration) error {
 	if err := running.process.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
 		return fmt.Errorf("send %q to %s: %w", signal, s.description.Name, err)
 	}
-	_ = running.process.Signal(syscall.SIGCONT) // A paused process cannot handle SIGTERM.
+	_ = running.process.Signal(resumeSignal) // A paused process cannot handle SIGTERM.
 	escalation := time.AfterFunc(timeout, func() { _ = running.process.Kill() })
 	defer escalation.Stop()
 	<-running.exited

@@ -22,7 +22,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
+	renameio "github.com/google/renameio/v2/maybe"
 )
 
 // The files of a TLS directory. The names are those of a Kubernetes TLS secret.

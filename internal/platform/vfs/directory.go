@@ -1,3 +1,5 @@
+//go:build unix
+
 package vfs
 
 import (
@@ -8,9 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 )
-
-// ErrLocked is returned by OpenDirectory for a directory that is already open.
-var ErrLocked = errors.New("directory is in use by another process")
 
 // OpenDirectory durably creates the directory at path if it is missing, and
 // locks it exclusively until Close or the end of the process.

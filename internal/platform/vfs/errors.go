@@ -1,0 +1,6 @@
+package vfs
+
+import "errors"
+
+// ErrLocked is returned by OpenDirectory for a directory that is already open.
+var ErrLocked = errors.New("directory is in use by another process")
