@@ -74,31 +74,26 @@ func (s *sealer) sealDirectly(ctx context.Context, state *cluster.State, failure
 	}
 	attemptContext, cancel := s.scheduler.WithTimeout(ctx, directSealTimeout)
 	defer cancel()
-	// Without a config store, no other node could take the ranges of one that recovers.
-	if s.store.WaitForQuorum(attemptContext) == nil {
-		journal := state.Journals[failure.Journal]
-		s.scheduler.Go(func() {
-			_ = s.proposeEnd(ctx, state, journal, func(end uint64) cluster.Decision {
-				return cluster.SealDirectly(s.scheduler.Now(), failure, end, state.ListMembers(journal.Group))
-			})
-		})
-		_, _ = s.store.WaitUntil(attemptContext, func(state *cluster.State) bool { return !state.IsOpen(journal.ID) })
+	journal := state.Journals[failure.Journal]
+	seal := func() (cluster.Decision, error) {
+		// Without a config store, no other node could take the ranges of one that recovers.
+		if err := s.store.WaitForQuorum(attemptContext); err != nil {
+			return nil, err
+		}
+		end, err := s.sealReplicas(ctx, state, journal)
+		return cluster.SealDirectly(s.scheduler.Now(), failure, end, state.ListMembers(journal.Group)), err
 	}
+	s.scheduler.Go(func() { _ = s.proposals.runSeal(journal.ID, seal) })
+	_, _ = s.store.WaitUntil(attemptContext, func(state *cluster.State) bool { return !state.IsOpen(journal.ID) })
 	s.markJournals(ctx, failure)
 }
 
-// proposeEnd seals journal on its replicas, and proposes the result of makeDecision.
-func (s *sealer) proposeEnd(
-	ctx context.Context, state *cluster.State, journal *cluster.Journal, makeDecision func(end uint64) cluster.Decision,
-) error {
-	return s.proposals.runSeal(journal.ID, func() (cluster.Decision, error) {
-		end, err := s.groups.Seal(ctx, state, journal)
-		if err != nil {
-			return nil, err
-		}
+func (s *sealer) sealReplicas(ctx context.Context, state *cluster.State, journal *cluster.Journal) (end uint64, err error) {
+	end, err = s.groups.Seal(ctx, state, journal)
+	if err == nil {
 		slog.Info("sealed a journal", "node", journal.Node, "journal", journal.ID, "end", end)
-		return makeDecision(end), nil
-	})
+	}
+	return end, err
 }
 
 func listFailures(reasons map[cluster.JournalID]string) (failures []cluster.Failure) {
@@ -147,7 +142,10 @@ func (s *sealer) finishSeal(ctx context.Context, id cluster.JournalID) {
 		if journal == nil || journal.State != cluster.Sealing {
 			return
 		}
-		err := s.proposeEnd(ctx, state, journal, func(end uint64) cluster.Decision { return cluster.DecideEnd(id, end) })
+		err := s.proposals.runSeal(id, func() (cluster.Decision, error) {
+			end, err := s.sealReplicas(ctx, state, journal)
+			return cluster.DecideEnd(id, end), err
+		})
 		if err == nil {
 			return
 		}

@@ -40,14 +40,17 @@ func TestFailedNodeIsSealedAndReassignedAtTheNextReport(t *testing.T) {
 
 func TestTakeoverOfFailedNodesIsOneRevision(t *testing.T) {
 	runTest(t, func(t taskT, c *testCluster) {
-		before := c.store.Snapshot()
+		// If most ranges lost their owner, the plan would wait for returning nodes.
+		c.addNode(4)
+		c.addNode(5)
+		c.advanceTime(settleTime)
 		c.getNode(1).crash()
 		c.getNode(2).crash()
-		state, err := c.store.WaitUntil(t.Context(), func(state *cluster.State) bool { return state != before })
+		state, err := c.store.WaitUntil(t.Context(), func(state *cluster.State) bool { return len(state.ListOpenJournals()) < 5 })
 		require.NoError(t, err)
-		require.Equal(t, rangeCounts{3: 12}, c.countRanges())
+		require.False(t, state.OwnsRanges(1) || state.OwnsRanges(2))
 		require.Len(t, state.Quarantines, 2)
-		require.Equal(t, before.Revision+1, state.Revision)
+		require.Equal(t, state.Journals[1].Revision, state.Journals[2].Revision)
 	})
 }
 
