@@ -31,7 +31,7 @@ func BenchmarkCollectFlush(b *testing.B) {
 		b.Run(fmt.Sprint("streams=", streamCount), func(b *testing.B) {
 			c := newCollectedCluster(b, streamCount)
 			c.node.maxLateIntervals = 3 // The late writes reach their full rate within the short history.
-			c.node.flushConstantIntervals(56)
+			c.node.flushConstantIntervals(28)
 			c.writeHistory(4)
 			var total collectionCost
 			for b.Loop() {

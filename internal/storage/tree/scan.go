@@ -12,8 +12,8 @@ import (
 // The limits of scanBlobs. It accepts wider gaps than a query, because its cost is the number of requests.
 const (
 	maxScanGapBytes = 128 << 10
-	maxScanRequests = 128
-	maxScanBytes    = 16 << 20
+	maxScanRequests = 256
+	maxScanBytes    = 32 << 20
 )
 
 // scanBlobs calls parse with the index and the checked bytes of each of blobs, or
