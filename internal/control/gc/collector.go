@@ -256,6 +256,7 @@ func (c *Collector) updateCandidates(v *view, selected map[string]*candidate, fi
 		if !isDue {
 			continue
 		}
+		examined.isCompacting = true
 		sizeBytes += examined.sparseBytes
 		owners := map[cluster.JournalID]bool{}
 		for _, index := range current.ranges {

@@ -25,10 +25,11 @@ const maxConcurrentHints = 4
 
 // candidate is an object that may be unreachable or sparse.
 type candidate struct {
-	name      string
-	notBefore time.Time
-	isDone    bool
-	wasSparse bool
+	name         string
+	notBefore    time.Time
+	isDone       bool
+	wasSparse    bool
+	isCompacting bool
 	// compactAt is the earliest time of the next request to compact a sparse object.
 	compactAt time.Time
 	// sparseBytes is the reachable part of a sparse object, or 0 if a flush has named it since its examination.
@@ -42,7 +43,7 @@ func (c *Collector) addCandidate(flush *hintedFlush, name string) {
 		added = &candidate{name: name}
 		c.candidates[name] = added
 	}
-	added.wasSparse = added.wasSparse || flush.isInherited
+	added.wasSparse = added.wasSparse || flush.skipsDelay
 	added.notBefore = time.Time{}
 	added.sparseBytes = 0
 	flush.candidates = append(flush.candidates, added)
@@ -53,10 +54,10 @@ func (c *Collector) addCandidate(flush *hintedFlush, name string) {
 type hintedFlush struct {
 	id       flushID
 	isLoaded bool
-	// isInherited means that the hints preceded this collector. Their compaction
-	// delay is skipped, or frequent elections would restart it forever.
-	isInherited bool
-	candidates  []*candidate
+	// skipsDelay waives the compaction delay. It is set for hints that preceded this collector, or frequent
+	// elections would restart the delay forever, and for those of a compaction, which has already waited.
+	skipsDelay bool
+	candidates []*candidate
 }
 
 func (c *Collector) listHints(ctx context.Context) (infos []objectstore.ObjectInfo, err error) {
@@ -82,7 +83,7 @@ func (c *Collector) discoverHints(ctx context.Context) error {
 		queue[info.Name] = c.queue[info.Name]
 		if queue[info.Name] == nil {
 			id, _, _ := parseName(info.Name)
-			queue[info.Name] = &hintedFlush{id: id, isInherited: c.queue == nil}
+			queue[info.Name] = &hintedFlush{id: id, skipsDelay: c.queue == nil}
 		}
 	}
 	c.queue = queue
@@ -115,6 +116,8 @@ func (c *Collector) loadHints(ctx context.Context, v *view) error {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		isCompacting := func(name string) bool { return c.candidates[name] != nil && c.candidates[name].isCompacting }
+		flush.skipsDelay = flush.skipsDelay || slices.ContainsFunc(names, isCompacting)
 		for _, name := range names {
 			c.addCandidate(flush, name)
 		}
