@@ -156,7 +156,7 @@ func (w *Writer) submitDelete(
 		return nil, err
 	}
 	ack := w.newAck()
-	ack.write.AddDeletion(w.layouts.getLayout(stream), kind, interval)
+	ack.write.AddDeletion(w.layouts.getLayout(stream), kind, interval, rand.Uint64())
 	return w.submitWrite(ctx, ack)
 }
 

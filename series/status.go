@@ -19,7 +19,9 @@ type ClusterStatus struct {
 	// FinalizationPending is true if the reporting node supports a higher FormatVersion. It is not a problem.
 	FinalizationPending bool `json:"finalization_pending"`
 	// Retention is the age in nanoseconds at which points are deleted, or 0 if they are kept.
-	Retention    int64               `json:"retention"`
+	Retention int64 `json:"retention"`
+	// UndoPeriod is the time in nanoseconds for which a deletion can be undone.
+	UndoPeriod   int64               `json:"undo_period"`
 	Ranges       RangeCounts         `json:"ranges"`
 	Nodes        []NodeStatus        `json:"nodes"`
 	DownNodes    []DownNode          `json:"down_nodes"`

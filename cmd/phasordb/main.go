@@ -29,6 +29,7 @@ type commands struct {
 
 	Subscribe subscribeCommand `cmd:"" group:"Client commands" help:"Print the writes and deletions of streams as they happen."`
 	Snapshot  snapshotCommand  `cmd:"" group:"Client commands" help:"Create, list and delete snapshots."`
+	Deletions deletionsCommand `cmd:"" group:"Client commands" help:"List and undo deletions."`
 	Collect   collectCommand   `cmd:"" group:"Client commands" help:"Receive IEEE C37.118 data from PMUs and store it."`
 
 	Verify    verifyCommand    `cmd:"" group:"Operations" help:"Check the checksums and summaries of all stored data."`

@@ -23,7 +23,9 @@ type Settings struct {
 	Revision int64
 	// Retention is the age at which points are deleted, or 0 to keep them.
 	Retention time.Duration
-	Unknown   UnknownFields
+	// StoredUndoPeriod is the encoded result of GetUndoPeriod.
+	StoredUndoPeriod time.Duration
+	Unknown          UnknownFields
 }
 
 // SetRetention changes Settings.Retention.

@@ -151,7 +151,8 @@ func (x *ClusterConfig) GetRestoreId() uint64 {
 // Key "settings". An absent key has the zero values.
 type SettingsRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Retention     int64                  `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"` // In nanoseconds, or 0 to keep all points.
+	Retention     int64                  `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"`                     // In nanoseconds, or 0 to keep all points.
+	UndoPeriod    int64                  `protobuf:"varint,2,opt,name=undo_period,json=undoPeriod,proto3" json:"undo_period,omitempty"` // In nanoseconds, 0 for the default, or -1 for none. Since format version 2.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +190,13 @@ func (*SettingsRecord) Descriptor() ([]byte, []int) {
 func (x *SettingsRecord) GetRetention() int64 {
 	if x != nil {
 		return x.Retention
+	}
+	return 0
+}
+
+func (x *SettingsRecord) GetUndoPeriod() int64 {
+	if x != nil {
+		return x.UndoPeriod
 	}
 	return 0
 }
@@ -756,9 +764,11 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x05 \x01(\x06R\trestoreId\".\n" +
+	"restore_id\x18\x05 \x01(\x06R\trestoreId\"O\n" +
 	"\x0eSettingsRecord\x12\x1c\n" +
-	"\tretention\x18\x01 \x01(\x03R\tretention\"\xcb\x01\n" +
+	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
+	"\vundo_period\x18\x02 \x01(\x03R\n" +
+	"undoPeriod\"\xcb\x01\n" +
 	"\vRangeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +

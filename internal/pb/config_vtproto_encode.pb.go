@@ -107,6 +107,11 @@ func (m *SettingsRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UndoPeriod != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndoPeriod))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Retention != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Retention))
 		i--
@@ -625,6 +630,9 @@ func (m *SettingsRecord) SizeVT() (n int) {
 	_ = l
 	if m.Retention != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Retention))
+	}
+	if m.UndoPeriod != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UndoPeriod))
 	}
 	n += len(m.unknownFields)
 	return n

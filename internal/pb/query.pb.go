@@ -1285,7 +1285,7 @@ var File_phasordb_v1_query_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\"\xc3\b\n" +
+	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\xc3\b\n" +
 	"\fQueryRequest\x12:\n" +
 	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\x12\x1d\n" +
 	"\n" +
@@ -1384,11 +1384,12 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"matchCount\"L\n" +
 	"\x16MeasureSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x16\n" +
-	"\x06ranges\x18\x02 \x03(\rR\x06ranges2\xf3\x01\n" +
+	"\x06ranges\x18\x02 \x03(\rR\x06ranges2\xcb\x02\n" +
 	"\fQueryService\x12>\n" +
 	"\x05Query\x12\x19.phasordb.v1.QueryRequest\x1a\x1a.phasordb.v1.QueryResponse\x12P\n" +
 	"\vListStreams\x12\x1f.phasordb.v1.ListStreamsRequest\x1a .phasordb.v1.ListStreamsResponse\x12Q\n" +
-	"\x0fMeasureSnapshot\x12#.phasordb.v1.MeasureSnapshotRequest\x1a\x19.phasordb.v1.SnapshotCostB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
+	"\x0fMeasureSnapshot\x12#.phasordb.v1.MeasureSnapshotRequest\x1a\x19.phasordb.v1.SnapshotCost\x12V\n" +
+	"\rListDeletions\x12!.phasordb.v1.ListDeletionsRequest\x1a\".phasordb.v1.ListDeletionsResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
 var (
 	file_phasordb_v1_query_proto_rawDescOnce sync.Once
@@ -1427,7 +1428,9 @@ var file_phasordb_v1_query_proto_goTypes = []any{
 	nil,                                 // 19: phasordb.v1.ListStreamsRequest.TagsEntry
 	(*Interval)(nil),                    // 20: phasordb.v1.Interval
 	(*Stream)(nil),                      // 21: phasordb.v1.Stream
-	(*SnapshotCost)(nil),                // 22: phasordb.v1.SnapshotCost
+	(*ListDeletionsRequest)(nil),        // 22: phasordb.v1.ListDeletionsRequest
+	(*SnapshotCost)(nil),                // 23: phasordb.v1.SnapshotCost
+	(*ListDeletionsResponse)(nil),       // 24: phasordb.v1.ListDeletionsResponse
 }
 var file_phasordb_v1_query_proto_depIdxs = []int32{
 	11, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
@@ -1454,11 +1457,13 @@ var file_phasordb_v1_query_proto_depIdxs = []int32{
 	1,  // 21: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
 	8,  // 22: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
 	10, // 23: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
-	2,  // 24: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
-	9,  // 25: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
-	22, // 26: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
-	24, // [24:27] is the sub-list for method output_type
-	21, // [21:24] is the sub-list for method input_type
+	22, // 24: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
+	2,  // 25: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
+	9,  // 26: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
+	23, // 27: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
+	24, // 28: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
+	25, // [25:29] is the sub-list for method output_type
+	21, // [21:25] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -1471,6 +1476,7 @@ func file_phasordb_v1_query_proto_init() {
 	}
 	file_phasordb_v1_common_proto_init()
 	file_phasordb_v1_snapshot_proto_init()
+	file_phasordb_v1_undo_proto_init()
 	file_phasordb_v1_query_proto_msgTypes[0].OneofWrappers = []any{
 		(*QueryRequest_Raw_)(nil),
 		(*QueryRequest_Windows_)(nil),

@@ -334,7 +334,11 @@ type Mutation struct {
 	// KIND_DELETE_INTERVAL.
 	Interval *Interval `protobuf:"bytes,4,opt,name=interval,proto3" json:"interval,omitempty"`
 	// KIND_DESCRIBE: one element for each column.
-	Streams       []*Stream `protobuf:"bytes,5,rep,name=streams,proto3" json:"streams,omitempty"`
+	Streams []*Stream `protobuf:"bytes,5,rep,name=streams,proto3" json:"streams,omitempty"`
+	// Both kinds of deletion: a random number, which a retry repeats. The node chooses one if it is 0.
+	DeletionId uint64 `protobuf:"fixed64,14,opt,name=deletion_id,json=deletionId,proto3" json:"deletion_id,omitempty"`
+	// Set by the node from format version 2, in Unix nanoseconds. A deletion without it cannot be undone.
+	DeletionTime  int64 `protobuf:"fixed64,15,opt,name=deletion_time,json=deletionTime,proto3" json:"deletion_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +406,20 @@ func (x *Mutation) GetStreams() []*Stream {
 		return x.Streams
 	}
 	return nil
+}
+
+func (x *Mutation) GetDeletionId() uint64 {
+	if x != nil {
+		return x.DeletionId
+	}
+	return 0
+}
+
+func (x *Mutation) GetDeletionTime() int64 {
+	if x != nil {
+		return x.DeletionTime
+	}
+	return 0
 }
 
 type WriteResponse struct {
@@ -513,13 +531,16 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x06Column\x12+\n" +
 	"\x06stream\x18\x01 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\rR\x05range\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xaa\x02\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xf0\x02\n" +
 	"\bMutation\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.phasordb.v1.Mutation.KindR\x04kind\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x16\n" +
 	"\x06points\x18\x03 \x01(\fR\x06points\x121\n" +
 	"\binterval\x18\x04 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12-\n" +
-	"\astreams\x18\x05 \x03(\v2\x13.phasordb.v1.StreamR\astreams\"\\\n" +
+	"\astreams\x18\x05 \x03(\v2\x13.phasordb.v1.StreamR\astreams\x12\x1f\n" +
+	"\vdeletion_id\x18\x0e \x01(\x06R\n" +
+	"deletionId\x12#\n" +
+	"\rdeletion_time\x18\x0f \x01(\x10R\fdeletionTime\"\\\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vKIND_POINTS\x10\x00\x12\x18\n" +
 	"\x14KIND_DELETE_INTERVAL\x10\x01\x12\x16\n" +

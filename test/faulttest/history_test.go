@@ -9,9 +9,10 @@ import (
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 )
 
-func TestSnapshotsHoldThroughTakeoversCollectionAndARestore(t *testing.T) {
-	s := startScenario(t, makeConfig(frequentFlushes))
-	s.clients.StartSnapshots()
+func TestSnapshotsAndUndosHoldThroughTakeoversCollectionAndARestore(t *testing.T) {
+	s := startCluster(t, makeConfig(frequentFlushes))
+	s.usesHistory = true
+	s.startLoad()
 	nodes := s.listNames(localcluster.RoleNode)
 	for _, disturb := range []func(){
 		func() { s.killOwner(nodes[0]) },

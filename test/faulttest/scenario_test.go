@@ -51,6 +51,7 @@ type scenario struct {
 	clients    *recorder.Recorder
 	// clientOptions are those of the load.
 	clientOptions client.Options
+	usesHistory   bool
 }
 
 // getSeed returns $PHASORDB_TEST_SEED, which defaults to 1.
@@ -104,7 +105,7 @@ func startScenario(t *testing.T, config localcluster.Config) *scenario {
 
 func (s *scenario) startLoad() {
 	s.t.Helper()
-	config := recorder.Config{URL: s.cluster.URL(), Client: s.clientOptions, Seed: getSeed(s.t)}
+	config := recorder.Config{URL: s.cluster.URL(), Client: s.clientOptions, Seed: getSeed(s.t), UsesHistory: s.usesHistory}
 	if runtime.GOMAXPROCS(0) < cpusPerCluster {
 		config.RateDivisor = 3 // The full rate saturates 2 processors under the race detector.
 	}

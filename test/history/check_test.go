@@ -38,6 +38,12 @@ func makeRead(call, end time.Duration, pairs ...int) *Read {
 	return &Read{Span: makeSpan(call, end), Interval: series.AllTime, Points: makePoints(pairs)}
 }
 
+func makeSnapshotRead(call, end time.Duration, pairs ...int) *Read {
+	read := makeRead(call, end, pairs...)
+	read.Snapshot = "report"
+	return read
+}
+
 func makeWindowRead(call, end, width time.Duration, windows ...series.Window) *Read {
 	return &Read{Span: makeSpan(call, end), Interval: series.Interval{End: 100}, Width: width, Windows: windows}
 }
@@ -69,6 +75,8 @@ func TestCheckAcceptsOnlyHistoriesThatKeepTheGuarantees(t *testing.T) {
 		"point is missing only for a while":  {[]any{makeWrite("a", 0, 1, 1, 7), makeRead(2, 3), makeRead(4, 5, 1, 7)}, KindLost},
 		"indeterminate write appears late":   {[]any{setFailure(makeWrite("a", 0, 1, 1, 7), errIndeterminate), makeRead(2, 3), makeRead(4, 5, 1, 7)}, ""},
 		"indeterminate write disappears":     {[]any{setFailure(makeWrite("a", 0, 1, 1, 7), errIndeterminate), makeRead(2, 3, 1, 7), makeRead(4, 5)}, KindLost},
+		"snapshot lacks an earlier write":    {[]any{threePoints, makeSnapshotRead(2, 3), finalRead}, KindLost},
+		"snapshot changes":                   {[]any{makeWrite("a", 0, 3, 1, 7), makeSnapshotRead(1, 2), makeSnapshotRead(1, 2, 1, 7), makeRead(4, 5, 1, 7)}, KindSnapshotChanged},
 		"point appears twice":                {[]any{makeWrite("a", 0, 1, 1, 7), makeRead(2, 3, 1, 7, 1, 7)}, KindDuplicate},
 		"value differs":                      {[]any{makeWrite("a", 0, 1, 1, 7), makeRead(2, 3, 1, 8)}, KindPhantom},
 		"time was never written":             {[]any{makeWrite("a", 0, 1, 1, 7), makeRead(2, 3, 0, 7, 1, 7)}, KindPhantom},

@@ -46,6 +46,7 @@ type checker struct {
 	// supersededAddresses holds the machines that were replaced in the current generation.
 	supersededAddresses []string
 	snapshots           []*namedSnapshot
+	undoClients         []*undoClient
 }
 
 // journaledWrite is one attempt of a mutation that a node put into its journal.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -100,7 +99,7 @@ func (d mutationDecoder) defineLayouts(layouts []*pb.Layout) {
 
 func (d mutationDecoder) decodeMutation(encoded *pb.Mutation) (decoded []streamMutation, _ error) {
 	columns := d.layouts[encoded.Layout].GetColumns()
-	if len(columns) == 1 && bytes.Equal(columns[0].Stream.Id, bulkStream.ID[:]) {
+	if len(columns) == 1 && d.findStream(columns[0]) == nil { // bulkStream, or that of an undoClient.
 		return nil, nil
 	}
 	var block batch.Block
@@ -122,12 +121,20 @@ func (d mutationDecoder) decodeMutation(encoded *pb.Mutation) (decoded []streamM
 		if encoded.Kind == pb.Mutation_KIND_POINTS {
 			mutations = separateWrites(block.AppendColumn(nil, nil, index))
 		}
-		hasID := func(candidate *stream) bool { return bytes.Equal(candidate.ID[:], column.Stream.Id) }
 		for _, mutation := range mutations {
-			decoded = append(decoded, streamMutation{d.streams[slices.IndexFunc(d.streams, hasID)], column.Epoch, mutation})
+			decoded = append(decoded, streamMutation{d.findStream(column), column.Epoch, mutation})
 		}
 	}
 	return decoded, nil
+}
+
+func (d mutationDecoder) findStream(column *pb.Column) *stream {
+	for _, candidate := range d.streams {
+		if bytes.Equal(candidate.ID[:], column.Stream.Id) {
+			return candidate
+		}
+	}
+	return nil
 }
 
 // separateWrites returns the writes that a producer has joined into one column. Each has its own value.

@@ -70,6 +70,7 @@ func (c *Cluster) checkRecovery() {
 	// A write that failed with MayBeStored can arrive during that wait. No root holds it before its flush.
 	c.requireWithin(reclamationTimeout, checkReclamation, c.describeUnreclaimedJournal)
 	c.checker.checkNamedSnapshots()
+	c.checker.checkUndoneStreams()
 	for _, target := range c.workload.streams {
 		if err := target.history.CompleteRead(target.history.BeginRead(), c.checker.readRoot(target)); err != nil {
 			c.Fail(checkQueryResult, "the last root of stream %d: %v", target.index, err)

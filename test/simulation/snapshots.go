@@ -25,6 +25,7 @@ var snapshotOperations = []fault{
 	makeFault("whole snapshot", func(c *Cluster) { c.startOperation(func() { c.CreateSnapshot(nil) }) }),
 	makeFault("partial snapshot", func(c *Cluster) { c.startOperation(func() { c.CreateSnapshot(c.drawSelection()) }) }),
 	{"deletion of a snapshot", (*Cluster).deleteOldestSnapshot},
+	undoOperation,
 }
 
 // namedSnapshot is a snapshot whose creation was acknowledged.

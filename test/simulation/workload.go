@@ -133,12 +133,12 @@ func (w *workload) drawWrite(producerIndex int, sets []streamSet, routing *write
 		single := sets[random.IntN(len(w.streams))]
 		switch random.IntN(40) {
 		case 0:
-			write.queued.AddDeletion(single.layout, pb.Mutation_KIND_DELETE_STREAM, nil)
+			write.queued.AddDeletion(single.layout, pb.Mutation_KIND_DELETE_STREAM, nil, random.Uint64())
 			submit(single.streams[0], model.Mutation{Times: model.AllTimes})
 		case 1, 2, 3, 4:
 			start := firstTime + random.Int64N(model.TimeCount-8)
 			interval := &pb.Interval{Start: start, End: start + random.Int64N(8)}
-			write.queued.AddDeletion(single.layout, pb.Mutation_KIND_DELETE_INTERVAL, interval)
+			write.queued.AddDeletion(single.layout, pb.Mutation_KIND_DELETE_INTERVAL, interval, random.Uint64())
 			submit(single.streams[0], model.Mutation{Times: makeIntervalSet(interval)})
 		default:
 			set := choose(random, single, choose(random, sets[len(w.streams):]...))

@@ -14,6 +14,7 @@ type payload struct {
 	kind           pb.Mutation_Kind
 	referenceCount int32
 	interval       *pb.Interval
+	deletionID     uint64
 	block          []byte
 	shard          *shard // The columns of block.
 }

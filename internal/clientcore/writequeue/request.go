@@ -111,6 +111,7 @@ func (r *Request) BuildMessage() *pb.WriteRequest {
 		mutation.Kind = entry.payload.kind
 		mutation.Layout = entry.layoutID
 		mutation.Interval = entry.payload.interval
+		mutation.DeletionId = entry.payload.deletionID
 		mutation.Points = buildBlock(r.entries[start:end])
 		r.message.Mutations = append(r.message.Mutations, mutation)
 	}

@@ -59,8 +59,9 @@ func (w *Write) addShardFrames(s *shard, frames batch.Frames) {
 }
 
 // AddDeletion adds a deletion from the only stream of layout. interval is nil for KIND_DELETE_STREAM.
-func (w *Write) AddDeletion(layout *Layout, kind pb.Mutation_Kind, interval *pb.Interval) {
-	w.addPayload(layout.getShards(w.routing)[0], &payload{kind: kind, interval: interval})
+// id is random. It makes the retries of the deletion one deletion to undo.
+func (w *Write) AddDeletion(layout *Layout, kind pb.Mutation_Kind, interval *pb.Interval, id uint64) {
+	w.addPayload(layout.getShards(w.routing)[0], &payload{kind: kind, interval: interval, deletionID: id})
 }
 
 func (w *Write) addPayload(s *shard, content *payload) {

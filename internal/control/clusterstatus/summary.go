@@ -17,7 +17,8 @@ const maxPinCount = 256
 func (o *observation) summarize() series.ClusterStatus {
 	status := series.ClusterStatus{
 		ClusterID: fmt.Sprintf("%016x", o.state.ClusterID), Revision: o.state.Revision, Stale: o.isStale(),
-		Retention: int64(o.state.Settings.Retention), Nodes: o.listNodes(), DownNodes: o.listDownNodes(),
+		Retention: int64(o.state.Settings.Retention), UndoPeriod: int64(o.state.GetUndoPeriod()),
+		Nodes: o.listNodes(), DownNodes: o.listDownNodes(),
 		Takeovers: o.listTakeovers(), Replicas: o.listReplicas(), Pins: o.listPins(),
 		Coordinators: o.listCoordinators(), FormatVersion: int(o.state.FormatVersion),
 		FinalizationPending: !o.state.Permits(cluster.NewestFormatVersion),

@@ -86,7 +86,7 @@ func encodeReplica(r *cluster.Replica) string {
 }
 
 func encodeSettings(s *cluster.Settings) string {
-	return marshalMessage(&pb.SettingsRecord{Retention: int64(s.Retention)}) + s.Unknown
+	return marshalMessage(&pb.SettingsRecord{Retention: int64(s.Retention), UndoPeriod: int64(s.StoredUndoPeriod)}) + s.Unknown
 }
 
 // decodeState decodes a listing of statePrefix.
@@ -213,7 +213,7 @@ func applySettings(state *cluster.State, entry *mvccpb.KeyValue) error {
 		return err
 	}
 	state.Settings = cluster.Settings{Revision: entry.ModRevision, Retention: time.Duration(record.Retention),
-		Unknown: record.GetUnknownFields()}
+		StoredUndoPeriod: time.Duration(record.UndoPeriod), Unknown: record.GetUnknownFields()}
 	return nil
 }
 

@@ -19,7 +19,7 @@ const (
 type reachability int
 
 const (
-	retained    reachability = iota // Mostly reachable, held by a snapshot, already deleted, or damaged.
+	retained    reachability = iota // Mostly reachable, held by a snapshot or an undo log, already deleted, or damaged.
 	undecided                       // Its flush is not settled, or only a pinned root reaches it.
 	sparse                          // Reachable, but mostly garbage.
 	unreachable                     // Proven.
@@ -85,7 +85,7 @@ func (c *Collector) searchCommittedRoots(ctx context.Context, v *view, indexes [
 		case usage.IsUnreachable():
 			result.reachability = undecided
 			uncommitted = append(uncommitted, index)
-		case needsCompaction(usage):
+		case !usage.IsRetained && needsCompaction(usage):
 			result.reachability = sparse
 			result.ranges = index.ListRanges()
 		}

@@ -98,7 +98,7 @@ func CheckParameters(parameters url.Values, accepted []string) error {
 		if !slices.Contains(accepted, name) {
 			return invalidf("parameter %.32q is not one of %s", name, strings.Join(accepted, ", "))
 		}
-		if len(parameters[name]) > 1 && name != "stream" && name != "id" && name != "tag" {
+		if len(parameters[name]) > 1 && name != "stream" && name != "id" && name != "tag" && name != "deletion" {
 			return invalidf("parameter %s occurs %d times, expected once", name, len(parameters[name]))
 		}
 	}

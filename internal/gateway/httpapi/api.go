@@ -80,6 +80,9 @@ func (a *api) listRoutes() map[string]handlerFunc {
 		"GET /v1/snapshots":           a.handleListSnapshots,
 		"GET /v1/snapshots/{name}":    a.handleGetSnapshot,
 		"DELETE /v1/snapshots/{name}": a.handleDeleteSnapshot,
+		"GET /v1/deletions":           a.newDeletionsHandler(export.ListDeletions),
+		"POST /v1/deletions/undo":     a.newDeletionsHandler(export.UndoDeletions),
+		"PUT /v1/deletions/period":    a.handleSetUndoPeriod,
 	}
 	for path, kind := range export.Kinds {
 		routes["GET /v1/"+path], routes["POST /v1/"+path] = a.newQueryHandler(kind), a.newQueryHandler(kind)

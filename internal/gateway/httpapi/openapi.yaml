@@ -369,6 +369,57 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/DeletedSnapshot'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/deletions:
+    get:
+      operationId: listDeletions
+      summary: The deletions that can be undone, from the oldest to the newest
+      parameters:
+        - $ref: '#/components/parameters/deletion'
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/deleted_since'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Deletions'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/deletions/undo:
+    post:
+      operationId: undoDeletions
+      summary: Undo the selected deletions, and keep all later writes
+      parameters:
+        - $ref: '#/components/parameters/deletion'
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/deleted_since'
+      responses:
+        '200':
+          description: These deletions are durably undone.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Deletions'}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/deletions/period:
+    put:
+      operationId: setUndoPeriod
+      summary: Set the time for which a deletion can be undone
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [period]
+              properties:
+                period: {type: string, description: A duration such as 30d.}
+      responses:
+        '200':
+          description: The setting is durable.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/UndoPeriod'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
       operationId: getStatus
@@ -522,6 +573,16 @@ components:
       in: query
       schema: {type: string, format: uuid}
       description: The ID of that stream, if names are not unique.
+    deletion:
+      name: deletion
+      in: query
+      schema: {type: array, items: {type: string}}
+      description: The ID of a deletion.
+    deleted_since:
+      name: since
+      in: query
+      schema: {type: string}
+      description: Selects the deletions that were made at or after this time.
     snapshot:
       name: snapshot
       in: query
@@ -748,10 +809,34 @@ components:
       required: [name]
       properties:
         name: {type: string}
+    Deletions:
+      type: object
+      additionalProperties: false
+      required: [deletions]
+      properties:
+        deletions: {type: array, items: {$ref: '#/components/schemas/Deletion'}}
+    Deletion:
+      type: object
+      additionalProperties: false
+      required: [deletion, time, name, id, start, end, whole_stream]
+      properties:
+        deletion: {type: string, description: Its ID.}
+        time: {$ref: '#/components/schemas/Time'}
+        name: {type: string, description: It is empty if the name of the stream is unknown.}
+        id: {type: string, format: uuid}
+        start: {$ref: '#/components/schemas/Time'}
+        end: {$ref: '#/components/schemas/Time'}
+        whole_stream: {type: boolean}
+    UndoPeriod:
+      type: object
+      additionalProperties: false
+      required: [undo_period]
+      properties:
+        undo_period: {type: integer, format: int64}
     Status:
       type: object
       additionalProperties: false
-      required: [healthy, ready, stale, cluster_id, revision, reported_by, format_version, finalization_pending, retention, ranges, nodes, down_nodes, takeovers, replicas, coordinators, quarantines, pins, problems, advisories]
+      required: [healthy, ready, stale, cluster_id, revision, reported_by, format_version, finalization_pending, retention, undo_period, ranges, nodes, down_nodes, takeovers, replicas, coordinators, quarantines, pins, problems, advisories]
       properties:
         healthy: {type: boolean, description: There is no problem and no node is down.}
         ready: {type: boolean, description: Every range is serving.}
@@ -762,6 +847,7 @@ components:
         format_version: {type: integer, format: int64}
         finalization_pending: {type: boolean, description: The reporting node supports a higher format version.}
         retention: {type: integer, format: int64, description: 'The age in nanoseconds at which points are deleted, or 0 if they are kept.'}
+        undo_period: {type: integer, format: int64, description: The time in nanoseconds for which a deletion can be undone.}
         ranges: {$ref: '#/components/schemas/RangeCounts'}
         nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
         down_nodes: {type: array, items: {$ref: '#/components/schemas/DownNode'}}

@@ -7,6 +7,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/series"
 )
 
 // maxRunPoints is the length at which an Applier ends a run. It bounds the decoded values in memory.
@@ -183,10 +184,12 @@ func (a *Applier) applyStep(source column, next *step, buffer *memtable.Buffer) 
 	}
 	a.endRun(buffer)
 	switch next.other.Kind {
-	case pb.Mutation_KIND_DELETE_INTERVAL:
-		buffer.DeleteInterval(next.other.Interval.ToSeries())
-	case pb.Mutation_KIND_DELETE_STREAM:
-		buffer.DeleteStream()
+	case pb.Mutation_KIND_DELETE_INTERVAL, pb.Mutation_KIND_DELETE_STREAM:
+		buffer.Delete(memtable.MarkedDeletion{
+			Mark:          memtable.Mark{ID: series.DeletionID(next.other.DeletionId), Time: next.other.DeletionTime},
+			Interval:      next.other.Interval.ToSeries(),
+			DeletesStream: next.other.Kind == pb.Mutation_KIND_DELETE_STREAM,
+		})
 	default:
 		// A copy, so that the buffer does not retain the frame that the message aliases.
 		buffer.Describe(next.other.Streams[source.firstIndex].Copy().ToSeries())

@@ -41,6 +41,9 @@ const (
 	// QueryServiceMeasureSnapshotProcedure is the fully-qualified name of the QueryService's
 	// MeasureSnapshot RPC.
 	QueryServiceMeasureSnapshotProcedure = "/phasordb.v1.QueryService/MeasureSnapshot"
+	// QueryServiceListDeletionsProcedure is the fully-qualified name of the QueryService's
+	// ListDeletions RPC.
+	QueryServiceListDeletionsProcedure = "/phasordb.v1.QueryService/ListDeletions"
 )
 
 // QueryServiceClient is a client for the phasordb.v1.QueryService service.
@@ -51,6 +54,8 @@ type QueryServiceClient interface {
 	ListStreams(context.Context, *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error)
 	// MeasureSnapshot compares some ranges of a snapshot with their live trees.
 	MeasureSnapshot(context.Context, *pb.MeasureSnapshotRequest) (*pb.SnapshotCost, error)
+	// ListDeletions returns the deletions that can be undone.
+	ListDeletions(context.Context, *pb.ListDeletionsRequest) (*pb.ListDeletionsResponse, error)
 }
 
 // NewQueryServiceClient constructs a client for the phasordb.v1.QueryService service. By default,
@@ -82,6 +87,12 @@ func NewQueryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(queryServiceMethods.ByName("MeasureSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
+		listDeletions: connect.NewClient[pb.ListDeletionsRequest, pb.ListDeletionsResponse](
+			httpClient,
+			baseURL+QueryServiceListDeletionsProcedure,
+			connect.WithSchema(queryServiceMethods.ByName("ListDeletions")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -90,6 +101,7 @@ type queryServiceClient struct {
 	query           *connect.Client[pb.QueryRequest, pb.QueryResponse]
 	listStreams     *connect.Client[pb.ListStreamsRequest, pb.ListStreamsResponse]
 	measureSnapshot *connect.Client[pb.MeasureSnapshotRequest, pb.SnapshotCost]
+	listDeletions   *connect.Client[pb.ListDeletionsRequest, pb.ListDeletionsResponse]
 }
 
 // Query calls phasordb.v1.QueryService.Query.
@@ -119,6 +131,15 @@ func (c *queryServiceClient) MeasureSnapshot(ctx context.Context, req *pb.Measur
 	return nil, err
 }
 
+// ListDeletions calls phasordb.v1.QueryService.ListDeletions.
+func (c *queryServiceClient) ListDeletions(ctx context.Context, req *pb.ListDeletionsRequest) (*pb.ListDeletionsResponse, error) {
+	response, err := c.listDeletions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // QueryServiceHandler is an implementation of the phasordb.v1.QueryService service.
 type QueryServiceHandler interface {
 	// Query returns one page of the result of each target. Calls are stateless:
@@ -127,6 +148,8 @@ type QueryServiceHandler interface {
 	ListStreams(context.Context, *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error)
 	// MeasureSnapshot compares some ranges of a snapshot with their live trees.
 	MeasureSnapshot(context.Context, *pb.MeasureSnapshotRequest) (*pb.SnapshotCost, error)
+	// ListDeletions returns the deletions that can be undone.
+	ListDeletions(context.Context, *pb.ListDeletionsRequest) (*pb.ListDeletionsResponse, error)
 }
 
 // NewQueryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -154,6 +177,12 @@ func NewQueryServiceHandler(svc QueryServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(queryServiceMethods.ByName("MeasureSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
+	queryServiceListDeletionsHandler := connect.NewUnaryHandlerSimple(
+		QueryServiceListDeletionsProcedure,
+		svc.ListDeletions,
+		connect.WithSchema(queryServiceMethods.ByName("ListDeletions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/phasordb.v1.QueryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case QueryServiceQueryProcedure:
@@ -162,6 +191,8 @@ func NewQueryServiceHandler(svc QueryServiceHandler, opts ...connect.HandlerOpti
 			queryServiceListStreamsHandler.ServeHTTP(w, r)
 		case QueryServiceMeasureSnapshotProcedure:
 			queryServiceMeasureSnapshotHandler.ServeHTTP(w, r)
+		case QueryServiceListDeletionsProcedure:
+			queryServiceListDeletionsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -181,4 +212,8 @@ func (UnimplementedQueryServiceHandler) ListStreams(context.Context, *pb.ListStr
 
 func (UnimplementedQueryServiceHandler) MeasureSnapshot(context.Context, *pb.MeasureSnapshotRequest) (*pb.SnapshotCost, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.QueryService.MeasureSnapshot is not implemented"))
+}
+
+func (UnimplementedQueryServiceHandler) ListDeletions(context.Context, *pb.ListDeletionsRequest) (*pb.ListDeletionsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.QueryService.ListDeletions is not implemented"))
 }

@@ -55,6 +55,15 @@ const (
 	// StorageServiceCaptureRangesProcedure is the fully-qualified name of the StorageService's
 	// CaptureRanges RPC.
 	StorageServiceCaptureRangesProcedure = "/phasordb.v1.StorageService/CaptureRanges"
+	// StorageServiceUndoDeletionsProcedure is the fully-qualified name of the StorageService's
+	// UndoDeletions RPC.
+	StorageServiceUndoDeletionsProcedure = "/phasordb.v1.StorageService/UndoDeletions"
+	// StorageServiceUndoOwnDeletionsProcedure is the fully-qualified name of the StorageService's
+	// UndoOwnDeletions RPC.
+	StorageServiceUndoOwnDeletionsProcedure = "/phasordb.v1.StorageService/UndoOwnDeletions"
+	// StorageServiceSetUndoPeriodProcedure is the fully-qualified name of the StorageService's
+	// SetUndoPeriod RPC.
+	StorageServiceSetUndoPeriodProcedure = "/phasordb.v1.StorageService/SetUndoPeriod"
 )
 
 // StorageServiceClient is a client for the phasordb.v1.StorageService service.
@@ -75,6 +84,12 @@ type StorageServiceClient interface {
 	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
 	// CaptureRanges flushes ranges of the node, and returns their roots for a new snapshot.
 	CaptureRanges(context.Context, *pb.CaptureRangesRequest) (*pb.CaptureRangesResponse, error)
+	// UndoDeletions undoes deletions in any ranges. It also succeeds for one that is already undone.
+	UndoDeletions(context.Context, *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error)
+	// UndoOwnDeletions is the part of UndoDeletions that concerns ranges of the node.
+	UndoOwnDeletions(context.Context, *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error)
+	// SetUndoPeriod changes the time for which the whole cluster can undo a deletion.
+	SetUndoPeriod(context.Context, *pb.SetUndoPeriodRequest) (*pb.SetUndoPeriodResponse, error)
 }
 
 // NewStorageServiceClient constructs a client for the phasordb.v1.StorageService service. By
@@ -136,19 +151,40 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("CaptureRanges")),
 			connect.WithClientOptions(opts...),
 		),
+		undoDeletions: connect.NewClient[pb.UndoDeletionsRequest, pb.UndoDeletionsResponse](
+			httpClient,
+			baseURL+StorageServiceUndoDeletionsProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("UndoDeletions")),
+			connect.WithClientOptions(opts...),
+		),
+		undoOwnDeletions: connect.NewClient[pb.UndoDeletionsRequest, pb.UndoDeletionsResponse](
+			httpClient,
+			baseURL+StorageServiceUndoOwnDeletionsProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("UndoOwnDeletions")),
+			connect.WithClientOptions(opts...),
+		),
+		setUndoPeriod: connect.NewClient[pb.SetUndoPeriodRequest, pb.SetUndoPeriodResponse](
+			httpClient,
+			baseURL+StorageServiceSetUndoPeriodProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("SetUndoPeriod")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // storageServiceClient implements StorageServiceClient.
 type storageServiceClient struct {
-	getPins       *connect.Client[pb.GetPinsRequest, pb.GetPinsResponse]
-	relocate      *connect.Client[pb.RelocateRequest, pb.RelocateResponse]
-	verifyRange   *connect.Client[pb.VerifyRangeRequest, pb.VerifyRangeResponse]
-	dropDamage    *connect.Client[pb.DropDamageRequest, pb.DropDamageResponse]
-	measureStore  *connect.Client[pb.MeasureStoreRequest, pb.MeasureStoreResponse]
-	findProbe     *connect.Client[pb.FindProbeRequest, pb.FindProbeResponse]
-	setRetention  *connect.Client[pb.SetRetentionRequest, pb.SetRetentionResponse]
-	captureRanges *connect.Client[pb.CaptureRangesRequest, pb.CaptureRangesResponse]
+	getPins          *connect.Client[pb.GetPinsRequest, pb.GetPinsResponse]
+	relocate         *connect.Client[pb.RelocateRequest, pb.RelocateResponse]
+	verifyRange      *connect.Client[pb.VerifyRangeRequest, pb.VerifyRangeResponse]
+	dropDamage       *connect.Client[pb.DropDamageRequest, pb.DropDamageResponse]
+	measureStore     *connect.Client[pb.MeasureStoreRequest, pb.MeasureStoreResponse]
+	findProbe        *connect.Client[pb.FindProbeRequest, pb.FindProbeResponse]
+	setRetention     *connect.Client[pb.SetRetentionRequest, pb.SetRetentionResponse]
+	captureRanges    *connect.Client[pb.CaptureRangesRequest, pb.CaptureRangesResponse]
+	undoDeletions    *connect.Client[pb.UndoDeletionsRequest, pb.UndoDeletionsResponse]
+	undoOwnDeletions *connect.Client[pb.UndoDeletionsRequest, pb.UndoDeletionsResponse]
+	setUndoPeriod    *connect.Client[pb.SetUndoPeriodRequest, pb.SetUndoPeriodResponse]
 }
 
 // GetPins calls phasordb.v1.StorageService.GetPins.
@@ -223,6 +259,33 @@ func (c *storageServiceClient) CaptureRanges(ctx context.Context, req *pb.Captur
 	return nil, err
 }
 
+// UndoDeletions calls phasordb.v1.StorageService.UndoDeletions.
+func (c *storageServiceClient) UndoDeletions(ctx context.Context, req *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error) {
+	response, err := c.undoDeletions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UndoOwnDeletions calls phasordb.v1.StorageService.UndoOwnDeletions.
+func (c *storageServiceClient) UndoOwnDeletions(ctx context.Context, req *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error) {
+	response, err := c.undoOwnDeletions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetUndoPeriod calls phasordb.v1.StorageService.SetUndoPeriod.
+func (c *storageServiceClient) SetUndoPeriod(ctx context.Context, req *pb.SetUndoPeriodRequest) (*pb.SetUndoPeriodResponse, error) {
+	response, err := c.setUndoPeriod.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StorageServiceHandler is an implementation of the phasordb.v1.StorageService service.
 type StorageServiceHandler interface {
 	// GetPins tells the garbage collector what the node may still read or commit.
@@ -241,6 +304,12 @@ type StorageServiceHandler interface {
 	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
 	// CaptureRanges flushes ranges of the node, and returns their roots for a new snapshot.
 	CaptureRanges(context.Context, *pb.CaptureRangesRequest) (*pb.CaptureRangesResponse, error)
+	// UndoDeletions undoes deletions in any ranges. It also succeeds for one that is already undone.
+	UndoDeletions(context.Context, *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error)
+	// UndoOwnDeletions is the part of UndoDeletions that concerns ranges of the node.
+	UndoOwnDeletions(context.Context, *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error)
+	// SetUndoPeriod changes the time for which the whole cluster can undo a deletion.
+	SetUndoPeriod(context.Context, *pb.SetUndoPeriodRequest) (*pb.SetUndoPeriodResponse, error)
 }
 
 // NewStorageServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -298,6 +367,24 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("CaptureRanges")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceUndoDeletionsHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceUndoDeletionsProcedure,
+		svc.UndoDeletions,
+		connect.WithSchema(storageServiceMethods.ByName("UndoDeletions")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceUndoOwnDeletionsHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceUndoOwnDeletionsProcedure,
+		svc.UndoOwnDeletions,
+		connect.WithSchema(storageServiceMethods.ByName("UndoOwnDeletions")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceSetUndoPeriodHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceSetUndoPeriodProcedure,
+		svc.SetUndoPeriod,
+		connect.WithSchema(storageServiceMethods.ByName("SetUndoPeriod")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/phasordb.v1.StorageService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StorageServiceGetPinsProcedure:
@@ -316,6 +403,12 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceSetRetentionHandler.ServeHTTP(w, r)
 		case StorageServiceCaptureRangesProcedure:
 			storageServiceCaptureRangesHandler.ServeHTTP(w, r)
+		case StorageServiceUndoDeletionsProcedure:
+			storageServiceUndoDeletionsHandler.ServeHTTP(w, r)
+		case StorageServiceUndoOwnDeletionsProcedure:
+			storageServiceUndoOwnDeletionsHandler.ServeHTTP(w, r)
+		case StorageServiceSetUndoPeriodProcedure:
+			storageServiceSetUndoPeriodHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -355,4 +448,16 @@ func (UnimplementedStorageServiceHandler) SetRetention(context.Context, *pb.SetR
 
 func (UnimplementedStorageServiceHandler) CaptureRanges(context.Context, *pb.CaptureRangesRequest) (*pb.CaptureRangesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.CaptureRanges is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) UndoDeletions(context.Context, *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.UndoDeletions is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) UndoOwnDeletions(context.Context, *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.UndoOwnDeletions is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) SetUndoPeriod(context.Context, *pb.SetUndoPeriodRequest) (*pb.SetUndoPeriodResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.SetUndoPeriod is not implemented"))
 }

@@ -43,6 +43,8 @@ var rules = addQueryRules(map[string]rule{
 	"GET /v1/snapshots/{name}":                      readers,
 	pbconnect.SnapshotServiceListSnapshotsProcedure: readers,
 	pbconnect.QueryServiceMeasureSnapshotProcedure:  readers,
+	"GET /v1/deletions":                             readers,
+	pbconnect.QueryServiceListDeletionsProcedure:    readers,
 	// A snapshot holds space, as a write does. Only an administrator can delete one.
 	"POST /v1/snapshots":                             writers,
 	pbconnect.SnapshotServiceCreateSnapshotProcedure: writers,

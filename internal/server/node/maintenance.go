@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -79,13 +80,14 @@ func (n *Node) runRelocations(ctx context.Context) {
 	}
 }
 
-// runRetention deletes the expired points of the node's ranges, idle ones
+// runRetention deletes the expired points and undo records of the node's ranges, idle ones
 // included, periodically and after each change of the settings, until ctx ends.
 func (n *Node) runRetention(ctx context.Context) {
 	startTime := n.scheduler.Now()
 	for ctx.Err() == nil {
-		settings := n.configStore.Snapshot().Settings
-		interval := n.config.FlushInterval
+		state := n.configStore.Snapshot()
+		settings, interval := state.Settings, n.config.FlushInterval
+		n.expireUndoRecords(ctx, state, startTime)
 		if settings.Retention > 0 {
 			interval = min(interval, settings.Retention/minExpiriesPerRetention)
 			n.expirePoints(ctx, settings, startTime)
@@ -98,16 +100,34 @@ func (n *Node) runRetention(ctx context.Context) {
 
 func (n *Node) expirePoints(ctx context.Context, settings cluster.Settings, startTime time.Time) {
 	n.runMaintenance(ctx, func(journal *cluster.Journal) (flush.Maintenance, error) {
-		clocks, err := n.groups.ReadClocks(ctx, n.configStore.Snapshot(), journal.Group)
-		if err != nil {
-			return flush.Maintenance{}, err
-		}
-		// The monotonic clock keeps a forward step of all wall clocks from deleting points.
-		monotonicNow := startTime.Add(n.scheduler.Since(startTime))
-		clocks = append(clocks, n.scheduler.Now().UnixNano(), monotonicNow.UnixNano())
-		cutoff := cluster.ComputeExpiryCutoff(settings.Retention, clocks)
-		return flush.Maintenance{Maintenance: tree.Maintenance{ExpireBefore: &cutoff}, Settings: settings}, nil
+		cutoff, err := n.computeCutoff(ctx, journal, settings.Retention, startTime)
+		return flush.Maintenance{Maintenance: tree.Maintenance{ExpireBefore: &cutoff}, Settings: settings}, err
 	})
+}
+
+func (n *Node) expireUndoRecords(ctx context.Context, state *cluster.State, startTime time.Time) {
+	n.runMaintenance(ctx, func(journal *cluster.Journal) (work flush.Maintenance, err error) {
+		ownCutoff := n.scheduler.Now().Add(-state.GetUndoPeriod()).UnixNano()
+		isDue := func(r *cluster.Range) bool {
+			return r.Owner == journal.ID && tree.HasDeletionsBefore(r.Root, ownCutoff)
+		}
+		if slices.ContainsFunc(state.Ranges, isDue) {
+			work.Settings = state.Settings
+			work.ForgetDeletionsBefore, err = n.computeCutoff(ctx, journal, state.GetUndoPeriod(), startTime)
+		}
+		return work, err
+	})
+}
+
+// computeCutoff returns the time before which data has exceeded maxAge, on the clocks of the node and of its journal group.
+func (n *Node) computeCutoff(ctx context.Context, journal *cluster.Journal, maxAge time.Duration, startTime time.Time) (int64, error) {
+	clocks, err := n.groups.ReadClocks(ctx, n.configStore.Snapshot(), journal.Group)
+	if err != nil {
+		return 0, err
+	}
+	// The monotonic clock keeps a forward step of all wall clocks from deleting points.
+	monotonicNow := startTime.Add(n.scheduler.Since(startTime))
+	return cluster.ComputeExpiryCutoff(maxAge, append(clocks, n.scheduler.Now().UnixNano(), monotonicNow.UnixNano())), nil
 }
 
 // runMaintenance does the work that plan returns, if the node has an open journal, and logs a failure.

@@ -26,9 +26,15 @@ func (n *Node) CaptureRanges(ctx context.Context, request *pb.CaptureRangesReque
 	}
 	hold := n.pins.NewHold(inc.journal.ID)
 	defer hold.Release()
-	roots, err := inc.flushRanges(ctx, request.Ranges, hold.PinRange)
+	records, err := inc.flushRanges(ctx, request.Ranges, hold.PinRange)
 	if err != nil {
 		return nil, err
+	}
+	roots := make([][]byte, len(records))
+	for position, record := range records {
+		if roots[position], err = tree.RemoveUndoLog(record.Root); err != nil {
+			return nil, err
+		}
 	}
 	if request.Selection == nil {
 		return &pb.CaptureRangesResponse{Roots: roots}, nil
@@ -48,8 +54,9 @@ func (n *Node) CaptureRanges(ctx context.Context, request *pb.CaptureRangesReque
 	return &pb.CaptureRangesResponse{Roots: copies, Cost: pb.NewSnapshotCost(cost)}, nil
 }
 
-// flushRanges returns, for each of indexes, a committed root that holds every write acknowledged before the call.
-func (inc *incarnation) flushRanges(ctx context.Context, indexes []uint32, pinRange func(uint32) *cluster.State) ([][]byte, error) {
+// flushRanges returns, for each of indexes, a record whose root holds every write acknowledged before the call.
+func (inc *incarnation) flushRanges(ctx context.Context, indexes []uint32, pinRange func(uint32) *cluster.State,
+) ([]*cluster.Range, error) {
 	inc.sequencer.WaitForRevision(ctx, inc.configStore.Snapshot().Revision)
 	ranges, err := inc.sequencer.FindBuffers(indexes)
 	if err != nil {
@@ -68,15 +75,21 @@ func (inc *incarnation) flushRanges(ctx context.Context, indexes []uint32, pinRa
 		}
 		return err
 	}
-	states, err := inc.buffers.Read(writebuffer.Query{
-		Ranges: ranges, OmitsPoints: true, GetState: pinRange, ConfirmOpen: confirmAndFlush,
+	pinned := map[uint32]*cluster.Range{}
+	pinRecord := func(index uint32) *cluster.State {
+		state := pinRange(index)
+		pinned[index] = state.Ranges[index]
+		return state
+	}
+	_, err = inc.buffers.Read(writebuffer.Query{
+		Ranges: ranges, OmitsPoints: true, GetState: pinRecord, ConfirmOpen: confirmAndFlush,
 		WaitForReplay: func(listReplaying func(*cluster.State) []uint32) error { return inc.waitForReplay(ctx, listReplaying) },
 	})
-	roots := make([][]byte, len(indexes))
+	records := make([]*cluster.Range, len(indexes))
 	for position, index := range indexes {
-		roots[position] = states[index].Root
+		records[position] = pinned[index]
 	}
-	return roots, err
+	return records, err
 }
 
 func makeCopySelection(message *pb.SnapshotSelection) (tree.CopySelection, error) {

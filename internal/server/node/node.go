@@ -80,6 +80,7 @@ type TreeStore interface {
 	VerifyRange(ctx context.Context, rangeIndex uint32, root []byte, result *tree.Verification) error
 	Copy(ctx context.Context, objectPrefix string, roots [][]byte, selection tree.CopySelection) ([][]byte, series.SnapshotCost, error)
 	HintDifferences(ctx context.Context, objectPrefix string, roots, bases [][]byte) error
+	PlanUndo(ctx context.Context, root []byte, requested tree.DeletionSet) (*tree.Undo, error)
 }
 
 // Dependencies are a node's access to the outside.
@@ -113,6 +114,7 @@ type Node struct {
 	sliceReader *group.SliceReader
 	relocations *mailbox[[]string] // The objects that the collector asks to compact.
 	snapshots   *snapshot.Service
+	undoMutex   task.Mutex
 	diagnostics diagnostics
 
 	current atomic.Pointer[incarnation]
@@ -138,6 +140,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
 		WaitUntilWritable: n.waitUntilWritable, SaveCheckpoint: n.saveCheckpoint,
 	})
+	n.undoMutex = n.scheduler.NewMutex()
 	n.groups = group.Client{Scheduler: n.scheduler, Network: n.network}
 	n.sliceReader = group.NewSliceReader(n.groups)
 	n.pins = gc.NewTracker(n.configStore.Snapshot)

@@ -144,6 +144,11 @@ func (n *Node) SetRetention(ctx context.Context, request *pb.SetRetentionRequest
 	if retention != 0 && retention < cluster.MinRetention {
 		return nil, series.Errorf(series.CodeInvalid, "retention is %v, expected at least %v", retention, cluster.MinRetention)
 	}
+	return &pb.SetRetentionResponse{}, n.changeSetting(ctx, "retention", retention, cluster.SetRetention(retention))
+}
+
+// changeSetting commits decide, which gives the setting called name a new value.
+func (n *Node) changeSetting(ctx context.Context, name string, value time.Duration, decide cluster.Decision) error {
 	// A stale mirror could show the requested value after another change replaced it.
 	current, err := n.configStore.ReadState(ctx)
 	if err == nil {
@@ -153,17 +158,18 @@ func (n *Node) SetRetention(ctx context.Context, request *pb.SetRetentionRequest
 	}
 	var updated *cluster.State
 	if err == nil {
-		updated, err = n.configStore.Update(ctx, cluster.SetRetention(retention))
+		updated, err = n.configStore.Update(ctx, decide)
 	}
 	if err != nil {
-		return nil, series.Errorf(series.CodeUnavailable, "set the retention to %v: %v", retention, err)
+		return series.AsError(err).WithPrefix("set the %s to %v", name, value)
 	}
-	slog.Info("set the retention", "retention", retention, "previous", current.Settings.Retention)
-	// A restore that brought back a shorter retention would delete points.
+	slog.Info("set the "+name, "retention", updated.Settings.Retention, "previous", current.Settings.Retention,
+		"undo_period", updated.GetUndoPeriod(), "previous_undo_period", current.GetUndoPeriod())
+	// A restore that brought back a shorter duration would delete points.
 	if err := n.saveCheckpoint(ctx, updated); err != nil {
-		return nil, series.Errorf(series.CodeUnavailable, "the retention is now %v, but a restore could undo that: %v", retention, err)
+		return series.Errorf(series.CodeUnavailable, "the %s is now %v, but a restore could undo that: %v", name, value, err)
 	}
-	return &pb.SetRetentionResponse{}, nil
+	return nil
 }
 
 func (n *Node) saveCheckpoint(ctx context.Context, state *cluster.State) error {

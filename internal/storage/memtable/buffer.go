@@ -64,6 +64,9 @@ type sealedMutations struct {
 	stream        *series.Stream
 	chunks        []Chunk
 	deletions     []Deletion
+	// If streamMark is not zero, the deletion of the stream has kept the earlier mutations in superseded.
+	streamMark Mark
+	superseded []Delta
 }
 
 // NewBuffer returns an empty buffer for a live stream. Its first limit and its capacities depend

@@ -13,6 +13,7 @@ const (
 	deltaVersion      = 1
 	flagDeletesStream = 1
 	flagDescribed     = 2
+	flagHasMarks      = 4
 )
 
 // Delta is an immutable sequence of mutations of one stream, safe for
@@ -30,6 +31,7 @@ type Delta struct {
 type Deletion struct {
 	series.Interval
 	ChunkCount int
+	Mark       Mark
 }
 
 // DeletesStream reports whether the delta first discards all older points and metadata.
@@ -77,6 +79,9 @@ func (d Delta) AppendBinary(buffer []byte) []byte {
 	if d.stream != nil {
 		flags |= flagDescribed
 	}
+	if d.HasMarks() {
+		flags |= flagHasMarks
+	}
 	buffer = append(buffer, deltaVersion, flags)
 	if d.stream != nil {
 		buffer = wire.AppendStream(buffer, *d.stream)
@@ -93,6 +98,9 @@ func (d Delta) AppendBinary(buffer []byte) []byte {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(deletion.End))
 		buffer = binary.AppendUvarint(buffer, uint64(deletion.ChunkCount))
 	}
+	if flags&flagHasMarks != 0 {
+		buffer = d.appendMarks(buffer)
+	}
 	return wire.AppendChecksum(buffer, start)
 }
 
@@ -100,7 +108,7 @@ func (d Delta) AppendBinary(buffer []byte) []byte {
 // data. Every error has series.CodeDataLoss.
 func ParseDelta(data []byte) (Delta, error) {
 	decoder := wire.NewCheckedDecoder(data, deltaVersion)
-	flags := decoder.ReadBounded(flagDeletesStream | flagDescribed)
+	flags := decoder.ReadBounded(flagDeletesStream | flagDescribed | flagHasMarks)
 	delta := Delta{sizeBytes: len(data)}
 	delta.deletesStream = flags&flagDeletesStream != 0
 	if flags&flagDescribed != 0 {
@@ -119,6 +127,9 @@ func ParseDelta(data []byte) (Delta, error) {
 			decoder.Failf("deletion is empty: start=%d end=%d", interval.Start, interval.End)
 		}
 		delta.deletions[index] = Deletion{Interval: interval, ChunkCount: decoder.ReadBounded(len(delta.chunks))}
+	}
+	if flags&flagHasMarks != 0 {
+		delta.readMarks(decoder)
 	}
 	if err := decoder.Finish(); err != nil {
 		return Delta{}, series.Errorf(series.CodeDataLoss, "parse delta of %d bytes: %v", len(data), err)

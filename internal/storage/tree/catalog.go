@@ -20,12 +20,14 @@ type rangeRoot struct {
 	epoch, sequence   uint64
 	catalog, metadata pointer
 	version           Version
+	undoLog           undoLogRoot
 }
 
 // The flags of a root say which fields follow.
 const (
 	flagHasStreams = 1
 	flagHasVersion = 2
+	flagHasUndoLog = 4
 )
 
 func (r *rangeRoot) encode() []byte {
@@ -42,6 +44,11 @@ func (r *rangeRoot) encode() []byte {
 		buffer[flagsOffset] |= flagHasVersion
 		buffer = binary.AppendUvarint(buffer, uint64(r.version))
 	}
+	if r.undoLog.directory.isStored() {
+		buffer[flagsOffset] |= flagHasUndoLog
+		buffer = appendPointer(buffer, &r.undoLog.directory, &r.metadata)
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.undoLog.oldestTime))
+	}
 	return wire.AppendChecksum(buffer, 0)
 }
 
@@ -51,13 +58,16 @@ func parseRoot(data []byte) (rangeRoot, error) {
 	}
 	decoder := wire.NewCheckedDecoder(data, formatVersion)
 	root := rangeRoot{rangeIndex: uint32(decoder.ReadBounded(math.MaxInt32)), epoch: decoder.ReadUvarint(), sequence: decoder.ReadUvarint()}
-	flags := decoder.ReadBounded(flagHasStreams | flagHasVersion)
+	flags := decoder.ReadBounded(flagHasStreams | flagHasVersion | flagHasUndoLog)
 	if flags&flagHasStreams != 0 {
 		root.catalog = readPointer(decoder, new(pointer))
 		root.metadata = readPointer(decoder, &root.catalog)
 	}
 	if flags&flagHasVersion != 0 {
 		root.version = Version(decoder.ReadUvarint())
+	}
+	if flags&flagHasUndoLog != 0 {
+		root.undoLog = undoLogRoot{directory: readPointer(decoder, &root.metadata), oldestTime: int64(decoder.ReadUint64())}
 	}
 	if err := decoder.Finish(); err != nil {
 		return rangeRoot{}, series.Errorf(series.CodeDataLoss, "parse range root of %d bytes: %v", len(data), err)

@@ -20,6 +20,8 @@ const (
 // their difference, and it holds the children of one node for each level. A damaged base only makes it longer.
 type differenceWalk struct {
 	loader, baseLoader *loader
+	// interval limits the walk to the subtrees that overlap it.
+	interval series.Interval
 	// visitBlob is called concurrently. It may receive adjacent leaves as one pointer without a checksum.
 	visitBlob func(*pointer) error
 	// skipsSubtree, if not nil, is asked before the descent into a subtree that no entry of the base overlaps.
@@ -30,6 +32,7 @@ func newDifferenceWalk(ctx context.Context, store, baseStore *Store, visitBlob f
 	return &differenceWalk{
 		loader:     &loader{store: store, ctx: ctx, skipsCache: true},
 		baseLoader: &loader{store: baseStore, ctx: ctx, skipsCache: true},
+		interval:   series.AllTime,
 		visitBlob:  visitBlob,
 	}
 }
@@ -61,17 +64,25 @@ func (w *differenceWalk) visitRoot(encodedRoot, encodedBase []byte) (catalog, er
 		if baseStream := baseStreams.findStream(streams[index].id); baseStream != nil {
 			baseTops = baseStream.tops
 		}
-		for top := range slices.Chunk(streams[index].tops, 1) {
-			if err := w.visitSiblings(top, baseTops); err != nil {
-				return err
-			}
-		}
-		return nil
+		return w.visitTops(streams[index].tops, baseTops)
 	})
+}
+
+func (w *differenceWalk) visitTops(tops, baseTops []entry) error {
+	for top := range slices.Chunk(tops, 1) {
+		if err := w.visitSiblings(top, baseTops); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // visitSiblings takes entries of one height. base is in time order, and has any heights.
 func (w *differenceWalk) visitSiblings(siblings, base []entry) error {
+	siblings = selectOverlapping(siblings, w.interval.Start, w.interval.End-1)
+	if len(siblings) == 0 {
+		return nil
+	}
 	base, err := w.expandBase(siblings, base)
 	if err != nil {
 		return err
@@ -195,10 +206,7 @@ func (c catalog) countContent() series.SnapshotCost {
 // the objects in which roots[i] reaches a blob and bases[i] does not. It omits what damage hides.
 func (s *Store) HintDifferences(ctx context.Context, objectPrefix string, roots, bases [][]byte) error {
 	var hints garbageHints
-	walk := newDifferenceWalk(ctx, s, s, func(blob *pointer) error {
-		hints.addObjects(blob.object)
-		return nil
-	})
+	walk := newDifferenceWalk(ctx, s, s, hints.addObjectOf)
 	err := s.forEach(len(roots), maxConcurrentRanges, func(index int) error {
 		if _, err := walk.visitRoot(roots[index], bases[index]); !series.HasCode(err, series.CodeDataLoss) {
 			return err
@@ -209,6 +217,12 @@ func (s *Store) HintDifferences(ctx context.Context, objectPrefix string, roots,
 		return err
 	}
 	return s.objects.Put(ctx, HintPrefix+objectPrefix, encodeHints(&hints))
+}
+
+// addObjectOf is a differenceWalk.visitBlob.
+func (g *garbageHints) addObjectOf(blob *pointer) error {
+	g.addObjects(blob.object)
+	return nil
 }
 
 // forEach calls work for each index below count, at most limit at once, until one fails.

@@ -42,6 +42,8 @@ type RangeUpdate struct {
 	PermitsVersion2 bool
 	// Stamp follows all of Deltas. It is stored only with PermitsVersion2.
 	Stamp stamp.Stamp
+	// Undone holds the deletions whose undo Deltas complete.
+	Undone DeletionSet
 	Maintenance
 
 	// version is that of the new root, or 0 if the update does not raise it.
@@ -53,7 +55,9 @@ type RangeUpdate struct {
 type Maintenance struct {
 	// ExpireBefore, if not nil, deletes all earlier points after the deltas are applied.
 	ExpireBefore *int64
-	Relocation   *Relocation
+	// ForgetDeletionsBefore makes the deletions that precede this time permanent.
+	ForgetDeletionsBefore int64
+	Relocation            *Relocation
 	// DropsDamage gives up everything that VerifyRange reports. The update must have no deltas.
 	DropsDamage bool
 }

@@ -41,6 +41,9 @@ func (f *flush) flushRange(update RangeUpdate) (_ []byte, err error) {
 		return nil, err
 	}
 	root.rangeIndex, root.epoch, root.sequence = update.Range, update.Epoch, update.Sequence
+	if root.undoLog, err = f.updateUndoLog(&update, &root); err != nil {
+		return nil, err
+	}
 	isChanged := len(update.Deltas) > 0 || update.DropsDamage && len(update.Root) == 0
 	if !isChanged && !losesNames && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
 		return root.encode(), nil

@@ -20,15 +20,21 @@ type treeSearch struct {
 	targets map[uint32]map[series.StreamID]targetList
 	// unread holds the nodes of the next level. isQueued keeps several roots from adding one twice.
 	unread   []*searchNode
-	isQueued map[pointer]bool
+	isQueued map[subtreePart]bool
 }
 
 // targetList holds targets of one stream.
 type targetList []*searchTarget
 
+// subtreePart is the blobs of a subtree that overlap an interval.
+type subtreePart struct {
+	pointer
+	interval series.Interval
+}
+
 // searchNode is a node below which a blob of targets can be.
 type searchNode struct {
-	pointer
+	subtreePart
 	height  uint8
 	parent  *searchNode
 	targets targetList
@@ -37,7 +43,7 @@ type searchNode struct {
 }
 
 func newTreeSearch(ctx context.Context, store *Store) *treeSearch {
-	return &treeSearch{ctx: ctx, store: store, targets: map[uint32]map[series.StreamID]targetList{}, isQueued: map[pointer]bool{}}
+	return &treeSearch{ctx: ctx, store: store, targets: map[uint32]map[series.StreamID]targetList{}, isQueued: map[subtreePart]bool{}}
 }
 
 func (t *treeSearch) addTarget(target *searchTarget) {
@@ -88,26 +94,28 @@ func (t *treeSearch) visitRoots(getRoots func(rangeIndex uint32) [][]byte) error
 
 func (t *treeSearch) visitCatalog(streams catalog, targets map[series.StreamID]targetList) {
 	for index := range streams {
-		t.visitEntries(streams[index].tops, targets[streams[index].id], nil)
+		t.visitEntries(streams[index].tops, series.AllTime, targets[streams[index].id], nil)
 	}
 }
 
-// visitEntries counts entries, and queues those that must be read. parent is nil for the tops of a stream.
-func (t *treeSearch) visitEntries(entries []entry, targets targetList, parent *searchNode) {
+// visitEntries counts the entries that overlap interval, and queues those that must be read.
+// parent is nil for the tops of a stream.
+func (t *treeSearch) visitEntries(entries []entry, interval series.Interval, targets targetList, parent *searchNode) {
+	entries = selectOverlapping(entries, interval.Start, interval.End-1)
 	for index := range entries {
 		current := &entries[index]
 		targets.countBlob(&current.pointer, parent)
-		below := targets.selectBelow(current)
-		if len(below) == 0 || t.isQueued[current.pointer] {
+		below, key := targets.selectBelow(current), subtreePart{current.pointer, interval}
+		if len(below) == 0 || t.isQueued[key] {
 			continue
 		}
-		node := &searchNode{pointer: current.pointer, height: current.height, parent: parent, targets: below}
+		node := &searchNode{subtreePart: key, height: current.height, parent: parent, targets: below}
 		for spanIndex := range current.leafSpans {
 			below.countBlob(&current.leafSpans[spanIndex], node)
 		}
 		if len(current.leafSpans) == 0 {
 			t.unread = append(t.unread, node)
-			t.isQueued[node.pointer] = true
+			t.isQueued[key] = true
 		}
 	}
 }
@@ -126,7 +134,7 @@ func (t *treeSearch) visitUnreadNodes() error {
 		parse := func(index int, data []byte) error {
 			children, err := parseNode(data, batch[index].height)
 			if err == nil {
-				t.visitEntries(children, batch[index].targets, batch[index])
+				t.visitEntries(children, batch[index].interval, batch[index].targets, batch[index])
 			}
 			return err
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxConcurrentUploads bounds the memory of a flush, with the two objects being filled.
+	// maxConcurrentUploads bounds the memory of a flush, with the objects being filled.
 	maxConcurrentUploads = 3
 	// maxObjectExtents bounds the index of an object of tiny blobs, which takes more memory than they do.
 	maxObjectExtents = 1 << 17
@@ -31,6 +31,9 @@ const (
 	// shortLived blobs are replaced by the next flush of their stream or range,
 	// so their object becomes unreachable as a whole.
 	shortLived
+	// untilUndoExpiry blobs belong to undo logs. They are never relocated, so they share no object with a tree.
+	untilUndoExpiry
+	lifetimeCount
 )
 
 // newBlob is a blob to write, and the destination of its pointer.
@@ -69,7 +72,7 @@ type uploader struct {
 
 	mutex         sync.Mutex
 	expectedBytes int // An estimate of the long-lived bytes that are not yet written.
-	open          [2]openObject
+	open          [lifetimeCount]openObject
 	names         []string
 	uploads       []upload // Those that waitForUploads has not seen.
 }
@@ -116,7 +119,7 @@ func (u *uploader) writeBlobs(kind lifetime, blobs []newBlob) {
 
 func (u *uploader) getBuffer(kind lifetime) []byte {
 	const minBufferBytes = 4096
-	if kind == shortLived {
+	if kind != longLived {
 		return make([]byte, minBufferBytes)
 	}
 	capacity := min(u.expectedBytes, u.objectBytes)

@@ -18,6 +18,8 @@ type Usage struct {
 	// relocation replaces them, so it makes that much new garbage.
 	Ancestors       int64
 	ExaminedStreams int
+	// IsRetained reports that no tree reaches the object, but the undo of a deletion may need it.
+	IsRetained bool
 	// Damage is set if the object's index, or a part of a tree that may point
 	// into the object, is missing or corrupt. The other fields are then invalid.
 	Damage error
@@ -25,7 +27,7 @@ type Usage struct {
 
 // IsUnreachable reports whether it is proven that no blob is reachable.
 func (u Usage) IsUnreachable() bool {
-	return u.Damage == nil && u.Examined == u.Total && u.Reachable == 0
+	return u.Damage == nil && u.Examined == u.Total && u.Reachable == 0 && !u.IsRetained
 }
 
 // streamKey has the zero ID for the catalog and the metadata list of a range.
@@ -76,6 +78,9 @@ func (s *Store) MeasureUsage(ctx context.Context, indexes []*ObjectIndex,
 		if err := search.visitRoots(getRoots); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.searchUndoLogs(ctx, indexes, usages, getRoots); err != nil {
+		return nil, err
 	}
 	return usages, nil
 }

@@ -41,6 +41,8 @@ type Config struct {
 	Seed uint64
 	// RateDivisor, if above 1, divides the rate of every client.
 	RateDivisor int
+	// UsesHistory adds clients that take snapshots and undo deletions. They cause frequent flushes.
+	UsesHistory bool
 }
 
 // Recorder is a set of running clients. It is safe for concurrent use.
@@ -55,7 +57,7 @@ type Recorder struct {
 	// contended are the streams whose points are overwritten.
 	contended []series.Stream
 	lastValue atomic.Int64
-	// snapshots belongs to the client of StartSnapshots, until that has stopped.
+	// snapshots belongs to the client of startSnapshotClient, until that has stopped.
 	snapshots []recordedSnapshot
 
 	// No operation starts after running ends. The pending ones are abandoned when lifetime ends.
@@ -94,6 +96,10 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	expiring, pipelined := r.addStreams("expiring", streamsPerClient), r.addStreams("pipelined", streamsPerClient)
 	shared, bounded := r.addStreams("shared", streamsPerClient), r.addStreams("bounded", streamsPerClient)
 	r.contended = slices.Concat(pipelined, shared)
+	var undone []series.Stream
+	if config.UsesHistory {
+		undone = r.addStreams("undone", undoClientCount)
+	}
 	stale := r.addStreamForEachOwner("stale", owners)
 
 	err = r.startSubscribers(ctx)
@@ -111,6 +117,12 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	r.startSharedOverwriters(shared)
 	r.startHTTPWriters(posted, shared)
 	r.startReaders()
+	for _, stream := range undone {
+		r.startUndoClient(stream)
+	}
+	if config.UsesHistory {
+		r.startSnapshotClient()
+	}
 	for _, stream := range stale {
 		r.startStaleClient(stream)
 	}

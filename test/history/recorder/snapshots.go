@@ -24,9 +24,8 @@ type recordedSnapshot struct {
 	streams  []series.Stream
 }
 
-// StartSnapshots adds a client that creates, reads and deletes snapshots. Each one causes a flush on every node.
-// It must not be called concurrently with another method that adds a client.
-func (r *Recorder) StartSnapshots() {
+// startSnapshotClient creates, reads and deletes snapshots.
+func (r *Recorder) startSnapshotClient() {
 	r.startLoop(snapshotInterval, func(random *rand.Rand) {
 		r.createSnapshot(random)
 		_ = r.ReadSnapshots(r.lifetime) // The history has the errors.

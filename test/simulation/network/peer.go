@@ -142,3 +142,21 @@ func (r remoteServer) CaptureRanges(
 ) (*pb.CaptureRangesResponse, error) {
 	return Call(ctx, r.from, r.address, peer.Node.CaptureRanges, request)
 }
+
+func (r remoteServer) UndoDeletions(
+	ctx context.Context, request *pb.UndoDeletionsRequest,
+) (*pb.UndoDeletionsResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.UndoDeletions, request)
+}
+
+func (r remoteServer) UndoOwnDeletions(
+	ctx context.Context, request *pb.UndoDeletionsRequest,
+) (*pb.UndoDeletionsResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.UndoOwnDeletions, request)
+}
+
+func (r remoteServer) SetUndoPeriod(
+	ctx context.Context, request *pb.SetUndoPeriodRequest,
+) (*pb.SetUndoPeriodResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.SetUndoPeriod, request)
+}

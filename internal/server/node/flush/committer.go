@@ -117,7 +117,7 @@ func (c *Committer) flushTrees(
 		state := hold.PinRange(update.Base.Index)
 		inputs[position] = tree.RangeUpdate{
 			RangeState: tree.RangeState{Root: update.Base.Root, Deltas: update.Deltas}, Maintenance: work.Maintenance,
-			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence,
+			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Undone: update.Undone,
 			PermitsVersion2: state.Permits(cluster.FormatVersion2), Stamp: now,
 		}
 	}
@@ -156,7 +156,7 @@ func (c *Committer) commitRoots(ctx context.Context, updates []writebuffer.Updat
 		}
 	}
 	decide := cluster.CommitFlushes(c.config.JournalID, flushes)
-	if work.ExpireBefore != nil {
+	if work.ExpireBefore != nil || work.ForgetDeletionsBefore != 0 {
 		decide = cluster.RequireSettings(work.Settings, decide)
 	}
 	_, err := c.config.UpdateState(ctx, decide)

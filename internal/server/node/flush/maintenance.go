@@ -22,7 +22,7 @@ const (
 // Maintenance is work on trees apart from writes. The zero value is none.
 type Maintenance struct {
 	tree.Maintenance
-	// Settings are those from which ExpireBefore was computed.
+	// Settings are those from which ExpireBefore or ForgetDeletionsBefore was computed.
 	Settings cluster.Settings
 }
 
@@ -56,7 +56,8 @@ func (f *Flusher) selectAffectedRanges(work Maintenance, startIndex, limit int) 
 	for nextIndex = startIndex; nextIndex < len(ranges) && len(affected) < limit; nextIndex++ {
 		record := ranges[nextIndex]
 		isAffected := work.ExpireBefore != nil || work.Relocation.AffectsRange(record.Index)
-		if isAffected && record.Owner == f.config.JournalID && len(record.Pending) == 0 && len(record.Root) > 0 {
+		isMaintained := record.Owner == f.config.JournalID && len(record.Pending) == 0 && len(record.Root) > 0
+		if isMaintained && (isAffected || tree.HasDeletionsBefore(record.Root, work.ForgetDeletionsBefore)) {
 			affected = append(affected, record)
 		}
 	}

@@ -168,11 +168,26 @@ func (s *Sequencer) makeEntries(mutations []pendingMutation) ([]protocol.Entry, 
 				add(pending.layout, description)
 			}
 			s.countPoints(pending.layout, pending.pointCount)
+		case pb.Mutation_KIND_DELETE_INTERVAL:
+			s.markDeletion(pending.mutation)
 		case pb.Mutation_KIND_DELETE_STREAM:
+			s.markDeletion(pending.mutation)
 			pending.layout.forgetDescriptions()
 			s.version++
 		}
 		add(pending.layout, pending.mutation)
 	}
 	return entries, bound
+}
+
+// markDeletion makes a deletion one that can be undone, if the format version permits that.
+func (s *Sequencer) markDeletion(deletion *pb.Mutation) {
+	if !s.config.GetState().Permits(cluster.FormatVersion2) {
+		deletion.DeletionId, deletion.DeletionTime = 0, 0
+		return
+	}
+	deletion.DeletionTime = max(s.config.Scheduler.Now().UnixNano(), 1)
+	if deletion.DeletionId == 0 {
+		deletion.DeletionId = s.config.Scheduler.Random().Uint64()
+	}
 }

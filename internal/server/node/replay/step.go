@@ -113,6 +113,9 @@ func measureDelta(delta memtable.Delta) record.DecodedSize {
 	for index := range chunks {
 		size.PointCount += int64(chunks[index].Count)
 	}
+	for _, superseded := range delta.Superseded() {
+		size.Add(measureDelta(superseded))
+	}
 	if stream := delta.Stream(); stream != nil {
 		size.MemoryBytes += record.MeasureMetadata(stream.Name, stream.Tags)
 	}

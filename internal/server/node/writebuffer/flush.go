@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -14,6 +15,8 @@ type Update struct {
 	Base     *cluster.Range
 	Deltas   Deltas
 	Sequence uint64
+	// Undone is tree.RangeUpdate.Undone.
+	Undone tree.DeletionSet
 }
 
 // Frozen is the input of one flush. At most one exists for a Set at a time.
@@ -106,7 +109,7 @@ func (f *Frozen) ListUpdates(state *cluster.State) []Update {
 	var updates []Update
 	for _, r := range f.ranges {
 		if base := state.Ranges[r.Range]; base.Epoch == r.Epoch && base.Flushed.Sequence < f.sequence {
-			updates = append(updates, Update{base, r.frozen, f.sequence})
+			updates = append(updates, Update{Base: base, Deltas: r.frozen, Sequence: f.sequence})
 		}
 	}
 	slices.SortFunc(updates, func(a, b Update) int { return cmp.Compare(a.Base.Index, b.Base.Index) })

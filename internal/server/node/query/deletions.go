@@ -1,0 +1,66 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
+	"github.com/phasordb/phasordb/series"
+)
+
+func (s *service) ListDeletions(ctx context.Context, request *pb.ListDeletionsRequest) (*pb.ListDeletionsResponse, error) {
+	if err := validateTargetCount(len(request.Ranges)); err != nil {
+		return nil, err
+	}
+	if !s.pendingCalls.TryAcquire(1) {
+		return nil, errOverloaded
+	}
+	defer s.pendingCalls.Release(1)
+	states, release, err := s.source.SnapshotRanges(ctx, request.Ranges)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if err := s.lists.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	response := new(pb.ListDeletionsResponse)
+	defer releaseAfterSend(ctx, response, s.lists, 1)
+	isOmitted, byRange := newDeletionFilter(request), make([][]series.Deletion, len(states))
+	err = timeslice.Run(ctx, len(states), func(ctx context.Context, index int) error {
+		if states[index].Pending != nil {
+			return series.Errorf(series.CodeUnavailable, "range %d is still being replayed", request.Ranges[index])
+		}
+		deletions, err := s.store.ListDeletions(ctx, states[index])
+		byRange[index] = slices.DeleteFunc(deletions, isOmitted)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	matches := slices.Concat(byRange...)
+	if len(matches) > pb.MaxListedDeletions {
+		return nil, pb.ErrTooManyDeletions
+	}
+	for _, deletion := range matches {
+		response.Deletions = append(response.Deletions, pb.NewDeletion(deletion))
+	}
+	return response, nil
+}
+
+func newDeletionFilter(request *pb.ListDeletionsRequest) (isOmitted func(series.Deletion) bool) {
+	isListedID, isListedStream := map[uint64]bool{}, map[string]bool{}
+	for _, id := range request.Ids {
+		isListedID[id] = true
+	}
+	for _, id := range request.Streams {
+		isListedStream[string(id)] = true
+	}
+	return func(deletion series.Deletion) bool {
+		return deletion.Time < request.Since || !strings.HasPrefix(deletion.Stream.Name, request.Prefix) ||
+			(len(isListedID) > 0 && !isListedID[uint64(deletion.ID)]) ||
+			(len(isListedStream) > 0 && !isListedStream[string(deletion.Stream.ID[:])])
+	}
+}

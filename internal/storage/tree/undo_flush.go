@@ -1,0 +1,200 @@
+package tree
+
+import (
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/series"
+)
+
+// A page of an undo log accepts further records until it has undoPageBytes.
+const undoPageBytes = 32 << 10
+
+// undoLogUpdate changes the undo log of one range.
+type undoLogUpdate struct {
+	flush  *flush
+	update *RangeUpdate
+	loader *loader
+	// root is the root before the flush.
+	root       *rangeRoot
+	pages      []pointer
+	oldestTime int64
+}
+
+// updateUndoLog returns the undo log after update. root is the root before it.
+func (f *flush) updateUndoLog(update *RangeUpdate, root *rangeRoot) (undoLogRoot, error) {
+	u := &undoLogUpdate{flush: f, update: update, loader: f.store.newLoader(f.ctx), root: root}
+	added, err := u.loader.draftUndoRecords(root, update.Deltas)
+	isExpiring := HasDeletionsBefore(update.Root, update.ForgetDeletionsBefore)
+	if err != nil || (len(added) == 0 && len(update.Undone) == 0 && !isExpiring) {
+		return root.undoLog, err
+	}
+	u.pages, err = loadUndoBlob(u.loader, &root.undoLog.directory, parseUndoDirectory)
+	u.oldestTime = root.undoLog.oldestTime
+	if err == nil && isExpiring {
+		err = u.removeExpired()
+	}
+	if err == nil && len(update.Undone) > 0 {
+		err = u.markUndone()
+	}
+	if err == nil && len(added) > 0 {
+		err = u.appendRecords(added)
+	}
+	if err != nil {
+		return undoLogRoot{}, err
+	}
+	u.dropBlob(&root.undoLog.directory)
+	if len(u.pages) == 0 {
+		return undoLogRoot{}, nil
+	}
+	return undoLogRoot{u.writeBlob(encodeUndoDirectory(u.pages)), u.oldestTime}, nil
+}
+
+// draftUndoRecords returns a record without tops and deltas for each stream with a marked deletion, in the order of the IDs.
+func (l *loader) draftUndoRecords(root *rangeRoot, deltas map[series.StreamID][]memtable.Delta) (records []undoRecord, _ error) {
+	for id, streamDeltas := range deltas {
+		if !slices.ContainsFunc(streamDeltas, memtable.Delta.HasMarks) {
+			continue
+		}
+		record := undoRecord{stream: series.Stream{ID: id}}
+		marked, described := memtable.ListMarked(streamDeltas)
+		if described != nil {
+			record.stream.Name, record.stream.Tags = described.Name, described.Tags
+		}
+		for _, deletion := range marked {
+			record.deletions = append(record.deletions, loggedDeletion{MarkedDeletion: deletion})
+		}
+		records = append(records, record)
+	}
+	if len(records) == 0 {
+		return nil, nil
+	}
+	slices.SortFunc(records, func(a, b undoRecord) int { return compareIDs(a.stream.ID, b.stream.ID) })
+	metadata, err := l.loadMetadata(root)
+	if err != nil && !series.HasCode(err, series.CodeDataLoss) {
+		return nil, err
+	}
+	for index := range records {
+		if stored := findMetadata(metadata, records[index].stream.ID); stored != nil && stored.Name != "" {
+			records[index].stream = *stored
+		}
+	}
+	return records, nil
+}
+
+func (u *undoLogUpdate) appendRecords(records []undoRecord) error {
+	streams, err := u.loader.loadCatalog(u.root)
+	if err != nil {
+		return err
+	}
+	for index := range records {
+		record := &records[index]
+		if stored := streams.findStream(record.stream.ID); stored != nil {
+			span := record.computeSpan()
+			record.tops = selectOverlapping(stored.tops, span.Start, span.End-1)
+		}
+		record.deltas = u.writeBlob(memtable.AppendDeltas([]byte{formatVersion}, u.update.Deltas[record.stream.ID]))
+	}
+	last := len(u.pages) - 1
+	if last < 0 {
+		u.oldestTime = records[0].getTime()
+	} else if u.pages[last].length < undoPageBytes {
+		page, err := loadUndoBlob(u.loader, &u.pages[last], parseUndoPage)
+		if err != nil {
+			return err
+		}
+		u.dropBlob(&u.pages[last])
+		records, u.pages = slices.Concat(page, records), u.pages[:last]
+	}
+	u.pages = slices.Concat(u.pages, u.writePages(records))
+	return nil
+}
+
+// removeExpired removes only a prefix of the log, because an undo must know all later deletions.
+func (u *undoLogUpdate) removeExpired() error {
+	for len(u.pages) > 0 {
+		page, err := loadUndoBlob(u.loader, &u.pages[0], parseUndoPage)
+		if err != nil {
+			return err
+		}
+		u.dropBlob(&u.pages[0])
+		u.pages = u.pages[1:]
+		for index := range page {
+			if u.oldestTime = page[index].getTime(); u.oldestTime >= u.update.ForgetDeletionsBefore {
+				u.pages = slices.Concat(u.writePages(page[index:]), u.pages)
+				return nil
+			}
+			if err := u.dropRecord(&page[index]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// dropRecord hints at every object that the collector may have kept only for record.
+func (u *undoLogUpdate) dropRecord(record *undoRecord) error {
+	u.dropBlob(&record.deltas)
+	walk := newDifferenceWalk(u.flush.ctx, u.flush.store, u.flush.store, u.flush.garbage.addObjectOf)
+	walk.interval = record.computeSpan()
+	if err := walk.visitTops(record.tops, nil); !series.HasCode(err, series.CodeDataLoss) {
+		return err
+	}
+	return nil
+}
+
+func (u *undoLogUpdate) markUndone() error {
+	var updated []pointer
+	for index := range u.pages {
+		page, err := loadUndoBlob(u.loader, &u.pages[index], parseUndoPage)
+		if err != nil {
+			return err
+		}
+		if marked, isChanged := page.markUndone(u.update.Undone); isChanged {
+			u.dropBlob(&u.pages[index])
+			updated = append(updated, u.writePages(marked)...)
+		} else {
+			updated = append(updated, u.pages[index])
+		}
+	}
+	u.pages = updated
+	return nil
+}
+
+// markUndone returns a copy of the page.
+func (p undoPage) markUndone(undone DeletionSet) (marked undoPage, isChanged bool) {
+	for _, record := range p {
+		record.deletions = slices.Clone(record.deletions)
+		for index, deletion := range record.deletions {
+			if !deletion.isUndone && undone[DeletionKey{record.stream.ID, deletion.ID}] {
+				record.deletions[index].isUndone, isChanged = true, true
+			}
+		}
+		marked = append(marked, record)
+	}
+	return marked, isChanged
+}
+
+func (u *undoLogUpdate) writePages(records []undoRecord) (pages []pointer) {
+	for len(records) > 0 {
+		var elements []byte
+		count := 0
+		for ; count < len(records) && len(elements) < undoPageBytes; count++ {
+			elements = records[count].appendBinary(elements)
+		}
+		pages = append(pages, u.writeBlob(encodeList(count, elements)))
+		records = records[count:]
+	}
+	return pages
+}
+
+func (u *undoLogUpdate) writeBlob(data []byte) (written pointer) {
+	u.flush.uploader.writeBlobs(untilUndoExpiry, []newBlob{{data, extent{rangeIndex: u.update.Range, height: rootHeight}, &written}})
+	return written
+}
+
+func (u *undoLogUpdate) dropBlob(blob *pointer) {
+	if blob.isStored() {
+		u.flush.garbage.addObjects(blob.object)
+	}
+}

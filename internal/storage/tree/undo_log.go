@@ -1,0 +1,168 @@
+package tree
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/platform/wire"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/series"
+)
+
+// undoLogRoot is the part of a root that locates the undo log: the records of the range's deletions, oldest first.
+// A record only refers to what its flush replaced, so a deletion costs the same however much it deletes.
+type undoLogRoot struct {
+	directory pointer // It lists the pages.
+	// oldestTime is the time of the first record.
+	oldestTime int64
+}
+
+// undoRecord holds what is needed to undo the deletions from one stream in one flush.
+type undoRecord struct {
+	stream    series.Stream
+	deletions []loggedDeletion // Oldest first. There is at least one.
+	// tops is the stream's tree before the flush. Only the blobs that overlap computeSpan are retained.
+	tops []entry
+	// deltas locates the mutations of the flush.
+	deltas pointer
+}
+
+type loggedDeletion struct {
+	memtable.MarkedDeletion
+	isUndone bool
+}
+
+// The flags of a loggedDeletion.
+const (
+	flagDeletesStream = 1
+	flagIsUndone      = 2
+)
+
+// undoPage is the content of one blob of an undo log.
+type undoPage []undoRecord
+
+// getTime returns the time from which the record's undo period is measured.
+func (r *undoRecord) getTime() int64 { return r.deletions[len(r.deletions)-1].Time }
+
+// computeSpan returns the smallest interval that contains all deletions.
+func (r *undoRecord) computeSpan() series.Interval {
+	span := r.deletions[0].Interval
+	for _, deletion := range r.deletions {
+		span = series.Interval{Start: min(span.Start, deletion.Interval.Start), End: max(span.End, deletion.Interval.End)}
+	}
+	return span
+}
+
+func (r *undoRecord) appendBinary(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(wire.AppendStream(buffer, r.stream), uint64(len(r.deletions)))
+	for _, deletion := range r.deletions {
+		buffer = deletion.AppendBinary(buffer)
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(deletion.Interval.Start))
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(deletion.Interval.End))
+		var flags byte
+		if deletion.DeletesStream {
+			flags |= flagDeletesStream
+		}
+		if deletion.isUndone {
+			flags |= flagIsUndone
+		}
+		buffer = append(buffer, flags)
+	}
+	buffer = appendEntries(buffer, r.tops, new(pointer))
+	for index := range r.tops {
+		buffer = append(buffer, r.tops[index].height)
+	}
+	return appendPointer(buffer, &r.deltas, new(pointer))
+}
+
+func readUndoRecord(decoder *wire.Decoder) undoRecord {
+	const deletionBytes = 33
+	record := undoRecord{stream: decoder.ReadStream(), deletions: make([]loggedDeletion, decoder.ReadCount(deletionBytes))}
+	if len(record.deletions) == 0 {
+		decoder.Failf("undo record has no deletion")
+	}
+	for index := range record.deletions {
+		deletion := &record.deletions[index]
+		deletion.Mark = memtable.ReadMark(decoder)
+		deletion.Interval = series.Interval{Start: int64(decoder.ReadUint64()), End: int64(decoder.ReadUint64())}
+		flags := decoder.ReadBounded(flagDeletesStream | flagIsUndone)
+		deletion.DeletesStream, deletion.isUndone = flags&flagDeletesStream != 0, flags&flagIsUndone != 0
+	}
+	record.tops = readEntries(decoder, new(pointer))
+	for index := range record.tops {
+		record.tops[index].height = uint8(decoder.ReadBounded(maxHeight))
+	}
+	record.deltas = readPointer(decoder, new(pointer))
+	return record
+}
+
+func parseUndoPage(data []byte) (page undoPage, sizeBytes int, _ error) {
+	decoder := wire.NewDecoder(data, formatVersion)
+	for range decoder.ReadCount(1) {
+		page = append(page, readUndoRecord(decoder))
+	}
+	return page, catalogExpansion * len(data), decoder.Finish()
+}
+
+// encodeList returns a blob with count elements.
+func encodeList(count int, elements []byte) []byte {
+	return append(binary.AppendUvarint([]byte{formatVersion}, uint64(count)), elements...)
+}
+
+func encodeUndoDirectory(pages []pointer) []byte {
+	var elements []byte
+	for index := range pages {
+		elements = appendPointer(elements, &pages[index], new(pointer))
+	}
+	return encodeList(len(pages), elements)
+}
+
+func parseUndoDirectory(data []byte) (pages []pointer, sizeBytes int, _ error) {
+	decoder := wire.NewDecoder(data, formatVersion)
+	for range decoder.ReadCount(1) {
+		pages = append(pages, readPointer(decoder, new(pointer)))
+	}
+	return slices.Clip(pages), catalogExpansion * len(data), decoder.Finish()
+}
+
+// loadUndoBlob takes a damaged blob to be empty, so that it costs only the undo of its deletions.
+// The caller must not modify the result.
+func loadUndoBlob[Value any](l *loader, blob *pointer, parse func([]byte) (Value, int, error)) (Value, error) {
+	value, err := loadParsed(l, blob, parse)
+	if series.HasCode(err, series.CodeDataLoss) {
+		slog.Error("a part of an undo log is damaged, so its deletions cannot be undone", "error", err)
+		return value, nil
+	}
+	return value, err
+}
+
+// loadUndoRecords returns the whole undo log of root.
+func (l *loader) loadUndoRecords(root *rangeRoot) ([]undoRecord, error) {
+	directory, err := loadUndoBlob(l, &root.undoLog.directory, parseUndoDirectory)
+	if err != nil {
+		return nil, err
+	}
+	pages := make([]undoPage, len(directory))
+	err = l.store.forEach(len(pages), maxConcurrentReads, func(index int) (err error) {
+		pages[index], err = loadUndoBlob(l, &directory[index], parseUndoPage)
+		return err
+	})
+	return slices.Concat(pages...), err
+}
+
+// RemoveUndoLog returns a root with the same streams, which retains no deleted data.
+func RemoveUndoLog(encodedRoot []byte) ([]byte, error) {
+	root, err := parseRoot(encodedRoot)
+	if err != nil || !root.undoLog.directory.isStored() {
+		return encodedRoot, err
+	}
+	root.undoLog = undoLogRoot{}
+	return root.encode(), nil
+}
+
+// HasDeletionsBefore reports whether Maintenance.ForgetDeletionsBefore would change the root.
+func HasDeletionsBefore(encodedRoot []byte, time int64) bool {
+	root, _ := parseRoot(encodedRoot) // A flush reports a damaged root.
+	return root.undoLog.directory.isStored() && root.undoLog.oldestTime < time
+}

@@ -1,0 +1,127 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/simulation/model"
+	"github.com/phasordb/phasordb/test/simulation/network"
+)
+
+const checkUndo = "an undo restores the deleted points, and keeps the later writes"
+
+var undoOperation = fault{"undone deletion", func(c *Cluster) bool {
+	if !c.Settings.StartsAtVersion1 {
+		c.startOperation(c.UndoDeletion)
+	}
+	return !c.Settings.StartsAtVersion1
+}}
+
+// undoClient is the only writer of its stream, and retries without a limit, so it knows the content exactly.
+type undoClient struct {
+	*producer
+	stream series.Stream
+	layout *writequeue.Layout
+	// expected has all writes, and no deletion.
+	expected model.Content
+}
+
+// UndoDeletion writes to a new stream before and after a deletion and during its undo, and checks the result.
+func (c *Cluster) UndoDeletion() {
+	err := c.runCommand("undo", time.Hour, func(ctx context.Context, endpoint *network.Endpoint) error {
+		u := &undoClient{producer: newProducer(c.workload, c.Settings.ProducerCount, endpoint)}
+		// No subscriber selects a name without digits.
+		u.stream = series.Named(strings.Map(func(digit rune) rune { return digit - '0' + 'a' }, fmt.Sprint(c.random.Uint64())))
+		u.layout = writequeue.NewLayout([]series.Stream{u.stream}, c.Settings.RangeCount)
+		u.queue = writequeue.New(writequeue.Config{Producer: c.random.Uint64()}, c.makeUnassignedRoutes())
+		u.pendingCount = c.Settings.MaxPendingWrites // It draws no other writes.
+		u.scheduler.Go(func() { u.run(ctx) })
+		return u.deleteAndUndo(ctx)
+	})
+	if err != nil {
+		c.Fail(checkUndo, "%v", err)
+	}
+}
+
+func (u *undoClient) deleteAndUndo(ctx context.Context) error {
+	c := u.cluster
+	deletion := &pb.Deletion{Id: c.random.Uint64(), Stream: pb.NewStream(u.stream)}
+	for _, add := range []func(*writequeue.Write){u.addPoints, u.addPoints, u.drawDeletion(deletion.Id), u.addPoints} {
+		u.waitForWrite(ctx, u.submitWrite(add))
+		u.scheduler.Sleep(ctx, choose(c.random, 0, c.loop.DrawDuration(0, time.Second)))
+	}
+	concurrentWrite := u.submitWrite(u.addPoints)
+	request := &pb.UndoDeletionsRequest{Deletions: []*pb.Deletion{deletion}}
+	if _, err := callUntilAnswered(ctx, u, (*nodeService).UndoDeletions, request); err != nil {
+		return err
+	}
+	u.waitForWrite(ctx, concurrentWrite)
+	actual, err := callUntilAnswered(ctx, u, (*nodeService).queryStream, &u.stream.ID)
+	if err == nil && *actual != u.expected {
+		return fmt.Errorf("stream %s has %v, expected %v", u.stream.ID, *actual, u.expected)
+	}
+	c.checker.undoClients = append(c.checker.undoClients, u)
+	return err
+}
+
+func (u *undoClient) addPoints(write *writequeue.Write) {
+	frames := u.workload.drawFrames(1, 12)
+	write.AddFrames(u.layout, frames)
+	u.expected.Apply(model.Mutation{Times: makeTimeSet(frames.Times), Value: uint32(frames.Values[0])})
+}
+
+func (u *undoClient) drawDeletion(id uint64) func(*writequeue.Write) {
+	kind, interval := pb.Mutation_KIND_DELETE_INTERVAL, &pb.Interval{Start: firstTime + 8, End: firstTime + 40}
+	if u.cluster.loop.DrawChance(0.5) {
+		kind, interval = pb.Mutation_KIND_DELETE_STREAM, nil
+	}
+	return func(write *writequeue.Write) { write.AddDeletion(u.layout, kind, interval, id) }
+}
+
+func (u *undoClient) submitWrite(add func(*writequeue.Write)) *clientWrite {
+	write := new(clientWrite)
+	write.queued = writequeue.MakeWrite(u.queue.GetRouting(), write)
+	add(&write.queued)
+	u.pendingCount++
+	u.queue.Submit(u.scheduler.Now(), &write.queued)
+	u.executeActions()
+	return write
+}
+
+func (u *undoClient) waitForWrite(ctx context.Context, write *clientWrite) {
+	for !write.isComplete {
+		u.scheduler.Sleep(ctx, 20*time.Millisecond)
+	}
+}
+
+// callUntilAnswered calls random nodes until one succeeds, or fails with an error that is not retryable.
+func callUntilAnswered[Request, Response any](ctx context.Context, u *undoClient,
+	method func(*nodeService, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	for {
+		callContext, cancel := u.scheduler.WithTimeout(ctx, commandTimeout)
+		response, err := network.Call(callContext, u.endpoint, u.cluster.drawNode().Name, method, request)
+		cancel()
+		if err == nil || !series.AsError(err).Retryable() {
+			return response, err
+		}
+		u.scheduler.Sleep(ctx, pollInterval)
+	}
+}
+
+// checkUndoneStreams requires that everything is flushed.
+func (k *checker) checkUndoneStreams() {
+	trees := tree.NewSerialStore(k.cluster.operator.Process.GetScheduler(), k.cluster.Bucket.Objects)
+	for _, u := range k.undoClients {
+		root := k.state.Ranges[series.RangeOf(u.stream.ID, len(k.state.Ranges))].Root
+		if actual, err := readContent(context.Background(), trees, tree.RangeState{Root: root}, u.stream.ID); actual != u.expected {
+			k.cluster.Fail(checkUndo, "the last root of stream %s has %v (%v), expected %v", u.stream.ID, actual, err, u.expected)
+		}
+	}
+}
