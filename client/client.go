@@ -48,8 +48,8 @@ type Client struct {
 	queryPaths    *queryPaths
 	queryServices *sync.Map // From queryEndpoint to pbconnect.QueryServiceClient.
 	callPacers    *sync.Map // From address to *callPacer.
-	// snapshotID is set in a result of OpenSnapshot, which shares all other fields.
-	snapshotID series.SnapshotID
+	// snapshot is set in a result of OpenSnapshot, which shares all other fields.
+	snapshot series.Snapshot
 }
 
 // Owner identifies a storage node.
@@ -92,7 +92,7 @@ func Connect(ctx context.Context, urls string, options Options) (*Client, error)
 // Close releases the connections, and closes the Client's Writers. Pending
 // and later operations fail with ErrClosed. It does nothing on a result of OpenSnapshot.
 func (c *Client) Close() {
-	if c.snapshotID != 0 {
+	if c.snapshot.ID != 0 {
 		return
 	}
 	c.cancel()

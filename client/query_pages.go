@@ -53,7 +53,7 @@ func (c *Client) fetchPages(ctx context.Context, query *pb.QueryRequest, cursors
 		call.ranges[index] = series.RangeOf(current.id, c.RangeCount())
 	}
 	call.send = func(ctx context.Context, service pbconnect.QueryServiceClient, indexes []int) error {
-		request := &pb.QueryRequest{Kind: query.Kind, PageBytes: uint32(pageBytes), Snapshot: uint64(c.snapshotID)}
+		request := &pb.QueryRequest{Kind: query.Kind, PageBytes: uint32(pageBytes), Snapshot: uint64(c.snapshot.ID)}
 		for _, index := range indexes {
 			request.Targets = append(request.Targets, &pb.QueryRequest_Target{Stream: cursors[index].id[:], Interval: cursors[index].remainder})
 		}

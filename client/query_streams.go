@@ -34,7 +34,7 @@ func (c *Client) FindStreams(ctx context.Context, filter series.StreamFilter, li
 	var mutex sync.Mutex
 	err = c.callAllRanges(ctx, func(ctx context.Context, service pbconnect.QueryServiceClient, ranges []uint32) error {
 		request := &pb.ListStreamsRequest{Ranges: ranges, Prefix: filter.Prefix, Contains: filter.Contains, Tags: filter.Tags,
-			After: pb.NewStream(filter.After), Limit: uint32(limit), Snapshot: uint64(c.snapshotID)}
+			After: pb.NewStream(filter.After), Limit: uint32(limit), Snapshot: uint64(c.snapshot.ID)}
 		response, err := service.ListStreams(ctx, request)
 		if err != nil {
 			return err

@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
-	"slices"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"

@@ -63,7 +63,7 @@ func (c *Client) OpenSnapshot(ctx context.Context, name string) (*Client, error)
 		return nil, err
 	}
 	view := *c
-	view.snapshotID = snapshot.ID
+	view.snapshot = snapshot
 	return &view, nil
 }
 

@@ -85,6 +85,7 @@ type QueryRequest struct {
 	//	*QueryRequest_Excursions_
 	//	*QueryRequest_Completeness_
 	//	*QueryRequest_Describe_
+	//	*QueryRequest_Changes_
 	Kind          isQueryRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -202,6 +203,15 @@ func (x *QueryRequest) GetDescribe() *QueryRequest_Describe {
 	return nil
 }
 
+func (x *QueryRequest) GetChanges() *QueryRequest_Changes {
+	if x != nil {
+		if x, ok := x.Kind.(*QueryRequest_Changes_); ok {
+			return x.Changes
+		}
+	}
+	return nil
+}
+
 type isQueryRequest_Kind interface {
 	isQueryRequest_Kind()
 }
@@ -230,6 +240,10 @@ type QueryRequest_Describe_ struct {
 	Describe *QueryRequest_Describe `protobuf:"bytes,8,opt,name=describe,proto3,oneof"`
 }
 
+type QueryRequest_Changes_ struct {
+	Changes *QueryRequest_Changes `protobuf:"bytes,14,opt,name=changes,proto3,oneof"`
+}
+
 func (*QueryRequest_Raw_) isQueryRequest_Kind() {}
 
 func (*QueryRequest_Windows_) isQueryRequest_Kind() {}
@@ -241,6 +255,8 @@ func (*QueryRequest_Excursions_) isQueryRequest_Kind() {}
 func (*QueryRequest_Completeness_) isQueryRequest_Kind() {}
 
 func (*QueryRequest_Describe_) isQueryRequest_Kind() {}
+
+func (*QueryRequest_Changes_) isQueryRequest_Kind() {}
 
 type QueryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -296,6 +312,7 @@ type Page struct {
 	Excursions    []*Excursion        `protobuf:"bytes,4,rep,name=excursions,proto3" json:"excursions,omitempty"`
 	Completeness  *CompletenessReport `protobuf:"bytes,5,opt,name=completeness,proto3" json:"completeness,omitempty"`
 	Stream        *Stream             `protobuf:"bytes,6,opt,name=stream,proto3" json:"stream,omitempty"` // The result of Describe, if the stream exists.
+	Changes       []*Interval         `protobuf:"bytes,14,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +385,13 @@ func (x *Page) GetCompleteness() *CompletenessReport {
 func (x *Page) GetStream() *Stream {
 	if x != nil {
 		return x.Stream
+	}
+	return nil
+}
+
+func (x *Page) GetChanges() []*Interval {
+	if x != nil {
+		return x.Changes
 	}
 	return nil
 }
@@ -1229,6 +1253,51 @@ func (*QueryRequest_Describe) Descriptor() ([]byte, []int) {
 	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{0, 6}
 }
 
+// Disjoint intervals that cover every write and deletion after a snapshot.
+type QueryRequest_Changes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         uint64                 `protobuf:"fixed64,1,opt,name=since,proto3" json:"since,omitempty"` // The ID of that snapshot.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueryRequest_Changes) Reset() {
+	*x = QueryRequest_Changes{}
+	mi := &file_phasordb_v1_query_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueryRequest_Changes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueryRequest_Changes) ProtoMessage() {}
+
+func (x *QueryRequest_Changes) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_query_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueryRequest_Changes.ProtoReflect.Descriptor instead.
+func (*QueryRequest_Changes) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{0, 7}
+}
+
+func (x *QueryRequest_Changes) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 type CompletenessReport_Gap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Interval      *Interval              `protobuf:"bytes,1,opt,name=interval,proto3" json:"interval,omitempty"`
@@ -1239,7 +1308,7 @@ type CompletenessReport_Gap struct {
 
 func (x *CompletenessReport_Gap) Reset() {
 	*x = CompletenessReport_Gap{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[17]
+	mi := &file_phasordb_v1_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1320,7 @@ func (x *CompletenessReport_Gap) String() string {
 func (*CompletenessReport_Gap) ProtoMessage() {}
 
 func (x *CompletenessReport_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[17]
+	mi := &file_phasordb_v1_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1354,7 @@ var File_phasordb_v1_query_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\xc3\b\n" +
+	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\xa3\t\n" +
 	"\fQueryRequest\x12:\n" +
 	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\x12\x1d\n" +
 	"\n" +
@@ -1298,7 +1367,8 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"excursions\x18\x06 \x01(\v2$.phasordb.v1.QueryRequest.ExcursionsH\x00R\n" +
 	"excursions\x12L\n" +
 	"\fcompleteness\x18\a \x01(\v2&.phasordb.v1.QueryRequest.CompletenessH\x00R\fcompleteness\x12@\n" +
-	"\bdescribe\x18\b \x01(\v2\".phasordb.v1.QueryRequest.DescribeH\x00R\bdescribe\x1aS\n" +
+	"\bdescribe\x18\b \x01(\v2\".phasordb.v1.QueryRequest.DescribeH\x00R\bdescribe\x12=\n" +
+	"\achanges\x18\x0e \x01(\v2!.phasordb.v1.QueryRequest.ChangesH\x00R\achanges\x1aS\n" +
 	"\x06Target\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x121\n" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x1a,\n" +
@@ -1323,10 +1393,12 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12\x19\n" +
 	"\bmax_gaps\x18\x02 \x01(\rR\amaxGaps\x1a\n" +
 	"\n" +
-	"\bDescribeB\x06\n" +
+	"\bDescribe\x1a\x1f\n" +
+	"\aChanges\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x06R\x05sinceB\x06\n" +
 	"\x04kind\"8\n" +
 	"\rQueryResponse\x12'\n" +
-	"\x05pages\x18\x01 \x03(\v2\x11.phasordb.v1.PageR\x05pages\"\xc7\x02\n" +
+	"\x05pages\x18\x01 \x03(\v2\x11.phasordb.v1.PageR\x05pages\"\xf8\x02\n" +
 	"\x04Page\x123\n" +
 	"\tremainder\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\tremainder\x12*\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x12.phasordb.v1.ChunkR\x06chunks\x124\n" +
@@ -1335,7 +1407,8 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"excursions\x18\x04 \x03(\v2\x16.phasordb.v1.ExcursionR\n" +
 	"excursions\x12C\n" +
 	"\fcompleteness\x18\x05 \x01(\v2\x1f.phasordb.v1.CompletenessReportR\fcompleteness\x12+\n" +
-	"\x06stream\x18\x06 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\"a\n" +
+	"\x06stream\x18\x06 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\x12/\n" +
+	"\achanges\x18\x0e \x03(\v2\x15.phasordb.v1.IntervalR\achanges\"a\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12\x14\n" +
@@ -1404,7 +1477,7 @@ func file_phasordb_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_phasordb_v1_query_proto_goTypes = []any{
 	(QueryRequest_Nearest_Direction)(0), // 0: phasordb.v1.QueryRequest.Nearest.Direction
 	(*QueryRequest)(nil),                // 1: phasordb.v1.QueryRequest
@@ -1424,13 +1497,14 @@ var file_phasordb_v1_query_proto_goTypes = []any{
 	(*QueryRequest_Excursions)(nil),     // 15: phasordb.v1.QueryRequest.Excursions
 	(*QueryRequest_Completeness)(nil),   // 16: phasordb.v1.QueryRequest.Completeness
 	(*QueryRequest_Describe)(nil),       // 17: phasordb.v1.QueryRequest.Describe
-	(*CompletenessReport_Gap)(nil),      // 18: phasordb.v1.CompletenessReport.Gap
-	nil,                                 // 19: phasordb.v1.ListStreamsRequest.TagsEntry
-	(*Interval)(nil),                    // 20: phasordb.v1.Interval
-	(*Stream)(nil),                      // 21: phasordb.v1.Stream
-	(*ListDeletionsRequest)(nil),        // 22: phasordb.v1.ListDeletionsRequest
-	(*SnapshotCost)(nil),                // 23: phasordb.v1.SnapshotCost
-	(*ListDeletionsResponse)(nil),       // 24: phasordb.v1.ListDeletionsResponse
+	(*QueryRequest_Changes)(nil),        // 18: phasordb.v1.QueryRequest.Changes
+	(*CompletenessReport_Gap)(nil),      // 19: phasordb.v1.CompletenessReport.Gap
+	nil,                                 // 20: phasordb.v1.ListStreamsRequest.TagsEntry
+	(*Interval)(nil),                    // 21: phasordb.v1.Interval
+	(*Stream)(nil),                      // 22: phasordb.v1.Stream
+	(*ListDeletionsRequest)(nil),        // 23: phasordb.v1.ListDeletionsRequest
+	(*SnapshotCost)(nil),                // 24: phasordb.v1.SnapshotCost
+	(*ListDeletionsResponse)(nil),       // 25: phasordb.v1.ListDeletionsResponse
 }
 var file_phasordb_v1_query_proto_depIdxs = []int32{
 	11, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
@@ -1440,33 +1514,35 @@ var file_phasordb_v1_query_proto_depIdxs = []int32{
 	15, // 4: phasordb.v1.QueryRequest.excursions:type_name -> phasordb.v1.QueryRequest.Excursions
 	16, // 5: phasordb.v1.QueryRequest.completeness:type_name -> phasordb.v1.QueryRequest.Completeness
 	17, // 6: phasordb.v1.QueryRequest.describe:type_name -> phasordb.v1.QueryRequest.Describe
-	3,  // 7: phasordb.v1.QueryResponse.pages:type_name -> phasordb.v1.Page
-	20, // 8: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
-	4,  // 9: phasordb.v1.Page.chunks:type_name -> phasordb.v1.Chunk
-	5,  // 10: phasordb.v1.Page.windows:type_name -> phasordb.v1.WindowColumns
-	6,  // 11: phasordb.v1.Page.excursions:type_name -> phasordb.v1.Excursion
-	7,  // 12: phasordb.v1.Page.completeness:type_name -> phasordb.v1.CompletenessReport
-	21, // 13: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
-	18, // 14: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
-	19, // 15: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
-	21, // 16: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
-	21, // 17: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
-	20, // 18: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
-	0,  // 19: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
-	20, // 20: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
-	1,  // 21: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
-	8,  // 22: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
-	10, // 23: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
-	22, // 24: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
-	2,  // 25: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
-	9,  // 26: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
-	23, // 27: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
-	24, // 28: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
-	25, // [25:29] is the sub-list for method output_type
-	21, // [21:25] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 7: phasordb.v1.QueryRequest.changes:type_name -> phasordb.v1.QueryRequest.Changes
+	3,  // 8: phasordb.v1.QueryResponse.pages:type_name -> phasordb.v1.Page
+	21, // 9: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
+	4,  // 10: phasordb.v1.Page.chunks:type_name -> phasordb.v1.Chunk
+	5,  // 11: phasordb.v1.Page.windows:type_name -> phasordb.v1.WindowColumns
+	6,  // 12: phasordb.v1.Page.excursions:type_name -> phasordb.v1.Excursion
+	7,  // 13: phasordb.v1.Page.completeness:type_name -> phasordb.v1.CompletenessReport
+	22, // 14: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
+	21, // 15: phasordb.v1.Page.changes:type_name -> phasordb.v1.Interval
+	19, // 16: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
+	20, // 17: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
+	22, // 18: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
+	22, // 19: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
+	21, // 20: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
+	0,  // 21: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
+	21, // 22: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
+	1,  // 23: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
+	8,  // 24: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
+	10, // 25: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
+	23, // 26: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
+	2,  // 27: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
+	9,  // 28: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
+	24, // 29: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
+	25, // 30: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
+	27, // [27:31] is the sub-list for method output_type
+	23, // [23:27] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_query_proto_init() }
@@ -1484,6 +1560,7 @@ func file_phasordb_v1_query_proto_init() {
 		(*QueryRequest_Excursions_)(nil),
 		(*QueryRequest_Completeness_)(nil),
 		(*QueryRequest_Describe_)(nil),
+		(*QueryRequest_Changes_)(nil),
 	}
 	file_phasordb_v1_query_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
@@ -1492,7 +1569,7 @@ func file_phasordb_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_query_proto_rawDesc), len(file_phasordb_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -58,6 +58,7 @@ func (r *run) completeReport() {
 	r.reportLatencies(results)
 	report.reportPhases(r.workload.Phases, results.Writes)
 	r.reportBackground(results)
+	report.ChangeTimes = results.ChangeTimes
 	if r.workload.Subscriptions.Count > 0 {
 		report.DeliveryReport = newDeliveryReport(results)
 	}

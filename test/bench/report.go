@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/test/bench/load"
 	"github.com/phasordb/phasordb/test/bench/monitor"
 	"github.com/phasordb/phasordb/test/bench/probe"
 	"github.com/phasordb/phasordb/test/bench/workload"
@@ -76,6 +77,7 @@ type Report struct {
 	probe.Results
 	// DeliveryReport is nil without subscriptions.
 	*DeliveryReport
+	*load.ChangeTimes
 
 	Steps     []StepReport     `json:"steps"`
 	Faults    []FaultReport    `json:"faults"`

@@ -51,6 +51,10 @@ func (r *Report) WriteSummary(output io.Writer) {
 			r.MaxDeliveryStallMs, r.DeliveryP50Ms, r.DeliveryP99Ms, r.DeliveryFromSendP99Ms)
 		printLine("", "delivered_points=%d repeated_points=%d", r.DeliveredPoints, r.RepeatedPoints)
 	}
+	if r.ChangeTimes != nil {
+		printLine("changes", "snapshot_ms=%.0f changes_one_stream_ms=%.2f changes_all_streams_ms=%.1f",
+			r.SnapshotMs, r.ChangesOneStreamMs, r.ChangesAllStreamsMs)
+	}
 	printLine("rate", "points_per_second=%.0f points_per_cpu_second=%s", r.PointsPerSecond, formatOptional(r.PointsPerCPUSecond, 0))
 	if r.CapacityPointsPerSecond > 0 {
 		printLine("", "capacity_points_per_second=%.0f", r.CapacityPointsPerSecond)

@@ -71,6 +71,9 @@ func Check(history *History, maxStall time.Duration) *Report {
 		report.AnsweredReadCount++
 		c.reads = append(c.reads, read)
 	}
+	for _, query := range history.ChangeQueries {
+		getChecker(query.Stream).checkChanges(query)
+	}
 	for _, name := range slices.Sorted(maps.Keys(checkers)) {
 		c := checkers[name]
 		c.checkFinalRead()

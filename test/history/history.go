@@ -70,6 +70,7 @@ type History struct {
 	Writes        []*Write
 	Reads         []*Read
 	Subscriptions []*Subscription
+	ChangeQueries []*ChangeQuery
 	// Outages are the periods in which no progress is guaranteed, such as those
 	// without a majority. A stall is measured from the end of the last one.
 	Outages []Span
@@ -87,6 +88,7 @@ const (
 	KindPartial      Kind = "partial"       // Only a part of one stream's write is visible.
 	KindOrder        Kind = "order"         // No order of the writes explains the results.
 	KindWrongWindow  Kind = "wrong_window"  // Window statistics disagree with the points.
+	KindWrongChanges Kind = "wrong_changes" // Changed intervals omit a mutation, or exist without one.
 	KindStaleOwner   Kind = "stale_owner"   // A former owner acknowledged a write.
 	KindNotRetryable Kind = "not_retryable" // A valid request failed with a permanent error.
 	KindStall        Kind = "stall"         // An operation exceeded the stall limit.
@@ -114,6 +116,7 @@ type Report struct {
 	AnsweredReadCount   int   `json:"answered_reads"`
 	SnapshotReadCount   int   `json:"snapshot_reads"`
 	FailedReadCount     int   `json:"failed_reads"`
+	ChangeQueryCount    int   `json:"change_queries"`
 	OverwrittenKeyCount int   `json:"overwritten_keys"`
 	MaxWriteStallMillis int64 `json:"max_write_stall_ms"`
 	MaxReadStallMillis  int64 `json:"max_read_stall_ms"`

@@ -12,10 +12,12 @@ import (
 
 const (
 	// A link waits while the queue has maxQueueBytes, unless none of them are its own.
-	maxQueueBytes       = 4 << 20
+	maxQueueBytes       = 2 << 20
 	queuedMutationBytes = 256
+	// A decoded layout has about layoutExpansion times its encoded size.
+	layoutExpansion = 2
 	// A batch ends with the mutation at which it reaches fullBatchPoints. A deletion counts as one point for each stream.
-	fullBatchPoints = 512 << 10
+	fullBatchPoints = 256 << 10
 )
 
 // queue holds received mutations, which stay encoded until they are taken. The Subscriber's mutex guards it.
@@ -30,6 +32,8 @@ type queuedMutation struct {
 	*pb.Mutation
 	streams []series.Stream
 	address string
+	// sizeBytes includes streams if this is the first mutation of its layout.
+	sizeBytes int
 	// previousCursor is valid for a caller that has taken all earlier mutations.
 	previousCursor stamp.Stamp
 }
@@ -38,18 +42,12 @@ func (q *queue) isFull(address string) bool {
 	return q.sizeBytes >= maxQueueBytes && q.bytesByAddress[address] > 0
 }
 
-// countBytes adds the size of mutation if sign is 1, and removes it if sign is -1.
-func (q *queue) countBytes(mutation queuedMutation, sign int) {
-	sizeBytes := sign * (len(mutation.Points) + queuedMutationBytes)
-	q.sizeBytes += sizeBytes
-	q.bytesByAddress[mutation.address] += sizeBytes
-}
-
 func (q *queue) add(mutations []queuedMutation, previousCursor stamp.Stamp) {
 	for _, mutation := range mutations {
 		mutation.previousCursor = previousCursor
 		q.mutations = append(q.mutations, mutation)
-		q.countBytes(mutation, 1)
+		q.sizeBytes += mutation.sizeBytes
+		q.bytesByAddress[mutation.address] += mutation.sizeBytes
 	}
 }
 
@@ -59,7 +57,8 @@ func (q *queue) takeBatch() []queuedMutation {
 		next := q.mutations[count]
 		pointCount, _ := batch.Measure(next.Points, len(next.streams))
 		totalPoints += max(int(pointCount), len(next.streams))
-		q.countBytes(next, -1)
+		q.sizeBytes -= next.sizeBytes
+		q.bytesByAddress[next.address] -= next.sizeBytes
 	}
 	taken := slices.Clone(q.mutations[:count])
 	clear(q.mutations[:count])
@@ -75,16 +74,19 @@ func (t layoutTable) bindMutations(address string, changes *pb.WriteRequest) ([]
 	if changes.GetResetLayouts() {
 		clear(t)
 	}
+	newLayoutBytes := map[uint64]int{}
 	for _, layout := range changes.GetLayouts() {
 		streams := make([]series.Stream, len(layout.Columns))
 		for index, column := range layout.Columns {
 			streams[index] = column.Stream.ToSeries()
 		}
-		t[layout.Id] = streams
+		t[layout.Id], newLayoutBytes[layout.Id] = streams, layoutExpansion*layout.SizeVT()
 	}
 	mutations := make([]queuedMutation, len(changes.GetMutations()))
 	for index, mutation := range changes.GetMutations() {
-		mutations[index] = queuedMutation{Mutation: mutation, streams: t[mutation.Layout], address: address}
+		sizeBytes := queuedMutationBytes + len(mutation.Points) + newLayoutBytes[mutation.Layout]
+		delete(newLayoutBytes, mutation.Layout)
+		mutations[index] = queuedMutation{Mutation: mutation, streams: t[mutation.Layout], address: address, sizeBytes: sizeBytes}
 		if len(mutations[index].streams) == 0 {
 			return nil, series.Errorf(series.CodeDataLoss, "the node at %s used the undefined layout %d", address, mutation.Layout)
 		}

@@ -20,7 +20,7 @@ func ListDeletions(ctx context.Context, c *client.Client, parameters url.Values)
 	if err != nil {
 		return nil, err
 	}
-	filter := series.DeletionFilter{Streams: listIDs(streams), Prefix: parameters.Get("prefix")}
+	filter := series.DeletionFilter{Streams: series.ListIDs(streams), Prefix: parameters.Get("prefix")}
 	for _, text := range parameters["deletion"] {
 		id, err := strconv.ParseUint(text, 16, 64)
 		if err != nil {

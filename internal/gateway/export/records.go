@@ -50,7 +50,7 @@ func (r *Request) writePoints(ctx context.Context, timestamp int64, direction se
 	if err != nil {
 		return err
 	}
-	points, err := r.Client.Nearest(ctx, listIDs(streams), timestamp, direction)
+	points, err := r.Client.Nearest(ctx, series.ListIDs(streams), timestamp, direction)
 	if err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func (r *Request) writeExcursions(ctx context.Context) (err error) {
 		return err
 	}
 	writer := r.newRecordWriter(table.RecordSchema{Name: "excursions", Fields: []string{"name", "first", "last", "count", "extreme"}})
-	for part, err := range r.Client.ScanExcursions(ctx, listIDs(streams), interval, threshold) {
+	for part, err := range r.Client.ScanExcursions(ctx, series.ListIDs(streams), interval, threshold) {
 		for _, excursion := range part.Data {
 			err = writer.Write(table.Record{streams[part.StreamIndex].Name, table.Time(excursion.First), table.Time(excursion.Last), excursion.Count, excursion.Extreme})
 		}
@@ -109,7 +109,7 @@ func (r *Request) writeCompleteness(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ids, gapLimit := listIDs(streams), client.MaxReportedGaps/max(len(streams), 1)
+	ids, gapLimit := series.ListIDs(streams), client.MaxReportedGaps/max(len(streams), 1)
 	maxGaps, err := r.parseCount("max_gaps", min(defaultMaxGaps, gapLimit), 0, gapLimit)
 	if err != nil {
 		return err

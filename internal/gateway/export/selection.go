@@ -83,7 +83,7 @@ func (r *Request) selectStreams(ctx context.Context, mustExist bool) ([]series.S
 	case !mustExist:
 		return streams, nil
 	}
-	stored, err := r.Client.Describe(ctx, listIDs(streams))
+	stored, err := r.Client.Describe(ctx, series.ListIDs(streams))
 	for index, stream := range stored {
 		if stream == nil {
 			return nil, series.Errorf(series.CodeNotFound, "stream %q does not exist", streams[index].Name)
@@ -120,12 +120,4 @@ func (r *Request) selectData(ctx context.Context, mustExist bool) ([]series.Stre
 	}
 	streams, err := r.selectStreams(ctx, mustExist)
 	return streams, interval, err
-}
-
-func listIDs(streams []series.Stream) []series.StreamID {
-	ids := make([]series.StreamID, len(streams))
-	for index, stream := range streams {
-		ids[index] = stream.ID
-	}
-	return ids
 }

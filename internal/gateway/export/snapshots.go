@@ -23,7 +23,7 @@ func (r *Request) CreateSnapshot(ctx context.Context, name string) (series.Snaps
 	case r.Parameters.Has("stream") || r.Parameters.Has("id"):
 		var streams []series.Stream
 		streams, err = r.selectStreams(ctx, true)
-		selection.Streams = listIDs(streams)
+		selection.Streams = series.ListIDs(streams)
 	}
 	if err != nil {
 		return series.Snapshot{}, err

@@ -60,7 +60,7 @@ func (r *Request) openRaw(ctx context.Context) (streamTables, error) {
 	if r.Format.Name == "json" {
 		column.Name = "values"
 	}
-	parts := convertParts(r.Client.ScanRaw(ctx, listIDs(streams), interval), func(points series.Points) series.Rows {
+	parts := convertParts(r.Client.ScanRaw(ctx, series.ListIDs(streams), interval), func(points series.Points) series.Rows {
 		return series.Rows{Times: points.Times, Columns: []series.Cells{{Values: points.Values}}}
 	})
 	schema := table.Schema{Columns: []table.Column{column}, IntegerTimes: r.hasIntegerTimes()}
@@ -76,7 +76,7 @@ func (r *Request) openWindows(ctx context.Context) (streamTables, error) {
 	if err != nil {
 		return streamTables{}, err
 	}
-	ids := listIDs(streams)
+	ids := series.ListIDs(streams)
 	interval, width, err := r.chooseWindows(ctx, ids, interval)
 	schema := table.Schema{Columns: windowColumns, IntegerTimes: r.hasIntegerTimes()}
 	if r.Parameters.Has("max_windows") {
@@ -172,7 +172,7 @@ func (r *Request) writeJoin(ctx context.Context) error {
 	for _, stream := range streams {
 		schema.Columns = append(schema.Columns, describeColumn(stream))
 	}
-	return r.writeTable(ctx, r.Output, schema, r.Client.Join(ctx, listIDs(streams), interval, tolerance))
+	return r.writeTable(ctx, r.Output, schema, r.Client.Join(ctx, series.ListIDs(streams), interval, tolerance))
 }
 
 func describeColumn(stream series.Stream) table.Column {

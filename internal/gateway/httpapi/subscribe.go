@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	maxSubscriptions = 64
+	maxSubscriptions = 128
 	eventBufferBytes = 128 << 10
 )
 

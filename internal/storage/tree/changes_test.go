@@ -2,12 +2,14 @@ package tree
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/series"
@@ -154,6 +156,19 @@ func TestOneCorrectionCostsOnePathAndCoversOneLeaf(t *testing.T) {
 	}
 }
 
+func TestAShortLastLeafChangesOnlyWithItsPoints(t *testing.T) {
+	r, id := newTestRange(t, defaultShape), testIDs[0]
+	r.write(id, makeSamples(0, 2*memtable.ChunkPoints+1))
+	r.flush(Maintenance{})
+	for _, test := range []struct{ firstIndex, pointCount int }{{0, memtable.ChunkPoints}, {2 * memtable.ChunkPoints, 1}} {
+		since, leaf := r.getVersion(), makeSamples(test.firstIndex, test.pointCount)
+		r.write(id, leaf.Slice(0, 1))
+		r.flush(Maintenance{})
+		_, actual := r.openChanges(id, since)
+		checkSlices(t, "changes", actual, []series.Interval{{Start: leaf.Times[0], End: leaf.Times[test.pointCount-1] + 1}}, isEqual)
+	}
+}
+
 func TestManyDeletionsStayCoveredAndRecentOnesExact(t *testing.T) {
 	r, id := newTestRange(t, tinyShape), testIDs[0]
 	r.write(id, makeSamples(0, 1000))
@@ -223,5 +238,35 @@ func TestAForgottenDeletionExpiresOlderCursors(t *testing.T) {
 	checkSlices(t, "changes of the deleted stream", actual, []series.Interval{series.AllTime}, isEqual)
 	if other, _ := r.openChanges(testIDs[1], since); other.DeletesStream {
 		t.Error("the other stream is reported as deleted")
+	}
+}
+
+// BenchmarkChanges finds 10 corrections and 5 new minutes with a cold cache, in histories of different lengths.
+func BenchmarkChanges(b *testing.B) {
+	const hourPoints = 3600 * 120
+	for _, hours := range []int{10, 100, 1000} {
+		b.Run(fmt.Sprint("hours=", hours), func(b *testing.B) {
+			r, id := newTestRange(b, defaultShape), testIDs[0]
+			for hour := range hours {
+				points := makeSamples(hour*hourPoints, hourPoints)
+				r.getBuffer(id).Append(points.Times, points.Values)
+				r.flush(Maintenance{})
+			}
+			since := r.getVersion()
+			for index := range 10 {
+				r.write(id, makeSamples(index*hours*hourPoints/10+12345, 1))
+			}
+			r.write(id, makeSamples(hours*hourPoints, hourPoints/12))
+			r.flush(Maintenance{})
+			var readCount atomic.Int64
+			r.objects = readCounter{r.objects, &readCount}
+			for b.Loop() {
+				r.restart()
+				if _, intervals := r.openChanges(id, since); len(intervals) != 11 {
+					b.Fatalf("the changes are %v, expected 11 intervals", intervals)
+				}
+			}
+			b.ReportMetric(float64(readCount.Load())/float64(b.N), "reads/op")
+		})
 	}
 }

@@ -2,9 +2,11 @@ package tree
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/summary"
+	"github.com/phasordb/phasordb/series"
 )
 
 // Version orders the roots of a range. It rises with each flush of mutations, but not with
@@ -60,9 +62,9 @@ func readVersions(decoder *wire.Decoder, entries []entry) {
 }
 
 // getLeafVersions returns the versions of a leaf that the update has built. Without
-// written points, it only holds what a deletion has left of stored leaves.
+// written points, it is as old as the stored leaves that it replaces.
 func (u *treeUpdate) getLeafVersions(leaf *summary.Summary) versionSpan {
-	if len(u.stored.changes.runs) > 0 {
+	if u.mayHaveWrittenPoint(leaf) {
 		return versionSpan{u.version, u.version}
 	}
 	var inherited Version
@@ -72,4 +74,15 @@ func (u *treeUpdate) getLeafVersions(leaf *summary.Summary) versionSpan {
 		}
 	}
 	return versionSpan{inherited, inherited}
+}
+
+// mayHaveWrittenPoint examines only the short last leaf of a node, which is encoded again without being changed.
+func (u *treeUpdate) mayHaveWrittenPoint(leaf *summary.Summary) bool {
+	changes := u.stored.changes
+	if u.lastLeaf == nil || u.lastLeaf.First != leaf.First || u.lastLeaf.Last != leaf.Last || u.keepsLeaf(u.lastLeaf) {
+		return len(changes.runs) > 0
+	}
+	written, err := listWrittenIntervals(changes.selectRuns(series.Interval{Start: leaf.First, End: leaf.Last + 1}))
+	overlapsLeaf := func(interval series.Interval) bool { return interval.Start <= leaf.Last && interval.End > leaf.First }
+	return err != nil || slices.ContainsFunc(written, overlapsLeaf)
 }

@@ -15,9 +15,11 @@ type Deliveries struct {
 	// RepeatedPoints counts the points that arrived with the value that they already had.
 	RepeatedPoints int64
 	frames         map[int64]*deliveredFrame // By timestamp.
+	lastFrame      *deliveredFrame
 }
 
 type deliveredFrame struct {
+	timestamp int64
 	// fingerprints has one element for each stream, which is 0 until its point arrives.
 	fingerprints []byte
 	pointCount   int
@@ -30,16 +32,23 @@ type DeliveryDelay struct{ AfterSend, AfterAck time.Duration }
 
 func makeFingerprint(value float64) byte { return byte(1 + synth.Hash(0, math.Float64bits(value))%255) }
 
-// Record takes a point of Streams[column].
-func (d *Deliveries) Record(receivedAt time.Time, column int, timestamp int64, value float64) {
+func (d *Deliveries) getFrame(timestamp int64) *deliveredFrame {
+	if d.lastFrame != nil && d.lastFrame.timestamp == timestamp {
+		return d.lastFrame
+	}
 	if d.frames == nil {
 		d.frames = map[int64]*deliveredFrame{}
 	}
-	frame := d.frames[timestamp]
-	if frame == nil {
-		frame = &deliveredFrame{fingerprints: make([]byte, len(d.Streams))}
-		d.frames[timestamp] = frame
+	if d.lastFrame = d.frames[timestamp]; d.lastFrame == nil {
+		d.lastFrame = &deliveredFrame{timestamp: timestamp, fingerprints: make([]byte, len(d.Streams))}
+		d.frames[timestamp] = d.lastFrame
 	}
+	return d.lastFrame
+}
+
+// Record takes a point of Streams[column].
+func (d *Deliveries) Record(receivedAt time.Time, column int, timestamp int64, value float64) {
+	frame := d.getFrame(timestamp)
 	fingerprint := makeFingerprint(value)
 	switch frame.fingerprints[column] {
 	case 0:

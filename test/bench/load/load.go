@@ -73,6 +73,8 @@ type Results struct {
 	// DeliveredPoints counts the points of all subscribers that have the right value.
 	DeliveredPoints, RepeatedPoints int64
 	DeliveryDelays                  []check.DeliveryDelay
+	// ChangeTimes is nil if no changes were queried.
+	ChangeTimes *ChangeTimes
 	// FirstError describes the first failed call.
 	FirstError error
 }
@@ -213,6 +215,13 @@ func (l *Load) Run(ctx context.Context, start time.Time, capacity float64, stop 
 		if index%l.options.Shard.Count == l.options.Shard.Index {
 			running.Go(func() { l.runExports(sending, backgroundStart, index) })
 		}
+	}
+	if l.workload.ChangesSince > 0 {
+		running.Go(func() {
+			if err := l.runChangeQueries(ctx, sending); err != nil {
+				l.recordFailure(&l.results.FailedQueries, err)
+			}
+		})
 	}
 	running.Go(func() { l.runQueryMix(ctx, sending) })
 	running.Go(func() { l.runVictimQueries(ctx, sending) })

@@ -29,6 +29,8 @@ type subscriber struct {
 	// selected is nil if the subscription has all streams with the load's prefix.
 	selected []series.Stream
 	columns  map[string]deliveryColumn // By stream name.
+	// layouts caches the columns of the wide slices of streams, which changes share.
+	layouts map[*series.Stream][]deliveryColumn
 
 	mutex      sync.Mutex
 	deliveries map[*check.Ledger]*check.Deliveries
@@ -50,6 +52,7 @@ func (l *Load) startSubscribers(ctx context.Context) error {
 		}
 		s := &subscriber{
 			load: l, client: connection, dialer: transport.NewDialer(options.TLS, options.Token),
+			layouts: map[*series.Stream][]deliveryColumn{},
 			columns: map[string]deliveryColumn{}, deliveries: map[*check.Ledger]*check.Deliveries{},
 		}
 		s.selectStreams(index)
@@ -101,13 +104,24 @@ func (s *subscriber) recordBatch(batch series.ChangeBatch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, change := range batch.Changes {
-		for column := range change.Streams {
-			target, isRecorded := s.columns[change.Streams[column].Name]
-			for frame := 0; isRecorded && frame < len(change.Times); frame++ {
+		for column, target := range s.findColumns(change.Streams) {
+			for frame := 0; target.deliveries != nil && frame < len(change.Times); frame++ {
 				target.deliveries.Record(receivedAt, target.index, change.Times[frame], change.Values[frame*len(change.Streams)+column])
 			}
 		}
 	}
+}
+
+// findColumns returns the zero value for a stream that is not checked.
+func (s *subscriber) findColumns(streams []series.Stream) []deliveryColumn {
+	columns := s.layouts[&streams[0]]
+	for _, stream := range streams[len(columns):] {
+		columns = append(columns, s.columns[stream.Name])
+	}
+	if len(streams) > 1 {
+		s.layouts[&streams[0]] = columns
+	}
+	return columns
 }
 
 func (s *subscriber) listDelays() (delays []check.DeliveryDelay, isComplete bool) {

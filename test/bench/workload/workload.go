@@ -38,6 +38,8 @@ type Workload struct {
 	BackgroundDelay Duration      `json:"background_delay"`
 	Exports         Exports       `json:"exports"`
 	Subscriptions   Subscriptions `json:"subscriptions"`
+	// ChangesSince, if positive, is the time of a snapshot. The changes since it are queried at the end of the load.
+	ChangesSince Duration `json:"changes_since"`
 	// ResourcePeriod, if positive, is the period of the report's resource timeline.
 	ResourcePeriod Duration `json:"resource_period"`
 }

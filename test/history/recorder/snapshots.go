@@ -57,7 +57,8 @@ func (r *Recorder) createSnapshot(random *rand.Rand) {
 	r.addRead(&history.Read{Span: created.creation, Stream: created.streams[0].Name, Reader: "snapshots", Failure: series.AsError(err)})
 }
 
-// ReadSnapshots records reads of each snapshot that is kept. Other packages call it only after Stop.
+// ReadSnapshots records reads of each snapshot that is kept, and of the changes since.
+// Other packages call it only after Stop.
 func (r *Recorder) ReadSnapshots(ctx context.Context) (err error) {
 	for _, snapshot := range r.snapshots {
 		view, openError := r.connection.OpenSnapshot(ctx, snapshot.Name)
@@ -73,6 +74,24 @@ func (r *Recorder) ReadSnapshots(ctx context.Context) (err error) {
 			r.addRead(read)
 			err = errors.Join(err, failure)
 		}
+		err = errors.Join(err, r.queryChanges(ctx, snapshot))
 	}
 	return err
+}
+
+func (r *Recorder) queryChanges(ctx context.Context, since recordedSnapshot) error {
+	span := history.Span{Call: r.getElapsed()}
+	results, err := r.connection.Changes(ctx, series.ListIDs(since.streams), series.AllTime, since.Name)
+	span.Return = r.getElapsed()
+	if err != nil {
+		r.addRead(&history.Read{Span: span, Stream: since.streams[0].Name, Reader: "changes", Failure: series.AsError(err)})
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index, intervals := range results {
+		query := &history.ChangeQuery{Span: span, Stream: since.streams[index].Name, Since: since.creation, Intervals: intervals}
+		r.history.ChangeQueries = append(r.history.ChangeQueries, query)
+	}
+	return nil
 }

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	maxSessions = 256
+	maxSessions = 512
 	// A Log keeps recording for idleTimeout after its last session, so that a subscriber can return.
 	idleTimeout = 2 * time.Minute
 	// The memory that a Log keeps alive for a mutation apart from its encoding, and for each column of a layout.

@@ -14,9 +14,12 @@ const (
 	// A response ends with the mutation at which it reaches fullResponseBytes.
 	fullResponseBytes = 128 << 10
 	mutationBytes     = 32
-	// The layouts of a session are reset at maxLayoutColumns. A layout counts as layoutOverheadColumns more than it has.
-	maxLayoutColumns      = 128 << 10
-	layoutOverheadColumns = 4
+	// The layouts are reset when the subscriber holds more than minLayoutColumns, and layoutsPerStream for each of its
+	// streams, or when the session refers to maxSourceColumns. A layout counts as layoutOverheadColumns more than it has.
+	minLayoutColumns      = 1024
+	layoutsPerStream      = 4
+	maxSourceColumns      = 128 << 10
+	layoutOverheadColumns = 2
 )
 
 // responseBuilder encodes the responses of one session, which share their layouts.
@@ -24,9 +27,9 @@ type responseBuilder struct {
 	response  *pb.SubscribeResponse
 	sizeBytes int
 
-	lastLayoutID uint64
-	columnCount  int
-	projections  map[*writebuffer.Columns]*projection
+	lastLayoutID                       uint64
+	sentColumnCount, sourceColumnCount int
+	projections                        map[*writebuffer.Columns]*projection
 	// selectionVersion changes with the streams that addProjection receives.
 	selectionVersion uint64
 	// changedStream, if not nil, is the only column of the last layout.
@@ -56,11 +59,13 @@ func (b *responseBuilder) isEmpty() bool {
 
 func (b *responseBuilder) isFull() bool { return b.sizeBytes >= fullResponseBytes }
 
-func (b *responseBuilder) takeResponse() *pb.SubscribeResponse {
+// takeResponse takes the number of streams in the live ranges.
+func (b *responseBuilder) takeResponse(selectedCount int) *pb.SubscribeResponse {
 	taken := b.response
 	b.response, b.sizeBytes = newResponse(), 0
-	if b.columnCount >= maxLayoutColumns {
-		b.response.Changes.ResetLayouts, b.columnCount, b.changedStream = true, 0, nil
+	if b.sentColumnCount > minLayoutColumns+layoutsPerStream*selectedCount || b.sourceColumnCount > maxSourceColumns {
+		b.response.Changes.ResetLayouts = true
+		b.sentColumnCount, b.sourceColumnCount, b.changedStream = 0, 0, nil
 		clear(b.projections)
 	}
 	return taken
@@ -81,7 +86,7 @@ func (b *responseBuilder) addLayout(streams []*pb.Stream) (id uint64) {
 	}
 	b.response.Changes.Layouts = append(b.response.Changes.Layouts, layout)
 	b.sizeBytes += layout.SizeVT()
-	b.columnCount += len(streams) + layoutOverheadColumns
+	b.sentColumnCount += len(streams) + layoutOverheadColumns
 	b.changedStream = nil
 	return layout.Id
 }
@@ -134,7 +139,7 @@ func (b *responseBuilder) getProjection(source *writebuffer.Columns, selected ma
 		}
 	}
 	if previous == nil {
-		b.columnCount += len(source.ListIDs()) + layoutOverheadColumns // The key keeps source in memory.
+		b.sourceColumnCount += len(source.ListIDs()) + layoutOverheadColumns // The key keeps source in memory.
 	}
 	if previous != nil && slices.Equal(previous.streams, result.streams) {
 		result.layoutID = previous.layoutID

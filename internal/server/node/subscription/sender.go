@@ -65,7 +65,11 @@ func (s *sender) sendIfDue() error {
 		return nil
 	}
 	s.isHeartbeatDue = false
-	response := s.builder.takeResponse()
+	selectedCount := 0
+	for _, group := range s.groups {
+		selectedCount += len(group.selected)
+	}
+	response := s.builder.takeResponse(selectedCount)
 	if len(s.groups) > 0 {
 		response.Progress, response.Sequence = s.groups[0].position.ToMessage(), s.closedSequence
 	}

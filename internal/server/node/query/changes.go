@@ -1,0 +1,45 @@
+package query
+
+import (
+	"context"
+	"errors"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+// changeBytes is the memory of one changed interval of a page.
+const changeBytes = 64
+
+// addChanges fills the page of builder with the intervals of a stream that changed after the snapshot since.
+func (s *service) addChanges(
+	ctx context.Context, builder *pageBuilder, state tree.RangeState, id series.StreamID, since series.SnapshotID,
+) error {
+	roots, err := s.snapshots.LoadRoots(ctx, since)
+	if err != nil {
+		return err
+	}
+	version, err := tree.GetVersion(roots[series.RangeOf(id, len(roots))])
+	if err != nil {
+		return err
+	}
+	changes, err := s.store.OpenChanges(ctx, state, id, version, builder.interval)
+	if err != nil {
+		return err
+	}
+	if changes.Interval.End < builder.interval.End {
+		builder.page.Remainder = &pb.Interval{Start: changes.Interval.End, End: builder.interval.End}
+	}
+	err = changes.VisitIntervals(ctx, func(changed series.Interval) error {
+		if err := builder.reserve(changed.Start, changeBytes); err != nil {
+			return err
+		}
+		builder.page.Changes = append(builder.page.Changes, pb.NewInterval(changed))
+		return nil
+	})
+	if errors.Is(err, errPageFull) {
+		return nil
+	}
+	return err
+}
