@@ -3,7 +3,9 @@ package tree
 import (
 	"context"
 	"maps"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -127,19 +129,7 @@ func (t *treeSearch) visitUnreadNodes() error {
 	clear(t.isQueued)
 	slices.SortFunc(level, func(a, b *searchNode) int { return compareLocations(&a.pointer, &b.pointer) })
 	for batch := range slices.Chunk(level, maxSearchNodes) {
-		nodes := make([]*pointer, len(batch))
-		for index, node := range batch {
-			nodes[index] = &node.pointer
-		}
-		parse := func(index int, data []byte) error {
-			children, err := parseNode(data, batch[index].height)
-			if err == nil {
-				t.visitEntries(children, batch[index].interval, batch[index].targets, batch[index])
-			}
-			return err
-		}
-		recordDamage := func(index int, err error) { batch[index].targets.recordDamage(err) }
-		if err := t.store.scanBlobs(t.ctx, nodes, parse, recordDamage); err != nil {
+		if err := t.readNodes(batch); err != nil {
 			return err
 		}
 		if err := t.visitUnreadNodes(); err != nil {
@@ -147,6 +137,32 @@ func (t *treeSearch) visitUnreadNodes() error {
 		}
 	}
 	return nil
+}
+
+// readNodes visits the children of nodes. It parses on at most a quarter of the cores, because it runs beside live ingest.
+func (t *treeSearch) readNodes(nodes []*searchNode) error {
+	blobs := make([]*pointer, len(nodes))
+	for index, node := range nodes {
+		blobs[index] = &node.pointer
+	}
+	var mutex sync.Mutex
+	parse := func(index int, data []byte) error {
+		children, err := parseNode(data, nodes[index].height)
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		t.visitEntries(children, nodes[index].interval, nodes[index].targets, nodes[index])
+		return nil
+	}
+	recordDamage := func(index int, err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		nodes[index].targets.recordDamage(err)
+	}
+	coreCount := min(max(runtime.GOMAXPROCS(0)/4, 1), maxFlushCores)
+	return t.store.scanBlobsOnCores(t.ctx, blobs, coreCount, parse, recordDamage)
 }
 
 // selectBelow returns the targets that can have a blob below node.

@@ -2,7 +2,6 @@ package tree
 
 import (
 	"context"
-	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -18,11 +17,18 @@ const (
 
 // scanBlobs calls parse with the index and the checked bytes of each of blobs, or
 // onDamage if it is missing or corrupt, or if parse fails. The calls come in any order,
-// and one at a time, so background work takes one core. It holds about maxScanBytes.
+// and one at a time. It holds about maxScanBytes.
 func (s *Store) scanBlobs(ctx context.Context, blobs []*pointer,
 	parse func(index int, data []byte) error, onDamage func(index int, err error),
 ) error {
-	var visitMutex sync.Mutex
+	return s.scanBlobsOnCores(ctx, blobs, 1, parse, onDamage)
+}
+
+// scanBlobsOnCores is scanBlobs with up to coreCount calls at a time.
+func (s *Store) scanBlobsOnCores(ctx context.Context, blobs []*pointer, coreCount int,
+	parse func(index int, data []byte) error, onDamage func(index int, err error),
+) error {
+	cpuTokens := make(chan struct{}, coreCount)
 	visitBlob := func(index int, data []byte) {
 		if err := checkBlob(blobs[index], data); err != nil {
 			onDamage(index, err)
@@ -44,8 +50,8 @@ func (s *Store) scanBlobs(ctx context.Context, blobs []*pointer,
 			if err != nil && !series.HasCode(err, series.CodeDataLoss) {
 				return err
 			}
-			visitMutex.Lock()
-			defer visitMutex.Unlock()
+			cpuTokens <- struct{}{}
+			defer func() { <-cpuTokens }()
 			for _, index := range request.blobIndexes {
 				if err != nil {
 					onDamage(index, err)

@@ -65,7 +65,8 @@ func (s *Store) MeasureUsage(ctx context.Context, indexes []*ObjectIndex,
 			if usage.Damage != nil || round > 0 && isConclusive(*usage) {
 				continue
 			}
-			if round < len(sampleSizes) {
+			// If the first sample is unreachable, the object probably needs the whole proof.
+			if round == 0 || round < len(sampleSizes) && usage.Reachable > 0 {
 				targets = targets[:min(sampleSizes[round]-usage.ExaminedStreams, len(targets))]
 			}
 			for index := range targets {
