@@ -17,6 +17,7 @@ type queryCommand struct {
 	Nearest      nearestCommand      `cmd:"" help:"Print the point of each stream next to a time."`
 	Excursions   excursionsCommand   `cmd:"" help:"Print the intervals in which each stream is above or below a threshold."`
 	Completeness completenessCommand `cmd:"" help:"Print the expected and the received points of each stream, and its gaps."`
+	Changes      changesCommand      `cmd:"" help:"Print the intervals of each stream that changed since a snapshot."`
 	Streams      streamsCommand      `cmd:"" help:"List streams."`
 }
 
@@ -143,6 +144,16 @@ type completenessCommand struct {
 
 func (c *completenessCommand) Run(ctx context.Context) error {
 	return c.runQuery(ctx, "completeness", "start", c.Start, "end", c.End, "rate", c.Rate, "max_gaps", c.MaxGaps)
+}
+
+type changesCommand struct {
+	queryFlags
+	intervalFlags
+	Since string `required:"" placeholder:"NAME" help:"The snapshot."`
+}
+
+func (c *changesCommand) Run(ctx context.Context) error {
+	return c.runQuery(ctx, "changes", "start", c.Start, "end", c.End, "since", c.Since)
 }
 
 type streamsCommand struct {

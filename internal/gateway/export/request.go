@@ -61,6 +61,7 @@ var Kinds = map[string]Kind{
 	"nearest":       {[]string{manyStreams, "time direction"}, false, (*Request).writeNearest},
 	"excursions":    {[]string{manyStreams, interval, "above below max_gap"}, false, (*Request).writeExcursions},
 	"completeness":  {[]string{manyStreams, interval, "rate max_gaps"}, false, (*Request).writeCompleteness},
+	"changes":       {[]string{manyStreams, interval, "since"}, false, (*Request).writeChanges},
 	"streams":       {[]string{manyStreams, "limit after after_id"}, false, (*Request).writeStreams},
 }
 

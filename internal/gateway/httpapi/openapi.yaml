@@ -231,6 +231,29 @@ paths:
             application/json: {schema: {$ref: '#/components/schemas/Excursions'}}
             text/csv: {}
         default: {$ref: '#/components/responses/Error'}
+  /v1/changes:
+    get:
+      operationId: getChanges
+      summary: Intervals that cover every write and deletion since a snapshot
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - {name: since, in: query, required: true, schema: {type: string}, description: The name of the snapshot.}
+        - $ref: '#/components/parameters/snapshot'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/time_format'
+      responses:
+        '200':
+          description: The result.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Changes'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
   /v1/subscribe:
     get:
       operationId: subscribe
@@ -710,6 +733,19 @@ components:
         name: {type: string}
         time: {type: integer, format: int64, nullable: true}
         value: {$ref: '#/components/schemas/OptionalValue'}
+    Changes:
+      type: object
+      required: [changes]
+      properties:
+        changes:
+          type: array
+          items:
+            type: object
+            required: [name, start, end]
+            properties:
+              name: {type: string}
+              start: {type: integer, format: int64}
+              end: {type: integer, format: int64}
     Excursions:
       type: object
       additionalProperties: false

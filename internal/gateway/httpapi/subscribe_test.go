@@ -44,11 +44,6 @@ func readUntil(t *testing.T, subscription *eventclient.Subscription, text string
 
 func TestSubscribe(t *testing.T) {
 	s := startTestServer(t, localcluster.Config{NodeCount: 2})
-	send := func(t *testing.T, line, body string) {
-		t.Helper()
-		status, reply := s.send(t, line, body)
-		require.Equal(t, http.StatusOK, status, reply)
-	}
 
 	t.Run("a new stream, a correction and deletions, with a disconnection", func(t *testing.T) {
 		subscription, _ := s.subscribe(t, "prefix=live/", "")
@@ -56,14 +51,14 @@ func TestSubscribe(t *testing.T) {
 			`{"streams":[{"name":"live/a","times":[2,1],"values":[2.5,"NaN"]}]}`,
 			`{"streams":[{"name":"live/a","times":[1],"values":[1]}]}`,
 		} {
-			send(t, "POST /v1/write", strings.ReplaceAll(body, "live/", "other/"))
-			send(t, "POST /v1/write", body)
+			s.requireStatus(t, "POST /v1/write", strings.ReplaceAll(body, "live/", "other/"), http.StatusOK)
+			s.requireStatus(t, "POST /v1/write", body, http.StatusOK)
 			require.NotContains(t, readUntil(t, subscription, body), "other/")
 		}
 		_, cursor := s.subscribe(t, "prefix=live/", "")
-		send(t, "DELETE /v1/points?stream=live/a&start=0&end=2", "")
+		s.requireStatus(t, "DELETE /v1/points?stream=live/a&start=0&end=2", "", http.StatusOK)
 		readUntil(t, subscription, `delete{"streams":[{"name":"live/a","start":0,"end":2}]}`)
-		send(t, "DELETE /v1/streams?stream=live/a", "")
+		s.requireStatus(t, "DELETE /v1/streams?stream=live/a", "", http.StatusOK)
 		resumed, _ := s.subscribe(t, "prefix=live/", cursor)
 		for _, receiver := range []*eventclient.Subscription{subscription, resumed} {
 			readUntil(t, receiver, `{"name":"live/a","start":-9223372036854775808,"end":9223372036854775807,"whole_stream":true}`)
@@ -71,18 +66,17 @@ func TestSubscribe(t *testing.T) {
 	})
 
 	t.Run("the stored tags select a stream, not those of a later write", func(t *testing.T) {
-		send(t, "POST /v1/write", `{"streams":[{"name":"volts","tags":{"unit":"V"},"times":[1],"values":[1]},
-			{"name":"amperes","tags":{"unit":"A"},"times":[1],"values":[1]}]}`)
+		s.requireStatus(t, "POST /v1/write", `{"streams":[{"name":"volts","tags":{"unit":"V"},"times":[1],"values":[1]},
+			{"name":"amperes","tags":{"unit":"A"},"times":[1],"values":[1]}]}`, http.StatusOK)
 		subscription, _ := s.subscribe(t, "tag=unit=V", "")
-		send(t, "POST /v1/write", `{"streams":[{"name":"amperes","tags":{"unit":"V"},"times":[2],"values":[2]}]}`)
-		send(t, "POST /v1/write", `{"streams":[{"name":"volts","times":[2],"values":[2]}]}`)
+		s.requireStatus(t, "POST /v1/write", `{"streams":[{"name":"amperes","tags":{"unit":"V"},"times":[2],"values":[2]}]}`, http.StatusOK)
+		s.requireStatus(t, "POST /v1/write", `{"streams":[{"name":"volts","times":[2],"values":[2]}]}`, http.StatusOK)
 		require.NotContains(t, readUntil(t, subscription, `{"name":"volts","times":[2],"values":[2]}`), "amperes")
 	})
 
 	t.Run("invalid requests", func(t *testing.T) {
 		for _, query := range []string{"", "stream=a&prefix=a", "prefix=&cursor=x", "prefix=&start=0"} {
-			status, reply := s.send(t, "GET /v1/subscribe?"+query, "")
-			require.Equal(t, http.StatusBadRequest, status, reply)
+			s.requireStatus(t, "GET /v1/subscribe?"+query, "", http.StatusBadRequest)
 		}
 	})
 }

@@ -63,7 +63,7 @@ var rules = addQueryRules(map[string]rule{
 
 // queryNames are the queries of the HTTP API. One that is missing here needs the scope admin.
 var queryNames = []string{"raw", "windows", "join", "batch/raw", "batch/windows", "earliest", "latest", "nearest",
-	"excursions", "completeness", "streams"}
+	"excursions", "completeness", "changes", "streams"}
 
 func addQueryRules(table map[string]rule) map[string]rule {
 	for _, name := range queryNames {

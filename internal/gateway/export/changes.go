@@ -1,0 +1,54 @@
+package export
+
+import (
+	"context"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/series"
+)
+
+func (r *Request) writeChanges(ctx context.Context) error {
+	since := r.Parameters.Get("since")
+	if since == "" {
+		return invalidf("the parameter since is missing; expected the name of a snapshot")
+	}
+	interval, err := r.parseInterval()
+	if err != nil {
+		return err
+	}
+	streams, err := r.selectStreamsSince(ctx, since)
+	if err != nil {
+		return err
+	}
+	ctx, err = r.reserveScan(ctx, streams)
+	if err != nil {
+		return err
+	}
+	writer := r.newRecordWriter(table.RecordSchema{Name: "changes", Fields: []string{"name", "start", "end"}})
+	for part, err := range r.Client.ScanChanges(ctx, series.ListIDs(streams), interval, since) {
+		for _, changed := range part.Data {
+			err = writer.Write(table.Record{streams[part.StreamIndex].Name, table.Time(changed.Start), table.Time(changed.End)})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return writer.Finish()
+}
+
+// selectStreamsSince is selectStreams, but includes the streams of a snapshot that were deleted later.
+func (r *Request) selectStreamsSince(ctx context.Context, since string) ([]series.Stream, error) {
+	query := *r
+	query.IsCommand = false // A stream that does not exist may have been deleted.
+	streams, err := query.selectStreams(ctx, false)
+	if err != nil || !r.hasFilter() {
+		return streams, err
+	}
+	if query.Client, err = r.Client.OpenSnapshot(ctx, since); err != nil {
+		return nil, err
+	}
+	earlier, err := query.selectStreams(ctx, false)
+	streams = series.SortStreams(append(streams, earlier...), 0)
+	return slices.CompactFunc(streams, func(a, b series.Stream) bool { return series.CompareStreams(a, b) == 0 }), err
+}
