@@ -67,7 +67,7 @@ func (c *testCluster) requireNoError(err error) {
 }
 
 func (c *testCluster) runCommand(name string, arguments ...string) (string, error) {
-	output, err := exec.CommandContext(c.t.Context(), clustertest.Binary(c.t), append([]string{name, "--url", c.URL()}, arguments...)...).CombinedOutput()
+	output, err := exec.CommandContext(c.t.Context(), clustertest.Binary(c.t), slices.Concat([]string{name}, arguments, []string{"--url", c.URL()})...).CombinedOutput()
 	return string(output), err
 }
 
@@ -182,6 +182,7 @@ func TestSpaceIsFreedAndQueriesAreRightWhileNodesCrashAndPause(t *testing.T) {
 	c.requireNoError(group.Wait())
 	c.waitUntilCompact(streamCount * 4 * runPoints)
 
+	c.requireOutput("The undo period is", "deletions", "period", "0", "--yes") // Otherwise deleted points keep their space.
 	for index, stream := range c.streams {
 		var err error
 		if index%2 == 0 {
