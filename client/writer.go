@@ -10,6 +10,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
@@ -55,6 +56,12 @@ type Writer struct {
 
 // NewWriter returns a new producer. Close it to release its connections.
 func (c *Client) NewWriter(options WriterOptions) *Writer {
+	return c.NewWriterWithContext(context.Background(), options)
+}
+
+// NewWriterWithContext is NewWriter for a server of the cluster, whose audit log then attributes
+// the mutations to the caller of the request of ctx. The end of ctx has no effect on the Writer.
+func (c *Client) NewWriterWithContext(ctx context.Context, options WriterOptions) *Writer {
 	if options.MaxBufferedBytes <= 0 {
 		options.MaxBufferedBytes = defaultMaxBufferedBytes
 	}
@@ -71,7 +78,7 @@ func (c *Client) NewWriter(options WriterOptions) *Writer {
 		queue:            writequeue.New(config, table.routes),
 		connections:      map[*writequeue.Session]*writeConnection{},
 	}
-	w.ctx, w.cancel = context.WithCancel(c.ctx)
+	w.ctx, w.cancel = context.WithCancel(security.WithCaller(c.ctx, security.GetCaller(ctx)))
 	w.routing.Store(w.queue.GetRouting())
 	go w.forwardEvents(table)
 	return w

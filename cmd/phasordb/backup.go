@@ -17,6 +17,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/process/audit"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 )
@@ -97,6 +98,9 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			fmt.Println("Every acknowledged write is accounted for.")
 		} else {
 			fmt.Println("Garbage collection is suspended until you delete the object clusters/config-restored. Run 'phasordb verify'.")
+		}
+		if err := audit.RecordRestore(ctx, objects, result.State, len(result.Risks) > 0); err != nil {
+			fmt.Fprintln(os.Stderr, "warning: the audit log lacks this restore:", err)
 		}
 		return nil
 	})

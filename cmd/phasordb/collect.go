@@ -69,7 +69,7 @@ func (c *collectCommand) Run(ctx context.Context) error {
 		mux := http.NewServeMux()
 		mux.Handle("GET /metrics", promhttp.Handler())
 		go func() {
-			if err := transport.Serve(ctx, policy.WrapListener(listener), policy.Guard(mux, c.MetricsListen)); err != nil {
+			if err := transport.Serve(ctx, policy.WrapListener(listener), policy.Guard(mux, access.IgnoreRefusal, c.MetricsListen)); err != nil {
 				logger.Error("cannot serve metrics", "error", err)
 			}
 		}()

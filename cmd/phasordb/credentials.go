@@ -44,7 +44,7 @@ type tokenCommand struct {
 
 type tokenCreateCommand struct {
 	Name  string           `arg:"" help:"A name for the token, such as that of its user."`
-	Scope []security.Scope `required:"" placeholder:"SCOPE" help:"read, write or admin, or several separated by commas. Only admin includes the others."`
+	Scope []security.Scope `required:"" placeholder:"SCOPE" help:"read, write, delete or admin, or several separated by commas. Only admin includes the others."`
 }
 
 func (c *tokenCreateCommand) Run(parent *tokenCommand) error {

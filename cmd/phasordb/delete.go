@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/client"
@@ -37,9 +38,12 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		return errors.New("name at least one stream")
 	}
 	return c.withClient(ctx, func(connection *client.Client) error {
+		if err := checkStreamsExist(ctx, connection, streams); err != nil {
+			return err
+		}
 		writer := connection.NewWriter(client.WriterOptions{RetryTimeout: commandWriteTimeout})
 		for _, stream := range streams {
-			if err := c.deleteFrom(ctx, connection, writer, stream, interval); err != nil {
+			if err := c.deleteFrom(ctx, writer, stream, interval); err != nil {
 				return fmt.Errorf("delete from stream %q: %w", stream.Name, err)
 			}
 			fmt.Printf("%s: deleted\n", stream.Name)
@@ -48,18 +52,23 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 	})
 }
 
-func (c *deleteCommand) deleteFrom(ctx context.Context, connection *client.Client, writer *client.Writer, stream series.Stream, interval series.Interval) error {
-	stored, err := connection.Describe(ctx, []series.StreamID{stream.ID})
-	if err != nil {
-		return err
+// checkStreamsExist finds mistyped names. A deletion needs only the scope delete, so it accepts all without the scope read.
+func checkStreamsExist(ctx context.Context, connection *client.Client, streams []series.Stream) error {
+	stored, err := connection.Describe(ctx, series.ListIDs(streams))
+	if series.HasCode(err, series.CodeForbidden) {
+		return nil
 	}
+	if index := slices.Index(stored, nil); index >= 0 {
+		return fmt.Errorf("delete from stream %q: it does not exist", streams[index].Name)
+	}
+	return err
+}
+
+func (c *deleteCommand) deleteFrom(ctx context.Context, writer *client.Writer, stream series.Stream, interval series.Interval) (err error) {
 	var ack *client.Ack
-	switch {
-	case stored[0] == nil:
-		return errors.New("it does not exist")
-	case c.All:
+	if c.All {
 		ack, err = writer.DeleteStream(ctx, stream)
-	default:
+	} else {
 		ack, err = writer.DeleteInterval(ctx, stream, interval)
 	}
 	if err != nil {

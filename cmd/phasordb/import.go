@@ -23,7 +23,7 @@ type importCommand struct {
 	connectionFlags
 	Files       []string `arg:"" name:"file" sep:"none" help:"CSV files with a header, a time column and columns of values. - is standard input."`
 	Prefix      string   `help:"Store the column C as the stream PREFIX/C, or PREFIX/KEY/C if the file has a key column."`
-	Tag         []string `sep:"none" placeholder:"KEY=VALUE" help:"A tag for the new streams. Repeatable."`
+	Tag         []string `sep:"none" placeholder:"KEY=VALUE" help:"A tag for the streams, also for existing ones. Repeatable."`
 	Exclude     []string `sep:"none" placeholder:"COLUMN" help:"Ignore a column. Repeatable."`
 	SkipInvalid bool     `help:"Skip and count malformed cells and rows instead of stopping."`
 
@@ -93,19 +93,18 @@ func (c *importCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.withClient(ctx, func(connection *client.Client) error {
-		writer := connection.NewWriter(client.WriterOptions{RetryTimeout: commandWriteTimeout})
-		return c.importFiles(ctx, writer, options, tags)
+		return c.importFiles(ctx, connection, options, tags)
 	})
 }
 
-func (c *importCommand) importFiles(ctx context.Context, writer *client.Writer, options csvimport.Options, tags map[string]string) error {
+func (c *importCommand) importFiles(ctx context.Context, connection *client.Client, options csvimport.Options, tags map[string]string) error {
 	var allPoints csvimport.PointIndex
 	if len(c.Files) > 1 {
 		options.SharedIndex = &allPoints
 	}
 	var valueCount, pointCount int64
 	for _, path := range c.Files {
-		summary, err := c.importFile(ctx, writer, path, options, tags)
+		summary, err := c.importFile(ctx, connection, path, options, tags)
 		if err != nil {
 			return fmt.Errorf("import %s: %w", path, err)
 		}
@@ -122,7 +121,7 @@ func (c *importCommand) importFiles(ctx context.Context, writer *client.Writer, 
 }
 
 func (c *importCommand) importFile(
-	ctx context.Context, writer *client.Writer, path string, options csvimport.Options, tags map[string]string,
+	ctx context.Context, connection *client.Client, path string, options csvimport.Options, tags map[string]string,
 ) (summary csvimport.Summary, err error) {
 	file, size := os.Stdin, int64(-1)
 	if path != "-" {
@@ -145,10 +144,13 @@ func (c *importCommand) importFile(
 		}
 		return summary, err
 	}
-	if err := reader.Store(ctx, writer, c.Prefix, tags); err != nil {
+	writer := connection.NewWriter(client.WriterOptions{RetryTimeout: commandWriteTimeout})
+	defer writer.Close()
+	ids, err := reader.Store(ctx, writer, c.Prefix, tags)
+	if err != nil {
 		return summary, fmt.Errorf("%w\nEarlier rows may be stored; repeating the import is harmless", err)
 	}
-	return reader.Summarize(), nil
+	return reader.Summarize(), tagExistingStreams(ctx, connection, ids, tags)
 }
 
 // isCOMTRADEData reports whether path is a .dat file beside a .cfg file. Its content has no signature.

@@ -24,6 +24,7 @@ type commands struct {
 	Status statusCommand `cmd:"" group:"Client commands" help:"Print the state of the cluster, and its problems."`
 	Query  queryCommand  `cmd:"" group:"Client commands" help:"Print points, statistics or stream names."`
 	Import importCommand `cmd:"" group:"Client commands" help:"Store the columns of CSV files as streams."`
+	Tag    tagCommand    `cmd:"" group:"Client commands" help:"Set or remove tags of existing streams."`
 	Export exportCommand `cmd:"" group:"Client commands" help:"Write streams, joined on time, as CSV, Parquet, Arrow or COMTRADE."`
 	Delete deleteCommand `cmd:"" group:"Client commands" help:"Delete points or streams."`
 
@@ -34,6 +35,7 @@ type commands struct {
 
 	Verify    verifyCommand    `cmd:"" group:"Operations" help:"Check the checksums and summaries of all stored data."`
 	Retention retentionCommand `cmd:"" group:"Operations" help:"Print or set the age at which the cluster deletes points."`
+	Audit     auditCommand     `cmd:"" group:"Operations" help:"Print who deleted or changed what, and the refused credentials."`
 	Certs     certsCommand     `cmd:"" group:"Operations" help:"Create the certificates for TLS."`
 	Token     tokenCommand     `cmd:"" group:"Operations" help:"Create, list and revoke tokens."`
 	Drain     drainCommand     `cmd:"" group:"Operations" help:"Move all work off a node or a journal group."`

@@ -29,6 +29,9 @@ const (
 	Mutation_KIND_DELETE_STREAM   Mutation_Kind = 2
 	// Stores metadata for the streams that have none. Only nodes create it.
 	Mutation_KIND_DESCRIBE Mutation_Kind = 3
+	// Sets the tags that the layout gives each stream, and removes those with an
+	// empty value. It creates a stream that does not exist. It needs format version 2.
+	Mutation_KIND_UPDATE_TAGS Mutation_Kind = 4
 )
 
 // Enum value maps for Mutation_Kind.
@@ -38,12 +41,14 @@ var (
 		1: "KIND_DELETE_INTERVAL",
 		2: "KIND_DELETE_STREAM",
 		3: "KIND_DESCRIBE",
+		4: "KIND_UPDATE_TAGS",
 	}
 	Mutation_Kind_value = map[string]int32{
 		"KIND_POINTS":          0,
 		"KIND_DELETE_INTERVAL": 1,
 		"KIND_DELETE_STREAM":   2,
 		"KIND_DESCRIBE":        3,
+		"KIND_UPDATE_TAGS":     4,
 	}
 )
 
@@ -333,7 +338,7 @@ type Mutation struct {
 	Points []byte `protobuf:"bytes,3,opt,name=points,proto3" json:"points,omitempty"`
 	// KIND_DELETE_INTERVAL.
 	Interval *Interval `protobuf:"bytes,4,opt,name=interval,proto3" json:"interval,omitempty"`
-	// KIND_DESCRIBE: one element for each column.
+	// KIND_DESCRIBE and KIND_UPDATE_TAGS: one element for each column. Only nodes set it.
 	Streams []*Stream `protobuf:"bytes,5,rep,name=streams,proto3" json:"streams,omitempty"`
 	// Both kinds of deletion: a random number, which a retry repeats. The node chooses one if it is 0.
 	DeletionId uint64 `protobuf:"fixed64,14,opt,name=deletion_id,json=deletionId,proto3" json:"deletion_id,omitempty"`
@@ -531,7 +536,7 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x06Column\x12+\n" +
 	"\x06stream\x18\x01 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\rR\x05range\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xf0\x02\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x86\x03\n" +
 	"\bMutation\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.phasordb.v1.Mutation.KindR\x04kind\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x16\n" +
@@ -540,12 +545,13 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\astreams\x18\x05 \x03(\v2\x13.phasordb.v1.StreamR\astreams\x12\x1f\n" +
 	"\vdeletion_id\x18\x0e \x01(\x06R\n" +
 	"deletionId\x12#\n" +
-	"\rdeletion_time\x18\x0f \x01(\x10R\fdeletionTime\"\\\n" +
+	"\rdeletion_time\x18\x0f \x01(\x10R\fdeletionTime\"r\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vKIND_POINTS\x10\x00\x12\x18\n" +
 	"\x14KIND_DELETE_INTERVAL\x10\x01\x12\x16\n" +
 	"\x12KIND_DELETE_STREAM\x10\x02\x12\x11\n" +
-	"\rKIND_DESCRIBE\x10\x03\"\xee\x01\n" +
+	"\rKIND_DESCRIBE\x10\x03\x12\x14\n" +
+	"\x10KIND_UPDATE_TAGS\x10\x04\"\xee\x01\n" +
 	"\rWriteResponse\x12#\n" +
 	"\rdurable_count\x18\x01 \x01(\x04R\fdurableCount\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.phasordb.v1.ErrorR\arefusal\x12%\n" +

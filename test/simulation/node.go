@@ -13,6 +13,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/server/node"
+	"github.com/phasordb/phasordb/internal/server/node/ingest"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
@@ -124,7 +125,7 @@ func (s *nodeService) queryStream(ctx context.Context, id *series.StreamID) (*mo
 }
 
 func (s *nodeService) serveWriteStream(stream transport.Stream) {
-	s.ServeWrites(context.Background(), stream)
+	s.ServeWrites(context.Background(), stream, ingest.Unrestricted)
 }
 
 // tappedNetwork shows the checker each record that a node sends.

@@ -16,6 +16,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/process/access"
+	"github.com/phasordb/phasordb/internal/process/audit"
 )
 
 const startTimeout = 10 * time.Minute // A start replays every journal.
@@ -65,7 +66,15 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer c.Close()
 
 	running, runContext := errgroup.WithContext(ctx)
-	front := policy.Guard(newFront(c, policy.Identity.NewAnonymousConfig()))
+	auditLog := audit.NewLog(listener.Addr().String())
+	auditLog.SetSink(audit.NewForwardingSink(transport.NewDialer(policy.Identity.NewMutualConfig(), ""), func() (addresses []string) {
+		for _, owner := range c.Owners() {
+			addresses = append(addresses, owner.Address)
+		}
+		return addresses
+	}))
+	go auditLog.Run(runContext)
+	front := policy.Guard(newFront(c, policy.Identity.NewAnonymousConfig()), auditLog.RecordRefusal)
 	running.Go(func() error { return transport.Serve(runContext, policy.WrapListener(listener), front) })
 	if options.Demo {
 		running.Go(func() error { return writeDemoFleet(runContext, c) })

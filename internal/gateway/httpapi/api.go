@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/gateway/export"
 	"github.com/phasordb/phasordb/internal/platform/budget"
@@ -37,6 +39,8 @@ var (
 	readAheadMemory = budget.Config{LimitBytes: 160 << 20, SmallBytes: 160 << 20}
 )
 
+var writerOptions = client.WriterOptions{MaxBufferedBytes: maxWriteBufferBytes, RetryTimeout: writeTimeout, FailWhenFull: true}
+
 //go:embed openapi.yaml
 var openAPIDocument []byte
 
@@ -44,6 +48,7 @@ type api struct {
 	client *client.Client
 	// Nodes share their capacity among producers, so large requests have their own.
 	writer, bulkWriter *client.Writer
+	requestWriters     *semaphore.Weighted
 
 	writePool, queryPool, readAheadPool *budget.Pool
 	subscriptionCount                   atomic.Int64
@@ -51,11 +56,11 @@ type api struct {
 
 // Register adds the routes of the API to mux. They work until c is closed.
 func Register(mux *http.ServeMux, c *client.Client) {
-	options := client.WriterOptions{MaxBufferedBytes: maxWriteBufferBytes, RetryTimeout: writeTimeout, FailWhenFull: true}
 	a := &api{
 		client: c,
-		writer: c.NewWriter(options), bulkWriter: c.NewWriter(options),
-		writePool: budget.NewPool(task.System, writeMemory), queryPool: budget.NewPool(task.System, queryMemory),
+		writer: c.NewWriter(writerOptions), bulkWriter: c.NewWriter(writerOptions),
+		requestWriters: semaphore.NewWeighted(maxRequestWriters),
+		writePool:      budget.NewPool(task.System, writeMemory), queryPool: budget.NewPool(task.System, queryMemory),
 		readAheadPool: budget.NewPool(task.System, readAheadMemory),
 	}
 	for pattern, handler := range a.listRoutes() {
@@ -66,8 +71,10 @@ func Register(mux *http.ServeMux, c *client.Client) {
 func (a *api) listRoutes() map[string]handlerFunc {
 	routes := map[string]handlerFunc{
 		"POST /v1/write":       a.handleWrite,
-		"DELETE /v1/points":    a.handleDeletePoints,
-		"DELETE /v1/streams":   a.handleDeleteStreams,
+		"DELETE /v1/points":    a.limitWriters(a.handleDeletePoints),
+		"DELETE /v1/streams":   a.limitWriters(a.handleDeleteStreams),
+		"PATCH /v1/streams":    a.limitWriters(a.handleUpdateTags),
+		"GET /v1/audit":        a.handleReadAuditLog,
 		"GET /v1/subscribe":    a.handleSubscribe,
 		"POST /v1/subscribe":   a.handleSubscribe,
 		"GET /v1/status":       a.handleStatus,

@@ -22,20 +22,27 @@ func (a *api) handleDeletePoints(response http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	return deleteEach(response, request, []string{"stream", "id", "start", "end"}, func(ctx context.Context, stream series.Stream) (*client.Ack, error) {
-		return a.writer.DeleteInterval(ctx, stream, interval)
-	})
+	return a.deleteEach(response, request, []string{"stream", "id", "start", "end"}, &interval)
 }
 
 func (a *api) handleDeleteStreams(response http.ResponseWriter, request *http.Request) error {
-	return deleteEach(response, request, []string{"stream", "id"}, a.writer.DeleteStream)
+	return a.deleteEach(response, request, []string{"stream", "id"}, nil)
 }
 
-// deleteEach returns when the deletion of every listed stream is durable.
-func deleteEach(response http.ResponseWriter, request *http.Request, accepted []string, submit func(context.Context, series.Stream) (*client.Ack, error)) error {
+// parseURLParameters refuses a malformed parameter, which URL.Query would omit.
+func parseURLParameters(request *http.Request) (url.Values, error) {
 	parameters, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
-		return series.Errorf(series.CodeInvalid, "parse the parameters: %v", err)
+		return nil, series.Errorf(series.CodeInvalid, "parse the parameters: %v", err)
+	}
+	return parameters, nil
+}
+
+// deleteEach deletes interval from every listed stream, or the streams if it is nil. It returns when that is durable.
+func (a *api) deleteEach(response http.ResponseWriter, request *http.Request, accepted []string, interval *series.Interval) error {
+	parameters, err := parseURLParameters(request)
+	if err != nil {
+		return err
 	}
 	if err := export.CheckParameters(parameters, accepted); err != nil {
 		return err
@@ -49,9 +56,16 @@ func deleteEach(response http.ResponseWriter, request *http.Request, accepted []
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), queueTimeout+writeTimeout)
 	defer cancel()
+	// Its own writer tells the owners who deletes, and keeps their wait for the audit log from delaying writes.
+	writer := a.client.NewWriterWithContext(ctx, writerOptions)
+	defer writer.Close()
 	acks := make([]*client.Ack, len(streams))
 	for index := 0; index < len(streams) && err == nil; index++ {
-		acks[index], err = submit(ctx, streams[index])
+		if interval == nil {
+			acks[index], err = writer.DeleteStream(ctx, streams[index])
+		} else {
+			acks[index], err = writer.DeleteInterval(ctx, streams[index], *interval)
+		}
 	}
 	for index := 0; index < len(streams) && err == nil; index++ {
 		err = acks[index].Wait(ctx)

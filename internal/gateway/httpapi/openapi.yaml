@@ -331,6 +331,57 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/DeleteResult'}}
         default: {$ref: '#/components/responses/Error'}
+    patch:
+      operationId: updateTags
+      summary: Set or remove tags of existing streams
+      parameters:
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/contains'
+        - $ref: '#/components/parameters/tag'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [tags]
+              properties:
+                tags:
+                  type: object
+                  description: An empty string or null removes a tag. Other tags remain.
+                  additionalProperties: {type: string, nullable: true}
+      responses:
+        '200':
+          description: The update is durable.
+          content:
+            application/json:
+              schema: {type: object, required: [stream_count], properties: {stream_count: {type: integer}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/audit:
+    get:
+      operationId: readAuditLog
+      summary: The newest matching entries of the audit log, in the order of their times
+      parameters:
+        - $ref: '#/components/parameters/start'
+        - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/stream'
+        - $ref: '#/components/parameters/id'
+        - {name: action, in: query, schema: {type: string}}
+        - {name: actor, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, default: 1000, maximum: 10000}}
+      responses:
+        '200':
+          description: The entries.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries]
+                properties:
+                  entries: {type: array, items: {$ref: '#/components/schemas/AuditEntry'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/points:
     delete:
       operationId: deletePoints
@@ -622,6 +673,18 @@ components:
       schema: {type: string, enum: [rfc3339, ns], default: rfc3339}
       description: The form of times in CSV.
   schemas:
+    AuditEntry:
+      type: object
+      required: [time, action]
+      properties:
+        time: {type: integer, format: int64}
+        action: {type: string}
+        actor: {type: string}
+        address: {type: string}
+        via: {type: string}
+        server: {type: string}
+        error: {type: string}
+        details: {type: object, additionalProperties: {type: string}}
     Time: {type: integer, format: int64, description: Unix nanoseconds.}
     Value:
       oneOf:

@@ -57,6 +57,11 @@ func readDocument(response http.ResponseWriter, request *http.Request, document 
 	if err := export.CheckParameters(request.URL.Query(), nil); err != nil {
 		return series.Errorf(series.CodeInvalid, "this request takes a JSON body, and no parameters in its URL")
 	}
+	return decodeDocument(response, request, document)
+}
+
+// decodeDocument is readDocument for a request that also has parameters.
+func decodeDocument(response http.ResponseWriter, request *http.Request, document any) error {
 	body := http.MaxBytesReader(response, request.Body, maxDocumentBytes)
 	err := json.UnmarshalRead(body, document, json.RejectUnknownMembers(true))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {

@@ -13,10 +13,10 @@ import (
 
 const maxPendingBatches = 16
 
-// Store writes the runs called N to the stream prefix/N, and returns when all
+// Store writes the runs called N to the stream prefix/N, and returns their IDs when all
 // points are durable. A new stream gets tags, and the run's unit as the tag
 // "unit". After an error, earlier rows may be stored; storing them again is harmless.
-func (r *Reader) Store(ctx context.Context, writer *client.Writer, prefix string, tags map[string]string) error {
+func (r *Reader) Store(ctx context.Context, writer *client.Writer, prefix string, tags map[string]string) (ids []series.StreamID, _ error) {
 	if prefix != "" {
 		prefix = strings.TrimSuffix(prefix, "/") + "/"
 	}
@@ -32,24 +32,25 @@ func (r *Reader) Store(ctx context.Context, writer *client.Writer, prefix string
 				if !exists {
 					stream = newStream(prefix+run.Name, run.Unit, tags)
 					streams[run.Name] = stream
+					ids = append(ids, stream.ID)
 				}
 				runs = append(runs, client.Run{Stream: stream, Points: run.Points})
 			}
 			ack, err := writer.Write(ctx, runs...)
 			if err != nil {
-				return err
+				return nil, err
 			}
 			pending = append(pending, ack)
 		}
 		for ; len(pending) > 0 && (readError != nil || len(pending) > maxPendingBatches); pending = pending[1:] {
 			if err := pending[0].Wait(ctx); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		if errors.Is(readError, io.EOF) {
-			return nil
+			return ids, nil
 		} else if readError != nil {
-			return readError
+			return nil, readError
 		}
 	}
 }

@@ -53,7 +53,7 @@ func MeasureMutation(mutation *pb.Mutation, columnCount int) DecodedSize {
 	case pb.Mutation_KIND_POINTS:
 		pointCount, cloneBytes := batch.Measure(mutation.Points, columnCount)
 		return DecodedSize{PointCount: pointCount, MemoryBytes: pointMutationBytes + cloneBytes}
-	case pb.Mutation_KIND_DESCRIBE:
+	case pb.Mutation_KIND_DESCRIBE, pb.Mutation_KIND_UPDATE_TAGS:
 		size := DecodedSize{MemoryBytes: otherMutationBytes}
 		for _, stream := range mutation.Streams {
 			size.MemoryBytes += MeasureMetadata(stream.Name, stream.Tags)

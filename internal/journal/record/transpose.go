@@ -190,6 +190,8 @@ func (a *Applier) applyStep(source column, next *step, buffer *memtable.Buffer) 
 			Interval:      next.other.Interval.ToSeries(),
 			DeletesStream: next.other.Kind == pb.Mutation_KIND_DELETE_STREAM,
 		})
+	case pb.Mutation_KIND_UPDATE_TAGS:
+		buffer.UpdateTags(next.other.Streams[source.lastIndex].Copy().ToSeries())
 	default:
 		// A copy, so that the buffer does not retain the frame that the message aliases.
 		buffer.Describe(next.other.Streams[source.firstIndex].Copy().ToSeries())

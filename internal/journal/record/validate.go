@@ -24,7 +24,7 @@ func (v *Validator) Validate(mutation *pb.Mutation, columnCount int) (pointCount
 		return 0, mutation.Interval.ToSeries().Validate()
 	case pb.Mutation_KIND_DELETE_STREAM:
 		return 0, nil
-	case pb.Mutation_KIND_DESCRIBE:
+	case pb.Mutation_KIND_DESCRIBE, pb.Mutation_KIND_UPDATE_TAGS:
 		if len(mutation.Streams) != columnCount {
 			return 0, series.Errorf(series.CodeInvalid, "mutation describes %d streams, expected %d", len(mutation.Streams), columnCount)
 		}

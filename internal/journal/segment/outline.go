@@ -116,6 +116,7 @@ func (b *outlineBuilder) addBody(body *pb.RecordBody) series.Interval {
 
 // addMutation returns the interval for which a query needs the mutation. It treats a malformed
 // mutation like the deletion of a stream, so that a query reads it and reports the error.
+// It does so for an update of tags too, which a query must not omit as a repetition.
 func (b *outlineBuilder) addMutation(mutation *pb.Mutation) series.Interval {
 	layout := b.layoutsByID[mutation.Layout]
 	switch {

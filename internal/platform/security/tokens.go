@@ -17,11 +17,12 @@ import (
 // Scope names a set of operations that a token permits.
 type Scope string
 
-// The scopes. ScopeAdmin includes the others; ScopeWrite does not include ScopeRead.
+// The scopes. Only ScopeAdmin includes others.
 const (
-	ScopeRead  Scope = "read"
-	ScopeWrite Scope = "write"
-	ScopeAdmin Scope = "admin"
+	ScopeRead   Scope = "read"
+	ScopeWrite  Scope = "write"
+	ScopeDelete Scope = "delete"
+	ScopeAdmin  Scope = "admin"
 )
 
 const (
@@ -46,12 +47,14 @@ type Token struct {
 }
 
 func (t Token) validate() error {
-	isUnknown := func(scope Scope) bool { return scope != ScopeRead && scope != ScopeWrite && scope != ScopeAdmin }
+	isUnknown := func(scope Scope) bool {
+		return !slices.Contains([]Scope{ScopeRead, ScopeWrite, ScopeDelete, ScopeAdmin}, scope)
+	}
 	switch {
 	case !tokenNamePattern.MatchString(t.Name):
 		return fmt.Errorf("token name=%q, expected 1 to 64 letters, digits or characters of _.@/-", t.Name)
 	case len(t.Scopes) == 0 || slices.ContainsFunc(t.Scopes, isUnknown):
-		return fmt.Errorf("token %q has scopes=%q, expected read, write or admin", t.Name, t.Scopes)
+		return fmt.Errorf("token %q has scopes=%q, expected read, write, delete or admin", t.Name, t.Scopes)
 	case !digestPattern.MatchString(t.SHA256):
 		return fmt.Errorf("token %q has an invalid sha256, expected 64 hexadecimal digits", t.Name)
 	}

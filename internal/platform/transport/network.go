@@ -13,6 +13,8 @@ import (
 	"net/url"
 	"sync"
 	"time"
+
+	"github.com/phasordb/phasordb/internal/platform/delegation"
 )
 
 const (
@@ -96,6 +98,7 @@ func (d *Dialer) setHeaders(request *http.Request) {
 	if d.token != "" {
 		request.Header.Set("Authorization", "Bearer "+d.token)
 	}
+	delegation.SetHeader(request)
 }
 
 // ParseURL returns the address of a server URL, and whether it uses TLS.

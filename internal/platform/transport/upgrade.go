@@ -47,7 +47,7 @@ func (d *Dialer) dialUpgraded(ctx context.Context, address, path string) (net.Co
 		return nil, nil, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	conn, buffered, err := d.upgrade(socket, address, path)
+	conn, buffered, err := d.upgrade(ctx, socket, address, path)
 	if err != nil {
 		_ = socket.Close()
 		return nil, nil, fmt.Errorf("open stream %s%s: %w", address, path, err)
@@ -55,8 +55,8 @@ func (d *Dialer) dialUpgraded(ctx context.Context, address, path string) (net.Co
 	return conn, buffered, nil
 }
 
-func (d *Dialer) upgrade(conn net.Conn, address, path string) (net.Conn, *bufio.Reader, error) {
-	request, err := http.NewRequest(http.MethodGet, d.URL(address)+path, nil)
+func (d *Dialer) upgrade(ctx context.Context, conn net.Conn, address, path string) (net.Conn, *bufio.Reader, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, d.URL(address)+path, nil)
 	if err != nil {
 		return nil, nil, err
 	}

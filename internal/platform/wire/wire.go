@@ -34,9 +34,14 @@ func AppendBytes[Data string | []byte](buffer []byte, data Data) []byte {
 // AppendStream appends the ID, the name and the tags of stream.
 func AppendStream(buffer []byte, stream series.Stream) []byte {
 	buffer = AppendBytes(append(buffer, stream.ID[:]...), stream.Name)
-	buffer = binary.AppendUvarint(buffer, uint64(len(stream.Tags)))
-	for _, key := range slices.Sorted(maps.Keys(stream.Tags)) {
-		buffer = AppendBytes(AppendBytes(buffer, key), stream.Tags[key])
+	return AppendTags(buffer, stream.Tags)
+}
+
+// AppendTags appends tags in the order of their keys.
+func AppendTags(buffer []byte, tags map[string]string) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(tags)))
+	for _, key := range slices.Sorted(maps.Keys(tags)) {
+		buffer = AppendBytes(AppendBytes(buffer, key), tags[key])
 	}
 	return buffer
 }
@@ -160,13 +165,19 @@ func (d *Decoder) ReadBytes() []byte {
 
 // ReadStream reads what AppendStream wrote.
 func (d *Decoder) ReadStream() series.Stream {
-	stream := series.Stream{ID: d.ReadID(), Name: string(d.ReadBytes())}
-	if tagCount := d.ReadCount(2); tagCount > 0 {
-		stream.Tags = make(map[string]string, tagCount)
-		for range tagCount {
-			key := string(d.ReadBytes())
-			stream.Tags[key] = string(d.ReadBytes())
-		}
+	return series.Stream{ID: d.ReadID(), Name: string(d.ReadBytes()), Tags: d.ReadTags()}
+}
+
+// ReadTags reads what AppendTags wrote. It returns nil for no tags.
+func (d *Decoder) ReadTags() map[string]string {
+	tagCount := d.ReadCount(2)
+	if tagCount == 0 {
+		return nil
 	}
-	return stream
+	tags := make(map[string]string, tagCount)
+	for range tagCount {
+		key := string(d.ReadBytes())
+		tags[key] = string(d.ReadBytes())
+	}
+	return tags
 }

@@ -28,35 +28,74 @@ var (
 	rpcErrorWriter   = connect.NewErrorWriter()
 )
 
-// Guard returns a handler that passes the permitted requests to next. addresses
-// are those by which the server is known.
-func (p Policy) Guard(next http.Handler, addresses ...string) http.Handler {
+// RefusalRecorder receives each refusal of a request. It must not block.
+type RefusalRecorder func(caller security.Caller, request string, cause error)
+
+// IgnoreRefusal is the RefusalRecorder of a process that is not part of a cluster.
+func IgnoreRefusal(security.Caller, string, error) {}
+
+// Guard returns a handler that passes the permitted requests to next, with their
+// security.Caller. addresses are those by which the server is known.
+func (p Policy) Guard(next http.Handler, recordRefusal RefusalRecorder, addresses ...string) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		required := findRule(request)
-		if err := p.checkBrowserRequest(request, required, addresses); err != nil {
-			refuseRequest(writer, request, err)
+		caller, err := p.authorizeRequest(request, addresses)
+		if err != nil {
+			recordRefusal(caller, request.Method+" "+request.URL.Path, err) // The query can contain a secret.
+			refuseRequest(writer, request, series.AsError(err))
 			return
 		}
-		hasClusterCertificate := request.TLS != nil && len(request.TLS.VerifiedChains) > 0
-		if p.Identity == nil || len(required) == 0 || hasClusterCertificate {
-			next.ServeHTTP(writer, request)
-			return
+		ctx := security.WithCaller(request.Context(), caller.ResolveDelegation(request.Header))
+		if caller.Token != nil {
+			var stop func()
+			ctx, stop = p.watchToken(ctx, getSecret(request), caller.Token.Scopes)
+			defer stop()
 		}
-		secret := getSecret(request)
-		if err := p.checkToken(secret, required); err != nil {
-			refuseRequest(writer, request, err)
-			return
-		}
-		// A stream can stay open for months, so it ends when its token is revoked.
-		ctx, cancel := context.WithCancel(request.Context())
-		defer cancel()
-		defer time.AfterFunc(security.ReloadInterval, func() {
-			for p.checkToken(secret, required) == nil && task.System.Sleep(ctx, security.ReloadInterval) {
-			}
-			cancel()
-		}).Stop()
 		next.ServeHTTP(writer, request.WithContext(ctx))
 	})
+}
+
+// authorizeRequest also returns the caller of a request that it refuses.
+func (p Policy) authorizeRequest(request *http.Request, addresses []string) (security.Caller, error) {
+	caller := security.Caller{Actor: security.Anonymous, Address: request.RemoteAddr}
+	required, needsRead := findRule(request)
+	if err := p.checkBrowserRequest(request, required, addresses); err != nil {
+		return caller, err
+	}
+	if request.TLS != nil && len(request.TLS.VerifiedChains) > 0 {
+		caller.Actor = "certificate:" + request.TLS.VerifiedChains[0][0].Subject.CommonName
+		return caller, nil
+	}
+	if p.Identity == nil || len(required) == 0 {
+		return caller, nil
+	}
+	token, err := p.findToken(getSecret(request))
+	if err != nil {
+		return caller, err
+	}
+	caller.Actor, caller.Token = "token:"+token.Name, &token
+	err = caller.RequireScope(required...)
+	if err == nil && needsRead {
+		err = caller.RequireScope(security.ScopeRead)
+	}
+	return caller, err
+}
+
+// watchToken returns a context that ends when the token is revoked or its scopes change, because a stream can stay open for months.
+func (p Policy) watchToken(ctx context.Context, secret string, scopes []security.Scope) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	isUnchanged := func() bool {
+		token, _ := p.Tokens.Lookup(secret)
+		return slices.Equal(token.Scopes, scopes)
+	}
+	timer := time.AfterFunc(security.ReloadInterval, func() {
+		for isUnchanged() && task.System.Sleep(ctx, security.ReloadInterval) {
+		}
+		cancel()
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 // checkBrowserRequest refuses what a page of another origin can make a browser send.
@@ -100,18 +139,16 @@ func getSecret(request *http.Request) string {
 	return ""
 }
 
-func (p Policy) checkToken(secret string, required rule) *series.Error {
-	if secret == "" {
-		return series.Errorf(series.CodeUnauthorized, "the request has no token: pass --token-file, or the header Authorization: Bearer TOKEN")
+func (p Policy) findToken(secret string) (security.Token, error) {
+	token, isFound := p.Tokens.Lookup(secret)
+	switch {
+	case secret == "":
+		return token, series.Errorf(series.CodeUnauthorized, "the request has no token: pass --token-file, or the header Authorization: Bearer TOKEN")
+	case !isFound:
+		return token, series.Errorf(series.CodeUnauthorized, "the token is unknown or revoked")
+	default:
+		return token, nil
 	}
-	token, found := p.Tokens.Lookup(secret)
-	if !found {
-		return series.Errorf(series.CodeUnauthorized, "the token is unknown or revoked")
-	}
-	if !slices.ContainsFunc(token.Scopes, func(scope security.Scope) bool { return slices.Contains(required, scope) }) {
-		return series.Errorf(series.CodeForbidden, "token %q has the scopes %v, and the request needs %s", token.Name, token.Scopes, required[0])
-	}
-	return nil
 }
 
 func refuseRequest(writer http.ResponseWriter, request *http.Request, failure *series.Error) {

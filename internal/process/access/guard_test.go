@@ -29,7 +29,7 @@ func newRequest(methodAndPath string, headers ...string) *http.Request {
 // getStatus returns 200 if the guard passes the request on.
 func getStatus(policy Policy, request *http.Request) int {
 	recorder := httptest.NewRecorder()
-	policy.Guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), "db1:8420").ServeHTTP(recorder, request)
+	policy.Guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), IgnoreRefusal, "db1:8420").ServeHTTP(recorder, request)
 	return recorder.Code
 }
 
@@ -40,7 +40,7 @@ func newSecurePolicy(t *testing.T) (policy Policy, secrets map[string]string) {
 		t.Fatal(err)
 	}
 	secrets = map[string]string{"admin": local.AdminToken}
-	for _, name := range []string{"read", "write"} {
+	for _, name := range []string{"read", "write", "delete"} {
 		if secrets[name], err = security.CreateToken(local.TokensFile, name, []security.Scope{security.Scope(name)}); err != nil {
 			t.Fatal(err)
 		}
@@ -54,17 +54,19 @@ func newSecurePolicy(t *testing.T) (policy Policy, secrets map[string]string) {
 func TestEachPathAcceptsExactlyItsScopes(t *testing.T) {
 	policy, secrets := newSecurePolicy(t)
 	for accepted, requests := range map[string][]string{
-		"anonymous read write admin": {"GET /", "GET /assets/main.js", "GET /healthz", "GET /health", "HEAD /ping"},
-		"read write admin":           {"POST " + pbconnect.RoutingServiceWatchRoutesProcedure, "GET " + transport.ForwardPath},
+		"anonymous read write delete admin": {"GET /", "GET /assets/main.js", "GET /healthz", "GET /health", "HEAD /ping"},
+		"read write delete admin":           {"POST " + pbconnect.RoutingServiceWatchRoutesProcedure, "GET " + transport.ForwardPath},
 		"read admin": {"GET /v1/raw", "POST /v1/batch/windows", "GET /v1/streams", "GET /v1/status", "GET /metrics",
 			"POST " + pbconnect.QueryServiceQueryProcedure, "GET /assets/../v1/raw"},
-		"write admin": {"POST /v1/write", "POST /v1/%77rite", "POST /write", "POST /api/v2/write", "DELETE /v1/points", "DELETE /v1/streams",
-			"GET " + transport.WritePath},
+		"write admin":        {"POST /v1/write", "POST /v1/%77rite", "POST /write", "POST /api/v2/write"},
+		"delete admin":       {"DELETE /v1/points", "DELETE /v1/streams"},
+		"write delete admin": {"GET " + transport.WritePath},
 		"admin": {"GET " + transport.AppendPath, "POST " + pbconnect.JournalServiceSealProcedure, "POST " + pbconnect.JournalServiceAttestProcedure,
-			"POST " + pbconnect.NodeServiceHandOffProcedure, "GET /debug/pprof/", "GET /assets/../debug/pprof/", "POST /", "GET /v1/unlisted", "CONNECT /"},
+			"POST " + pbconnect.NodeServiceHandOffProcedure, "GET /debug/pprof/", "GET /assets/../debug/pprof/", "POST /", "GET /v1/unlisted", "CONNECT /",
+			"GET /v1/audit", "POST " + pbconnect.AuditServiceStoreAuditEntriesProcedure, "PATCH /v1/streams"},
 	} {
 		for _, target := range requests {
-			for _, name := range []string{"anonymous", "read", "write", "admin"} {
+			for _, name := range []string{"anonymous", "read", "write", "delete", "admin"} {
 				expected := http.StatusForbidden
 				if strings.Contains(accepted, name) {
 					expected = http.StatusOK

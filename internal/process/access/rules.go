@@ -12,12 +12,17 @@ import (
 type rule []security.Scope
 
 var (
-	public  = rule{}
-	readers = rule{security.ScopeRead, security.ScopeAdmin}
-	writers = rule{security.ScopeWrite, security.ScopeAdmin}
-	clients = rule{security.ScopeRead, security.ScopeWrite, security.ScopeAdmin}
-	admins  = rule{security.ScopeAdmin}
+	public    = rule{}
+	readers   = rule{security.ScopeRead, security.ScopeAdmin}
+	writers   = rule{security.ScopeWrite, security.ScopeAdmin}
+	deleters  = rule{security.ScopeDelete, security.ScopeAdmin}
+	producers = rule{security.ScopeWrite, security.ScopeDelete, security.ScopeAdmin}
+	clients   = rule{security.ScopeRead, security.ScopeWrite, security.ScopeDelete, security.ScopeAdmin}
+	admins    = rule{security.ScopeAdmin}
 )
+
+// updateTagsPattern also needs the scope read, because the request selects streams and reads their tags.
+const updateTagsPattern = "PATCH /v1/streams"
 
 // rules maps http.ServeMux patterns to rules, for the servers of all roles.
 var rules = addQueryRules(map[string]rule{
@@ -49,13 +54,13 @@ var rules = addQueryRules(map[string]rule{
 	"POST /v1/snapshots":                             writers,
 	pbconnect.SnapshotServiceCreateSnapshotProcedure: writers,
 
-	// Deletes need no stronger scope, because a write can replace any point.
 	"POST /v1/write":     writers,
 	"POST /api/v2/write": writers,
 	"POST /write":        writers,
-	"DELETE /v1/points":  writers,
-	"DELETE /v1/streams": writers,
-	transport.WritePath:  writers,
+	updateTagsPattern:    writers,
+	"DELETE /v1/points":  deleters,
+	"DELETE /v1/streams": deleters,
+	transport.WritePath:  producers, // audit.WriteAuthorizer checks the scope of each mutation.
 
 	// Everything else: the journal's stream and RPCs, node control, pprof, and any path added later.
 	"/": admins,
@@ -81,10 +86,10 @@ var matcher = func() *http.ServeMux {
 	return mux
 }()
 
-func findRule(request *http.Request) rule {
+func findRule(request *http.Request) (_ rule, needsRead bool) {
 	_, pattern := matcher.Handler(request)
 	if found, ok := rules[pattern]; ok {
-		return found
+		return found, pattern == updateTagsPattern
 	}
-	return admins
+	return admins, false
 }

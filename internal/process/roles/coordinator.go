@@ -34,6 +34,7 @@ func RunCoordinator(ctx context.Context, env *server.Environment, config Coordin
 		Network:         peer.NewNetwork(env.Dialer),
 		OpenConfigStore: env.Config.Redial,
 		OnLoad: func(ctx context.Context, store *configstore.Store) {
+			forwardAuditLog(env, store)
 			env.SetReady()
 			takeovers.measureTakeovers(ctx, store)
 		},

@@ -48,6 +48,7 @@ func RunNode(ctx context.Context, env *server.Environment, objects objectstore.S
 		return err
 	}
 	serveNode(env, component, config)
+	serveAuditLog(env, component, objects)
 	if err := checkAdvertisedAddress(ctx, env); err != nil {
 		return fmt.Errorf("reach this node at its advertised address: %w", err)
 	}
@@ -76,16 +77,17 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 		CheckHealth: env.Dialer.CheckHealth,
 	}, config.Name)
 	options, publicOptions := transport.HandlerOptions(), transport.PublicHandlerOptions()
+	audited := env.Audit.NewHandlerOption(env.Config.Snapshot)
 	limitCalls := transport.NewCallLimiter()
-	env.Mux.Handle(transport.WritePath, newWriteHandler(component))
+	env.Mux.Handle(transport.WritePath, newWriteHandler(component, env.Audit))
 	serveForwarding(env)
 	env.Mux.Handle(limitCalls(pbconnect.NewRoutingServiceHandler(streamingService{component}, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewQueryServiceHandler(query.NewService(component, snapshots, trees), publicOptions)))
-	env.Mux.Handle(limitCalls(pbconnect.NewSnapshotServiceHandler(snapshots, publicOptions)))
+	env.Mux.Handle(limitCalls(pbconnect.NewSnapshotServiceHandler(snapshots, publicOptions, audited)))
 	env.Mux.Handle(limitCalls(pbconnect.NewSubscriptionServiceHandler(streamingService{component}, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewStatusServiceHandler(status, publicOptions)))
 	env.Mux.Handle(pbconnect.NewNodeServiceHandler(component, options))
-	env.Mux.Handle(pbconnect.NewStorageServiceHandler(component, options))
+	env.Mux.Handle(pbconnect.NewStorageServiceHandler(component, options, audited))
 	env.ExportMetrics(func(samples server.Samples) { addNodeMetrics(samples, component, config, trees) })
 }
 

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/process/audit"
 	"github.com/phasordb/phasordb/internal/server/node"
 	"github.com/phasordb/phasordb/internal/server/node/ingest"
 )
@@ -18,11 +20,11 @@ var writeRequestMemory = budget.Config{
 }
 
 // newWriteHandler serves the write streams of a node, whose requests share writeRequestMemory.
-func newWriteHandler(component *node.Node) http.Handler {
+func newWriteHandler(component *node.Node, log *audit.Log) http.Handler {
 	limit := &transport.InputLimit{Pool: budget.NewPool(task.System, writeRequestMemory), MeasureFrame: ingest.MeasureRequest}
 	return transport.FramedHandler(func(ctx context.Context, conn *transport.Conn) {
 		release := conn.LimitInput(ctx, limit)
 		defer release()
-		component.ServeWrites(ctx, conn)
+		component.ServeWrites(ctx, conn, &audit.WriteAuthorizer{Log: log, Caller: security.GetCaller(ctx)})
 	})
 }

@@ -44,7 +44,9 @@ func serveReplica(ctx context.Context, env *server.Environment, component *repli
 		component.ServeAppends(conn)
 	}))
 	env.Mux.Handle(presence.Pattern, presence.NewHandler(component.OpenPresence))
-	env.Mux.Handle(pbconnect.NewJournalServiceHandler(journalService{component}, transport.HandlerOptions()))
+	forwardAuditLog(env, env.Config)
+	audited := env.Audit.NewHandlerOption(env.Config.Snapshot)
+	env.Mux.Handle(pbconnect.NewJournalServiceHandler(journalService{component}, transport.HandlerOptions(), audited))
 	env.ExportMetrics(func(samples server.Samples) {
 		if status, err := component.GetReplicaStatus(ctx, &pb.GetReplicaStatusRequest{}); err == nil {
 			addReplicaMetrics(samples, id, status, env.Config.Snapshot())

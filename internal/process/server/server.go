@@ -25,6 +25,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/process/access"
+	"github.com/phasordb/phasordb/internal/process/audit"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -53,6 +54,8 @@ type Environment struct {
 	Policy   access.Policy
 	// Config is connected but not loaded.
 	Config *configstore.Store
+	// Audit needs a sink, which the role sets.
+	Audit *audit.Log
 
 	listener     net.Listener
 	metrics      *prometheus.Registry
@@ -99,15 +102,21 @@ func Run(ctx context.Context, options Options, role func(context.Context, *Envir
 	}
 	defer env.Config.Close()
 	env.Dialer.BindCluster(env.Config.ClusterID)
+	env.Audit = audit.NewLog(env.Address)
 	env.registerOperationalHandlers()
 
 	serveContext, stopServing := context.WithCancel(context.Background())
 	defer stopServing()
+	go env.Audit.Run(serveContext)
 	roleContext, stopRole := env.delayStop(ctx, options.ShutdownDelay)
 	defer stopRole(nil)
+	// A node can store entries only until its role returns.
+	defer context.AfterFunc(ctx, env.Audit.Flush)()
+	defer env.Audit.Flush()
 	go holdHeapGoal(roleContext)
 	go limitGarbage(roleContext, options.MemoryLimitBytes)
-	handler := options.Policy.Guard(transport.RequireCluster(env.Config.ClusterID, http.HandlerFunc(env.route)), options.Listen, env.Address)
+	router := transport.RequireCluster(env.Config.ClusterID, http.HandlerFunc(env.route))
+	handler := options.Policy.Guard(router, env.Audit.RecordRefusal, options.Listen, env.Address)
 	go func() { stopRole(transport.Serve(serveContext, options.Policy.WrapListener(listener), handler)) }()
 	go func() {
 		select {
@@ -158,6 +167,8 @@ func (e *Environment) registerOperationalHandlers() {
 	e.Mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, e.metrics}, promhttp.HandlerOpts{}))
 	e.ExportMetrics(func(samples Samples) {
 		samples.AddFlag("ready", "1 once the server has started its role.", e.isReady.Load())
+		samples.AddGauge("audit_queued_entries", "Entries of the audit log that are not yet in the object store.",
+			float64(e.Audit.CountQueuedEntries()))
 		program := buildinfo.Describe()
 		samples.AddGauge("build_info", "1, with the version and the commit of this server as labels.", 1,
 			"version", program.Version, "commit", program.Commit)

@@ -14,6 +14,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/server/node/ingest"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -141,7 +142,7 @@ func (f *fixture) connectWithHello(hello *pb.WriteHello, epoch uint64) *producer
 	p.consume = func(encoded []byte) { p.lastResponse.Store(decodeMessage(encoded, new(pb.WriteResponse))) }
 	go func() {
 		defer p.Close()
-		f.node.ServeWrites(f.t.Context(), p.fakeStream)
+		f.node.ServeWrites(f.t.Context(), p.fakeStream, ingest.Unrestricted)
 	}()
 	p.input <- hello
 	column := &pb.Column{Stream: pb.NewStream(testStream), Epoch: epoch}

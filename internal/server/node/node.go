@@ -24,6 +24,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/server/node/flush"
+	"github.com/phasordb/phasordb/internal/server/node/ingest"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
@@ -289,14 +290,14 @@ func (n *Node) chooseGroup(state *cluster.State) string {
 
 // ServeWrites serves the write stream of a producer, until it fails, a write is refused,
 // the node's journal is closed, or ctx ends. The caller must then close stream.
-func (n *Node) ServeWrites(ctx context.Context, stream transport.Stream) {
+func (n *Node) ServeWrites(ctx context.Context, stream transport.Stream, authorizer ingest.Authorizer) {
 	inc, err := n.getIncarnation()
 	if err != nil {
 		return
 	}
 	cancelClose := n.scheduler.AfterDone(ctx, stream.Close)
 	defer cancelClose()
-	inc.ingest.Serve(inc.ctx, stream)
+	inc.ingest.Serve(inc.ctx, stream, authorizer)
 }
 
 // getIncarnation returns the incarnation that is running.

@@ -172,12 +172,17 @@ func (n *Node) changeSetting(ctx context.Context, name string, value time.Durati
 	return nil
 }
 
-func (n *Node) saveCheckpoint(ctx context.Context, state *cluster.State) error {
+// WaitUntilStoreConfirmed must precede a change to the object store from outside an incarnation.
+func (n *Node) WaitUntilStoreConfirmed(ctx context.Context) error {
 	inc, err := n.getIncarnation()
 	if err != nil {
 		return err
 	}
-	if err := inc.storeGate.WaitUntilConfirmed(ctx); err != nil {
+	return inc.storeGate.WaitUntilConfirmed(ctx)
+}
+
+func (n *Node) saveCheckpoint(ctx context.Context, state *cluster.State) error {
+	if err := n.WaitUntilStoreConfirmed(ctx); err != nil {
 		return err
 	}
 	return n.saveCompleteState(ctx, state)

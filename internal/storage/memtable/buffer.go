@@ -62,6 +62,7 @@ type sealedMutations struct {
 	deletesStream bool
 	deletedName   string // Not part of the stored form.
 	stream        *series.Stream
+	tagChanges    map[string]string // It is replaced, and never modified.
 	chunks        []Chunk
 	deletions     []Deletion
 	// If streamMark is not zero, the deletion of the stream has kept the earlier mutations in superseded.
@@ -260,7 +261,7 @@ func (b *Buffer) Take() Delta {
 }
 
 // SnapshotIdentity is a Snapshot that copies no points. Only DeletesStream,
-// Stream and HasPoints of the result are valid.
+// Stream, TagChanges and HasPoints of the result are valid.
 func (b *Buffer) SnapshotIdentity() Delta { return b.buildDelta(nil) }
 
 func (b *Buffer) buildDelta(tail []byte) Delta {

@@ -14,10 +14,11 @@ const (
 	flagDeletesStream = 1
 	flagDescribed     = 2
 	flagHasMarks      = 4
+	flagChangesTags   = 8
 )
 
 // Delta is an immutable sequence of mutations of one stream, safe for
-// concurrent use. They apply in this order: DeletesStream, Stream, Chunks
+// concurrent use. They apply in this order: DeletesStream, Stream, TagChanges, Chunks
 // interleaved with Deletions, DecodeTail. The zero value changes nothing.
 type Delta struct {
 	sealedMutations
@@ -82,9 +83,15 @@ func (d Delta) AppendBinary(buffer []byte) []byte {
 	if d.HasMarks() {
 		flags |= flagHasMarks
 	}
+	if d.tagChanges != nil {
+		flags |= flagChangesTags
+	}
 	buffer = append(buffer, deltaVersion, flags)
 	if d.stream != nil {
 		buffer = wire.AppendStream(buffer, *d.stream)
+	}
+	if d.tagChanges != nil {
+		buffer = wire.AppendTags(buffer, d.tagChanges)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(chunks)))
 	previousTime := int64(0)
@@ -108,11 +115,14 @@ func (d Delta) AppendBinary(buffer []byte) []byte {
 // data. Every error has series.CodeDataLoss.
 func ParseDelta(data []byte) (Delta, error) {
 	decoder := wire.NewCheckedDecoder(data, deltaVersion)
-	flags := decoder.ReadBounded(flagDeletesStream | flagDescribed | flagHasMarks)
+	flags := decoder.ReadBounded(flagDeletesStream | flagDescribed | flagHasMarks | flagChangesTags)
 	delta := Delta{sizeBytes: len(data)}
 	delta.deletesStream = flags&flagDeletesStream != 0
 	if flags&flagDescribed != 0 {
 		delta.stream = new(decoder.ReadStream())
+	}
+	if flags&flagChangesTags != 0 {
+		delta.tagChanges = decoder.ReadTags()
 	}
 	delta.chunks = make([]Chunk, decoder.ReadCount(summary.MinEncodedBytes+1))
 	previousTime := int64(0)

@@ -24,11 +24,11 @@ func (d Delta) SelectInterval(interval series.Interval) Delta {
 	return selected
 }
 
-// SelectIdentity returns a small delta, of which only DeletesStream, Stream and HasPoints
+// SelectIdentity returns a small delta, of which only DeletesStream, Stream, TagChanges and HasPoints
 // are valid. Unlike that of Buffer.SnapshotIdentity, it can be stored. d must have no tail.
 func (d Delta) SelectIdentity() Delta {
 	var selected Delta
-	selected.deletesStream, selected.stream = d.deletesStream, d.stream
+	selected.deletesStream, selected.stream, selected.tagChanges = d.deletesStream, d.stream, d.tagChanges
 	if len(d.chunks) > 0 {
 		selected.chunks = []Chunk{{Summary: d.chunks[0].Summary}}
 	}

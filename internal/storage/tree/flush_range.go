@@ -192,7 +192,7 @@ func (f *flush) writeCatalog(update *RangeUpdate, root *rangeRoot, stored catalo
 	}
 	hasSameIdentity := func(old, current catalogStream) bool {
 		change, _ := resolveIdentity(update.Deltas[old.id])
-		return old.id == current.id && old.described == current.described && !change.deletesStream
+		return old.id == current.id && old.described == current.described && !change.deletesStream && change.tagChanges == nil
 	}
 	keepsIdentities := !losesNames && root.metadata.isStored() && slices.EqualFunc(stored, updated, hasSameIdentity)
 	if losesNames {

@@ -16,6 +16,8 @@ type identityChange struct {
 	deletesStream bool           // The stored stream is discarded first.
 	createsStream bool           // The stream exists afterwards, whether or not it was stored.
 	stream        *series.Stream // The metadata, unless the stored stream remains and has some.
+	// tagChanges apply to the resulting metadata, in their order.
+	tagChanges []map[string]string
 }
 
 // resolveIdentity also returns the deltas that follow the last stream deletion.
@@ -29,6 +31,9 @@ func resolveIdentity(deltas []memtable.Delta) (change identityChange, effective 
 		if change.stream == nil {
 			change.stream = delta.Stream()
 		}
+		if changes := delta.TagChanges(); changes != nil {
+			change.tagChanges = append(change.tagChanges, changes)
+		}
 		change.createsStream = change.createsStream || change.stream != nil || delta.HasPoints()
 	}
 	return change, effective
@@ -38,14 +43,17 @@ func resolveIdentity(deltas []memtable.Delta) (change identityChange, effective 
 // result is false, for a stream that does not exist.
 func (c identityChange) applyToMetadata(id series.StreamID, stored *series.Stream) (series.Stream, bool) {
 	exists := stored != nil && !c.deletesStream
+	stream := series.Stream{ID: id}
 	switch {
 	case exists && (stored.Name != "" || c.stream == nil):
-		return *stored, true
+		stream = *stored
 	case c.stream != nil:
-		return series.Stream{ID: id, Name: c.stream.Name, Tags: c.stream.Tags}, true
-	default:
-		return series.Stream{ID: id}, c.createsStream
+		stream.Name, stream.Tags = c.stream.Name, c.stream.Tags
 	}
+	for _, changes := range c.tagChanges {
+		stream.Tags = series.ApplyTagChanges(stream.Tags, changes)
+	}
+	return stream, exists || c.createsStream
 }
 
 // part is a subtree or a chunk. The block is set if the part is a leaf in memory.

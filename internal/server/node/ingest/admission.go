@@ -55,6 +55,9 @@ func selectPortion(mutations []pendingMutation, maxCostBytes int64) (selected po
 
 // admitPending journals the pending mutations, and waits for space if mayBlock.
 func (s *session) admitPending(ctx context.Context, mayBlock bool) error {
+	if err := s.waitForAudit(ctx, mayBlock); err != nil {
+		return err
+	}
 	for len(s.pending) > 0 {
 		if err := s.admitPortion(ctx, mayBlock); err != nil {
 			return err

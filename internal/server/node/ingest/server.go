@@ -2,7 +2,7 @@
 // acknowledgement. A request passes these stages in order:
 //
 //  1. layout.go binds its new layouts to the owned ranges.
-//  2. session.go validates its mutations.
+//  2. session.go validates its mutations, and authorization.go has them audited.
 //  3. admission.go divides them into portions, and waits until each has space. window.go shares
 //     the journal's window, which delay.go sizes, and reserve.go keeps space for light producers.
 //  4. sequencer.go checks a portion's ownership, and gives it its position in the journal.
@@ -77,14 +77,14 @@ func NewServer(dependencies Dependencies) *Server {
 }
 
 // Serve handles the requests of one stream, until it fails, a request is refused, or ctx ends.
-func (s *Server) Serve(ctx context.Context, stream transport.Stream) {
+func (s *Server) Serve(ctx context.Context, stream transport.Stream, authorizer Authorizer) {
 	cancelClose := s.dependencies.Scheduler.AfterDone(ctx, stream.Close)
 	defer cancelClose()
 	var hello pb.WriteHello
 	if err := stream.Receive(&hello); err != nil {
 		return
 	}
-	started := newSession(s.dependencies, s.layoutMemory, stream, &hello)
+	started := newSession(s.dependencies, s.layoutMemory, stream, &hello, authorizer)
 	isNewest := s.registerSession(&hello, started)
 	if !isNewest {
 		return

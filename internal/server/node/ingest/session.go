@@ -48,6 +48,10 @@ type session struct {
 	isDiscarding     bool
 	isAwaitingRanges atomic.Bool
 
+	authorizer Authorizer
+	// isAwaitingAudit means that the audit log may lack a pending mutation.
+	isAwaitingAudit bool
+
 	layouts       map[uint64]*boundLayout
 	layoutMemory  *layoutMemory
 	layoutAccount layoutAccount
@@ -74,12 +78,14 @@ func (p pendingMutation) isSlow() bool {
 	return p.mutation.Kind != pb.Mutation_KIND_POINTS || p.layout.memoryBytes > maxLoopLayoutBytes
 }
 
-func newSession(dependencies Dependencies, memory *layoutMemory, stream transport.Stream, hello *pb.WriteHello) *session {
+func newSession(
+	dependencies Dependencies, memory *layoutMemory, stream transport.Stream, hello *pb.WriteHello, authorizer Authorizer,
+) *session {
 	return &session{
 		scheduler: dependencies.Scheduler, journal: dependencies.Journal, buffers: dependencies.Buffers,
 		sequencer: dependencies.Sequencer, onCommitted: dependencies.OnCommitted, onRefused: dependencies.OnRefused,
 		stream: stream, generation: hello.Generation, source: &source{producer: hello.Producer, flow: newFlow()},
-		canResume: hello.FirstGeneration != 0, layouts: map[uint64]*boundLayout{},
+		canResume: hello.FirstGeneration != 0, layouts: map[uint64]*boundLayout{}, authorizer: authorizer,
 		layoutMemory: memory, layoutAccount: layoutAccount{endSession: stream.Close},
 	}
 }
@@ -159,6 +165,9 @@ func (s *session) addPending(ctx context.Context, request *pb.WriteRequest, mayB
 	if !mayBlock && slices.ContainsFunc(mutations, pendingMutation.isSlow) {
 		return transport.ErrWouldBlock
 	}
+	if err := s.recordMutations(ctx, mutations); err != nil {
+		return err
+	}
 	if len(s.pending) == 0 {
 		s.pending, s.receivedAt = mutations, s.scheduler.Now()
 	} else {
@@ -227,7 +236,17 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 		return pendingMutation{}, series.Errorf(series.CodeInvalid,
 			"mutation of kind %v uses the undefined layout %d or carries metadata", received.Kind, received.Layout)
 	}
+	if received.Kind == pb.Mutation_KIND_UPDATE_TAGS {
+		if !s.sequencer.config.GetState().Permits(cluster.FormatVersion2) {
+			return pendingMutation{}, series.Errorf(series.CodeInvalid, "an update of tags needs format version 2; run 'phasordb finalize'")
+		}
+		// A request can be validated twice, so it is not modified.
+		received = &pb.Mutation{Kind: received.Kind, Streams: layout.streams}
+	}
 	pointCount, err := validator.Validate(received, len(layout.ids))
+	if err == nil {
+		err = s.authorizer.CheckPermission(received.Kind)
+	}
 	if err != nil {
 		return pendingMutation{}, err
 	}

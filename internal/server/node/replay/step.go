@@ -119,5 +119,8 @@ func measureDelta(delta memtable.Delta) record.DecodedSize {
 	if stream := delta.Stream(); stream != nil {
 		size.MemoryBytes += record.MeasureMetadata(stream.Name, stream.Tags)
 	}
+	if changes := delta.TagChanges(); changes != nil {
+		size.MemoryBytes += record.MeasureMetadata("", changes)
+	}
 	return size
 }

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+const updateTagsTimeout = 30 * time.Second
+
+// UpdateTags sets the tags in changes on existing streams, and removes those whose value is empty.
+// Other tags remain. It returns when that is durable, and no later write of points undoes it.
+//
+// The update is atomic for each stream. Nothing changes if a stream does not exist,
+// or would get too many tags. It needs the scopes read and write.
+func (c *Client) UpdateTags(ctx context.Context, ids []series.StreamID, changes map[string]string) error {
+	if len(changes) == 0 {
+		return series.Errorf(series.CodeInvalid, "no tag is set or removed")
+	}
+	updates, err := c.planTagUpdates(ctx, ids, changes)
+	if err != nil {
+		return err
+	}
+	writer := c.NewWriterWithContext(ctx, WriterOptions{RetryTimeout: updateTagsTimeout})
+	defer writer.Close()
+	ack := writer.newAck()
+	for _, update := range updates {
+		ack.write.AddTagUpdate(writer.layouts.getLayout(update))
+	}
+	if _, err := writer.submitWrite(ctx, ack); err != nil {
+		return err
+	}
+	return ack.Wait(ctx)
+}
+
+// planTagUpdates returns the streams of ids, with changes as their tags.
+func (c *Client) planTagUpdates(ctx context.Context, ids []series.StreamID, changes map[string]string) ([]series.Stream, error) {
+	stored, err := c.Describe(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	updates := make([]series.Stream, len(ids))
+	for index, stream := range stored {
+		if stream == nil {
+			return nil, series.Errorf(series.CodeNotFound, "stream %s does not exist", ids[index])
+		}
+		updates[index] = series.Stream{ID: stream.ID, Name: stream.Name, Tags: changes}
+		if err := updates[index].Validate(); err != nil {
+			return nil, err
+		}
+		stream.Tags = series.ApplyTagChanges(stream.Tags, changes)
+		if err := stream.Validate(); err != nil {
+			return nil, series.AsError(err).WithPrefix("after the update")
+		}
+	}
+	return updates, nil
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/gateway/export"
+	"github.com/phasordb/phasordb/series"
+)
+
+type tagCommand struct {
+	streamFlags
+	Set    []string `sep:"none" placeholder:"KEY=VALUE" help:"Add or replace a tag. Repeatable."`
+	Remove []string `sep:"none" placeholder:"KEY" help:"Remove a tag. Repeatable."`
+}
+
+func (c *tagCommand) Run(ctx context.Context) error {
+	changes, err := export.ParseTags(c.Set)
+	if err != nil {
+		return err
+	}
+	for _, key := range c.Remove {
+		if changes[key] != "" {
+			return fmt.Errorf("tag %q is in both --set and --remove", key)
+		}
+		changes[key] = ""
+	}
+	if len(changes) == 0 {
+		return fmt.Errorf("pass --set KEY=VALUE or --remove KEY; --tag only selects streams")
+	}
+	return c.withClient(ctx, func(connection *client.Client) error {
+		request := export.Request{Client: connection, Parameters: c.buildParameters()}
+		streamCount, err := request.UpdateTags(ctx, changes)
+		if err == nil {
+			fmt.Printf("Updated the tags of %d streams.\n", streamCount)
+		}
+		return err
+	})
+}
+
+// tagExistingStreams gives tags to those of the imported streams that lack them, because they existed before.
+func tagExistingStreams(ctx context.Context, connection *client.Client, ids []series.StreamID, tags map[string]string) error {
+	if len(tags) == 0 || len(ids) == 0 {
+		return nil
+	}
+	stored, err := connection.Describe(ctx, ids)
+	if series.HasCode(err, series.CodeForbidden) {
+		fmt.Fprintln(os.Stderr, "warning: --tag applies only to new streams, because the token lacks the scope read")
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("the points are stored, but the tags cannot be read: %w", err)
+	}
+	hasTags := series.StreamFilter{Tags: tags}
+	var outdated []series.StreamID
+	for _, stream := range stored {
+		if stream != nil && !hasTags.Matches(*stream) {
+			outdated = append(outdated, stream.ID)
+		}
+	}
+	if len(outdated) == 0 {
+		return nil
+	}
+	if err := connection.UpdateTags(ctx, outdated, tags); err != nil {
+		return fmt.Errorf("the points are stored, but the update of the tags of %d existing streams failed: %w", len(outdated), err)
+	}
+	fmt.Fprintf(os.Stderr, "note: updated the tags of %d existing streams\n", len(outdated))
+	return nil
+}

@@ -1,0 +1,34 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// ReadAuditLog returns the audit entries that the parameters select.
+func (r *Request) ReadAuditLog(ctx context.Context) ([]series.AuditEntry, error) {
+	if err := CheckParameters(r.Parameters, []string{"start", "end", "action", "actor", "stream", "id", "limit"}); err != nil {
+		return nil, err
+	}
+	interval, err := r.parseInterval()
+	if err != nil {
+		return nil, err
+	}
+	filter := series.AuditFilter{Interval: &interval, Action: series.AuditAction(r.Parameters.Get("action")), Actor: r.Parameters.Get("actor")}
+	if filter.Limit, err = strconv.Atoi(cmp.Or(r.Parameters.Get("limit"), "0")); err != nil {
+		return nil, invalidf("limit=%.32q, expected 1 to %d", r.Parameters.Get("limit"), series.MaxAuditLimit)
+	}
+	streams, err := ParseStreams(r.Parameters)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(streams) > 1:
+		return nil, invalidf("%d streams are selected, expected at most one", len(streams))
+	case len(streams) == 1:
+		filter.Stream = streams[0].ID
+	}
+	return r.Client.ReadAuditLog(ctx, filter)
+}

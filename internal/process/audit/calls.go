@@ -1,0 +1,81 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
+	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/series"
+)
+
+// NewHandlerOption returns an option with which an RPC handler records each audited call before it begins.
+// A call that fails gets a second entry.
+func (l *Log) NewHandlerOption(getState func() *cluster.State) connect.HandlerOption {
+	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			caller := security.GetCaller(ctx)
+			// The node that delegates this call has recorded it.
+			isRecorded := request.Spec().Procedure == pbconnect.StorageServiceUndoOwnDeletionsProcedure && caller.Via != ""
+			action, subjects := describeCall(request.Any(), getState)
+			if action == "" || isRecorded {
+				return next(ctx, request)
+			}
+			entry := newEntry(caller, action)
+			if err := l.addEntries(ctx, entry, subjects...); err != nil {
+				return nil, err
+			}
+			l.waitUntilStored(ctx)
+			response, err := next(ctx, request)
+			if err != nil {
+				entry.Error = limitText(err.Error())
+				_ = l.addEntries(ctx, entry, subjects...) // A full queue must not replace the error of the call.
+				l.waitUntilStored(ctx)
+			}
+			return response, err
+		}
+	}))
+}
+
+// describeCall returns the details of each entry of a request, or an empty action if that is not audited.
+func describeCall(message any, getState func() *cluster.State) (_ series.AuditAction, subjects []details) {
+	switch request := message.(type) {
+	case *pb.SetRetentionRequest:
+		return series.AuditSetRetention, []details{{"retention": formatPeriod(request.Retention)}}
+	case *pb.SetUndoPeriodRequest:
+		return series.AuditSetUndoPeriod, []details{{"period": formatPeriod(request.Period)}}
+	case *pb.UndoDeletionsRequest:
+		for _, deletion := range request.Deletions {
+			subjects = append(subjects, describeDeletion(deletion.GetStream().ToSeries(), deletion.GetId()))
+		}
+		return series.AuditUndoDeletion, subjects
+	case *pb.DropDamageRequest:
+		return series.AuditDropDamage, []details{{"range": fmt.Sprint(request.Range)}}
+	case *pb.CreateSnapshotRequest:
+		return series.AuditCreateSnapshot, []details{{"snapshot": limitText(request.Name)}}
+	case *pb.DeleteSnapshotRequest:
+		id := series.SnapshotID(request.Id)
+		subject := details{"snapshot_id": id.String()}
+		if snapshot := getState().FindSnapshot(id); snapshot != nil {
+			subject["snapshot"] = snapshot.Name
+		}
+		return series.AuditDeleteSnapshot, []details{subject}
+	case *pb.AttestRequest:
+		return series.AuditAttest, []details{nil}
+	default:
+		return "", nil
+	}
+}
+
+func formatPeriod(nanoseconds int64) string {
+	if nanoseconds == 0 {
+		return "off"
+	}
+	return textformat.FormatDuration(time.Duration(nanoseconds))
+}

@@ -1,0 +1,198 @@
+// Package audit records who changed what, and whose credentials were refused.
+//
+// Invariant: an operation begins only after its entry is in the queue of a Log, and
+// an entry leaves that queue only when the object store has it.
+package audit
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	maxQueueBytes = 32 << 20
+	maxBatchBytes = 1 << 20
+	// entryBytes and detailBytes estimate the memory of an entry, apart from the text of its details.
+	entryBytes  = 640
+	detailBytes = 48
+	// maxTextLength limits the fields whose text a caller can choose, in characters.
+	maxTextLength = 256
+
+	// Operations do not wait for the sink once an entry has been queued for maxStoreWait.
+	maxStoreWait = 3 * time.Second
+	storeTimeout = 10 * time.Second
+	retryDelay   = time.Second
+)
+
+// Sink stores entries durably. After an error, it is called with the same entries again.
+type Sink func(context.Context, []series.AuditEntry) error
+
+// Log is the queue of one server's entries. It is safe for concurrent use.
+type Log struct {
+	server  string
+	sink    atomic.Pointer[Sink]
+	hasWork task.Signal
+
+	mutex       sync.Mutex
+	queue       []series.AuditEntry
+	queueBytes  int
+	lastTime    int64
+	isFailing   bool
+	hasProgress task.Broadcast
+
+	refusals refusalWindow
+}
+
+// NewLog returns the log of the server at an address. It stores nothing without SetSink and Run.
+func NewLog(server string) *Log { return &Log{server: server, hasWork: task.NewSignal()} }
+
+// SetSink selects where the entries are stored.
+func (l *Log) SetSink(sink Sink) { l.sink.Store(&sink) }
+
+// CountQueuedEntries returns the number of entries that are not yet stored.
+func (l *Log) CountQueuedEntries() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.queue)
+}
+
+// details is the type of series.AuditEntry.Details.
+type details = map[string]string
+
+func newEntry(caller security.Caller, action series.AuditAction) series.AuditEntry {
+	return series.AuditEntry{Action: action, Actor: limitText(caller.Actor), Address: limitText(caller.Address), Via: caller.Via}
+}
+
+func limitText(text string) string {
+	return strings.ToValidUTF8(fmt.Sprintf("%.*s", maxTextLength, text), "?")
+}
+
+func measureEntry(entry series.AuditEntry) int {
+	sizeBytes := entryBytes
+	for key, value := range entry.Details {
+		sizeBytes += detailBytes + len(key) + len(value)
+	}
+	return sizeBytes
+}
+
+// addEntries queues a copy of entry for each of subjects. It fails if the queue stays full.
+func (l *Log) addEntries(ctx context.Context, entry series.AuditEntry, subjects ...details) error {
+	for _, subject := range subjects {
+		entry.Details = subject
+		if l.addEntry(entry) == nil {
+			continue
+		}
+		l.waitUntilStored(ctx) // One request can have more entries than the queue holds.
+		if err := l.addEntry(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addEntry sets the time and the server of entry, and queues it. It fails if the queue is full.
+func (l *Log) addEntry(entry series.AuditEntry) error {
+	if err := l.enqueueEntry(entry); err != nil {
+		return err
+	}
+	slog.Info("audit", "action", entry.Action, "actor", entry.Actor, "address", entry.Address, "via", entry.Via,
+		"details", entry.Details, "error", entry.Error)
+	l.hasWork.Notify()
+	return nil
+}
+
+func (l *Log) enqueueEntry(entry series.AuditEntry) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queueBytes >= maxQueueBytes {
+		return series.Errorf(series.CodeOverloaded, "server %s has %d audit entries that are not yet stored", l.server, len(l.queue))
+	}
+	l.lastTime = max(time.Now().UnixNano(), l.lastTime+1)
+	entry.Time, entry.Server = l.lastTime, l.server
+	l.queue = append(l.queue, entry)
+	l.queueBytes += measureEntry(entry)
+	return nil
+}
+
+// waitUntilStored returns when the earlier entries are stored, or the sink fails
+// or is slow. An outage of the object store thus blocks no operation.
+func (l *Log) waitUntilStored(ctx context.Context) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for lastTime := l.lastTime; len(l.queue) > 0 && l.queue[0].Time <= lastTime && !l.isFailing; {
+		age := max(time.Since(time.Unix(0, l.queue[0].Time)), 0)
+		hasProgress := l.hasProgress.Next()
+		l.mutex.Unlock()
+		waitContext, cancel := context.WithTimeout(ctx, maxStoreWait-age)
+		isNotified := task.System.Wait(waitContext, hasProgress)
+		cancel()
+		l.mutex.Lock()
+		if !isNotified {
+			return
+		}
+	}
+}
+
+// Flush precedes the exit of the server.
+func (l *Log) Flush() {
+	l.closeRefusalWindow()
+	l.waitUntilStored(context.Background())
+}
+
+// Run stores the queued entries until ctx ends. Those that arrive during one call of the sink share the next.
+func (l *Log) Run(ctx context.Context) {
+	for task.System.Wait(ctx, l.hasWork) {
+		for batch := l.selectBatch(); len(batch) > 0; batch = l.selectBatch() {
+			for !l.storeBatch(ctx, batch) {
+				if !task.System.Sleep(ctx, retryDelay) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (l *Log) selectBatch() []series.AuditEntry {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	count := 0
+	for sizeBytes := 0; count < len(l.queue) && sizeBytes < maxBatchBytes; count++ {
+		sizeBytes += measureEntry(l.queue[count])
+	}
+	return l.queue[:count:count]
+}
+
+// storeBatch removes batch from the front of the queue if the sink accepts it.
+func (l *Log) storeBatch(ctx context.Context, batch []series.AuditEntry) (isStored bool) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	sink := l.sink.Load()
+	if sink == nil {
+		return false
+	}
+	err := (*sink)(ctx, batch)
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err == nil {
+		for _, entry := range batch {
+			l.queueBytes -= measureEntry(entry)
+		}
+		l.queue = slices.Delete(l.queue, 0, len(batch))
+	} else if !l.isFailing {
+		slog.Warn("cannot store the audit log; retrying", "error", err)
+	}
+	l.isFailing = err != nil
+	l.hasProgress.Notify()
+	return err == nil
+}

@@ -1,0 +1,80 @@
+package audit
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/series"
+)
+
+var mutationActions = map[pb.Mutation_Kind]series.AuditAction{
+	pb.Mutation_KIND_DELETE_INTERVAL: series.AuditDeletePoints,
+	pb.Mutation_KIND_DELETE_STREAM:   series.AuditDeleteStream,
+	pb.Mutation_KIND_UPDATE_TAGS:     series.AuditUpdateTags,
+}
+
+// WriteAuthorizer implements ingest.Authorizer for the write stream of one caller.
+type WriteAuthorizer struct {
+	Log    *Log
+	Caller security.Caller
+}
+
+// CheckPermission refuses a kind of mutation whose scope the caller lacks.
+func (a *WriteAuthorizer) CheckPermission(kind pb.Mutation_Kind) error {
+	scope := security.ScopeDelete
+	if kind == pb.Mutation_KIND_POINTS || kind == pb.Mutation_KIND_UPDATE_TAGS {
+		scope = security.ScopeWrite
+	}
+	err := a.Caller.RequireScope(scope)
+	if err != nil {
+		a.Log.RecordRefusal(a.Caller, "mutation "+kind.String(), err)
+	}
+	return err
+}
+
+// RecordMutation queues an entry for each of streams.
+func (a *WriteAuthorizer) RecordMutation(ctx context.Context, mutation *pb.Mutation, streams []*pb.Stream) error {
+	subjects := make([]details, len(streams))
+	for index, stream := range streams {
+		subjects[index] = describeMutation(mutation, stream.ToSeries())
+	}
+	return a.Log.addEntries(ctx, newEntry(a.Caller, mutationActions[mutation.Kind]), subjects...)
+}
+
+// WaitUntilRecorded waits for the queued entries, unless the object store fails or is slow.
+func (a *WriteAuthorizer) WaitUntilRecorded(ctx context.Context) { a.Log.waitUntilStored(ctx) }
+
+func describeStream(stream series.Stream) details {
+	subject := details{"stream_id": stream.ID.String()}
+	if stream.Name != "" {
+		subject["stream"] = limitText(stream.Name)
+	}
+	return subject
+}
+
+func describeDeletion(stream series.Stream, deletionID uint64) details {
+	subject := describeStream(stream)
+	if deletionID != 0 {
+		subject["deletion"] = series.DeletionID(deletionID).String()
+	}
+	return subject
+}
+
+func describeMutation(mutation *pb.Mutation, stream series.Stream) details {
+	if mutation.Kind == pb.Mutation_KIND_UPDATE_TAGS {
+		subject := describeStream(stream)
+		for key, value := range stream.Tags {
+			subject["tag:"+key] = value
+		}
+		return subject
+	}
+	subject := describeDeletion(stream, mutation.DeletionId)
+	if mutation.Kind == pb.Mutation_KIND_DELETE_INTERVAL {
+		interval := mutation.Interval.ToSeries()
+		subject["start"] = strconv.FormatInt(interval.Start, 10)
+		subject["end"] = strconv.FormatInt(interval.End, 10)
+	}
+	return subject
+}

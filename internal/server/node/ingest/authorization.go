@@ -1,0 +1,56 @@
+package ingest
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+)
+
+// Authorizer checks and audits the mutations of one connection.
+type Authorizer interface {
+	// CheckPermission does not block.
+	CheckPermission(pb.Mutation_Kind) error
+	// RecordMutation receives each valid mutation that is not a write of points. An error refuses it.
+	RecordMutation(_ context.Context, _ *pb.Mutation, streams []*pb.Stream) error
+	// WaitUntilRecorded is called before such mutations are journaled.
+	WaitUntilRecorded(context.Context)
+}
+
+// Unrestricted is an Authorizer that permits everything, and records nothing.
+var Unrestricted Authorizer = unrestricted{}
+
+type unrestricted struct{}
+
+func (unrestricted) CheckPermission(pb.Mutation_Kind) error { return nil }
+
+func (unrestricted) RecordMutation(context.Context, *pb.Mutation, []*pb.Stream) error { return nil }
+
+func (unrestricted) WaitUntilRecorded(context.Context) {}
+
+func (s *session) recordMutations(ctx context.Context, mutations []pendingMutation) error {
+	for _, pending := range mutations {
+		if pending.mutation.Kind == pb.Mutation_KIND_POINTS {
+			continue
+		}
+		s.isAwaitingAudit = true
+		if err := s.authorizer.RecordMutation(ctx, pending.mutation, pending.layout.streams); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForAudit lets all pending mutations share one wait.
+func (s *session) waitForAudit(ctx context.Context, mayBlock bool) error {
+	if !s.isAwaitingAudit {
+		return nil
+	}
+	if !mayBlock {
+		return transport.ErrWouldBlock
+	}
+	s.authorizer.WaitUntilRecorded(ctx)
+	// The wait says nothing about the load of the node, so it is not part of the queue time.
+	s.isAwaitingAudit, s.receivedAt = false, s.scheduler.Now()
+	return nil
+}

@@ -1,0 +1,24 @@
+package memtable
+
+import (
+	"maps"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// UpdateTags passes update.Tags to series.ApplyTagChanges. It first creates the stream if that does not
+// exist. A later Describe then has no effect, so the result does not depend on where a flush divides the mutations.
+func (b *Buffer) UpdateTags(update series.Stream) {
+	b.Describe(series.Stream{ID: update.ID, Name: update.Name})
+	changes := make(map[string]string, len(b.sealed.tagChanges)+len(update.Tags))
+	maps.Copy(changes, b.sealed.tagChanges)
+	for key, value := range update.Tags {
+		changes[key] = value
+		b.sealedBytes += len(key) + len(value)
+	}
+	b.sealed.tagChanges = changes
+	b.sealedBytes += MeasureStream(update)
+}
+
+// TagChanges returns the changes that apply to the tags after Stream, or nil.
+func (d Delta) TagChanges() map[string]string { return d.tagChanges }
