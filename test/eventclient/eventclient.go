@@ -17,15 +17,24 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// A server sends an event at least every 200 ms, so one that is silent for silenceTimeout has failed.
-const silenceTimeout = 2 * time.Second
+// Request describes a subscription.
+type Request struct {
+	Send       func(*http.Request) (*http.Response, error)
+	BaseURL    string
+	Parameters url.Values
+	// Cursor is empty to start now.
+	Cursor string
+	// The subscription fails if the server is silent for SilenceTimeout, except before the first cursor.
+	SilenceTimeout time.Duration
+}
 
 // Subscription is one request for server-sent events.
 type Subscription struct {
-	lines   *bufio.Scanner
-	body    io.Closer
-	cancel  context.CancelFunc
-	silence *time.Timer
+	lines          *bufio.Scanner
+	body           io.Closer
+	cancel         context.CancelFunc
+	silence        *time.Timer
+	silenceTimeout time.Duration
 }
 
 // Event is a server-sent event.
@@ -34,18 +43,21 @@ type Event struct {
 	Data     []byte
 }
 
-// Open sends the request with send. cursor may be empty. The subscription ends with ctx.
-func Open(
-	ctx context.Context, send func(*http.Request) (*http.Response, error), baseURL string, parameters url.Values, cursor string,
-) (*Subscription, error) {
+// Open returns a subscription that ends with ctx.
+func Open(ctx context.Context, r Request) (*Subscription, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &Subscription{body: http.NoBody, cancel: cancel, silence: time.AfterFunc(silenceTimeout, cancel)}
+	s := &Subscription{body: http.NoBody, cancel: cancel, silenceTimeout: r.SilenceTimeout}
+	s.silence = time.AfterFunc(r.SilenceTimeout, cancel)
 	defer s.silence.Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, baseURL+"/v1/subscribe", strings.NewReader(parameters.Encode()))
+	if r.Cursor == "" {
+		s.silence.Stop() // A new subscription waits for the owners of all ranges.
+	}
+	form := strings.NewReader(r.Parameters.Encode())
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.BaseURL+"/v1/subscribe", form)
 	if err == nil {
 		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-		request.Header.Set("Last-Event-ID", cursor)
-		err = s.acceptResponse(send(request))
+		request.Header.Set("Last-Event-ID", r.Cursor)
+		err = s.acceptResponse(r.Send(request))
 	}
 	if err != nil {
 		s.Close()
@@ -86,7 +98,7 @@ func (s *Subscription) Close() {
 
 // ReadEvent returns the next complete event.
 func (s *Subscription) ReadEvent() (event Event, _ error) {
-	s.silence.Reset(silenceTimeout)
+	s.silence.Reset(s.silenceTimeout)
 	defer s.silence.Stop()
 	for s.lines.Scan() {
 		switch field, value, _ := bytes.Cut(s.lines.Bytes(), []byte(": ")); string(field) {

@@ -2,6 +2,7 @@ package events
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,4 +73,30 @@ func TestALargeBatchHasShortEventsAndItsCursorInTheLast(t *testing.T) {
 		}
 	}
 	require.Equal(t, change.Times, actualTimes)
+}
+
+// BenchmarkEncoder encodes the frames of one node, as they arrive and with a backlog.
+func BenchmarkEncoder(b *testing.B) {
+	frame := series.Change{Times: []int64{1_800_000_000_008_333_333}}
+	for index := range 625 {
+		frame.Streams = append(frame.Streams, series.Named(fmt.Sprintf("grid/substation-%03d/pmu-1/VA_MAG", index)))
+		frame.Values = append(frame.Values, float64(float32(7200+float64(index)/7)))
+	}
+	frame.Values = slices.Clip(frame.Values)
+	for _, frameCount := range []int{1, 6} {
+		b.Run(fmt.Sprint("frames=", frameCount), func(b *testing.B) {
+			sizeBytes := 0
+			encoder := NewEncoder("", nil, func(event Event) error {
+				sizeBytes += len(event.Data)
+				return nil
+			})
+			batch := series.ChangeBatch{Changes: slices.Repeat([]series.Change{frame}, frameCount)}
+			for b.Loop() {
+				require.NoError(b, encoder.EncodeBatch(batch))
+			}
+			pointCount := float64(b.N * frameCount * len(frame.Streams))
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/pointCount, "ns/point")
+			b.ReportMetric(float64(sizeBytes)/pointCount, "B/point")
+		})
+	}
 }

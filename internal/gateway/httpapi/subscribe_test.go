@@ -22,7 +22,9 @@ func (s *testServer) subscribe(t *testing.T, query, cursor string) (*eventclient
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
-	subscription, err := eventclient.Open(ctx, http.DefaultClient.Do, s.url, parameters, cursor)
+	subscription, err := eventclient.Open(ctx, eventclient.Request{
+		Send: http.DefaultClient.Do, BaseURL: s.url, Parameters: parameters, Cursor: cursor, SilenceTimeout: time.Minute,
+	})
 	require.NoError(t, err)
 	t.Cleanup(subscription.Close)
 	first, err := subscription.ReadEvent()

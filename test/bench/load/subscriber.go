@@ -18,7 +18,10 @@ import (
 	"github.com/phasordb/phasordb/test/eventclient"
 )
 
-const deliveryPollInterval = 100 * time.Millisecond
+const (
+	deliveryPollInterval = 100 * time.Millisecond
+	eventSilenceTimeout  = 2 * time.Second
+)
 
 // subscriber is one subscription, with its own client.
 type subscriber struct {
@@ -96,7 +99,10 @@ func (s *subscriber) open(ctx context.Context, cursor string) (eventclient.Sourc
 		parameters.Set("prefix", prefix)
 	}
 	owners := s.client.Owners()
-	return eventclient.Open(ctx, s.dialer.Do, s.dialer.URL(owners[rand.IntN(len(owners))].Address), parameters, cursor)
+	return eventclient.Open(ctx, eventclient.Request{
+		Send: s.dialer.Do, BaseURL: s.dialer.URL(owners[rand.IntN(len(owners))].Address),
+		Parameters: parameters, Cursor: cursor, SilenceTimeout: eventSilenceTimeout,
+	})
 }
 
 func (s *subscriber) recordBatch(batch series.ChangeBatch) {

@@ -22,7 +22,9 @@ const requestTimeout = 2 * time.Second
 var pinned = history.Span{IsPinned: true}
 
 // pickAddress returns any node that was ever an owner, even if it is now paused, fenced or down.
-func (r *Recorder) pickAddress(random *rand.Rand) string {
+func (r *Recorder) pickAddress(random *rand.Rand) string { return pick(random, r.listAddresses()) }
+
+func (r *Recorder) listAddresses() []string {
 	owners := r.connection.Owners()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -31,7 +33,7 @@ func (r *Recorder) pickAddress(random *rand.Rand) string {
 			r.addresses = append(r.addresses, owner.Address)
 		}
 	}
-	return pick(random, r.addresses)
+	return r.addresses
 }
 
 // startHTTPWriters appends to the streams posted, and overwrites points of the streams shared.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,7 +19,7 @@ import (
 	"github.com/phasordb/phasordb/test/history"
 )
 
-// The subscriber that uses HTTP moves to another node after at most maxConnectionAge.
+// The subscriber that uses HTTP moves to the next node after at most maxConnectionAge.
 const maxConnectionAge = 4 * time.Second
 
 // subscriber follows all streams of a recorder.
@@ -43,8 +44,14 @@ func (r *Recorder) startSubscribers(ctx context.Context) error {
 	r.startSubscriber("client subscription", func(ctx context.Context, cursor string) (eventclient.Source, error) {
 		return r.connection.Subscribe(ctx, client.SubscribeOptions{IDs: series.ListIDs(r.streams), Cursor: cursor})
 	})
+	var address string
 	r.startSubscriber("http subscription", func(ctx context.Context, cursor string) (eventclient.Source, error) {
-		source, err := eventclient.Open(ctx, r.dialer.Do, r.dialer.URL(r.pickAddress(random)), url.Values{"prefix": {r.prefix}}, cursor)
+		addresses := r.listAddresses()
+		address = addresses[(slices.Index(addresses, address)+1)%len(addresses)]
+		source, err := eventclient.Open(ctx, eventclient.Request{
+			Send: r.dialer.Do, BaseURL: r.dialer.URL(address),
+			Parameters: url.Values{"prefix": {r.prefix}}, Cursor: cursor, SilenceTimeout: requestTimeout,
+		})
 		if err == nil {
 			time.AfterFunc(time.Duration(random.Int64N(int64(maxConnectionAge))), source.Interrupt)
 		}
