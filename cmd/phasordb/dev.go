@@ -22,6 +22,7 @@ type devCommand struct {
 	JournalGroupSize int    `help:"The replicas in each journal group, fixed at the first start. The default is 3."`
 	Ranges           int    `help:"The number of hash ranges, fixed at the first start. The default is 256 for each node."`
 	ObjectStore      string `placeholder:"URL" help:"A file:// or s3:// URL. The default is a directory in the data directory."`
+	OpenBackup       bool   `help:"At the first start, open the result of 'phasordb backup-data' in --object-store."`
 }
 
 func (c *devCommand) Run(ctx context.Context) error {
@@ -36,7 +37,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 		Cluster: localcluster.Config{
 			Binary: binary, DataDirectory: c.DataDir, ObjectStoreURL: c.ObjectStore, Restart: !c.NoRestart, Secure: c.Secure,
 			NodeCount: c.Nodes, JournalGroupCount: c.JournalGroups, JournalGroupSize: c.JournalGroupSize, RangeCount: c.Ranges,
-			Finalize: true,
+			Finalize: true, OpensBackup: c.OpenBackup,
 		},
 		Port: c.HTTPPort, Demo: c.Demo, OnReady: c.printBanner,
 	})

@@ -33,18 +33,19 @@ type commands struct {
 	Deletions deletionsCommand `cmd:"" group:"Client commands" help:"List and undo deletions."`
 	Collect   collectCommand   `cmd:"" group:"Client commands" help:"Receive IEEE C37.118 data from PMUs and store it."`
 
-	Verify    verifyCommand    `cmd:"" group:"Operations" help:"Check the checksums and summaries of all stored data."`
-	Retention retentionCommand `cmd:"" group:"Operations" help:"Print or set the age at which the cluster deletes points."`
-	Audit     auditCommand     `cmd:"" group:"Operations" help:"Print who deleted or changed what, and the refused credentials."`
-	Certs     certsCommand     `cmd:"" group:"Operations" help:"Create the certificates for TLS."`
-	Token     tokenCommand     `cmd:"" group:"Operations" help:"Create, list and revoke tokens."`
-	Drain     drainCommand     `cmd:"" group:"Operations" help:"Move all work off a node or a journal group."`
-	Readmit   readmitCommand   `cmd:"" group:"Operations" help:"End the exclusion or the probation of a host."`
-	Forget    forgetCommand    `cmd:"" group:"Operations" help:"Stop reporting a node or a coordinator that was removed permanently."`
-	Finalize  finalizeCommand  `cmd:"" group:"Operations" help:"Complete a rolling upgrade. After that, no rollback is possible."`
-	Backup    backupCommand    `cmd:"" group:"Operations" help:"Save the config store to a file."`
-	Restore   restoreCommand   `cmd:"" group:"Operations" help:"Rebuild a lost config store from the object store, the journals and a backup."`
-	Attest    attestCommand    `cmd:"" group:"Operations" help:"Declare that a restarted journal replica's disk is intact, to unblock a takeover."`
+	Verify     verifyCommand     `cmd:"" group:"Operations" help:"Check the checksums and summaries of all stored data."`
+	Retention  retentionCommand  `cmd:"" group:"Operations" help:"Print or set the age at which the cluster deletes points."`
+	Audit      auditCommand      `cmd:"" group:"Operations" help:"Print who deleted or changed what, and the refused credentials."`
+	Certs      certsCommand      `cmd:"" group:"Operations" help:"Create the certificates for TLS."`
+	Token      tokenCommand      `cmd:"" group:"Operations" help:"Create, list and revoke tokens."`
+	Drain      drainCommand      `cmd:"" group:"Operations" help:"Move all work off a node or a journal group."`
+	Readmit    readmitCommand    `cmd:"" group:"Operations" help:"End the exclusion or the probation of a host."`
+	Forget     forgetCommand     `cmd:"" group:"Operations" help:"Stop reporting a node or a coordinator that was removed permanently."`
+	Finalize   finalizeCommand   `cmd:"" group:"Operations" help:"Complete a rolling upgrade. After that, no rollback is possible."`
+	Backup     backupCommand     `cmd:"" group:"Operations" help:"Save the config store to a file."`
+	BackupData backUpDataCommand `cmd:"" group:"Operations" help:"Copy all data to another object store, incrementally."`
+	Restore    restoreCommand    `cmd:"" group:"Operations" help:"Rebuild a lost config store from the object store, the journals and a backup."`
+	Attest     attestCommand     `cmd:"" group:"Operations" help:"Declare that a restarted journal replica's disk is intact, to unblock a takeover."`
 }
 
 func main() {

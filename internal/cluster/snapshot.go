@@ -39,6 +39,15 @@ func (s *State) ListSnapshots() []*Snapshot {
 	})
 }
 
+// ListRoots returns the root of each range of a state that is not partial.
+func (s *State) ListRoots() [][]byte {
+	roots := make([][]byte, len(s.Ranges))
+	for index, record := range s.Ranges {
+		roots[index] = record.Root
+	}
+	return roots
+}
+
 // FindSnapshot returns the snapshot with the given ID, complete or not, or nil.
 func (s *State) FindSnapshot(id series.SnapshotID) *Snapshot {
 	for _, snapshot := range s.Snapshots {

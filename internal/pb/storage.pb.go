@@ -767,7 +767,7 @@ var File_phasordb_v1_storage_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x19phasordb/v1/storage.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"F\n" +
+	"\x19phasordb/v1/storage.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/backup.proto\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"F\n" +
 	"\x0eGetPinsRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"h\n" +
@@ -810,7 +810,7 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\bis_found\x18\x02 \x01(\bR\aisFound\"3\n" +
 	"\x13SetRetentionRequest\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\"\x16\n" +
-	"\x14SetRetentionResponse2\x99\a\n" +
+	"\x14SetRetentionResponse2\xb7\b\n" +
 	"\x0eStorageService\x12D\n" +
 	"\aGetPins\x12\x1b.phasordb.v1.GetPinsRequest\x1a\x1c.phasordb.v1.GetPinsResponse\x12G\n" +
 	"\bRelocate\x12\x1c.phasordb.v1.RelocateRequest\x1a\x1d.phasordb.v1.RelocateResponse\x12P\n" +
@@ -820,7 +820,11 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\fMeasureStore\x12 .phasordb.v1.MeasureStoreRequest\x1a!.phasordb.v1.MeasureStoreResponse\x12J\n" +
 	"\tFindProbe\x12\x1d.phasordb.v1.FindProbeRequest\x1a\x1e.phasordb.v1.FindProbeResponse\x12S\n" +
 	"\fSetRetention\x12 .phasordb.v1.SetRetentionRequest\x1a!.phasordb.v1.SetRetentionResponse\x12V\n" +
-	"\rCaptureRanges\x12!.phasordb.v1.CaptureRangesRequest\x1a\".phasordb.v1.CaptureRangesResponse\x12V\n" +
+	"\rCaptureRanges\x12!.phasordb.v1.CaptureRangesRequest\x1a\".phasordb.v1.CaptureRangesResponse\x12M\n" +
+	"\n" +
+	"BackUpData\x12\x1e.phasordb.v1.BackUpDataRequest\x1a\x1f.phasordb.v1.BackUpDataResponse\x12M\n" +
+	"\n" +
+	"CopyRanges\x12\x1e.phasordb.v1.CopyRangesRequest\x1a\x1f.phasordb.v1.CopyRangesResponse\x12V\n" +
 	"\rUndoDeletions\x12!.phasordb.v1.UndoDeletionsRequest\x1a\".phasordb.v1.UndoDeletionsResponse\x12Y\n" +
 	"\x10UndoOwnDeletions\x12!.phasordb.v1.UndoDeletionsRequest\x1a\".phasordb.v1.UndoDeletionsResponse\x12V\n" +
 	"\rSetUndoPeriod\x12!.phasordb.v1.SetUndoPeriodRequest\x1a\".phasordb.v1.SetUndoPeriodResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
@@ -857,11 +861,15 @@ var file_phasordb_v1_storage_proto_goTypes = []any{
 	(*Stream)(nil),                // 15: phasordb.v1.Stream
 	(*Interval)(nil),              // 16: phasordb.v1.Interval
 	(*CaptureRangesRequest)(nil),  // 17: phasordb.v1.CaptureRangesRequest
-	(*UndoDeletionsRequest)(nil),  // 18: phasordb.v1.UndoDeletionsRequest
-	(*SetUndoPeriodRequest)(nil),  // 19: phasordb.v1.SetUndoPeriodRequest
-	(*CaptureRangesResponse)(nil), // 20: phasordb.v1.CaptureRangesResponse
-	(*UndoDeletionsResponse)(nil), // 21: phasordb.v1.UndoDeletionsResponse
-	(*SetUndoPeriodResponse)(nil), // 22: phasordb.v1.SetUndoPeriodResponse
+	(*BackUpDataRequest)(nil),     // 18: phasordb.v1.BackUpDataRequest
+	(*CopyRangesRequest)(nil),     // 19: phasordb.v1.CopyRangesRequest
+	(*UndoDeletionsRequest)(nil),  // 20: phasordb.v1.UndoDeletionsRequest
+	(*SetUndoPeriodRequest)(nil),  // 21: phasordb.v1.SetUndoPeriodRequest
+	(*CaptureRangesResponse)(nil), // 22: phasordb.v1.CaptureRangesResponse
+	(*BackUpDataResponse)(nil),    // 23: phasordb.v1.BackUpDataResponse
+	(*CopyRangesResponse)(nil),    // 24: phasordb.v1.CopyRangesResponse
+	(*UndoDeletionsResponse)(nil), // 25: phasordb.v1.UndoDeletionsResponse
+	(*SetUndoPeriodResponse)(nil), // 26: phasordb.v1.SetUndoPeriodResponse
 }
 var file_phasordb_v1_storage_proto_depIdxs = []int32{
 	6,  // 0: phasordb.v1.VerifyRangeResponse.damages:type_name -> phasordb.v1.Damage
@@ -875,22 +883,26 @@ var file_phasordb_v1_storage_proto_depIdxs = []int32{
 	11, // 8: phasordb.v1.StorageService.FindProbe:input_type -> phasordb.v1.FindProbeRequest
 	13, // 9: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
 	17, // 10: phasordb.v1.StorageService.CaptureRanges:input_type -> phasordb.v1.CaptureRangesRequest
-	18, // 11: phasordb.v1.StorageService.UndoDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
-	18, // 12: phasordb.v1.StorageService.UndoOwnDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
-	19, // 13: phasordb.v1.StorageService.SetUndoPeriod:input_type -> phasordb.v1.SetUndoPeriodRequest
-	1,  // 14: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
-	3,  // 15: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
-	5,  // 16: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
-	8,  // 17: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
-	10, // 18: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
-	12, // 19: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
-	14, // 20: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
-	20, // 21: phasordb.v1.StorageService.CaptureRanges:output_type -> phasordb.v1.CaptureRangesResponse
-	21, // 22: phasordb.v1.StorageService.UndoDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
-	21, // 23: phasordb.v1.StorageService.UndoOwnDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
-	22, // 24: phasordb.v1.StorageService.SetUndoPeriod:output_type -> phasordb.v1.SetUndoPeriodResponse
-	14, // [14:25] is the sub-list for method output_type
-	3,  // [3:14] is the sub-list for method input_type
+	18, // 11: phasordb.v1.StorageService.BackUpData:input_type -> phasordb.v1.BackUpDataRequest
+	19, // 12: phasordb.v1.StorageService.CopyRanges:input_type -> phasordb.v1.CopyRangesRequest
+	20, // 13: phasordb.v1.StorageService.UndoDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
+	20, // 14: phasordb.v1.StorageService.UndoOwnDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
+	21, // 15: phasordb.v1.StorageService.SetUndoPeriod:input_type -> phasordb.v1.SetUndoPeriodRequest
+	1,  // 16: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
+	3,  // 17: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
+	5,  // 18: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
+	8,  // 19: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
+	10, // 20: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
+	12, // 21: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
+	14, // 22: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
+	22, // 23: phasordb.v1.StorageService.CaptureRanges:output_type -> phasordb.v1.CaptureRangesResponse
+	23, // 24: phasordb.v1.StorageService.BackUpData:output_type -> phasordb.v1.BackUpDataResponse
+	24, // 25: phasordb.v1.StorageService.CopyRanges:output_type -> phasordb.v1.CopyRangesResponse
+	25, // 26: phasordb.v1.StorageService.UndoDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
+	25, // 27: phasordb.v1.StorageService.UndoOwnDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
+	26, // 28: phasordb.v1.StorageService.SetUndoPeriod:output_type -> phasordb.v1.SetUndoPeriodResponse
+	16, // [16:29] is the sub-list for method output_type
+	3,  // [3:16] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -901,6 +913,7 @@ func file_phasordb_v1_storage_proto_init() {
 	if File_phasordb_v1_storage_proto != nil {
 		return
 	}
+	file_phasordb_v1_backup_proto_init()
 	file_phasordb_v1_common_proto_init()
 	file_phasordb_v1_snapshot_proto_init()
 	file_phasordb_v1_undo_proto_init()

@@ -90,6 +90,9 @@ func (n *Node) runComponent(
 		NewTreeStore: func(objects objectstore.Store, _ int64) node.TreeStore {
 			return tree.NewSerialStore(scheduler, objects)
 		},
+		OpenBackupStore: func(context.Context, string) (objectstore.Store, error) {
+			return n.Host.objectRoute.Connect(endpoint.Process, n.cluster.BackupBucket), nil
+		},
 		NewPresenceCheck: func() storeidentity.PresenceCheck { return presenceCheck{scheduler, objects} },
 	}
 	config := n.cluster.Settings.Node

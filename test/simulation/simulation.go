@@ -64,6 +64,8 @@ type Cluster struct {
 	Bucket       *remotestore.Bucket
 	// OperatorBucket is the object store of the next restore.
 	OperatorBucket *remotestore.Bucket
+	// BackupBucket is the destination of every data backup.
+	BackupBucket *remotestore.Bucket
 
 	loop    *virtual.Loop
 	random  *rand.Rand
@@ -128,7 +130,7 @@ func (s Scenario) Run(seed uint64, trace io.Writer) Result {
 func (c *Cluster) createCluster() {
 	c.loop.DrawTaskDelay = c.drawTaskDelay
 	c.network = network.New(c.loop, c.drawNetworkLatency)
-	c.Bucket = remotestore.NewBucket()
+	c.Bucket, c.BackupBucket = remotestore.NewBucket(), remotestore.NewBucket()
 	c.OperatorHost, c.OperatorBucket = c.addHost("operator"), c.Bucket
 	c.operator = c.OperatorHost.link.NewEndpoint(c.loop.NewProcess("operator"))
 	c.addCoordinators()

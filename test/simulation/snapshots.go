@@ -26,6 +26,7 @@ var snapshotOperations = []fault{
 	makeFault("partial snapshot", func(c *Cluster) { c.startOperation(func() { c.CreateSnapshot(c.drawSelection()) }) }),
 	{"deletion of a snapshot", (*Cluster).deleteOldestSnapshot},
 	undoOperation,
+	backupOperation,
 }
 
 // namedSnapshot is a snapshot whose creation was acknowledged.

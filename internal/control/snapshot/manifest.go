@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -26,7 +27,16 @@ type Roots = [][]byte
 // FormatPrefix returns the start of the names of all objects that belong to a snapshot.
 func FormatPrefix(id series.SnapshotID) string { return Prefix + id.String() + "/" }
 
-func formatManifestName(id series.SnapshotID) string { return FormatPrefix(id) + "manifest" }
+// ParseObjectName returns the snapshot to which an object belongs, or zero.
+func ParseObjectName(name string) (id series.SnapshotID) {
+	if _, err := fmt.Sscanf(name, Prefix+"%x/", (*uint64)(&id)); err != nil || !strings.HasPrefix(name, FormatPrefix(id)) {
+		return 0
+	}
+	return id
+}
+
+// FormatManifestName returns the name of the object that holds the roots of a snapshot.
+func FormatManifestName(id series.SnapshotID) string { return FormatPrefix(id) + "manifest" }
 
 // WriteManifest stores the roots of a snapshot.
 func WriteManifest(ctx context.Context, objects objectstore.Store, id series.SnapshotID, roots Roots) error {
@@ -36,12 +46,12 @@ func WriteManifest(ctx context.Context, objects objectstore.Store, id series.Sna
 	}
 	data[0] = manifestVersion
 	binary.LittleEndian.PutUint32(data[1:], uint32(len(data)+wire.ChecksumBytes))
-	return objects.Put(ctx, formatManifestName(id), wire.AppendChecksum(data, 0))
+	return objects.Put(ctx, FormatManifestName(id), wire.AppendChecksum(data, 0))
 }
 
 // ReadManifest returns the roots of a snapshot. The error has series.CodeDataLoss if they are missing or corrupt.
 func ReadManifest(ctx context.Context, objects objectstore.Store, id series.SnapshotID) (Roots, error) {
-	name := formatManifestName(id)
+	name := FormatManifestName(id)
 	data, err := objects.ReadAt(ctx, name, 0, manifestHeaderBytes)
 	if err == nil {
 		data, err = objects.ReadAt(ctx, name, 0, int(binary.LittleEndian.Uint32(data[1:])))

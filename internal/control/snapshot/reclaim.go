@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -77,7 +76,7 @@ func omitExisting(names map[series.SnapshotID][]string, state *cluster.State) {
 
 // hintSharedObjects makes the garbage collector examine the objects that it kept for a deleted snapshot.
 func (r *Reclaimer) hintSharedObjects(ctx context.Context, state *cluster.State, id series.SnapshotID, names []string) error {
-	isCopy := func(name string) bool { return !strings.HasPrefix(name, formatManifestName(id)) }
+	isCopy := func(name string) bool { return !strings.HasPrefix(name, FormatManifestName(id)) }
 	if slices.ContainsFunc(names, isCopy) {
 		return nil
 	}
@@ -88,11 +87,7 @@ func (r *Reclaimer) hintSharedObjects(ctx context.Context, state *cluster.State,
 	if err != nil {
 		return err
 	}
-	bases := make([][]byte, len(roots))
-	for index := range bases {
-		bases[index] = state.Ranges[index].Root
-	}
-	return r.HintDifferences(ctx, roots, bases)
+	return r.HintDifferences(ctx, roots, state.ListRoots())
 }
 
 // ListObjects returns the names of the objects of each snapshot.
@@ -102,8 +97,7 @@ func ListObjects(ctx context.Context, objects objectstore.Store) (map[series.Sna
 		if err != nil {
 			return nil, err
 		}
-		var id series.SnapshotID
-		if _, err := fmt.Sscanf(info.Name, Prefix+"%x/", (*uint64)(&id)); err == nil && strings.HasPrefix(info.Name, FormatPrefix(id)) {
+		if id := ParseObjectName(info.Name); id != 0 {
 			names[id] = append(names[id], info.Name)
 		}
 	}

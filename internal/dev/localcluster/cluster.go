@@ -71,6 +71,8 @@ type Config struct {
 	Secure bool
 	// Finalize makes Start raise the format version of data that an older release has stored.
 	Finalize bool
+	// OpensBackup makes Start restore a new config store from the data backup in the object store.
+	OpensBackup bool
 	// URL is published in cluster.json. It defaults to the comma-separated URLs of the nodes.
 	URL string
 }
@@ -108,6 +110,11 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	cluster, err := prepareCluster(config)
 	if err != nil {
 		return nil, err
+	}
+	if config.OpensBackup {
+		if err := cluster.restoreConfigStore(ctx); err != nil {
+			return nil, errors.Join(err, cluster.KillAll())
+		}
 	}
 	for _, supervisor := range cluster.supervisors {
 		if err := supervisor.start(); err != nil {

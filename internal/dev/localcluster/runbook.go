@@ -58,14 +58,12 @@ func (c *Cluster) removeProcess(name string) error {
 func (c *Cluster) WipeAndRestoreConfigStore(ctx context.Context) error {
 	c.isRestoring.Store(true)
 	defer c.isRestoring.Store(false)
-	for _, action := range []func(string) error{c.Wipe, c.Restart} {
-		for _, coordinator := range c.Processes(RoleCoordinator) {
-			if err := action(coordinator.Name); err != nil {
-				return err
-			}
+	for _, coordinator := range c.Processes(RoleCoordinator) {
+		if err := c.Wipe(coordinator.Name); err != nil {
+			return err
 		}
 	}
-	if err := c.runConfigStoreCommand(ctx, "restore", "--object-store", c.config.getObjectStoreURL()); err != nil {
+	if err := c.restoreConfigStore(ctx); err != nil {
 		return err
 	}
 	for {
@@ -75,6 +73,16 @@ func (c *Cluster) WipeAndRestoreConfigStore(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// restoreConfigStore starts the coordinators, which have no data, and runs the restore command.
+func (c *Cluster) restoreConfigStore(ctx context.Context) error {
+	for _, coordinator := range c.Processes(RoleCoordinator) {
+		if err := c.Restart(coordinator.Name); err != nil {
+			return err
+		}
+	}
+	return c.runConfigStoreCommand(ctx, "restore", "--object-store", c.config.getObjectStoreURL())
 }
 
 // runConfigStoreCommand runs a command of Config.Binary that takes --etcd.

@@ -90,6 +90,7 @@ func (a *api) listRoutes() map[string]handlerFunc {
 		"GET /v1/deletions":           a.newDeletionsHandler(export.ListDeletions),
 		"POST /v1/deletions/undo":     a.newDeletionsHandler(export.UndoDeletions),
 		"PUT /v1/deletions/period":    a.handleSetUndoPeriod,
+		"POST /v1/backups":            a.handleBackup,
 	}
 	for path, kind := range export.Kinds {
 		routes["GET /v1/"+path], routes["POST /v1/"+path] = a.newQueryHandler(kind), a.newQueryHandler(kind)

@@ -494,6 +494,25 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/UndoPeriod'}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/backups:
+    post:
+      operationId: backUpData
+      summary: Copy a new snapshot of all data, and the named snapshots, to another object store
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [destination]
+              properties:
+                destination: {type: string, description: The URL of an object store that is empty or holds the previous backup.}
+      responses:
+        '200':
+          description: The backup is complete.
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Backup'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
       operationId: getStatus
@@ -932,6 +951,15 @@ components:
       required: [undo_period]
       properties:
         undo_period: {type: integer, format: int64}
+    Backup:
+      type: object
+      additionalProperties: false
+      required: [snapshot_time, copied_object_count, copied_bytes, deleted_object_count]
+      properties:
+        snapshot_time: {$ref: '#/components/schemas/Time'}
+        copied_object_count: {type: integer, format: int64}
+        copied_bytes: {type: integer, format: int64}
+        deleted_object_count: {type: integer, format: int64}
     Status:
       type: object
       additionalProperties: false

@@ -55,6 +55,12 @@ const (
 	// StorageServiceCaptureRangesProcedure is the fully-qualified name of the StorageService's
 	// CaptureRanges RPC.
 	StorageServiceCaptureRangesProcedure = "/phasordb.v1.StorageService/CaptureRanges"
+	// StorageServiceBackUpDataProcedure is the fully-qualified name of the StorageService's BackUpData
+	// RPC.
+	StorageServiceBackUpDataProcedure = "/phasordb.v1.StorageService/BackUpData"
+	// StorageServiceCopyRangesProcedure is the fully-qualified name of the StorageService's CopyRanges
+	// RPC.
+	StorageServiceCopyRangesProcedure = "/phasordb.v1.StorageService/CopyRanges"
 	// StorageServiceUndoDeletionsProcedure is the fully-qualified name of the StorageService's
 	// UndoDeletions RPC.
 	StorageServiceUndoDeletionsProcedure = "/phasordb.v1.StorageService/UndoDeletions"
@@ -84,6 +90,10 @@ type StorageServiceClient interface {
 	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
 	// CaptureRanges flushes ranges of the node, and returns their roots for a new snapshot.
 	CaptureRanges(context.Context, *pb.CaptureRangesRequest) (*pb.CaptureRangesResponse, error)
+	// BackUpData copies a new snapshot of the cluster to another object store.
+	BackUpData(context.Context, *pb.BackUpDataRequest) (*pb.BackUpDataResponse, error)
+	// CopyRanges is one node's share of BackUpData.
+	CopyRanges(context.Context, *pb.CopyRangesRequest) (*pb.CopyRangesResponse, error)
 	// UndoDeletions undoes deletions in any ranges. It also succeeds for one that is already undone.
 	UndoDeletions(context.Context, *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error)
 	// UndoOwnDeletions is the part of UndoDeletions that concerns ranges of the node.
@@ -151,6 +161,18 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("CaptureRanges")),
 			connect.WithClientOptions(opts...),
 		),
+		backUpData: connect.NewClient[pb.BackUpDataRequest, pb.BackUpDataResponse](
+			httpClient,
+			baseURL+StorageServiceBackUpDataProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("BackUpData")),
+			connect.WithClientOptions(opts...),
+		),
+		copyRanges: connect.NewClient[pb.CopyRangesRequest, pb.CopyRangesResponse](
+			httpClient,
+			baseURL+StorageServiceCopyRangesProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("CopyRanges")),
+			connect.WithClientOptions(opts...),
+		),
 		undoDeletions: connect.NewClient[pb.UndoDeletionsRequest, pb.UndoDeletionsResponse](
 			httpClient,
 			baseURL+StorageServiceUndoDeletionsProcedure,
@@ -182,6 +204,8 @@ type storageServiceClient struct {
 	findProbe        *connect.Client[pb.FindProbeRequest, pb.FindProbeResponse]
 	setRetention     *connect.Client[pb.SetRetentionRequest, pb.SetRetentionResponse]
 	captureRanges    *connect.Client[pb.CaptureRangesRequest, pb.CaptureRangesResponse]
+	backUpData       *connect.Client[pb.BackUpDataRequest, pb.BackUpDataResponse]
+	copyRanges       *connect.Client[pb.CopyRangesRequest, pb.CopyRangesResponse]
 	undoDeletions    *connect.Client[pb.UndoDeletionsRequest, pb.UndoDeletionsResponse]
 	undoOwnDeletions *connect.Client[pb.UndoDeletionsRequest, pb.UndoDeletionsResponse]
 	setUndoPeriod    *connect.Client[pb.SetUndoPeriodRequest, pb.SetUndoPeriodResponse]
@@ -259,6 +283,24 @@ func (c *storageServiceClient) CaptureRanges(ctx context.Context, req *pb.Captur
 	return nil, err
 }
 
+// BackUpData calls phasordb.v1.StorageService.BackUpData.
+func (c *storageServiceClient) BackUpData(ctx context.Context, req *pb.BackUpDataRequest) (*pb.BackUpDataResponse, error) {
+	response, err := c.backUpData.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CopyRanges calls phasordb.v1.StorageService.CopyRanges.
+func (c *storageServiceClient) CopyRanges(ctx context.Context, req *pb.CopyRangesRequest) (*pb.CopyRangesResponse, error) {
+	response, err := c.copyRanges.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // UndoDeletions calls phasordb.v1.StorageService.UndoDeletions.
 func (c *storageServiceClient) UndoDeletions(ctx context.Context, req *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error) {
 	response, err := c.undoDeletions.CallUnary(ctx, connect.NewRequest(req))
@@ -304,6 +346,10 @@ type StorageServiceHandler interface {
 	SetRetention(context.Context, *pb.SetRetentionRequest) (*pb.SetRetentionResponse, error)
 	// CaptureRanges flushes ranges of the node, and returns their roots for a new snapshot.
 	CaptureRanges(context.Context, *pb.CaptureRangesRequest) (*pb.CaptureRangesResponse, error)
+	// BackUpData copies a new snapshot of the cluster to another object store.
+	BackUpData(context.Context, *pb.BackUpDataRequest) (*pb.BackUpDataResponse, error)
+	// CopyRanges is one node's share of BackUpData.
+	CopyRanges(context.Context, *pb.CopyRangesRequest) (*pb.CopyRangesResponse, error)
 	// UndoDeletions undoes deletions in any ranges. It also succeeds for one that is already undone.
 	UndoDeletions(context.Context, *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error)
 	// UndoOwnDeletions is the part of UndoDeletions that concerns ranges of the node.
@@ -367,6 +413,18 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("CaptureRanges")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceBackUpDataHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceBackUpDataProcedure,
+		svc.BackUpData,
+		connect.WithSchema(storageServiceMethods.ByName("BackUpData")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceCopyRangesHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceCopyRangesProcedure,
+		svc.CopyRanges,
+		connect.WithSchema(storageServiceMethods.ByName("CopyRanges")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storageServiceUndoDeletionsHandler := connect.NewUnaryHandlerSimple(
 		StorageServiceUndoDeletionsProcedure,
 		svc.UndoDeletions,
@@ -403,6 +461,10 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceSetRetentionHandler.ServeHTTP(w, r)
 		case StorageServiceCaptureRangesProcedure:
 			storageServiceCaptureRangesHandler.ServeHTTP(w, r)
+		case StorageServiceBackUpDataProcedure:
+			storageServiceBackUpDataHandler.ServeHTTP(w, r)
+		case StorageServiceCopyRangesProcedure:
+			storageServiceCopyRangesHandler.ServeHTTP(w, r)
 		case StorageServiceUndoDeletionsProcedure:
 			storageServiceUndoDeletionsHandler.ServeHTTP(w, r)
 		case StorageServiceUndoOwnDeletionsProcedure:
@@ -448,6 +510,14 @@ func (UnimplementedStorageServiceHandler) SetRetention(context.Context, *pb.SetR
 
 func (UnimplementedStorageServiceHandler) CaptureRanges(context.Context, *pb.CaptureRangesRequest) (*pb.CaptureRangesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.CaptureRanges is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) BackUpData(context.Context, *pb.BackUpDataRequest) (*pb.BackUpDataResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.BackUpData is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) CopyRanges(context.Context, *pb.CopyRangesRequest) (*pb.CopyRangesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("phasordb.v1.StorageService.CopyRanges is not implemented"))
 }
 
 func (UnimplementedStorageServiceHandler) UndoDeletions(context.Context, *pb.UndoDeletionsRequest) (*pb.UndoDeletionsResponse, error) {

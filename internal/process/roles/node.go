@@ -23,6 +23,7 @@ import (
 	"github.com/phasordb/phasordb/internal/server/node"
 	"github.com/phasordb/phasordb/internal/server/node/query"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
@@ -42,6 +43,7 @@ func RunNode(ctx context.Context, env *server.Environment, objects objectstore.S
 			return tree.NewStore(objects, cacheBytes)
 		},
 		NewPresenceCheck: func() storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
+		OpenBackupStore:  backends.Open,
 		FinishRequests:   env.FinishRequests,
 	}, config)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/control/databackup"
 	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/control/placement"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
@@ -77,6 +78,7 @@ type ConfigStore interface {
 type TreeStore interface {
 	flush.TreeWriter
 	gc.TreeStore
+	databackup.TreeStore
 	PlanRelocation(ctx context.Context, names []string) (*tree.Relocation, error)
 	VerifyRange(ctx context.Context, rangeIndex uint32, root []byte, result *tree.Verification) error
 	Copy(ctx context.Context, objectPrefix string, roots [][]byte, selection tree.CopySelection) ([][]byte, series.SnapshotCost, error)
@@ -93,6 +95,8 @@ type Dependencies struct {
 	Objects          objectstore.Store
 	NewTreeStore     func(objects objectstore.Store, cacheBytes int64) TreeStore
 	NewPresenceCheck func() storeidentity.PresenceCheck
+	// OpenBackupStore is backends.Open.
+	OpenBackupStore func(ctx context.Context, storeURL string) (objectstore.Store, error)
 	// FinishRequests, if set, is called after the drain at the end of Run, with its context.
 	// The ranges that no other node took are served until it returns.
 	FinishRequests func(context.Context)
@@ -116,6 +120,7 @@ type Node struct {
 	relocations *mailbox[[]string] // The objects that the collector asks to compact.
 	snapshots   *snapshot.Service
 	undoMutex   task.Mutex
+	backups     *databackup.Service
 	diagnostics diagnostics
 
 	current atomic.Pointer[incarnation]
@@ -141,6 +146,10 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
 		WaitUntilWritable: n.waitUntilWritable, SaveCheckpoint: n.saveCheckpoint,
 	})
+	n.backups = &databackup.Service{
+		Service: n.snapshots, OpenStore: dependencies.OpenBackupStore,
+		NewTreeStore: func(objects objectstore.Store) databackup.TreeStore { return n.newTreeStore(objects, 0) },
+	}
 	n.undoMutex = n.scheduler.NewMutex()
 	n.groups = group.Client{Scheduler: n.scheduler, Network: n.network}
 	n.sliceReader = group.NewSliceReader(n.groups)

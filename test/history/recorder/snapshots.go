@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/history"
 )
@@ -54,27 +55,20 @@ func (r *Recorder) createSnapshot(random *rand.Rand) {
 		r.snapshots = append(r.snapshots, created)
 		return
 	}
-	r.addRead(&history.Read{Span: created.creation, Stream: created.streams[0].Name, Reader: "snapshots", Failure: series.AsError(err)})
+	r.recordFailure(created, err)
 }
 
 // ReadSnapshots records reads of each snapshot that is kept, and of the changes since.
 // Other packages call it only after Stop.
 func (r *Recorder) ReadSnapshots(ctx context.Context) (err error) {
 	for _, snapshot := range r.snapshots {
-		view, openError := r.connection.OpenSnapshot(ctx, snapshot.Name)
-		for _, stream := range snapshot.streams {
-			read := &history.Read{Span: snapshot.creation, Stream: stream.Name, Reader: "snapshots",
-				Interval: snapshot.Interval, Snapshot: snapshot.Name}
-			failure := openError
-			if failure == nil {
-				// A point outside the snapshot's interval is then a violation.
-				read.Points, failure = view.Raw(ctx, stream.ID, series.AllTime)
-			}
-			read.Failure = series.AsError(failure)
-			r.addRead(read)
-			err = errors.Join(err, failure)
+		view, failure := r.connection.OpenSnapshot(ctx, snapshot.Name)
+		if failure == nil {
+			failure = r.readSnapshot(ctx, view, snapshot)
+		} else {
+			r.recordFailure(snapshot, failure)
 		}
-		err = errors.Join(err, r.queryChanges(ctx, snapshot))
+		err = errors.Join(err, failure, r.queryChanges(ctx, snapshot))
 	}
 	return err
 }
@@ -94,4 +88,29 @@ func (r *Recorder) queryChanges(ctx context.Context, since recordedSnapshot) err
 		r.history.ChangeQueries = append(r.history.ChangeQueries, query)
 	}
 	return nil
+}
+
+// RecordCopy calls makeCopy, which copies all data to another cluster. Its result records
+// reads of every stream through a client of that cluster, as reads of a snapshot.
+func (r *Recorder) RecordCopy(makeCopy func()) (readCopy func(context.Context, *client.Client) error) {
+	creation := history.Span{Call: r.getElapsed()}
+	makeCopy()
+	creation.Return = r.getElapsed()
+	copied := recordedSnapshot{series.Snapshot{Name: "copy", Interval: series.AllTime}, creation, r.streams}
+	return func(ctx context.Context, view *client.Client) error { return r.readSnapshot(ctx, view, copied) }
+}
+
+func (r *Recorder) readSnapshot(ctx context.Context, view *client.Client, snapshot recordedSnapshot) (err error) {
+	for _, stream := range snapshot.streams {
+		// A point outside the snapshot's interval is a violation.
+		points, failure := view.Raw(ctx, stream.ID, series.AllTime)
+		r.addRead(&history.Read{Span: snapshot.creation, Stream: stream.Name, Reader: "snapshots", Snapshot: snapshot.Name,
+			Interval: snapshot.Interval, Points: points, Failure: series.AsError(failure)})
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+func (r *Recorder) recordFailure(snapshot recordedSnapshot, err error) {
+	r.addRead(&history.Read{Span: snapshot.creation, Stream: snapshot.streams[0].Name, Reader: "snapshots", Failure: series.AsError(err)})
 }

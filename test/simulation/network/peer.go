@@ -160,3 +160,11 @@ func (r remoteServer) SetUndoPeriod(
 ) (*pb.SetUndoPeriodResponse, error) {
 	return Call(ctx, r.from, r.address, peer.Node.SetUndoPeriod, request)
 }
+
+func (r remoteServer) BackUpData(ctx context.Context, request *pb.BackUpDataRequest) (*pb.BackUpDataResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.BackUpData, request)
+}
+
+func (r remoteServer) CopyRanges(ctx context.Context, request *pb.CopyRangesRequest) (*pb.CopyRangesResponse, error) {
+	return Call(ctx, r.from, r.address, peer.Node.CopyRanges, request)
+}

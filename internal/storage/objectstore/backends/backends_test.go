@@ -29,6 +29,7 @@ func TestInvalidURLErrorNamesCauseAndOmitsSecrets(t *testing.T) {
 		"s3://key:SECRET@bucket/%zz":      "invalid URL",
 		"s3://bucket?endpoint=localhost":  "expected http://",
 		base + "&secret_key=SECRET":       `"secret_key" is unknown`,
+		base + "&credentials=profile:b":   `read profile "b"`,
 		base + "&timeout=5":               "duration",
 		base + "&credentials=environment": "anonymous",
 		base:                              "no credentials found",

@@ -104,6 +104,13 @@ func chooseRegion(parameter string, endpoint url.URL) string {
 // loadCredentials returns the credentials that source selects. Only the source
 // "instance" contacts a metadata service.
 func loadCredentials(source string) (*credentials.Credentials, error) {
+	if profile, isProfile := strings.CutPrefix(source, "profile:"); isProfile {
+		keys := credentials.NewFileAWSCredentials("", profile)
+		if _, err := keys.GetWithContext(nil); err != nil {
+			return nil, fmt.Errorf("read profile %q of the AWS credentials file: %w", profile, err)
+		}
+		return keys, nil
+	}
 	switch source {
 	case "instance":
 		return credentials.NewIAM(""), nil
@@ -121,6 +128,6 @@ func loadCredentials(source string) (*credentials.Credentials, error) {
 		return nil, errors.Join(errors.New("no credentials found: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, "+
 			"provide an AWS credentials file, or add credentials=instance or credentials=anonymous to the URL"), failure)
 	default:
-		return nil, fmt.Errorf("credentials=%q is invalid, expected \"instance\" or \"anonymous\"", source)
+		return nil, fmt.Errorf("credentials=%q is invalid, expected instance, anonymous or profile:NAME", source)
 	}
 }

@@ -1,0 +1,206 @@
+// Package databackup copies the data of a cluster to another object store, from which a restore starts a new cluster.
+//
+// Invariant: the newest checkpoint of a destination refers only to objects that the
+// destination has. A backup copies, then saves its checkpoint, and only then deletes.
+package databackup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/control/gc"
+	"github.com/phasordb/phasordb/internal/control/snapshot"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// sourceSnapshotPrefix starts the name of the snapshot that exists while a backup runs.
+	sourceSnapshotPrefix = "running-data-backup-"
+	cleanupTimeout       = 30 * time.Second
+)
+
+// TreeStore is the part of *tree.Store that a backup uses.
+type TreeStore interface {
+	gc.TreeStore
+	ListUnsharedObjects(ctx context.Context, roots, bases [][]byte, baseObjects objectstore.Store) ([]string, error)
+	ReadObject(ctx context.Context, name string) ([]byte, error)
+}
+
+// Service runs backups on one node, and that node's share of the copies of any backup.
+type Service struct {
+	*snapshot.Service
+	// OpenStore is backends.Open.
+	OpenStore func(ctx context.Context, storeURL string) (objectstore.Store, error)
+	// NewTreeStore returns a store that shares no cache with queries.
+	NewTreeStore func(objectstore.Store) TreeStore
+}
+
+// run is one backup.
+type run struct {
+	*Service
+	destinationURL string
+	destination    objectstore.Store
+	// previous and next are the states that a restore of the destination finds before and after the run.
+	previous, next *cluster.State
+
+	copiedObjectCount, copiedBytes atomic.Uint64
+}
+
+// BackUpData implements peer.Node.
+func (s *Service) BackUpData(ctx context.Context, request *pb.BackUpDataRequest) (*pb.BackUpDataResponse, error) {
+	r := &run{Service: s, destinationURL: request.Destination}
+	if err := r.inspectDestination(ctx); err != nil {
+		return nil, err
+	}
+	source, err := r.createSourceSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer r.deleteSourceSnapshot(ctx, source.ID)
+	if err := r.copySnapshots(ctx, source.ID); err != nil {
+		return nil, err
+	}
+	if err := r.commitState(ctx); err != nil {
+		return nil, err
+	}
+	deletedCount, err := r.deleteUnneeded(ctx)
+	if err != nil {
+		return nil, series.AsError(err).WithPrefix("the backup is complete, but its unneeded objects remain")
+	}
+	slog.Info("backed up the data", "copied_bytes", r.copiedBytes.Load(), "deleted_objects", deletedCount)
+	return &pb.BackUpDataResponse{SnapshotTime: source.CreationTime, CopiedObjectCount: r.copiedObjectCount.Load(),
+		CopiedBytes: r.copiedBytes.Load(), DeletedObjectCount: uint64(deletedCount)}, nil
+}
+
+func (r *run) inspectDestination(ctx context.Context) (err error) {
+	source := r.ConfigStore.Snapshot()
+	if r.destination, err = r.openDestination(ctx, r.destinationURL); err != nil {
+		return err
+	}
+	if err := claimDestination(ctx, r.destination, source.ClusterID); err != nil {
+		return err
+	}
+	r.previous, err = readBackup(ctx, r.destination, r.destinationURL, source)
+	return err
+}
+
+// createSourceSnapshot replaces the snapshot of an earlier run to the same destination, which then fails if it still runs.
+func (r *run) createSourceSnapshot(ctx context.Context) (series.Snapshot, error) {
+	name := fmt.Sprintf("%s%016x", sourceSnapshotPrefix, r.previous.ClusterID)
+	listed, err := r.ListSnapshots(ctx, &pb.ListSnapshotsRequest{Name: name})
+	if err == nil && len(listed.Snapshots) > 0 {
+		_, err = r.DeleteSnapshot(ctx, &pb.DeleteSnapshotRequest{Id: listed.Snapshots[0].Id})
+	}
+	if err != nil {
+		return series.Snapshot{}, err
+	}
+	created, err := r.CreateSnapshot(ctx, &pb.CreateSnapshotRequest{Name: name})
+	return created.ToSeries(), err
+}
+
+func (r *run) deleteSourceSnapshot(ctx context.Context, id series.SnapshotID) {
+	ctx, cancel := r.Scheduler.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	if _, err := r.DeleteSnapshot(ctx, &pb.DeleteSnapshotRequest{Id: uint64(id)}); err != nil {
+		slog.Warn("the snapshot of a backup remains until the next backup", "error", err)
+	}
+}
+
+// copySnapshots copies the snapshot sourceID as the live data, then the named snapshots, and sets r.next.
+func (r *run) copySnapshots(ctx context.Context, sourceID series.SnapshotID) error {
+	state := r.ConfigStore.Snapshot()
+	source := state.FindSnapshot(sourceID)
+	if source == nil {
+		return series.Errorf(series.CodeNotFound, "the snapshot of the backup was deleted")
+	}
+	r.next = cluster.NewState(r.previous.ClusterID, len(state.Ranges))
+	r.next.Generation, r.next.Revision = state.Generation, source.Revision
+	if err := r.destination.Put(ctx, formatRunName(r.next), []byte("\n")); err != nil {
+		return err
+	}
+	roots, err := r.copySnapshot(ctx, sourceID, r.previous.ListRoots())
+	if err != nil {
+		return err
+	}
+	for index, root := range roots {
+		r.next.Ranges[index] = &cluster.Range{Index: uint32(index), Epoch: 1, Root: root}
+	}
+	for _, record := range state.ListSnapshots() {
+		if record.IsComplete() && record.Revision < source.Revision && !strings.HasPrefix(record.Name, sourceSnapshotPrefix) {
+			if err := r.copyNamedSnapshot(ctx, record, roots); err != nil {
+				return series.AsError(err).WithPrefix("copy snapshot %q", record.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// copyNamedSnapshot adds a snapshot to r.next, unless that is deleted during the copy.
+func (r *run) copyNamedSnapshot(ctx context.Context, record *cluster.Snapshot, bases [][]byte) error {
+	if r.previous.FindSnapshot(record.ID) == nil {
+		roots, err := r.copySnapshot(ctx, record.ID, bases)
+		if series.HasCode(err, series.CodeNotFound) {
+			return nil
+		}
+		if err == nil {
+			err = r.writeInventory(ctx, r.destination, formatRunName(r.next), []string{snapshot.FormatManifestName(record.ID)})
+		}
+		if err == nil {
+			err = snapshot.WriteManifest(ctx, r.destination, record.ID, roots)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	r.next.Snapshots[record.Name] = record
+	return nil
+}
+
+// copySnapshot returns the roots of the snapshot. The owners share the work, because most objects belong to one of them.
+func (r *run) copySnapshot(ctx context.Context, id series.SnapshotID, bases [][]byte) (snapshot.Roots, error) {
+	roots, err := r.LoadRoots(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	var changed []uint32
+	for index, root := range roots {
+		if len(root) > 0 && !bytes.Equal(root, bases[index]) {
+			changed = append(changed, uint32(index))
+		}
+	}
+	return roots, r.CallOwners(ctx, changed, func(ctx context.Context, owner peer.Node, indexes []uint32) error {
+		request := &pb.CopyRangesRequest{Destination: r.destinationURL, RunObject: formatRunName(r.next), Snapshot: uint64(id), Ranges: indexes}
+		for _, index := range indexes {
+			request.Bases = append(request.Bases, bases[index])
+		}
+		response, err := owner.CopyRanges(ctx, request)
+		r.copiedObjectCount.Add(response.GetCopiedObjectCount())
+		r.copiedBytes.Add(response.GetCopiedBytes())
+		return err
+	})
+}
+
+// commitState makes r.next the state of the destination.
+func (r *run) commitState(ctx context.Context) error {
+	if err := r.recordReplacedObjects(ctx); err != nil {
+		return err
+	}
+	current, err := readBackup(ctx, r.destination, r.destinationURL, r.ConfigStore.Snapshot())
+	if err != nil {
+		return err
+	}
+	if cluster.CompareVersions(current, r.previous) != 0 || cluster.CompareVersions(current, r.next) > 0 {
+		return series.Errorf(series.CodeUnavailable, "another backup has changed the destination meanwhile")
+	}
+	return checkpoint.Save(ctx, r.destination, r.next)
+}

@@ -1,0 +1,83 @@
+package databackup
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/series"
+)
+
+// maxConcurrentCopies bounds the memory of a call, because an object has up to 24 MiB.
+const maxConcurrentCopies = 4
+
+// CopyRanges implements peer.Node.
+func (s *Service) CopyRanges(ctx context.Context, request *pb.CopyRangesRequest) (*pb.CopyRangesResponse, error) {
+	destination, err := s.openDestination(ctx, request.Destination)
+	if err != nil {
+		return nil, err
+	}
+	isShared, err := hasObject(ctx, destination, request.RunObject)
+	if err != nil {
+		return nil, err
+	}
+	if !isShared {
+		return nil, series.Errorf(series.CodeInvalid, "the destination is not the same object store on all nodes; a directory must be shared")
+	}
+	id := series.SnapshotID(request.Snapshot)
+	roots, err := s.selectRoots(ctx, id, request)
+	if err != nil {
+		return nil, err
+	}
+	trees := s.NewTreeStore(s.Objects)
+	names, err := trees.ListUnsharedObjects(ctx, roots, request.Bases, destination)
+	if err != nil {
+		return nil, s.ExplainFailure(ctx, id, err)
+	}
+	if err := s.writeInventory(ctx, destination, request.RunObject, names); err != nil {
+		return nil, err
+	}
+	response, err := s.copyObjects(ctx, trees, destination, names)
+	return response, s.ExplainFailure(ctx, id, err)
+}
+
+func (s *Service) selectRoots(ctx context.Context, id series.SnapshotID, request *pb.CopyRangesRequest) (selected [][]byte, _ error) {
+	roots, err := s.LoadRoots(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range request.Ranges {
+		if int(index) < len(roots) {
+			selected = append(selected, roots[index])
+		}
+	}
+	if len(selected) != len(request.Ranges) || len(selected) != len(request.Bases) {
+		return nil, series.Errorf(series.CodeInvalid, "request has %d valid ranges and %d bases", len(selected), len(request.Bases))
+	}
+	return selected, nil
+}
+
+// copyObjects skips the objects that destination has: a name is never reused, and an upload is atomic.
+func (s *Service) copyObjects(ctx context.Context, source TreeStore, destination objectstore.Store, names []string,
+) (*pb.CopyRangesResponse, error) {
+	// Nodes that need the same objects then rarely copy one at the same time.
+	s.Scheduler.Random().Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
+	var objectCount, sizeBytes atomic.Uint64
+	err := s.Scheduler.ForEach(ctx, len(names), maxConcurrentCopies, func(ctx context.Context, index int) error {
+		if isCopied, err := hasObject(ctx, destination, names[index]); isCopied || err != nil {
+			return err
+		}
+		data, err := source.ReadObject(ctx, names[index])
+		if err != nil {
+			return err
+		}
+		objectCount.Add(1)
+		sizeBytes.Add(uint64(len(data)))
+		return destination.Put(ctx, names[index], data)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.CopyRangesResponse{CopiedObjectCount: objectCount.Load(), CopiedBytes: sizeBytes.Load()}, nil
+}

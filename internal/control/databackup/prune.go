@@ -1,0 +1,103 @@
+package databackup
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/phasordb/phasordb/internal/control/snapshot"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+// recordReplacedObjects adds the objects in which r.previous needs more than r.next to the inventory of r.previous.
+func (r *run) recordReplacedObjects(ctx context.Context) error {
+	replaced := []snapshot.Roots{r.previous.ListRoots()}
+	var names []string
+	for _, record := range r.previous.ListSnapshots() {
+		if r.next.FindSnapshot(record.ID) != nil {
+			continue
+		}
+		roots, err := snapshot.ReadManifest(ctx, r.destination, record.ID)
+		if err != nil {
+			return err
+		}
+		replaced = append(replaced, roots)
+		names = append(names, snapshot.FormatManifestName(record.ID))
+	}
+	for _, roots := range replaced {
+		unshared, err := r.NewTreeStore(r.destination).ListUnsharedObjects(ctx, roots, r.next.ListRoots(), r.destination)
+		if err != nil {
+			return series.AsError(err).WithPrefix("read the previous backup")
+		}
+		names = append(names, unshared...)
+	}
+	return r.writeInventory(ctx, r.destination, formatRunName(r.previous), names)
+}
+
+// deleteUnneeded deletes those objects in the inventories of earlier runs that r.next does not
+// reach. A later backup cannot need them, because it reaches only what r.next does and newer objects.
+func (r *run) deleteUnneeded(ctx context.Context) (deletedCount int, _ error) {
+	inventories, candidates, err := r.readEarlierInventories(ctx)
+	if err != nil || len(inventories) == 0 {
+		return 0, err
+	}
+	var unneeded, flushed []string
+	for _, name := range candidates {
+		if id := snapshot.ParseObjectName(name); id == 0 {
+			flushed = append(flushed, name)
+		} else if r.next.FindSnapshot(id) == nil {
+			unneeded = append(unneeded, name)
+		}
+	}
+	unreachable, err := r.selectUnreachable(ctx, flushed)
+	if err != nil {
+		return 0, err
+	}
+	unneeded = append(unneeded, unreachable...)
+	if err := r.destination.Delete(ctx, unneeded); err != nil {
+		return 0, err
+	}
+	return len(unneeded), r.destination.Delete(ctx, inventories)
+}
+
+func (r *run) readEarlierInventories(ctx context.Context) (inventories, names []string, _ error) {
+	for info, err := range r.destination.List(ctx, inventoryPrefix) {
+		if err != nil {
+			return nil, nil, err
+		}
+		if info.Name >= formatRunName(r.next) {
+			continue
+		}
+		inventories = append(inventories, info.Name)
+		if info.Size == 0 { // An interrupted upload.
+			continue
+		}
+		data, err := r.destination.ReadAt(ctx, info.Name, 0, int(info.Size))
+		if err != nil {
+			return nil, nil, err
+		}
+		names = append(names, strings.Fields(string(data))...)
+	}
+	slices.Sort(names)
+	return inventories, slices.Compact(names), nil
+}
+
+func (r *run) selectUnreachable(ctx context.Context, names []string) (unreachable []string, _ error) {
+	var retained snapshot.RetainedRoots
+	if err := retained.Update(ctx, r.destination, r.next); err != nil {
+		return nil, err
+	}
+	getRoots := func(index uint32) [][]byte { return append(retained.List(index), r.next.Ranges[index].Root) }
+	trees := r.NewTreeStore(r.destination)
+	err := trees.VisitObjectIndexes(ctx, names, func(indexes []*tree.ObjectIndex) error {
+		usages, err := trees.MeasureUsage(ctx, indexes, getRoots, func(usage tree.Usage) bool { return usage.Reachable > 0 })
+		for position, usage := range usages {
+			if usage.IsUnreachable() {
+				unreachable = append(unreachable, indexes[position].Name)
+			}
+		}
+		return err
+	})
+	return unreachable, err
+}
