@@ -197,6 +197,13 @@ func (b *Block) AppendColumn(times []int64, values []float64, column int) ([]int
 
 // Frames decodes the given columns, or all if none is given. The result aliases b.Times.
 func (b *Block) Frames(columns ...int) Frames {
+	if len(columns) == 0 && b.format != formatPacked {
+		values := make([]float64, b.PointCount())
+		for index := range values {
+			values[index] = getValue(b.values, index, b.format == formatFloat32)
+		}
+		return Frames{Times: b.Times, Values: values, ColumnCount: b.columnCount}
+	}
 	if len(columns) == 0 {
 		for column := range b.columnCount {
 			columns = append(columns, column)

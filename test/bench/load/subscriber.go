@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/url"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -70,17 +71,23 @@ func (l *Load) startSubscribers(ctx context.Context) error {
 
 // selectStreams takes evenly spaced streams, from the one at firstIndex.
 func (s *subscriber) selectStreams(firstIndex int) {
-	streams := s.load.streams
-	count := min(s.load.workload.Subscriptions.Streams, len(streams))
-	for position := range cmp.Or(count, len(streams)) {
-		stream := streams[(firstIndex+position*len(streams)/cmp.Or(count, len(streams)))%len(streams)]
+	all, requestedCount := s.load.streams, s.load.workload.Subscriptions.Streams
+	streams := make([]*check.Stream, min(cmp.Or(requestedCount, len(all)), len(all)))
+	for position := range streams {
+		streams[position] = all[(firstIndex+position*len(all)/len(streams))%len(all)]
+	}
+	// The points of one node arrive together, so their fingerprints should share cache lines.
+	slices.SortStableFunc(streams, func(a, b *check.Stream) int {
+		return cmp.Compare(s.client.OwnerOf(a.Stream.ID).Node, s.client.OwnerOf(b.Stream.ID).Node)
+	})
+	for _, stream := range streams {
 		if s.deliveries[stream.Ledger] == nil {
 			s.deliveries[stream.Ledger] = new(check.Deliveries)
 		}
 		deliveries := s.deliveries[stream.Ledger]
 		s.columns[stream.Stream.Name] = deliveryColumn{deliveries, len(deliveries.Streams)}
 		deliveries.Streams = append(deliveries.Streams, stream)
-		if count > 0 {
+		if requestedCount > 0 {
 			s.selected = append(s.selected, stream.Stream)
 		}
 	}
@@ -99,7 +106,7 @@ func (s *subscriber) open(ctx context.Context, cursor string) (eventclient.Sourc
 		parameters.Set("prefix", prefix)
 	}
 	owners := s.client.Owners()
-	return eventclient.Open(ctx, eventclient.Request{
+	return eventclient.OpenParallel(ctx, eventclient.Request{
 		Send: s.dialer.Do, BaseURL: s.dialer.URL(owners[rand.IntN(len(owners))].Address),
 		Parameters: parameters, Cursor: cursor, SilenceTimeout: eventSilenceTimeout,
 	})
