@@ -116,14 +116,18 @@ type UndoStep struct {
 	Undone DeletionSet
 }
 
-// PrepareStep returns a step of about maxBytes. The caller must flush it on top of
-// root, the range's current one, before it calls the Undo again.
+// PrepareStep returns a step of about maxBytes, or what it finds in stepInterval. The caller must flush it
+// on top of root, the range's current one, before it calls the Undo again.
 func (u *Undo) PrepareStep(ctx context.Context, root []byte, maxBytes int) (UndoStep, error) {
 	step := UndoStep{Deltas: map[series.StreamID][]memtable.Delta{}}
 	_, records, err := u.store.loadUndoLog(ctx, root)
-	for err == nil && !u.IsFinished() && maxBytes > 0 {
+	startTime := u.store.scheduler.Now()
+	isFull := func(addedBytes int) bool {
+		return addedBytes >= maxBytes || u.store.scheduler.Since(startTime) >= stepInterval
+	}
+	for hasRoom := true; err == nil && !u.IsFinished() && hasRoom; hasRoom = !isFull(0) {
 		task := &u.tasks[0]
-		copier := &pointCopier{maxBytes: maxBytes}
+		copier := &pointCopier{isFull: isFull}
 		err = u.advanceTask(ctx, task, RangeState{Root: root, Deltas: step.Deltas}, records, copier)
 		maxBytes -= copier.buffer.SizeBytes()
 		step.Deltas[task.record.stream.ID] = append(step.Deltas[task.record.stream.ID], copier.buffer.Take())
@@ -215,7 +219,7 @@ func (s *Store) openDeletedVersion(ctx context.Context, task *undoTask) (*Reader
 type pointCopier struct {
 	source, current *Reader
 	buffer          memtable.Buffer
-	maxBytes        int
+	isFull          func(bufferBytes int) bool
 }
 
 // copyMissing returns the time up to which it has copied, which is interval.End unless the buffer is full.
@@ -235,7 +239,7 @@ func (c *pointCopier) copyMissing(ctx context.Context, interval series.Interval)
 		} else if err := c.copyPoints(ctx, next); err != nil {
 			return err
 		}
-		if end = last + 1; c.buffer.SizeBytes() >= c.maxBytes {
+		if end = last + 1; c.isFull(c.buffer.SizeBytes()) {
 			return errStopped
 		}
 		return nil
