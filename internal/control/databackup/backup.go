@@ -29,6 +29,8 @@ const (
 	cleanupTimeout       = 30 * time.Second
 )
 
+var errConcurrentRun = series.Errorf(series.CodeUnavailable, "another backup to the same destination has run meanwhile")
+
 // TreeStore is the part of *tree.Store that a backup uses.
 type TreeStore interface {
 	gc.TreeStore
@@ -52,6 +54,8 @@ type run struct {
 	destination    objectstore.Store
 	// previous and next are the states that a restore of the destination finds before and after the run.
 	previous, next *cluster.State
+	// omitsSnapshot means that a concurrent snapshot is left to the next backup. It may need objects that next does not.
+	omitsSnapshot bool
 
 	copiedObjectCount, copiedBytes atomic.Uint64
 }
@@ -105,6 +109,9 @@ func (r *run) createSourceSnapshot(ctx context.Context) (series.Snapshot, error)
 		return series.Snapshot{}, err
 	}
 	created, err := r.CreateSnapshot(ctx, &pb.CreateSnapshotRequest{Name: name})
+	if series.HasCode(err, series.CodeExists) {
+		return series.Snapshot{}, errConcurrentRun
+	}
 	return created.ToSeries(), err
 }
 
@@ -136,10 +143,13 @@ func (r *run) copySnapshots(ctx context.Context, sourceID series.SnapshotID) err
 		r.next.Ranges[index] = &cluster.Range{Index: uint32(index), Epoch: 1, Root: root}
 	}
 	for _, record := range state.ListSnapshots() {
-		if record.IsComplete() && record.Revision < source.Revision && !strings.HasPrefix(record.Name, sourceSnapshotPrefix) {
-			if err := r.copyNamedSnapshot(ctx, record, roots); err != nil {
-				return series.AsError(err).WithPrefix("copy snapshot %q", record.Name)
-			}
+		if strings.HasPrefix(record.Name, sourceSnapshotPrefix) {
+			continue
+		}
+		if !record.IsComplete() || record.Revision > source.Revision {
+			r.omitsSnapshot = true
+		} else if err := r.copyNamedSnapshot(ctx, record, roots); err != nil {
+			return series.AsError(err).WithPrefix("copy snapshot %q", record.Name)
 		}
 	}
 	return nil
@@ -192,15 +202,16 @@ func (r *run) copySnapshot(ctx context.Context, id series.SnapshotID, bases [][]
 
 // commitState makes r.next the state of the destination.
 func (r *run) commitState(ctx context.Context) error {
-	if err := r.recordReplacedObjects(ctx); err != nil {
-		return err
-	}
+	recordingError := r.recordReplacedObjects(ctx) // Another backup can have deleted those objects.
 	current, err := readBackup(ctx, r.destination, r.destinationURL, r.ConfigStore.Snapshot())
 	if err != nil {
 		return err
 	}
 	if cluster.CompareVersions(current, r.previous) != 0 || cluster.CompareVersions(current, r.next) > 0 {
-		return series.Errorf(series.CodeUnavailable, "another backup has changed the destination meanwhile")
+		return errConcurrentRun
+	}
+	if recordingError != nil {
+		return recordingError
 	}
 	return checkpoint.Save(ctx, r.destination, r.next)
 }

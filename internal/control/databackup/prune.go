@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
@@ -38,6 +39,9 @@ func (r *run) recordReplacedObjects(ctx context.Context) error {
 // deleteUnneeded deletes those objects in the inventories of earlier runs that r.next does not
 // reach. A later backup cannot need them, because it reaches only what r.next does and newer objects.
 func (r *run) deleteUnneeded(ctx context.Context) (deletedCount int, _ error) {
+	if r.omitsSnapshot {
+		return 0, nil
+	}
 	inventories, candidates, err := r.readEarlierInventories(ctx)
 	if err != nil || len(inventories) == 0 {
 		return 0, err
@@ -88,7 +92,8 @@ func (r *run) selectUnreachable(ctx context.Context, names []string) (unreachabl
 	if err := retained.Update(ctx, r.destination, r.next); err != nil {
 		return nil, err
 	}
-	getRoots := func(index uint32) [][]byte { return append(retained.List(index), r.next.Ranges[index].Root) }
+	acceptAll := func(*cluster.Snapshot, []byte) bool { return true }
+	getRoots := func(index uint32) [][]byte { return append(retained.List(index, acceptAll), r.next.Ranges[index].Root) }
 	trees := r.NewTreeStore(r.destination)
 	err := trees.VisitObjectIndexes(ctx, names, func(indexes []*tree.ObjectIndex) error {
 		usages, err := trees.MeasureUsage(ctx, indexes, getRoots, func(usage tree.Usage) bool { return usage.Reachable > 0 })

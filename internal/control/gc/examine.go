@@ -61,7 +61,7 @@ func (c *Collector) examineObjects(ctx context.Context, v *view, names []string)
 		if err != nil {
 			return err
 		}
-		unretained, err := c.searchSnapshots(ctx, uncommitted, byName)
+		unretained, err := c.searchSnapshots(ctx, v, uncommitted, byName)
 		if err != nil {
 			return err
 		}
@@ -91,21 +91,6 @@ func (c *Collector) searchCommittedRoots(ctx context.Context, v *view, indexes [
 		}
 	}
 	return uncommitted, err
-}
-
-// searchSnapshots updates findings, and returns the objects that no snapshot reaches.
-// The deletion of a snapshot causes hints that name the others again.
-func (c *Collector) searchSnapshots(ctx context.Context, indexes []*tree.ObjectIndex, findings map[string]*finding,
-) (unretained []*tree.ObjectIndex, _ error) {
-	usages, err := c.store.MeasureUsage(ctx, indexes, c.snapshots.List, isReached)
-	for position, usage := range usages {
-		if usage.IsUnreachable() {
-			unretained = append(unretained, indexes[position])
-		} else {
-			findings[indexes[position].Name].reachability = retained
-		}
-	}
-	return unretained, err
 }
 
 // searchPinnedRoots completes the proof. It leaves an object undecided until the pinned

@@ -17,8 +17,8 @@ var ErrCreating = errors.New("a whole snapshot is being created")
 
 // RetainedRoots holds the roots of the snapshots that share objects with the live trees.
 type RetainedRoots struct {
-	ids   []series.SnapshotID
-	roots map[series.SnapshotID]Roots
+	records []*cluster.Snapshot
+	roots   map[series.SnapshotID]Roots
 }
 
 // Update replaces the roots by those of the snapshots in state. A snapshot that is
@@ -38,17 +38,17 @@ func (r *RetainedRoots) Update(ctx context.Context, objects objectstore.Store, s
 				return fmt.Errorf("read the roots of snapshot %q; if they are lost, delete it: %w", record.Name, err)
 			}
 		}
-		updated.ids = append(updated.ids, record.ID)
+		updated.records = append(updated.records, record)
 		updated.roots[record.ID] = roots
 	}
 	*r = updated
 	return nil
 }
 
-// List returns the distinct roots of a range.
-func (r *RetainedRoots) List(rangeIndex uint32) (roots [][]byte) {
-	for _, id := range r.ids {
-		if byRange := r.roots[id]; int(rangeIndex) < len(byRange) {
+// List returns the distinct roots of a range that accept selects.
+func (r *RetainedRoots) List(rangeIndex uint32, accept func(record *cluster.Snapshot, root []byte) bool) (roots [][]byte) {
+	for _, record := range r.records {
+		if byRange := r.roots[record.ID]; int(rangeIndex) < len(byRange) && accept(record, byRange[rangeIndex]) {
 			roots = append(roots, byRange[rangeIndex])
 		}
 	}

@@ -35,3 +35,10 @@ func (s *Store) ReadObject(ctx context.Context, name string) ([]byte, error) {
 	}
 	return s.readRange(ctx, &pointer{object: name, length: uint32(index.getEnd())})
 }
+
+// ListRootObjects returns the objects of the catalog and of the metadata list, or empty names.
+// No blob of the root's trees comes from a later flush than its catalog.
+func ListRootObjects(encodedRoot []byte) []string {
+	root, _ := parseRoot(encodedRoot) // A damaged root has neither.
+	return []string{root.catalog.object, root.metadata.object}
+}
