@@ -11,7 +11,9 @@ import (
 // Changes returns, for each of ids, disjoint intervals in time order that cover every write and deletion in
 // interval since the snapshot called since. They can also contain unchanged points. On the result
 // of OpenSnapshot, it returns the changes up to that snapshot, which must be a later and a whole one.
-func (c *Client) Changes(ctx context.Context, ids []series.StreamID, interval series.Interval, since string) ([][]series.Interval, error) {
+func (c *Client) Changes(
+	ctx context.Context, ids []series.StreamID, interval series.Interval, since string,
+) ([][]series.Interval, error) {
 	return collectParts(c.ScanChanges(ctx, ids, interval, since), len(ids))
 }
 

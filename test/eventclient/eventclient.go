@@ -57,7 +57,7 @@ func Open(ctx context.Context, r Request) (*Subscription, error) {
 	if err == nil {
 		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 		request.Header.Set("Last-Event-ID", r.Cursor)
-		err = s.acceptResponse(r.Send(request))
+		err = s.acceptResponse(r.Send(request)) //nolint:bodyclose // Close closes the body.
 	}
 	if err != nil {
 		s.Close()

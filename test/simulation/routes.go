@@ -23,7 +23,7 @@ func (c *Cluster) makeUnassignedRoutes() []writequeue.Route {
 // watchRoutes starts tasks that watch every node, and pass each newer table to apply.
 func (c *Cluster) watchRoutes(ctx context.Context, endpoint *network.Endpoint, apply func([]writequeue.Route)) {
 	scheduler, routes := endpoint.Process.GetScheduler(), c.makeUnassignedRoutes()
-	applyUpdate := func(update *pb.RouteUpdate) error {
+	applyUpdate := func(update *pb.RouteUpdate) error { //nolint:unparam // ReceiveWhileActive requires the result.
 		if merged := mergeRoutes(routes, update); !slices.Equal(merged, routes) {
 			routes = merged
 			apply(routes)

@@ -33,7 +33,8 @@ type Config struct {
 	// WatchRoutes returns the route of each range, and a channel that is closed when there are newer ones.
 	WatchRoutes func() (routes []writequeue.Route, superseded <-chan struct{})
 	// Subscribe calls that RPC on the node at address.
-	Subscribe func(ctx context.Context, address string, request *pb.SubscribeRequest, consume func(*pb.SubscribeResponse) error) error
+	Subscribe func(ctx context.Context, address string, request *pb.SubscribeRequest,
+		consume func(*pb.SubscribeResponse) error) error
 	// OnFailure receives each failure that is retried.
 	OnFailure func(address string, failure *series.Error)
 
@@ -131,7 +132,8 @@ func (s *Subscriber) waitUntil(ctx context.Context, condition func() bool) error
 		case isMet:
 			return nil
 		case ctx.Err() != nil:
-			return series.Errorf(series.CodeUnavailable, "start the subscription: %w; last failure: %v", ctx.Err(), lastFailure) //nolint:errorlint // Only the timeout is the cause.
+			return series.Errorf(series.CodeUnavailable, "start the subscription: %w; last failure: %v",
+				ctx.Err(), lastFailure)
 		}
 		s.config.Scheduler.Select(task.Channels{responded, ctx.Done(), s.ctx.Done()})
 	}

@@ -46,7 +46,9 @@ type layoutKey *series.Stream
 
 // NewEncoder returns an encoder for a subscription that starts at cursor, and selects listed or a filter.
 func NewEncoder(cursor string, listed []series.Stream, emit func(Event) error) *Encoder {
-	e := &Encoder{emit: emit, open: Event{Cursor: cursor}, names: map[series.StreamID]string{}, identities: map[layoutKey][]string{}}
+	e := &Encoder{
+		emit: emit, open: Event{Cursor: cursor}, names: map[series.StreamID]string{}, identities: map[layoutKey][]string{},
+	}
 	for _, stream := range listed {
 		e.names[stream.ID] = stream.Name
 	}

@@ -27,7 +27,8 @@ func makeWrite(streams []series.Stream, time int64, values ...float64) series.Ch
 }
 
 func TestWritesAreJoinedOnlyWhereThatKeepsTheOrderOfEachStream(t *testing.T) {
-	pair, first, other := []series.Stream{series.Named("a"), series.Named("b")}, []series.Stream{series.Named("a")}, []series.Stream{series.Named("c")}
+	pair := []series.Stream{series.Named("a"), series.Named("b")}
+	first, other := []series.Stream{series.Named("a")}, []series.Stream{series.Named("c")}
 	actual := encodeChanges(t,
 		makeWrite(pair, 1, 10, 11), makeWrite(other, 1, 12), makeWrite(pair, 2, 20, 21),
 		makeWrite(first, 3, 30), makeWrite(pair, 3, 31, 32),
