@@ -61,6 +61,18 @@ func TestClientCommands(t *testing.T) {
 			}
 		}
 	})
+	t.Run("DeletionIsListedAndUndone", func(t *testing.T) {
+		expected := runner.runCommand(t, "export", "p/b")
+		runner.runCommand(t, "delete", "p/b", "--all")
+		listed := runner.runCommand(t, "deletions", "list", "--since", "now-1h")
+		undone := runner.runCommand(t, "deletions", "undo", "--prefix", "p/")
+		if !strings.HasSuffix(listed, "whole stream  p/b\n") || !strings.HasPrefix(undone, listed) {
+			t.Errorf("listed %q and undid %q, expected the deletion of p/b in both", listed, undone)
+		}
+		if actual := runner.runCommand(t, "export", "p/b"); actual != expected {
+			t.Errorf("got %q, expected %q", actual, expected)
+		}
+	})
 	t.Run("FailedExportLeavesNoFile", func(t *testing.T) {
 		_, err := runner.tryCommand(t, "export", "p/b", "p/typo", "-o", "failed.cfg")
 		if files, _ := filepath.Glob(filepath.Join(runner.directory, "failed*")); err == nil || !strings.Contains(err.Error(), "p/typo") || len(files) > 0 {
