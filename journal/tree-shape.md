@@ -66,7 +66,8 @@ to 1.715 for each point. Not built:
 - The same delayed split at height 1. It would add 2.5 KB of garbage to every flush of a stream, however small.
 - Summaries of each half in an entry, at twice the size of a node.
 
-At 2^37 and 2^36 a query still reads from each flush that it covers.
+At 2^37 and 2^36 a query still reads from each flush that it covers. [Cold zoom](cold-zoom.md) continues from here, with latency,
+and changes the two lowest fan-outs to 24 and 40.
 
 ## Read-ahead
 
