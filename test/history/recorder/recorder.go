@@ -56,6 +56,8 @@ type Recorder struct {
 	streams     []series.Stream
 	// contended are the streams whose points are overwritten.
 	contended []series.Stream
+	// tagged are the streams of StartTagUpdates.
+	tagged    []series.Stream
 	lastValue atomic.Int64
 	// snapshots belongs to the client of startSnapshotClient, until that has stopped.
 	snapshots []recordedSnapshot
@@ -239,6 +241,9 @@ func (r *Recorder) Stop(ctx context.Context) {
 func (r *Recorder) ReadAll(ctx context.Context) error {
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentFullReads)
+	for _, stream := range r.tagged {
+		reads.Go(func() error { return r.readTags(ctx, stream) })
+	}
 	for _, stream := range r.streams {
 		reads.Go(func() error {
 			raw := &history.Read{Stream: stream.Name, Reader: "full", Interval: series.AllTime}

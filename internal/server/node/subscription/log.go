@@ -15,7 +15,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/record"
-	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/stamp"
@@ -186,7 +185,7 @@ func (l *Log) Append(mutations []writebuffer.Mutation) {
 func (l *Log) countUses(mutation writebuffer.Mutation, count int) {
 	columnCount := len(mutation.Columns.ListIDs())
 	sizeBytes := int64(entryBytes + len(mutation.Points))
-	if mutation.Kind == pb.Mutation_KIND_DESCRIBE {
+	if len(mutation.Streams) > 0 {
 		sizeBytes += record.MeasureMutation(mutation.Mutation, columnCount).MemoryBytes
 	}
 	previousUses := l.layoutUses[mutation.Columns]

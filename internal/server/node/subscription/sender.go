@@ -148,6 +148,8 @@ func (s *sender) forwardEntry(ctx context.Context, group *rangeGroup, entry logE
 		s.removeStreams(group, entry.Columns.ListIDs())
 	case pb.Mutation_KIND_DESCRIBE:
 		return s.addStreams(ctx, group, entry.Streams)
+	case pb.Mutation_KIND_UPDATE_TAGS:
+		return s.reselectStreams(ctx, group, entry.Streams)
 	}
 	return nil
 }
