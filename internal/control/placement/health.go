@@ -121,7 +121,9 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 		if failureTime > flushFailureTimeout {
 			diagnosis.Failed[id] = "it cannot flush: " + statuses[id].FlushError
 		}
-		if statuses[id].GetFlushFailingMs() > 0 && !isFailing && len(node.pending) > 0 {
+		// A replay can be moved as slow before its first failure is reported.
+		hasRecentReplay := len(node.pending) > 0 || now.Before(node.slowUntil)
+		if statuses[id].GetFlushFailingMs() > 0 && !isFailing && hasRecentReplay {
 			diagnosis.ProbeNode = m.chooseProbeNode(statuses)
 		}
 		var moved []*cluster.Range

@@ -139,3 +139,17 @@ func TestRangesThatWaitForASlowStepAreMoved(t *testing.T) {
 		t.Fatalf("moved ranges are %v, expected only range 1", actual)
 	}
 }
+
+func TestPeerIsProbedWhenAFlushFailsAfterItsReplayWasMoved(t *testing.T) {
+	m := newTestMonitor()
+	original := m.state.Ranges[0]
+	m.startReplay(0)
+	if diagnosis, _ := m.observeFor(time.Minute); len(diagnosis.SlowReplays) != 1 {
+		t.Fatalf("diagnosis=%+v, expected a slow replay", diagnosis)
+	}
+	m.state.Ranges[0] = original
+	m.statuses[1].FlushFailingMs, m.statuses[2].UnflushedJournalBytes = 1, 1
+	if diagnosis, _ := m.observeFor(observationInterval); diagnosis.ProbeNode != 2 {
+		t.Errorf("diagnosis=%+v, expected a probe of journal 2", diagnosis)
+	}
+}
