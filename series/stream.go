@@ -37,7 +37,7 @@ func RangeOf(id StreamID, rangeCount int) uint32 {
 }
 
 // Stream is the identity and the metadata of a stream. The first write stores
-// Name and Tags; later writes never replace them.
+// Name and Tags; later writes never replace them. Only an update of tags changes Tags.
 type Stream struct {
 	ID   StreamID
 	Name string

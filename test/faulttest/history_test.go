@@ -9,10 +9,11 @@ import (
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 )
 
-func TestSnapshotsAndUndosHoldThroughTakeoversCollectionAndARestore(t *testing.T) {
+func TestSnapshotsUndosAndTagsHoldThroughTakeoversCollectionAndARestore(t *testing.T) {
 	s := startCluster(t, makeConfig(frequentFlushes))
 	s.usesHistory = true
 	s.startLoad()
+	s.runWithTimeout(s.clients.StartTagUpdates)
 	nodes := s.listNames(localcluster.RoleNode)
 	for _, disturb := range []func(){
 		func() { s.killOwner(nodes[0]) },

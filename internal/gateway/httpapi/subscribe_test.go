@@ -76,6 +76,20 @@ func TestSubscribe(t *testing.T) {
 		require.NotContains(t, readUntil(t, subscription, `{"name":"volts","times":[2],"values":[2]}`), "amperes")
 	})
 
+	t.Run("an update of tags adds and removes streams", func(t *testing.T) {
+		s.requireStatus(t, "POST /v1/write", `{"streams":[{"name":"removed","tags":{"bay":"1"},"times":[1],"values":[1]},
+			{"name":"added","times":[1],"values":[1]}]}`, http.StatusOK)
+		subscription, _ := s.subscribe(t, "tag=bay=1", "")
+		s.expectReply(t, "PATCH /v1/streams?tag=bay=1", `{"tags":{"bay":null}}`, `{"stream_count":1}`)
+		s.expectReply(t, "PATCH /v1/streams?stream=added", `{"tags":{"bay":"1"}}`, `{"stream_count":1}`)
+		for _, name := range []string{"removed", "added"} {
+			s.requireStatus(t, "POST /v1/write", `{"streams":[{"name":"`+name+`","times":[2],"values":[2]}]}`, http.StatusOK)
+		}
+		require.NotContains(t, readUntil(t, subscription, `{"name":"added","times":[2],"values":[2]}`), "removed")
+		_, entries := s.send(t, "GET /v1/audit?stream=added", "")
+		require.Contains(t, entries, `"tag:bay":"1"`)
+	})
+
 	t.Run("invalid requests", func(t *testing.T) {
 		for _, query := range []string{"", "stream=a&prefix=a", "prefix=&cursor=x", "prefix=&start=0"} {
 			s.requireStatus(t, "GET /v1/subscribe?"+query, "", http.StatusBadRequest)
