@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"strings"
 	"time"
 
 	"github.com/phasordb/phasordb/series"
@@ -10,6 +11,8 @@ import (
 // Subscription is what one subscriber received. It started before the first write.
 type Subscription struct {
 	Name string
+	// Prefix starts the names of the streams that it selects.
+	Prefix string
 	// Deliveries has the changes of each stream, in the order of their arrival.
 	Deliveries map[string][]Delivery
 	// End is a period after the last write, in which the subscriber caught up.
@@ -25,6 +28,9 @@ type Delivery struct {
 
 // checkSubscription checks each delivery. It adds their result to c.reads, where it must pass for a read.
 func (c *streamChecker) checkSubscription(history *History, subscription *Subscription, maxStall time.Duration) {
+	if !strings.HasPrefix(c.name, subscription.Prefix) {
+		return
+	}
 	cells, isDelivered := make([]cell, len(c.keys)), make([]bool, len(c.keys))
 	for _, delivery := range subscription.Deliveries[c.name] {
 		if deleted := delivery.Deleted; deleted != nil {

@@ -126,6 +126,7 @@ func (r *Recorder) finishSubscribers(ctx context.Context) error {
 	for _, s := range r.subscribers {
 		startedAt := r.getElapsed()
 		failures = append(failures, s.waitUntilCurrent(ctx), s.follower.Stop())
+		s.record.Prefix = r.prefix
 		s.record.End = history.Span{Call: startedAt, Return: r.getElapsed()}
 		r.history.Subscriptions = append(r.history.Subscriptions, &s.record)
 	}
