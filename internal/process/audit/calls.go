@@ -8,7 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/security"
@@ -77,5 +76,5 @@ func formatPeriod(nanoseconds int64) string {
 	if nanoseconds == 0 {
 		return "off"
 	}
-	return textformat.FormatDuration(time.Duration(nanoseconds))
+	return time.Duration(nanoseconds).String()
 }

@@ -26,7 +26,7 @@ func RecordRestore(ctx context.Context, objects objectstore.Store, state *cluste
 	entry := series.AuditEntry{
 		Time: time.Now().UnixNano(), Action: series.AuditRestore, Actor: "user:" + userName, Address: host,
 		Details: map[string]string{
-			"generation":         strconv.FormatUint(uint64(state.Generation), 10),
+			"generation":         strconv.FormatUint(state.Generation, 10),
 			"may_have_lost_data": strconv.FormatBool(mayHaveLostData),
 		},
 	}
