@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
 )
@@ -17,15 +18,37 @@ const (
 	// maxOwnerAttempts covers a takeover of a minute.
 	maxOwnerAttempts = 600
 	maxOwnerCalls    = 256
+	// The nodes of a host work in up to hostRoundCount turns, because they share its processors and its link with the writes.
+	hostRoundCount = 4
 )
 
 // OwnerCall is work on ranges of one owner, whose indexes ascend. A failed call is repeated.
 type OwnerCall func(ctx context.Context, owner peer.Node, indexes []uint32) error
 
 // CallOwners returns nil once call has succeeded for each of the ascending indexes. It retries through takeovers.
-func (d *Dependencies) CallOwners(ctx context.Context, indexes []uint32, call OwnerCall) (err error) {
+func (d *Dependencies) CallOwners(ctx context.Context, indexes []uint32, call OwnerCall) error {
+	nodeCounts := map[cluster.Location]int{}
+	for _, journal := range d.ConfigStore.Snapshot().ListOpenJournals() {
+		nodeCounts[journal.GetHost()]++
+	}
+	calls := ownerCalls{Dependencies: d, call: call, hostTurns: map[cluster.Location]task.Mutex{}}
+	for host, nodeCount := range nodeCounts {
+		calls.hostTurns[host] = d.Scheduler.NewSemaphore((nodeCount + hostRoundCount - 1) / hostRoundCount)
+	}
+	return calls.completeRanges(ctx, indexes)
+}
+
+// ownerCalls is the state of one CallOwners.
+type ownerCalls struct {
+	*Dependencies
+	call OwnerCall
+	// hostTurns lacks a host that joins later.
+	hostTurns map[cluster.Location]task.Mutex
+}
+
+func (c *ownerCalls) completeRanges(ctx context.Context, indexes []uint32) (err error) {
 	for range maxOwnerAttempts {
-		state := d.ConfigStore.Snapshot()
+		state := c.ConfigStore.Snapshot()
 		byOwner := map[cluster.JournalID][]uint32{}
 		for _, index := range indexes {
 			owner := state.Ranges[index].Owner
@@ -33,12 +56,12 @@ func (d *Dependencies) CallOwners(ctx context.Context, indexes []uint32, call Ow
 		}
 		owners := slices.Sorted(maps.Keys(byOwner))
 		if len(owners) != 1 {
-			return d.Scheduler.ForEach(ctx, len(owners), maxOwnerCalls, func(ctx context.Context, position int) error {
-				return d.CallOwners(ctx, byOwner[owners[position]], call)
+			return c.Scheduler.ForEach(ctx, len(owners), maxOwnerCalls, func(ctx context.Context, position int) error {
+				return c.completeRanges(ctx, byOwner[owners[position]])
 			})
 		}
-		err = d.callOwner(ctx, state, owners[0], indexes, call)
-		if err == nil || !series.AsError(err).Retryable() || !d.Scheduler.Sleep(ctx, ownerRetryDelay) {
+		err = c.callOwner(ctx, state, owners[0], indexes)
+		if err == nil || !series.AsError(err).Retryable() || !c.Scheduler.Sleep(ctx, ownerRetryDelay) {
 			break
 		}
 	}
@@ -46,15 +69,19 @@ func (d *Dependencies) CallOwners(ctx context.Context, indexes []uint32, call Ow
 }
 
 // callOwner abandons the call once the owner is fenced, because that may be paused.
-func (d *Dependencies) callOwner(ctx context.Context, state *cluster.State, owner cluster.JournalID, indexes []uint32, call OwnerCall) error {
+func (c *ownerCalls) callOwner(ctx context.Context, state *cluster.State, owner cluster.JournalID, indexes []uint32) error {
 	if !state.IsOpen(owner) {
 		return series.Errorf(series.CodeUnavailable, "range %d has no owner", indexes[0])
 	}
+	if turn, isLimited := c.hostTurns[state.Journals[owner].GetHost()]; isLimited {
+		turn.Lock()
+		defer turn.Unlock()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	d.Scheduler.Go(func() {
-		_, _ = d.ConfigStore.WaitUntil(ctx, func(state *cluster.State) bool { return !state.IsOpen(owner) })
+	c.Scheduler.Go(func() {
+		_, _ = c.ConfigStore.WaitUntil(ctx, func(state *cluster.State) bool { return !state.IsOpen(owner) })
 		cancel()
 	})
-	return transport.FromRPCError(call(ctx, d.Network.Node(state.Journals[owner].Address), indexes))
+	return transport.FromRPCError(c.call(ctx, c.Network.Node(state.Journals[owner].Address), indexes))
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -21,6 +22,22 @@ func TestScenarioBackupsKeepOnlyWhatTheLastOneNeeds(t *testing.T) {
 		c.UndoDeletion()
 		if stall := c.GetMaxWriteLatency(start); stall > 100*time.Millisecond {
 			c.Fail("snapshots, backups and undos pause no write", "writes stalled for %v", stall)
+		}
+	})
+}
+
+func TestScenarioCollectionWaitsForASlowSnapshot(t *testing.T) {
+	settings := MakeDefaultSettings()
+	settings.Node.FlushInterval = 200 * time.Millisecond
+	runScript(t, settings, func(c *Cluster) {
+		// A creator among these nodes waits for the other one, while the collector reaches both.
+		collector := c.GetState().ListOpenJournals()[0].Node
+		others := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.Name == collector })
+		for range 2 {
+			others[0].Host.BlockLink(others[1].Host, 1500*time.Millisecond)
+			if !c.CreateSnapshot(nil) {
+				c.Fail("a snapshot waits for a blocked link", "it failed")
+			}
 		}
 	})
 }

@@ -1,0 +1,67 @@
+# Snapshots, undo and data backup
+
+A report could not be repeated, a deletion was permanent, and the only copy of the data was the object store's own.
+The figures are from one run each, on a 32-core machine whose load average was 55 to 75 from other work.
+
+## Where a snapshot's roots are
+
+| Option | Cost | Result |
+| --- | --- | --- |
+| A config store key for each range | 16,384 keys, or about 1.3 MB, in every mirror and checkpoint for each snapshot | Not built |
+| One key, and a manifest object | About 100 bytes in the config store. A node reads the manifest at its first query | Chosen |
+
+A query carries the ID of its snapshot, which the client resolves once. With the name alone, a node with a stale mirror could answer
+from a deleted snapshot of the same name, and two pages of one query could read different ones. The lookup adds 3 to 6 ms.
+
+## Protecting roots during the creation
+
+The first idea was for each owner to pin its roots until the snapshot commits. The collector reads the state before it reads the pins, so a
+snapshot that commits and unpins between those two reads would be in neither. The record is therefore committed first, as incomplete, and a cycle that sees
+it deletes nothing. With that rule removed, 100 random seeds of the simulation still passed. `TestScenarioCollectionWaitsForASlowSnapshot` fails without it.
+
+## Partial snapshots are copies
+
+An object holds 5 minutes of several hundred streams. Sharing would make an event of 10 streams hold all of them, unless compaction also rewrote
+the roots of snapshots, and the collector would search thousands of snapshots. A copy needs neither. It took 1.9 s for 30 s of 40,104 streams under load,
+and 0.5 s for 100 million points of one stream. Its price is the limit of 2^31 points on each node.
+
+## Flushing every node at once stalls writes
+
+`fleet`, 64 nodes on 16 simulated hosts, with one snapshot after 25 s:
+
+| Variant | Snapshot | Worst write stall | Acknowledgement p99 |
+| --- | --- | --- | --- |
+| All owners at once (4cf3bb9) | 0.90 s | 422 ms | 235 ms |
+| A quarter of each host's nodes at a time | 0.93 s | 141 ms | 54 ms |
+| The same, with the S3 latency profile | 2.7 s | 149 ms | 63 ms |
+
+The 16 concurrent flushes still share one machine here. Undos and backups take the same turns.
+
+## Undo
+
+| Option | Problem |
+| --- | --- |
+| An automatic snapshot before the deletion | A point that is acknowledged between the two is lost, and a deletion would wait for the object store |
+| Writing the points again through the journal | It needs a conditional write, or it overwrites a concurrent one |
+| A clipped tree for each deletion, built by its flush | It reads old nodes, so damage would block the flush, and it is quadratic in the deletions of one flush |
+| A record of the previous top subtrees and of the flush's own mutations | Chosen. It reads no node. Flushing 40,000 deletions of streams took 0.5 s |
+
+None of the first three was built. An undo commits roots at an unchanged position, so unflushed writes apply on top of the restored points without
+any change to the write path. It copies leaves, at 100 million points in 1.1 s for one stream and 1.5 s for 40,000. Grafting the old subtrees would take
+constant time, but a tree would then reach an object again after it had stopped doing so, and the pruning of a backup relies on the opposite.
+
+"Restore the points where none is now" depends on the order. After write 1, deletion A, write 2 and deletion B, undoing A and then B gives 1 instead of 2.
+An undo therefore leaves out the intervals of later deletions, and their own undo completes it. The property test compares any order with a replay
+that omits the undone deletions.
+
+That test found two defects in the collector's first search of undo records, which selected objects by the time span of their extents.
+It read a shared node only for the first of two records, and so deleted a leaf that the second one needed. It also kept objects that the hints at the expiry
+did not name. The search now carries the interval down the tree, as the hints do.
+
+## Backup
+
+The destination has the same object names and a checkpoint, so the existing restore opens it, and no pointer is rewritten. The comparison of two roots that
+measures a snapshot also finds the objects to copy and to delete. Listing both stores instead would take 27,000 requests each at two years.
+Under `fleet`, a first backup of 1.2 GB to a directory took 2.4 s, and the next one copied 167 MB.
+
+In the simulation, 5 of 1,500 seeds failed because the loser of two concurrent backups reported `data_loss` or `exists`. It now reports a retryable error.
