@@ -219,6 +219,7 @@ func (r *run) logProgress(ctx context.Context) {
 	for previousTime := r.start; task.System.Sleep(ctx, progressInterval); previousTime = time.Now() {
 		count := r.load.CountRunPoints()
 		attributes := []any{"points_per_second", int64(float64(count-previousCount) / time.Since(previousTime).Seconds())}
+		attributes = append(attributes, "longest_write_ms", r.load.TakeLongestWrite().Milliseconds())
 		if r.monitor != nil {
 			attributes = append(attributes, "takeovers", len(r.monitor.Takeovers()))
 		}

@@ -234,6 +234,7 @@ func (c *collector) collectAcks(ctx context.Context, pending <-chan sentBatch, i
 				unaffectedEnd = completedAt
 			}
 			if c.parts[index].endsCall {
+				c.load.recordWriteLatency(callEnd.Sub(sent.due))
 				sample := c.load.newSample(sent.due, sent.sentAt, callEnd)
 				if !unaffectedEnd.IsZero() {
 					sample.UnaffectedMs = toMilliseconds(unaffectedEnd.Sub(sent.due))

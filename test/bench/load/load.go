@@ -92,6 +92,7 @@ type Load struct {
 	affected                     map[series.StreamID]bool
 	start                        time.Time
 	livePoints, backgroundPoints atomic.Int64
+	longestWrite                 atomic.Int64
 
 	mutex   sync.Mutex
 	results Results
@@ -238,6 +239,18 @@ func (l *Load) Results() Results {
 
 // CountRunPoints returns the distinct points of all groups that Run has got acknowledged so far.
 func (l *Load) CountRunPoints() int64 { return l.livePoints.Load() + l.backgroundPoints.Load() }
+
+// TakeLongestWrite returns the longest latency of the writes that completed since its previous call.
+func (l *Load) TakeLongestWrite() time.Duration { return time.Duration(l.longestWrite.Swap(0)) }
+
+func (l *Load) recordWriteLatency(latency time.Duration) {
+	for {
+		longest := l.longestWrite.Load()
+		if int64(latency) <= longest || l.longestWrite.CompareAndSwap(longest, int64(latency)) {
+			return
+		}
+	}
+}
 
 // Close closes the connections of the collectors and the subscribers.
 func (l *Load) Close() {
