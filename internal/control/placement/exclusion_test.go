@@ -120,3 +120,13 @@ func TestLongStallsSealAtMostAMinority(t *testing.T) {
 	}
 	require.Len(t, ChooseSuspects(exclusionTime, state, outliers[10:], nil), 21)
 }
+
+func TestSuccessorsOfANodeAreOnDifferentHosts(t *testing.T) {
+	state := newFleetState()
+	state.Journals[1].State = cluster.Sealed
+	hosts := map[cluster.Location]bool{}
+	for id := range countTargets(Planner{}.Reassign(state, 0)) {
+		hosts[state.Journals[id].GetHost()] = true
+	}
+	require.Len(t, hosts, survivorCount)
+}

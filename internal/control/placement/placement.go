@@ -37,6 +37,7 @@ type Planner struct {
 // candidate is a node that can receive ranges.
 type candidate struct {
 	id     cluster.JournalID
+	host   cluster.Location
 	weight float64
 	ranges []*cluster.Range
 	// probationLimit, unless it is zero, bounds the ranges of the node.
@@ -68,7 +69,7 @@ func (p Planner) newPlan(state *cluster.State) *plan {
 	byID := map[cluster.JournalID]*candidate{}
 	for _, journal := range state.ListJournals() {
 		if journal.State == cluster.Open && !journal.Draining && !p.Excluded[journal.ID] {
-			byID[journal.ID] = &candidate{id: journal.ID}
+			byID[journal.ID] = &candidate{id: journal.ID, host: journal.GetHost()}
 			result.candidates = append(result.candidates, byID[journal.ID])
 		}
 	}
@@ -101,12 +102,28 @@ func (p *plan) add(c *candidate, r *cluster.Range) cluster.Move {
 
 func compareWeight(a, b *candidate) int { return cmp.Compare(a.weight, b.weight) }
 
+// sortSuccessors puts the lightest candidates first. Each one adds shareWeight to the later ones of
+// its host, so that the replays of a takeover use the processors of as many hosts as they can.
+func sortSuccessors(candidates []*candidate, shareWeight float64) {
+	slices.SortStableFunc(candidates, compareWeight)
+	hostWeights, weights := map[cluster.Location]float64{}, map[*candidate]float64{}
+	for _, c := range candidates {
+		weights[c] = c.weight + hostWeights[c.host]
+		hostWeights[c.host] += shareWeight
+	}
+	slices.SortStableFunc(candidates, func(a, b *candidate) int { return cmp.Compare(weights[a], weights[b]) })
+}
+
 // spread assigns ranges, heaviest first, to the lightest of the targetCount
 // lightest nodes. A node that has rangeLimit ranges is replaced by the next.
 func (p *plan) spread(ranges []*cluster.Range, targetCount, rangeLimit int) []cluster.Move {
 	isFull := func(c *candidate) bool { return len(c.ranges) >= rangeLimit || c.isAtProbationLimit() }
 	available := slices.DeleteFunc(slices.Clone(p.candidates), isFull)
-	slices.SortStableFunc(available, compareWeight)
+	var totalWeight float64
+	for _, r := range ranges {
+		totalWeight += p.weights[r.Index]
+	}
+	sortSuccessors(available, totalWeight/float64(max(targetCount, 1)))
 	slices.SortStableFunc(ranges, func(a, b *cluster.Range) int { return cmp.Compare(p.weights[b.Index], p.weights[a.Index]) })
 	var moves []cluster.Move
 	for _, r := range ranges {

@@ -66,7 +66,9 @@ func (c *comparison) classify() Outlier {
 	}
 	all := slices.Concat(c.peers, c.neighbors, []*lagHistory{h})
 	majorityLag := selectRank(all, len(all)/2, (*lagHistory).getPeak)
-	if c.exceedsLimit(h.currentLag, stalledLag, majorityLag) || c.exceedsLimit(h.overdue, maxOverdue, majorityLag) {
+	isLongStalled := c.exceedsLimit(h.currentLag, stalledLag, majorityLag) || c.exceedsLimit(h.overdue, maxOverdue, majorityLag)
+	keepsUp := func(neighbor *lagHistory) bool { return neighbor.currentLag < h.currentLag/2 }
+	if isLongStalled && !slices.ContainsFunc(c.neighbors, keepsUp) {
 		outlier.Lateness, outlier.PeerLag = LongStalled, majorityLag
 		h.intervals[0].isSlow = true
 		return outlier
@@ -77,6 +79,7 @@ func (c *comparison) classify() Outlier {
 	h.intervals[0].isSlow = c.exceedsLimit(h.intervals[0].peak, minSlowLag, peerLag)
 	switch {
 	case c.exceedsLimit(h.overdue, c.getOverdueLimit(), peerLag),
+		c.exceedsLimit(h.currentLag, stalledLag, peerLag),
 		c.isOnProbation && c.exceedsLimit(h.currentLag, probationLag, peerLag):
 		outlier.Lateness = Stalled
 	case h.intervals[0].isSlow && h.countSlowIntervals(historyIntervals) >= minSlowIntervals:

@@ -21,7 +21,7 @@ const (
 	RepeatedlySlow
 	// Stalled means that the writer is far behind most of its peers now.
 	Stalled
-	// LongStalled means that it has passed the highest limits, while a majority of the writers keeps up.
+	// LongStalled means that it has passed the highest limits and its whole host is behind, while a majority keeps up.
 	LongStalled
 )
 

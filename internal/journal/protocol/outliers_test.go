@@ -53,7 +53,7 @@ func TestOnlyAWriterThatIsSlowerThanItsPeersIsAnOutlier(t *testing.T) {
 		expected                  latenesses
 	}{
 		"a stalled host":             {2, 2, stalledLag, always, 0, latenesses{1: LongStalled, 2: LongStalled}},
-		"a stalled minority":         {3, 3, stalledLag, always, 0, latenesses{1: LongStalled, 2: LongStalled, 3: LongStalled}},
+		"a host and half of another": {3, 3, stalledLag, always, 0, latenesses{1: LongStalled, 2: LongStalled}},
 		"frequent short pauses":      {1, 3, stalledLag - 1, 500 * time.Millisecond, 0, latenesses{1: RepeatedlySlow}},
 		"rare short pauses":          {1, 3, stalledLag - 1, 2 * time.Second, 0, latenesses{1: RecentlySlow}},
 		"a slow link to one replica": {2, 1, time.Second, always, 0, latenesses{}},
@@ -78,7 +78,7 @@ func TestReplayingHostNeedsTwiceTheLag(t *testing.T) {
 			}
 			return time.Millisecond, 0
 		})
-		require.Equal(t, isStalled, actual[7] == LongStalled, "lag %v", hostLag)
+		require.Equal(t, isStalled, actual[7] == Stalled, "lag %v", hostLag)
 	}
 }
 
