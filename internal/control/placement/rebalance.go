@@ -35,6 +35,7 @@ func (p Planner) Rebalance(state *cluster.State) map[cluster.JournalID][]cluster
 	}
 	moves := map[cluster.JournalID][]cluster.Move{}
 	sources, targets := slices.Clone(plan.candidates), slices.Clone(plan.candidates)
+	lastTargets := map[*candidate]*candidate{}
 	for tolerance := triggerDeviation; len(sources) > 0; {
 		targets = slices.DeleteFunc(targets, (*candidate).isAtProbationLimit)
 		heaviest, lightest := slices.MaxFunc(sources, compareWeight), slices.MinFunc(targets, compareWeight)
@@ -49,7 +50,13 @@ func (p Planner) Rebalance(state *cluster.State) map[cluster.JournalID][]cluster
 		r := heaviest.ranges[position]
 		heaviest.ranges = slices.Delete(heaviest.ranges, position, position+1)
 		heaviest.weight -= plan.weights[r.Index]
-		moves[heaviest.id] = append(moves[heaviest.id], plan.add(lightest, r))
+		// Each pair of a source and a target costs a read of roots, a replay step and new layouts.
+		target := lastTargets[heaviest]
+		if target == nil || target.isAtProbationLimit() || target.weight+plan.weights[r.Index] > min(mean, heaviest.weight) {
+			target = lightest
+		}
+		lastTargets[heaviest] = target
+		moves[heaviest.id] = append(moves[heaviest.id], plan.add(target, r))
 		tolerance = targetDeviation
 	}
 	return moves
