@@ -8,7 +8,7 @@ import (
 // The thresholds of an OutlierDetector. journal/degraded-machines.md has the measurements behind them.
 const (
 	// A writer is stalled at stalledLag, or at probationLag if its node has failed recently.
-	stalledLag   = 220 * time.Millisecond
+	stalledLag   = 180 * time.Millisecond
 	probationLag = 80 * time.Millisecond
 	// It is also stalled once its next echo is overdue for maxOverdue. A busy host delays messages much more often than it stops them.
 	maxOverdue = 100 * time.Millisecond
@@ -66,7 +66,9 @@ func (c *comparison) classify() Outlier {
 	}
 	all := slices.Concat(c.peers, c.neighbors, []*lagHistory{h})
 	majorityLag := selectRank(all, len(all)/2, (*lagHistory).getPeak)
-	isLongStalled := c.exceedsLimit(h.currentLag, stalledLag, majorityLag) || c.exceedsLimit(h.overdue, maxOverdue, majorityLag)
+	// The takeover of one host raises the peaks, and must not postpone that of the next.
+	majorityKeepsUp := selectRank(all, len(all)/2, (*lagHistory).getCurrentLag) < minSlowLag && majorityLag < maxOverdue
+	isLongStalled := c.exceedsLimit(h.currentLag, stalledLag, majorityLag) || (majorityKeepsUp && h.overdue >= maxOverdue)
 	keepsUp := func(neighbor *lagHistory) bool { return neighbor.currentLag < h.currentLag/2 }
 	if isLongStalled && !slices.ContainsFunc(c.neighbors, keepsUp) {
 		outlier.Lateness, outlier.PeerLag = LongStalled, majorityLag
@@ -84,7 +86,8 @@ func (c *comparison) classify() Outlier {
 		outlier.Lateness = Stalled
 	case h.intervals[0].isSlow && h.countSlowIntervals(historyIntervals) >= minSlowIntervals:
 		outlier.Lateness = RepeatedlySlow
-	case peerLag < maxPeerLag && h.countSlowIntervals(int(time.Second/outlierInterval)) > 0:
+	case majorityKeepsUp && h.overdue >= minOverdue,
+		peerLag < maxPeerLag && h.countSlowIntervals(int(time.Second/outlierInterval)) > 0:
 		outlier.Lateness = RecentlySlow
 	}
 	return outlier

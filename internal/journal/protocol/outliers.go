@@ -61,6 +61,8 @@ type lagInterval struct {
 	isSlow         bool
 }
 
+func (h *lagHistory) getCurrentLag() time.Duration { return h.currentLag }
+
 func (h *lagHistory) getPeak() time.Duration { return h.maxima.peak }
 
 func (h *lagHistory) getPeakRate() int64 { return h.maxima.bytesPerSecond }
