@@ -88,7 +88,7 @@ type WriteHello struct {
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The generation of the connection whose count of mutations this one should
 	// continue, or `generation` to begin a new count. With zero, the node sends
-	// neither `accepted_count` nor `has_new_ranges`.
+	// no `accepted_count`.
 	FirstGeneration uint64 `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -442,8 +442,6 @@ type WriteResponse struct {
 	// count continues. In a refusal, it means that the connection stays open, and
 	// that the node discards requests until one has `follows_refusal`.
 	AcceptedCount *uint64 `protobuf:"varint,4,opt,name=accepted_count,json=acceptedCount,proto3,oneof" json:"accepted_count,omitempty"`
-	// The node may now serve ranges that it has refused.
-	HasNewRanges  bool `protobuf:"varint,5,opt,name=has_new_ranges,json=hasNewRanges,proto3" json:"has_new_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,13 +504,6 @@ func (x *WriteResponse) GetAcceptedCount() uint64 {
 	return 0
 }
 
-func (x *WriteResponse) GetHasNewRanges() bool {
-	if x != nil {
-		return x.HasNewRanges
-	}
-	return false
-}
-
 var File_phasordb_v1_write_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_write_proto_rawDesc = "" +
@@ -551,13 +542,12 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x14KIND_DELETE_INTERVAL\x10\x01\x12\x16\n" +
 	"\x12KIND_DELETE_STREAM\x10\x02\x12\x11\n" +
 	"\rKIND_DESCRIBE\x10\x03\x12\x14\n" +
-	"\x10KIND_UPDATE_TAGS\x10\x04\"\xee\x01\n" +
+	"\x10KIND_UPDATE_TAGS\x10\x04\"\xc8\x01\n" +
 	"\rWriteResponse\x12#\n" +
 	"\rdurable_count\x18\x01 \x01(\x04R\fdurableCount\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.phasordb.v1.ErrorR\arefusal\x12%\n" +
 	"\x0erefused_ranges\x18\x03 \x03(\rR\rrefusedRanges\x12*\n" +
-	"\x0eaccepted_count\x18\x04 \x01(\x04H\x00R\racceptedCount\x88\x01\x01\x12$\n" +
-	"\x0ehas_new_ranges\x18\x05 \x01(\bR\fhasNewRangesB\x11\n" +
+	"\x0eaccepted_count\x18\x04 \x01(\x04H\x00R\racceptedCount\x88\x01\x01B\x11\n" +
 	"\x0f_accepted_countB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
 var (

@@ -311,16 +311,6 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasNewRanges {
-		i--
-		if m.HasNewRanges {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.AcceptedCount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AcceptedCount))
 		i--
@@ -489,9 +479,6 @@ func (m *WriteResponse) SizeVT() (n int) {
 	}
 	if m.AcceptedCount != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AcceptedCount))
-	}
-	if m.HasNewRanges {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

@@ -54,7 +54,7 @@ func makeRangeRefusal(acceptedCount uint64, ranges ...uint32) *pb.WriteResponse 
 	return &pb.WriteResponse{Refusal: pb.NewError(errNotOwner), RefusedRanges: ranges, AcceptedCount: &acceptedCount}
 }
 
-func TestRangeThatTheNodeDoesNotServeYetResumesAtItsNotification(t *testing.T) {
+func TestRangeThatTheNodeDoesNotServeYetDoesNotHoldBackTheOthers(t *testing.T) {
 	f := newFixture(t, Config{}, 2)
 	f.submitFrame(f.newLayout(0, 1), 10)
 	c := f.completeHandshake("a")
@@ -63,7 +63,7 @@ func TestRangeThatTheNodeDoesNotServeYetResumesAtItsNotification(t *testing.T) {
 	retry := f.takeMessage(c)
 	require.True(t, retry.FollowsRefusal && retry.ResetLayouts)
 	require.Equal(t, []point{{1, 1, 11}}, f.decodePoints(c, retry))
-	f.deliverResponse(c, &pb.WriteResponse{HasNewRanges: true})
+	f.advanceClock(2 * suspendDuration)
 	f.requirePoints(c, point{0, 1, 10})
 }
 

@@ -64,10 +64,10 @@ func (q *Queue) suspendRanges(now time.Time, address string, refusedRanges []uin
 }
 
 // resumeRanges ends the suspensions that are over, and reports whether there was one.
-func (q *Queue) resumeRanges(now time.Time, isOver func(rangeID uint32, deadline time.Time) bool) bool {
+func (q *Queue) resumeRanges(now time.Time) bool {
 	var resumedRanges []uint32
 	for rangeID, deadline := range q.routing.suspendedUntil {
-		if isOver(rangeID, deadline) {
+		if now.After(deadline) {
 			resumedRanges = append(resumedRanges, rangeID)
 		}
 	}

@@ -146,9 +146,6 @@ func (q *Queue) HandleResponse(now time.Time, s *Session, response *pb.WriteResp
 	if response.Refusal != nil {
 		q.handleRefusal(now, l, response)
 	}
-	if response.HasNewRanges {
-		q.resumeRanges(now, func(rangeID uint32, _ time.Time) bool { return q.routing.hasOwner(rangeID, l.address) })
-	}
 	if q.isOverloaded(l) {
 		q.abandonParts(now, l)
 	}

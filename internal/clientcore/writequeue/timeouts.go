@@ -21,7 +21,7 @@ const (
 // Tick applies the timeouts.
 func (q *Queue) Tick(now time.Time) {
 	q.expireAbandonedParts(now)
-	mayHaveStaleRoutes := q.resumeRanges(now, func(_ uint32, deadline time.Time) bool { return now.After(deadline) })
+	mayHaveStaleRoutes := q.resumeRanges(now)
 	for _, l := range q.links {
 		if l.isStalled(now) {
 			mayHaveStaleRoutes = true

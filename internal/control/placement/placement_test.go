@@ -197,3 +197,19 @@ func TestStaleRatesPostponeRebalancingUnlessANodeIsEmpty(t *testing.T) {
 		t.Fatal("no range moves to an empty node")
 	}
 }
+
+func TestEachSourceHandsItsRangesToFewTargets(t *testing.T) {
+	state := makeState(40, 384)
+	for range 20 {
+		addNode(state)
+	}
+	handoffs := Planner{}.Rebalance(state)
+	require.Len(t, handoffs, 40)
+	for _, moves := range handoffs {
+		targets := map[cluster.JournalID]bool{}
+		for _, move := range moves {
+			targets[move.Target] = true
+		}
+		require.LessOrEqual(t, len(targets), 3)
+	}
+}

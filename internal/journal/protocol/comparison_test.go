@@ -22,8 +22,8 @@ func TestLimitsFollowThePeersAndTheRecordOfTheNode(t *testing.T) {
 		expected     Lateness
 	}{
 		"short silence among many quiet peers": {comparison{peers: quietPeers}, minOverdue, minOverdue, Stalled},
-		"short silence among few peers":        {comparison{peers: quietPeers[1:]}, minOverdue, minOverdue, Punctual},
-		"short silence beside a noisy peer":    {comparison{peers: noisyPeers}, maxOverdue - 1, maxOverdue - 1, Punctual},
+		"short silence among few peers":        {comparison{peers: quietPeers[1:]}, minOverdue, minOverdue, RecentlySlow},
+		"short silence beside a noisy peer":    {comparison{peers: noisyPeers}, maxOverdue - 1, maxOverdue - 1, RecentlySlow},
 		"long silence beside a noisy peer":     {comparison{peers: noisyPeers}, maxOverdue, maxOverdue, LongStalled},
 		"delay":                                {comparison{peers: quietPeers}, probationLag, 0, Punctual},
 		"delay on probation":                   {comparison{peers: quietPeers, isOnProbation: true}, probationLag, 0, Stalled},

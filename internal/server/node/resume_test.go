@@ -34,12 +34,13 @@ func TestNewConnectionAcknowledgesWhatThePreviousOneSentOnceThatCommits(t *testi
 	})
 }
 
-func TestEarlyLayoutIsRefusedAtOnceAndTheConnectionContinues(t *testing.T) {
+func TestEarlyLayoutIsRefusedAfterAWaitAndTheConnectionContinues(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
 		p := f.connectWithHello(&pb.WriteHello{Producer: 1, Generation: 1, FirstGeneration: 1}, 2)
+		require.Empty(t, p.getRefusalCode())
+		time.Sleep(time.Second)
 		require.Equal(t, series.CodeNotOwner, p.getRefusalCode())
 		f.commitStep(cluster.Step{Range: f.getRange().Transfer(f.journalID, 0)})
-		require.True(t, p.lastResponse.Load().HasNewRanges)
 
 		layouts := []*pb.Layout{{Id: 1, Columns: []*pb.Column{{Stream: pb.NewStream(testStream), Epoch: 2}}}}
 		p.input <- &pb.WriteRequest{Layouts: layouts}

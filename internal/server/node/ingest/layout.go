@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -17,7 +16,8 @@ import (
 const (
 	maxLayoutColumns = 1 << 14
 	maxLayoutBytes   = 8 << 20
-	// A client can learn of an assignment before its new owner does.
+	// A client can learn of an assignment before its new owner does. The node waits for it, because a refusal
+	// discards the layouts of the connection, and a series of handoffs would then prevent any progress.
 	activationTimeout = 250 * time.Millisecond
 )
 
@@ -42,8 +42,6 @@ type boundLayout struct {
 // notOwnerError refuses a write, and names the ranges that the client must hold back.
 type notOwnerError struct {
 	ranges []uint32
-	// awaited has those of them that the node may be about to serve.
-	awaited []cluster.RangeEpoch
 }
 
 func (e *notOwnerError) Error() string { return e.Unwrap().Error() }
@@ -120,21 +118,13 @@ func (s *Sequencer) mayReceiveRange(key cluster.RangeEpoch) bool {
 }
 
 // describeMissingRanges returns the refusal for results of bindLayout.
-func (s *Sequencer) describeMissingRanges(missing []cluster.RangeEpoch) *notOwnerError {
-	slices.SortFunc(missing, func(a, b cluster.RangeEpoch) int {
-		return cmp.Or(cmp.Compare(a.Range, b.Range), cmp.Compare(b.Epoch, a.Epoch))
-	})
-	missing = slices.CompactFunc(missing, func(a, b cluster.RangeEpoch) bool { return a.Range == b.Range })
-	refusal := new(notOwnerError)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func describeMissingRanges(missing []cluster.RangeEpoch) *notOwnerError {
+	var ranges []uint32
 	for _, key := range missing {
-		refusal.ranges = append(refusal.ranges, key.Range)
-		if s.mayReceiveRange(key) || s.findRange(key) != nil { // The assignment can have arrived since bindLayout.
-			refusal.awaited = append(refusal.awaited, key)
-		}
+		ranges = append(ranges, key.Range)
 	}
-	return refusal
+	slices.Sort(ranges)
+	return &notOwnerError{ranges: slices.Compact(ranges)}
 }
 
 // waitForAssignments returns when the node knows the owners of keys, or after activationTimeout.

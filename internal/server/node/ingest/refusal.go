@@ -18,21 +18,12 @@ const (
 
 // refuseRanges discards the mutations that are not yet accepted, and keeps the session. The producer
 // sends them again without the refused ranges, so its other ranges lose only one round trip.
-func (s *session) refuseRanges(ctx context.Context, cause *notOwnerError) {
+func (s *session) refuseRanges(cause *notOwnerError) {
 	s.pending, s.isDiscarding = nil, true
 	acceptedCount, _ := s.counter.getCounts()
 	response := s.recordRefusal(cause)
 	response.AcceptedCount = &acceptedCount
 	s.stream.Send(response)
-	if len(cause.awaited) == 0 || s.isAwaitingRanges.Swap(true) {
-		return
-	}
-	s.scheduler.Go(func() {
-		s.sequencer.waitForAssignments(ctx, cause.awaited)
-		s.isAwaitingRanges.Store(false)
-		_, durableCount := s.counter.getCounts()
-		s.stream.Send(&pb.WriteResponse{DurableCount: durableCount, HasNewRanges: true})
-	})
 }
 
 // sendFinalRefusal sends the last response, after the acknowledgements of the accepted mutations.

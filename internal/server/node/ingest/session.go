@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -45,8 +44,7 @@ type session struct {
 	// canResume means that the producer continues on this connection after a refusal of ranges.
 	canResume bool
 	// isDiscarding is set from such a refusal until the producer has read it.
-	isDiscarding     bool
-	isAwaitingRanges atomic.Bool
+	isDiscarding bool
 
 	authorizer Authorizer
 	// isAwaitingAudit means that the audit log may lack a pending mutation.
@@ -122,7 +120,7 @@ func (s *session) receiveRequest(ctx context.Context, request *pb.WriteRequest, 
 	s.isDiscarding = false
 	err := s.handleRequest(ctx, request, mayBlock)
 	if notOwner, ok := errors.AsType[*notOwnerError](err); ok && s.canResume {
-		s.refuseRanges(ctx, notOwner)
+		s.refuseRanges(notOwner)
 		return nil
 	}
 	return err
@@ -192,7 +190,7 @@ func (s *session) defineLayouts(ctx context.Context, request *pb.WriteRequest) e
 			return err
 		}
 		missing := s.sequencer.bindLayout(layout, message.Columns)
-		if missing != nil && refused == nil && !s.canResume {
+		if missing != nil && refused == nil {
 			s.sequencer.waitForAssignments(ctx, missing)
 			missing = s.sequencer.bindLayout(layout, message.Columns)
 		}
@@ -204,7 +202,7 @@ func (s *session) defineLayouts(ctx context.Context, request *pb.WriteRequest) e
 		s.layouts[message.Id] = layout
 	}
 	if refused != nil {
-		return s.sequencer.describeMissingRanges(refused)
+		return describeMissingRanges(refused)
 	}
 	return nil
 }
