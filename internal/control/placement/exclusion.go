@@ -61,6 +61,28 @@ func ChooseSuspects(now time.Time, state *cluster.State, outliers []protocol.Out
 			failures = append(failures, cluster.Failure{Journal: suspect.ID, Reason: describeOutlier(outlier), IsSuspicion: true})
 		}
 	}
+	return append(failures, listRelapsedNeighbors(now, state, failures)...)
+}
+
+// listRelapsedNeighbors returns the nodes on probation whose host has a suspect on probation. With their few
+// ranges they would reach the limit one after another, and each takeover would prolong the stall.
+func listRelapsedNeighbors(now time.Time, state *cluster.State, suspects []cluster.Failure) (failures []cluster.Failure) {
+	isOnProbation := func(journal *cluster.Journal) bool { return state.Quarantines[journal.Node].IsOnProbation(now) }
+	isSuspect, relapsedNodes := map[cluster.JournalID]bool{}, map[cluster.Location]string{}
+	for _, suspect := range suspects {
+		isSuspect[suspect.Journal] = true
+		if journal := state.Journals[suspect.Journal]; isOnProbation(journal) {
+			relapsedNodes[journal.GetHost()] = journal.Node
+		}
+	}
+	open := state.ListOpenJournals()
+	for _, journal := range open {
+		node, hasRelapsed := relapsedNodes[journal.GetHost()]
+		if hasRelapsed && !isSuspect[journal.ID] && isOnProbation(journal) && hasSeveralHosts(open) && state.OwnsRanges(journal.ID) {
+			reason := fmt.Sprintf("node %s of its host is slow again after a quarantine", node)
+			failures = append(failures, cluster.Failure{Journal: journal.ID, Reason: reason, IsSuspicion: true})
+		}
+	}
 	return failures
 }
 

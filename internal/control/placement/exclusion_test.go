@@ -130,3 +130,13 @@ func TestSuccessorsOfANodeAreOnDifferentHosts(t *testing.T) {
 	}
 	require.Len(t, hosts, survivorCount)
 }
+
+func TestRelapseSealsTheNodesOnProbationOfOneHost(t *testing.T) {
+	state := newFleetState()
+	for _, id := range []cluster.JournalID{1, 2, 3, 5} {
+		addQuarantine(state, id, -time.Minute)
+		state.Quarantines[id.String()].End = exclusionTime.Add(-time.Second)
+	}
+	require.Equal(t, 3, countSuspects(state, 1, 1))
+	require.Equal(t, 1, countSuspects(state, 4, 4))
+}
