@@ -62,10 +62,11 @@ func startServerWithFrequentFlushes(t *testing.T) (_ *testServer, directory stri
 func TestSnapshots(t *testing.T) {
 	const pointCount, noiseBytes = 100_000, 600_000
 	s, directory := startServerWithFrequentFlushes(t)
+	s.requireStatus(t, "POST /v1/snapshots", `{"name":"empty"}`, http.StatusOK)
 	s.writeNoise(t, "a", pointCount)
 	s.writeNoise(t, "b", 10)
 	parameters := map[string]string{"windows": "&width=999", "batch/windows": "&width=999", "nearest": "&time=7",
-		"excursions": "&above=0.9999", "completeness": "&rate=1e9"}
+		"excursions": "&above=0.9999", "completeness": "&rate=1e9", "changes": "&since=empty"}
 	replies := map[string]string{}
 	for path := range export.Kinds {
 		line := "GET /v1/" + path + "?stream=a" + parameters[path]
