@@ -16,6 +16,7 @@ const (
 	AuditUpdateTags        AuditAction = "update_tags"
 	AuditCreateSnapshot    AuditAction = "create_snapshot"
 	AuditDeleteSnapshot    AuditAction = "delete_snapshot"
+	AuditBackUpData        AuditAction = "back_up_data"
 	AuditRestore           AuditAction = "restore"
 	AuditAttest            AuditAction = "attest"
 	AuditRefuseCredentials AuditAction = "refuse_credentials"
@@ -23,7 +24,8 @@ const (
 
 var auditActions = []AuditAction{
 	AuditDeletePoints, AuditDeleteStream, AuditUndoDeletion, AuditDropDamage, AuditSetRetention, AuditSetUndoPeriod,
-	AuditUpdateTags, AuditCreateSnapshot, AuditDeleteSnapshot, AuditRestore, AuditAttest, AuditRefuseCredentials,
+	AuditUpdateTags, AuditCreateSnapshot, AuditDeleteSnapshot, AuditBackUpData, AuditRestore, AuditAttest,
+	AuditRefuseCredentials,
 }
 
 // The default and the highest AuditFilter.Limit.

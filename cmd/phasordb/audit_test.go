@@ -139,6 +139,8 @@ func TestChangesNeedTheirScopesAndAreAuditedThroughARestore(t *testing.T) {
 
 	c.sendRequest("collector", "POST", url+"/v1/snapshots", `{"name": "report"}`, 200)
 	c.runCommand("admin", "snapshot", "delete", "report")
+	destination := localcluster.FileURL(t.TempDir())
+	c.runCommand("admin", "backup-data", destination)
 	c.runCommand("admin", "retention", "36500d", "--yes")
 	c.runCommand("admin", "attest", c.Processes(localcluster.RoleJournal)[0].Address())
 	c.sendRequest("deleter", "DELETE", url+"/v1/points?stream=pmu/v&start=5&end=7", "", 200)
@@ -158,6 +160,7 @@ func TestChangesNeedTheirScopesAndAreAuditedThroughARestore(t *testing.T) {
 		"set_retention token:admin", "attest token:admin", "refuse_credentials token:collector"})
 	require.Len(t, c.listEntries("action=restore"), 1)
 	require.Contains(t, c.runCommand("admin", "audit", "--action", "delete_snapshot"), `snapshot="report"`)
+	require.Contains(t, c.runCommand("admin", "audit", "--action", "back_up_data"), destination)
 	all := c.runCommand("admin", "audit", "--json")
 	for name, secret := range c.secrets {
 		require.NotContains(t, all, secret, name)

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"time"
 
 	"connectrpc.com/connect"
@@ -65,11 +66,28 @@ func describeCall(message any, getState func() *cluster.State) (_ series.AuditAc
 			subject["snapshot"] = snapshot.Name
 		}
 		return series.AuditDeleteSnapshot, []details{subject}
+	case *pb.BackUpDataRequest:
+		return series.AuditBackUpData, []details{describeDestination(request.Destination)}
 	case *pb.AttestRequest:
 		return series.AuditAttest, []details{nil}
 	default:
 		return "", nil
 	}
+}
+
+func describeDestination(storeURL string) details {
+	destination, parameters := splitURL(storeURL)
+	endpoint, _ := splitURL(parameters.Get("endpoint"))
+	return details{"destination": destination, "endpoint": endpoint}
+}
+
+// splitURL returns a location without the user and the parameters, either of which may contain a secret.
+func splitURL(text string) (location string, parameters url.Values) {
+	parsed, err := url.Parse(text)
+	if err != nil {
+		return "", nil
+	}
+	return limitText((&url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: parsed.Path}).String()), parsed.Query()
 }
 
 func formatPeriod(nanoseconds int64) string {
