@@ -34,6 +34,7 @@ type pool struct {
 	slots chan struct{}
 	// Bulk work holds an element of bulkGate while it holds or waits for a slot.
 	bulkGate chan struct{}
+	pacer    pacer
 }
 
 var processPool = newPool(max(1, runtime.GOMAXPROCS(0)/2))
@@ -108,6 +109,7 @@ type worker struct {
 type lease struct {
 	pool       *pool
 	isBulk     bool
+	acquiredAt time.Time
 	isReleased atomic.Bool
 }
 
@@ -118,6 +120,7 @@ func (l *lease) release() bool {
 	}
 	<-l.pool.slots
 	if l.isBulk {
+		l.pool.pacer.recordWork(l.acquiredAt)
 		<-l.pool.bulkGate
 	}
 	return true
@@ -126,8 +129,11 @@ func (l *lease) release() bool {
 // acquire fails only if ctx has ended.
 func (w *worker) acquire(ctx context.Context) {
 	w.isBulk = w.isBulk || w.lease != nil
-	if w.isBulk && !acquireSlot(ctx, w.pool.bulkGate) {
-		return
+	if w.isBulk {
+		if !acquireSlot(ctx, w.pool.bulkGate) {
+			return
+		}
+		w.pool.pacer.takePause(ctx)
 	}
 	if !acquireSlot(ctx, w.pool.slots) {
 		if w.isBulk {
@@ -135,7 +141,7 @@ func (w *worker) acquire(ctx context.Context) {
 		}
 		return
 	}
-	acquired := &lease{pool: w.pool, isBulk: w.isBulk}
+	acquired := &lease{pool: w.pool, isBulk: w.isBulk, acquiredAt: time.Now()}
 	w.lease, w.expiry = acquired, time.AfterFunc(quantum, func() { acquired.release() })
 }
 

@@ -3,7 +3,9 @@ package tree
 import (
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
 )
@@ -107,7 +109,15 @@ func (f *flush) appendFlushedStreams(updated catalog, update *RangeUpdate, store
 		group.Go(func() error {
 			f.cpuTokens <- struct{}{}
 			defer func() { <-f.cpuTokens; <-f.streamTokens }()
-			return f.flushStream(update, &streams[index], &loader{store: f.store, ctx: f.ctx, skipsCache: true, prefetched: edgeNodes, cpuTokens: f.cpuTokens})
+			streamLoader := &loader{
+				store: f.store, ctx: f.ctx, skipsCache: true, prefetched: edgeNodes,
+				cpuTokens: f.cpuTokens, tokenAcquiredAt: time.Now(),
+			}
+			err := f.flushStream(update, &streams[index], streamLoader)
+			if !f.store.isSerial {
+				timeslice.PaceWork(f.ctx, streamLoader.tokenAcquiredAt)
+			}
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {

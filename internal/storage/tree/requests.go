@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -104,7 +105,10 @@ func (l *loader) readLocations(pointers []*pointer, checkedCount int) (blobs [][
 	}
 	if l.cpuTokens != nil {
 		<-l.cpuTokens
-		defer func() { l.cpuTokens <- struct{}{} }()
+		defer func() {
+			l.cpuTokens <- struct{}{}
+			l.tokenAcquiredAt = time.Now()
+		}()
 	}
 	timeslice.WaitForIO(l.ctx, func() { blobs, err = l.readCoalesced(pointers, checkedCount) })
 	return blobs, err
