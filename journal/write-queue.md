@@ -57,11 +57,4 @@ which now happens when a part is sent. `BenchmarkMoveRangesOneByOne` takes 0.9 t
 Only the allocations differ by more than the noise. The guess that the restart would use much less client CPU was wrong at 16 nodes:
 it took 4.4 to 5.2 s before, and 4.3 to 4.5 s after. A restart of 64 nodes was not measured.
 
-## Extension points
-
-| Mechanism | Where it fits |
-| --- | --- |
-| Credits | A response sets `Session.windowBytes`, which already gates every request. |
-| Numbered mutations | `part.sequence` survives resends and route changes. The parts of a divided mutation share it, so its scope is a range. |
-| Forwarding | `openSession` sets `Session.Forwarder`; see [forwarding.md](forwarding.md). |
-| A session for inherited ranges | `Routing.resolveRange` alone decides the link of a range, and `applyRouting` moves parts in order. A node keeps one connection for each producer, so the second session needs its own producer ID. |
+Later changes are in [forwarding.md](forwarding.md) and [write-sessions.md](write-sessions.md).

@@ -6,7 +6,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 )
 
-// journal/overload.md has the measurements behind these values.
+// journal/flow-control.md describes the design.
 const (
 	// targetQueueDelay is what a full window may add to the delay of a commit.
 	targetQueueDelay = 20 * time.Millisecond
