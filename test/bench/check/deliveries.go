@@ -15,6 +15,7 @@ type Deliveries struct {
 	// RepeatedPoints counts the points that arrived with the value that they already had.
 	RepeatedPoints int64
 	frames         map[int64]*deliveredFrame // By timestamp.
+	liveStart      int64
 	lastFrame      *deliveredFrame
 }
 
@@ -36,9 +37,6 @@ func (d *Deliveries) getFrame(timestamp int64) *deliveredFrame {
 	if d.lastFrame != nil && d.lastFrame.timestamp == timestamp {
 		return d.lastFrame
 	}
-	if d.frames == nil {
-		d.frames = map[int64]*deliveredFrame{}
-	}
 	if d.lastFrame = d.frames[timestamp]; d.lastFrame == nil {
 		d.lastFrame = &deliveredFrame{timestamp: timestamp, fingerprints: make([]byte, len(d.Streams))}
 		d.frames[timestamp] = d.lastFrame
@@ -46,8 +44,15 @@ func (d *Deliveries) getFrame(timestamp int64) *deliveredFrame {
 	return d.lastFrame
 }
 
-// Record takes a point of Streams[column].
+// Record takes a point of Streams[column]. It ignores a preloaded one.
 func (d *Deliveries) Record(receivedAt time.Time, column int, timestamp int64, value float64) {
+	if d.frames == nil {
+		ledger := d.Streams[0].Ledger
+		d.frames, d.liveStart = map[int64]*deliveredFrame{}, ledger.Clock.Time(ledger.LiveIndex)
+	}
+	if timestamp < d.liveStart && !d.Streams[0].Ledger.Descending {
+		return
+	}
 	frame := d.getFrame(timestamp)
 	fingerprint := makeFingerprint(value)
 	switch frame.fingerprints[column] {
@@ -85,7 +90,7 @@ func (d *Deliveries) ListDelays() (delays []DeliveryDelay, isComplete bool) {
 
 // Compare checks the last delivered values of one of Streams, as CompareRaw checks a query. Calls can be concurrent.
 func (d *Deliveries) Compare(column int) (f Findings) {
-	stream := Stream{Channel: d.Streams[column].Channel, Ledger: d.Streams[column].Ledger} // A preload is not delivered.
+	stream := Stream{Channel: d.Streams[column].Channel, Ledger: d.Streams[column].Ledger} // A preload is not recorded.
 	var e Expected
 	e.Load(&stream, stream.Extent(), time.Now())
 	for index, timestamp := range e.times {
