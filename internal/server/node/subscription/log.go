@@ -86,6 +86,7 @@ func (l *Log) Run(ctx context.Context) {
 		l.changed = task.Broadcast{}
 		l.mutex.Unlock()
 		waiting.Notify()
+		l.scheduler.Sleep(ctx, 3*time.Millisecond)
 	}
 }
 
