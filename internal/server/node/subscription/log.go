@@ -86,7 +86,6 @@ func (l *Log) Run(ctx context.Context) {
 		l.changed = task.Broadcast{}
 		l.mutex.Unlock()
 		waiting.Notify()
-		l.scheduler.Sleep(ctx, 3*time.Millisecond)
 	}
 }
 
