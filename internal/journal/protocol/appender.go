@@ -3,6 +3,7 @@ package protocol
 import (
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/experiment"
 )
 
 const (
@@ -115,7 +116,11 @@ func (a *Appender) isSegmentFull() bool {
 }
 
 func (a *Appender) cutIfDue() {
-	if a.isRecordFull() || (a.builder.PendingBytes() > 0 && len(a.uncommitted) < maxSmallRecords) {
+	limit := maxSmallRecords
+	if experiment.SingleRecord {
+		limit = 1
+	}
+	if a.isRecordFull() || (a.builder.PendingBytes() > 0 && len(a.uncommitted) < limit) {
 		a.cut(false)
 	}
 }

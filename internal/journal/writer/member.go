@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/experiment"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 )
 
@@ -27,6 +28,7 @@ type member struct {
 	diskID      uint64           // The disk to which conn leads.
 	silentTicks int
 	usage       *pb.JournalUsage // The last report on conn.
+	deferred    *[]byte
 }
 
 // outgoingRecord is a record for one connection.
@@ -34,6 +36,8 @@ type outgoingRecord struct {
 	draft  *record.Draft
 	conn   transport.Stream
 	echoes []int64
+	// deferred, unless it is nil, collects the frames of conn until one has echoes.
+	deferred *[]byte
 }
 
 // queueRecord requires the mutex.
@@ -44,7 +48,7 @@ func (w *Writer) queueRecord(draft *record.Draft) {
 	}
 	for _, m := range w.members {
 		if m.conn != nil {
-			w.outbox.add(outgoingRecord{draft, m.conn, echoes})
+			w.outbox.add(outgoingRecord{draft, m.conn, echoes, m.deferred})
 		}
 	}
 }
@@ -58,10 +62,17 @@ func (w *Writer) takeEchoes(now time.Time) []int64 {
 func sendRecords(records []outgoingRecord) {
 	var frame []byte
 	for index, next := range records {
-		if index == 0 || next.draft != records[index-1].draft {
+		if next.draft == nil {
+			frame = nil
+		} else if index == 0 || next.draft != records[index-1].draft {
 			frame = transport.EncodeFrame(&pb.AppendRequest{Record: next.draft.Encode(), Echoes: next.echoes})
 		}
-		next.conn.SendFrame(frame)
+		if next.deferred == nil {
+			next.conn.SendFrame(frame)
+		} else if *next.deferred = append(*next.deferred, frame...); next.echoes != nil || len(*next.deferred) > maxInlineCompletionBytes {
+			next.conn.SendFrame(*next.deferred)
+			*next.deferred = nil
+		}
 		if next.conn.BacklogBytes() > maxBacklogBytes {
 			next.conn.Close()
 		}
@@ -75,6 +86,9 @@ func (w *Writer) sendHeartbeat(request *pb.AppendRequest) {
 	for _, m := range w.members {
 		if m.conn != nil {
 			m.conn.SendFrame(frame)
+			if m.deferred != nil {
+				w.outbox.add(outgoingRecord{nil, m.conn, request.Echoes, m.deferred})
+			}
 		}
 	}
 }
@@ -99,6 +113,9 @@ func (w *Writer) runSession(index int) {
 	}
 	w.mutex.Lock()
 	w.members[index] = member{conn: conn, diskID: replica.DiskID}
+	if experiment.DeferredMinority && index == int(uint64(journal.ID)%uint64(len(w.members))) {
+		w.members[index].deferred = new([]byte)
+	}
 	requests, uncommitted := w.appender.Connect(&pb.AppendRequest_Open{
 		Journal: uint64(journal.ID), Revision: journal.CreateRevision, Group: journal.Group, Member: uint32(index),
 		Target: protocol.MakeTarget(state, replica.ID),

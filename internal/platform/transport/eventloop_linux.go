@@ -2,13 +2,10 @@ package transport
 
 import (
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,7 +15,6 @@ const (
 	// loop for each processorsPerLoop.
 	socketsPerLoop    = 128
 	processorsPerLoop = 4
-	maxEventsPerPoll  = 128
 	// After maxPollDuration, the remaining sockets of a poll continue on their own goroutines.
 	maxPollDuration = 5 * time.Millisecond
 	hangupEvents    = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
@@ -28,8 +24,7 @@ const (
 // goroutine. The runtime's poller would wake a goroutine and a thread for each
 // of them, which costs more than a small message. See journal/write-path-wakeups.md.
 type eventLoop struct {
-	descriptor int      // Of an epoll instance.
-	file       *os.File // The runtime's poller watches descriptor through it.
+	poller *poller
 	// sockets is keyed by descriptor, and guarded by the mutex of eventLoops.
 	sockets map[int32]*socket
 }
@@ -48,7 +43,7 @@ func joinEventLoop(s *socket) (err error) {
 	}
 	s.loop.sockets[int32(s.descriptor)] = s
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(s.descriptor)}
-	if err := unix.EpollCtl(s.loop.descriptor, unix.EPOLL_CTL_ADD, s.descriptor, &event); err != nil {
+	if err := unix.EpollCtl(s.loop.poller.descriptor, unix.EPOLL_CTL_ADD, s.descriptor, &event); err != nil {
 		s.loop.remove(s)
 		return fmt.Errorf("epoll_ctl: %w", err)
 	}
@@ -58,7 +53,7 @@ func joinEventLoop(s *socket) (err error) {
 func leaveEventLoop(s *socket) {
 	eventLoops.mutex.Lock()
 	defer eventLoops.mutex.Unlock()
-	_ = unix.EpollCtl(s.loop.descriptor, unix.EPOLL_CTL_DEL, s.descriptor, nil)
+	_ = unix.EpollCtl(s.loop.poller.descriptor, unix.EPOLL_CTL_DEL, s.descriptor, nil)
 	s.loop.remove(s)
 }
 
@@ -70,14 +65,13 @@ func selectEventLoop() (*eventLoop, error) {
 			return smallest, nil
 		}
 	}
-	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	poller, err := newPoller()
 	if err != nil {
-		return nil, fmt.Errorf("epoll_create1: %w", err)
+		return nil, err
 	}
-	_ = unix.SetNonblock(descriptor, true) // It cannot fail, and makes NewFile use the runtime's poller.
-	loop := &eventLoop{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "epoll"), sockets: map[int32]*socket{}}
+	loop := &eventLoop{poller: poller, sockets: map[int32]*socket{}}
 	eventLoops.running = append(eventLoops.running, loop)
-	go loop.run()
+	go poller.run(loop.handleEvents)
 	return loop, nil
 }
 
@@ -85,31 +79,13 @@ func selectEventLoop() (*eventLoop, error) {
 func (l *eventLoop) remove(s *socket) {
 	if delete(l.sockets, int32(s.descriptor)); len(l.sockets) == 0 {
 		eventLoops.running = slices.DeleteFunc(eventLoops.running, func(other *eventLoop) bool { return other == l })
-		go l.file.Close() // Close waits for run, which may be the caller.
+		l.poller.stop()
 	}
 }
 
-func (l *eventLoop) run() {
-	raw, err := l.file.SyscallConn()
-	if err != nil {
-		return
-	}
-	events := make([]unix.EpollEvent, maxEventsPerPoll)
-	_ = raw.Read(func(uintptr) (isDone bool) {
-		for l.poll(events) {
-		}
-		return false
-	})
-}
-
-// poll serves sockets that are ready, and returns false if that was all of them.
-func (l *eventLoop) poll(events []unix.EpollEvent) (hasMore bool) {
-	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.descriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
-	if errno != 0 {
-		return errno == syscall.EINTR
-	}
+func (l *eventLoop) handleEvents(events []unix.EpollEvent) {
 	deadline := time.Now().Add(maxPollDuration)
-	for _, event := range events[:count] {
+	for _, event := range events {
 		eventLoops.mutex.RLock()
 		s := l.sockets[event.Fd]
 		eventLoops.mutex.RUnlock()
@@ -126,5 +102,4 @@ func (l *eventLoop) poll(events []unix.EpollEvent) (hasMore bool) {
 			s.handleInput(deadline)
 		}
 	}
-	return int(count) == len(events)
 }
