@@ -10,12 +10,13 @@ import (
 
 // The prototypes, which PHASORDB_EXPERIMENT lists with commas.
 var (
-	BlockingLoop     = isEnabled("block")
-	ModeratedPolls   = isEnabled("moderate")
-	DeferredMinority = isEnabled("defer")
-	SingleRecord     = isEnabled("single")
-	Regrouping       = isEnabled("regroup")
-	ParallelSends    = isEnabled("parallel")
+	BlockingLoop           = isEnabled("block")
+	NoRelay                = isEnabled("direct")
+	EarlyBatches           = isEnabled("early")
+	InlineAcknowledgements = isEnabled("inline")
+	SingleRecord           = isEnabled("single")
+	Regrouping             = isEnabled("regroup")
+	ParallelSends          = isEnabled("parallel")
 )
 
 func isEnabled(name string) bool {
