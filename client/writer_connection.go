@@ -7,7 +7,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/platform/experiment"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
@@ -91,10 +90,6 @@ func (c *writeConnection) sendRequests(ctx context.Context) {
 // sendInline sends one request on each of connections, with a goroutine for each further
 // maxSerialSends. It does not wait for a connection that is encoding another request.
 func sendInline(connections []*writeConnection) {
-	maxSerialSends := maxSerialSends
-	if experiment.ParallelSends {
-		maxSerialSends /= 4
-	}
 	if len(connections) > maxSerialSends {
 		go sendInline(connections[maxSerialSends:])
 		connections = connections[:maxSerialSends]

@@ -69,7 +69,7 @@ func (x FilterResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FilterResult_Status.Descriptor instead.
 func (FilterResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18, 0}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // One group commit of a node.
@@ -266,11 +266,7 @@ type AppendRequest struct {
 	Commit uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
 	// For each member, the last AppendResponse.time that the writer received, plus
 	// the time since then, up to a limit. Zero if it has received none.
-	Echoes []int64 `protobuf:"fixed64,5,rep,packed,name=echoes,proto3" json:"echoes,omitempty"`
-	// The AppendResponse.session of each member. It asks this member to relay the record to the others.
-	RelaySessions []uint64 `protobuf:"fixed64,6,rep,packed,name=relay_sessions,json=relaySessions,proto3" json:"relay_sessions,omitempty"`
-	// The only field on a connection from another member, whose first batch is empty.
-	Batch         *RelayBatch `protobuf:"bytes,7,opt,name=batch,proto3" json:"batch,omitempty"`
+	Echoes        []int64 `protobuf:"fixed64,5,rep,packed,name=echoes,proto3" json:"echoes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,222 +336,22 @@ func (x *AppendRequest) GetEchoes() []int64 {
 	return nil
 }
 
-func (x *AppendRequest) GetRelaySessions() []uint64 {
-	if x != nil {
-		return x.RelaySessions
-	}
-	return nil
-}
-
-func (x *AppendRequest) GetBatch() *RelayBatch {
-	if x != nil {
-		return x.Batch
-	}
-	return nil
-}
-
-// What one member of a group relays to another. Any part of it may be dropped.
-type RelayBatch struct {
-	state            protoimpl.MessageState    `protogen:"open.v1"`
-	Member           uint32                    `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"` // The sender.
-	Records          []*RelayedRecord          `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	Acknowledgements []*RelayedAcknowledgement `protobuf:"bytes,3,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *RelayBatch) Reset() {
-	*x = RelayBatch{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayBatch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayBatch) ProtoMessage() {}
-
-func (x *RelayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayBatch.ProtoReflect.Descriptor instead.
-func (*RelayBatch) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *RelayBatch) GetMember() uint32 {
-	if x != nil {
-		return x.Member
-	}
-	return 0
-}
-
-func (x *RelayBatch) GetRecords() []*RelayedRecord {
-	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
-func (x *RelayBatch) GetAcknowledgements() []*RelayedAcknowledgement {
-	if x != nil {
-		return x.Acknowledgements
-	}
-	return nil
-}
-
-// A record that counts as sent on the receiver's connection with the ID session.
-type RelayedRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Journal       uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
-	Session       uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
-	Record        *Record                `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RelayedRecord) Reset() {
-	*x = RelayedRecord{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayedRecord) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayedRecord) ProtoMessage() {}
-
-func (x *RelayedRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayedRecord.ProtoReflect.Descriptor instead.
-func (*RelayedRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *RelayedRecord) GetJournal() uint64 {
-	if x != nil {
-		return x.Journal
-	}
-	return 0
-}
-
-func (x *RelayedRecord) GetSession() uint64 {
-	if x != nil {
-		return x.Session
-	}
-	return 0
-}
-
-func (x *RelayedRecord) GetRecord() *Record {
-	if x != nil {
-		return x.Record
-	}
-	return nil
-}
-
-// An AppendResponse.durable that counts as sent on the connection with the ID session.
-type RelayedAcknowledgement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Journal       uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
-	Session       uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
-	Durable       uint64                 `protobuf:"varint,3,opt,name=durable,proto3" json:"durable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RelayedAcknowledgement) Reset() {
-	*x = RelayedAcknowledgement{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayedAcknowledgement) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayedAcknowledgement) ProtoMessage() {}
-
-func (x *RelayedAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayedAcknowledgement.ProtoReflect.Descriptor instead.
-func (*RelayedAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *RelayedAcknowledgement) GetJournal() uint64 {
-	if x != nil {
-		return x.Journal
-	}
-	return 0
-}
-
-func (x *RelayedAcknowledgement) GetSession() uint64 {
-	if x != nil {
-		return x.Session
-	}
-	return 0
-}
-
-func (x *RelayedAcknowledgement) GetDurable() uint64 {
-	if x != nil {
-		return x.Durable
-	}
-	return 0
-}
-
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every record of this connection up to this sequence number is durable.
 	Durable uint64 `protobuf:"varint,1,opt,name=durable,proto3" json:"durable,omitempty"`
 	// The journal was not sealed when the request for this round arrived.
-	Round  uint64        `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	Sealed bool          `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	Usage  *JournalUsage `protobuf:"bytes,4,opt,name=usage,proto3" json:"usage,omitempty"`
-	Time   int64         `protobuf:"fixed64,5,opt,name=time,proto3" json:"time,omitempty"` // The nanoseconds for which the replica has run.
-	// The random ID of this connection, in the response to a heartbeat. Zero if the replica cannot relay.
-	Session       uint64                    `protobuf:"fixed64,6,opt,name=session,proto3" json:"session,omitempty"`
-	Relayed       []*RelayedAcknowledgement `protobuf:"bytes,7,rep,name=relayed,proto3" json:"relayed,omitempty"`
+	Round         uint64        `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Sealed        bool          `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Usage         *JournalUsage `protobuf:"bytes,4,opt,name=usage,proto3" json:"usage,omitempty"`
+	Time          int64         `protobuf:"fixed64,5,opt,name=time,proto3" json:"time,omitempty"` // The nanoseconds for which the replica has run.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[7]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +363,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[7]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +376,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AppendResponse) GetDurable() uint64 {
@@ -618,20 +414,6 @@ func (x *AppendResponse) GetTime() int64 {
 	return 0
 }
 
-func (x *AppendResponse) GetSession() uint64 {
-	if x != nil {
-		return x.Session
-	}
-	return 0
-}
-
-func (x *AppendResponse) GetRelayed() []*RelayedAcknowledgement {
-	if x != nil {
-		return x.Relayed
-	}
-	return nil
-}
-
 type JournalUsage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	UsedBytes   int64                  `protobuf:"varint,1,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
@@ -647,7 +429,7 @@ type JournalUsage struct {
 
 func (x *JournalUsage) Reset() {
 	*x = JournalUsage{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +441,7 @@ func (x *JournalUsage) String() string {
 func (*JournalUsage) ProtoMessage() {}
 
 func (x *JournalUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +454,7 @@ func (x *JournalUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalUsage.ProtoReflect.Descriptor instead.
 func (*JournalUsage) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JournalUsage) GetUsedBytes() int64 {
@@ -721,7 +503,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +515,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +528,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Span) GetFirst() uint64 {
@@ -778,7 +560,7 @@ type ReplicationEntry struct {
 
 func (x *ReplicationEntry) Reset() {
 	*x = ReplicationEntry{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +572,7 @@ func (x *ReplicationEntry) String() string {
 func (*ReplicationEntry) ProtoMessage() {}
 
 func (x *ReplicationEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +585,7 @@ func (x *ReplicationEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationEntry.ProtoReflect.Descriptor instead.
 func (*ReplicationEntry) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{10}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicationEntry) GetJournal() uint64 {
@@ -860,7 +642,7 @@ type FilePart struct {
 
 func (x *FilePart) Reset() {
 	*x = FilePart{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +654,7 @@ func (x *FilePart) String() string {
 func (*FilePart) ProtoMessage() {}
 
 func (x *FilePart) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +667,7 @@ func (x *FilePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilePart.ProtoReflect.Descriptor instead.
 func (*FilePart) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{11}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FilePart) GetOffset() int64 {
@@ -923,7 +705,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +717,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +730,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{12}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SealRequest) GetJournal() uint64 {
@@ -992,7 +774,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +786,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +799,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{13}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SealResponse) GetAbstains() bool {
@@ -1068,7 +850,7 @@ type StoreTailRequest struct {
 
 func (x *StoreTailRequest) Reset() {
 	*x = StoreTailRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +862,7 @@ func (x *StoreTailRequest) String() string {
 func (*StoreTailRequest) ProtoMessage() {}
 
 func (x *StoreTailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +875,7 @@ func (x *StoreTailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTailRequest.ProtoReflect.Descriptor instead.
 func (*StoreTailRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{14}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreTailRequest) GetJournal() uint64 {
@@ -1139,7 +921,7 @@ type StoreTailResponse struct {
 
 func (x *StoreTailResponse) Reset() {
 	*x = StoreTailResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +933,7 @@ func (x *StoreTailResponse) String() string {
 func (*StoreTailResponse) ProtoMessage() {}
 
 func (x *StoreTailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +946,7 @@ func (x *StoreTailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTailResponse.ProtoReflect.Descriptor instead.
 func (*StoreTailResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{15}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{12}
 }
 
 type ReadSliceRequest struct {
@@ -1186,7 +968,7 @@ type ReadSliceRequest struct {
 
 func (x *ReadSliceRequest) Reset() {
 	*x = ReadSliceRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +980,7 @@ func (x *ReadSliceRequest) String() string {
 func (*ReadSliceRequest) ProtoMessage() {}
 
 func (x *ReadSliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +993,7 @@ func (x *ReadSliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSliceRequest.ProtoReflect.Descriptor instead.
 func (*ReadSliceRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{16}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadSliceRequest) GetJournal() uint64 {
@@ -1294,7 +1076,7 @@ type SliceFilter struct {
 
 func (x *SliceFilter) Reset() {
 	*x = SliceFilter{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1088,7 @@ func (x *SliceFilter) String() string {
 func (*SliceFilter) ProtoMessage() {}
 
 func (x *SliceFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1101,7 @@ func (x *SliceFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceFilter.ProtoReflect.Descriptor instead.
 func (*SliceFilter) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{17}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SliceFilter) GetStream() []byte {
@@ -1360,7 +1142,7 @@ type FilterResult struct {
 
 func (x *FilterResult) Reset() {
 	*x = FilterResult{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1154,7 @@ func (x *FilterResult) String() string {
 func (*FilterResult) ProtoMessage() {}
 
 func (x *FilterResult) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1167,7 @@ func (x *FilterResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterResult.ProtoReflect.Descriptor instead.
 func (*FilterResult) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FilterResult) GetStatus() FilterResult_Status {
@@ -1417,7 +1199,7 @@ type ReadSliceResponse struct {
 
 func (x *ReadSliceResponse) Reset() {
 	*x = ReadSliceResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1211,7 @@ func (x *ReadSliceResponse) String() string {
 func (*ReadSliceResponse) ProtoMessage() {}
 
 func (x *ReadSliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1224,7 @@ func (x *ReadSliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSliceResponse.ProtoReflect.Descriptor instead.
 func (*ReadSliceResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadSliceResponse) GetSpan() *Span {
@@ -1492,7 +1274,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1286,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1299,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{20}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchRequest) GetJournal() uint64 {
@@ -1557,7 +1339,7 @@ type WatchWritersRequest struct {
 
 func (x *WatchWritersRequest) Reset() {
 	*x = WatchWritersRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1351,7 @@ func (x *WatchWritersRequest) String() string {
 func (*WatchWritersRequest) ProtoMessage() {}
 
 func (x *WatchWritersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1364,7 @@ func (x *WatchWritersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchWritersRequest.ProtoReflect.Descriptor instead.
 func (*WatchWritersRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{21}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchWritersRequest) GetTarget() *ReplicaTarget {
@@ -1603,7 +1385,7 @@ type WatchWritersResponse struct {
 
 func (x *WatchWritersResponse) Reset() {
 	*x = WatchWritersResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1397,7 @@ func (x *WatchWritersResponse) String() string {
 func (*WatchWritersResponse) ProtoMessage() {}
 
 func (x *WatchWritersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1410,7 @@ func (x *WatchWritersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchWritersResponse.ProtoReflect.Descriptor instead.
 func (*WatchWritersResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{22}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchWritersResponse) GetAlive() []uint64 {
@@ -1666,7 +1448,7 @@ type WriterLag struct {
 
 func (x *WriterLag) Reset() {
 	*x = WriterLag{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1460,7 @@ func (x *WriterLag) String() string {
 func (*WriterLag) ProtoMessage() {}
 
 func (x *WriterLag) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1473,7 @@ func (x *WriterLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterLag.ProtoReflect.Descriptor instead.
 func (*WriterLag) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{23}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WriterLag) GetJournal() uint64 {
@@ -1737,7 +1519,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1531,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1544,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{24}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{21}
 }
 
 type AttestResponse struct {
@@ -1774,7 +1556,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1568,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1581,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{25}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AttestResponse) GetJournalCount() uint32 {
@@ -1819,7 +1601,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[26]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1613,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[26]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1626,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{26}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetReplicaStatusRequest) GetReplica() string {
@@ -1874,7 +1656,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[27]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1668,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[27]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1681,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{27}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaStatus) GetUsage() *JournalUsage {
@@ -1953,7 +1735,7 @@ type ReplicaJournalStatus struct {
 
 func (x *ReplicaJournalStatus) Reset() {
 	*x = ReplicaJournalStatus{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[28]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +1747,7 @@ func (x *ReplicaJournalStatus) String() string {
 func (*ReplicaJournalStatus) ProtoMessage() {}
 
 func (x *ReplicaJournalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[28]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +1760,7 @@ func (x *ReplicaJournalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaJournalStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaJournalStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{28}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaJournalStatus) GetJournal() uint64 {
@@ -2050,7 +1832,7 @@ type SegmentPin struct {
 
 func (x *SegmentPin) Reset() {
 	*x = SegmentPin{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[29]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +1844,7 @@ func (x *SegmentPin) String() string {
 func (*SegmentPin) ProtoMessage() {}
 
 func (x *SegmentPin) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[29]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +1857,7 @@ func (x *SegmentPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentPin.ProtoReflect.Descriptor instead.
 func (*SegmentPin) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{29}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SegmentPin) GetSpan() *Span {
@@ -2120,7 +1902,7 @@ type AppendRequest_Open struct {
 
 func (x *AppendRequest_Open) Reset() {
 	*x = AppendRequest_Open{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[30]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +1914,7 @@ func (x *AppendRequest_Open) String() string {
 func (*AppendRequest_Open) ProtoMessage() {}
 
 func (x *AppendRequest_Open) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[30]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,43 +1991,26 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x17\n" +
-	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\"\xc6\x03\n" +
+	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\"\xf0\x02\n" +
 	"\rAppendRequest\x123\n" +
 	"\x04open\x18\x01 \x01(\v2\x1f.phasordb.v1.AppendRequest.OpenR\x04open\x12+\n" +
 	"\x06record\x18\x02 \x01(\v2\x13.phasordb.v1.RecordR\x06record\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x16\n" +
-	"\x06echoes\x18\x05 \x03(\x10R\x06echoes\x12%\n" +
-	"\x0erelay_sessions\x18\x06 \x03(\x06R\rrelaySessions\x12-\n" +
-	"\x05batch\x18\a \x01(\v2\x17.phasordb.v1.RelayBatchR\x05batch\x1a\xb6\x01\n" +
+	"\x06echoes\x18\x05 \x03(\x10R\x06echoes\x1a\xb6\x01\n" +
 	"\x04Open\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12\x14\n" +
 	"\x05group\x18\x04 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x05 \x01(\rR\x06member\x122\n" +
-	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\xab\x01\n" +
-	"\n" +
-	"RelayBatch\x12\x16\n" +
-	"\x06member\x18\x01 \x01(\rR\x06member\x124\n" +
-	"\arecords\x18\x02 \x03(\v2\x1a.phasordb.v1.RelayedRecordR\arecords\x12O\n" +
-	"\x10acknowledgements\x18\x03 \x03(\v2#.phasordb.v1.RelayedAcknowledgementR\x10acknowledgements\"p\n" +
-	"\rRelayedRecord\x12\x18\n" +
-	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x06R\asession\x12+\n" +
-	"\x06record\x18\x03 \x01(\v2\x13.phasordb.v1.RecordR\x06record\"f\n" +
-	"\x16RelayedAcknowledgement\x12\x18\n" +
-	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x06R\asession\x12\x18\n" +
-	"\adurable\x18\x03 \x01(\x04R\adurable\"\xf6\x01\n" +
+	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\x9d\x01\n" +
 	"\x0eAppendResponse\x12\x18\n" +
 	"\adurable\x18\x01 \x01(\x04R\adurable\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\bR\x06sealed\x12/\n" +
 	"\x05usage\x18\x04 \x01(\v2\x19.phasordb.v1.JournalUsageR\x05usage\x12\x12\n" +
-	"\x04time\x18\x05 \x01(\x10R\x04time\x12\x18\n" +
-	"\asession\x18\x06 \x01(\x06R\asession\x12=\n" +
-	"\arelayed\x18\a \x03(\v2#.phasordb.v1.RelayedAcknowledgementR\arelayed\"\xca\x01\n" +
+	"\x04time\x18\x05 \x01(\x10R\x04time\"\xca\x01\n" +
 	"\fJournalUsage\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x03R\tusedBytes\x12\x1f\n" +
@@ -2383,101 +2148,93 @@ func file_phasordb_v1_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_phasordb_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_phasordb_v1_journal_proto_goTypes = []any{
 	(FilterResult_Status)(0),        // 0: phasordb.v1.FilterResult.Status
 	(*Record)(nil),                  // 1: phasordb.v1.Record
 	(*RecordBody)(nil),              // 2: phasordb.v1.RecordBody
 	(*ReplicaTarget)(nil),           // 3: phasordb.v1.ReplicaTarget
 	(*AppendRequest)(nil),           // 4: phasordb.v1.AppendRequest
-	(*RelayBatch)(nil),              // 5: phasordb.v1.RelayBatch
-	(*RelayedRecord)(nil),           // 6: phasordb.v1.RelayedRecord
-	(*RelayedAcknowledgement)(nil),  // 7: phasordb.v1.RelayedAcknowledgement
-	(*AppendResponse)(nil),          // 8: phasordb.v1.AppendResponse
-	(*JournalUsage)(nil),            // 9: phasordb.v1.JournalUsage
-	(*Span)(nil),                    // 10: phasordb.v1.Span
-	(*ReplicationEntry)(nil),        // 11: phasordb.v1.ReplicationEntry
-	(*FilePart)(nil),                // 12: phasordb.v1.FilePart
-	(*SealRequest)(nil),             // 13: phasordb.v1.SealRequest
-	(*SealResponse)(nil),            // 14: phasordb.v1.SealResponse
-	(*StoreTailRequest)(nil),        // 15: phasordb.v1.StoreTailRequest
-	(*StoreTailResponse)(nil),       // 16: phasordb.v1.StoreTailResponse
-	(*ReadSliceRequest)(nil),        // 17: phasordb.v1.ReadSliceRequest
-	(*SliceFilter)(nil),             // 18: phasordb.v1.SliceFilter
-	(*FilterResult)(nil),            // 19: phasordb.v1.FilterResult
-	(*ReadSliceResponse)(nil),       // 20: phasordb.v1.ReadSliceResponse
-	(*FetchRequest)(nil),            // 21: phasordb.v1.FetchRequest
-	(*WatchWritersRequest)(nil),     // 22: phasordb.v1.WatchWritersRequest
-	(*WatchWritersResponse)(nil),    // 23: phasordb.v1.WatchWritersResponse
-	(*WriterLag)(nil),               // 24: phasordb.v1.WriterLag
-	(*AttestRequest)(nil),           // 25: phasordb.v1.AttestRequest
-	(*AttestResponse)(nil),          // 26: phasordb.v1.AttestResponse
-	(*GetReplicaStatusRequest)(nil), // 27: phasordb.v1.GetReplicaStatusRequest
-	(*ReplicaStatus)(nil),           // 28: phasordb.v1.ReplicaStatus
-	(*ReplicaJournalStatus)(nil),    // 29: phasordb.v1.ReplicaJournalStatus
-	(*SegmentPin)(nil),              // 30: phasordb.v1.SegmentPin
-	(*AppendRequest_Open)(nil),      // 31: phasordb.v1.AppendRequest.Open
-	(*Layout)(nil),                  // 32: phasordb.v1.Layout
-	(*Mutation)(nil),                // 33: phasordb.v1.Mutation
-	(*Interval)(nil),                // 34: phasordb.v1.Interval
-	(*ProgramVersion)(nil),          // 35: phasordb.v1.ProgramVersion
+	(*AppendResponse)(nil),          // 5: phasordb.v1.AppendResponse
+	(*JournalUsage)(nil),            // 6: phasordb.v1.JournalUsage
+	(*Span)(nil),                    // 7: phasordb.v1.Span
+	(*ReplicationEntry)(nil),        // 8: phasordb.v1.ReplicationEntry
+	(*FilePart)(nil),                // 9: phasordb.v1.FilePart
+	(*SealRequest)(nil),             // 10: phasordb.v1.SealRequest
+	(*SealResponse)(nil),            // 11: phasordb.v1.SealResponse
+	(*StoreTailRequest)(nil),        // 12: phasordb.v1.StoreTailRequest
+	(*StoreTailResponse)(nil),       // 13: phasordb.v1.StoreTailResponse
+	(*ReadSliceRequest)(nil),        // 14: phasordb.v1.ReadSliceRequest
+	(*SliceFilter)(nil),             // 15: phasordb.v1.SliceFilter
+	(*FilterResult)(nil),            // 16: phasordb.v1.FilterResult
+	(*ReadSliceResponse)(nil),       // 17: phasordb.v1.ReadSliceResponse
+	(*FetchRequest)(nil),            // 18: phasordb.v1.FetchRequest
+	(*WatchWritersRequest)(nil),     // 19: phasordb.v1.WatchWritersRequest
+	(*WatchWritersResponse)(nil),    // 20: phasordb.v1.WatchWritersResponse
+	(*WriterLag)(nil),               // 21: phasordb.v1.WriterLag
+	(*AttestRequest)(nil),           // 22: phasordb.v1.AttestRequest
+	(*AttestResponse)(nil),          // 23: phasordb.v1.AttestResponse
+	(*GetReplicaStatusRequest)(nil), // 24: phasordb.v1.GetReplicaStatusRequest
+	(*ReplicaStatus)(nil),           // 25: phasordb.v1.ReplicaStatus
+	(*ReplicaJournalStatus)(nil),    // 26: phasordb.v1.ReplicaJournalStatus
+	(*SegmentPin)(nil),              // 27: phasordb.v1.SegmentPin
+	(*AppendRequest_Open)(nil),      // 28: phasordb.v1.AppendRequest.Open
+	(*Layout)(nil),                  // 29: phasordb.v1.Layout
+	(*Mutation)(nil),                // 30: phasordb.v1.Mutation
+	(*Interval)(nil),                // 31: phasordb.v1.Interval
+	(*ProgramVersion)(nil),          // 32: phasordb.v1.ProgramVersion
 }
 var file_phasordb_v1_journal_proto_depIdxs = []int32{
-	32, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
-	33, // 1: phasordb.v1.RecordBody.mutations:type_name -> phasordb.v1.Mutation
-	31, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
+	29, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
+	30, // 1: phasordb.v1.RecordBody.mutations:type_name -> phasordb.v1.Mutation
+	28, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
 	1,  // 3: phasordb.v1.AppendRequest.record:type_name -> phasordb.v1.Record
-	5,  // 4: phasordb.v1.AppendRequest.batch:type_name -> phasordb.v1.RelayBatch
-	6,  // 5: phasordb.v1.RelayBatch.records:type_name -> phasordb.v1.RelayedRecord
-	7,  // 6: phasordb.v1.RelayBatch.acknowledgements:type_name -> phasordb.v1.RelayedAcknowledgement
-	1,  // 7: phasordb.v1.RelayedRecord.record:type_name -> phasordb.v1.Record
-	9,  // 8: phasordb.v1.AppendResponse.usage:type_name -> phasordb.v1.JournalUsage
-	7,  // 9: phasordb.v1.AppendResponse.relayed:type_name -> phasordb.v1.RelayedAcknowledgement
-	1,  // 10: phasordb.v1.ReplicationEntry.record:type_name -> phasordb.v1.Record
-	10, // 11: phasordb.v1.ReplicationEntry.freed:type_name -> phasordb.v1.Span
-	12, // 12: phasordb.v1.ReplicationEntry.segment_part:type_name -> phasordb.v1.FilePart
-	3,  // 13: phasordb.v1.SealRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	1,  // 14: phasordb.v1.SealResponse.tail:type_name -> phasordb.v1.Record
-	1,  // 15: phasordb.v1.StoreTailRequest.records:type_name -> phasordb.v1.Record
-	3,  // 16: phasordb.v1.StoreTailRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	10, // 17: phasordb.v1.ReadSliceRequest.span:type_name -> phasordb.v1.Span
-	3,  // 18: phasordb.v1.ReadSliceRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	18, // 19: phasordb.v1.ReadSliceRequest.filter:type_name -> phasordb.v1.SliceFilter
-	34, // 20: phasordb.v1.SliceFilter.interval:type_name -> phasordb.v1.Interval
-	0,  // 21: phasordb.v1.FilterResult.status:type_name -> phasordb.v1.FilterResult.Status
-	34, // 22: phasordb.v1.FilterResult.interval:type_name -> phasordb.v1.Interval
-	10, // 23: phasordb.v1.ReadSliceResponse.span:type_name -> phasordb.v1.Span
-	19, // 24: phasordb.v1.ReadSliceResponse.filter_result:type_name -> phasordb.v1.FilterResult
-	10, // 25: phasordb.v1.FetchRequest.spans:type_name -> phasordb.v1.Span
-	3,  // 26: phasordb.v1.FetchRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	3,  // 27: phasordb.v1.WatchWritersRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	24, // 28: phasordb.v1.WatchWritersResponse.lags:type_name -> phasordb.v1.WriterLag
-	3,  // 29: phasordb.v1.GetReplicaStatusRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	9,  // 30: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
-	29, // 31: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
-	35, // 32: phasordb.v1.ReplicaStatus.program:type_name -> phasordb.v1.ProgramVersion
-	30, // 33: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
-	10, // 34: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
-	3,  // 35: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
-	13, // 36: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
-	15, // 37: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
-	17, // 38: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
-	21, // 39: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
-	22, // 40: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
-	25, // 41: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
-	27, // 42: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
-	14, // 43: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
-	16, // 44: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
-	20, // 45: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
-	11, // 46: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.ReplicationEntry
-	23, // 47: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
-	26, // 48: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
-	28, // 49: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
-	43, // [43:50] is the sub-list for method output_type
-	36, // [36:43] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	6,  // 4: phasordb.v1.AppendResponse.usage:type_name -> phasordb.v1.JournalUsage
+	1,  // 5: phasordb.v1.ReplicationEntry.record:type_name -> phasordb.v1.Record
+	7,  // 6: phasordb.v1.ReplicationEntry.freed:type_name -> phasordb.v1.Span
+	9,  // 7: phasordb.v1.ReplicationEntry.segment_part:type_name -> phasordb.v1.FilePart
+	3,  // 8: phasordb.v1.SealRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	1,  // 9: phasordb.v1.SealResponse.tail:type_name -> phasordb.v1.Record
+	1,  // 10: phasordb.v1.StoreTailRequest.records:type_name -> phasordb.v1.Record
+	3,  // 11: phasordb.v1.StoreTailRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	7,  // 12: phasordb.v1.ReadSliceRequest.span:type_name -> phasordb.v1.Span
+	3,  // 13: phasordb.v1.ReadSliceRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	15, // 14: phasordb.v1.ReadSliceRequest.filter:type_name -> phasordb.v1.SliceFilter
+	31, // 15: phasordb.v1.SliceFilter.interval:type_name -> phasordb.v1.Interval
+	0,  // 16: phasordb.v1.FilterResult.status:type_name -> phasordb.v1.FilterResult.Status
+	31, // 17: phasordb.v1.FilterResult.interval:type_name -> phasordb.v1.Interval
+	7,  // 18: phasordb.v1.ReadSliceResponse.span:type_name -> phasordb.v1.Span
+	16, // 19: phasordb.v1.ReadSliceResponse.filter_result:type_name -> phasordb.v1.FilterResult
+	7,  // 20: phasordb.v1.FetchRequest.spans:type_name -> phasordb.v1.Span
+	3,  // 21: phasordb.v1.FetchRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	3,  // 22: phasordb.v1.WatchWritersRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	21, // 23: phasordb.v1.WatchWritersResponse.lags:type_name -> phasordb.v1.WriterLag
+	3,  // 24: phasordb.v1.GetReplicaStatusRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	6,  // 25: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
+	26, // 26: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
+	32, // 27: phasordb.v1.ReplicaStatus.program:type_name -> phasordb.v1.ProgramVersion
+	27, // 28: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
+	7,  // 29: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
+	3,  // 30: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
+	10, // 31: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
+	12, // 32: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
+	14, // 33: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
+	18, // 34: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
+	19, // 35: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
+	22, // 36: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
+	24, // 37: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
+	11, // 38: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
+	13, // 39: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
+	17, // 40: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
+	8,  // 41: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.ReplicationEntry
+	20, // 42: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
+	23, // 43: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
+	25, // 44: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
+	38, // [38:45] is the sub-list for method output_type
+	31, // [31:38] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_journal_proto_init() }
@@ -2493,7 +2250,7 @@ func file_phasordb_v1_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_journal_proto_rawDesc), len(file_phasordb_v1_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

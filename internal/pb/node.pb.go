@@ -248,9 +248,6 @@ type NodeStatus struct {
 	// recently, which is negative until it has been measured.
 	Ranges          []uint32  `protobuf:"varint,10,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
 	PointsPerSecond []float32 `protobuf:"fixed32,11,rep,packed,name=points_per_second,json=pointsPerSecond,proto3" json:"points_per_second,omitempty"`
-	// Each pair of a producer and a range that it has written.
-	Producers      []uint64 `protobuf:"fixed64,60,rep,packed,name=producers,proto3" json:"producers,omitempty"`
-	ProducerRanges []uint32 `protobuf:"varint,61,rep,packed,name=producer_ranges,json=producerRanges,proto3" json:"producer_ranges,omitempty"`
 	// A request of the node to the config store has failed repeatedly, and is still being retried.
 	ConfigStoreBlocked bool `protobuf:"varint,12,opt,name=config_store_blocked,json=configStoreBlocked,proto3" json:"config_store_blocked,omitempty"`
 	IsGroupFixed       bool `protobuf:"varint,13,opt,name=is_group_fixed,json=isGroupFixed,proto3" json:"is_group_fixed,omitempty"` // The node's command line names its journal group.
@@ -380,20 +377,6 @@ func (x *NodeStatus) GetRanges() []uint32 {
 func (x *NodeStatus) GetPointsPerSecond() []float32 {
 	if x != nil {
 		return x.PointsPerSecond
-	}
-	return nil
-}
-
-func (x *NodeStatus) GetProducers() []uint64 {
-	if x != nil {
-		return x.Producers
-	}
-	return nil
-}
-
-func (x *NodeStatus) GetProducerRanges() []uint32 {
-	if x != nil {
-		return x.ProducerRanges
 	}
 	return nil
 }
@@ -829,8 +812,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
 	"\blocation\x18\x05 \x01(\tR\blocation\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x82\n" +
-	"\n" +
+	"\x14GetNodeStatusRequest\"\xbb\t\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -846,9 +828,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"flushError\x12\x16\n" +
 	"\x06ranges\x18\n" +
 	" \x03(\rR\x06ranges\x12*\n" +
-	"\x11points_per_second\x18\v \x03(\x02R\x0fpointsPerSecond\x12\x1c\n" +
-	"\tproducers\x18< \x03(\x06R\tproducers\x12'\n" +
-	"\x0fproducer_ranges\x18= \x03(\rR\x0eproducerRanges\x120\n" +
+	"\x11points_per_second\x18\v \x03(\x02R\x0fpointsPerSecond\x120\n" +
 	"\x14config_store_blocked\x18\f \x01(\bR\x12configStoreBlocked\x12$\n" +
 	"\x0eis_group_fixed\x18\r \x01(\bR\fisGroupFixed\x12<\n" +
 	"\x18recent_points_per_second\x18\x14 \x01(\x01H\x00R\x15recentPointsPerSecond\x88\x01\x01\x12$\n" +

@@ -166,11 +166,7 @@ type appendStream struct {
 }
 
 func (s appendStream) Send(message pb.Message) {
-	response, _ := message.(*pb.AppendResponse)
-	if len(response.GetRelayed()) > 0 {
-		s.cluster.count("commits through a relay")
-	}
-	if response.GetSealed() {
+	if response, _ := message.(*pb.AppendResponse); response.GetSealed() {
 		s.cluster.count("requests refused by a seal")
 	}
 	s.Stream.Send(message)

@@ -70,7 +70,6 @@ func drawSettings(random *rand.Rand) Settings {
 			FlushInterval:    choose[time.Duration](random, 200, 200, 1000, 1000, 3000, 6000) * time.Millisecond,
 			BufferLimitBytes: choose[int64](random, 16<<10, 64<<20, 64<<20),
 			MaxSegmentBytes:  choose(random, 100, 400, 0),
-			PrefersRelay:     choose(random, false, true),
 			ReplayStepBytes:  choose[int64](random, 1, 2000, 0),
 		},
 		Replica: replica.Config{

@@ -121,7 +121,6 @@ func listMissingEvents(totals map[string]int) []string {
 		"runs with groups of 3", "runs with groups of 5", "range takeovers", "range handoffs",
 		"range transfers during a replay", "partial replay steps", "tail copies", "abstentions in seals",
 		"seals that took over 1 s", "requests refused by a seal", "writes refused as journal_full", "repaired entries",
-		"commits through a relay",
 		"damaged disks repaired", "failed or interrupted disk operations", "config store requests with unknown outcome",
 		"checked queries", "failed writes that may be stored", "failed writes that are not stored", "segment files",
 		"deleted objects", "exits of superseded replicas", "restores", "refused restores", "interrupted restores",

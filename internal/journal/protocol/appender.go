@@ -3,7 +3,6 @@ package protocol
 import (
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/platform/experiment"
 )
 
 const (
@@ -116,11 +115,7 @@ func (a *Appender) isSegmentFull() bool {
 }
 
 func (a *Appender) cutIfDue() {
-	limit := maxSmallRecords
-	if experiment.SingleRecord {
-		limit = 1
-	}
-	if a.isRecordFull() || (a.builder.PendingBytes() > 0 && len(a.uncommitted) < limit) {
+	if a.isRecordFull() || (a.builder.PendingBytes() > 0 && len(a.uncommitted) < maxSmallRecords) {
 		a.cut(false)
 	}
 }

@@ -58,9 +58,6 @@ func (t *Tracker) reachedByMajority(get func(member) uint64) uint64 {
 	return values[len(values)-cluster.Majority(len(values))]
 }
 
-// GetDurable returns the last record that a member has acknowledged on its current connection.
-func (t *Tracker) GetDurable(index int) uint64 { return t.members[index].durable }
-
 // Commit returns the commit index.
 func (t *Tracker) Commit() uint64 { return t.commit }
 

@@ -65,7 +65,7 @@ func (s *Store) IsCurrent(session *Session) bool {
 	return session.journal.session == session
 }
 
-// Handle applies a request of the writer. A new record is queued for Sync; any
+// Handle applies a request of the writer. A record is queued for Sync; any
 // other request has an immediate response. After an error, the driver closes
 // the connection.
 func (s *Store) Handle(session *Session, request *pb.AppendRequest) (*pb.AppendResponse, error) {
@@ -84,8 +84,6 @@ func (s *Store) Handle(session *Session, request *pb.AppendRequest) (*pb.AppendR
 	case record == nil:
 		j.commit = max(j.commit, request.Commit)
 		return &pb.AppendResponse{Round: request.Round, Usage: s.getUsage()}, nil
-	case record.Sequence < session.next: // The writer repeats a record that it had also relayed.
-		return &pb.AppendResponse{Durable: session.durable}, nil
 	case record.Sequence != session.next:
 		return nil, series.Errorf(series.CodeInvalid, "journal %v sent record %d, expected %d", j.id, record.Sequence, session.next)
 	case !s.state.Permits(requiredVersion):

@@ -27,30 +27,24 @@ type member struct {
 	diskID      uint64           // The disk to which conn leads.
 	silentTicks int
 	usage       *pb.JournalUsage // The last report on conn.
-	sessionID   uint64           // The replica's ID of conn, or zero.
-	proximity   proximityMeter
 }
 
 // outgoingRecord is a record for one connection.
 type outgoingRecord struct {
-	draft         *record.Draft
-	conn          transport.Stream
-	echoes        []int64
-	relaySessions []uint64
+	draft  *record.Draft
+	conn   transport.Stream
+	echoes []int64
 }
 
 // queueRecord requires the mutex.
 func (w *Writer) queueRecord(draft *record.Draft) {
-	if w.tryRelay(draft) {
-		return
-	}
 	var echoes []int64
 	if now := w.config.Scheduler.Now(); w.echoer.IsDue(now) {
 		echoes = w.takeEchoes(now)
 	}
 	for _, m := range w.members {
 		if m.conn != nil {
-			w.outbox.add(outgoingRecord{draft: draft, conn: m.conn, echoes: echoes})
+			w.outbox.add(outgoingRecord{draft, m.conn, echoes})
 		}
 	}
 }
@@ -58,16 +52,14 @@ func (w *Writer) queueRecord(draft *record.Draft) {
 // takeEchoes requires the mutex.
 func (w *Writer) takeEchoes(now time.Time) []int64 {
 	w.idleTimer.Reset(protocol.EchoInterval)
-	w.checkRelay(now)
 	return w.echoer.TakeEchoes(now)
 }
 
 func sendRecords(records []outgoingRecord) {
 	var frame []byte
 	for index, next := range records {
-		if index == 0 || next.draft != records[index-1].draft || records[index-1].relaySessions != nil {
-			request := &pb.AppendRequest{Record: next.draft.Encode(), Echoes: next.echoes, RelaySessions: next.relaySessions}
-			frame = transport.EncodeFrame(request)
+		if index == 0 || next.draft != records[index-1].draft {
+			frame = transport.EncodeFrame(&pb.AppendRequest{Record: next.draft.Encode(), Echoes: next.echoes})
 		}
 		next.conn.SendFrame(frame)
 		if next.conn.BacklogBytes() > maxBacklogBytes {
@@ -78,12 +70,10 @@ func sendRecords(records []outgoingRecord) {
 
 // sendHeartbeat requires the mutex.
 func (w *Writer) sendHeartbeat(request *pb.AppendRequest) {
-	now := w.config.Scheduler.Now()
-	request.Echoes = w.takeEchoes(now)
+	request.Echoes = w.takeEchoes(w.config.Scheduler.Now())
 	frame := transport.EncodeFrame(request)
-	for index := range w.members {
-		if m := &w.members[index]; m.conn != nil {
-			m.proximity.recordRequest(now)
+	for _, m := range w.members {
+		if m.conn != nil {
 			m.conn.SendFrame(frame)
 		}
 	}
@@ -113,7 +103,6 @@ func (w *Writer) runSession(index int) {
 		Journal: uint64(journal.ID), Revision: journal.CreateRevision, Group: journal.Group, Member: uint32(index),
 		Target: protocol.MakeTarget(state, replica.ID),
 	})
-	w.members[index].proximity.recordRequest(w.config.Scheduler.Now())
 	for _, request := range requests {
 		conn.Send(request)
 	}
@@ -136,30 +125,20 @@ func (w *Writer) runSession(index int) {
 	if ctx.Err() == nil {
 		slog.Warn("lost the connection to a replica", "replica", replica.ID, "error", err)
 	}
-	defer w.SendAppended()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.members[index].conn, w.members[index].sessionID = nil, 0
-	w.stopRelaying()
+	w.members[index].conn = nil
 	w.appender.Reset(index)
 	w.echoer.RecordTime(w.config.Scheduler.Now(), index, 0)
 }
 
 func (w *Writer) receive(index int, response *pb.AppendResponse) {
 	w.mutex.Lock()
-	m, now := &w.members[index], w.config.Scheduler.Now()
-	m.silentTicks = 0
-	if response.Usage != nil {
-		w.recordUsage(m, response.Usage)
-	}
-	if response.Session != 0 {
-		m.sessionID = response.Session
-		m.proximity.recordResponse(now)
-	}
-	w.echoer.RecordTime(now, index, response.Time)
+	w.members[index].silentTicks = 0
+	w.recordUsage(&w.members[index], response.Usage)
+	w.echoer.RecordTime(w.config.Scheduler.Now(), index, response.Time)
 	isSmall := w.appender.UncommittedBytes() <= maxInlineCompletionBytes
 	w.dueCompletions = w.appender.Receive(index, response, w.dueCompletions[:0])
-	w.receiveRelayed(response.Relayed)
 	w.completions.add(w.dueCompletions...)
 	clear(w.dueCompletions)
 	w.progressed.Notify()

@@ -32,9 +32,6 @@ type Config struct {
 	OnSealed func()
 	// MaxSegmentBytes defaults to protocol.MaxSegmentBytes.
 	MaxSegmentBytes int
-	// PrefersRelay relays records at any load and distance, which adds latency and saves
-	// nothing. It lets the small clusters of the simulation cover that path.
-	PrefersRelay bool
 }
 
 // Writer is safe for concurrent use. Completion functions run one at a time, in
@@ -52,7 +49,6 @@ type Writer struct {
 	appender *protocol.Appender
 	echoer   *protocol.Echoer
 	members  []member
-	relay    relayState
 	// dueCompletions is reused by each response.
 	dueCompletions []func()
 	segmentTicks   int
@@ -69,7 +65,6 @@ func Start(ctx context.Context, config Config) *Writer {
 	w := &Writer{config: config, ctx: ctx, members: make([]member, groupSize), echoer: protocol.NewEchoer(groupSize)}
 	w.appender = protocol.NewAppender(groupSize, cmp.Or(config.MaxSegmentBytes, protocol.MaxSegmentBytes),
 		protocol.Output{SendRecord: w.queueRecord, SendHeartbeat: w.sendHeartbeat})
-	w.relay.selector.IgnoresLoad = config.PrefersRelay
 	w.outbox = workQueue[outgoingRecord]{scheduler: config.Scheduler, process: sendRecords}
 	w.completions = workQueue[func()]{scheduler: config.Scheduler, process: runCompletions}
 	w.mutex.Lock()
@@ -175,7 +170,6 @@ func (w *Writer) GetUsage() *pb.JournalUsage {
 }
 
 func (w *Writer) sendIdleHeartbeat() {
-	defer w.SendAppended()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.ctx.Err() == nil {

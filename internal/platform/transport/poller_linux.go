@@ -12,8 +12,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/phasordb/phasordb/internal/platform/experiment"
 )
 
 const (
@@ -29,8 +27,8 @@ const (
 )
 
 // poller waits for the events of an epoll instance. While it is idle, it waits in the runtime's
-// poller. That wakes two threads for each event, so while it is busy, it blocks in epoll_wait
-// itself and keeps its processor. See journal/single-frames.md.
+// poller. That runs the scheduler and several system calls for each wake-up, so while it is busy, it
+// blocks in epoll_wait itself and keeps its processor. See journal/single-frames.md.
 type poller struct {
 	descriptor int
 	// gate is a second epoll instance, through which the runtime watches descriptor while the poller is idle.
@@ -104,9 +102,16 @@ func (p *poller) runWhileIdle(handle func([]unix.EpollEvent)) {
 	// Neither call can fail, because gate is open and has no deadline.
 	raw, _ := p.gate.SyscallConn()
 	_ = raw.Read(func(uintptr) (isDone bool) {
-		for p.poll(handle, false) {
+		for {
+			p.poll(handle, false)
+			if p.isStopped.Load() || p.shouldBlock() {
+				return true
+			}
+			// The runtime watches gate for edges, so it must not be ready when the wait begins.
+			if count, errno := p.readEvents(p.gateDescriptor, false); count == 0 && errno == 0 {
+				return false
+			}
 		}
-		return p.isStopped.Load() || p.isBusy()
 	})
 }
 
@@ -121,9 +126,9 @@ func (p *poller) runWhileBusy(handle func([]unix.EpollEvent)) {
 	}
 }
 
-// isBusy is false in a process that cannot spare a processor.
-func (p *poller) isBusy() bool {
-	return experiment.BlockingLoop && p.activity.isBusy() && runtime.GOMAXPROCS(0) >= processorsPerLoop
+// shouldBlock is false in a process that cannot spare a processor.
+func (p *poller) shouldBlock() bool {
+	return p.activity.isBusy() && runtime.GOMAXPROCS(0) >= processorsPerLoop
 }
 
 func (p *poller) setGateEvents(events uint32) {
@@ -131,24 +136,27 @@ func (p *poller) setGateEvents(events uint32) {
 	_ = unix.EpollCtl(p.gateDescriptor, unix.EPOLL_CTL_MOD, p.descriptor, &unix.EpollEvent{Events: events})
 }
 
-// poll passes one batch of events to handle, and reports whether more may be ready.
-func (p *poller) poll(handle func([]unix.EpollEvent), mayBlock bool) (hasMore bool) {
-	var count uintptr
-	var errno syscall.Errno
-	if mayBlock {
-		const infiniteTimeout = ^uintptr(0)
-		count, _, errno = syscall.Syscall6(unix.SYS_EPOLL_PWAIT,
-			uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), maxEventsPerPoll, infiniteTimeout, 0, 0)
-	} else { // A call that is announced to the scheduler would wake the monitor thread of an idle process.
-		count, _, errno = syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT,
-			uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), maxEventsPerPoll, 0, 0, 0)
-	}
-	if errno != 0 {
-		return errno == syscall.EINTR
+// poll passes one batch of events to handle.
+func (p *poller) poll(handle func([]unix.EpollEvent), mayBlock bool) {
+	count, errno := p.readEvents(p.descriptor, mayBlock)
+	if errno != 0 { // Only EINTR is possible.
+		return
 	}
 	p.activity.recordPoll(time.Now())
 	handle(p.events[:count])
-	return count == maxEventsPerPoll
+}
+
+// readEvents fills p.events from the epoll instance descriptor.
+func (p *poller) readEvents(descriptor int, mayBlock bool) (count uintptr, errno syscall.Errno) {
+	if mayBlock {
+		const infiniteTimeout = ^uintptr(0)
+		count, _, errno = syscall.Syscall6(unix.SYS_EPOLL_PWAIT,
+			uintptr(descriptor), uintptr(unsafe.Pointer(&p.events)), maxEventsPerPoll, infiniteTimeout, 0, 0)
+	} else { // A call that is announced to the scheduler would wake the monitor thread of an idle process.
+		count, _, errno = syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT,
+			uintptr(descriptor), uintptr(unsafe.Pointer(&p.events)), maxEventsPerPoll, 0, 0, 0)
+	}
+	return count, errno
 }
 
 // pollActivity counts the polls since the last pause.

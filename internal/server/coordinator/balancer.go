@@ -10,7 +10,6 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/control/placement"
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/platform/experiment"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -35,7 +34,6 @@ type balancer struct {
 
 	// shortageStart is zero unless a journal group is nearly full.
 	shortageStart time.Time
-	regrouper     regrouper
 }
 
 // observeShortage reports whether rebalancing must wait for journal space.
@@ -74,9 +72,6 @@ func (b *balancer) reconcilePlacement(
 		handoffs[source] = planner.Evacuate(state, source, ranges)
 	}
 	awaitsJournalSpace := b.observeShortage(statuses)
-	if experiment.Regrouping && len(handoffs) == 0 {
-		handoffs = b.planRegrouping(state, statuses)
-	}
 	// A takeover has priority, and changes the weights.
 	if len(handoffs) == 0 && mayRebalance && state.IsReady() {
 		if !awaitsJournalSpace {

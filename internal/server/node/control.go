@@ -42,12 +42,6 @@ func (inc *incarnation) getStatus() *pb.NodeStatus {
 		FlushCount:            inc.committer.GetFlushCount(),
 		ReplayedBytes:         inc.replayer.GetReplayedBytes(),
 	}
-	for _, r := range load.Ranges {
-		for _, producer := range r.Producers {
-			status.Producers = append(status.Producers, producer)
-			status.ProducerRanges = append(status.ProducerRanges, r.Range)
-		}
-	}
 	if duration, err := inc.flushHealth.GetFailure(); err != nil {
 		status.FlushFailingMs = max(duration.Milliseconds(), 1)
 		status.FlushError = err.Error()

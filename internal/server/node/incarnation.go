@@ -45,7 +45,7 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 	inc.ctx, inc.stop = context.WithCancel(context.Background())
 	inc.writer = writer.Start(inc.ctx, writer.Config{
 		Scheduler: n.scheduler, Network: n.network, Journal: journal, GetState: n.configStore.Snapshot,
-		OnSealed: inc.stop, MaxSegmentBytes: n.config.MaxSegmentBytes, PrefersRelay: n.config.PrefersRelay,
+		OnSealed: inc.stop, MaxSegmentBytes: n.config.MaxSegmentBytes,
 	})
 	n.connectComponents(inc)
 

@@ -50,8 +50,6 @@ type Config struct {
 	CacheBytes       int64
 	// MaxSegmentBytes defaults to protocol.MaxSegmentBytes.
 	MaxSegmentBytes int
-	// PrefersRelay is writer.Config.PrefersRelay.
-	PrefersRelay bool
 	// ReplayStepBytes is replay.Config.StepBytes.
 	ReplayStepBytes int64
 	// ApplyWorkerCount bounds the tasks that move committed mutations into the buffers. The default is 1.

@@ -7,22 +7,17 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/store"
-	"github.com/phasordb/phasordb/internal/platform/experiment"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 )
 
 const (
-	// Up to maxInlineResponses are sent before the next sync, which saves waking a thread. More are sent during it.
-	maxInlineResponses = 8
-
 	logFileBytes          = 16 << 20
 	maintainInterval      = 100 * time.Millisecond
 	commitSampleInterval  = time.Second
@@ -78,8 +73,6 @@ type Replica struct {
 	checkpoints *checkpointWriter
 	detector    *detector
 	hasQueued   task.Signal
-	// directRecordCount counts the records since the last sync that are acknowledged on their own connection.
-	directRecordCount atomic.Int64
 	// inspectionMutex keeps InspectDisk from reading the disk once isLoaded is set.
 	inspectionMutex task.Mutex
 	isLoaded        bool
@@ -88,7 +81,6 @@ type Replica struct {
 	ready  chan struct{}
 	diskID uint64
 	store  *store.Store
-	relay  *relay
 	// stop ends Run when the disk has failed or is superseded.
 	stop context.CancelCauseFunc
 }
@@ -153,7 +145,6 @@ func (r *Replica) startTasks(ctx context.Context) {
 	}
 	r.scheduler.Go(func() { r.configStore.Follow(ctx, r.applyState) })
 	r.scheduler.Go(func() { r.recordLocation(ctx) })
-	r.startRelay(ctx)
 	r.scheduler.Go(func() { r.runSync(ctx) })
 	r.scheduler.Go(func() { r.runScrub(ctx) })
 	r.scheduler.Go(func() { r.runDetector(ctx) })
@@ -196,21 +187,11 @@ func (r *Replica) logFailure(operation string, err error) {
 
 func (r *Replica) runSync(ctx context.Context) {
 	for r.scheduler.Wait(ctx, r.hasQueued) {
-		r.relay.sendBatches()
-		responseCount := r.directRecordCount.Swap(0)
 		acknowledge, err := r.store.Sync()
 		if r.checkDisk(err) != nil {
 			return
 		}
-		respond := func() {
-			acknowledge()
-			r.relay.sendBatches()
-		}
-		if experiment.InlineAcknowledgements && responseCount <= maxInlineResponses {
-			respond()
-		} else {
-			r.scheduler.Go(respond)
-		}
+		r.scheduler.Go(acknowledge)
 		if r.store.CountQueued() > 0 {
 			r.hasQueued.Notify()
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/platform/experiment"
 )
 
 // The rate of a range is the lowest of its last loadWindowCount windows, so
@@ -26,7 +25,6 @@ type loadMeter struct {
 	pointCount  int
 	windows     [loadWindowCount]float32
 	windowCount int
-	producers   []uint64
 }
 
 // getRate returns points a second, or -1 if the range is too new.
@@ -84,7 +82,6 @@ type Load struct {
 type RangeLoad struct {
 	cluster.RangeEpoch
 	PointsPerSecond float32
-	Producers       []uint64
 }
 
 // GetLoad returns the current load.
@@ -93,7 +90,7 @@ func (s *Sequencer) GetLoad() Load {
 	load := Load{Revision: s.revision, AcceptedPointCount: s.pointCount, Ranges: make([]RangeLoad, 0, len(s.ranges))}
 	load.RecentPointsPerSecond = s.recentRate.getRate(s.config.Scheduler.Now(), s.pointCount)
 	for _, owned := range s.ranges {
-		load.Ranges = append(load.Ranges, RangeLoad{owned.RangeEpoch, owned.load.getRate(), owned.load.producers})
+		load.Ranges = append(load.Ranges, RangeLoad{owned.RangeEpoch, owned.load.getRate()})
 	}
 	s.mutex.Unlock()
 	load.MaxQueueTime = time.Duration(s.maxQueueTime.Load())
@@ -121,7 +118,7 @@ func (s *Sequencer) MeasureLoad(ctx context.Context) {
 }
 
 // countPoints visits the layout's ranges only once for each tick. It requires the mutex.
-func (s *Sequencer) countPoints(layout *boundLayout, pointCount int, producer uint64) {
+func (s *Sequencer) countPoints(layout *boundLayout, pointCount int) {
 	s.pointCount += int64(pointCount)
 	layout.frameCount += pointCount / len(layout.ranges)
 	if layout.loadTick == s.loadTick {
@@ -129,9 +126,6 @@ func (s *Sequencer) countPoints(layout *boundLayout, pointCount int, producer ui
 	}
 	for _, owned := range layout.ranges {
 		owned.load.pointCount += layout.frameCount
-		if experiment.Regrouping && !slices.Contains(owned.load.producers, producer) {
-			owned.load.producers = append(owned.load.producers, producer)
-		}
 	}
 	layout.frameCount = 0
 	layout.loadTick = s.loadTick

@@ -127,7 +127,7 @@ func (s *Sequencer) appendPortion(
 		return from.flow.mayProceed, errWindowFull
 	}
 	from.volume.sizeBytes += granted.sizeBytes
-	entries, journaled := s.makeEntries(next.mutations, from.producer)
+	entries, journaled := s.makeEntries(next.mutations)
 	s.config.Journal.Append(entries, makeCompletion(journaled, granted))
 	return nil, nil
 }
@@ -153,7 +153,7 @@ func (s *Sequencer) checkBufferSpace(next portion, reservedBytes int64) error {
 
 // makeEntries counts mutations as accepted, and inserts the descriptions that they need. It
 // returns the result in the journal's form and in the buffers' form. It requires the mutex.
-func (s *Sequencer) makeEntries(mutations []pendingMutation, producer uint64) ([]protocol.Entry, []writebuffer.Mutation) {
+func (s *Sequencer) makeEntries(mutations []pendingMutation) ([]protocol.Entry, []writebuffer.Mutation) {
 	entries := make([]protocol.Entry, 0, len(mutations))
 	bound := make([]writebuffer.Mutation, 0, len(mutations))
 	add := func(layout *boundLayout, mutation *pb.Mutation) {
@@ -167,7 +167,7 @@ func (s *Sequencer) makeEntries(mutations []pendingMutation, producer uint64) ([
 			if description != nil {
 				add(pending.layout, description)
 			}
-			s.countPoints(pending.layout, pending.pointCount, producer)
+			s.countPoints(pending.layout, pending.pointCount)
 		case pb.Mutation_KIND_DELETE_INTERVAL:
 			s.markDeletion(pending.mutation)
 		case pb.Mutation_KIND_DELETE_STREAM:
