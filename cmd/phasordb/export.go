@@ -14,9 +14,9 @@ import (
 type exportCommand struct {
 	selectionFlags
 	intervalFlags
-	Tolerance string `placeholder:"DURATION" help:"Put points of different streams in one row if they are at most this far apart."`
-	Output    string `short:"o" placeholder:"FILE" help:"The file to write. The default is standard output."`
-	Format    string `placeholder:"FORMAT" help:"csv, parquet, comtrade, arrow or json. The default follows the extension of --output (.csv, .parquet, .cfg, .cff, .arrows, .json), or is csv."`
+	quantityFlags
+	Output string `short:"o" placeholder:"FILE" help:"The file to write. The default is standard output."`
+	Format string `placeholder:"FORMAT" help:"csv, parquet, comtrade, arrow or json. The default follows the extension of --output (.csv, .parquet, .cfg, .cff, .arrows, .json), or is csv."`
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
@@ -30,7 +30,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	return c.withClient(ctx, func(connection *client.Client) error {
 		request := export.Request{
-			Client: connection, Parameters: c.buildParameters("start", c.Start, "end", c.End, "tolerance", c.Tolerance),
+			Client: connection, Parameters: c.addParameters(c.buildParameters("start", c.Start, "end", c.End)),
 			Format: format, Output: os.Stdout, IsCommand: true,
 		}
 		if isStandardOutput {

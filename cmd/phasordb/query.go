@@ -48,7 +48,12 @@ func (f *streamFlags) buildParameters(pairs ...string) url.Values {
 			parameters[name] = values
 		}
 	}
-	for pairs = append(pairs, "prefix", f.Prefix, "contains", f.Contains); len(pairs) > 0; pairs = pairs[2:] {
+	return setParameters(parameters, append(pairs, "prefix", f.Prefix, "contains", f.Contains)...)
+}
+
+// setParameters adds the non-empty pairs of name and value to parameters, and returns them.
+func setParameters(parameters url.Values, pairs ...string) url.Values {
+	for ; len(pairs) > 0; pairs = pairs[2:] {
 		if pairs[1] != "" {
 			parameters.Set(pairs[0], pairs[1])
 		}
@@ -60,11 +65,12 @@ func (f *streamFlags) buildParameters(pairs ...string) url.Values {
 type selectionFlags struct {
 	streamFlags
 	Snapshot   string `placeholder:"NAME" help:"Read this snapshot instead of the live streams."`
+	TimeUnit   string `placeholder:"UNIT" help:"The unit of times in flags that are numbers: s, ms, us or ns (the default)."`
 	TimeFormat string `enum:"rfc3339,ns" default:"rfc3339" help:"The form of times in CSV: ${enum}."`
 }
 
 func (f *selectionFlags) buildParameters(pairs ...string) url.Values {
-	return f.streamFlags.buildParameters(append(pairs, "snapshot", f.Snapshot, "time_format", f.TimeFormat)...)
+	return f.streamFlags.buildParameters(append(pairs, "snapshot", f.Snapshot, "time_unit", f.TimeUnit, "time_format", f.TimeFormat)...)
 }
 
 type intervalFlags struct {
@@ -78,9 +84,13 @@ type queryFlags struct {
 }
 
 func (f *queryFlags) runQuery(ctx context.Context, kind string, pairs ...string) error {
+	return f.sendQuery(ctx, kind, f.buildParameters(pairs...))
+}
+
+func (f *queryFlags) sendQuery(ctx context.Context, kind string, parameters url.Values) error {
 	return f.withClient(ctx, func(connection *client.Client) error {
 		return export.Kinds[kind].Run(ctx, &export.Request{
-			Client: connection, Parameters: f.buildParameters(pairs...), Format: table.Formats[f.Format], Output: os.Stdout, IsCommand: true,
+			Client: connection, Parameters: parameters, Format: table.Formats[f.Format], Output: os.Stdout, IsCommand: true,
 		})
 	})
 }
@@ -88,9 +98,10 @@ func (f *queryFlags) runQuery(ctx context.Context, kind string, pairs ...string)
 type pointsCommand struct {
 	queryFlags
 	intervalFlags
+	quantityFlags
 	Width      string `xor:"shape" placeholder:"DURATION" help:"Print statistics for windows of this width, such as 1s, anchored at --start."`
 	MaxWindows string `xor:"shape" placeholder:"COUNT" help:"Print statistics for at most this many windows, aligned to the tree."`
-	Tolerance  string `xor:"shape" placeholder:"DURATION" help:"Put points of different streams in one row if they are at most this far apart."`
+	Mean       string `placeholder:"KIND" help:"The mean of angles: auto (the default), circular or arithmetic."`
 }
 
 func (c *pointsCommand) Run(ctx context.Context) error {
@@ -99,10 +110,11 @@ func (c *pointsCommand) Run(ctx context.Context) error {
 		single, several = "windows", "batch/windows"
 	}
 	kind := several
-	if len(c.Streams)+len(c.ID) == 1 && c.Prefix+c.Contains+c.Tolerance == "" && len(c.Tag) == 0 {
+	if len(c.Streams)+len(c.ID)+len(c.Quantity) == 1 && c.Prefix+c.Contains+c.Tolerance == "" && len(c.Tag) == 0 {
 		kind = single
 	}
-	return c.runQuery(ctx, kind, "start", c.Start, "end", c.End, "width", c.Width, "max_windows", c.MaxWindows, "tolerance", c.Tolerance)
+	parameters := c.buildParameters("start", c.Start, "end", c.End, "width", c.Width, "max_windows", c.MaxWindows, "mean", c.Mean)
+	return c.sendQuery(ctx, kind, c.addParameters(parameters))
 }
 
 type earliestCommand struct{ queryFlags }
@@ -126,13 +138,15 @@ func (c *nearestCommand) Run(ctx context.Context) error {
 type excursionsCommand struct {
 	queryFlags
 	intervalFlags
-	Above  string `xor:"threshold" required:"" placeholder:"VALUE" help:"Find the values strictly above this one."`
-	Below  string `xor:"threshold" required:"" placeholder:"VALUE" help:"Find the values strictly below this one."`
-	MaxGap string `placeholder:"DURATION" help:"End an excursion at a longer distance between two points. The default is 10 sample periods."`
+	quantityFlags
+	Above      string `xor:"threshold" required:"" placeholder:"VALUE" help:"Find the values strictly above this one."`
+	Below      string `xor:"threshold" required:"" placeholder:"VALUE" help:"Find the values strictly below this one."`
+	RelativeTo string `placeholder:"BASE" help:"Make the threshold a fraction of each stream's tag \"nominal\", or of its \"median\" level."`
 }
 
 func (c *excursionsCommand) Run(ctx context.Context) error {
-	return c.runQuery(ctx, "excursions", "start", c.Start, "end", c.End, "above", c.Above, "below", c.Below, "max_gap", c.MaxGap)
+	parameters := c.buildParameters("start", c.Start, "end", c.End, "above", c.Above, "below", c.Below, "relative_to", c.RelativeTo)
+	return c.sendQuery(ctx, "excursions", c.addParameters(parameters))
 }
 
 type completenessCommand struct {

@@ -34,7 +34,11 @@ func (r *Request) writeLatest(ctx context.Context) error {
 }
 
 func (r *Request) writeNearest(ctx context.Context) error {
-	timestamp, err := textformat.ParseTime(r.Parameters.Get("time"), time.Now())
+	text, err := r.convertTime("time")
+	if err != nil {
+		return err
+	}
+	timestamp, err := textformat.ParseTime(text, time.Now())
 	if err != nil {
 		return invalidf("time: %v", err)
 	}
@@ -50,6 +54,9 @@ func (r *Request) writePoints(ctx context.Context, timestamp int64, direction se
 	if err != nil {
 		return err
 	}
+	if err := r.checkTimeUnit(ctx, streams); err != nil {
+		return err
+	}
 	points, err := r.Client.Nearest(ctx, series.ListIDs(streams), timestamp, direction)
 	if err != nil {
 		return err
@@ -61,39 +68,6 @@ func (r *Request) writePoints(ctx context.Context, timestamp int64, direction se
 			record[1], record[2] = table.Time(point.Time), point.Value
 		}
 		if err := writer.Write(record); err != nil {
-			return err
-		}
-	}
-	return writer.Finish()
-}
-
-func (r *Request) writeExcursions(ctx context.Context) (err error) {
-	threshold, name := series.Threshold{Below: r.Parameters.Has("below")}, "above"
-	if threshold.Below == r.Parameters.Has("above") {
-		return invalidf("expected exactly one of the parameters above and below")
-	} else if threshold.Below {
-		name = "below"
-	}
-	if threshold.Value, err = r.parseNumber(name); err != nil {
-		return err
-	}
-	if threshold.MaxGap, err = r.parseDuration("max_gap"); err != nil {
-		return err
-	}
-	streams, interval, err := r.selectData(ctx, false)
-	if err != nil {
-		return err
-	}
-	ctx, err = r.reserveScan(ctx, streams)
-	if err != nil {
-		return err
-	}
-	writer := r.newRecordWriter(table.RecordSchema{Name: "excursions", Fields: []string{"name", "first", "last", "count", "extreme"}})
-	for part, err := range r.Client.ScanExcursions(ctx, series.ListIDs(streams), interval, threshold) {
-		for _, excursion := range part.Data {
-			err = writer.Write(table.Record{streams[part.StreamIndex].Name, table.Time(excursion.First), table.Time(excursion.Last), excursion.Count, excursion.Extreme})
-		}
-		if err != nil {
 			return err
 		}
 	}
@@ -158,6 +132,10 @@ func (r *Request) writeStreams(ctx context.Context) error {
 }
 
 func (r *Request) listStreams(ctx context.Context) (streams []series.Stream, matchCount int, err error) {
+	if r.Parameters.Has("quantity") {
+		data, err := r.selectDataset(ctx, true)
+		return data.streams, len(data.streams), err
+	}
 	if !r.hasFilter() && (r.Parameters.Has("stream") || r.Parameters.Has("id")) {
 		streams, err = r.selectStreams(ctx, true)
 		return streams, len(streams), err

@@ -45,24 +45,28 @@ type Kind struct {
 const (
 	oneStream   = "stream id"
 	manyStreams = "stream id prefix contains tag"
-	interval    = "start end"
-	windowWidth = "width max_windows"
+	interval    = "start end time_unit"
+	windowWidth = "width max_windows mean"
+	computation = "quantity tolerance exclude_status"
+	resampling  = "rate interpolation max_gap"
 )
+
+var repeatableParameters = []string{"stream", "id", "tag", "quantity", "deletion"}
 
 // Kinds contains the types of query by their path in the HTTP API.
 var Kinds = map[string]Kind{
-	"raw":           {[]string{oneStream, interval}, true, (*Request).writeRaw},
-	"windows":       {[]string{oneStream, interval, windowWidth}, true, (*Request).writeWindows},
-	"join":          {[]string{manyStreams, interval, "tolerance"}, true, (*Request).writeJoin},
-	"batch/raw":     {[]string{manyStreams, interval}, false, (*Request).writeRawBatch},
-	"batch/windows": {[]string{manyStreams, interval, windowWidth}, false, (*Request).writeWindowsBatch},
+	"raw":           {[]string{oneStream, interval, computation, resampling}, true, (*Request).writeRaw},
+	"windows":       {[]string{oneStream, interval, windowWidth, computation, resampling}, true, (*Request).writeWindows},
+	"join":          {[]string{manyStreams, interval, computation, resampling}, true, (*Request).writeJoin},
+	"batch/raw":     {[]string{manyStreams, interval, computation, resampling}, false, (*Request).writeRawBatch},
+	"batch/windows": {[]string{manyStreams, interval, windowWidth, computation, resampling}, false, (*Request).writeWindowsBatch},
 	"earliest":      {[]string{manyStreams}, false, (*Request).writeEarliest},
 	"latest":        {[]string{manyStreams}, false, (*Request).writeLatest},
-	"nearest":       {[]string{manyStreams, "time direction"}, false, (*Request).writeNearest},
-	"excursions":    {[]string{manyStreams, interval, "above below max_gap"}, false, (*Request).writeExcursions},
+	"nearest":       {[]string{manyStreams, "time time_unit direction"}, false, (*Request).writeNearest},
+	"excursions":    {[]string{manyStreams, interval, "above below relative_to", computation, resampling}, false, (*Request).writeExcursions},
 	"completeness":  {[]string{manyStreams, interval, "rate max_gaps"}, false, (*Request).writeCompleteness},
 	"changes":       {[]string{manyStreams, interval, "since"}, false, (*Request).writeChanges},
-	"streams":       {[]string{manyStreams, "limit after after_id"}, false, (*Request).writeStreams},
+	"streams":       {[]string{manyStreams, "quantity limit after after_id"}, false, (*Request).writeStreams},
 }
 
 // ListParameters returns the names of the parameters that the kind accepts.
@@ -99,7 +103,7 @@ func CheckParameters(parameters url.Values, accepted []string) error {
 		if !slices.Contains(accepted, name) {
 			return invalidf("parameter %.32q is not one of %s", name, strings.Join(accepted, ", "))
 		}
-		if len(parameters[name]) > 1 && name != "stream" && name != "id" && name != "tag" && name != "deletion" {
+		if len(parameters[name]) > 1 && !slices.Contains(repeatableParameters, name) {
 			return invalidf("parameter %s occurs %d times, expected once", name, len(parameters[name]))
 		}
 	}
@@ -113,7 +117,15 @@ func invalidf(format string, arguments ...any) error {
 func (r *Request) hasIntegerTimes() bool { return r.Parameters.Get("time_format") == "ns" }
 
 func (r *Request) parseInterval() (series.Interval, error) {
-	return textformat.ParseInterval(r.Parameters.Get("start"), r.Parameters.Get("end"), time.Now())
+	start, err := r.convertTime("start")
+	if err != nil {
+		return series.Interval{}, err
+	}
+	end, err := r.convertTime("end")
+	if err != nil {
+		return series.Interval{}, err
+	}
+	return textformat.ParseInterval(start, end, time.Now())
 }
 
 func (r *Request) parseDuration(name string) (time.Duration, error) {

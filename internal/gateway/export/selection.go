@@ -119,5 +119,8 @@ func (r *Request) selectData(ctx context.Context, mustExist bool) ([]series.Stre
 		return nil, interval, err
 	}
 	streams, err := r.selectStreams(ctx, mustExist)
+	if err == nil {
+		err = r.checkTimeUnit(ctx, streams)
+	}
 	return streams, interval, err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/gateway/quantity"
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/series"
 )
@@ -48,11 +49,11 @@ func convertParts[T any](parts iter.Seq2[client.Part[T], error], convert func(T)
 }
 
 func (r *Request) openRaw(ctx context.Context) (streamTables, error) {
-	streams, interval, err := r.selectData(ctx, false)
+	data, err := r.selectDataset(ctx, false)
 	if err != nil {
 		return streamTables{}, err
 	}
-	ctx, err = r.reserveScan(ctx, streams)
+	ctx, err = r.reserveScan(ctx, data.streams)
 	if err != nil {
 		return streamTables{}, err
 	}
@@ -60,30 +61,33 @@ func (r *Request) openRaw(ctx context.Context) (streamTables, error) {
 	if r.Format.Name == "json" {
 		column.Name = "values"
 	}
-	parts := convertParts(r.Client.ScanRaw(ctx, series.ListIDs(streams), interval), func(points series.Points) series.Rows {
+	parts := convertParts(r.scanPoints(ctx, data), func(points series.Points) series.Rows {
 		return series.Rows{Times: points.Times, Columns: []series.Cells{{Values: points.Values}}}
 	})
 	schema := table.Schema{Columns: []table.Column{column}, IntegerTimes: r.hasIntegerTimes()}
-	return streamTables{streams, schema, parts, budget.ScaleBatch(ctx, maxGroupRows)}, nil
+	return streamTables{data.streams, schema, parts, budget.ScaleBatch(ctx, maxGroupRows)}, nil
 }
 
 func (r *Request) openWindows(ctx context.Context) (streamTables, error) {
-	streams, interval, err := r.selectData(ctx, false)
+	data, err := r.selectDataset(ctx, false)
 	if err != nil {
 		return streamTables{}, err
 	}
-	ctx, err = r.reserveScan(ctx, streams)
+	ctx, err = r.reserveScan(ctx, data.streams)
 	if err != nil {
 		return streamTables{}, err
 	}
-	ids := series.ListIDs(streams)
-	interval, width, err := r.chooseWindows(ctx, ids, interval)
+	mean, err := r.parseMean(data)
+	if err != nil {
+		return streamTables{}, err
+	}
+	interval, width, err := r.chooseWindows(ctx, data.listInputIDs(), data.interval)
 	schema := table.Schema{Columns: windowColumns, IntegerTimes: r.hasIntegerTimes()}
 	if r.Parameters.Has("max_windows") {
 		schema.WindowWidth = int64(width)
 	}
-	parts := convertParts(r.Client.ScanWindows(ctx, ids, interval, width), toWindowRows)
-	return streamTables{streams, schema, parts, budget.ScaleBatch(ctx, maxGroupRows)}, err
+	parts := convertParts(r.scanWindows(ctx, data, quantity.WindowGrid{Interval: interval, Width: width}, mean), toWindowRows)
+	return streamTables{data.streams, schema, parts, budget.ScaleBatch(ctx, maxGroupRows)}, err
 }
 
 func (r *Request) chooseWindows(ctx context.Context, ids []series.StreamID, interval series.Interval) (series.Interval, time.Duration, error) {
@@ -150,29 +154,26 @@ func (r *Request) writeTable(ctx context.Context, output io.Writer, schema table
 }
 
 func (r *Request) writeJoin(ctx context.Context) error {
-	tolerance, err := r.parseDuration("tolerance")
+	data, err := r.selectDataset(ctx, true)
 	if err != nil {
 		return err
 	}
-	streams, interval, err := r.selectData(ctx, true)
-	if err != nil {
+	streamCount := max(len(data.streams), len(data.listInputIDs()))
+	if streamCount > client.MaxJoinStreams {
+		return series.Errorf(series.CodeTooLarge, "%d streams are selected, the limit of a join is %d", streamCount, client.MaxJoinStreams)
+	}
+	if err := r.reserveMemory(ctx, streamCount*joinedStreamBytes); err != nil {
 		return err
 	}
-	if len(streams) > client.MaxJoinStreams {
-		return series.Errorf(series.CodeTooLarge, "%d streams are selected, the limit of a join is %d", len(streams), client.MaxJoinStreams)
-	}
-	if err := r.reserveMemory(ctx, len(streams)*joinedStreamBytes); err != nil {
-		return err
-	}
-	ctx, err = r.reserveScan(ctx, streams)
+	ctx, err = r.reserveScan(ctx, data.streams)
 	if err != nil {
 		return err
 	}
 	schema := table.Schema{IsJoin: true, IntegerTimes: r.hasIntegerTimes()}
-	for _, stream := range streams {
+	for _, stream := range data.streams {
 		schema.Columns = append(schema.Columns, describeColumn(stream))
 	}
-	return r.writeTable(ctx, r.Output, schema, r.Client.Join(ctx, series.ListIDs(streams), interval, tolerance))
+	return r.writeTable(ctx, r.Output, schema, r.scanRows(ctx, data))
 }
 
 func describeColumn(stream series.Stream) table.Column {

@@ -35,6 +35,13 @@ paths:
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/start'
         - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
+        - $ref: '#/components/parameters/quantity'
+        - $ref: '#/components/parameters/tolerance'
+        - $ref: '#/components/parameters/exclude_status'
+        - $ref: '#/components/parameters/resampling_rate'
+        - $ref: '#/components/parameters/interpolation'
+        - $ref: '#/components/parameters/max_gap'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -57,8 +64,16 @@ paths:
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/start'
         - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
         - $ref: '#/components/parameters/width'
         - $ref: '#/components/parameters/max_windows'
+        - $ref: '#/components/parameters/mean'
+        - $ref: '#/components/parameters/quantity'
+        - $ref: '#/components/parameters/tolerance'
+        - $ref: '#/components/parameters/exclude_status'
+        - $ref: '#/components/parameters/resampling_rate'
+        - $ref: '#/components/parameters/interpolation'
+        - $ref: '#/components/parameters/max_gap'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -84,7 +99,13 @@ paths:
         - $ref: '#/components/parameters/tag'
         - $ref: '#/components/parameters/start'
         - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
+        - $ref: '#/components/parameters/quantity'
         - $ref: '#/components/parameters/tolerance'
+        - $ref: '#/components/parameters/exclude_status'
+        - $ref: '#/components/parameters/resampling_rate'
+        - $ref: '#/components/parameters/interpolation'
+        - $ref: '#/components/parameters/max_gap'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -110,6 +131,13 @@ paths:
         - $ref: '#/components/parameters/tag'
         - $ref: '#/components/parameters/start'
         - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
+        - $ref: '#/components/parameters/quantity'
+        - $ref: '#/components/parameters/tolerance'
+        - $ref: '#/components/parameters/exclude_status'
+        - $ref: '#/components/parameters/resampling_rate'
+        - $ref: '#/components/parameters/interpolation'
+        - $ref: '#/components/parameters/max_gap'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -132,8 +160,16 @@ paths:
         - $ref: '#/components/parameters/tag'
         - $ref: '#/components/parameters/start'
         - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
         - $ref: '#/components/parameters/width'
         - $ref: '#/components/parameters/max_windows'
+        - $ref: '#/components/parameters/mean'
+        - $ref: '#/components/parameters/quantity'
+        - $ref: '#/components/parameters/tolerance'
+        - $ref: '#/components/parameters/exclude_status'
+        - $ref: '#/components/parameters/resampling_rate'
+        - $ref: '#/components/parameters/interpolation'
+        - $ref: '#/components/parameters/max_gap'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -195,6 +231,7 @@ paths:
         - $ref: '#/components/parameters/contains'
         - $ref: '#/components/parameters/tag'
         - $ref: '#/components/parameters/time'
+        - $ref: '#/components/parameters/time_unit'
         - $ref: '#/components/parameters/direction'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
@@ -218,8 +255,15 @@ paths:
         - $ref: '#/components/parameters/tag'
         - $ref: '#/components/parameters/start'
         - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
         - $ref: '#/components/parameters/above'
         - $ref: '#/components/parameters/below'
+        - $ref: '#/components/parameters/relative_to'
+        - $ref: '#/components/parameters/quantity'
+        - $ref: '#/components/parameters/tolerance'
+        - $ref: '#/components/parameters/exclude_status'
+        - $ref: '#/components/parameters/resampling_rate'
+        - $ref: '#/components/parameters/interpolation'
         - $ref: '#/components/parameters/max_gap'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
@@ -243,6 +287,7 @@ paths:
         - $ref: '#/components/parameters/tag'
         - $ref: '#/components/parameters/start'
         - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
         - {name: since, in: query, required: true, schema: {type: string}, description: The name of the snapshot.}
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
@@ -284,6 +329,7 @@ paths:
         - $ref: '#/components/parameters/tag'
         - $ref: '#/components/parameters/start'
         - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
         - $ref: '#/components/parameters/rate'
         - $ref: '#/components/parameters/max_gaps'
         - $ref: '#/components/parameters/snapshot'
@@ -306,6 +352,7 @@ paths:
         - $ref: '#/components/parameters/prefix'
         - $ref: '#/components/parameters/contains'
         - $ref: '#/components/parameters/tag'
+        - $ref: '#/components/parameters/quantity'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/after'
         - $ref: '#/components/parameters/after_id'
@@ -609,11 +656,46 @@ components:
       name: precision
       in: query
       schema: {type: string, enum: [ns, us, ms, s, m, h], default: ns}
+    time_unit:
+      name: time_unit
+      in: query
+      schema: {type: string, enum: [s, ms, us, ns]}
+      description: The unit of times that are numbers. The default is ns. It does not affect durations or the result.
+    quantity:
+      name: quantity
+      in: query
+      schema: {type: array, items: {type: string}}
+      description: '[LABEL=]EXPRESSION, such as angle_difference("a/angle", "b/angle"). Quantities follow the selected streams.'
+    exclude_status:
+      name: exclude_status
+      in: query
+      schema: {type: string}
+      description: Excludes the samples whose status word has a bit of this mask. bad is 0xE000.
+    mean:
+      name: mean
+      in: query
+      schema: {type: string, enum: [auto, circular, arithmetic], default: auto}
+      description: The mean and the standard deviation of angles. auto is circular in the windows that may contain a wrap.
+    relative_to:
+      name: relative_to
+      in: query
+      schema: {type: string, enum: [nominal, median]}
+      description: Makes the threshold a fraction of each stream's tag nominal, or of its median level.
+    resampling_rate:
+      name: rate
+      in: query
+      schema: {type: string}
+      description: Resamples to this many points per second, such as 30, 0.1 or 1/60.
+    interpolation:
+      name: interpolation
+      in: query
+      schema: {type: string, enum: [linear, previous], default: linear}
+      description: The method of resampling.
     max_gap:
       name: max_gap
       in: query
       schema: {type: string}
-      description: The largest distance between consecutive points of an excursion, in the forms of width. The default is 10 sample periods.
+      description: The largest distance between consecutive points of an excursion or an interpolation, in the forms of width. The default is 10 sample periods.
     tolerance:
       name: tolerance
       in: query
@@ -844,6 +926,8 @@ components:
         last: {$ref: '#/components/schemas/Time'}
         count: {type: integer, format: int64}
         extreme: {$ref: '#/components/schemas/Value'}
+        nominal: {$ref: '#/components/schemas/Value'}
+        extreme_per_unit: {$ref: '#/components/schemas/Value'}
     Completeness:
       type: object
       additionalProperties: false

@@ -2,7 +2,6 @@ package tree
 
 import (
 	"context"
-	"math"
 	"math/bits"
 	"runtime"
 
@@ -148,11 +147,7 @@ func (r *Reader) scanWindows(ctx context.Context, interval series.Interval, widt
 		if total.Count == 0 {
 			return nil
 		}
-		window := series.Window{Start: start, Count: total.FiniteCount(), NonFinite: total.NonFinite,
-			Min: total.Min, Mean: total.Mean(), Max: total.Max, StdDev: total.StandardDeviation()}
-		if window.Count == 0 {
-			window.Min, window.Max = math.NaN(), math.NaN()
-		}
+		window := total.ToWindow(start)
 		total = summary.Summary{}
 		return emit(window)
 	}

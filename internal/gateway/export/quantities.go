@@ -1,0 +1,156 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"strconv"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/gateway/quantity"
+	"github.com/phasordb/phasordb/series"
+)
+
+const maxQuantityCount = 256
+
+// dataset is the streams and the quantities that a query of points selects.
+type dataset struct {
+	// streams describes the results: the stored streams, and then the quantities.
+	streams  []series.Stream
+	interval series.Interval
+	// quantities has one element for each of streams. It is nil if the query returns stored points unchanged.
+	quantities []*quantity.Quantity
+	reader     quantity.Reader
+}
+
+// listInputIDs returns the stored streams that the query reads.
+func (d *dataset) listInputIDs() []series.StreamID {
+	if d.quantities == nil {
+		return series.ListIDs(d.streams)
+	}
+	return quantity.ListInputIDs(d.quantities)
+}
+
+// selectDataset is selectData for the queries that accept quantities.
+func (r *Request) selectDataset(ctx context.Context, mustExist bool) (data dataset, err error) {
+	if data.reader, err = r.parseReader(); err != nil {
+		return data, err
+	}
+	isComputed := r.Parameters.Has("quantity") || r.Parameters.Has("relative_to") || r.Parameters.Get("mean") == "circular" ||
+		data.reader.StatusMask != 0 || data.reader.Resampling != nil
+	if !isComputed {
+		data.streams, data.interval, err = r.selectData(ctx, mustExist)
+		return data, err
+	}
+	if data.interval, err = r.parseInterval(); err != nil {
+		return data, err
+	}
+	if data.quantities, err = r.selectQuantities(ctx); err != nil {
+		return data, err
+	}
+	for _, selected := range data.quantities {
+		data.streams = append(data.streams, selected.Stream)
+	}
+	if data.reader.StatusMask != 0 {
+		if err := quantity.FindStatusStreams(ctx, r.Client, data.quantities); err != nil {
+			return data, err
+		}
+	}
+	if data.reader.Resampling != nil {
+		if err := r.reserveMemory(ctx, quantity.ResamplingBytes); err != nil {
+			return data, err
+		}
+	}
+	return data, r.checkTimeUnit(ctx, data.streams)
+}
+
+func (r *Request) selectQuantities(ctx context.Context) (quantities []*quantity.Quantity, _ error) {
+	texts := r.Parameters["quantity"]
+	if len(texts) > maxQuantityCount {
+		return nil, series.Errorf(series.CodeTooLarge, "the query has %d quantities, limit is %d", len(texts), maxQuantityCount)
+	}
+	if len(texts) == 0 || r.hasFilter() || r.Parameters.Has("stream") || r.Parameters.Has("id") {
+		streams, err := r.selectStreams(ctx, true)
+		if err != nil {
+			return nil, err
+		}
+		for _, stream := range streams {
+			quantities = append(quantities, quantity.FromStream(stream))
+		}
+	}
+	for _, text := range texts {
+		if err := r.reserveMemory(ctx, quantity.EstimateMemory(text)); err != nil {
+			return nil, err
+		}
+		parsed, err := quantity.Parse(ctx, r.Client, text)
+		if err != nil {
+			return nil, err
+		}
+		quantities = append(quantities, parsed)
+	}
+	return quantities, nil
+}
+
+func (r *Request) parseReader() (reader quantity.Reader, err error) {
+	reader.Source = r.Client
+	if reader.Tolerance, err = r.parseDuration("tolerance"); err != nil {
+		return reader, err
+	}
+	if reader.StatusMask, err = r.parseStatusMask(); err != nil {
+		return reader, err
+	}
+	reader.Resampling, err = r.parseResampling()
+	return reader, err
+}
+
+func (r *Request) parseStatusMask() (uint32, error) {
+	if !r.Parameters.Has("exclude_status") {
+		return 0, nil
+	}
+	text := r.Parameters.Get("exclude_status")
+	if text == "bad" {
+		return quantity.BadStatusMask, nil
+	}
+	mask, err := strconv.ParseUint(text, 0, 32)
+	if err != nil {
+		return 0, invalidf("exclude_status=%.32q, expected bad, or a bit mask such as 0xC000", text)
+	}
+	return uint32(mask), nil
+}
+
+// parseResampling returns nil without the parameter rate.
+func (r *Request) parseResampling() (_ *quantity.Resampling, err error) {
+	interpolation := cmp.Or(r.Parameters.Get("interpolation"), "linear")
+	switch {
+	case !r.Parameters.Has("rate") && r.Parameters.Has("interpolation"):
+		return nil, invalidf("the parameter interpolation requires rate")
+	case !r.Parameters.Has("rate"):
+		return nil, nil
+	case r.Parameters.Has("tolerance"):
+		return nil, invalidf("expected at most one of the parameters rate and tolerance")
+	case interpolation != "linear" && interpolation != "previous":
+		return nil, invalidf("interpolation=%.32q, expected linear or previous", interpolation)
+	}
+	resampling := &quantity.Resampling{HoldsPrevious: interpolation == "previous"}
+	if resampling.Rate, err = quantity.ParseRate(r.Parameters.Get("rate")); err != nil {
+		return nil, err
+	}
+	resampling.MaxGap, err = r.parseDuration("max_gap")
+	return resampling, err
+}
+
+func (r *Request) scanPoints(ctx context.Context, data dataset) iter.Seq2[client.Part[series.Points], error] {
+	if data.quantities == nil {
+		return r.Client.ScanRaw(ctx, data.listInputIDs(), data.interval)
+	}
+	return concatenateScans(len(data.quantities), func(index int) iter.Seq2[series.Points, error] {
+		return data.reader.ScanPoints(ctx, data.quantities[index], data.interval)
+	})
+}
+
+func (r *Request) scanRows(ctx context.Context, data dataset) iter.Seq2[series.Rows, error] {
+	if data.quantities == nil {
+		return r.Client.Join(ctx, data.listInputIDs(), data.interval, data.reader.Tolerance)
+	}
+	return data.reader.ScanRows(ctx, data.quantities, data.interval)
+}

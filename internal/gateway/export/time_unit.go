@@ -1,0 +1,75 @@
+package export
+
+import (
+	"context"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/series"
+)
+
+// A number is a plausible Unix time in a unit if it is between the years 2001 and 2096.
+const (
+	minPlausibleSeconds = 1_000_000_001
+	maxPlausibleSeconds = 4_000_000_000
+)
+
+var (
+	coarseTimeUnits = []string{"s", "ms", "us"}
+	numberPattern   = regexp.MustCompile(`^[-+]?\d+(\.\d+)?$`)
+)
+
+// convertTime returns the value of a time parameter, with a number converted from time_unit to nanoseconds.
+func (r *Request) convertTime(name string) (string, error) {
+	text, unit := r.Parameters.Get(name), r.Parameters.Get("time_unit")
+	if unit != "" && unit != "ns" && !slices.Contains(coarseTimeUnits, unit) {
+		return "", invalidf("time_unit=%.32q, expected s, ms, us or ns", unit)
+	}
+	if unit == "" || unit == "ns" || !numberPattern.MatchString(text) {
+		return text, nil
+	}
+	nanoseconds, isValid := textformat.ParseScaled(text, int64(textformat.Units[unit]))
+	if !isValid {
+		return "", invalidf("%s=%.32s with time_unit=%s is outside the years 1678 to 2262", name, text, unit)
+	}
+	return strconv.FormatInt(nanoseconds, 10), nil
+}
+
+// checkTimeUnit refuses a time without a time_unit that is plausible in a coarser unit than nanoseconds,
+// unless streams have points in 1970 or earlier, to which it can refer.
+func (r *Request) checkTimeUnit(ctx context.Context, streams []series.Stream) error {
+	if r.Parameters.Get("time_unit") != "" {
+		return nil
+	}
+	for _, name := range []string{"start", "end", "time"} {
+		unit := guessTimeUnit(r.Parameters.Get(name))
+		if unit == "" {
+			continue
+		}
+		extent, hasPoints, err := r.Client.Extent(ctx, series.ListIDs(streams))
+		if !hasPoints || extent.Start < int64(textformat.Units["y"]) {
+			return err
+		}
+		return invalidf("%s=%s is in 1970 as Unix nanoseconds, before the first selected point; pass time_unit=%s, or time_unit=ns to confirm it",
+			name, r.Parameters.Get(name), unit)
+	}
+	return nil
+}
+
+// guessTimeUnit returns the one of coarseTimeUnits in which text is a plausible time, or "".
+func guessTimeUnit(text string) string {
+	number, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return ""
+	}
+	for _, unit := range coarseTimeUnits {
+		seconds := number / int64(time.Second/textformat.Units[unit])
+		if seconds >= minPlausibleSeconds && seconds < maxPlausibleSeconds {
+			return unit
+		}
+	}
+	return ""
+}

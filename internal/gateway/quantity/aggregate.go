@@ -1,0 +1,73 @@
+package quantity
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
+	"github.com/phasordb/phasordb/series"
+)
+
+// maxSkippedDistance is the distance up to which reading the points between two intervals is faster than another request.
+const maxSkippedDistance = uint64(30 * time.Second)
+
+// aggregator reduces points, which it receives in time order, to results.
+type aggregator[T any] interface {
+	addPoints(series.Points)
+	// takeResults removes and returns the complete results. At the end, all are complete.
+	takeResults(isEnd bool) []T
+}
+
+func aggregatePoints[T any](ctx context.Context, parts iter.Seq2[series.Points, error], state aggregator[T]) iter.Seq2[[]T, error] {
+	return func(yield func([]T, error) bool) {
+		for points, err := range parts {
+			if err == nil {
+				err = timeslice.Run(ctx, 1, func(context.Context, int) error {
+					state.addPoints(points)
+					return nil
+				})
+			}
+			if !yield(state.takeResults(false), err) || err != nil {
+				return
+			}
+		}
+		yield(state.takeResults(true), nil)
+	}
+}
+
+// visitIntervals passes the points of a stored stream in each of intervals, which are disjoint and sorted, to visit.
+// Up to workerCount calls for different intervals are concurrent.
+func (r Reader) visitIntervals(ctx context.Context, stored *Quantity, intervals []series.Interval, workerCount int,
+	visit func(index int, points series.Points),
+) error {
+	group, ctx := errgroup.WithContext(budget.WithShortage(ctx)) // Concurrent scans share the memory of one.
+	group.SetLimit(workerCount)
+	for next := 0; next < len(intervals); {
+		index, merged := next, intervals[next]
+		for next++; next < len(intervals) && uint64(intervals[next].Start-merged.End) <= maxSkippedDistance; next++ {
+			merged.End = intervals[next].End
+		}
+		group.Go(func() error {
+			for points, err := range r.ScanPoints(ctx, stored, merged) {
+				if err != nil {
+					return err
+				}
+				for ; len(points.Times) > 0; index++ {
+					start, _ := slices.BinarySearch(points.Times, intervals[index].Start)
+					end, _ := slices.BinarySearch(points.Times, intervals[index].End)
+					visit(index, points.Slice(start, end))
+					if end == len(points.Times) {
+						break
+					}
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

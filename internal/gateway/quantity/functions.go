@@ -1,0 +1,210 @@
+package quantity
+
+import (
+	"cmp"
+	"go/token"
+	"math/cmplx"
+	"regexp"
+	"strings"
+)
+
+// function is a function of the expression language. Its arguments are all phasors or all real.
+type function struct {
+	usage          string
+	argumentCounts []int
+	takesPhasors   bool
+	build          func(arguments []term) (term, error)
+}
+
+var functions = map[string]function{
+	"deg":               {"ANGLE", []int{1}, false, newAngleConversion("deg")},
+	"rad":               {"ANGLE", []int{1}, false, newAngleConversion("rad")},
+	"angle_difference":  {"ANGLE, REFERENCE", []int{2}, false, buildAngleDifference},
+	"unwrap":            {"ANGLE", []int{1}, false, buildUnwrap},
+	"per_unit":          {"VALUE[, BASE]", []int{1, 2}, false, buildPerUnit},
+	"phasor":            {"MAGNITUDE, ANGLE", []int{2}, false, buildPolar},
+	"rectangular":       {"REAL, IMAGINARY", []int{2}, false, buildRectangular},
+	"magnitude":         {"PHASOR", []int{1}, true, buildMagnitude},
+	"angle":             {"PHASOR", []int{1}, true, buildAngle},
+	"real_power":        {"VOLTAGE, CURRENT", []int{2}, true, newPower("W", func(power complex128) float64 { return real(power) })},
+	"reactive_power":    {"VOLTAGE, CURRENT", []int{2}, true, newPower("var", func(power complex128) float64 { return imag(power) })},
+	"apparent_power":    {"VOLTAGE, CURRENT", []int{2}, true, newPower("VA", cmplx.Abs)},
+	"zero_sequence":     {"A, B, C", []int{3}, true, newSequenceComponent(0)},
+	"positive_sequence": {"A, B, C", []int{3}, true, newSequenceComponent(1)},
+	"negative_sequence": {"A, B, C", []int{3}, true, newSequenceComponent(2)},
+}
+
+var operators = map[token.Token]func(left, right float64) float64{
+	token.ADD: func(left, right float64) float64 { return left + right },
+	token.SUB: func(left, right float64) float64 { return left - right },
+	token.MUL: func(left, right float64) float64 { return left * right },
+	token.QUO: func(left, right float64) float64 { return left / right },
+}
+
+var (
+	electricalUnitPattern = regexp.MustCompile(`^([mkKM]?)(?i:(v|a)(?:olts?|mps?|mperes?)? ?(?:rms)?)$`)
+	prefixFactors         = map[string]float64{"m": 1e-3, "": 1, "k": 1e3, "K": 1e3, "M": 1e6}
+)
+
+// findCommonUnit returns an error if two of terms have different units. An unknown unit matches any.
+func findCommonUnit(terms ...term) (unit string, _ error) {
+	for _, operand := range terms {
+		unit = cmp.Or(unit, operand.unit)
+		if operand.unit != "" && !isSameUnit(unit, operand.unit) {
+			return "", invalidf("the operands have the units %q and %q, expected equal units", unit, operand.unit)
+		}
+	}
+	return unit, nil
+}
+
+func isSameUnit(left, right string) bool {
+	if fullTurn := findFullTurn(left); fullTurn != 0 {
+		return fullTurn == findFullTurn(right)
+	}
+	leftBase, leftFactor := splitUnit(left)
+	rightBase, rightFactor := splitUnit(right)
+	return leftBase == rightBase && leftFactor == rightFactor
+}
+
+// splitUnit returns "V" and 1000 for "kV". A unit of neither voltage nor current is its own base.
+func splitUnit(unit string) (base string, factor float64) {
+	match := electricalUnitPattern.FindStringSubmatch(unit)
+	if match == nil {
+		return unit, 1
+	}
+	return strings.ToUpper(match[2]), prefixFactors[match[1]]
+}
+
+func requireAngle(angle term) (fullTurn float64, _ error) {
+	if fullTurn = findFullTurn(angle.unit); fullTurn != 0 {
+		return fullTurn, nil
+	}
+	name := "an angle"
+	if angle.input != nil {
+		name = angle.input.stream.Name
+	}
+	return 0, invalidf("%s has the unit %q, expected deg or rad; set its tag unit, or state a missing unit with deg() or rad()", name, angle.unit)
+}
+
+// buildOperation gives a sum or a difference the unit of its operands, and a product or a quotient none.
+func buildOperation(operator token.Token, left, right term) (result term, err error) {
+	apply := operators[operator]
+	if left.constant != nil && right.constant != nil {
+		return newConstant(apply(*left.constant, *right.constant)), nil
+	}
+	result.computeReals = combineKernels(left.computeReals, right.computeReals, apply)
+	result.isUnwrapped = left.isUnwrapped || right.isUnwrapped
+	if operator == token.ADD || operator == token.SUB {
+		result.unit, err = findCommonUnit(left, right)
+	}
+	return result, err
+}
+
+func newAngleConversion(unit string) func([]term) (term, error) {
+	return func(arguments []term) (term, error) {
+		angle := arguments[0]
+		if angle.unit != "" {
+			return convertAngle(angle, unit)
+		}
+		angle.unit = unit
+		if angle.input != nil {
+			angle.input.fullTurn = findFullTurn(unit)
+		}
+		return angle, nil
+	}
+}
+
+func convertAngle(angle term, unit string) (term, error) {
+	fullTurn, err := requireAngle(angle)
+	factor := findFullTurn(unit) / fullTurn
+	convert := func(value float64) float64 { return value * factor }
+	return term{unit: unit, isUnwrapped: angle.isUnwrapped, computeReals: mapKernel(angle.computeReals, convert)}, err
+}
+
+func buildAngleDifference(arguments []term) (term, error) {
+	angle := arguments[0]
+	fullTurn, err := requireAngle(angle)
+	if err != nil {
+		return term{}, err
+	}
+	reference, err := convertAngle(arguments[1], angle.unit)
+	subtract := func(left, right float64) float64 { return wrapAngle(left-right, fullTurn) }
+	return term{unit: angle.unit, computeReals: combineKernels(angle.computeReals, reference.computeReals, subtract)}, err
+}
+
+func buildUnwrap(arguments []term) (term, error) {
+	angle := arguments[0]
+	fullTurn, err := requireAngle(angle)
+	return term{unit: angle.unit, isUnwrapped: true, computeReals: mapKernel(angle.computeReals, newUnwrapper(fullTurn))}, err
+}
+
+func buildPerUnit(arguments []term) (term, error) {
+	base, err := findBase(arguments)
+	divide := func(value float64) float64 { return value / base }
+	return term{unit: "pu", computeReals: mapKernel(arguments[0].computeReals, divide)}, err
+}
+
+func findBase(arguments []term) (float64, error) {
+	if len(arguments) == 1 && arguments[0].input != nil {
+		return ParseNominal(arguments[0].input.stream)
+	}
+	if len(arguments) == 1 || arguments[1].constant == nil || !isValidBase(*arguments[1].constant) {
+		return 0, invalidf("expected a positive number as BASE, or a stream with the tag nominal as VALUE")
+	}
+	return *arguments[1].constant, nil
+}
+
+func buildPolar(arguments []term) (term, error) {
+	magnitude := arguments[0]
+	angle, err := convertAngle(arguments[1], "rad")
+	return term{unit: magnitude.unit, computePhasors: combineKernels(magnitude.computeReals, angle.computeReals, cmplx.Rect)}, err
+}
+
+func buildRectangular(arguments []term) (term, error) {
+	unit, err := findCommonUnit(arguments...)
+	combine := func(realPart, imaginaryPart float64) complex128 { return complex(realPart, imaginaryPart) }
+	return term{unit: unit, computePhasors: combineKernels(arguments[0].computeReals, arguments[1].computeReals, combine)}, err
+}
+
+func buildMagnitude(arguments []term) (term, error) {
+	return term{unit: arguments[0].unit, computeReals: mapKernel(arguments[0].computePhasors, cmplx.Abs)}, nil
+}
+
+func buildAngle(arguments []term) (term, error) {
+	return convertAngle(term{unit: "rad", computeReals: mapKernel(arguments[0].computePhasors, cmplx.Phase)}, "deg")
+}
+
+// newPower returns the builder of a part of the complex power V·conj(I) of RMS phasors.
+// The result has unit if the units of both phasors are known.
+func newPower(unit string, selectPart func(complex128) float64) func([]term) (term, error) {
+	return func(arguments []term) (result term, _ error) {
+		voltage, current := arguments[0], arguments[1]
+		voltageBase, voltageFactor := splitUnit(voltage.unit)
+		currentBase, currentFactor := splitUnit(current.unit)
+		if voltageBase == "A" || currentBase == "V" {
+			return term{}, invalidf("the arguments have the units %q and %q, expected a voltage and then a current", voltage.unit, current.unit)
+		}
+		factor := 1.0
+		if voltageBase == "V" && currentBase == "A" {
+			result.unit = unit
+			factor = voltageFactor * currentFactor
+		}
+		result.computeReals = combineKernels(voltage.computePhasors, current.computePhasors, func(voltage, current complex128) float64 {
+			return factor * selectPart(voltage*cmplx.Conj(current))
+		})
+		return result, nil
+	}
+}
+
+// newSequenceComponent returns the builder of (A + r·B + r²·C)/3, where r is a rotation by order·120°.
+func newSequenceComponent(order float64) func([]term) (term, error) {
+	rotation := cmplx.Rect(1, order*radiansPerTurn/3)
+	addRotated := func(left, right complex128) complex128 { return left + rotation*right }
+	divideByThree := func(sum complex128) complex128 { return complex(real(sum)/3, imag(sum)/3) }
+	return func(phases []term) (term, error) {
+		unit, err := findCommonUnit(phases...)
+		sum := combineKernels(phases[1].computePhasors, phases[2].computePhasors, addRotated)
+		sum = combineKernels(phases[0].computePhasors, sum, addRotated)
+		return term{unit: unit, computePhasors: mapKernel(sum, divideByThree)}, err
+	}
+}

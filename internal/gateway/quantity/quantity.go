@@ -1,0 +1,120 @@
+// Package quantity computes phasor quantities from stored streams when they are
+// queried. docs/quantities.md defines them, and journal/phasor-quantities.md has the design.
+package quantity
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// Source reads stored streams. *client.Client implements it.
+type Source interface {
+	Describe(context.Context, []series.StreamID) ([]*series.Stream, error)
+	Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error]
+}
+
+// Quantity is a real-valued function of stored streams. It has a point at each time at which all of them have one.
+// The result of Parse has state, so it can be scanned only once.
+type Quantity struct {
+	// Stream has the name and the tags of the result, and the ID of the first input.
+	Stream series.Stream
+	inputs []*input
+	result term
+}
+
+// input is a stored stream that a quantity reads.
+type input struct {
+	stream series.Stream
+	// fullTurn is the period at which the values wrap, or 0 if they are not angles.
+	fullTurn float64
+	// statusID is the stream of the status words. It is set by FindStatusStreams.
+	statusID series.StreamID
+}
+
+// FromStream returns the quantity that equals a stored stream.
+func FromStream(stream series.Stream) *Quantity {
+	q := &Quantity{Stream: stream}
+	q.result = q.addInput(stream)
+	return q
+}
+
+func (q *Quantity) addInput(stream series.Stream) term {
+	index := len(q.inputs)
+	q.inputs = append(q.inputs, &input{stream: stream, fullTurn: inferFullTurn(stream)})
+	return term{
+		unit: stream.Tags["unit"], input: q.inputs[index],
+		computeReals: func(columns [][]float64) []float64 { return columns[index] },
+	}
+}
+
+// IsStored reports whether q equals a stored stream.
+func (q *Quantity) IsStored() bool { return q.result.input != nil }
+
+// getFullTurn returns the period at which the values of q wrap, or 0.
+func (q *Quantity) getFullTurn() float64 {
+	switch {
+	case q.IsStored():
+		return q.result.input.fullTurn
+	case q.result.isUnwrapped:
+		return 0
+	default:
+		return findFullTurn(q.result.unit)
+	}
+}
+
+// describeResult returns the stream with the unit of the result, and the other tags that all inputs share.
+func (q *Quantity) describeResult(name string) series.Stream {
+	tags := map[string]string{}
+	maps.Copy(tags, q.inputs[0].stream.Tags)
+	for _, other := range q.inputs[1:] {
+		maps.DeleteFunc(tags, func(key, value string) bool { return other.stream.Tags[key] != value })
+	}
+	if !q.IsStored() {
+		for _, key := range []string{"unit", "kind", "nominal"} {
+			delete(tags, key)
+		}
+	}
+	if q.result.unit != "" {
+		tags["unit"] = q.result.unit
+	}
+	return series.Stream{ID: q.inputs[0].stream.ID, Name: name, Tags: tags}
+}
+
+// ListInputIDs returns the distinct streams that a scan of quantities reads.
+func ListInputIDs(quantities []*Quantity) []series.StreamID {
+	var ids []series.StreamID
+	isListed := map[series.StreamID]bool{{}: true} // An unset statusID is omitted.
+	for _, q := range quantities {
+		for _, input := range q.inputs {
+			for _, id := range []series.StreamID{input.stream.ID, input.statusID} {
+				if !isListed[id] {
+					isListed[id] = true
+					ids = append(ids, id)
+				}
+			}
+		}
+	}
+	return ids
+}
+
+// ParseNominal returns the value of the tag "nominal", which is the base of per-unit values.
+func ParseNominal(stream series.Stream) (float64, error) {
+	nominal, err := strconv.ParseFloat(stream.Tags["nominal"], 64)
+	if err != nil || !isValidBase(nominal) {
+		return 0, invalidf("stream %q has the tag nominal=%.32q, expected a positive number in the stream's unit",
+			stream.Name, stream.Tags["nominal"])
+	}
+	return nominal, nil
+}
+
+func isValidBase(base float64) bool { return base > 0 && !math.IsInf(base, 0) }
+
+func invalidf(format string, arguments ...any) error {
+	return series.Errorf(series.CodeInvalid, format, arguments...)
+}

@@ -1,0 +1,168 @@
+package quantity
+
+import (
+	"context"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// kernelRowCount keeps the intermediate results of an expression in the processor's cache.
+	kernelRowCount = 256
+	maxBatchCells  = 256 << 10
+)
+
+// Reader scans quantities. It joins their inputs, excludes samples by their status, resamples, and then evaluates.
+type Reader struct {
+	Source Source
+	// Tolerance is that of the join.
+	Tolerance time.Duration
+	// StatusMask excludes each sample whose status word has one of its bits.
+	StatusMask uint32
+	// Resampling is nil for the stored times.
+	Resampling *Resampling
+	// excludesAsNaN turns an excluded sample into NaN instead of removing it.
+	excludesAsNaN bool
+}
+
+// ScanRows yields a table with one column for each of quantities, in bounded memory. The rows are valid
+// until the next iteration. If the result is incomplete, the last element is an error.
+func (r Reader) ScanRows(ctx context.Context, quantities []*Quantity, interval series.Interval) iter.Seq2[series.Rows, error] {
+	return func(yield func(series.Rows, error) bool) {
+		table := newInputTable(quantities)
+		results := series.Rows{Columns: make([]series.Cells, len(quantities))}
+		batchRowCount := selectBatchRowCount(ctx, len(quantities))
+		for rows, err := range r.scanInputs(ctx, table, interval) {
+			for start := 0; start < len(rows.Times) && err == nil; start += batchRowCount {
+				end := min(start+batchRowCount, len(rows.Times))
+				results.Times = append(results.Times[:0], rows.Times[start:end]...)
+				err = timeslice.Run(ctx, len(quantities), func(_ context.Context, index int) error {
+					quantities[index].evaluateRows(table.selectColumns(rows, index), start, end, &results.Columns[index])
+					return nil
+				})
+				if err == nil && !yield(removeEmptyRows(results), nil) {
+					return
+				}
+			}
+			if err != nil {
+				yield(series.Rows{}, err)
+				return
+			}
+		}
+	}
+}
+
+// ScanPoints is ScanRows for one quantity. A part may be empty.
+func (r Reader) ScanPoints(ctx context.Context, q *Quantity, interval series.Interval) iter.Seq2[series.Points, error] {
+	return func(yield func(series.Points, error) bool) {
+		for rows, err := range r.ScanRows(ctx, []*Quantity{q}, interval) {
+			points := series.Points{Times: rows.Times}
+			if err == nil {
+				points.Values = rows.Columns[0].Values
+			}
+			if !yield(points, err) {
+				return
+			}
+		}
+	}
+}
+
+func selectBatchRowCount(ctx context.Context, columnCount int) int {
+	return max(budget.ScaleBatch(ctx, maxBatchCells)/columnCount, kernelRowCount)
+}
+
+func (r Reader) scanInputs(ctx context.Context, table *inputTable, interval series.Interval) iter.Seq2[series.Rows, error] {
+	if r.Resampling == nil {
+		return r.joinInputs(ctx, table, interval)
+	}
+	return r.Resampling.resampleRows(ctx, r.joinInputs(ctx, table, r.Resampling.addMargins(interval)), table.inputs, interval)
+}
+
+func (r Reader) joinInputs(ctx context.Context, table *inputTable, interval series.Interval) iter.Seq2[series.Rows, error] {
+	return func(yield func(series.Rows, error) bool) {
+		for rows, err := range r.Source.Join(ctx, table.ids, interval, r.Tolerance) {
+			if err == nil && r.Resampling == nil {
+				table.recordAlignment(rows)
+			}
+			if err == nil && r.StatusMask != 0 {
+				r.excludeSamples(table, rows)
+			}
+			if !yield(rows, err) || err != nil {
+				return
+			}
+		}
+		if err := table.checkAlignment(); err != nil {
+			yield(series.Rows{}, err)
+		}
+	}
+}
+
+// excludeSamples keeps the status words themselves, and each sample in a row without one.
+func (r Reader) excludeSamples(table *inputTable, rows series.Rows) {
+	for index, input := range table.inputs {
+		if input == nil || table.isStatus[input.stream.ID] {
+			continue
+		}
+		cells, statuses := rows.Columns[index], rows.Columns[table.indexes[input.statusID]]
+		for row, status := range statuses.Values {
+			if status != 0 && statuses.Present[row] && isExcluded(status, r.StatusMask) {
+				cells.Values[row] = math.NaN()
+				cells.Present[row] = cells.Present[row] && r.excludesAsNaN
+			}
+		}
+	}
+}
+
+// evaluateRows replaces result by the values of q in the rows [start, end) of its inputs.
+func (q *Quantity) evaluateRows(inputs []series.Cells, start, end int, result *series.Cells) {
+	result.Values = slices.Grow(result.Values[:0], end-start)
+	columns := make([][]float64, len(inputs))
+	for first := start; first < end; first += kernelRowCount {
+		for index, cells := range inputs {
+			columns[index] = cells.Values[first:min(first+kernelRowCount, end)]
+		}
+		result.Values = append(result.Values, q.result.computeReals(columns)...)
+	}
+	result.Present = append(result.Present[:0], inputs[0].Present[start:end]...)
+	for _, cells := range inputs {
+		for row, isPresent := range cells.Present[start:end] {
+			if !isPresent {
+				result.Values[row], result.Present[row] = math.NaN(), false
+			}
+		}
+	}
+}
+
+// removeEmptyRows removes the rows in which every cell is absent. It modifies its argument.
+func removeEmptyRows(rows series.Rows) series.Rows {
+	if !slices.Contains(rows.Columns[0].Present, false) {
+		return rows
+	}
+	keptCount := 0
+	for row, rowTime := range rows.Times {
+		if !slices.ContainsFunc(rows.Columns, func(cells series.Cells) bool { return cells.Present[row] }) {
+			continue
+		}
+		rows.Times[keptCount] = rowTime
+		for _, cells := range rows.Columns {
+			cells.Values[keptCount], cells.Present[keptCount] = cells.Values[row], cells.Present[row]
+		}
+		keptCount++
+	}
+	return truncateRows(rows, keptCount)
+}
+
+// truncateRows returns the first rowCount rows. It modifies the columns of its argument.
+func truncateRows(rows series.Rows, rowCount int) series.Rows {
+	rows.Times = rows.Times[:rowCount]
+	for index, cells := range rows.Columns {
+		rows.Columns[index] = series.Cells{Values: cells.Values[:rowCount], Present: cells.Present[:rowCount]}
+	}
+	return rows
+}
