@@ -99,7 +99,7 @@ func (q *Queue) applyRouting(now time.Time, next *Routing, changedRanges []uint3
 	var moved []*part
 	for _, l := range q.links {
 		for _, group := range l.takeGroups(rangesByAddress[l.address]) {
-			moved = append(moved, q.extractMovedColumns(now, l, group)...)
+			moved = append(moved, q.extractMovedColumns(l, group)...)
 		}
 	}
 	// All parts of a stream move together, but they can be in several groups.
@@ -115,7 +115,7 @@ func (q *Queue) applyRouting(now time.Time, next *Routing, changedRanges []uint3
 // extractMovedColumns returns new parts for the columns of group whose destination
 // has changed. The parts of group keep their other columns, and their positions in l.
 // The session continues: a node journals nothing at an epoch that has ended, or that it has refused.
-func (q *Queue) extractMovedColumns(now time.Time, l *link, group *partGroup) (moved []*part) {
+func (q *Queue) extractMovedColumns(l *link, group *partGroup) (moved []*part) {
 	source := group.shard
 	remainder := &shard{layout: source.layout, address: source.address}
 	var movedColumns []int32
