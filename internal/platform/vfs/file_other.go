@@ -3,3 +3,5 @@
 package vfs
 
 func (osFile) BypassCache() int { return 1 }
+
+func (osFile) DisableReadAhead() {}
