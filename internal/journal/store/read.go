@@ -154,7 +154,6 @@ func (s *Store) readBlock(
 	file, err := s.directory.Open(stored.getFileName())
 	if err == nil {
 		defer file.Close()
-		file.DisableReadAhead() // Other replicas serve the next ranges, and at the pace of their replay.
 		block, err = index.ReadBlockInParts(file, key, writePart)
 	}
 	if errors.Is(err, segment.ErrOutput) {

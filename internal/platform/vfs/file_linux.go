@@ -45,9 +45,3 @@ func (f osFile) BypassCache() (alignment int) {
 	}
 	return alignment
 }
-
-func (f osFile) DisableReadAhead() {
-	if connection, err := f.SyscallConn(); err == nil {
-		_ = connection.Control(func(descriptor uintptr) { _ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_RANDOM) })
-	}
-}

@@ -3,5 +3,3 @@
 package vfs
 
 func (osFile) BypassCache() int { return 1 }
-
-func (osFile) DisableReadAhead() {}

@@ -45,8 +45,6 @@ type File interface {
 	// BypassCache makes later reads and writes skip the page cache, if that is
 	// supported. Their offsets, lengths and addresses must then be multiples of alignment.
 	BypassCache() (alignment int)
-	// DisableReadAhead makes each later read load only its own bytes, where the system allows that.
-	DisableReadAhead()
 	// Size returns the current length in bytes.
 	Size() (int64, error)
 	Close() error

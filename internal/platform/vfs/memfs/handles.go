@@ -167,8 +167,6 @@ func (f *file) Sync() error {
 
 func (*file) BypassCache() int { return 1 }
 
-func (*file) DisableReadAhead() {}
-
 func (f *file) Size() (size int64, err error) {
 	err = f.runOperation("Size", f.name, func(*Disk) error {
 		size = int64(len(f.node.data))
