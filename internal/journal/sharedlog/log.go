@@ -28,10 +28,6 @@ const (
 	namePrefix = "log-"
 	// A file without live entries is deleted if it is not reused within this time.
 	spareLifetime = 2 * time.Second
-	// The sync of a write that extends its file needs two more disk requests, for the metadata. So a
-	// direct write of up to maxSmallWriteBytes adds extensionBytes of zeros, which the next ones overwrite.
-	maxSmallWriteBytes = 128 << 10
-	extensionBytes     = 1 << 20
 )
 
 // logFile is a file of the log. It is retained while it has unreleased entries.
@@ -133,8 +129,7 @@ func (l *Log) Append(messages []*pb.ReplicationEntry) ([]Entry, error) {
 		l.salt, l.offset, l.alignment = l.config.Random.Uint64(), 0, file.handle.BypassCache()
 	}
 	entries := l.encode(file, messages)
-	output := l.appendExtension(file)
-	_, err := file.handle.WriteAt(output, l.offset)
+	_, err := file.handle.WriteAt(l.buffer, l.offset)
 	if err == nil {
 		err = file.handle.Sync()
 	}
@@ -144,36 +139,17 @@ func (l *Log) Append(messages []*pb.ReplicationEntry) ([]Entry, error) {
 	if err != nil {
 		return nil, fmt.Errorf("append %d bytes to %s: %w", len(l.buffer), file.name, err)
 	}
-	end := l.offset + int64(len(output))
 	l.offset += int64(len(l.buffer))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.sizeBytes.Add(max(end-file.size, 0))
-	file.size = max(file.size, end)
+	l.sizeBytes.Add(max(l.offset-file.size, 0))
+	file.size = max(file.size, l.offset)
 	return entries, nil
-}
-
-// getExtensionBytes returns zero for a file without direct I/O.
-func (l *Log) getExtensionBytes() int {
-	if l.alignment == 1 {
-		return 0
-	}
-	return extensionBytes
-}
-
-// appendExtension returns the buffer, followed by zeros if it is small and extends file.
-func (l *Log) appendExtension(file *logFile) []byte {
-	end := l.offset + int64(len(l.buffer))
-	if len(l.buffer) > maxSmallWriteBytes || end <= file.size {
-		return l.buffer
-	}
-	zeroCount := int(min(int64(l.getExtensionBytes()), max(l.config.FileBytes-end, 0)))
-	return append(l.buffer, make([]byte, zeroCount-zeroCount%l.alignment)...)
 }
 
 // encode sets the buffer to the next write, with zeros up to the alignment.
 func (l *Log) encode(file *logFile, messages []*pb.ReplicationEntry) []Entry {
-	capacity := fileHeaderBytes + 2*l.alignment + l.getExtensionBytes()
+	capacity := fileHeaderBytes + 2*l.alignment
 	for _, message := range messages {
 		capacity += entryHeaderBytes + message.SizeVT()
 	}
