@@ -58,7 +58,6 @@ func recoverStore(s *Store, state *cluster.State) (*Store, error) {
 	s.config.MemoryLimitBytes = cmp.Or(s.config.MemoryLimitBytes, GetRecordMemoryLimit(DefaultProcessMemoryBytes))
 	s.decodeTokens = s.config.Scheduler.NewSemaphore(maxConcurrentDecodes)
 	s.filterTokens = newFilterTokens(s.config.Scheduler)
-	s.rewriteInputMutex, s.rewriteOutputMutex = s.config.Scheduler.NewMutex(), s.config.Scheduler.NewMutex()
 	s.syncMutex = s.config.Scheduler.NewMutex()
 	directory, config := s.directory, s.config
 	s.startRevision, s.journals = state.Revision, map[cluster.JournalID]*journal{}

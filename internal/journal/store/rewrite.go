@@ -121,9 +121,7 @@ func (s *Store) rewriteLocked(stored *storedSegment) error {
 	}
 	s.decodeTokens.Lock()
 	defer s.decodeTokens.Unlock()
-	s.rewriteInputMutex.Lock()
 	records, err := s.loadRecords(stored, logged)
-	s.rewriteInputMutex.Unlock()
 	if errors.Is(err, sharedlog.ErrEntryLost) {
 		return nil // The segment is incomplete until its repair.
 	}
@@ -143,10 +141,6 @@ func (s *Store) rewriteLocked(stored *storedSegment) error {
 	index, err := segment.ReadIndex(bytes.NewReader(file), int64(len(file)))
 	if err != nil {
 		return err
-	}
-	if len(file) >= largeSegmentBytes {
-		s.rewriteOutputMutex.Lock()
-		defer s.rewriteOutputMutex.Unlock()
 	}
 	return s.publishSegment(stored, index, func(name string) error { return publishDurably(s.directory, name, file) })
 }

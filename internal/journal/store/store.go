@@ -76,8 +76,6 @@ type Store struct {
 	// decodeTokens has an element for each segment that is being decoded.
 	decodeTokens task.Mutex
 	filterTokens filterTokens
-	// One rewrite at a time reads the log, and one writes a large file, because each commit waits behind those requests.
-	rewriteInputMutex, rewriteOutputMutex task.Mutex
 	// partialFileBytes is the size of the file partialFileName. Only the running repair uses it.
 	partialFileBytes int64
 
