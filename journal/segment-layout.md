@@ -60,5 +60,5 @@ whole machine under `peer`.
 
 ## Left
 
-A node that dies in the middle of a backfill still leaves segments that survivors must wait for.
+A node that dies in the middle of a backfill still leaves segments that the replay must wait for. [Most queries do not](reads-during-replay.md).
 [Decoded sizes](decoded-size.md) bound the memory of those rewrites.
