@@ -90,3 +90,5 @@ The median is about 6 ms and the p99 about 18, which is 1.8 and 3.3 times the mo
 22 cores where the model uses 14. In a node, 60% of the samples are socket calls and the sleep between them. The rest of the
 difference is real work that the model lacks: rewrites (1.3 cores), buffers, queries and garbage collection. A frame waits for the
 slowest of 64 nodes, so each of those reaches the p99 when it delays one node in 6,400.
+
+[Single frames](single-frames.md) continues this with placement, relaying, and a second attempt at the blocking loop.
