@@ -76,25 +76,28 @@ func (t *Tracker) BeginFlush(journal cluster.JournalID) (objectPrefix string, se
 	}
 }
 
-// GetPins returns the current pins.
-func (t *Tracker) GetPins() Pins {
+// GetPins returns the current pins of the writer of journal. They include the roots of its ranges in the mirror,
+// which a query can still pin after their replacement: no revision tells whether the mirror has the last flush.
+func (t *Tracker) GetPins(journal cluster.JournalID) Pins {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	pins := Pins{SettledFlushes: t.nextFlush, Roots: map[uint32][][]byte{}}
 	for number := range t.runningFlushes {
 		pins.SettledFlushes = min(pins.SettledFlushes, number)
 	}
-	isListed := map[*cluster.Range]bool{}
-	for hold := range t.holds {
-		for _, record := range hold.ranges {
-			if !isListed[record] {
-				isListed[record] = true
-				pins.Roots[record.Index] = append(pins.Roots[record.Index], record.Root)
-			}
+	for _, record := range t.getState().Ranges {
+		if record.Owner == journal {
+			pins.Roots[record.Index] = [][]byte{record.Root}
 		}
 	}
-	for _, roots := range pins.Roots {
+	for hold := range t.holds {
+		for _, record := range hold.ranges {
+			pins.Roots[record.Index] = append(pins.Roots[record.Index], record.Root)
+		}
+	}
+	for index, roots := range pins.Roots {
 		slices.SortFunc(roots, bytes.Compare)
+		pins.Roots[index] = slices.CompactFunc(roots, bytes.Equal)
 	}
 	return pins
 }

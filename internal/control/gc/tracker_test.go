@@ -19,12 +19,12 @@ func TestTrackerReportsTheOldestRunningFlushAndHeldRoots(t *testing.T) {
 	hold.PinRange(2)
 	s.updateRange(2, func(r *cluster.Range) { r.Root = []byte("new") })
 	settleSecond()
-	if actual := tracker.GetPins(); actual.SettledFlushes != 1 || len(actual.Roots[2]) != 1 || string(actual.Roots[2][0]) != "old" {
+	if actual := tracker.GetPins(1); actual.SettledFlushes != 1 || len(actual.Roots[2]) != 1 || string(actual.Roots[2][0]) != "old" {
 		t.Fatalf("pins are %+v, expected no settled flush and the old root", actual)
 	}
 	settleFirst()
 	hold.Release()
-	if actual := tracker.GetPins(); actual.SettledFlushes != 3 || len(actual.Roots) != 0 {
+	if actual := tracker.GetPins(1); actual.SettledFlushes != 3 || len(actual.Roots) != 0 {
 		t.Fatalf("pins are %+v, expected two settled flushes and no root", actual)
 	}
 }

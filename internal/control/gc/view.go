@@ -15,7 +15,7 @@ type Pins struct {
 	// SettledFlushes bounds the settled flushes: each with a lower number has
 	// either committed or can never commit.
 	SettledFlushes uint64
-	// Roots holds, for each range, the roots that running queries and flushes read.
+	// Roots holds, for each range, the roots that running queries and flushes read, and the one that the next will.
 	Roots map[uint32][][]byte
 }
 
@@ -47,8 +47,8 @@ type view struct {
 }
 
 // readView depends on its order. A flush that settled before the state was read
-// is in that state or never will be. A root that the state no longer has was
-// pinned before the second round, or will never be read.
+// is in that state or never will be. A root that the state no longer has is
+// reported in the second round, or will never be read.
 func (c *Collector) readView(ctx context.Context) (*view, error) {
 	v := &view{settledFlushes: map[cluster.JournalID]uint64{}, pinnedRoots: map[uint32][][]byte{}}
 	err := c.visitPins(ctx, c.cluster.Snapshot(), func(id cluster.JournalID, pins Pins) {

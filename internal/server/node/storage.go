@@ -30,7 +30,7 @@ func (n *Node) GetPins(ctx context.Context, request *pb.GetPinsRequest) (*pb.Get
 	if err != nil {
 		return nil, err
 	}
-	pins := n.pins.GetPins()
+	pins := n.pins.GetPins(cluster.JournalID(request.Journal))
 	// This check comes last: the end of an incarnation settles flushes whose outcome is unknown.
 	if _, err := n.getWriterOf(cluster.JournalID(request.Journal)); err != nil {
 		return nil, err
