@@ -103,8 +103,10 @@ func (u *undoLogUpdate) appendRecords(records []undoRecord) error {
 		if err != nil {
 			return err
 		}
-		u.dropBlob(&u.pages[last])
-		records, u.pages = slices.Concat(page, records), u.pages[:last]
+		if len(page) > 0 { // A damaged page stays, so that loadUndoRecords finds the gap.
+			u.dropBlob(&u.pages[last])
+			records, u.pages = slices.Concat(page, records), u.pages[:last]
+		}
 	}
 	u.pages = slices.Concat(u.pages, u.writePages(records))
 	return nil

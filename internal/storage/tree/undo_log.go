@@ -126,18 +126,19 @@ func parseUndoDirectory(data []byte) (pages []pointer, sizeBytes int, _ error) {
 	return slices.Clip(pages), catalogExpansion * len(data), decoder.Finish()
 }
 
-// loadUndoBlob takes a damaged blob to be empty, so that it costs only the undo of its deletions.
+// loadUndoBlob returns an empty value for a damaged blob, so that it blocks no flush. An intact one is never empty.
 // The caller must not modify the result.
 func loadUndoBlob[Value any](l *loader, blob *pointer, parse func([]byte) (Value, int, error)) (Value, error) {
 	value, err := loadParsed(l, blob, parse)
 	if series.HasCode(err, series.CodeDataLoss) {
-		slog.Error("a part of an undo log is damaged, so its deletions cannot be undone", "error", err)
-		return value, nil
+		slog.Error("a part of an undo log is damaged, so its deletions and the earlier ones cannot be undone", "error", err)
+		var empty Value
+		return empty, nil
 	}
 	return value, err
 }
 
-// loadUndoRecords returns the whole undo log of root.
+// loadUndoRecords returns the undo log of root after its last damaged page, because an undo must know all later deletions.
 func (l *loader) loadUndoRecords(root *rangeRoot) ([]undoRecord, error) {
 	directory, err := loadUndoBlob(l, &root.undoLog.directory, parseUndoDirectory)
 	if err != nil {
@@ -148,7 +149,13 @@ func (l *loader) loadUndoRecords(root *rangeRoot) ([]undoRecord, error) {
 		pages[index], err = loadUndoBlob(l, &directory[index], parseUndoPage)
 		return err
 	})
-	return slices.Concat(pages...), err
+	firstIntact := 0
+	for index, page := range pages {
+		if len(page) == 0 {
+			firstIntact = index + 1
+		}
+	}
+	return slices.Concat(pages[firstIntact:]...), err
 }
 
 // RemoveUndoLog returns a root with the same streams, which retains no deleted data.

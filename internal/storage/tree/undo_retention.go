@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -23,13 +24,21 @@ func (s *Store) searchUndoLogs(ctx context.Context, indexes []*ObjectIndex, usag
 	if err := search.visitUndoLogs(getRoots); err != nil {
 		return err
 	}
+	// A missing directory or page proves nothing: a flush may have moved its records, and another collector deleted it.
+	for position := range usages {
+		usages[position].Damage = cmp.Or(usages[position].Damage, found[position].Damage)
+	}
+	// The nodes of a record never move, and no undo can read what is below a damaged one.
+	if err := search.visitUnreadNodes(); err != nil {
+		return err
+	}
 	for position := range usages {
 		usages[position].IsRetained = found[position].Reachable > 0
 	}
 	return nil
 }
 
-// visitUndoLogs is visitRoots for the undo logs of the roots.
+// visitUndoLogs visits the directories, the pages and the records of the undo logs of the roots, and queues their nodes.
 func (t *treeSearch) visitUndoLogs(getRoots func(rangeIndex uint32) [][]byte) error {
 	var directories, pages []*pointer
 	var directoryRanges, pageRanges []uint32
@@ -56,14 +65,12 @@ func (t *treeSearch) visitUndoLogs(getRoots func(rangeIndex uint32) [][]byte) er
 		}
 		return err
 	}
-	ignoreDamage := func(int, error) {} // No undo can read what is below it.
-	if err := t.store.scanBlobs(t.ctx, directories, visitDirectory, ignoreDamage); err != nil {
+	recordDirectoryDamage := func(index int, err error) { recordRangeDamage(t.targets[directoryRanges[index]], err) }
+	if err := t.store.scanBlobs(t.ctx, directories, visitDirectory, recordDirectoryDamage); err != nil {
 		return err
 	}
-	if err := t.store.scanBlobs(t.ctx, pages, visitPage, ignoreDamage); err != nil {
-		return err
-	}
-	return t.visitUnreadNodes()
+	recordPageDamage := func(index int, err error) { recordRangeDamage(t.targets[pageRanges[index]], err) }
+	return t.store.scanBlobs(t.ctx, pages, visitPage, recordPageDamage)
 }
 
 func (t *treeSearch) countRangeBlob(rangeIndex uint32, blob *pointer) {
