@@ -1,6 +1,9 @@
 // Requests to the HTTP API.
 
-/** @typedef {{id: string, name: string, tags?: Record<string, string>}} Stream */
+/**
+ * Only a quantity has inputId, which is the ID of the first stream in its expression.
+ * @typedef {{id: string, name: string, tags?: Record<string, string>, inputId?: string}} Stream
+ */
 /** @typedef {Record<string, string | number | bigint | string[]>} Parameters An array repeats its parameter. */
 
 const TOKEN_KEY = "phasordb-token";

@@ -8,6 +8,7 @@ import { createElement, getElement, getInput, setMessage } from "./dom.js";
 import { exportView } from "./export.js";
 import { Panel } from "./panel.js";
 import { MAX_STREAM_COUNT, createLiveView, decodeState, encodeState } from "./permalink.js";
+import { describeQuantity } from "./quantities.js";
 import { fetchTimes, fetchTraces, listIds } from "./queries.js";
 import { StreamSearch } from "./search.js";
 import { SECOND, createInterval, formatDuration, formatTime, getSpan, parseDuration, parseTime, selectFraction } from "./time.js";
@@ -61,6 +62,9 @@ export class Explorer {
       getElement(id).onfocus = () => this.#state.isLive && this.#update({ isLive: false });
       getElement(id).onchange = () => this.#runAction(() => this.#applyBounds());
     }
+    getElement("quantity").onkeydown = ({ key }) => {
+      if (key === "Enter") this.#runAction(() => this.#addQuantity());
+    };
     new ResizeObserver(() => this.#panels.length && this.#scheduleLoad(GESTURE_DELAY_MS)).observe(getElement("explorer"));
     document.addEventListener("visibilitychange", () => this.#scheduleLoad(0));
     matchMedia("(prefers-color-scheme: dark)").onchange = () => this.#render();
@@ -144,6 +148,11 @@ export class Explorer {
       this.#update({ streams });
       if (isFirst) await this.#revealData();
     });
+  }
+
+  async #addQuantity() {
+    const quantity = await describeQuantity(getInput("quantity").value.trim());
+    if (!listIds(this.#state.streams).includes(quantity.id)) this.#toggleStream(quantity);
   }
 
   /** Shows all points if a live view has none, as for streams that were imported. */

@@ -4,7 +4,7 @@
 import { encodeParameters, fetchBlob, getToken } from "./api.js";
 import { createElement, getDialog, getElement } from "./dom.js";
 import { formatCount, formatInteger } from "./format.js";
-import { listIds } from "./queries.js";
+import { createPointQuery } from "./quantities.js";
 import { formatTime } from "./time.js";
 
 // A link cannot carry a token, so with one the browser buffers the whole file.
@@ -27,7 +27,7 @@ export async function exportView({ streams, view }, pointCount) {
   const format = await new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue)));
   if (!format) return;
 
-  const parameters = { id: listIds(streams), ...view, format };
+  const parameters = { ...createPointQuery(streams, view), format };
   const href = getToken() ? URL.createObjectURL(await fetchBlob("join", parameters)) : `v1/join?${encodeParameters(parameters)}`;
   createElement("a", { href, download: `phasordb.${format === "comtrade" ? "cff" : format}` }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);

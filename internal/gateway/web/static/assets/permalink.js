@@ -3,7 +3,8 @@
 /** @import {Stream} from "./api.js" */
 /** @import {Interval} from "./time.js" */
 import { ApiError, encodeParameters } from "./api.js";
-import { fetchStreams, listIds } from "./queries.js";
+import { createSelection, describeQuantity } from "./quantities.js";
+import { fetchStreams } from "./queries.js";
 import { MINUTE, createInterval, getNow, getSpan, parseDuration, parseTime } from "./time.js";
 
 export const MAX_STREAM_COUNT = 16;
@@ -18,7 +19,7 @@ export function createLiveView(span = 5n * MINUTE) {
 
 /** @param {State} state */
 export function encodeState({ streams, view, isLive }) {
-  return `#explorer?${encodeParameters({ id: listIds(streams), ...(isLive ? { live: getSpan(view) } : view) })}`;
+  return `#explorer?${encodeParameters({ ...createSelection(streams), ...(isLive ? { live: getSpan(view) } : view) })}`;
 }
 
 /**
@@ -30,13 +31,15 @@ export async function decodeState(fragment, knownStreams) {
   const parameters = new URLSearchParams(fragment.replace(/^[^?]*/, ""));
   const [start, end, live] = ["start", "end", "live"].map((name) => parameters.get(name));
   const view = start ? { view: createInterval(parseTime(start), parseTime(end ?? "now")), isLive: false } : createLiveView(live ? parseDuration(live) : undefined);
-  const selectors = [...parameters].filter(([name]) => name === "id" || name === "stream");
+  const selectors = [...parameters].filter(([name]) => ["id", "stream", "quantity"].includes(name));
   if (selectors.length > MAX_STREAM_COUNT) throw new Error(`The link has ${selectors.length} streams, and the limit is ${MAX_STREAM_COUNT}.`);
   /** @type {string[]} */
   const unknownNames = [];
   const found = await Promise.all(selectors.map(async ([name, value]) => {
     try {
-      return knownStreams.find((stream) => stream.id === value) ?? (await fetchStreams({ [name]: value })).streams;
+      const known = knownStreams.find((stream) => stream.id === value);
+      if (known) return known;
+      return name === "quantity" ? await describeQuantity(value) : (await fetchStreams({ [name]: value })).streams;
     } catch (error) {
       if (!(error instanceof ApiError && error.code === "not_found")) throw error;
       unknownNames.push(value);

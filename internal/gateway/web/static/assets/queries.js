@@ -4,6 +4,7 @@
 /** @import {Interval} from "./time.js" */
 /** @import {PointsReply, Trace, WindowsReply} from "./trace.js" */
 import { fetchJson } from "./api.js";
+import { fetchQuantityTrace, isQuantity } from "./quantities.js";
 import { END_OF_TIME, getSpan, roundDown, selectFraction } from "./time.js";
 import { createPointTrace, createWindowTrace, parseWindows, replaceSamples, summarizeTrace } from "./trace.js";
 
@@ -24,16 +25,32 @@ export const listIds = (streams) => streams.map((stream) => stream.id);
  * @returns {Promise<Map<string, Trace>>} The traces by stream ID.
  */
 export async function fetchTraces(streams, view, widthPixels, signal) {
-  const interval = selectFraction(view, -MARGIN, 1 + MARGIN);
   const maxWindows = Math.ceil(Math.max(widthPixels, 200) * (1 + 2 * MARGIN));
-  const ids = listIds(streams);
+  const limits = { maxWindows, maxPoints: MAX_POINTS_PER_WINDOW * maxWindows };
+  const quantities = streams.filter(isQuantity);
+  const [traces, quantityTraces] = await Promise.all([
+    fetchStoredTraces(listIds(streams.filter((stream) => !isQuantity(stream))), view, limits, signal),
+    Promise.all(quantities.map((quantity) => fetchQuantityTrace(quantity, view, limits, signal))),
+  ]);
+  quantities.forEach(({ id }, index) => traces.set(id, quantityTraces[index]));
+  return traces;
+}
+
+/**
+ * @param {string[]} ids
+ * @param {Interval} view
+ * @param {{maxWindows: number, maxPoints: number}} limits
+ * @param {AbortSignal} signal
+ */
+async function fetchStoredTraces(ids, view, { maxWindows, maxPoints }, signal) {
+  const interval = selectFraction(view, -MARGIN, 1 + MARGIN);
   /** @type {WindowsReply[]} */
   const windowReplies = await fetchBatch("windows", ids, { ...interval, max_windows: maxWindows }, signal);
   /** @type {Map<string, Trace>} */
   const traces = new Map();
   ids.forEach((id, index) => {
     const trace = createWindowTrace(windowReplies[index], view);
-    if (summarizeTrace(trace, interval).count > MAX_POINTS_PER_WINDOW * maxWindows) traces.set(id, trace);
+    if (summarizeTrace(trace, interval).count > maxPoints) traces.set(id, trace);
   });
 
   const sparseIds = ids.filter((id) => !traces.has(id));
@@ -81,7 +98,7 @@ async function fetchBatch(query, ids, parameters, signal) {
 }
 
 /**
- * Returns the times, in ascending order, of the points that a query finds.
+ * Returns the times, in ascending order, of the points that a query finds. A quantity has those of its first input.
  * @param {"earliest" | "latest" | "nearest"} path
  * @param {Stream[]} streams
  * @param {Parameters} parameters
@@ -89,7 +106,7 @@ async function fetchBatch(query, ids, parameters, signal) {
 export async function fetchTimes(path, streams, parameters = {}) {
   if (streams.length === 0) return [];
   /** @type {{streams: {time: string | null}[]}} */
-  const reply = await fetchJson(path, { id: listIds(streams), ...parameters });
+  const reply = await fetchJson(path, { id: streams.map(({ id, inputId }) => inputId ?? id), ...parameters });
   return reply.streams.flatMap(({ time }) => (time === null ? [] : BigInt(time))).sort((a, b) => Number(a - b));
 }
 

@@ -1,0 +1,59 @@
+// Quantities, which the server computes from streams. The explorer treats each as a stream whose ID is its expression.
+
+/** @import {Stream} from "./api.js" */
+/** @import {Interval} from "./time.js" */
+import { fetchJson } from "./api.js";
+import { getSpan } from "./time.js";
+import { createPointTrace, createWindowTrace, summarizeTrace } from "./trace.js";
+
+// Devices round the time of the same frame differently.
+const TOLERANCE = "1ms";
+
+/**
+ * @param {string} expression
+ * @returns {Promise<Stream>}
+ */
+export async function describeQuantity(expression) {
+  const [{ id, name, tags }] = (await fetchJson("streams", { quantity: expression })).streams;
+  return { id: expression, name, tags, inputId: id };
+}
+
+/** @param {Stream} stream */
+export const isQuantity = (stream) => stream.inputId !== undefined;
+
+/**
+ * Returns the parameters that name streams.
+ * @param {Stream[]} streams
+ */
+export function createSelection(streams) {
+  return {
+    id: streams.filter((stream) => !isQuantity(stream)).map(({ id }) => id),
+    quantity: streams.filter(isQuantity).map(({ id }) => id),
+  };
+}
+
+/**
+ * Returns the parameters that read the points of streams.
+ * @param {Stream[]} streams
+ * @param {Interval} interval
+ */
+export const createPointQuery = (streams, interval) => ({
+  ...createSelection(streams), ...interval, tolerance: streams.some(isQuantity) ? TOLERANCE : [],
+});
+
+/**
+ * Returns windows of exactly view, or its points if there are few. One query gives the whole trace,
+ * because an unwrapped angle depends on the start of its query.
+ * @param {Stream} quantity
+ * @param {Interval} view
+ * @param {{maxWindows: number, maxPoints: number}} limits
+ * @param {AbortSignal} signal
+ */
+export async function fetchQuantityTrace(quantity, view, { maxWindows, maxPoints }, signal) {
+  const parameters = createPointQuery([quantity], view);
+  const width = getSpan(view) / BigInt(maxWindows) + 1n;
+  const windows = await fetchJson("windows", { ...parameters, width }, signal);
+  const trace = createWindowTrace({ ...windows, width }, view);
+  if (summarizeTrace(trace, view).count > maxPoints) return trace;
+  return createPointTrace(await fetchJson("raw", parameters, signal), view);
+}
