@@ -20,7 +20,7 @@ func TestQuantities(t *testing.T) {
 	server := startTestServer(t, localcluster.Config{NodeCount: 1})
 	for name, test := range map[string]func(*testing.T, *testServer){
 		"Functions": testFunctions, "CircularMean": testCircularMean, "StatusAndSags": testStatusAndSags,
-		"Resampling": testResampling, "TimeUnit": testTimeUnit,
+		"Resampling": testResampling, "TimeUnit": testTimeUnit, "GrafanaDashboard": testGrafanaDashboard,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}

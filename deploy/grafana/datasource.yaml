@@ -1,0 +1,13 @@
+# Copy this file to /etc/grafana/provisioning/datasources/. See docs/grafana.md.
+apiVersion: 1
+datasources:
+  - name: PhasorDB
+    uid: phasordb
+    type: yesoreyeram-infinity-datasource
+    url: ${PHASORDB_URL}
+    jsonData:
+      auth_method: bearerToken
+      allowedHosts:
+        - ${PHASORDB_URL}
+    secureJsonData:
+      bearerToken: ${PHASORDB_TOKEN}
