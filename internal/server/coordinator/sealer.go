@@ -17,8 +17,9 @@ const (
 	// A decision to seal is dropped if the config store does not take it in this
 	// time, because the node may have recovered.
 	beginSealTimeout = 2 * time.Second
-	// A direct seal that has not committed in this time is followed by a mark.
-	directSealTimeout    = 30 * time.Millisecond
+	// Journals are marked if the quorum check takes quorumTimeout, or their direct seals take directSealTimeout.
+	quorumTimeout        = 30 * time.Millisecond
+	directSealTimeout    = 250 * time.Millisecond
 	sealRetryDelay       = 50 * time.Millisecond
 	sealAttemptsPerError = 100
 )
@@ -41,7 +42,7 @@ type sealer struct {
 // If a seal does not begin, the caller decides again.
 func (s *sealer) beginSeals(ctx context.Context, failures []cluster.Failure) {
 	state := s.store.Snapshot()
-	var marked []cluster.Failure
+	var marked, direct []cluster.Failure
 	for _, failure := range failures {
 		if !state.IsOpen(failure.Journal) {
 			continue
@@ -53,9 +54,12 @@ func (s *sealer) beginSeals(ctx context.Context, failures []cluster.Failure) {
 			if isRunning {
 				continue
 			}
-			s.scheduler.Go(func() { s.sealDirectly(ctx, state, failure) })
+			direct = append(direct, failure)
 		}
 		logSeal(state, state.Journals[failure.Journal], failure.Reason)
+	}
+	if len(direct) > 0 {
+		s.scheduler.Go(func() { s.sealDirectly(ctx, state, direct) })
 	}
 	s.markJournals(ctx, marked...)
 }
@@ -66,26 +70,39 @@ func (s *sealer) markJournals(ctx context.Context, failures ...cluster.Failure) 
 	_, _ = s.store.Update(ctx, cluster.SealAndQuarantine(s.scheduler.Now(), failures))
 }
 
-// sealDirectly saves the commit of the mark, unless the seal is slow or a replica restarts meanwhile.
-func (s *sealer) sealDirectly(ctx context.Context, state *cluster.State, failure cluster.Failure) {
-	defer s.directSeals.Delete(failure.Journal)
-	if s.onDirectSeal != nil {
-		s.onDirectSeal(failure.Journal)
-	}
-	attemptContext, cancel := s.scheduler.WithTimeout(ctx, directSealTimeout)
-	defer cancel()
-	journal := state.Journals[failure.Journal]
-	seal := func() (cluster.Decision, error) {
-		// Without a config store, no other node could take the ranges of one that recovers.
-		if err := s.store.WaitForQuorum(attemptContext); err != nil {
-			return nil, err
+// sealDirectly saves the commit of the marks, unless the seals are slow or a replica restarts meanwhile.
+func (s *sealer) sealDirectly(ctx context.Context, state *cluster.State, failures []cluster.Failure) {
+	for _, failure := range failures {
+		defer s.directSeals.Delete(failure.Journal)
+		if s.onDirectSeal != nil {
+			s.onDirectSeal(failure.Journal)
 		}
+	}
+	quorumContext, cancel := s.scheduler.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	// Without a config store, no other node could take the ranges of one that recovers.
+	if err := s.store.WaitForQuorum(quorumContext); err == nil {
+		for _, failure := range failures {
+			s.scheduler.Go(func() { s.proposeDirectSeal(ctx, state, failure) })
+		}
+		waitContext, cancel := s.scheduler.WithTimeout(ctx, directSealTimeout)
+		defer cancel()
+		_, _ = s.store.WaitUntil(waitContext, func(state *cluster.State) bool {
+			return !slices.ContainsFunc(failures, func(failure cluster.Failure) bool { return state.IsOpen(failure.Journal) })
+		})
+	}
+	s.markJournals(ctx, failures...)
+}
+
+func (s *sealer) proposeDirectSeal(ctx context.Context, state *cluster.State, failure cluster.Failure) {
+	journal := state.Journals[failure.Journal]
+	err := s.proposals.runSeal(journal.ID, func() (cluster.Decision, error) {
 		end, err := s.sealReplicas(ctx, state, journal)
 		return cluster.SealDirectly(s.scheduler.Now(), failure, end, state.ListMembers(journal.Group)), err
+	})
+	if err != nil {
+		s.markJournals(ctx, failure)
 	}
-	s.scheduler.Go(func() { _ = s.proposals.runSeal(journal.ID, seal) })
-	_, _ = s.store.WaitUntil(attemptContext, func(state *cluster.State) bool { return !state.IsOpen(journal.ID) })
-	s.markJournals(ctx, failure)
 }
 
 func (s *sealer) sealReplicas(ctx context.Context, state *cluster.State, journal *cluster.Journal) (end uint64, err error) {

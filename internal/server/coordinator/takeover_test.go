@@ -180,7 +180,7 @@ func TestSlowerCoordinatorKeepsTheEndThatAnotherDecided(t *testing.T) {
 		third.lastSequence = 6
 		third.isDown = true
 		c.getNode(1).crash()
-		c.advanceTime(protocol.HeartbeatInterval)
+		c.advanceTime(protocol.HeartbeatInterval + directSealTimeout)
 		c.requireNoTakeover(cluster.Sealing)
 
 		c.getReplica("a", 1).sealLatency = 0
