@@ -25,6 +25,8 @@ type link struct {
 	reconnectDelay time.Duration // It applies when the current session ends.
 	timeoutCount   int           // Sessions that timed out since all parts were last acknowledged.
 	lastFailure    *series.Error
+	// isDisconnected lasts from a failed connection until an acknowledgement. isPostponed marks a failure during an outage.
+	isDisconnected, isPostponed bool
 
 	// progressAt is the time of the last acknowledgement, or at which parts ceased to be empty.
 	progressAt time.Time

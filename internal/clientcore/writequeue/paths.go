@@ -30,9 +30,10 @@ func (q *Queue) checkPaths(now time.Time) {
 	q.toleratedWait -= q.toleratedWait / toleranceDecayDivisor
 	lateLatency, stallTimeout := max(q.paths.GetLateLatency(), q.toleratedWait), max(StaleRouteTimeout, q.toleratedWait)
 	isStalled := func(l *link) bool { return now.Sub(l.progressAt) > stallTimeout }
+	isInOutage := q.isInOutage()
 	var lateLinks []*link
 	for _, l := range q.links {
-		isWaiting := l.parts.length > 0 && l.address != noAddress
+		isWaiting := l.parts.length > 0 && l.address != noAddress && (!isInOutage || !l.isDisconnected)
 		if isWaiting && (now.Sub(l.timedSince) > lateLatency || isStalled(l)) {
 			lateLinks = append(lateLinks, l)
 		}

@@ -65,6 +65,7 @@ type Queue struct {
 	paths       *pathselect.Selector
 	// No shorter wait for an acknowledgement than toleratedWait starts a probe.
 	toleratedWait time.Duration
+	outage        outage
 
 	links          []*link // In order of creation.
 	linksByAddress map[string]*link

@@ -27,6 +27,9 @@ func (q *Queue) SetRoutes(now time.Time, routes []Route) {
 	}
 	q.applyRouting(now, &Routing{routes: routes, suspendedUntil: suspendedUntil}, changedRanges)
 	q.removeObsoleteLinks(now)
+	for _, rangeID := range changedRanges {
+		q.resumeLink(now, q.linksByAddress[routes[rangeID].Owner.Address])
+	}
 	if hasOwnerSetChanged {
 		q.paths.SetNodes(ListNodes(routes))
 	}

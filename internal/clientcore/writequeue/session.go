@@ -115,6 +115,7 @@ func (q *Queue) failSession(now time.Time, l *link, failure *series.Error) {
 func (q *Queue) HandleDisconnect(now time.Time, s *Session, failure *series.Error) {
 	if l := s.link; l != nil {
 		q.failSession(now, l, failure)
+		q.recordDisconnect(now, l)
 		q.scheduleLink(now, l)
 	}
 }
@@ -191,6 +192,7 @@ func (q *Queue) acknowledgeMutations(now time.Time, l *link, durableCount uint64
 		q.discardPart(l, p)
 	}
 	q.measureLatency(now, l)
+	q.recordReconnect(now, l)
 	l.progressAt, l.lastFailure, l.reconnectDelay = now, nil, 0
 	if l.parts.length == 0 {
 		l.timeoutCount = 0
