@@ -6,13 +6,23 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
 	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 )
 
+const maxProbesPerSecond = 500
+
+// probeLimiter is shared by all clients, because all of their owners look late when the process lacks CPU time.
+var probeLimiter = rate.NewLimiter(maxProbesPerSecond, maxProbesPerSecond)
+
 func sendProbe(ctx context.Context, dialer *transport.Dialer, probe *pathselect.Probe) (isAnswered bool) {
+	if err := probeLimiter.Wait(ctx); err != nil {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, pathselect.ProbeTimeout)
 	defer cancel()
 	err := dialer.ForwardThrough(probe.Forwarder).ProbePath(ctx, probe.Owner)

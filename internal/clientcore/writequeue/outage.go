@@ -61,6 +61,7 @@ func (q *Queue) resumeLink(now time.Time, l *link) {
 		return
 	}
 	l.isDisconnected, l.isPostponed = false, false
+	l.progressAt, l.timedSince = now, now // The outage is no reason to probe this path.
 	if l.session == nil || l.session.StartAt.After(now) {
 		q.replaceSession(now, l)
 	}

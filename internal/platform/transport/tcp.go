@@ -4,10 +4,15 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // TCP repeats a lost SYN only after 1 s, so a dial starts another attempt after dialHedgeDelay, which then doubles.
 const dialHedgeDelay = 40 * time.Millisecond
+
+// In a process that lacks CPU time, every dial is late, and further attempts would add to that.
+const maxDialHedgesPerSecond = 200
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
@@ -24,6 +29,7 @@ func hedgeDials(dial dialFunc) dialFunc {
 		conn net.Conn
 		err  error
 	}
+	hedgeLimiter := rate.NewLimiter(maxDialHedgesPerSecond, maxDialHedgesPerSecond)
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
@@ -40,7 +46,9 @@ func hedgeDials(dial dialFunc) dialFunc {
 			}
 		}
 		for delay := dialHedgeDelay; ; delay *= 2 {
-			go runAttempt()
+			if delay == dialHedgeDelay || hedgeLimiter.Allow() {
+				go runAttempt()
+			}
 			select {
 			case first := <-results:
 				return first.conn, first.err
