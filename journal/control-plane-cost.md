@@ -56,8 +56,7 @@ separately, as before, and share one revision. Raising `--max-txn-ops` would not
 ## What still grows
 
 Every flush still reaches every server, at about 1 µs for each range on either side. That is 17 M events in each flush interval at
-256 nodes, and flushing all of them at once took 6 to 21 s. Removing it needs separate keys for routes and roots, or a relay
-that filters by owner. Neither was built.
+256 nodes, and flushing all of them at once took 6 to 21 s. [Format version 2](shared-range-keys.md) removes that, and with it the single watch described above.
 
 ## Wrong guesses
 

@@ -16,7 +16,7 @@ few round trips, whatever the size of the journal.
 | Propagate | One watch event, one push | A server watches one etcd member, and [the others when it is silent](control-plane-cost.md). A client watches two nodes, and leaves a silent one after 300 ms | Failover by keepalive: gRPC's shortest is 10 s |
 | Backlog | One round trip | The client splits its queue again, and the new owner accepts writes before it replays | |
 
-The rejected options were ruled out by these floors, and not built.
+The rejected options were ruled out by these floors, and not built. The three commits later [became one](shared-range-keys.md).
 
 Replay flushes into the tree before a query is answered, and keeps no third layer in memory. That makes the read stall one
 flush longer, and removes every state in which inherited and new writes share a buffer.
