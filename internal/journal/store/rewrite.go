@@ -73,7 +73,8 @@ func (s *Store) ListRewrites(now time.Time) []func() error {
 		if isBusy[stored.journal] {
 			delay = busyRewriteDelay
 		}
-		if stored.journal.hasEnd {
+		// A small segment can wait for its first reader, and so does not delay the backlog of the takeover.
+		if stored.journal.hasEnd && stored.size >= largeSegmentBytes {
 			urgent = append(urgent, rewrite) // Survivors are about to read it.
 		} else if now.Sub(stored.firstSeenAt) >= delay || recordBytes > targetBytes {
 			due = append(due, rewrite)

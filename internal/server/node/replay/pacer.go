@@ -1,6 +1,10 @@
 package replay
 
-import "time"
+import (
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+)
 
 // journal/reads-during-replay.md has the measurements behind these values.
 const (
@@ -14,7 +18,28 @@ const (
 	// maxWriteDelay is what the replay may add to the commit of a live write. It exceeds
 	// the queue delay at which flow control holds a backfill, which would otherwise starve the replay.
 	maxWriteDelay = 35 * time.Millisecond
+	// A range with mutations costs a request to a replica, and a few to the object store.
+	minRangeCostBytes   = 512 << 10
+	emptyRangeCostBytes = 16 << 10
 )
+
+// The backlog of the clients grows with the size of a takeover. See journal/large-takeovers.md.
+const (
+	minStartDelay      = 40 * time.Millisecond
+	maxStartDelay      = 400 * time.Millisecond
+	startDelayPerRange = 100 * time.Microsecond
+)
+
+// getStartDelay counts the ranges of all nodes that are pending, or are about to be.
+func getStartDelay(state *cluster.State) time.Duration {
+	delay := minStartDelay
+	for _, r := range state.Ranges {
+		if len(r.Pending) > 0 || !state.IsOpen(r.Owner) {
+			delay += startDelayPerRange
+		}
+	}
+	return min(delay, maxStartDelay)
+}
 
 // pacer is the congestion control of a replay. The size of a step determines both its rate and the burst
 // that its flush sends to processors, disks and links. All survivors of a group see the delay of the same

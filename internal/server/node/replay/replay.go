@@ -29,8 +29,6 @@ const (
 	maxConcurrentReads = 6
 	minReadBytes       = 2 << 20
 	replayRetryDelay   = 250 * time.Millisecond
-	// The writes that waited for a takeover get the processors and disks first. See journal/takeover.md.
-	replayStartDelay = 40 * time.Millisecond
 )
 
 // SliceReader is *group.SliceReader.
@@ -135,9 +133,15 @@ func (r *Replayer) listPending(state *cluster.State) []*cluster.Range {
 // Run replays until ctx ends.
 func (r *Replayer) Run(ctx context.Context) {
 	for r.config.Scheduler.Wait(ctx, r.hasWork) {
-		r.config.Scheduler.Sleep(ctx, replayStartDelay)
+		r.waitForBacklog(ctx)
 		r.replayPending(ctx)
 	}
+}
+
+// waitForBacklog leaves the processors and disks to the writes that waited for the takeover.
+func (r *Replayer) waitForBacklog(ctx context.Context) {
+	r.config.Scheduler.Sleep(ctx, minStartDelay)
+	r.config.Scheduler.Sleep(ctx, getStartDelay(r.config.GetState())-minStartDelay)
 }
 
 // replayPending reads each step while the previous one, which has other ranges, is flushed and committed.
@@ -226,6 +230,7 @@ func (r *Replayer) readStep(
 			read := &rangeRead{step: step, deltas: writebuffer.Deltas{}}
 			update, err := r.readRange(ctx, state, record, read, shareBytes)
 			updates[position] = update
+			read.addRangeCost()
 			shareBytes -= read.sizeBytes
 			if err != nil && ctx.Err() == nil {
 				r.recordFailedRead(record.Index, err)

@@ -61,7 +61,7 @@ type rangeRead struct {
 	step   *replayStep
 	deltas writebuffer.Deltas
 	err    error
-	// sizeBytes is the size of the blocks in deltas.
+	// sizeBytes is the size of the blocks in deltas, until addRangeCost raises it.
 	sizeBytes int64
 	// reservedBytes is the size of a block that the step counts, although only parts of it have arrived.
 	reservedBytes int64
@@ -79,6 +79,17 @@ func (r *rangeRead) addResponse(response *pb.ReadSliceResponse) bool {
 		}
 	}
 	return !r.step.isFull()
+}
+
+// addRangeCost makes a finished read count for its requests, however few bytes it has.
+func (r *rangeRead) addRangeCost() {
+	costBytes := int64(minRangeCostBytes)
+	if r.sizeBytes == 0 {
+		costBytes = emptyRangeCostBytes
+	}
+	missingBytes := max(costBytes-r.sizeBytes, 0)
+	r.step.add(missingBytes, record.DecodedSize{})
+	r.sizeBytes += missingBytes
 }
 
 // reserveBlock decides at the first part of a block whether the step takes it: a step cannot end inside a block.
