@@ -22,9 +22,6 @@ import (
 )
 
 const (
-	// While a query waits, a step reads no range that is not awaited after its first
-	// shortStepRanges. Each range costs a round trip, however few bytes it has.
-	shortStepRanges = 256
 	// A step has one concurrent read for each minReadBytes.
 	maxConcurrentReads = 6
 	minReadBytes       = 2 << 20
@@ -96,18 +93,6 @@ func (r *Replayer) Prioritize(index uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isAwaited[index] = true
-}
-
-// shouldPostpone reports whether queries wait for a range that can be replayed, and none for the range index.
-func (r *Replayer) shouldPostpone(index uint32) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for awaited := range r.isAwaited {
-		if !r.hasFailed[awaited] {
-			return !r.isAwaited[index]
-		}
-	}
-	return false
 }
 
 // listPending returns the ranges to replay: awaited ones first, failed ones last.
@@ -224,9 +209,6 @@ func (r *Replayer) readStep(
 				break
 			}
 			record := pending[position]
-			if position >= shortStepRanges && r.shouldPostpone(record.Index) {
-				continue
-			}
 			read := &rangeRead{step: step, deltas: writebuffer.Deltas{}}
 			update, err := r.readRange(ctx, state, record, read, shareBytes)
 			updates[position] = update
