@@ -65,3 +65,11 @@ The first guess was the garbage collector's pauses, but they had a large part in
 The pacer also slows bulk queries. In one pair of `peer`, it left the rate at 72 M points/s, with 8.6 M instead of 8.9 M points for each CPU second.
 It depends on real processors, so the simulation does not run it.
 
+## What remains
+
+Goodput under `overload` still has collapses, although it sealed no node in the four runs since the limit on races. In one run on a shared host, up to 5,300 sessions
+in 8 s reached their timeout of 5 s and connected again, and up to 877 connections were forwarded without need. The longest time of a write in a node was 6 s.
+In another, the sockets were empty and the generator half idle during a collapse. These timeouts are the probable next feedback loop, but no change to them was tried.
+
+Before the limit on races and the earlier flushes, `fleet-backfill` stalled the fleet for 1,034 ms, and the backfill got 24% of the spare capacity.
+No write spent more than 171 ms in a node, and the p99 of the generator's own delay was 450 ms.
