@@ -63,11 +63,11 @@ Sixteen nodes with `GOMAXPROCS=16` flushed together on 4 cores. Temporary code c
 
 The first guess was the garbage collector's pauses, but they had a large part in only a third of the gaps. Reading everything back caused no gap.
 The pacer also slows bulk queries. In one pair of `peer`, it left the rate at 72 M points/s, with 8.6 M instead of 8.9 M points for each CPU second.
-It depends on real processors, so the simulation does not run it.
+It depends on real processors, so the simulation does not run it. On a shared host, the final flush of one `headroom` run still got two healthy nodes sealed.
 
 ## What remains
 
-Goodput under `overload` still has collapses, although it sealed no node in the four runs since the limit on races. In one run on a shared host, up to 5,300 sessions
+Goodput under `overload` still has collapses, although it sealed no node in the three runs since the limit on races. In one run on a shared host, up to 5,300 sessions
 in 8 s reached their timeout of 5 s and connected again, and up to 877 connections were forwarded without need. The longest time of a write in a node was 6 s.
 In another, the sockets were empty and the generator half idle during a collapse. These timeouts are the probable next feedback loop, but no change to them was tried.
 
