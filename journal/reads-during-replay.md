@@ -72,6 +72,9 @@ The overlap was expected to shorten the replay, and did not, because twelve surv
 or reads 2.5 GB/s, but does only 1.2 GB/s of each together. The floor for 8.3 GB is therefore 7 s, and not the 4 s that had been assumed.
 The overlap can help only where latency limits a step, as with S3.
 
+At the full 7.7 GiB, two runs on an idle host had read stalls of 24 and 42 ms, and write stalls of 142 and 135 ms. They were released
+after 10.1 and 8.7 s.
+
 Samples of a replica's kernel stacks show where a commit waits on that disk. It needs four requests in sequence: the data, an extent block,
 the inode and a cache flush. Each queues behind the replay. Three remedies were built and removed:
 
@@ -85,4 +88,4 @@ the inode and a cache flush. Each queues behind the replay. Three remedies were 
 
 - Rewrites are not paced. Just after a backfill, they delay live writes by up to 250 ms on a shared disk.
 - A wide query of a fresh backfill could ask each replica for a third of the slice.
-- Changed intervals, and a subscriber that catches up, still wait for the replay.
+- The creation of a snapshot still waits for the replay.

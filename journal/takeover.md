@@ -18,8 +18,8 @@ few round trips, whatever the size of the journal.
 
 The rejected options were ruled out by these floors, and not built. The three commits later [became one](shared-range-keys.md).
 
-Replay flushes into the tree before a query is answered, and keeps no third layer in memory. That makes the read stall one
-flush longer, and removes every state in which inherited and new writes share a buffer.
+Replay flushes into the tree, and keeps no third layer in memory. That removes every state in which inherited and new writes share
+a buffer. Queries first waited for it, and now [read the pending slices](reads-during-replay.md).
 
 All changes to etcd go through one loop: decide from the mirror, commit conditionally, wait for the mirror, decide again. An
 unknown outcome then needs no special case.
