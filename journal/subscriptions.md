@@ -29,6 +29,18 @@ catches up from its [changed intervals](changed-intervals.md).
 - The first version (c2e7dd7) sent the deltas of small slices directly, and otherwise waited for the replay. Computing the changed intervals from the end of the slices (d4654f2)
   replaced both ways.
 
+## At the user's size
+
+Runs of 15 s, with 64 nodes and the load on 32 cores that also had other work. Writes alone took 53 to 131 ms at p99.
+
+| Workload | `delivery_p50_ms` | `delivery_p99_ms` | `max_delivery_stall_ms` |
+| --- | --- | --- | --- |
+| `fleet-subscribe` | 0.59, 0.72 | 23, 29 | 59, 65 |
+| `fleet-subscribe-all` | 0.56 | 63 | 96 |
+| `fleet-subscribe-crash` | 0.51 | 462 | 726 |
+
+At load averages of 130 to 420, `fleet-subscribe` had a p99 of 172 and 174 ms, and `fleet-subscribe-crash` fell 13 s behind. No point was missing.
+
 ## Waking the sessions
 
 One subscriber to 500 of 5,000 streams through HTTP, on 8 nodes that each commit 960 times a second. Three alternating runs of 6 s, on a machine with other load:
