@@ -50,6 +50,39 @@ Nine fractional digits in the start time select a nanosecond base, and the line 
 always multiplies by microseconds. A microsecond base with a multiplier such as 0.001 keeps the resolution in both: on a micro-PMU event, python-comtrade returned every time exactly, and
 Gemstone within its tick of 100 ns. An unknown line frequency is written as 0, because a default of 60 would be wrong for a 50 Hz grid.
 
+## COMTRADE sample rate and digital channels
+
+Both readers ignore the timestamps of a record that has a rate. Writing the tag `rate` would therefore move every sample after a gap, by up to 3.54 s in a recorded capture.
+The writer instead narrows the interval of periods that fit every row within 1 µs, and states the rate with the fewest digits in it. On nine exports, as `.cfg` and `.cff`, both readers
+returned every value and bit, and times within 733 ns. A record of five samples at 15,360 Hz gets 15,400 Hz, which is within that tolerance. Times in whole milliseconds at 30 Hz get no rate.
+The importer prefers the timestamps of this project's own records, because times that are 1 µs off would double the points of the original streams.
+
+Digital channels follow tags, and not the values 0 and 1, because a current of zero would otherwise become one. They have no marker for an absent value, so a column with one also keeps its analog channel.
+
+## Importing other formats
+
+Parquet and Arrow tables have the same questions of layout as CSV. A second detector would have to repeat every rule, and converting whole files to CSV would print and parse each value.
+So only the sample, the times and the keys become text, and values are copied. That costs little in the wide layout, but is the bottleneck of the long one, which has a time and a key for each point.
+
+| 20 streams, or 119 in a capture; three runs, two local nodes, 32 shared cores | 20,000 points | 20 M points | CPU time for 20 M |
+| --- | --- | --- | --- |
+| CSV | 0.13 to 0.14 s | 0.83 to 0.89 s | 4.2 s |
+| Parquet | 0.12 to 0.15 s | 0.77 to 0.85 s | 3.3 s |
+| Parquet, long layout | 0.14 to 0.16 s | 2.13 to 2.35 s | 17.5 s |
+| Arrow stream | 0.13 to 0.14 s | 0.82 to 0.99 s | 2.2 s |
+| Feather with LZ4 | 0.12 to 0.15 s | 1.03 to 1.27 s | 2.4 s |
+| COMTRADE, ASCII | 0.08 to 0.09 s | 1.61 to 1.65 s | 2.2 s |
+| COMTRADE, BINARY | 0.07 to 0.08 s | 0.73 to 0.81 s | 1.3 s |
+| C37.118 frames | 0.08 s | 0.78 to 0.91 s | 1.2 s |
+| C37.118 in pcap | 0.07 to 0.12 s | 1.10 to 1.16 s | 1.7 s |
+
+No maintained Go library reads COMTRADE, so that reader is the project's own. Rates take precedence over timestamps: of python-comtrade's three sample records, one has only zeros as timestamps,
+one starts them at 72,500, and one has them in another unit than it declares. Gemstone.COMTRADE adds the time code to get UTC. The importer subtracts it, as for any UTC offset;
+the text of the standard was not available to confirm that.
+Secondary values are not converted, because both readers return them as recorded by default.
+
+Captures pass through the collector's receiver, so they get its stream names, leap seconds and changes of configuration. `gopacket` reads pcap files and reassembles TCP.
+
 ## JSON replies in bounded memory
 
 `{"times": [...], "values": [...]}` has all times before any value. Reading the stream twice could pair the times of one snapshot with the values of another. A limit on the

@@ -13,7 +13,11 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/gateway/export"
-	"github.com/phasordb/phasordb/internal/input/csvimport"
+	"github.com/phasordb/phasordb/internal/input/acquisition"
+	"github.com/phasordb/phasordb/internal/input/importer"
+	"github.com/phasordb/phasordb/internal/input/importfile"
+	"github.com/phasordb/phasordb/internal/input/tableimport"
+	"github.com/phasordb/phasordb/series"
 )
 
 // commandWriteTimeout is the time for which a command retries a write.
@@ -21,8 +25,8 @@ const commandWriteTimeout = 2 * time.Minute
 
 type importCommand struct {
 	connectionFlags
-	Files       []string `arg:"" name:"file" sep:"none" help:"CSV files with a header, a time column and columns of values. - is standard input."`
-	Prefix      string   `help:"Store the column C as the stream PREFIX/C, or PREFIX/KEY/C if the file has a key column."`
+	Files       []string `arg:"" name:"file" sep:"none" help:"CSV, Parquet or Arrow tables, COMTRADE records (.cfg or .cff), or C37.118 captures (frames, pcap or pcapng). - is standard input."`
+	Prefix      string   `help:"Store the column C as the stream PREFIX/C, or PREFIX/KEY/C if the file has a key column. For a capture, the name of the device."`
 	Tag         []string `sep:"none" placeholder:"KEY=VALUE" help:"A tag for the streams, also for existing ones. Repeatable."`
 	Exclude     []string `sep:"none" placeholder:"COLUMN" help:"Ignore a column. Repeatable."`
 	SkipInvalid bool     `help:"Skip and count malformed cells and rows instead of stopping."`
@@ -40,16 +44,17 @@ type importCommand struct {
 
 	TimeOrigin string `placeholder:"TIME" help:"The instant from which numeric times count. The default is 1970-01-01."`
 	Encoding   string `placeholder:"NAME" help:"The encoding of a file without a byte order mark, such as windows-1252. The default is UTF-8."`
+	IDCode     uint16 `name:"id-code" placeholder:"NUMBER" help:"The IDCODE of the device to import from a C37.118 capture that has several."`
 }
 
-func (c *importCommand) parseOptions() (options csvimport.Options, err error) {
-	options = csvimport.Options{
+func (c *importCommand) parseOptions() (options tableimport.Options, err error) {
+	options = tableimport.Options{
 		DecimalMark: c.DecimalMark, Encoding: c.Encoding, TimeColumn: c.TimeColumn, TimeUnit: textformat.Units[c.TimeUnit],
 		DateOrder: textformat.DateOrder(c.DateOrder), Exclude: c.Exclude, Radixes: c.Radix, SkipInvalid: c.SkipInvalid,
 		KeyColumns: c.KeyColumn, IsWide: c.Wide,
 	}
 	if c.TimeUnit == "ticks" {
-		options.TimeUnit = csvimport.Tick
+		options.TimeUnit = tableimport.Tick
 	}
 	if separator := strings.NewReplacer("tab", "\t", `\t`, "\t").Replace(c.Separator); separator != "" {
 		if utf8.RuneCountInString(separator) != 1 {
@@ -73,12 +78,12 @@ func (c *importCommand) parseOptions() (options csvimport.Options, err error) {
 		options.TimeOrigin = &origin
 	}
 	if c.TimeZone != "" {
-		if options.Location, err = csvimport.LoadZone(c.TimeZone); err != nil {
+		if options.Location, err = tableimport.LoadZone(c.TimeZone); err != nil {
 			return options, fmt.Errorf("--time-zone: %w", err)
 		}
 	}
 	if c.Subsecond != "" {
-		options.Subsecond, err = csvimport.ParseSubsecond(c.Subsecond)
+		options.Subsecond, err = tableimport.ParseSubsecond(c.Subsecond)
 	}
 	return options, err
 }
@@ -97,20 +102,28 @@ func (c *importCommand) Run(ctx context.Context) error {
 	})
 }
 
-func (c *importCommand) importFiles(ctx context.Context, connection *client.Client, options csvimport.Options, tags map[string]string) error {
-	var allPoints csvimport.PointIndex
+func (c *importCommand) importFiles(ctx context.Context, connection *client.Client, options tableimport.Options, tags map[string]string) error {
+	var allPoints *importer.PointIndex
 	if len(c.Files) > 1 {
-		options.SharedIndex = &allPoints
+		allPoints = &importer.PointIndex{}
 	}
 	var valueCount, pointCount int64
+	isImported := map[string]bool{}
 	for _, path := range c.Files {
-		summary, err := c.importFile(ctx, connection, path, options, tags)
+		if path = importfile.FindMainPath(path); isImported[path] { // A pattern such as event.* names a record twice.
+			continue
+		}
+		isImported[path] = true
+		summary, err := c.importFile(ctx, connection, path, options, tags, allPoints)
 		if err != nil {
 			return fmt.Errorf("import %s: %w", path, err)
 		}
 		printImportSummary(path, summary)
 		valueCount += summary.Values
 		pointCount += summary.Points
+	}
+	if allPoints == nil {
+		return nil
 	}
 	repeats, _ := allPoints.CountRepeats()
 	if distinctCount := valueCount - repeats.Count; distinctCount < pointCount {
@@ -121,57 +134,58 @@ func (c *importCommand) importFiles(ctx context.Context, connection *client.Clie
 }
 
 func (c *importCommand) importFile(
-	ctx context.Context, connection *client.Client, path string, options csvimport.Options, tags map[string]string,
-) (summary csvimport.Summary, err error) {
-	file, size := os.Stdin, int64(-1)
-	if path != "-" {
-		if file, err = os.Open(path); err != nil {
-			return summary, err
-		}
-		defer file.Close()
-	}
-	if info, err := file.Stat(); err == nil && info.Size() > 0 && info.Mode().IsRegular() {
-		size = info.Size()
-		options.File = io.NewSectionReader(file, 0, size)
-	}
-	progress := newProgressBar(size, path)
-	defer progress.Close()
-	// A file that grows overflows the bar, which must not fail the import.
-	reader, err := csvimport.NewReader(io.TeeReader(file, errorlessWriter{progress}), options)
+	ctx context.Context, connection *client.Client, path string, options tableimport.Options, tags map[string]string,
+	allPoints *importer.PointIndex,
+) (summary importer.Summary, err error) {
+	file, err := importfile.Open(ctx, path, importfile.Options{
+		Table: options, Capture: acquisition.CaptureOptions{Prefix: c.Prefix, IDCode: c.IDCode}, Catalog: streamCatalog{connection},
+		StartProgress: func(size int64) io.WriteCloser { return newProgressBar(size, path) },
+	})
 	if err != nil {
-		if isCOMTRADEData(path) {
-			err = csvimport.ErrCOMTRADE
-		}
+		return summary, err
+	}
+	defer file.Close()
+	if err := c.checkFlags(file.Format); err != nil {
 		return summary, err
 	}
 	writer := connection.NewWriter(client.WriterOptions{RetryTimeout: commandWriteTimeout})
 	defer writer.Close()
-	ids, err := reader.Store(ctx, writer, c.Prefix, tags)
+	fileImport := importer.New(file, allPoints)
+	ids, err := fileImport.Store(ctx, writer, c.Prefix, tags)
 	if err != nil {
 		return summary, fmt.Errorf("%w\nEarlier rows may be stored; repeating the import is harmless", err)
 	}
-	return reader.Summarize(), tagExistingStreams(ctx, connection, ids, tags)
+	return fileImport.Summarize(), tagExistingStreams(ctx, connection, ids, tags)
 }
 
-// isCOMTRADEData reports whether path is a .dat file beside a .cfg file. Its content has no signature.
-func isCOMTRADEData(path string) bool {
-	for data, configuration := range map[string]string{".dat": ".cfg", ".DAT": ".CFG"} {
-		if stem, isData := strings.CutSuffix(path, data); isData {
-			_, err := os.Stat(stem + configuration)
-			return err == nil
+// checkFlags rejects the flags that would change the points or the streams of a table, but have no effect on format.
+func (c *importCommand) checkFlags(format importfile.Format) error {
+	isTable, isCapture := format == importfile.Table, format == importfile.Capture
+	for _, flag := range []struct {
+		name             string
+		isSet, hasEffect bool
+	}{
+		{"time-column", c.TimeColumn != "", isTable}, {"time-unit", c.TimeUnit != "", isTable},
+		{"time-origin", c.TimeOrigin != "", isTable}, {"subsecond", c.Subsecond != "", isTable},
+		{"key-column", len(c.KeyColumn) > 0, isTable}, {"radix", len(c.Radix) > 0, isTable},
+		{"exclude", len(c.Exclude) > 0, !isCapture}, {"time-zone", c.TimeZone != "", !isCapture},
+		{"id-code", c.IDCode != 0, isCapture},
+	} {
+		if flag.isSet && !flag.hasEffect {
+			return fmt.Errorf("--%s does not apply to %s", flag.name, format)
 		}
 	}
-	return false
+	return nil
 }
 
-type errorlessWriter struct{ io.Writer }
+// streamCatalog is the acquisition.Catalog of a connection.
+type streamCatalog struct{ connection *client.Client }
 
-func (w errorlessWriter) Write(data []byte) (int, error) {
-	_, _ = w.Writer.Write(data)
-	return len(data), nil
+func (c streamCatalog) DescribeStreams(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
+	return c.connection.Describe(ctx, ids)
 }
 
-func printImportSummary(path string, summary csvimport.Summary) {
+func printImportSummary(path string, summary importer.Summary) {
 	fmt.Printf("%s: stored %d points from %d rows in %d streams", path, summary.Points, summary.Rows, summary.Streams)
 	if summary.Points > 0 {
 		fmt.Printf(", %s to %s", textformat.AppendTime(nil, summary.First), textformat.AppendTime(nil, summary.Last))

@@ -14,11 +14,9 @@ import (
 func TestImportReportsWhatExportReturns(t *testing.T) {
 	cluster, directory := clustertest.Start(t, localcluster.Config{NodeCount: 1}), t.TempDir()
 	for name, content := range map[string]string{
-		"long.csv":   "t,ID,Value\n2024-01-31,f,50\n2024-01-31,time,7\n2024-02-01,f,49\n2024-02-01,f,51\n",
-		"north.csv":  "t,n,Device,f\n2024-01-31 08:00:00,2,north,50\n",
-		"south.csv":  "t,n,Device,f\n2024-01-31 08:00:00,2,south,49\n",
-		"record.cfg": "station,recorder,2013\n1,1A,0D\n",
-		"record.dat": "1,0,460\n2,1000,461\n",
+		"long.csv":  "t,ID,Value\n2024-01-31,f,50\n2024-01-31,time,7\n2024-02-01,f,49\n2024-02-01,f,51\n",
+		"north.csv": "t,n,Device,f\n2024-01-31 08:00:00,2,north,50\n",
+		"south.csv": "t,n,Device,f\n2024-01-31 08:00:00,2,south,49\n",
 	} {
 		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
 			t.Fatal(err)
@@ -33,7 +31,10 @@ func TestImportReportsWhatExportReturns(t *testing.T) {
 		{"import north.csv south.csv --prefix a", "warning: 2 points replaced those of an earlier file, so 2 points remain"},
 		{"import north.csv south.csv --prefix b --key-column Device --time-zone +08:00 --subsecond n=1..10", "stored 1 points"},
 		{"export --prefix b/", "time,b/north/f,b/south/f\n2024-01-31T00:00:00.100000000Z,50,49\n"},
-		{"import record.dat", "COMTRADE"},
+		{"import EVENT.CFG EVENT.DAT --prefix c --tag station=north", "EVENT.CFG: stored 2 points from 2 rows in 1 streams"},
+		{"export c/f --format comtrade", "north,PhasorDB,2013\r\n1,1A,0D\r\n1,c/f,,,NONE,1,0,0,50,51,1,1,P\r\n50\r\n"},
+		{"export c/f --format comtrade --trigger 2024-01-31T08:00:00Z", "\r\n31/01/2024,08:00:00.000000\r\nFLOAT32"},
+		{"import EVENT.CFG --key-column f", "--key-column does not apply to a COMTRADE record"},
 	} {
 		arguments := append(strings.Fields(step.commandLine), "--url", cluster.URL())
 		command := exec.CommandContext(t.Context(), clustertest.Binary(t), arguments...)

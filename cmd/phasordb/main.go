@@ -23,7 +23,7 @@ type commands struct {
 
 	Status statusCommand `cmd:"" group:"Client commands" help:"Print the state of the cluster, and its problems."`
 	Query  queryCommand  `cmd:"" group:"Client commands" help:"Print points, statistics or stream names."`
-	Import importCommand `cmd:"" group:"Client commands" help:"Store the columns of CSV files as streams."`
+	Import importCommand `cmd:"" group:"Client commands" help:"Store CSV, Parquet, Arrow and COMTRADE files, and C37.118 captures, as streams."`
 	Tag    tagCommand    `cmd:"" group:"Client commands" help:"Set or remove tags of existing streams."`
 	Export exportCommand `cmd:"" group:"Client commands" help:"Write streams, joined on time, as CSV, Parquet, Arrow or COMTRADE."`
 	Delete deleteCommand `cmd:"" group:"Client commands" help:"Delete points or streams."`

@@ -82,6 +82,12 @@ func PeekIDCode(data []byte) uint16 {
 	return binary.BigEndian.Uint16(data[4:])
 }
 
+// HasSyncWord reports whether data starts with the SYNC word of a known frame type and version.
+func HasSyncWord(data []byte) bool {
+	const maxVersion = 3
+	return len(data) >= 2 && data[0] == syncByte && FrameType(data[1]>>4) <= TypeConfig3 && data[1]&15 <= maxVersion
+}
+
 // Splitter finds the frames in a byte stream, and resynchronizes after damage.
 // The zero value is ready.
 type Splitter struct {

@@ -1,13 +1,13 @@
 package table
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,31 +20,33 @@ const (
 	// timestamp. In the spool, the same 8 bytes hold Unix nanoseconds.
 	recordHeaderBytes = 8
 	// The timestamp 0xFFFFFFFF means "missing".
-	maxTimestamp       = math.MaxUint32 - 1
-	maxChannelIDLength = 128
-	maxUnitLength      = 32
+	maxTimestamp = math.MaxUint32 - 1
 )
+
+// COMTRADEDevice is the recording device of an export.
+const COMTRADEDevice = "PhasorDB"
 
 // comtradeWriter writes IEEE C37.111-2013 with FLOAT32 data. The configuration
 // depends on every row, so the rows wait in a spool.
 type comtradeWriter struct {
 	configuration io.Writer
 	data          io.Writer // Nil for a combined file.
-	columns       []Column
+	columns       []comtradeColumn
+	triggerTime   *int64
 
 	spool               spool
 	extents             []extent
 	rowCount            int64
 	startTime, lastTime int64
-	limits              [][2]float32 // The minimum and the maximum of each column.
+	rate                rateEstimator
 	buffer              []byte
 }
 
 // NewCOMTRADEWriter returns a Writer of a .cfg file and a .dat file.
 func NewCOMTRADEWriter(configuration, data io.Writer, schema Schema) Writer {
-	w := &comtradeWriter{configuration: configuration, data: data, columns: schema.Columns}
-	for range schema.Columns {
-		w.limits = append(w.limits, [2]float32{math.MaxFloat32, -math.MaxFloat32})
+	w := &comtradeWriter{configuration: configuration, data: data, triggerTime: schema.TriggerTime}
+	for _, column := range schema.Columns {
+		w.columns = append(w.columns, newCOMTRADEColumn(column))
 	}
 	return w
 }
@@ -60,13 +62,11 @@ func (w *comtradeWriter) Write(_ context.Context, rows series.Rows) error {
 			w.startTime = time.Unix(0, timestamp).Truncate(time.Microsecond).UnixNano()
 		}
 		w.lastTime = timestamp
+		w.rate.addTime(timestamp)
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(timestamp))
 		for index, cells := range rows.Columns {
-			value := float32(cells.Values[row])
-			if math.Abs(float64(value)) <= math.MaxFloat32 {
-				w.limits[index] = [2]float32{min(w.limits[index][0], value), max(w.limits[index][1], value)}
-			}
-			buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(value))
+			w.columns[index].observeValue(cells.Values[row])
+			buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(float32(cells.Values[row])))
 		}
 	}
 	appended, err := w.spool.append(buffer)
@@ -80,8 +80,9 @@ func (w *comtradeWriter) Finish() (err error) {
 	for uint64(w.lastTime-w.startTime)/tick >= maxTimestamp {
 		tick *= 10
 	}
-	recordBytes := recordHeaderBytes + 4*len(w.columns)
-	header, data := w.formatConfiguration(tick), w.data
+	channels := selectChannels(w.columns)
+	recordBytes := recordHeaderBytes + 4*len(channels.analogIndexes) + channels.countDigitalBytes()
+	header, data := w.formatConfiguration(channels, tick), w.data
 	if data == nil {
 		data = w.configuration
 		header = "--- file type: CFG ---\r\n" + header + "--- file type: INF ---\r\n\r\n--- file type: HDR ---\r\n\r\n" +
@@ -90,82 +91,71 @@ func (w *comtradeWriter) Finish() (err error) {
 	if _, err := io.WriteString(w.configuration, header); err != nil {
 		return err
 	}
-	output, sampleNumber := bufio.NewWriter(data), uint32(0)
+	var records []byte
+	var sampleNumber uint32
 	for _, source := range w.extents {
 		if w.buffer, err = w.spool.read(source, w.buffer); err != nil {
 			return err
 		}
-		for record := w.buffer; len(record) > 0; record = record[recordBytes:] {
+		records = records[:0]
+		for row := range slices.Chunk(w.buffer, recordHeaderBytes+4*len(w.columns)) {
 			sampleNumber++
-			offset := binary.LittleEndian.Uint64(record) - uint64(w.startTime)
-			binary.LittleEndian.PutUint32(record, sampleNumber)
-			binary.LittleEndian.PutUint32(record[4:], uint32(offset/tick+offset%tick*2/tick))
+			offset := binary.LittleEndian.Uint64(row) - uint64(w.startTime)
+			records = binary.LittleEndian.AppendUint32(records, sampleNumber)
+			records = binary.LittleEndian.AppendUint32(records, uint32(offset/tick+offset%tick*2/tick))
+			records = w.appendValues(records, channels, row[recordHeaderBytes:])
 		}
-		if _, err := output.Write(w.buffer); err != nil {
+		if _, err := data.Write(records); err != nil {
 			return err
 		}
 	}
-	return output.Flush()
+	return nil
 }
 
-func (w *comtradeWriter) formatConfiguration(tickNanoseconds uint64) string {
-	lines := []string{"PhasorDB,export,2013", fmt.Sprintf("%[1]d,%[1]dA,0D", len(w.columns))}
-	var names []string
-	for _, column := range w.columns {
-		names = append(names, column.Name)
+// appendValues appends the analog values and the digital words of a row. cells has a float32 for each column.
+func (w *comtradeWriter) appendValues(buffer []byte, channels comtradeChannels, cells []byte) []byte {
+	for _, index := range channels.analogIndexes {
+		buffer = binary.LittleEndian.AppendUint32(buffer, binary.LittleEndian.Uint32(cells[4*index:]))
 	}
-	channelIDs := makeDistinct(names, func(name string) string { return toField(name, maxChannelIDLength) })
-	for index, column := range w.columns {
-		low, high := w.limits[index][0], w.limits[index][1]
-		if low > high {
-			low, high = 0, 0
+	bitOffset := 8 * len(buffer)
+	buffer = append(buffer, make([]byte, channels.countDigitalBytes())...)
+	for _, index := range channels.digitalIndexes {
+		column := &w.columns[index]
+		if value := float64(math.Float32frombits(binary.LittleEndian.Uint32(cells[4*index:]))); !math.IsNaN(value) {
+			column.state = uint16(value)
 		}
-		lines = append(lines, fmt.Sprintf("%d,%s,,,%s,1,0,0,%.7G,%.7G,1,1,P", index+1,
-			channelIDs[index], toField(cmp.Or(column.Unit, "NONE"), maxUnitLength), low, high))
+		for bit := range column.bitCount {
+			buffer[bitOffset/8] |= byte(column.state>>bit&1) << (bitOffset % 8)
+			bitOffset++
+		}
 	}
-	// Six fractional digits make the microsecond the base unit of the timestamps. Nine would select the
-	// nanosecond, which the reader of the Grid Solutions Framework ignores. It also needs a line frequency.
-	start := time.Unix(0, w.startTime).UTC().Format("02/01/2006,15:04:05.000000")
-	timeMultiplier := float64(tickNanoseconds) / float64(time.Microsecond)
+	return buffer
+}
+
+func (w *comtradeWriter) formatConfiguration(channels comtradeChannels, tickNanoseconds uint64) string {
+	station := toField(cmp.Or(findStation(w.columns), COMTRADEDevice), maxStationLength)
+	lines := append([]string{station + "," + COMTRADEDevice + ",2013"}, channels.formatLines(w.columns)...)
+	rate, rateCount := w.rate.findRate(), "1"
+	if rate == 0 { // Only the timestamps apply.
+		rateCount = "0"
+	}
 	lines = append(lines,
-		strconv.FormatFloat(w.findLineFrequency(), 'f', -1, 64),
-		"0", "0,"+strconv.FormatInt(w.rowCount, 10), // There is no fixed rate: the timestamps apply.
-		start, start, "FLOAT32", strconv.FormatFloat(timeMultiplier, 'f', -1, 64),
+		formatDecimal(findLineFrequency(w.columns)), // The reader of the Grid Solutions Framework rejects an empty one.
+		rateCount, formatDecimal(rate)+","+strconv.FormatInt(w.rowCount, 10),
+		formatCOMTRADETime(w.startTime), formatCOMTRADETime(*cmp.Or(w.triggerTime, &w.startTime)),
+		"FLOAT32", formatDecimal(float64(tickNanoseconds)/float64(time.Microsecond)),
 		"0,0", // UTC.
 		"0,0", // Time quality and leap second.
 	)
 	return strings.Join(lines, "\r\n") + "\r\n"
 }
 
-// findLineFrequency returns the nominal frequency on which the columns agree, or 0 for an unknown one.
-func (w *comtradeWriter) findLineFrequency() (result float64) {
-	for index, column := range w.columns {
-		frequency := cmp.Or(column.NominalFrequency, inferNominalFrequency(column, float64(w.limits[index][1])))
-		if frequency != 0 && result != 0 && frequency != result {
-			return 0
-		}
-		result = cmp.Or(result, frequency)
-	}
-	return result
+// formatCOMTRADETime writes six fractional digits, which make the microsecond the base unit of the timestamps.
+// Nine would select the nanosecond, which the reader of the Grid Solutions Framework ignores.
+func formatCOMTRADETime(timestamp int64) string {
+	return time.Unix(0, timestamp).UTC().Format("02/01/2006,15:04:05.000000")
 }
 
-// inferNominalFrequency returns 50 or 60 for a column of frequencies whose maximum is near that value, and otherwise 0.
-func inferNominalFrequency(column Column, maximum float64) float64 {
-	const toleranceHertz = 3
-	isFrequency := strings.EqualFold(column.Unit, "Hz") || strings.Contains(strings.ToLower(column.Name), "freq")
-	for _, nominal := range []float64{50, 60} {
-		if isFrequency && math.Abs(maximum-nominal) <= toleranceHertz {
-			return nominal
-		}
-	}
-	return 0
-}
-
-// toField removes the commas that the format cannot quote, and keeps the last
-// maxLength characters, which are the most specific part of a stream name.
-func toField(text string, maxLength int) string {
-	characters := []rune(strings.ReplaceAll(text, ",", ";"))
-	return string(characters[max(0, len(characters)-maxLength):])
-}
+func formatDecimal(number float64) string { return strconv.FormatFloat(number, 'f', -1, 64) }
 
 func (w *comtradeWriter) Release() { w.spool.release() }

@@ -35,7 +35,8 @@ func TestCOMTRADETimesAreMultiplesOfTheMicrosecondBase(t *testing.T) {
 		lines, data := encodeCOMTRADE(t, []Column{{Name: "a,b", Unit: "V"}}, rows)
 		const start = "11/01/2017,07:29:17.366666"
 		multiplier := strconv.FormatFloat(expectedMultiplier, 'f', -1, 64)
-		expected := []string{"1,a;b,,,V,1,0,0,1,2,1,1,P", "0", "0", "0,2", start, start, "FLOAT32", multiplier}
+		expected := []string{"1,a;b,,,V,1,0,0,1,2,1,1,P", "0", start, start, "FLOAT32", multiplier}
+		lines = slices.Delete(lines, 2, 4) // The sample rate.
 		if !slices.Equal(lines[:len(expected)], expected) {
 			t.Errorf("duration %v: the configuration is %q, expected %q", duration, lines, expected)
 		}
@@ -81,5 +82,44 @@ func TestCOMTRADEChannelIDsStayDistinct(t *testing.T) {
 		if actual := strings.Split(lines[index], ",")[1]; actual != expected {
 			t.Errorf("channel %d has the ID %q, expected %q", index+1, actual, expected)
 		}
+	}
+}
+
+func TestCOMTRADEHasASampleRateOnlyIfItReproducesEveryTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		getOffset func(row int64) int64
+		expected  string
+	}{
+		"120 Hz":             {func(row int64) int64 { return row * 1e9 / 120 }, "1 120,300"},
+		"whole microseconds": {func(row int64) int64 { return (row + 1) * 1e6 / 30 * 1000 }, "1 30,300"},
+		"4 s":                {func(row int64) int64 { return row * 4e9 }, "1 0.25,300"},
+		"one gap":            {func(row int64) int64 { return (row + row/299) * 1e9 / 120 }, "0 0,300"},
+	} {
+		rows := series.Rows{Columns: []series.Cells{{Values: make([]float64, 300)}}}
+		for row := range int64(300) {
+			rows.Times = append(rows.Times, firstTime+test.getOffset(row))
+		}
+		lines, _ := encodeCOMTRADE(t, []Column{{Name: "a"}}, rows)
+		if actual := strings.Join(lines[2:4], " "); actual != test.expected {
+			t.Errorf("%s: the sample rates are %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
+
+func TestCOMTRADEKeepsAnAnalogChannelWhereADigitalOneWouldLoseValues(t *testing.T) {
+	var columns []Column
+	for _, name := range []string{"complete", "gap", "other"} {
+		columns = append(columns, Column{Name: name, BitNames: []string{""}})
+	}
+	lines, data := encodeCOMTRADE(t, columns, series.Rows{
+		Times:   []int64{firstTime, firstTime + 1},
+		Columns: []series.Cells{{Values: []float64{1, 0}}, {Values: []float64{1, math.NaN()}}, {Values: []float64{1, 2}}},
+	})
+	expected := []string{"1,gap,,,NONE,1,0,0,1,1,1,1,P", "2,other,,,NONE,1,0,0,1,2,1,1,P", "1,complete,,,0", "2,gap_2,,,0"}
+	if !slices.Equal(lines[:4], expected) {
+		t.Errorf("the channels are %q, expected %q", lines[:4], expected)
+	}
+	if actual, expected := data[16:18]+data[34:], "\x03\x00\x02\x00"; actual != expected {
+		t.Errorf("the digital words are %q, expected %q", actual, expected)
 	}
 }

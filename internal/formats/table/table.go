@@ -21,6 +21,12 @@ type Column struct {
 	Unit string
 	// NominalFrequency is the line frequency of the column's grid in hertz, or 0 if it is unknown.
 	NominalFrequency float64
+	// Station may be empty.
+	Station string
+	// TransformerRatio converts secondary values to primary ones. It is 0 if the values are primary.
+	TransformerRatio float64
+	// BitNames has one element for a Boolean, and 16, from bit 0, for a digital word. An element may be empty.
+	BitNames []string
 	// IsCount selects an integer type in the formats that have types.
 	IsCount bool
 }
@@ -39,6 +45,8 @@ type Schema struct {
 	WindowWidth int64
 	// IntegerTimes makes CSV contain Unix nanoseconds instead of RFC 3339.
 	IntegerTimes bool
+	// TriggerTime is that of a COMTRADE record, in Unix nanoseconds. Nil selects the first row.
+	TriggerTime *int64
 }
 
 // listFieldNames returns the distinct names of the time column and the value columns. None is in reservedNames.

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"iter"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/gateway/quantity"
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/series"
@@ -154,6 +156,10 @@ func (r *Request) writeTable(ctx context.Context, output io.Writer, schema table
 }
 
 func (r *Request) writeJoin(ctx context.Context) error {
+	triggerTime, err := r.parseTrigger()
+	if err != nil {
+		return err
+	}
 	data, err := r.selectDataset(ctx, true)
 	if err != nil {
 		return err
@@ -169,18 +175,53 @@ func (r *Request) writeJoin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	schema := table.Schema{IsJoin: true, IntegerTimes: r.hasIntegerTimes()}
+	schema := table.Schema{IsJoin: true, IntegerTimes: r.hasIntegerTimes(), TriggerTime: triggerTime}
 	for _, stream := range data.streams {
 		schema.Columns = append(schema.Columns, describeColumn(stream))
 	}
 	return r.writeTable(ctx, r.Output, schema, r.scanRows(ctx, data))
 }
 
+// parseTrigger returns nil if the request has no trigger time.
+func (r *Request) parseTrigger() (*int64, error) {
+	text, err := r.convertTime("trigger")
+	if err != nil || text == "" {
+		return nil, err
+	}
+	if r.Format.Name != "comtrade" {
+		return nil, invalidf("trigger=%.32q with format=%s: only comtrade has a trigger time", text, r.Format.Name)
+	}
+	triggerTime, err := textformat.ParseTime(text, time.Now())
+	if err != nil {
+		return nil, invalidf("trigger: %v", err)
+	}
+	return &triggerTime, nil
+}
+
 func describeColumn(stream series.Stream) table.Column {
-	column := table.Column{Name: stream.Name, Unit: stream.Tags["unit"]}
-	frequency, err := strconv.ParseFloat(stream.Tags["nominal_frequency"], 64)
-	if err == nil && frequency > 0 && !math.IsInf(frequency, 0) {
-		column.NominalFrequency = frequency
+	const digitalWordBits = 16
+	tags := stream.Tags
+	column := table.Column{
+		Name: stream.Name, Unit: tags["unit"], Station: tags["station"], NominalFrequency: parsePositiveTag(tags["nominal_frequency"]),
+	}
+	if tags["side"] == "secondary" {
+		column.TransformerRatio = cmp.Or(parsePositiveTag(tags["ratio"]), 1)
+	}
+	switch tags["kind"] {
+	case "boolean":
+		column.BitNames = []string{""}
+	case "digital":
+		for bit := range digitalWordBits {
+			column.BitNames = append(column.BitNames, tags["bit"+strconv.Itoa(bit)])
+		}
 	}
 	return column
+}
+
+// parsePositiveTag returns 0 unless text is a finite, positive number.
+func parsePositiveTag(text string) float64 {
+	if number, err := strconv.ParseFloat(text, 64); err == nil && number > 0 && !math.IsInf(number, 0) {
+		return number
+	}
+	return 0
 }

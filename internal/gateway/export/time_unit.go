@@ -44,7 +44,7 @@ func (r *Request) checkTimeUnit(ctx context.Context, streams []series.Stream) er
 	if r.Parameters.Get("time_unit") != "" {
 		return nil
 	}
-	for _, name := range []string{"start", "end", "time"} {
+	for _, name := range []string{"start", "end", "time", "trigger"} {
 		unit := guessTimeUnit(r.Parameters.Get(name))
 		if unit == "" {
 			continue

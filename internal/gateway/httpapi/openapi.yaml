@@ -106,6 +106,7 @@ paths:
         - $ref: '#/components/parameters/resampling_rate'
         - $ref: '#/components/parameters/interpolation'
         - $ref: '#/components/parameters/max_gap'
+        - $ref: '#/components/parameters/trigger'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -701,6 +702,11 @@ components:
       in: query
       schema: {type: string}
       description: The largest distance between the points in a row, in the forms of width. The default is 0.
+    trigger:
+      name: trigger
+      in: query
+      schema: {type: string}
+      description: The trigger time of a COMTRADE record, in the forms of start. The default is its first sample.
     time:
       name: time
       in: query

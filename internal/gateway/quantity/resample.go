@@ -97,7 +97,7 @@ func interpolateLinearly(before, after series.Point, rowTime int64, fullTurn flo
 
 // isBitField reports whether a value between two samples of stream has no meaning.
 func isBitField(stream series.Stream) bool {
-	return slices.Contains([]string{"status", "digital", "time_quality"}, stream.Tags["kind"]) ||
+	return slices.Contains([]string{"status", "digital", "boolean", "time_quality"}, stream.Tags["kind"]) ||
 		slices.Contains(listStatusNames(stream), stream.Name)
 }
 

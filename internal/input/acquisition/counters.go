@@ -2,6 +2,7 @@ package acquisition
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -95,6 +96,18 @@ func (c *deviceCounters) logIncreases(logger *slog.Logger, now time.Time, minInt
 			logger.Log(context.Background(), definition.level, definition.description, attributes...)
 		}
 	}
+}
+
+// listProblems describes each counter of problems that is not 0.
+func (c *deviceCounters) listProblems() (problems []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for kind, definition := range counterDefinitions {
+		if total := c.totals[kind].Load(); total > 0 && definition.level >= slog.LevelWarn {
+			problems = append(problems, fmt.Sprintf("%s (count: %d, first: %s)", definition.description, total, c.reports[kind].detail))
+		}
+	}
+	return problems
 }
 
 // Describe implements prometheus.Collector.

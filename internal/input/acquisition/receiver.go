@@ -130,18 +130,21 @@ func (r *receiver) getFramePeriod() time.Duration {
 func (r *receiver) receiveBytes(splitter *c37118.Splitter, data []byte, now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.counters.add(corruptBytes, splitter.Push(data, func(frame c37118.Frame) {
-		switch {
-		case frame.IDCode != r.device.IDCode:
-			r.counters.recordProblem(foreignFrames, 1, fmt.Sprintf("a frame has IDCODE %d, expected id_code=%d", frame.IDCode, r.device.IDCode))
-		case frame.Type == c37118.TypeData:
-			r.receiveData(frame, now)
-		case frame.Type == c37118.TypeConfig2 || frame.Type == c37118.TypeConfig3:
-			if err := r.receiveConfig(frame); err != nil {
-				r.counters.recordProblem(unusedConfigs, 1, err.Error())
-			}
+	r.counters.add(corruptBytes, splitter.Push(data, func(frame c37118.Frame) { r.receiveFrame(frame, now) }))
+}
+
+// receiveFrame requires the mutex, unless only one goroutine uses r.
+func (r *receiver) receiveFrame(frame c37118.Frame, now time.Time) {
+	switch {
+	case frame.IDCode != r.device.IDCode:
+		r.counters.recordProblem(foreignFrames, 1, fmt.Sprintf("a frame has IDCODE %d, expected id_code=%d", frame.IDCode, r.device.IDCode))
+	case frame.Type == c37118.TypeData:
+		r.receiveData(frame, now)
+	case frame.Type == c37118.TypeConfig2 || frame.Type == c37118.TypeConfig3:
+		if err := r.receiveConfig(frame); err != nil {
+			r.counters.recordProblem(unusedConfigs, 1, err.Error())
 		}
-	}))
+	}
 }
 
 func (r *receiver) receiveConfig(frame c37118.Frame) (err error) {

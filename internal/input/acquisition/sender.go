@@ -21,6 +21,11 @@ const (
 type Destination interface {
 	// OpenStreams returns the function that writes to streams.
 	OpenStreams(ctx context.Context, streams []series.Stream) (WriteFunc, error)
+	Catalog
+}
+
+// Catalog looks up streams.
+type Catalog interface {
 	// DescribeStreams has the contract of (*client.Client).Describe.
 	DescribeStreams(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error)
 }

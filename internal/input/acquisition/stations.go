@@ -32,16 +32,16 @@ const (
 // records that for all collectors. A collector that may not read streams keeps
 // its own record in the spool directory.
 type stationRegistry struct {
-	destination Destination
-	directory   vfs.FS
-	logger      *slog.Logger
+	catalog   Catalog
+	directory vfs.FS
+	logger    *slog.Logger
 	// owners maps DEVICE/STATION to a decimal IDCODE.
 	owners    map[string]string
 	needsSave bool
 }
 
-func openStationRegistry(destination Destination, directory vfs.FS, logger *slog.Logger) (*stationRegistry, error) {
-	r := &stationRegistry{destination: destination, directory: directory, logger: logger}
+func openStationRegistry(catalog Catalog, directory vfs.FS, logger *slog.Logger) (*stationRegistry, error) {
+	r := &stationRegistry{catalog: catalog, directory: directory, logger: logger}
 	content, err := vfs.ReadFile(directory, stationFileName)
 	if err == nil {
 		err = json.Unmarshal(content, &r.owners)
@@ -55,7 +55,7 @@ func openStationRegistry(destination Destination, directory vfs.FS, logger *slog
 	return r, nil
 }
 
-// saveNames makes the names durable that the destination cannot be asked for.
+// saveNames makes the names durable that the catalog cannot be asked for.
 func (r *stationRegistry) saveNames() error {
 	if !r.needsSave {
 		return nil
@@ -167,7 +167,7 @@ func (r *stationRegistry) loadOwners(ctx context.Context, paths []string) error 
 	for index, path := range paths {
 		ids[index] = series.IDFromName(path + "/status")
 	}
-	streams, err := r.destination.DescribeStreams(ctx, ids)
+	streams, err := r.catalog.DescribeStreams(ctx, ids)
 	// These failures are permanent, and must not stop the collection.
 	if series.HasCode(err, series.CodeForbidden) || series.HasCode(err, series.CodeDataLoss) {
 		r.needsSave = true

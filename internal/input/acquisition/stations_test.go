@@ -14,7 +14,7 @@ import (
 )
 
 func newTestRegistry(destination Destination) *stationRegistry {
-	return &stationRegistry{destination: destination, logger: slog.New(slog.DiscardHandler), owners: map[string]string{}}
+	return &stationRegistry{catalog: destination, logger: slog.New(slog.DiscardHandler), owners: map[string]string{}}
 }
 
 func assignFirstNames(t *testing.T, config *c37118.Config) []string {

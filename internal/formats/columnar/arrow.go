@@ -1,0 +1,182 @@
+package columnar
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/apache/arrow-go/v18/arrow/memory"
+)
+
+// maxRecordBatchBytes bounds a record batch, and each of its buffers after decompression.
+const maxRecordBatchBytes int64 = 4 << 30
+
+var arrowOptions = []ipc.Option{
+	ipc.WithBodySizeLimit(maxRecordBatchBytes), ipc.WithAllocator(boundedAllocator{memory.DefaultAllocator}),
+}
+
+// boundedAllocator panics at the damaged length of a compressed buffer. Unlike the
+// exhaustion of memory, that panic becomes an error.
+type boundedAllocator struct{ memory.Allocator }
+
+func (a boundedAllocator) Allocate(size int) []byte {
+	if int64(size) > maxRecordBatchBytes {
+		panic(fmt.Sprintf("a buffer has %d bytes, the limit is %d", size, maxRecordBatchBytes))
+	}
+	return a.Allocator.Allocate(size)
+}
+
+// OpenArrowStream reads the Arrow IPC streaming format.
+func OpenArrowStream(input io.Reader) (*Reader, error) {
+	stream, err := ipc.NewReader(input, arrowOptions...)
+	if err != nil {
+		return nil, describeDamage(err)
+	}
+	return newArrowReader(stream.Schema(), func() (arrow.RecordBatch, error) {
+		if stream.Next() {
+			return stream.RecordBatch(), nil
+		}
+		return nil, stream.Err()
+	}), nil
+}
+
+// OpenArrowFile reads the Arrow IPC file format, which is also version 2 of Feather.
+func OpenArrowFile(input *io.SectionReader) (_ *Reader, err error) {
+	defer recoverFromDamage(&err)
+	file, err := ipc.NewFileReader(input, arrowOptions...)
+	if err != nil {
+		return nil, describeDamage(err)
+	}
+	readCount := 0
+	reader := newArrowReader(file.Schema(), func() (arrow.RecordBatch, error) {
+		if readCount == file.NumRecords() {
+			return nil, nil
+		}
+		readCount++
+		return file.RecordBatchAt(readCount - 1)
+	})
+	reader.decodeTail = func(batch *Batch, rowCount int) error {
+		record, err := file.RecordBatchAt(file.NumRecords() - 1)
+		if err != nil {
+			return describeDamage(err)
+		}
+		end := int(record.NumRows())
+		return appendArrowRows(batch, record, max(0, end-rowCount), end)
+	}
+	return reader, nil
+}
+
+// newArrowReader returns a Reader of the results of readRecord, which are nil after the last one.
+func newArrowReader(schema *arrow.Schema, readRecord func() (arrow.RecordBatch, error)) *Reader {
+	reader := &Reader{}
+	for _, field := range schema.Fields() {
+		unit, _ := field.Metadata.GetValue("unit")
+		reader.Fields = append(reader.Fields, Field{Name: field.Name, Unit: unit, Kind: findArrowKind(field.Type)})
+	}
+	var record arrow.RecordBatch
+	var offset int
+	reader.decodeNext = func(batch *Batch, rowCount int) (err error) {
+		for batch.RowCount < rowCount {
+			if record == nil || offset == int(record.NumRows()) {
+				if record, err = readRecord(); err != nil {
+					return describeDamage(err)
+				} else if record == nil {
+					return io.EOF
+				}
+				offset = 0
+			}
+			end := min(int(record.NumRows()), offset+rowCount-batch.RowCount)
+			if err := appendArrowRows(batch, record, offset, end); err != nil {
+				return err
+			}
+			offset = end
+		}
+		return nil
+	}
+	return reader
+}
+
+func findArrowKind(dataType arrow.DataType) Kind {
+	switch id := dataType.ID(); {
+	case id == arrow.DICTIONARY:
+		return findArrowKind(dataType.(*arrow.DictionaryType).ValueType)
+	case id == arrow.TIMESTAMP && dataType.(*arrow.TimestampType).TimeZone != "":
+		return Instant
+	case id == arrow.TIMESTAMP:
+		return WallClock
+	case id == arrow.BOOL:
+		return Boolean
+	case arrow.IsFloating(id):
+		return Float
+	case arrow.IsSignedInteger(id):
+		return Integer
+	case arrow.IsUnsignedInteger(id):
+		return Unsigned
+	case arrow.IsBaseBinary(id), arrow.IsDecimal(id), id == arrow.STRING_VIEW,
+		id == arrow.DATE32, id == arrow.DATE64, id == arrow.TIME32, id == arrow.TIME64:
+		return Text
+	case id == arrow.EXTENSION && dataType.(arrow.ExtensionType).ExtensionName() == "arrow.uuid":
+		return Text
+	default:
+		return Unsupported
+	}
+}
+
+func appendArrowRows(batch *Batch, record arrow.RecordBatch, start, end int) error {
+	for index, cells := range record.Columns() {
+		vector := &batch.Columns[index]
+		for row := start; row < end && vector.kind != Unsupported; row++ {
+			if err := appendArrowCell(vector, cells, row); err != nil {
+				return fmt.Errorf("column %q: %w", record.ColumnName(index), err)
+			}
+		}
+	}
+	batch.RowCount += end - start
+	return nil
+}
+
+func appendArrowCell(vector *Vector, cells arrow.Array, row int) error {
+	if cells.IsNull(row) {
+		vector.appendNull()
+		return nil
+	}
+	switch cells := cells.(type) {
+	case *array.Dictionary:
+		return appendArrowCell(vector, cells.Dictionary(), cells.GetValueIndex(row))
+	case *array.Timestamp:
+		unit := cells.DataType().(*arrow.TimestampType).Unit.Multiplier()
+		return vector.appendTime(int64(cells.Value(row)), unit)
+	case *array.Boolean:
+		vector.appendBoolean(cells.Value(row))
+	case *array.Float64:
+		vector.appendFloat(cells.Value(row))
+	case *array.Float32:
+		vector.appendFloat(float64(cells.Value(row)))
+	case *array.Float16:
+		vector.appendFloat(float64(cells.Value(row).Float32()))
+	case *array.Int64:
+		vector.appendWord(uint64(cells.Value(row)))
+	case *array.Int32:
+		vector.appendWord(uint64(cells.Value(row)))
+	case *array.Int16:
+		vector.appendWord(uint64(cells.Value(row)))
+	case *array.Int8:
+		vector.appendWord(uint64(cells.Value(row)))
+	case *array.Uint32:
+		vector.appendWord(uint64(cells.Value(row)))
+	case *array.Uint16:
+		vector.appendWord(uint64(cells.Value(row)))
+	case *array.Uint8:
+		vector.appendWord(uint64(cells.Value(row)))
+	case *array.Uint64:
+		vector.appendWord(cells.Value(row))
+	case interface{ ValueString(int) string }: // For binary cells, ValueStr returns base64.
+		vector.appendText(strings.Clone(cells.ValueString(row)))
+	default:
+		vector.appendText(strings.Clone(cells.ValueStr(row)))
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package columnar
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+
+	"github.com/parquet-go/parquet-go"
+	"golang.org/x/sync/errgroup"
+)
+
+// parquetColumn is a column of a supported type.
+type parquetColumn struct {
+	name                   string
+	fieldIndex, chunkIndex int
+	appendValue            parquetConverter
+}
+
+// parquetCursor is a position in a sequence of row groups.
+type parquetCursor struct {
+	columns []parquetColumn
+	groups  []parquet.RowGroup // Those after the current one.
+	// readers has an element for each of columns, with remainingCount values.
+	readers        []parquet.ColumnChunkValueReader
+	remainingCount int64
+}
+
+// OpenParquet reads a Parquet file.
+func OpenParquet(input *io.SectionReader) (_ *Reader, err error) {
+	defer recoverFromDamage(&err)
+	file, err := parquet.OpenFile(input, input.Size(), parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true))
+	if err != nil {
+		return nil, describeDamage(err)
+	}
+	cursor := &parquetCursor{groups: file.RowGroups()}
+	reader := &Reader{decodeNext: cursor.appendRows}
+	for index, column := range file.Root().Columns() {
+		kind, converter := selectParquetConverter(column)
+		reader.Fields = append(reader.Fields, Field{Name: column.Name(), Kind: kind})
+		if kind != Unsupported {
+			cursor.columns = append(cursor.columns, parquetColumn{column.Name(), index, column.Index(), converter})
+		}
+	}
+	reader.decodeTail = func(batch *Batch, rowCount int) error {
+		groups := file.RowGroups()
+		tail := &parquetCursor{columns: cursor.columns, groups: groups[len(groups)-1:]}
+		if err := tail.seekToLastRows(int64(rowCount)); err != nil {
+			return err
+		}
+		return tail.appendRows(batch, rowCount)
+	}
+	return reader, nil
+}
+
+func (c *parquetCursor) openNextGroup() {
+	for _, reader := range c.readers {
+		_ = reader.Close() // It only returns buffers to their pool.
+	}
+	group := c.groups[0]
+	c.groups, c.readers, c.remainingCount = c.groups[1:], nil, group.NumRows()
+	for _, column := range c.columns {
+		c.readers = append(c.readers, parquet.NewColumnChunkValueReader(group.ColumnChunks()[column.chunkIndex]))
+	}
+}
+
+// seekToLastRows opens the next group, and discards all but rowCount of its rows.
+func (c *parquetCursor) seekToLastRows(rowCount int64) error {
+	c.openNextGroup()
+	return c.readRows(max(0, c.remainingCount-rowCount), func(parquetColumn, []parquet.Value) error { return nil })
+}
+
+func (c *parquetCursor) appendRows(batch *Batch, rowCount int) error {
+	appendValues := func(column parquetColumn, values []parquet.Value) error {
+		vector := batch.Columns[column.fieldIndex] // A copy, because adjacent vectors share cache lines.
+		for _, value := range values {
+			if value.IsNull() {
+				vector.appendNull()
+			} else if err := column.appendValue(&vector, value); err != nil {
+				return err
+			}
+		}
+		batch.Columns[column.fieldIndex] = vector
+		return nil
+	}
+	for batch.RowCount < rowCount {
+		if c.remainingCount <= 0 {
+			if len(c.groups) == 0 {
+				return io.EOF
+			}
+			c.openNextGroup()
+			continue
+		}
+		count := min(c.remainingCount, int64(rowCount-batch.RowCount))
+		if err := c.readRows(count, appendValues); err != nil {
+			return err
+		}
+		batch.RowCount += int(count)
+	}
+	return nil
+}
+
+// readRows passes the next rowCount values of each column to handle. It decodes the columns in parallel.
+func (c *parquetCursor) readRows(rowCount int64, handle func(parquetColumn, []parquet.Value) error) error {
+	var tasks errgroup.Group
+	tasks.SetLimit(runtime.GOMAXPROCS(0))
+	for index, column := range c.columns {
+		tasks.Go(func() error {
+			err := readValues(c.readers[index], rowCount, func(values []parquet.Value) error { return handle(column, values) })
+			if err != nil {
+				return fmt.Errorf("column %q: %w", column.name, err)
+			}
+			return nil
+		})
+	}
+	c.remainingCount -= rowCount
+	return tasks.Wait()
+}
+
+func readValues(reader parquet.ValueReader, valueCount int64, handle func([]parquet.Value) error) (err error) {
+	defer recoverFromDamage(&err)
+	buffer := make([]parquet.Value, min(valueCount, 512))
+	for valueCount > 0 {
+		count, err := reader.ReadValues(buffer[:min(valueCount, int64(len(buffer)))])
+		valueCount -= int64(count)
+		if err != nil && (valueCount > 0 || !errors.Is(err, io.EOF)) {
+			return describeDamage(err)
+		}
+		if err := handle(buffer[:count]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

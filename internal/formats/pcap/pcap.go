@@ -1,0 +1,141 @@
+// Package pcap extracts the TCP streams and the UDP datagrams of a packet capture, in the pcap or the pcapng format.
+package pcap
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/ip4defrag"
+	"github.com/gopacket/gopacket/layers"
+	"github.com/gopacket/gopacket/pcapgo"
+	"github.com/gopacket/gopacket/tcpassembly"
+)
+
+const (
+	// SignatureBytes is the length of the start of a file that IsCapture needs.
+	SignatureBytes    = 12
+	pcapngMagicNumber = "\n\r\r\n"
+	// A TCP segment or an IP fragment waits for its predecessors for reorderTimeout of captured time.
+	reorderTimeout = 10 * time.Second
+	// maxBufferedPages bounds the waiting segments. A page has about 2 KiB.
+	maxBufferedPages = 1 << 15
+)
+
+// The magic numbers of pcap, for times in microseconds and in nanoseconds, in both byte orders.
+var pcapMagicNumbers = []string{"\xa1\xb2\xc3\xd4", "\xd4\xc3\xb2\xa1", "\xa1\xb2\x3c\x4d", "\x4d\x3c\xb2\xa1"}
+
+// IsCapture reports whether head is the start of a packet capture.
+func IsCapture(head []byte) bool {
+	if len(head) < SignatureBytes {
+		return false
+	}
+	magicNumber, byteOrder := string(head[:4]), string(head[8:SignatureBytes])
+	return slices.Contains(pcapMagicNumbers, magicNumber) ||
+		magicNumber == pcapngMagicNumber && (byteOrder == "\x1a\x2b\x3c\x4d" || byteOrder == "\x4d\x3c\x2b\x1a")
+}
+
+// Flow is one direction of the traffic between two ports.
+type Flow struct{ hosts, ports gopacket.Flow }
+
+// FormatSender returns the IP address of the sender.
+func (f Flow) FormatSender() string { return f.hosts.Src().String() }
+
+// Handler receives the next part of a flow. The payload is valid only during the call.
+type Handler func(flow Flow, payload []byte)
+
+// Reader passes the payloads of a capture to a Handler: in order and without retransmissions for each TCP flow.
+type Reader struct {
+	packets     gopacket.ZeroCopyPacketDataSource
+	linkType    layers.LinkType
+	handle      Handler
+	fragments   *ip4defrag.IPv4Defragmenter
+	segments    *tcpassembly.Assembler
+	lastFlushAt time.Time
+}
+
+// NewReader reads the header of input.
+func NewReader(input *bufio.Reader, handle Handler) (*Reader, error) {
+	r := &Reader{
+		handle: handle, fragments: ip4defrag.NewIPv4Defragmenter(),
+		segments: tcpassembly.NewAssembler(tcpassembly.NewStreamPool(streamFactory{handle})),
+	}
+	r.segments.MaxBufferedPagesTotal = maxBufferedPages
+	magicNumber, err := input.Peek(len(pcapngMagicNumber))
+	if bytes.Equal(magicNumber, []byte(pcapngMagicNumber)) {
+		r.packets, err = pcapgo.NewNgReader(input, pcapgo.NgReaderOptions{WantMixedLinkType: true})
+	} else if err == nil {
+		var packets *pcapgo.Reader
+		if packets, err = pcapgo.NewReader(input); err == nil {
+			r.packets, r.linkType = packets, packets.LinkType()
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the header of the packet capture: %w", err)
+	}
+	return r, nil
+}
+
+// ReadPacket processes one packet. After the last one it returns io.EOF, or io.ErrUnexpectedEOF if the file is truncated.
+func (r *Reader) ReadPacket() error {
+	data, info, err := r.packets.ZeroCopyReadPacketData()
+	if err != nil {
+		r.segments.FlushAll()
+		return err
+	}
+	if len(info.AncillaryData) > 0 { // Each interface of a pcapng file has its own link type.
+		r.linkType, _ = info.AncillaryData[0].(layers.LinkType)
+	}
+	if info.Timestamp.Sub(r.lastFlushAt).Abs() > time.Second {
+		r.lastFlushAt = info.Timestamp
+		r.segments.FlushWithOptions(tcpassembly.FlushOptions{T: info.Timestamp.Add(-reorderTimeout)})
+		r.fragments.DiscardOlderThan(info.Timestamp.Add(-reorderTimeout))
+	}
+	packet := gopacket.NewPacket(data, r.linkType, gopacket.Lazy)
+	network := packet.NetworkLayer()
+	if network == nil {
+		return nil
+	}
+	switch transport := r.findTransportLayer(packet, info.Timestamp).(type) {
+	case *layers.TCP:
+		r.segments.AssembleWithTimestamp(network.NetworkFlow(), transport, info.Timestamp)
+	case *layers.UDP:
+		r.handle(Flow{network.NetworkFlow(), transport.TransportFlow()}, transport.Payload)
+	}
+	return nil
+}
+
+// findTransportLayer returns nil for a fragment that completes no valid datagram.
+func (r *Reader) findTransportLayer(packet gopacket.Packet, capturedAt time.Time) gopacket.TransportLayer {
+	fragment, isIPv4 := packet.NetworkLayer().(*layers.IPv4)
+	if !isIPv4 || fragment.NextLayerType() != gopacket.LayerTypeFragment {
+		return packet.TransportLayer()
+	}
+	datagram, err := r.fragments.DefragIPv4WithTimestamp(fragment, capturedAt)
+	if err != nil || datagram == nil {
+		return nil
+	}
+	return gopacket.NewPacket(datagram.Payload, datagram.NextLayerType(), gopacket.Lazy).TransportLayer()
+}
+
+type streamFactory struct{ handle Handler }
+
+func (f streamFactory) New(hosts, ports gopacket.Flow) tcpassembly.Stream {
+	return stream{Flow{hosts, ports}, f.handle}
+}
+
+type stream struct {
+	flow   Flow
+	handle Handler
+}
+
+func (s stream) Reassembled(segments []tcpassembly.Reassembly) {
+	for _, segment := range segments {
+		s.handle(s.flow, segment.Bytes)
+	}
+}
+
+func (stream) ReassemblyComplete() {}

@@ -1,0 +1,100 @@
+package acquisition
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+
+	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/formats/pcap"
+)
+
+// CaptureHeadBytes is the length of the start of a file that IsCapture needs, because it can start within a frame.
+const CaptureHeadBytes = 4 * c37118.MaxFrameBytes
+
+// IsCapture reports whether head is the start of a packet capture, or consists mostly of valid frames.
+func IsCapture(head []byte) bool {
+	if pcap.IsCapture(head) {
+		return true
+	}
+	if !bytes.Contains(head, []byte{0}) { // Text can contain a correct CRC by chance.
+		return false
+	}
+	var splitter c37118.Splitter
+	discardedBytes := splitter.Push(head, func(c37118.Frame) {})
+	return 2*(discardedBytes+splitter.Reset()) <= len(head)
+}
+
+// captureInput finds the frames of a capture.
+type captureInput struct {
+	// readFrames passes the next frames to handleFrame, or returns io.EOF.
+	readFrames func() error
+	// handleFrame reports whether the frame is imported. sender is empty unless the input is a packet capture.
+	handleFrame func(sender string, frame c37118.Frame) bool
+	flows       map[pcap.Flow]*captureFlow
+	isTruncated bool
+}
+
+// captureFlow is a byte stream that may consist of frames.
+type captureFlow struct {
+	sender                string
+	splitter              c37118.Splitter
+	discardedBytes        int
+	hasFrames, isImported bool
+}
+
+func newCaptureInput(input *bufio.Reader, handleFrame func(string, c37118.Frame) bool) (*captureInput, error) {
+	c := &captureInput{handleFrame: handleFrame, flows: map[pcap.Flow]*captureFlow{}}
+	if head, _ := input.Peek(pcap.SignatureBytes); !pcap.IsCapture(head) {
+		flow, buffer := &captureFlow{}, make([]byte, c37118.MaxFrameBytes)
+		c.flows[pcap.Flow{}] = flow
+		c.readFrames = func() error {
+			size, err := input.Read(buffer)
+			c.pushBytes(flow, buffer[:size])
+			return err
+		}
+		return c, nil
+	}
+	packets, err := pcap.NewReader(input, c.receivePayload)
+	c.readFrames = func() error {
+		err := packets.ReadPacket()
+		if c.isTruncated = errors.Is(err, io.ErrUnexpectedEOF); c.isTruncated { // The capturing program was interrupted.
+			return io.EOF
+		}
+		return err
+	}
+	return c, err
+}
+
+// receivePayload ignores the flows of other protocols, in which the search for frames is slow and finds false ones.
+func (c *captureInput) receivePayload(key pcap.Flow, payload []byte) {
+	flow := c.flows[key]
+	if flow == nil {
+		if !c37118.HasSyncWord(payload) {
+			return
+		}
+		flow = &captureFlow{sender: key.FormatSender()}
+		c.flows[key] = flow
+	}
+	if c.pushBytes(flow, payload); !flow.hasFrames && flow.discardedBytes > 0 {
+		delete(c.flows, key)
+	}
+}
+
+func (c *captureInput) pushBytes(flow *captureFlow, data []byte) {
+	flow.discardedBytes += flow.splitter.Push(data, func(frame c37118.Frame) {
+		flow.hasFrames = true
+		flow.isImported = c.handleFrame(flow.sender, frame) || flow.isImported
+	})
+}
+
+// countDiscardedBytes ends the imported flows, and counts their bytes that belong to no valid frame.
+func (c *captureInput) countDiscardedBytes() (byteCount int) {
+	for _, flow := range c.flows {
+		if flow.discardedBytes += flow.splitter.Reset(); flow.isImported {
+			byteCount += flow.discardedBytes
+		}
+	}
+	return byteCount
+}

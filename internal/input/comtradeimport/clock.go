@@ -1,0 +1,83 @@
+package comtradeimport
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// clock computes the times of consecutive samples. As the standard prescribes, sample rates take precedence over timestamps.
+type clock struct {
+	config *config
+	// sampleCount is the position of the last sample, counted from 1. It includes the samples that the numbers skip.
+	sampleCount, lastNumber int64
+	firstTimestamp          float64
+	// conflictingSample is the position of the first sample whose timestamp contradicts its rate, or 0.
+	conflictingSample int64
+
+	// The sample at anchorSample is anchorOffset nanoseconds after the start, and precedes those of the segment.
+	segmentIndex int
+	anchorSample int64
+	anchorOffset float64
+}
+
+// computeTime returns the time of next in Unix nanoseconds. rowNumber is its position in the file, counted from 1.
+func (c *clock) computeTime(next *sample, rowNumber int64) (int64, error) {
+	if err := c.advancePosition(next, rowNumber); err != nil {
+		return 0, err
+	}
+	offset := next.timestamp * c.config.tickNanoseconds
+	if len(c.config.segments) > 0 {
+		offset = c.computeRateOffset()
+		c.compareTimestamp(next.timestamp, offset)
+	} else if math.IsNaN(offset) {
+		return 0, fmt.Errorf("%w: there is neither a timestamp nor a sample rate", errMalformed)
+	}
+	if limit := float64(series.EndOfTime); !(math.Abs(offset) < limit && math.Abs(float64(c.config.startTime)+offset) < limit) {
+		return 0, fmt.Errorf("%w: the time is outside the years 1678 to 2261", errMalformed)
+	}
+	return c.config.startTime + int64(math.Round(offset)), nil
+}
+
+// advancePosition also detects a binary file of another layout, in which values are read as sample numbers.
+func (c *clock) advancePosition(next *sample, rowNumber int64) error {
+	step := next.number - c.lastNumber
+	if c.sampleCount == 0 {
+		step, c.anchorSample, c.firstTimestamp = rowNumber, 1, next.timestamp
+	} else if isWrapped := uint16(step) == 1 && next.number <= 1; isWrapped { // The recorder counts in 16 bits.
+		step = 1
+	}
+	if step < 1 {
+		return fmt.Errorf("%w: the sample number %d follows %d", errMalformed, next.number, c.lastNumber)
+	}
+	if limit := c.config.sampleCount; limit > 0 && step > limit-c.sampleCount {
+		return fmt.Errorf("%w: the sample number %d follows %d, in a record of %d samples", errMalformed, next.number, c.lastNumber, limit)
+	}
+	c.sampleCount, c.lastNumber = c.sampleCount+step, next.number
+	return nil
+}
+
+// computeRateOffset returns the nanoseconds from the start to the last sample, which follows its predecessor
+// by one period of its own rate.
+func (c *clock) computeRateOffset() float64 {
+	segments := c.config.segments
+	for ; c.segmentIndex+1 < len(segments) && c.sampleCount > segments[c.segmentIndex].endSample; c.segmentIndex++ {
+		endSample := max(segments[c.segmentIndex].endSample, 1)
+		c.anchorSample, c.anchorOffset = endSample, c.computeOffsetInSegment(endSample)
+	}
+	return c.computeOffsetInSegment(c.sampleCount)
+}
+
+func (c *clock) computeOffsetInSegment(position int64) float64 {
+	return c.anchorOffset + float64(position-c.anchorSample)*1e9/c.config.segments[c.segmentIndex].rate
+}
+
+// compareTimestamp ignores constant timestamps, which many recorders write.
+func (c *clock) compareTimestamp(timestamp, rateOffset float64) {
+	tick := c.config.tickNanoseconds
+	elapsed, period := (timestamp-c.firstTimestamp)*tick, 1e9/c.config.segments[c.segmentIndex].rate
+	if c.conflictingSample == 0 && elapsed != 0 && math.Abs(elapsed-rateOffset) > period/2+tick {
+		c.conflictingSample = c.sampleCount
+	}
+}

@@ -1,0 +1,136 @@
+package importfile
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/apache/arrow-go/v18/arrow/memory"
+	"github.com/parquet-go/parquet-go"
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/input/tableimport"
+	"github.com/phasordb/phasordb/series"
+)
+
+var exportedSchema = table.Schema{Columns: []table.Column{
+	{Name: "a/voltage"}, {Name: "a/trip", BitNames: []string{""}}, {Name: "a/word", BitNames: []string{9: "OPEN", 15: ""}},
+}}
+
+// buildRows returns rows of exportedSchema at 120 Hz. The second one has no voltage.
+func buildRows(rowCount int) series.Rows {
+	rows := series.Rows{Columns: make([]series.Cells, 3)}
+	for row := range rowCount {
+		rows.Times = append(rows.Times, noon+123+int64(row)*1e9/120)
+		for index, value := range []float64{float64(row) / 4, float64(row % 2), float64(row << 9 % 65536)} {
+			cells, isPresent := &rows.Columns[index], row != 1 || index != 0
+			if !isPresent {
+				value = math.NaN()
+			}
+			cells.Values, cells.Present = append(cells.Values, value), append(cells.Present, isPresent)
+		}
+	}
+	return rows
+}
+
+func exportTable(t testing.TB, format string, schema table.Schema, rows series.Rows) string {
+	var file strings.Builder
+	writer := table.Formats[format].NewWriter(&file, schema)
+	defer writer.Release()
+	require.NoError(t, writer.Write(t.Context(), rows))
+	require.NoError(t, writer.Finish())
+	return file.String()
+}
+
+func TestImportRestoresAnExportAndRejectsATruncatedOne(t *testing.T) {
+	for format, rowCount := range map[string]int{"arrow": 70_000, "parquet": 70_000, "comtrade": 400} {
+		rows := buildRows(rowCount)
+		file := exportTable(t, format, exportedSchema, rows)
+		result, err := importFiles(t, Options{}, "file", file)
+		require.NoError(t, err, format)
+		require.Empty(t, result.Warnings, format)
+		for index, column := range exportedSchema.Columns {
+			var expected series.Points
+			for row, timestamp := range rows.Times {
+				if cells := rows.Columns[index]; cells.IsPresent(row) {
+					expected.Times, expected.Values = append(expected.Times, timestamp), append(expected.Values, cells.Values[row])
+				}
+			}
+			require.Equal(t, expected, result.runs[column.Name].Points, "%s: %s", format, column.Name)
+		}
+		if format == "comtrade" {
+			require.Equal(t, result.runs["a/trip"].Points, result.runs["a/word/OPEN"].Points)
+			require.True(t, result.runs["a/trip"].IsBoolean)
+		}
+		_, err = importFiles(t, Options{}, "file", file[:len(file)-50])
+		require.Error(t, err, format)
+	}
+}
+
+func TestParquetDeviceThatStartsAfterTheFirstBatchGetsItsOwnStreams(t *testing.T) {
+	type reading struct {
+		Time   int64   `parquet:"time,timestamp(millisecond)"`
+		Device string  `parquet:"device,dict"`
+		Power  int32   `parquet:"power,decimal(2:9)"`
+		Status uint32  `parquet:"status"`
+		Trace  []int32 `parquet:"trace,list"`
+	}
+	const northRowCount = 60_000
+	var rows []reading
+	for index := range int64(northRowCount) {
+		rows = append(rows, reading{Time: noon/1e6 + index, Device: "north", Power: int32(index), Status: uint32(8000 + index%2)})
+	}
+	rows = append(rows, reading{Time: noon / 1e6, Device: "south"}, reading{noon / 1e6, "south", -125, math.MaxUint32, []int32{1}})
+	var file strings.Builder
+	require.NoError(t, parquet.Write(&file, rows, parquet.MaxRowsPerRowGroup(25_000)))
+	result, err := importFiles(t, Options{}, "file", file.String())
+	require.NoError(t, err)
+	require.EqualValues(t, 2*(northRowCount+1), result.Points)
+	require.Equal(t, series.Points{Times: []int64{noon, noon}, Values: []float64{0, -1.25}}, result.runs["south/power"].Points)
+	require.Equal(t, []float64{0, math.MaxUint32}, result.runs["south/status"].Points.Values)
+	require.Regexp(t, `"trace" was not imported.* replaced 2 values`, strings.Join(result.Warnings, " "))
+}
+
+func TestArrowFileAppliesTheTimeZoneOnlyToTimestampsWithoutOne(t *testing.T) {
+	for zone, expected := range map[string]string{"": "f -1000:50.5 v -1000:2", "Asia/Tokyo": "f 0:50.5 v 0:2"} {
+		schema := arrow.NewSchema([]arrow.Field{
+			{Name: "measured", Type: &arrow.TimestampType{Unit: arrow.Second, TimeZone: zone}},
+			{Name: "signal", Type: &arrow.DictionaryType{IndexType: arrow.PrimitiveTypes.Int8, ValueType: arrow.BinaryTypes.String}},
+			{Name: "value", Type: arrow.PrimitiveTypes.Float32, Nullable: true, Metadata: arrow.NewMetadata([]string{"unit"}, []string{"Hz"})},
+			{Name: "__index_level_0__", Type: arrow.PrimitiveTypes.Int64},
+		}, nil)
+		record, _, err := array.RecordFromJSON(memory.DefaultAllocator, schema, strings.NewReader(`[
+			{"measured": 1706788800, "signal": "f", "value": 50.5, "__index_level_0__": 4},
+			{"measured": 1706788800, "signal": "v", "value": 2, "__index_level_0__": 7},
+			{"measured": 1706788801, "signal": "f", "value": null, "__index_level_0__": 9}]`))
+		require.NoError(t, err)
+		var file strings.Builder
+		writer, err := ipc.NewFileWriter(&file, ipc.WithSchema(schema), ipc.WithLZ4())
+		require.NoError(t, err)
+		require.NoError(t, writer.Write(record))
+		require.NoError(t, writer.Close())
+		result, err := importFiles(t, Options{Table: tableimport.Options{Location: time.FixedZone("", 1)}}, "file", file.String())
+		require.NoError(t, err)
+		require.Equal(t, expected, result.formatPoints())
+		require.Equal(t, "Hz", result.runs["f"].Unit)
+	}
+}
+
+func TestOnlyBooleanColumnsGetTheKindBoolean(t *testing.T) {
+	var parquetFile strings.Builder
+	require.NoError(t, parquet.Write(&parquetFile, []struct {
+		Time, Count int64
+		Sag         bool
+	}{{noon, 1, true}}))
+	for _, file := range []string{parquetFile.String(), "Time,Count,Sag\n2024-02-01 12:00,1,True\n"} {
+		result, err := importFiles(t, Options{}, "file", file)
+		require.Equal(t, "Count 0:1 Sag 0:1\n", describeOutcome(result, err))
+		require.False(t, result.runs["Count"].IsBoolean)
+		require.True(t, result.runs["Sag"].IsBoolean)
+	}
+}

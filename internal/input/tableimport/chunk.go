@@ -1,0 +1,227 @@
+package tableimport
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/formats/columnar"
+	"github.com/phasordb/phasordb/internal/input/importer"
+	"github.com/phasordb/phasordb/series"
+)
+
+// streamRun is the points of one stream in a chunk. Its Name is that of the stream, without the prefix.
+type streamRun struct {
+	Column
+	key    string
+	points series.Points
+}
+
+func (r *streamRun) appendPoint(timestamp int64, value float64) {
+	r.points.Times, r.points.Values = append(r.points.Times, timestamp), append(r.points.Values, value)
+}
+
+// chunk is a run of whole rows, which is parsed independently of the others.
+type chunk struct {
+	layout      *layout
+	skipInvalid bool
+
+	// The input is either text or cells, and follows lineOffset lines.
+	text       []byte
+	cells      columnar.Batch
+	lineOffset int
+
+	// The state of parse.
+	parsers    []timeParser // Copies, because each caches the layout of its last date.
+	times      []int64      // Those of the current row, by parser.
+	key        []byte
+	keyOffsets map[string]int // The index in runs of the first run of each key.
+
+	// The results of parse.
+	runs        []streamRun // For each key, one for each element of layout.values.
+	batch       importer.Batch
+	first, last timedRow // Set only if the layout has a guard.
+	warnings    []string
+	err         error
+	done        chan struct{}
+}
+
+// parse sets the results, and reuses the memory of earlier ones.
+func (c *chunk) parse(appendRows func(*chunk) error) {
+	defer close(c.done)
+	c.parsers = slices.Clone(c.layout.times)
+	c.times = make([]int64, len(c.parsers))
+	c.keyOffsets = make(map[string]int, len(c.keyOffsets))
+	c.runs = c.runs[:0]
+	c.first, c.last = timedRow{}, timedRow{}
+	c.batch, c.warnings = importer.Batch{Runs: c.batch.Runs[:0]}, nil
+	c.err = appendRows(c)
+	for _, run := range c.runs {
+		c.batch.Runs = append(c.batch.Runs, importer.Run{
+			Name: run.Name, Unit: run.Unit, IsBoolean: run.isBoolean, Key: run.key, Points: run.points,
+		})
+	}
+}
+
+func (c *chunk) appendTextRows(separator rune) error {
+	rows := newRowReader(bytes.NewReader(c.text), separator)
+	rows.lineOffset = c.lineOffset
+	hasLineEnd := bytes.HasSuffix(c.text, []byte("\n")) || bytes.HasSuffix(c.text, []byte("\r"))
+	for {
+		next, err := rows.read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if next.line < c.layout.sample.data[0].line {
+			continue
+		}
+		if !hasLineEnd && rows.records.InputOffset() == int64(len(c.text)) {
+			return c.appendUnterminatedRow(next)
+		}
+		if err := c.appendRow(next); err != nil {
+			return err
+		}
+	}
+}
+
+// appendUnterminatedRow handles a last row without a line end. That is valid, but it is also what an
+// interrupted copy leaves, so the row is compared with those of the sample.
+func (c *chunk) appendUnterminatedRow(last row) error {
+	sample := c.layout.sample
+	others := slices.DeleteFunc(slices.Clone(sample.data), func(other row) bool { return other.line == last.line })
+	hasAsFewCells := func(other row) bool { return len(other.cells) <= len(last.cells) }
+	if !hasAsFewCells(sample.header) && !slices.ContainsFunc(others, hasAsFewCells) {
+		return c.rejectOrSkip(fmt.Errorf("line %d: the file is truncated: its last row has %d of %d cells and no line end",
+			last.line, len(last.cells), len(sample.header.cells)))
+	}
+	index := len(last.cells) - 1
+	isAsShort := func(other row) bool {
+		return !isMissing(other.cell(index)) && len(other.cell(index)) <= len(last.cell(index))
+	}
+	if len(others) > 0 && !slices.ContainsFunc(others, isAsShort) {
+		c.warnings = append(c.warnings, fmt.Sprintf("line %d has no line end, and its last cell %.64q is shorter than "+
+			"those above it; the file may be truncated", last.line, last.cell(index)))
+	}
+	return c.appendRow(last)
+}
+
+func (c *chunk) appendRow(row row) error {
+	if err := c.parseTimesAndKey(row); err != nil {
+		return c.handleInvalidRow(row, err)
+	}
+	if err := c.applyGuard(timedRow{row, c.times[0]}); err != nil {
+		return err
+	}
+	c.batch.RowCount++
+	offset := c.findOrAddKey(row)
+	return c.appendValues(row, c.runs[offset:offset+len(c.layout.values)])
+}
+
+// parseTimesAndKey sets c.times and c.key, or returns the reason why row is not a data row.
+func (c *chunk) parseTimesAndKey(row row) error {
+	if width := len(c.layout.sample.header.cells); len(row.cells) > width && slices.ContainsFunc(row.cells[width:], isNonBlank) {
+		return fmt.Errorf("the row has %d cells, the header has %d", len(row.cells), width)
+	}
+	for index := range c.parsers {
+		if len(c.parsers) > 1 && c.layout.isSeriesAbsent(row, index) {
+			c.times[index] = noTime
+			continue
+		}
+		timestamp, err := c.parsers[index].parse(row)
+		if err != nil {
+			return err
+		}
+		c.times[index] = timestamp
+	}
+	for index := range c.layout.keys {
+		if column := &c.layout.keys[index]; row.cell(column.index) == "" {
+			return fmt.Errorf("the key column %q is blank", column.Name)
+		}
+	}
+	c.key = appendKey(c.key[:0], row, c.layout.keys)
+	return importer.CheckEncoding(c.key)
+}
+
+// handleInvalidRow ignores the repeated header of concatenated files.
+func (c *chunk) handleInvalidRow(row row, cause error) error {
+	switch sample := c.layout.sample; {
+	case sample.repeatsPreamble(row):
+		return nil
+	case sample.resemblesHeader(row): // Skipping it would store the next rows in the wrong streams.
+		return fmt.Errorf("line %d: this header differs from that on line %d; import each part as a separate file",
+			row.line, sample.header.line)
+	default:
+		return c.rejectOrSkip(fmt.Errorf("line %d: %w", row.line, cause))
+	}
+}
+
+func (c *chunk) applyGuard(next timedRow) error {
+	if c.layout.guard == nil {
+		return nil
+	}
+	if err := c.layout.guard.checkRow(c.last, next); err != nil {
+		return err
+	}
+	if c.first.line == 0 {
+		c.first.copyFrom(next)
+	}
+	c.last.copyFrom(next)
+	return nil
+}
+
+// findOrAddKey returns the index in c.runs of the first run of c.key, which is the key of row.
+func (c *chunk) findOrAddKey(row row) int {
+	if offset := len(c.runs) - len(c.layout.values); offset >= 0 && c.runs[offset].key == string(c.key) {
+		return offset
+	}
+	if offset, exists := c.keyOffsets[string(c.key)]; exists {
+		return offset
+	}
+	key, offset := string(c.key), len(c.runs)
+	c.keyOffsets[key] = offset
+	for _, column := range c.layout.values {
+		c.runs = appendEmptyRun(c.runs, key, c.layout.describeStream(column, key, row))
+	}
+	return offset
+}
+
+// appendEmptyRun reuses the points of the element after the end of runs.
+func appendEmptyRun(runs []streamRun, key string, column Column) []streamRun {
+	runs = slices.Grow(runs, 1)[:len(runs)+1]
+	run := &runs[len(runs)-1]
+	run.Column, run.key = column, key
+	run.points.Times, run.points.Values = run.points.Times[:0], run.points.Values[:0]
+	return runs
+}
+
+func (c *chunk) appendValues(row row, runs []streamRun) error {
+	for index := range runs {
+		run := &runs[index]
+		if run.isNumeric {
+			if value, isPresent := c.cells.Columns[run.index].GetNumber(row.line - c.lineOffset - 1); isPresent {
+				run.appendPoint(c.times[run.parserIndex], value)
+			}
+			continue
+		}
+		cell := row.cell(run.index)
+		if cell == "" {
+			continue
+		}
+		value, ok, err := run.parseCell(cell, c.layout.decimalMark)
+		if ok {
+			run.appendPoint(c.times[run.parserIndex], value)
+		} else if err == nil && !isMissing(cell) {
+			err = c.rejectOrSkip(run.describeInvalidCell(cell, c.layout.decimalMark))
+		}
+		if err != nil {
+			return fmt.Errorf("line %d, column %q: %w", row.line, c.layout.values[index].Name, err)
+		}
+	}
+	return nil
+}
+
+func (c *chunk) rejectOrSkip(err error) error { return c.batch.RejectOrSkip(err, c.skipInvalid) }

@@ -1,0 +1,155 @@
+package tableimport
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestLongLayoutIsReadWithAnyNamesOrderAndSeparator(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	textIDs, numericIDs := [2]string{"north-1", "PPA:7"}, [2]string{"4", "009"}
+	for name, idPairs := range map[string][][2]string{
+		"ID": {textIDs, numericIDs}, "DeviceID": {textIDs, numericIDs, {"1.1", "1.10"}, {"7", "A1"}},
+		"pmu": {textIDs, numericIDs}, "Station No.": {numericIDs}, "point_tag": {textIDs}, "Channel": {textIDs, numericIDs},
+		"Bay Nr": {numericIDs}, "Messstelle": {textIDs}, "Unit": {textIDs, numericIDs},
+	} {
+		for _, ids := range idPairs {
+			for _, rowOrder := range [][]int{{0, 1, 2, 3, 4, 5}, {0, 3, 1, 4, 2, 5}} {
+				rows := [][]string{{"Timestamp", name, "f", "v"}}
+				for _, index := range rowOrder {
+					frequency, voltage := fmt.Sprint(index, ".5"), fmt.Sprint(230+index)
+					rows = append(rows, []string{fmt.Sprint("@", index%3), ids[index/3], frequency, voltage})
+				}
+				columnOrder, separator := random.Perm(4), []string{",", ";", "\t"}[random.IntN(3)]
+				fIndex, vIndex := slices.Index(columnOrder, 2), slices.Index(columnOrder, 3)
+				columnOrder[min(fIndex, vIndex)], columnOrder[max(fIndex, vIndex)] = 2, 3 // Streams are listed in column order.
+				var text strings.Builder
+				for _, row := range rows {
+					for _, index := range columnOrder {
+						text.WriteString(row[index] + separator)
+					}
+					text.WriteString("|")
+				}
+				checkPoints(t, text.String(), Options{}, fmt.Sprintf(
+					"%[1]s/f 0:0.5 1000:1.5 2000:2.5 %[1]s/v 0:230 1000:231 2000:232 "+
+						"%[2]s/f 0:3.5 1000:4.5 2000:5.5 %[2]s/v 0:233 1000:234 2000:235", ids[0], ids[1]))
+			}
+		}
+	}
+}
+
+func TestKeyColumnsAreDetected(t *testing.T) {
+	for name, test := range map[string][2]string{
+		"distinct times":   {"t,Signal,Value|@0,a,1|@1,b,2|@2,a,3", "a 0:1 2000:3 b 1000:2"},
+		"later block":      {"t,Device ID,f|@0,4,1|@1,4,2|@2,9,3", "4/f 0:1 1000:2 9/f 2000:3"},
+		"IDs as floats":    {"t,PMU,f|@0,4.0,1|@0,10.0,2", "4/f 0:1 10/f 0:2"},
+		"skewed clocks":    {"t,PMU,f|@0,4,1|@0.1,9,2|@1,4,3", "4/f 0:1 1000:3 9/f 100:2"},
+		"alternating text": {"t,Ort,Value|@0,a,1|@1,b,2|@2,a,3|@3,b,4", "a 0:1 2000:3 b 1000:2 3000:4"},
+		"one time":         {"t,ID,Value|@0,1,5.5|@0,2,6.5|@0,3,7.5", "1 0:5.5 2 0:6.5 3 0:7.5"},
+		"shifted blocks":   {"t,Ort,f|@0,a,1|@2,a,2|@4,a,3|@1,b,4|@3,b,5|@5,b,6", "a/f 0:1 2000:2 4000:3 b/f 1000:4 3000:5 5000:6"},
+		"two keys":         {"t,pmu,Größe,Value|@0,1,f,1|@0,1,v,2|@0,2,f,3|@0,2,v,4", "1/f 0:1 1/v 0:2 2/f 0:3 2/v 0:4"},
+		"constant device":  {"t,Device,Signal,Value|@0,x,f,1|@0,x,v,2", "x/f 0:1 x/v 0:2"},
+		"quality":          {"t,Tag,Value,Quality|@0,a,1,192|@0,b,2,0", "a 0:1 a/Quality 0:192 b 0:2 b/Quality 0:0"},
+		"unit first":       {"t,Unit,Größe,Value|@0,Hz,f,1|@0,V,v,2", "f 0:1 v 0:2"},
+		"query output":     {"name,time,value|'=a/b,@0,1|c,@0,2", "=a/b 0:1 c 0:2"},
+		"row IDs and key":  {"id,t,Tag,Value|1,@0,a,5|2,@0,b,6|3,@1,a,7", "a/id 0:1 1000:3 a 0:5 1000:7 b/id 0:2 b 0:6"},
+
+		"one device":      {"t,TermID,f|@0,1,5|@1,1,6", "TermID 0:1 1000:1 f 0:5 1000:6"},
+		"one signal":      {"t,Signal,Value|@0,a,5|@1,a,6", "Value 0:5 1000:6"},
+		"row IDs":         {"ID,t,f|17,@0,5|19,@1,6|20,@2,7", "ID 0:17 1000:19 2000:20 f 0:5 1000:6 2000:7"},
+		"integer signal":  {"t,Signal,f|@0,4,5|@1,9,6|@2,4,7", "Signal 0:4 1000:9 2000:4 f 0:5 1000:6 2000:7"},
+		"noisy integers":  {"t,Phase,f|@0,1,|@0,2,|@1,3,|@1,4,|@2,5,|@2,1,7", "Phase 0:1 0:2 1000:3 1000:4 2000:5 2000:1 f 2000:7"},
+		"named events":    {"t,Name,f|@0,start,1|@1,sag,2", "f 0:1 1000:2"},
+		"changing text":   {"t,Breaker,f|@0,open,5|@1,closed,6|@2,open,7", "f 0:5 1000:6 2000:7"},
+		"sparse tag":      {"t,f,Tag|@0,1,|@1,2,sag|@2,3,|@3,4,swell|@4,5,", "f 0:1 1000:2 2000:3 3000:4 4000:5"},
+		"flagged repeats": {"t,Status,f|@0,0,1|@1,0,2|@0,16,3|@1,16,4", "Status 0:0 1000:0 0:16 1000:16 f 0:1 1000:2 0:3 1000:4"},
+	} {
+		t.Run(name, func(t *testing.T) { checkPoints(t, test[0], Options{}, test[1]) })
+	}
+}
+
+func TestUndecidedKeyColumnIsNamedAndFlagsDecideIt(t *testing.T) {
+	const text = "t,Gerät,f|@0,4,1.5|@0,9,2.5|@1,4,3.5|@1,9,4.5"
+	checkError(t, text, Options{}, `--key-column "Gerät", and otherwise --wide`)
+	checkPoints(t, text, Options{KeyColumns: []string{"Gerät"}}, "4/f 0:1.5 1000:3.5 9/f 0:2.5 1000:4.5")
+	checkPoints(t, text, Options{IsWide: true}, "Gerät 0:4 0:9 1000:4 1000:9 f 0:1.5 0:2.5 1000:3.5 1000:4.5")
+	checkError(t, text, Options{KeyColumns: []string{"x"}}, `--key-column "x": the header on line 1 has no such column`)
+	checkError(t, "t,ID,f|@0,1,1|@1,2,1|@2,3,1|@3,1,1|@4,2,1|@5,3,1", Options{}, `column "ID" can number the rows`)
+	checkError(t, "t,Tag,Value|@0,a,1|@0,b,2|@1,,3", Options{}, `line 4: the key column "Tag" is blank`)
+	checkError(t, "t,Tag,Value|@0,a,1|@0,S\xfcd,2", Options{}, "--encoding")
+}
+
+func TestColumnOfStatesDoesNotSplitTheStreams(t *testing.T) {
+	for _, text := range []string{
+		"t,Relay,Value|@0,CLOSED,5|@1,OPEN,6|@2,CLOSED,7|@3,CLOSED,8",
+		"t,PMU,Value|@0,Locked,5|@1,Locked,6|@2,Unlocked,7|@3,Locked,8",
+		"t,Sensor,Value|@0,OK,5|@1,OK,6|@2,E17,7|@3,OK,8",
+		"t,Trend,Value|@0,up,5|@1,down,6|@2,up,7|@3,down,8",
+		"t,Clock Source,Value|@0,GPS,5|@1,PTP,6|@2,GPS,7|@3,PTP,8",
+	} {
+		checkPoints(t, text, Options{}, "Value 0:5 1000:6 2000:7 3000:8")
+	}
+	checkPoints(t, "t,Signal,Value|@0,high,5|@0,low,6|@1,high,7|@1,low,8", Options{}, "high 0:5 1000:7 low 0:6 1000:8")
+}
+
+func TestAmbiguousKeyWithoutOverlappingTimesIsAnError(t *testing.T) {
+	for name, text := range map[string]string{
+		"Station":     "t,Station,f|@0,410,5|@1,410,6|@2,412,7|@3,410,8",
+		"Tag":         "t,Tag,f|@0,before,5|@1,before,6|@2,after,7|@3,after,8",
+		"Measurement": "t,Measurement,f|@0,M1,5|@1,M2,6|@2,M3,7",
+	} {
+		checkError(t, text, Options{}, fmt.Sprintf("--key-column %q, and otherwise --wide", name))
+	}
+	checkPoints(t, "t,Station,f|@0,a,5|@1,a,6|@2,b,7", Options{}, "a/f 0:5 1000:6 b/f 2000:7")
+}
+
+func TestStatusSignalHasItsOwnRadix(t *testing.T) {
+	const text = "t,Signal,Value|@0,f,50.5|@0,north status,21e0"
+	checkError(t, text, Options{}, `--radix "north status=16"`)
+	checkPoints(t, text, Options{Radixes: map[string]int{"north status": 16}}, "f 0:50.5 north status 0:8672")
+}
+
+func TestSignalsGetTheirOwnUnits(t *testing.T) {
+	reader, err := NewCSVReader(strings.NewReader(expandFile("t,Signal,Value,Unit|@0,f,1,Hz|@0,v [kV],2,|@0,i,3,A")), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch, err := reader.Read()
+	runs := batch.Runs
+	if err != nil || len(runs) != 3 || runs[0].Unit != "Hz" || runs[1].Unit != "kV" || runs[2].Unit != "A" {
+		t.Errorf("got %+v, %v, expected the units Hz, kV and A", runs, err)
+	}
+}
+
+func TestDeviceThatStartsAfterTheSampleIsFoundOrStopsTheImport(t *testing.T) {
+	const blockRowCount = 2 * sampleRowCount
+	padding := strings.Repeat(" ", sampleBytes/blockRowCount)
+	var rows strings.Builder
+	for index := range blockRowCount + 100 {
+		fmt.Fprintf(&rows, "%d,%d,0.5%s\n", noon+int64(index%blockRowCount), 4+index/blockRowCount, padding)
+	}
+	text := "t,DeviceID,f\n" + rows.String()
+	_, summary, err := readStreams(text, Options{File: io.NewSectionReader(strings.NewReader(text), 0, int64(len(text)))})
+	if err != nil || summary.Streams != 2 || summary.Points != blockRowCount+100 {
+		t.Errorf("a seekable file gave %+v, %v, expected %d points in 2 streams", summary, err, blockRowCount+100)
+	}
+	checkError(t, text, Options{}, `line 2002: column "DeviceID" changes from "4" to "5"`)
+	checkError(t, "t,Gerät,f\n"+rows.String(), Options{}, `line 2002: the time does not advance and column "Gerät" changes`)
+}
+
+func TestMoreSignalsThanSampleRowsAreRead(t *testing.T) {
+	const signalCount = 3 * sampleRowCount
+	var text strings.Builder
+	text.WriteString("t,ID,Value\n")
+	for index := range 2 * signalCount {
+		fmt.Fprintf(&text, "%d,%d,0.5\n", noon+int64(index/signalCount), index%signalCount)
+	}
+	_, summary, err := readStreams(text.String(), Options{})
+	if err != nil || summary.Streams != signalCount || summary.Points != 2*signalCount {
+		t.Errorf("got %+v, %v, expected 2 points in each of %d streams", summary, err, signalCount)
+	}
+}

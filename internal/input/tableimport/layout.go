@@ -1,0 +1,242 @@
+package tableimport
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"sort"
+	"strings"
+	"unicode"
+
+	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/internal/input/importer"
+)
+
+var (
+	unitPattern        = regexp.MustCompile(`\[([^\[\]]+)\]$|\(([^()]+)\)$`)
+	genericNamePattern = regexp.MustCompile(`(?i)^_?(?:value|val|reading) *(?:[(\[].*[)\]])?$`)
+	// A column of cells such as "1.5 V" or "(1.5)" is an error, and not text to ignore.
+	decoratedNumberPattern = regexp.MustCompile(`^[-+(]?\d+([.,]\d+\D{1,6}|[ %°)]\D{0,5})$`)
+)
+
+// Column is a column of a file.
+type Column struct {
+	Name string
+	// Unit is the text in brackets at the end of Name, if there is any.
+	Unit string
+
+	index       int
+	parserIndex int  // The element of layout.times that gives the times of the values.
+	radix       int  // 10, 16, ambiguousRadix or presumedDecimal.
+	isGeneric   bool // The name is one such as "Value", which adds nothing to a key.
+	isNumeric   bool // The cells are numbers in a columnar file, and need no parsing.
+	isBoolean   bool
+}
+
+// layout is the structure of a file.
+type layout struct {
+	sample      sample
+	times       []timeParser // More than one if each series has its own time column.
+	decimalMark string
+	radixes     map[string]int
+	values      []Column
+	texts       []Column
+	keys        []Column  // None in the wide layout.
+	unitIndex   int       // The column with the unit of each key, or -1.
+	guard       *keyGuard // May be nil.
+}
+
+// detectLayout analyzes the first rows of a file.
+func detectLayout(survey survey, options Options) (*layout, error) {
+	rows, err := readRows(survey.head, survey.separator, sampleRowCount)
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) < 2 {
+		return nil, errors.New("expected a header row and at least one data row")
+	}
+	timeIndexes, err := findTimeColumns(rows, options.TimeColumn)
+	if err != nil {
+		return nil, err
+	}
+	result := &layout{decimalMark: options.DecimalMark, radixes: options.Radixes, unitIndex: -1}
+	if result.sample, err = newSample(rows, timeIndexes[0]); err != nil {
+		return nil, err
+	}
+	if result.times, err = newTimeParsers(result.sample, timeIndexes, options); err != nil {
+		return nil, err
+	}
+	if err := result.classifyColumns(options); err != nil {
+		return nil, err
+	}
+	if err := result.selectKeys(survey, options); err != nil {
+		return nil, err
+	}
+	if err := result.checkColumns(options); err != nil {
+		return nil, err
+	}
+	if result.decimalMark == "" {
+		result.decimalMark, err = detectDecimalMark(result.sample.data, result.values)
+	}
+	for index := range result.times {
+		result.times[index].decimalMark = result.decimalMark
+	}
+	return result, err
+}
+
+// classifyColumns sets the values and the texts.
+func (l *layout) classifyColumns(options Options) error {
+	header, data := l.sample.header, l.sample.data
+	indexes := map[string]int{}
+	for _, column := range l.sample.listColumns(options.Exclude) {
+		index := column.index
+		column.parserIndex = l.findParser(index)
+		if l.times[column.parserIndex].usesColumn(index) {
+			continue
+		}
+		if column.radix = options.Radixes[column.Name]; column.radix == 0 {
+			column.radix = detectRadix(column, data)
+		}
+		var valueCount, textCount int
+		for _, row := range data {
+			if cell := row.cell(index); isValue(cell) || decoratedNumberPattern.MatchString(cell) {
+				valueCount++
+			} else if !isMissing(cell) {
+				textCount++
+			}
+		}
+		switch earlier, isRepeated := indexes[column.Name]; {
+		case textCount > 0 && valueCount == 0 && column.radix != 16:
+			l.texts = append(l.texts, column)
+			continue
+		case column.Name == "" && index == 0 && valueCount > 0 && isRowNumbers(data):
+			continue
+		case column.Name == "" && valueCount > 0:
+			return fmt.Errorf("line %d: column %d has values but no name; add a name, or pass --exclude ''", header.line, index+1)
+		case column.Name == "":
+			continue
+		case isRepeated:
+			return fmt.Errorf("line %d: columns %d and %d are both named %q", header.line, earlier+1, index+1, column.Name)
+		}
+		if err := importer.CheckEncoding([]byte(column.Name)); err != nil {
+			return fmt.Errorf("line %d: %w", header.line, err)
+		}
+		column.Unit, column.isBoolean = findUnit(column.Name), isBoolean(l.sample.findFirstCell(index))
+		column.isGeneric = genericNamePattern.MatchString(column.Name) && !l.hasGenericColumn()
+		indexes[column.Name] = index
+		l.values = append(l.values, column)
+	}
+	return nil
+}
+
+// findParser returns the index in l.times of the last time column up to columnIndex, or 0.
+func (l *layout) findParser(columnIndex int) int {
+	count := sort.Search(len(l.times), func(index int) bool { return l.times[index].index > columnIndex })
+	return max(count-1, 0)
+}
+
+// checkColumns rejects options that name no column, and a file without values.
+func (l *layout) checkColumns(options Options) error {
+	for _, name := range options.Exclude {
+		if _, err := l.sample.findColumn("--exclude", name); err != nil {
+			return err
+		}
+	}
+	for name := range options.Radixes {
+		if len(l.keys) == 0 && !l.hasValueColumn(name) {
+			return fmt.Errorf("--radix %q: the header on line %d has no such column of values", name, l.sample.header.line)
+		}
+	}
+	if len(l.values) == 0 {
+		return fmt.Errorf("line %d: no column other than the time contains numbers", l.sample.header.line)
+	}
+	return nil
+}
+
+func (l *layout) hasGenericColumn() bool {
+	return slices.ContainsFunc(l.values, func(column Column) bool { return column.isGeneric })
+}
+
+func (l *layout) hasValueColumn(name string) bool {
+	return slices.ContainsFunc(l.values, func(column Column) bool { return column.Name == name })
+}
+
+// isSeriesAbsent reports whether row has neither a time nor a value for an element of l.times.
+func (l *layout) isSeriesAbsent(row row, parserIndex int) bool {
+	end := len(row.cells)
+	if parserIndex+1 < len(l.times) {
+		end = l.times[parserIndex+1].index
+	}
+	for index := l.times[parserIndex].index; index < end; index++ {
+		if !isMissing(row.cell(index)) {
+			return false
+		}
+	}
+	return parserIndex > 0 || l.values[0].index > l.times[0].index
+}
+
+// describeStream returns column with the name, the unit and the radix of its stream for key, which is that of row.
+func (l *layout) describeStream(column Column, key string, row row) Column {
+	if len(l.keys) == 0 {
+		return column
+	}
+	stream := column
+	stream.Name = cleanName(key)
+	if column.isGeneric {
+		stream.isBoolean = column.isBoolean && column.isNumeric || isBoolean(row.cell(column.index))
+		stream.Unit = cmp.Or(findUnit(stream.Name), column.Unit)
+		if l.unitIndex >= 0 && !isMissing(row.cell(l.unitIndex)) {
+			stream.Unit = row.cell(l.unitIndex)
+		}
+		if column.radix == 10 && l.radixes[column.Name] == 0 && wordNamePattern.MatchString(key) {
+			stream.radix = presumedDecimal
+		}
+	} else {
+		stream.Name += "/" + column.Name
+	}
+	stream.radix = cmp.Or(l.radixes[stream.Name], stream.radix)
+	return stream
+}
+
+// findUnit returns the text in brackets at the end of name, or "".
+func findUnit(name string) string {
+	if !strings.ContainsAny(name, ")]") {
+		return ""
+	}
+	if match := unitPattern.FindStringSubmatch(name); match != nil && match[1] != "-" {
+		return match[1] + match[2]
+	}
+	return ""
+}
+
+// cleanName converts a cell to a part of a stream name.
+func cleanName(cell string) string {
+	return textformat.UnescapeCell(strings.Join(strings.FieldsFunc(cell, isLineBreak), " "))
+}
+
+// normalizeName keeps the letters, in lower case, and the digits of a name, so that "Device ID" equals "device_id".
+func normalizeName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsLetter(character) || unicode.IsDigit(character) {
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, name)
+}
+
+func isLineBreak(character rune) bool {
+	return character == '\n' || character == '\r' || character == '\t'
+}
+
+// isRowNumbers reports whether the first column is the index that pandas and R write.
+func isRowNumbers(data []row) bool {
+	first, _ := parseValue(data[0].cell(0), ".")
+	for offset, row := range data {
+		if number, _ := parseValue(row.cell(0), "."); number != first+float64(offset) {
+			return false
+		}
+	}
+	return first == 0 || first == 1
+}

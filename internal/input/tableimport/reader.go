@@ -1,0 +1,128 @@
+// Package tableimport reads CSV, Parquet and Arrow tables as people and exporters save them: in the wide layout, with
+// one column for each stream, or in the long layout, in which key columns name the device or signal of each row.
+// Where a file is ambiguous, it returns an error that names the line, the value and the option that resolves it.
+package tableimport
+
+import (
+	"cmp"
+	"io"
+	"maps"
+	"runtime"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/internal/input/importer"
+)
+
+// maxPendingChunks bounds the memory and the processors of a Reader.
+const maxPendingChunks = 12
+
+// Options overrides detection. The zero value detects everything.
+type Options struct {
+	Separator   rune
+	DecimalMark string // "." or ",".
+	Encoding    string // For a file without a byte order mark. The default is UTF-8.
+	TimeColumn  string // A name, or a number that starts at 1.
+	// TimeUnit and TimeOrigin (Unix nanoseconds) apply to numeric times. The default origin
+	// is 1970-01-01, or 0001-01-01 for the unit Tick.
+	TimeUnit   time.Duration
+	TimeOrigin *int64
+	Subsecond  *Subsecond
+	// DateOrder and Location apply to dates.
+	DateOrder textformat.DateOrder
+	Location  *time.Location
+	Exclude   []string // Names of columns to ignore.
+	// KeyColumns names the columns that identify the device or signal of a row.
+	KeyColumns []string
+	// IsWide turns off the detection of key columns and of a Subsecond.
+	IsWide bool
+	// Radixes maps the name of a column, or of a stream without its prefix, to 10 or 16.
+	Radixes map[string]int
+	// SkipInvalid counts malformed cells and rows instead of failing.
+	SkipInvalid bool
+
+	// File, if not nil, has the content of the input. It lets detection find keys that first differ late in the file.
+	File *io.SectionReader
+}
+
+// Reader is the importer.Source of a table. It parses several chunks at once.
+type Reader struct {
+	// loadChunk sets the input of the next chunk, or returns io.EOF. appendRows parses that input.
+	loadChunk, appendRows func(*chunk) error
+
+	sourceError error
+	layout      *layout
+	options     Options
+	lastRow     timedRow
+	pending     []*chunk // In file order.
+	spare       *chunk   // The last result of Read.
+
+	unusedRadixes map[string]int // The elements of Options.Radixes that have named no stream.
+	warnings      []string
+}
+
+// NewCSVReader detects the layout of input.
+func NewCSVReader(input io.Reader, options Options) (*Reader, error) {
+	source, survey, err := openRows(input, options)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := newReader(survey, options)
+	if err != nil {
+		return nil, err
+	}
+	reader.loadChunk = func(next *chunk) (err error) {
+		next.text, next.lineOffset, err = source.appendChunk(next.text[:0])
+		return err
+	}
+	reader.appendRows = func(next *chunk) error { return next.appendTextRows(source.separator) }
+	return reader, nil
+}
+
+func newReader(survey survey, options Options) (*Reader, error) {
+	layout, err := detectLayout(survey, options)
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{layout: layout, options: options, unusedRadixes: maps.Clone(options.Radixes)}, nil
+}
+
+// Read implements importer.Source. A blank cell yields no point.
+func (r *Reader) Read() (importer.Batch, error) {
+	for r.sourceError == nil && len(r.pending) < min(2*runtime.GOMAXPROCS(0), maxPendingChunks) {
+		r.sourceError = r.startChunk()
+	}
+	if len(r.pending) == 0 {
+		return importer.Batch{}, r.sourceError
+	}
+	next := r.pending[0]
+	r.pending, r.spare = r.pending[1:], next
+	<-next.done
+	var boundaryError error
+	if next.first.line > 0 {
+		boundaryError = r.layout.guard.checkRow(r.lastRow, next.first)
+		r.lastRow = next.last
+	}
+	if err := cmp.Or(boundaryError, next.err); err != nil {
+		return importer.Batch{}, err
+	}
+	r.warnings = append(r.warnings, next.warnings...)
+	for _, run := range next.batch.Runs {
+		delete(r.unusedRadixes, run.Name)
+	}
+	return next.batch, nil
+}
+
+func (r *Reader) startChunk() error {
+	next := r.spare
+	if r.spare = nil; next == nil {
+		next = &chunk{layout: r.layout, skipInvalid: r.options.SkipInvalid}
+	}
+	if err := r.loadChunk(next); err != nil {
+		return err
+	}
+	next.done = make(chan struct{})
+	r.pending = append(r.pending, next)
+	go next.parse(r.appendRows)
+	return nil
+}
