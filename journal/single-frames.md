@@ -81,6 +81,19 @@ It halves the messages and saves 25 to 35% of the CPU time, for 0.33 to 0.38 M p
 
 It is the first thing to restore where CPU time or packets matter more than latency. It was not measured on separate machines.
 
+## Against the first release
+
+The commits ran alternately, with `--duration 8s`. Steal time in `fleet-crash` was 4.0, 0.7 and 1.5 cores for the release, and 0.3 to 0.6 for the other.
+
+| Measure | `89c00c8` | With the blocking loop, as in `c5970a4` |
+| --- | --- | --- |
+| `fleet-crash`: write stall, ms | 167, 77, 98 | 78, 118, 90 |
+| p50, ms | 13.7, 7.1, 8.3 | 7.0, 7.5, 8.4 |
+| `peer`: M points/s | 67.9, 64.0, 64.6 | 66.6, 68.5, 62.7 |
+| M points for each CPU second | 8.07, 8.63, 8.21 | 7.83, 8.46, 7.54 |
+
+`peer` still costs 2 to 8% more CPU time than in the release, mostly in the nodes. Their profiles show no single cause.
+
 ## Other stores on single frames
 
 The load was 8 senders of 5,000 streams at 120 Hz, one frame in each request, open loop for 10 s. Each store ran once, as one process on 16 cores without
