@@ -2,10 +2,12 @@ package httpapi
 
 import (
 	"context"
+	"mime"
 	"net/http"
 	"time"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
 	"github.com/phasordb/phasordb/internal/platform/timeslice"
 )
@@ -13,7 +15,12 @@ import (
 const maxUnconfinedBytes = 128 << 10
 
 func (a *api) handleWrite(response http.ResponseWriter, request *http.Request) error {
-	pointCount, err := a.writeBody(response, request, parseWriteRequest)
+	parse := parseWriteRequest
+	mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")) // Any other type, or none, means JSON.
+	if mediaType == table.Formats["arrow"].MediaType {
+		parse = parseArrowRequest
+	}
+	pointCount, err := a.writeBody(response, request, parse)
 	if err == nil {
 		httpreply.WriteJSON(response, http.StatusOK, map[string]int{"point_count": pointCount})
 	}
