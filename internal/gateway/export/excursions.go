@@ -8,16 +8,11 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/gateway/quantity"
-	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/series"
 )
 
-const (
-	// nominalWindowCount bounds the windows from which the nominal value of a stream is estimated.
-	nominalWindowCount = 32
-	// excursionWorkerCount is the number of concurrent searches if each stream needs its own.
-	excursionWorkerCount = 32
-)
+// nominalWindowCount bounds the windows from which the nominal value of a stream is estimated.
+const nominalWindowCount = 32
 
 func (r *Request) writeExcursions(ctx context.Context) error {
 	threshold, err := r.parseThreshold()
@@ -127,11 +122,7 @@ func (r *Request) scanExcursions(ctx context.Context, data dataset, threshold se
 	if data.quantities == nil {
 		return r.Client.ScanExcursions(ctx, data.listInputIDs(), data.interval, threshold)
 	}
-	workerCount := max(budget.ScaleBatch(ctx, excursionWorkerCount), 1)
-	if len(data.quantities) > 1 {
-		ctx = budget.WithShortage(ctx) // Concurrent scans share the memory of one.
-	}
-	return prefetchScans(ctx, len(data.quantities), workerCount, func(ctx context.Context, index int) iter.Seq2[[]series.Excursion, error] {
+	return prefetchScans(ctx, len(data.quantities), func(ctx context.Context, index int) iter.Seq2[[]series.Excursion, error] {
 		scaled := threshold
 		if nominals != nil {
 			scaled.Value *= nominals[index]

@@ -5,7 +5,10 @@ import (
 	"iter"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/platform/budget"
 )
+
+const maxConcurrentScans = 16
 
 // concatenateScans yields the parts of each of streamCount scans in turn. An error is the last element.
 func concatenateScans[T any](streamCount int, open func(index int) iter.Seq2[T, error]) iter.Seq2[client.Part[T], error] {
@@ -20,12 +23,16 @@ func concatenateScans[T any](streamCount int, open func(index int) iter.Seq2[T, 
 	}
 }
 
-// prefetchScans is concatenateScans with up to workerCount scans in progress. A scan must not reuse its parts.
-func prefetchScans[T any](ctx context.Context, streamCount, workerCount int, open func(ctx context.Context, index int) iter.Seq2[T, error],
+// prefetchScans is concatenateScans with several scans in progress. A scan must not reuse its parts.
+func prefetchScans[T any](ctx context.Context, streamCount int, open func(ctx context.Context, index int) iter.Seq2[T, error],
 ) iter.Seq2[client.Part[T], error] {
 	type result struct {
 		data T
 		err  error
+	}
+	workerCount := max(budget.ScaleBatch(ctx, maxConcurrentScans), 1)
+	if streamCount > 1 {
+		ctx = budget.WithShortage(ctx) // Concurrent scans share the memory of one.
 	}
 	return func(yield func(client.Part[T], error) bool) {
 		ctx, cancel := context.WithCancel(ctx)

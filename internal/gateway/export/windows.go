@@ -33,7 +33,7 @@ func (r *Request) parseMean(data dataset) (quantity.Mean, error) {
 
 func (r *Request) scanWindows(ctx context.Context, data dataset, grid quantity.WindowGrid, mean quantity.Mean) windowParts {
 	if data.quantities != nil {
-		return concatenateScans(len(data.quantities), func(index int) iter.Seq2[[]series.Window, error] {
+		return prefetchScans(ctx, len(data.quantities), func(ctx context.Context, index int) iter.Seq2[[]series.Window, error] {
 			return data.reader.ScanWindows(ctx, data.quantities[index], grid, mean)
 		})
 	}

@@ -92,9 +92,9 @@ func BenchmarkQuantities(b *testing.B) {
 		{"Power", `raw?quantity=real_power("@/0/A", phasor("@/0/B.magnitude" / 50, "@/0/B.angle"))&format=arrow`},
 		{"Sequence", `raw?quantity=magnitude(positive_sequence("@/0/A", "@/0/B", "@/0/C"))&format=arrow`},
 		{"Resampling", `join?prefix=@/0/A&rate=50&format=arrow`},
-		{"ArithmeticMean", `windows?stream=@/0/A.angle&max_windows=2000&mean=arithmetic`},
-		{"AutoMean", `windows?stream=@/0/A.angle&max_windows=2000`},
-		{"CircularMean", `windows?stream=@/0/A.angle&max_windows=2000&mean=circular`},
+		{"ArithmeticMean", `windows?stream=@/0/A.angle&width=20s&mean=arithmetic`},
+		{"AutoMean", `windows?stream=@/0/A.angle&width=20s`},
+		{"CircularMean", `windows?stream=@/0/A.angle&width=20s&mean=circular`},
 	} {
 		for _, prefix := range []string{"second", "day"} {
 			timeQuery(test[0]+"/"+prefix, strings.ReplaceAll(test[1], "@", prefix))
