@@ -55,6 +55,18 @@ func (c benchmarkCluster) load(b *testing.B, prefix string, streamCount, frameCo
 		streams[index].Tags = map[string]string{"unit": []string{"V", "A", "deg", "Hz"}[index%4], "device": fmt.Sprint(index / 20)}
 		ids = append(ids, streams[index].ID)
 	}
+	c.writeFrames(b, streams, frameCount, func(values []float64, _ int) []float64 {
+		for index := range levels {
+			levels[index] += (rand.Float32() - 0.5) / 10
+			values = append(values, float64(levels[index]))
+		}
+		return values
+	})
+	return ids
+}
+
+// writeFrames writes frameCount frames at 120 Hz. appendFrame appends one value for each of streams.
+func (c benchmarkCluster) writeFrames(b *testing.B, streams []series.Stream, frameCount int, appendFrame func(values []float64, frame int) []float64) {
 	writer := c.NewWriter(client.WriterOptions{MaxBufferedBytes: 32 << 20})
 	defer writer.Close()
 	set, err := writer.NewStreamSet(streams)
@@ -64,16 +76,12 @@ func (c benchmarkCluster) load(b *testing.B, prefix string, streamCount, frameCo
 		var values []float64
 		for ; frame < frameCount && len(values) < 1<<18; frame++ {
 			times = append(times, startTime+int64(frame)*period)
-			for index := range levels {
-				levels[index] += (rand.Float32() - 0.5) / 10
-				values = append(values, float64(levels[index]))
-			}
+			values = appendFrame(values, frame)
 		}
 		_, err := set.Write(b.Context(), times, values)
 		require.NoError(b, err)
 	}
 	require.NoError(b, writer.Flush(b.Context()))
-	return ids
 }
 
 func (c benchmarkCluster) flush(b *testing.B) {

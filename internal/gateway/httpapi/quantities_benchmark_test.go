@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -31,23 +30,12 @@ func (c benchmarkCluster) loadDevices(b *testing.B, prefix string, deviceCount, 
 			addStream(device, phase+".angle", map[string]string{"unit": "deg"})
 		}
 	}
-	writer := c.NewWriter(client.WriterOptions{MaxBufferedBytes: 32 << 20})
-	defer writer.Close()
-	set, err := writer.NewStreamSet(streams)
-	require.NoError(b, err)
-	for frame := 0; frame < frameCount; {
-		var times []int64
-		var values []float64
-		for ; frame < frameCount && len(values) < 1<<18; frame++ {
-			times = append(times, startTime+int64(frame)*period)
-			for device := range deviceCount {
-				values = appendDeviceFrame(values, device, frame)
-			}
+	c.writeFrames(b, streams, frameCount, func(values []float64, frame int) []float64 {
+		for device := range deviceCount {
+			values = appendDeviceFrame(values, device, frame)
 		}
-		_, err := set.Write(b.Context(), times, values)
-		require.NoError(b, err)
-	}
-	require.NoError(b, writer.Flush(b.Context()))
+		return values
+	})
 }
 
 func appendDeviceFrame(values []float64, device, frame int) []float64 {
