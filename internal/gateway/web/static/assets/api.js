@@ -6,6 +6,8 @@
  */
 /** @typedef {Record<string, string | number | bigint | string[]>} Parameters An array repeats its parameter. */
 
+import { synchronizeClock } from "./clock.js";
+
 const TOKEN_KEY = "phasordb-token";
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY) ?? "";
@@ -39,6 +41,33 @@ export function encodeParameters(parameters) {
   return new URLSearchParams(Object.entries(parameters).flatMap(([name, values]) => [values].flat().map((value) => [name, String(value)])));
 }
 
+/** @returns {never} */
+function throwNoReply() {
+  throw new ApiError("unavailable", `No reply from ${location.host}. Every other node also serves this page.`, true);
+}
+
+/**
+ * Returns a successful response, whose body is unread.
+ * @param {string} path
+ * @param {Parameters} parameters
+ * @param {AbortSignal} [signal]
+ */
+export async function fetchResponse(path, parameters, signal) {
+  const headers = new Headers(getToken() ? { Authorization: `Bearer ${getToken()}` } : {});
+  const requestTimeMs = Date.now();
+  const response = await fetch(`v1/${path}?${encodeParameters(parameters)}`, { headers, signal }).catch(throwNoReply);
+  synchronizeClock(response, requestTimeMs);
+  if (response.ok) return response;
+  const text = await response.text().catch(throwNoReply);
+  if (!response.headers.get("Content-Type")?.startsWith("application/json")) {
+    throw new ApiError("unavailable", `${response.status}: ${text}`, response.status >= 500);
+  }
+  const reply = JSON.parse(text);
+  // The server's message for a missing token names an HTTP header and a command-line flag.
+  const isSignedOut = reply.code === "unauthorized" && !getToken();
+  throw new ApiError(reply.code, isSignedOut ? "Choose Token to sign in." : reply.message, reply.retryable);
+}
+
 /**
  * Returns the body of a successful reply. A reply that breaks off is an error.
  * @param {string} path
@@ -46,19 +75,8 @@ export function encodeParameters(parameters) {
  * @param {AbortSignal} [signal]
  */
 export async function fetchBlob(path, parameters, signal) {
-  const headers = new Headers(getToken() ? { Authorization: `Bearer ${getToken()}` } : {});
-  let response, body;
-  try {
-    response = await fetch(`v1/${path}?${encodeParameters(parameters)}`, { headers, signal });
-    body = await response.blob();
-  } catch {
-    throw new ApiError("unavailable", `No reply from ${location.host}. Every other node also serves this page.`, true);
-  }
-  if (response.ok) return body;
-  const text = await body.text();
-  if (!body.type.startsWith("application/json")) throw new ApiError("unavailable", `${response.status}: ${text}`, response.status >= 500);
-  const reply = JSON.parse(text);
-  throw new ApiError(reply.code, reply.message, reply.retryable);
+  const response = await fetchResponse(path, parameters, signal);
+  return response.blob().catch(throwNoReply);
 }
 
 /**

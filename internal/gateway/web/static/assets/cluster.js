@@ -3,7 +3,8 @@
 /** @import {Tone} from "./widgets.js" */
 import { createElement, getElement } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, formatInteger } from "./format.js";
-import { countRemaining, listTakeovers, recordStatus } from "./history.js";
+import { trackProgress } from "./progress.js";
+import { MILLISECOND, formatTime, roundDown } from "./time.js";
 import { createBadge, createMeter, createPlaceholder, createTable, createTile } from "./widgets.js";
 
 /**
@@ -21,10 +22,11 @@ import { createBadge, createMeter, createPlaceholder, createTable, createTile } 
  * @typedef {{severity: "warning" | "critical", code: string, message: string, action: string}} Problem
  * @typedef {{name: string, address: string, reachable: boolean, problem: Problem}} DownNode
  * @typedef {{host: string, node: string, state: string, reason: string, level: number, end: number}} Quarantine
+ * @typedef {{time: string, kind: string, node: string, cause: string, range_count: number}} ClusterEvent
  * @typedef {{total: number, serving: number, replaying: number, unowned: number, unavailable: number}} RangeCounts
  * @typedef {{ready: boolean, stale: boolean, reported_by: string, ranges: RangeCounts, nodes: NodeStatus[],
  *   down_nodes: DownNode[], takeovers: Takeover[], replicas: Replica[], pins: Pin[], problems: Problem[],
- *   coordinators?: Coordinator[], quarantines?: Quarantine[], advisories?: Problem[],
+ *   coordinators?: Coordinator[], quarantines?: Quarantine[], advisories?: Problem[], events?: ClusterEvent[],
  *   format_version: number, finalization_pending: boolean}} Status
  */
 
@@ -75,15 +77,29 @@ function createProblemList(problems) {
     createBadge(severity, severity), createElement("p", {}, message), createElement("p", { className: "muted" }, action))));
 }
 
-function createTakeoverTable() {
-  return createTable(listTakeovers(), "No takeover is in progress.", {
+/** @type {Record<string, Tone>} By kind. Planned events have no tone. */
+const EVENT_TONES = { failure: "critical", exclusion: "warning", join: "ok" };
+
+/** @param {ClusterEvent[]} events */
+function createEventTable(events) {
+  return createTable(events.toReversed(), "No event has been recorded.", {
+    "Time (UTC)": ({ time }) => formatTime(roundDown(BigInt(time), MILLISECOND)),
+    "Event": ({ kind }) => createBadge(kind, EVENT_TONES[kind] ?? ""),
+    "Node": ({ node }) => node || "several nodes",
+    "Cause": ({ cause }) => createElement("span", { className: "cause" }, cause),
+  }, {
+    "Ranges": (event) => (event.range_count ? formatInteger(event.range_count) : "–"),
+  });
+}
+
+/** @param {Takeover[]} takeovers */
+function createTakeoverTable(takeovers) {
+  return createTable(trackProgress(takeovers), "No takeover is in progress.", {
     "Node": (takeover) => takeover.node,
     "Journal": (takeover) => takeover.journal,
-    "State": ({ state }) => createBadge(state, state === "finished" ? "ok" : "warning"),
-    "Ranges released": (takeover) => {
-      const releasedCount = takeover.rangeCount - countRemaining(takeover);
-      return createMeter(takeover.rangeCount ? releasedCount / takeover.rangeCount : 1, `${releasedCount} / ${takeover.rangeCount}`);
-    },
+    "State": ({ state }) => createBadge(state, "warning"),
+    "Ranges released": ({ releasedCount, rangeCount }) =>
+      createMeter(rangeCount ? releasedCount / rangeCount : 1, `${releasedCount} / ${rangeCount}`),
     "Replaying on": ({ survivors }) => Object.entries(survivors).map(([name, rangeCount]) => `${name} (${rangeCount})`).join(", "),
   }, {
     "Unassigned": (takeover) => formatInteger(takeover.unassigned_range_count),
@@ -202,12 +218,11 @@ function createPinTable(pins) {
 
 /** @param {Status} status */
 export function renderCluster(status) {
-  recordStatus(status);
   const sections = {
     summary: createSummary(status), problems: createProblemList([...listProblems(status), ...(status.advisories ?? [])]),
-    takeovers: createTakeoverTable(), quarantines: createQuarantineTable(status.quarantines ?? []),
+    takeovers: createTakeoverTable(status.takeovers), quarantines: createQuarantineTable(status.quarantines ?? []),
     nodes: createNodeTable(status), replicas: createReplicaTable(status.replicas), pins: createPinTable(status.pins),
-    coordinators: createCoordinatorTable(status.coordinators ?? []),
+    coordinators: createCoordinatorTable(status.coordinators ?? []), events: createEventTable(status.events ?? []),
   };
   for (const [id, content] of Object.entries(sections)) {
     // An unchanged section keeps the user's text selection.

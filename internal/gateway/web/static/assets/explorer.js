@@ -6,10 +6,11 @@
 import { describeError, isRetryable } from "./api.js";
 import { createElement, getElement, getInput, setMessage } from "./dom.js";
 import { exportView } from "./export.js";
+import { findMinimumTime, findNextEvent } from "./locate.js";
 import { Panel } from "./panel.js";
 import { MAX_STREAM_COUNT, createLiveView, decodeState, encodeState } from "./permalink.js";
 import { describeQuantity } from "./quantities.js";
-import { fetchTimes, fetchTraces, listIds } from "./queries.js";
+import { fetchExtent, fetchTimes, fetchTraces, listIds } from "./queries.js";
 import { StreamSearch } from "./search.js";
 import { SECOND, createInterval, formatDuration, formatTime, getSpan, parseDuration, parseTime, selectFraction } from "./time.js";
 import { summarizeTrace } from "./trace.js";
@@ -20,10 +21,15 @@ const COLORS = ["#2f6fed", "#e8730c", "#12996b", "#d6336c", "#8b5cf6", "#0e9fb8"
 const GESTURE_DELAY_MS = 80;
 const LIVE_DELAY_MS = 500;
 const RETRY_DELAY_MS = 1000;
+const SPAN_BEFORE_EVENT = SECOND;
+const SPAN_AFTER_EVENT = 4n * SECOND;
+
+/** @param {Stream} stream */
+const getUnit = (stream) => stream.tags?.unit ?? "";
 
 export class Explorer {
   /** @type {State} */
-  #state = { streams: [], ...createLiveView() };
+  #state = { streams: [], isSeparated: false, ...createLiveView() };
   /** @type {Map<string, Trace>} By stream ID. They can belong to an earlier view. */
   #traces = new Map();
   /** @type {Map<string, string>} By stream ID. */
@@ -40,6 +46,8 @@ export class Explorer {
   /** The failure of the user's last action. */
   #actionError = "";
   #loadError = "";
+  /** @type {bigint | undefined} The start of the event that was shown last. */
+  #eventTime;
 
   constructor() {
     /** @type {Record<string, () => unknown>} */
@@ -51,13 +59,14 @@ export class Explorer {
       "zoom-out": () => this.#zoom(4),
       "previous-point": () => this.#showNearestPoint("backward"),
       "next-point": () => this.#showNearestPoint("forward"),
+      "separate": () => this.#update({ isSeparated: !this.#state.isSeparated }),
       "copy-link": () => this.#copyLink(),
       "export-button": () => exportView(this.#state, this.#countPoints()),
     };
     for (const [id, action] of Object.entries(actions)) getElement(id).onclick = () => this.#runAction(action);
     getElement("presets").append(
       ...PRESETS.map((text) => createElement("button", { title: `Follow the last ${text}`, onclick: () => this.#update(createLiveView(parseDuration(text))) }, text)),
-      createElement("button", { id: "show-all", title: "Show all points", onclick: () => this.#runAction(() => this.#showAll()) }, "All"));
+      createElement("button", { id: "show-all", title: "Show all points", onclick: () => this.#runAction(() => this.#showAll(this.#state.streams)) }, "All"));
     for (const id of ["start", "end"]) {
       getElement(id).onfocus = () => this.#state.isLive && this.#update({ isLive: false });
       getElement(id).onchange = () => this.#runAction(() => this.#applyBounds());
@@ -107,13 +116,14 @@ export class Explorer {
    * @param {boolean} replacesHistoryEntry
    */
   #update(change, replacesHistoryEntry = false) {
-    const previousIds = listIds(this.#state.streams).join();
+    const describeLayout = () => [this.#state.isSeparated, ...listIds(this.#state.streams)].join();
+    const previousLayout = describeLayout();
     this.#state = { ...this.#state, ...change };
     this.#actionError = "";
     this.#isLocationPending = false;
     if (!replacesHistoryEntry && encodeState(this.#state) !== location.hash) history.pushState(null, "", encodeState(this.#state));
     this.#knownFragment = location.hash;
-    if (listIds(this.#state.streams).join() !== previousIds) this.#rebuildPanels();
+    if (describeLayout() !== previousLayout) this.#rebuildPanels();
     this.#scheduleLoad(replacesHistoryEntry ? GESTURE_DELAY_MS : 0);
     this.#render();
   }
@@ -161,16 +171,29 @@ export class Explorer {
     if (!isLive || streams.length === 0) return;
     const times = await fetchTimes("nearest", streams, { time: view.end, direction: "closest" });
     const isNear = times.some((time) => time >= view.start && time < view.end + getSpan(view));
-    if (times.length > 0 && !isNear && this.#state.isLive) await this.#showAll(true);
+    if (times.length > 0 && !isNear && this.#state.isLive) await this.#showAll(streams, true);
   }
 
-  async #showAll(replacesHistoryEntry = false) {
-    const { streams } = this.#state;
-    const [[first], latest] = await Promise.all([fetchTimes("earliest", streams), fetchTimes("latest", streams)]);
-    const last = latest.at(-1);
-    if (last === undefined) throw new Error("No selected stream has a point.");
+  /** @param {Stream[]} streams */
+  async #showAll(streams, replacesHistoryEntry = false) {
+    const { start: first, end } = await fetchExtent(streams);
+    const last = end - 1n;
+    this.#eventTime = undefined;
     const margin = first === last ? SECOND : (last - first) / 100n + 1n;
     this.#update({ view: createInterval(first - margin, last + margin), isLive: false }, replacesHistoryEntry);
+  }
+
+  /**
+   * Searches from the start of the view, or continues after the last event if the view has it.
+   * @param {Stream} stream
+   */
+  async #showNextEvent(stream) {
+    const { start, end } = this.#state.view;
+    const previous = this.#eventTime;
+    const isContinuation = previous !== undefined && previous >= start && previous < end;
+    const time = await findNextEvent(stream, isContinuation ? previous + SPAN_AFTER_EVENT : start);
+    this.#eventTime = time;
+    this.#update({ view: createInterval(time - SPAN_BEFORE_EVENT, time + SPAN_AFTER_EVENT), isLive: false });
   }
 
   /** @param {"backward" | "forward"} direction */
@@ -193,7 +216,7 @@ export class Explorer {
   }
 
   #rebuildPanels() {
-    const { streams } = this.#state;
+    const { streams, isSeparated } = this.#state;
     const ids = listIds(streams);
     this.#search.setSelection(ids);
     this.#traces = new Map([...this.#traces].filter(([id]) => ids.includes(id)));
@@ -205,8 +228,13 @@ export class Explorer {
     });
     getElement("welcome").hidden = streams.length > 0;
     for (const panel of this.#panels) panel.destroy();
-    this.#panels = Array.from(Map.groupBy(lines, ({ stream }) => stream.tags?.unit ?? ""),
-      ([unit, lines]) => new Panel(getElement("panels"), unit, lines, this.#selectFraction, (stream) => this.#toggleStream(stream)));
+    const groups = Map.groupBy(lines, ({ stream }) => (isSeparated ? stream.id : getUnit(stream)));
+    this.#panels = Array.from(groups.values(), (lines) =>
+      new Panel(getElement("panels"), getUnit(lines[0].stream), lines, this.#selectFraction, {
+        onShowData: (stream) => this.#runAction(() => this.#showAll([stream])),
+        onShowEvent: (stream) => this.#runAction(() => this.#showNextEvent(stream)),
+        onRemove: (stream) => this.#toggleStream(stream),
+      }));
   }
 
   /** @param {number} delayMs */
@@ -236,6 +264,8 @@ export class Explorer {
       this.#traces = await fetchTraces(streams, view, getElement("panels").clientWidth, signal);
       this.#state = { ...this.#state, view };
       this.#loadError = "";
+      if (!isLive) this.#render(); // In a live view, the legend would flicker.
+      await this.#loadMinimumTimes(signal);
     } catch (error) {
       if (signal.aborted) return;
       this.#traces = new Map(); // An outdated plot would look like an answer.
@@ -248,15 +278,24 @@ export class Explorer {
     if (delayMs) this.#timer = setTimeout(() => this.#load(), delayMs);
   }
 
+  /** @param {AbortSignal} signal */
+  async #loadMinimumTimes(signal) {
+    await Promise.all(this.#state.streams.map(async (stream) => {
+      const trace = this.#traces.get(stream.id);
+      if (trace) trace.minimumTime = await findMinimumTime(stream, trace, signal);
+    }));
+  }
+
   #countPoints() {
     return [...this.#traces.values()].reduce((sum, trace) => sum + summarizeTrace(trace, this.#state.view).count, 0);
   }
 
   #render() {
-    const { streams, view, isLive } = this.#state;
+    const { streams, view, isLive, isSeparated } = this.#state;
     for (const panel of this.#panels) panel.draw(view, this.#traces);
     setMessage("explorer-error", this.#actionError || this.#loadError);
     getElement("live").ariaPressed = String(isLive);
+    getElement("separate").ariaPressed = String(isSeparated);
     getElement("export-button").toggleAttribute("disabled", streams.length === 0);
     for (const [id, time] of Object.entries(view)) {
       // An unchanged bound keeps the text that the user is typing.

@@ -11,9 +11,10 @@ const WHEEL_LINE_PIXELS = 40;
 
 /**
  * @param {HTMLElement} area The plotting area.
+ * @param {HTMLElement} scroller The list of plots. While it overflows, the wheel scrolls it, and zooms only with Ctrl or Meta.
  * @param {SelectHandler} onSelect
  */
-export function bindGestures(area, onSelect) {
+export function bindGestures(area, scroller, onSelect) {
   /** @param {MouseEvent} event */
   const getFraction = (event) => (event.clientX - area.getBoundingClientRect().left) / area.clientWidth;
   /** @type {(event: MouseEvent, factor: number, isContinuation?: boolean) => void} */
@@ -28,11 +29,14 @@ export function bindGestures(area, onSelect) {
 
   let lastWheelMs = -Infinity;
   area.addEventListener("wheel", (event) => {
+    const isHorizontal = Math.abs(event.deltaX) > Math.abs(event.deltaY);
+    const hasHiddenPlots = scroller.scrollHeight > scroller.clientHeight;
+    if (hasHiddenPlots && !isHorizontal && !event.ctrlKey && !event.metaKey) return;
     event.preventDefault();
     const isContinuation = event.timeStamp - lastWheelMs < 1000;
     const scale = event.deltaMode === WheelEvent.DOM_DELTA_PIXEL ? 1 : WHEEL_LINE_PIXELS;
     lastWheelMs = event.timeStamp;
-    if (Math.abs(event.deltaX) > Math.abs(event.deltaY)) pan(event.deltaX * scale, isContinuation);
+    if (isHorizontal) pan(event.deltaX * scale, isContinuation);
     else zoom(event, Math.exp(Math.max(-2, Math.min(event.deltaY * scale * WHEEL_ZOOM_RATE, 2))), isContinuation);
   }, { passive: false });
 

@@ -8,8 +8,11 @@ import { summarizeTrace } from "./trace.js";
 
 const SEPARATOR = "   ·   ";
 
-/** @type {(minimum: number, maximum: number) => string} */
-const formatExtremes = (minimum, maximum) => `min ${formatValue(minimum)}${SEPARATOR}max ${formatValue(maximum)}`;
+/** @type {(minimum: number, maximum: number, minimumTime?: bigint) => string} */
+function formatExtremes(minimum, maximum, minimumTime) {
+  const suffix = minimumTime === undefined ? "" : ` at ${formatTime(minimumTime)}`;
+  return `min ${formatValue(minimum)}${suffix}${SEPARATOR}max ${formatValue(maximum)}`;
+}
 
 /**
  * Describes exactly the points in view. A trace that was loaded for another view cannot do that.
@@ -20,7 +23,7 @@ export function describeView(trace, view) {
   if (trace.view.start !== view.start || trace.view.end !== view.end) return "…";
   const { count, minimum, maximum } = summarizeTrace(trace, view);
   const total = formatCount(count, "point");
-  return minimum <= maximum ? formatExtremes(minimum, maximum) + SEPARATOR + total : total;
+  return minimum <= maximum ? formatExtremes(minimum, maximum, trace.minimumTime) + SEPARATOR + total : total;
 }
 
 /**

@@ -1,4 +1,4 @@
-// One plot, with the streams that have the same unit. Its x values are
+// One plot, with streams that have the same unit. Its x values are
 // nanoseconds since the start of the view, which a float holds precisely enough.
 
 /** @import {Stream} from "./api.js" */
@@ -10,6 +10,7 @@ import { createElement, getThemeColor } from "./dom.js";
 import { formatValue } from "./format.js";
 import { bindGestures } from "./gestures.js";
 import { describeSample, describeView } from "./legend.js";
+import { isQuantity } from "./quantities.js";
 import { getSpan, listTicks } from "./time.js";
 import { findHoveredSample, summarizeTrace } from "./trace.js";
 
@@ -18,6 +19,7 @@ const RIGHT_PADDING_PIXELS = 24;
 const MIN_SELECTION_PIXELS = 4;
 
 /** @typedef {{stream: Stream, color: string}} Line */
+/** @typedef {Record<"onShowData" | "onShowEvent" | "onRemove", (stream: Stream) => void>} LegendHandlers */
 
 export class Panel {
   /** @type {Interval} */
@@ -35,17 +37,12 @@ export class Panel {
    * @param {string} unit
    * @param {Line[]} lines
    * @param {SelectHandler} onSelect
-   * @param {(stream: Stream) => void} onRemove
+   * @param {LegendHandlers} handlers
    */
-  constructor(parent, unit, lines, onSelect, onRemove) {
+  constructor(parent, unit, lines, onSelect, handlers) {
     this.#lines = lines;
     this.#readouts = lines.map(() => createElement("span", { className: "readout" }));
-    const legends = lines.map(({ stream, color }, index) => {
-      const [name, swatch] = [stream.name || stream.id, createElement("span", { className: "swatch" })];
-      swatch.style.background = color;
-      return createElement("div", { className: "legend" }, swatch, createElement("span", { className: "name", title: name }, name), this.#readouts[index],
-        createElement("button", { title: "Remove", ariaLabel: `Remove ${name}`, onclick: () => onRemove(stream) }, "×"));
-    });
+    const legends = lines.map((line, index) => createLegend(line, this.#readouts[index], handlers));
     const container = createElement("div", { className: "plot" });
     this.element = parent.appendChild(createElement("div", { className: "panel card" }, ...legends, container));
     const getSize = () => ({ width: container.clientWidth, height: container.clientHeight });
@@ -58,7 +55,7 @@ export class Panel {
     this.#plot.over.append(...this.#hoverMarkers);
     this.#resizeObserver = new ResizeObserver(() => container.clientWidth && this.#plot.setSize(getSize()));
     this.#resizeObserver.observe(container);
-    bindGestures(this.#plot.over, onSelect);
+    bindGestures(this.#plot.over, parent, onSelect);
   }
 
   destroy() {
@@ -153,6 +150,25 @@ export class Panel {
     const { x, middle } = projectSample(this.#plot, this.#view, sample);
     marker.style.translate = `${x}px ${middle}px`;
   }
+}
+
+/**
+ * @param {Line} line
+ * @param {HTMLElement} readout
+ * @param {LegendHandlers} handlers
+ */
+function createLegend({ stream, color }, readout, { onShowData, onShowEvent, onRemove }) {
+  const name = stream.name || stream.id;
+  const swatch = createElement("span", { className: "swatch" });
+  swatch.style.background = color;
+  /** @type {(className: string, text: string, title: string, handler: (stream: Stream) => void) => HTMLElement} */
+  const createButton = (className, text, title, handler) =>
+    createElement("button", { className, title, ariaLabel: `${title}: ${name}`, onclick: () => handler(stream) }, text);
+  const eventButton = createButton("show-event", "Next event", "Show the next event", onShowEvent);
+  eventButton.hidden = isQuantity(stream); // It has no summaries, so a search would read every point.
+  const buttons = createElement("span", {},
+    createButton("show-data", "All data", "Show all data", onShowData), eventButton, createButton("remove", "×", "Remove", onRemove));
+  return createElement("div", { className: "legend" }, swatch, createElement("span", { className: "name" }, name), buttons, readout);
 }
 
 /** @type {(plot: uPlot, offset: number, label: string) => boolean} */

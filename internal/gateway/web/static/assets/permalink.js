@@ -5,11 +5,11 @@
 import { ApiError, encodeParameters } from "./api.js";
 import { createSelection, describeQuantity } from "./quantities.js";
 import { fetchStreams } from "./queries.js";
-import { MINUTE, createInterval, getNow, getSpan, parseDuration, parseTime } from "./time.js";
+import { MINUTE, createInterval, formatTime, getNow, getSpan, parseDuration, parseNumericTime, parseTime } from "./time.js";
 
 export const MAX_STREAM_COUNT = 16;
 
-/** @typedef {{streams: Stream[], view: Interval, isLive: boolean}} State */
+/** @typedef {{streams: Stream[], view: Interval, isLive: boolean, isSeparated: boolean}} State */
 
 /** Returns the state that follows the last span nanoseconds. */
 export function createLiveView(span = 5n * MINUTE) {
@@ -17,9 +17,22 @@ export function createLiveView(span = 5n * MINUTE) {
   return { view: createInterval(now - span, now), isLive: true };
 }
 
+/**
+ * In a link, an integer that is neither a year nor a recent Unix time is nanoseconds.
+ * @param {string} text
+ */
+const decodeTime = (text) => (/^-?\d+$/.test(text) ? parseNumericTime(text) ?? BigInt(text) : parseTime(text));
+
+/** @param {bigint} time */
+const encodeTime = (time) => (decodeTime(String(time)) === time ? time : formatTime(time));
+
 /** @param {State} state */
-export function encodeState({ streams, view, isLive }) {
-  return `#explorer?${encodeParameters({ ...createSelection(streams), ...(isLive ? { live: getSpan(view) } : view) })}`;
+export function encodeState({ streams, view, isLive, isSeparated }) {
+  return `#explorer?${encodeParameters({
+    ...createSelection(streams),
+    separate: isSeparated ? "true" : [],
+    ...(isLive ? { live: getSpan(view) } : { start: encodeTime(view.start), end: encodeTime(view.end) }),
+  })}`;
 }
 
 /**
@@ -30,7 +43,6 @@ export function encodeState({ streams, view, isLive }) {
 export async function decodeState(fragment, knownStreams) {
   const parameters = new URLSearchParams(fragment.replace(/^[^?]*/, ""));
   const [start, end, live] = ["start", "end", "live"].map((name) => parameters.get(name));
-  const view = start ? { view: createInterval(parseTime(start), parseTime(end ?? "now")), isLive: false } : createLiveView(live ? parseDuration(live) : undefined);
   const selectors = [...parameters].filter(([name]) => ["id", "stream", "quantity"].includes(name));
   if (selectors.length > MAX_STREAM_COUNT) throw new Error(`The link has ${selectors.length} streams, and the limit is ${MAX_STREAM_COUNT}.`);
   /** @type {string[]} */
@@ -47,5 +59,10 @@ export async function decodeState(fragment, knownStreams) {
     }
   }));
   const streams = [...new Map(found.flat().map((stream) => [stream.id, stream])).values()];
-  return { streams, ...view, hasView: Boolean(start || live), unknownNames };
+  // The replies above have synchronized the clock.
+  const view = start
+    ? { view: createInterval(decodeTime(start), decodeTime(end ?? "now")), isLive: false }
+    : createLiveView(live ? parseDuration(live) : undefined);
+  const isSeparated = parameters.get("separate") === "true";
+  return { streams, ...view, isSeparated, hasView: Boolean(start || live), unknownNames };
 }

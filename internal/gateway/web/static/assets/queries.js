@@ -111,6 +111,18 @@ export async function fetchTimes(path, streams, parameters = {}) {
 }
 
 /**
+ * Returns the smallest interval that has all points of streams.
+ * @param {Stream[]} streams
+ * @returns {Promise<Interval>}
+ */
+export async function fetchExtent(streams) {
+  const [[first], latest] = await Promise.all([fetchTimes("earliest", streams), fetchTimes("latest", streams)]);
+  const last = latest.at(-1);
+  if (first === undefined || last === undefined) throw new Error("There are no points to show.");
+  return { start: first, end: last + 1n };
+}
+
+/**
  * @param {Parameters} parameters
  * @param {AbortSignal} [signal]
  * @returns {Promise<{match_count: number, streams: Stream[]}>}

@@ -2,6 +2,8 @@
 
 /** @typedef {{start: bigint, end: bigint}} Interval The half-open interval [start, end). */
 
+import { getClusterTimeMs } from "./clock.js";
+
 export const MILLISECOND = 1_000_000n;
 export const SECOND = 1000n * MILLISECOND;
 export const MINUTE = 60n * SECOND;
@@ -12,11 +14,13 @@ export const YEAR = 365n * DAY;
 const MIN_TIME = -(2n ** 63n);
 export const END_OF_TIME = 2n ** 63n - 1n;
 const MIN_SPAN = 10n;
+// A number is between this time in 1973 and END_OF_TIME in at most one unit.
+const MIN_UNIX_TIME = 100_000_000n * SECOND;
 
 /** @type {Record<string, bigint>} */
 const UNITS = { y: YEAR, d: DAY, h: HOUR, m: MINUTE, s: SECOND, ms: MILLISECOND, us: 1000n, ns: 1n };
 
-export const getNow = () => BigInt(Date.now()) * MILLISECOND;
+export const getNow = () => BigInt(getClusterTimeMs()) * MILLISECOND;
 
 /** @type {(value: bigint, minimum: bigint, maximum: bigint) => bigint} */
 const clamp = (value, minimum, maximum) => (value < minimum ? minimum : value > maximum ? maximum : value);
@@ -72,30 +76,56 @@ export function formatDuration(duration) {
 }
 
 /**
- * Parses nanoseconds, or an integer with a unit.
- * @param {string} text
+ * Returns the nanoseconds in a decimal number of units.
+ * @param {string} decimal
+ * @param {bigint} unit
  */
-export function parseDuration(text) {
-  const match = /^(\d+)\s*(y|d|h|m|s|ms|us|ns)?$/.exec(text);
-  if (!match) throw new Error(`Invalid duration "${text}": expected an integer with a unit, such as 90s or 5m.`);
-  return BigInt(match[1]) * UNITS[match[2] ?? "ns"];
+function scaleDecimal(decimal, unit) {
+  const [whole, fraction = ""] = decimal.split(".");
+  return (BigInt(whole + fraction) * unit) / 10n ** BigInt(fraction.length);
 }
 
 /**
- * Parses Unix nanoseconds, "now", "now-5m", or a date with an optional time and offset.
+ * Parses nanoseconds, or a sequence of numbers with units.
+ * @param {string} text
+ */
+export function parseDuration(text) {
+  if (/^\d+$/.test(text)) return BigInt(text);
+  const terms = [...text.matchAll(/(\d+(?:\.\d+)?)\s*(ms|us|ns|y|d|h|m|s)\s*/g)];
+  if (terms.map(([term]) => term).join("") !== text) {
+    throw new Error(`Invalid duration "${text}": expected numbers with units, such as 90s or 1h30m.`);
+  }
+  return terms.reduce((sum, [, decimal, unit]) => sum + scaleDecimal(decimal, UNITS[unit]), 0n);
+}
+
+/**
+ * Parses a year, or a Unix time from MIN_UNIX_TIME on in s, ms, µs or ns. Returns undefined for any other text.
+ * @param {string} text
+ */
+export function parseNumericTime(text) {
+  if (!/^\d+(\.\d+)?$/.test(text)) return undefined;
+  if (/^[12]\d{3}$/.test(text)) return BigInt(Date.UTC(Number(text))) * MILLISECOND;
+  const candidates = [UNITS.s, UNITS.ms, UNITS.us, UNITS.ns].map((unit) => scaleDecimal(text, unit));
+  return candidates.find((time) => time >= MIN_UNIX_TIME && time <= END_OF_TIME);
+}
+
+/**
+ * Parses what parseNumericTime does, "now", "now-1h30m", a month, or a date with an optional time and offset.
  * @param {string} text
  */
 export function parseTime(text) {
   text = text.trim();
-  if (/^-?\d+$/.test(text)) return BigInt(text);
-  const relative = /^now(?:\s*-\s*(.+))?$/i.exec(text);
-  if (relative) return getNow() - parseDuration(relative[1] ?? "0");
-  const match = /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d)(?::(\d\d)(?:[.,](\d{1,9}))?)?)?\s*(?:Z|UTC|([+-]\d\d:\d\d))?$/i.exec(text);
+  const numericTime = parseNumericTime(text);
+  if (numericTime !== undefined) return numericTime;
+  const relative = /^now(?:\s*([+-])\s*(.+))?$/i.exec(text);
+  if (relative) return getNow() + (relative[1] === "+" ? 1n : -1n) * parseDuration(relative[2] ?? "0");
+  const dateTime = /^\d{4}-\d\d$/.test(text) ? `${text}-01` : text;
+  const match = /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d)(?::(\d\d)(?:[.,](\d{1,9}))?)?)?\s*(?:Z|UTC|([+-]\d\d:\d\d))?$/i.exec(dateTime);
   const [, date, clock = "00:00", seconds = "00", fraction = "", offset = "Z"] = match ?? [];
   const milliseconds = Date.parse(`${date}T${clock}:${seconds}${offset}`);
   // Date.parse turns February 30 into a day in March.
   if (Number.isNaN(milliseconds) || !new Date(date).toISOString().startsWith(date)) {
-    throw new Error(`Invalid time "${text}": expected a time such as 2024-01-31 12:00:00.25, now-5m, or Unix nanoseconds.`);
+    throw new Error(`Invalid time "${text}": expected a time such as 2024-01-31 12:00:00.25, 2024, now-1h30m, or a Unix time.`);
   }
   return BigInt(milliseconds) * MILLISECOND + BigInt(fraction.padEnd(9, "0"));
 }

@@ -13,6 +13,7 @@
  * @property {bigint} width The width of a whole window, or 0 if the samples are single points.
  * @property {Sample[]} samples In time order.
  * @property {number} maxDistance Samples whose starts are more nanoseconds apart have a gap between them.
+ * @property {bigint} [minimumTime] The time of the minimum in view, which is loaded after the samples.
  */
 
 /** @typedef {(number | string)[]} Values A reply spells NaN and the infinities as strings. */
@@ -71,7 +72,7 @@ export const getCenter = ({ start, end }) => start + (end - start) / 2n;
 export const areOverlapping = (first, second) => first.start < second.end && second.start < first.end;
 
 /** @type {(trace: Trace, interval: Interval) => Sample[]} */
-const selectSamples = (trace, interval) => trace.samples.filter((sample) => areOverlapping(sample, interval));
+export const selectSamples = (trace, interval) => trace.samples.filter((sample) => areOverlapping(sample, interval));
 
 /**
  * Replaces the samples of trace that overlap interval.
