@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/pb"
@@ -28,14 +29,21 @@ func (c *Client) Describe(ctx context.Context, ids []series.StreamID) ([]*series
 // FindStreams returns the first limit streams that match filter, in the order
 // of series.CompareStreams, and the number of all matches. A limit of 0 is unlimited.
 func (c *Client) FindStreams(ctx context.Context, filter series.StreamFilter, limit int) (streams []series.Stream, matchCount int, err error) {
+	return c.SearchStreams(ctx, "", filter, limit)
+}
+
+// SearchStreams is FindStreams for the streams that also have each word of search
+// in their name or in a tag value, in any letter case.
+func (c *Client) SearchStreams(ctx context.Context, search string, filter series.StreamFilter, limit int,
+) (streams []series.Stream, matchCount int, err error) {
 	if limit < 0 || limit > math.MaxInt32 {
 		return nil, 0, series.Errorf(series.CodeInvalid, "limit=%d, expected 0 to %d", limit, math.MaxInt32)
 	}
 	var mutex sync.Mutex
 	err = c.callAllRanges(ctx, func(ctx context.Context, service pbconnect.QueryServiceClient, ranges []uint32) error {
 		request := &pb.ListStreamsRequest{Ranges: ranges, Prefix: filter.Prefix, Contains: filter.Contains, Tags: filter.Tags,
-			After: pb.NewStream(filter.After), Limit: uint32(limit), Snapshot: uint64(c.snapshot.ID)}
-		response, err := service.ListStreams(ctx, request)
+			Search: search, After: pb.NewStream(filter.After), Limit: uint32(limit), Snapshot: uint64(c.snapshot.ID)}
+		response, err := listStreams(ctx, service, request)
 		if err != nil {
 			return err
 		}
@@ -53,6 +61,22 @@ func (c *Client) FindStreams(ctx context.Context, filter series.StreamFilter, li
 		return nil, 0, err
 	}
 	return series.SortStreams(streams, limit), matchCount, nil
+}
+
+// listStreams applies request.Search itself if the node is of the first release.
+func listStreams(ctx context.Context, service pbconnect.QueryServiceClient, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
+	response, err := service.ListStreams(ctx, request)
+	if err != nil || request.Search == "" || response.SupportsSearch {
+		return response, err
+	}
+	request.Limit = 0
+	if response, err = service.ListStreams(ctx, request); err != nil {
+		return nil, err
+	}
+	words := series.ParseSearch(request.Search)
+	response.Streams = slices.DeleteFunc(response.Streams, func(stream *pb.Stream) bool { return !words.Matches(stream.ToSeries()) })
+	response.MatchCount = uint64(len(response.Streams))
+	return response, nil
 }
 
 // callAllRanges is a routedCall with one item for each range.

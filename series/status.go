@@ -35,6 +35,8 @@ type ClusterStatus struct {
 	Problems []Problem `json:"problems"`
 	// Advisories are weaknesses of the cluster's layout. They do not affect Healthy.
 	Advisories []Problem `json:"advisories"`
+	// Events has the latest events, oldest first. It is empty if the config store did not answer.
+	Events []ClusterEvent `json:"events"`
 }
 
 // ListProblems returns Problems, followed by the problem of each node that is down.

@@ -710,6 +710,7 @@ type ListStreamsRequest struct {
 	// Only streams that follow this one in the order of (name, ID) match.
 	After         *Stream `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32  `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`         // 0 is unlimited.
+	Search        string  `protobuf:"bytes,7,opt,name=search,proto3" json:"search,omitempty"`        // Each of its words is a part of the name or of a tag value, in any letter case.
 	Snapshot      uint64  `protobuf:"fixed64,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // The ID of the snapshot to read, or 0 for the live streams.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -787,6 +788,13 @@ func (x *ListStreamsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListStreamsRequest) GetSearch() string {
+	if x != nil {
+		return x.Search
+	}
+	return ""
+}
+
 func (x *ListStreamsRequest) GetSnapshot() uint64 {
 	if x != nil {
 		return x.Snapshot
@@ -795,11 +803,12 @@ func (x *ListStreamsRequest) GetSnapshot() uint64 {
 }
 
 type ListStreamsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Streams       []*Stream              `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"` // The first `limit` matches, in the order of (name, ID).
-	MatchCount    uint64                 `protobuf:"varint,2,opt,name=match_count,json=matchCount,proto3" json:"match_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Streams        []*Stream              `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"` // The first `limit` matches, in the order of (name, ID).
+	MatchCount     uint64                 `protobuf:"varint,2,opt,name=match_count,json=matchCount,proto3" json:"match_count,omitempty"`
+	SupportsSearch bool                   `protobuf:"varint,3,opt,name=supports_search,json=supportsSearch,proto3" json:"supports_search,omitempty"` // A node of the first release ignores `search`.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListStreamsResponse) Reset() {
@@ -844,6 +853,13 @@ func (x *ListStreamsResponse) GetMatchCount() uint64 {
 		return x.MatchCount
 	}
 	return 0
+}
+
+func (x *ListStreamsResponse) GetSupportsSearch() bool {
+	if x != nil {
+		return x.SupportsSearch
+	}
+	return false
 }
 
 type MeasureSnapshotRequest struct {
@@ -1439,22 +1455,24 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x04gaps\x18\x05 \x03(\v2#.phasordb.v1.CompletenessReport.GapR\x04gaps\x1aR\n" +
 	"\x03Gap\x121\n" +
 	"\binterval\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x18\n" +
-	"\amissing\x18\x02 \x01(\x04R\amissing\"\xb5\x02\n" +
+	"\amissing\x18\x02 \x01(\x04R\amissing\"\xcd\x02\n" +
 	"\x12ListStreamsRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
 	"\bcontains\x18\x03 \x01(\tR\bcontains\x12=\n" +
 	"\x04tags\x18\x04 \x03(\v2).phasordb.v1.ListStreamsRequest.TagsEntryR\x04tags\x12)\n" +
 	"\x05after\x18\x05 \x01(\v2\x13.phasordb.v1.StreamR\x05after\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1a\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06search\x18\a \x01(\tR\x06search\x12\x1a\n" +
 	"\bsnapshot\x18\x0f \x01(\x06R\bsnapshot\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"e\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8e\x01\n" +
 	"\x13ListStreamsResponse\x12-\n" +
 	"\astreams\x18\x01 \x03(\v2\x13.phasordb.v1.StreamR\astreams\x12\x1f\n" +
 	"\vmatch_count\x18\x02 \x01(\x04R\n" +
-	"matchCount\"L\n" +
+	"matchCount\x12'\n" +
+	"\x0fsupports_search\x18\x03 \x01(\bR\x0esupportsSearch\"L\n" +
 	"\x16MeasureSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges2\xcb\x02\n" +

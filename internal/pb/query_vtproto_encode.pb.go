@@ -1139,6 +1139,13 @@ func (m *ListStreamsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if len(m.Search) > 0 {
+		i -= len(m.Search)
+		copy(dAtA[i:], m.Search)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Search)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.Limit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Limit))
 		i--
@@ -1239,6 +1246,16 @@ func (m *ListStreamsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupportsSearch {
+		i--
+		if m.SupportsSearch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.MatchCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MatchCount))
@@ -1731,6 +1748,10 @@ func (m *ListStreamsRequest) SizeVT() (n int) {
 	if m.Limit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Limit))
 	}
+	l = len(m.Search)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Snapshot != 0 {
 		n += 9
 	}
@@ -1752,6 +1773,9 @@ func (m *ListStreamsResponse) SizeVT() (n int) {
 	}
 	if m.MatchCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MatchCount))
+	}
+	if m.SupportsSearch {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

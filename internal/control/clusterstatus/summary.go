@@ -28,6 +28,9 @@ func (o *observation) summarize() series.ClusterStatus {
 	status.Quarantines = o.listQuarantines(status.Nodes)
 	status.Problems = o.diagnose(status)
 	status.Advisories = o.diagnoseLayout(status)
+	if o.registry != nil {
+		status.Events = o.registry.EventHistory.Events
+	}
 	status.Healthy = len(status.ListProblems()) == 0
 	return status
 }

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/pb"
 )
@@ -74,6 +75,7 @@ type Registry struct {
 	Candidates []*pb.CandidateRecord
 	// MembershipRevision is the newest revision of a journal or a replica. A mirror below it is stale.
 	MembershipRevision int64
+	EventHistory       cluster.EventHistory
 }
 
 // ReadRegistry bypasses the mirror. Its cost does not depend on the range count.
@@ -102,6 +104,7 @@ func (s *Store) ReadRegistry(ctx context.Context) (*Registry, error) {
 		Coordinators: decodeRegistrations(registrations.Entries, RoleCoordinator),
 		Candidates:   decodeCandidates(leases.Entries),
 	}
+	registry.EventHistory, _ = decodeEventHistory(registrations.Entries)
 	for _, entry := range slices.Concat(journals.Entries, replicas.Entries) {
 		registry.MembershipRevision = max(registry.MembershipRevision, entry.ModRevision)
 	}

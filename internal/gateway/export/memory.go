@@ -72,8 +72,9 @@ func (r *Request) reserveScan(ctx context.Context, streams []series.Stream) (con
 // findMatches is Client.FindStreams with reserved memory. During a shortage, it counts the matches first.
 func (r *Request) findMatches(ctx context.Context, filter series.StreamFilter, limit int,
 ) (streams []series.Stream, matchCount int, err error) {
+	search := r.Parameters.Get("search")
 	if r.Memory == nil {
-		return r.Client.FindStreams(ctx, filter, limit)
+		return r.Client.SearchStreams(ctx, search, filter, limit)
 	}
 	lease := r.Memory.Required
 	usedBytes := lease.SizeBytes()
@@ -85,7 +86,7 @@ func (r *Request) findMatches(ctx context.Context, filter series.StreamFilter, l
 		if err := lease.Grow(ctx, usedBytes+int64(reservedCount)*typicalStreamBytes-lease.SizeBytes()); err != nil {
 			return nil, 0, err
 		}
-		streams, matchCount, err = r.Client.FindStreams(ctx, filter, reservedCount)
+		streams, matchCount, err = r.Client.SearchStreams(ctx, search, filter, reservedCount)
 		if err != nil {
 			return nil, 0, err
 		}

@@ -55,12 +55,12 @@ func ParseTags(pairs []string) (map[string]string, error) {
 }
 
 func (r *Request) hasFilter() bool {
-	return r.Parameters.Has("prefix") || r.Parameters.Has("contains") || r.Parameters.Has("tag")
+	return r.Parameters.Has("prefix") || r.Parameters.Has("contains") || r.Parameters.Has("tag") || r.Parameters.Has("search")
 }
 
 func (r *Request) parseFilter() (series.StreamFilter, error) {
 	if r.Parameters.Has("stream") || r.Parameters.Has("id") {
-		return series.StreamFilter{}, invalidf("stream and id cannot be combined with prefix, contains or tag")
+		return series.StreamFilter{}, invalidf("stream and id cannot be combined with prefix, contains, tag or search")
 	}
 	tags, err := ParseTags(r.Parameters["tag"])
 	return series.StreamFilter{Prefix: r.Parameters.Get("prefix"), Contains: r.Parameters.Get("contains"), Tags: tags}, err

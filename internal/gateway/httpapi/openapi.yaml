@@ -354,6 +354,7 @@ paths:
         - $ref: '#/components/parameters/contains'
         - $ref: '#/components/parameters/tag'
         - $ref: '#/components/parameters/quantity'
+        - $ref: '#/components/parameters/search'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/after'
         - $ref: '#/components/parameters/after_id'
@@ -623,6 +624,11 @@ components:
       in: query
       schema: {type: string}
       description: Selects the names that start with this text.
+    search:
+      name: search
+      in: query
+      schema: {type: string}
+      description: Selects the streams that have each of these words in their name or in a tag value, in any letter case.
     contains:
       name: contains
       in: query
@@ -1053,7 +1059,7 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [healthy, ready, stale, cluster_id, revision, reported_by, format_version, finalization_pending, retention, undo_period, ranges, nodes, down_nodes, takeovers, replicas, coordinators, quarantines, pins, problems, advisories]
+      required: [healthy, ready, stale, cluster_id, revision, reported_by, format_version, finalization_pending, retention, undo_period, ranges, nodes, down_nodes, takeovers, replicas, coordinators, quarantines, pins, problems, advisories, events]
       properties:
         healthy: {type: boolean, description: There is no problem and no node is down.}
         ready: {type: boolean, description: Every range is serving.}
@@ -1071,6 +1077,7 @@ components:
         takeovers: {type: array, items: {$ref: '#/components/schemas/Takeover'}}
         replicas: {type: array, items: {$ref: '#/components/schemas/Replica'}}
         coordinators: {type: array, items: {$ref: '#/components/schemas/Coordinator'}}
+        events: {type: array, items: {$ref: '#/components/schemas/ClusterEvent'}, description: 'The latest 200, oldest first.'}
         quarantines: {type: array, items: {$ref: '#/components/schemas/Quarantine'}}
         pins: {type: array, items: {$ref: '#/components/schemas/SegmentPin'}}
         problems: {type: array, items: {$ref: '#/components/schemas/Problem'}}
@@ -1176,6 +1183,16 @@ components:
         level: {type: integer, format: int64, description: 'Each failure raises it, which doubles the exclusion.'}
         start: {type: integer, format: int64, description: The time of the last failure in Unix nanoseconds.}
         end: {type: integer, format: int64, description: The end of the exclusion or the probation in Unix nanoseconds.}
+    ClusterEvent:
+      type: object
+      additionalProperties: false
+      required: [time, kind, node, cause, range_count]
+      properties:
+        time: {type: integer, format: int64, description: 'When a coordinator observed the change, in Unix nanoseconds.'}
+        kind: {type: string, enum: [join, handoff, leave, failure, exclusion]}
+        node: {type: string, description: It is empty for a rebalancing that took ranges from several nodes.}
+        cause: {type: string}
+        range_count: {type: integer, format: int64, description: The number of ranges that left the node.}
     SegmentPin:
       type: object
       additionalProperties: false

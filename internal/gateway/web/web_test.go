@@ -94,7 +94,7 @@ func TestPageOfANode(t *testing.T) {
 		page.click("#search-results input")
 		page.waitForText(".readout", `\n.* 2 points$`)
 		page.waitForLine(0.47, false)
-		page.click(".legend + .legend button")
+		page.click(".legend + .legend .remove")
 
 		fromX, y := page.locateInPlot(0.45)
 		toX, _ := page.locateInPlot(0.55)
@@ -184,7 +184,8 @@ func TestPageOfANode(t *testing.T) {
 		killNode(victim)
 		writePoints(t, connection, stream, []int64{time.Now().UnixNano()}, []float64{2})
 		explorer.waitForText(".readout", "min 1 .* max 2 .* 2 points$")
-		status.waitForText("#takeovers", `(?s)`+victim+`.*finished\s+[1-9]\d / [1-9]\d`)
+		failureEvent := `\d\d:\d\d:\d\d\S*\s+failure\s+` + victim + `\s+a majority of its journal group does not hear it\s+[1-9]\d`
+		status.waitForText("#events", failureEvent)
 		status.waitForText("#summary", `Nodes\s+2\s(?s:.*)64 / 64`)
 		status.waitForText("#health", "^1 node down$")
 		status.waitForText("#nodes", victim+`\s+\S+(\s+–){3}\s+down`)
@@ -198,6 +199,15 @@ func TestPageOfANode(t *testing.T) {
 		}
 		explorer.waitForText("#explorer-error", "^$")
 		explorer.waitForText(".readout", "2 points$")
+
+		status.waitForText("#events", `(?s)handoff\s[^\n]*\s+the coordinators rebalanced.*failure\s+`+survivor.Name)
+		isThirdNode := func(node localcluster.Process) bool { return node.Name != victim && node.Name != survivor.Name }
+		stopped := nodes[slices.IndexFunc(nodes, isThirdNode)].Name
+		if err := cluster.Terminate(stopped); err != nil {
+			t.Fatal(err)
+		}
+		status.perform(chromedp.Reload())
+		status.waitForText("#events", `(?s)leave\s+`+stopped+`.*handoff\s+`+stopped+`\s+it is draining\s+[1-9].*`+failureEvent)
 	})
 }
 
@@ -274,6 +284,8 @@ func TestPageOfASecureDevClusterAsksForAToken(t *testing.T) {
 
 	page := openTab(t, pageURL+"/#explorer?stream="+url.QueryEscape(stream.Name), chromedp.IgnoreCertErrors)
 	page.waitForText("#token-dialog", "Access token")
+	page.waitForText("#search-summary, #explorer-error", `^Choose Token to sign in\.\nChoose Token to sign in\.$`)
+	page.waitForValue(`/--|phasordb token/.test(document.body.innerText)`, "^false$")
 	page.enterText("#token", "wrong")
 	page.waitForText("#token-error", "unknown or revoked")
 	page.enterText("#token", secret)

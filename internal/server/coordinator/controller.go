@@ -62,10 +62,12 @@ func startController(ctx context.Context, dependencies Dependencies, store *conf
 		balancer:     balancer,
 		isLeader:     controller.IsLeader,
 	}
+	recorder := &eventRecorder{scheduler: scheduler, store: store, observed: store.Snapshot()}
 	scheduler.Go(func() { detector.run(ctx) })
 	scheduler.Go(func() { sealer.run(ctx) })
 	scheduler.Go(func() { reassigner.run(ctx) })
 	scheduler.Go(func() { monitor.run(ctx) })
+	scheduler.Go(func() { recorder.run(ctx) })
 	scheduler.Go(func() { controller.runElection(ctx, scheduler, config) })
 	return controller
 }

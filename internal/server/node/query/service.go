@@ -174,12 +174,14 @@ func (s *service) buildStreamList(ctx context.Context, source Source, request *p
 	if err := s.lists.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	response := new(pb.ListStreamsResponse)
+	response := &pb.ListStreamsResponse{SupportsSearch: true}
 	defer releaseAfterSend(ctx, response, s.lists, 1)
 	filter := series.StreamFilter{Prefix: request.Prefix, Contains: request.Contains, Tags: request.Tags, After: request.After.ToSeries()}
+	words := series.ParseSearch(request.Search)
+	isMatch := func(stream series.Stream) bool { return filter.Matches(stream) && words.Matches(stream) }
 	byRange := make([][]series.Stream, len(states))
 	err = timeslice.Run(ctx, len(states), func(ctx context.Context, index int) (err error) {
-		byRange[index], err = s.store.ListStreams(ctx, states[index], filter.Matches)
+		byRange[index], err = s.store.ListStreams(ctx, states[index], isMatch)
 		return err
 	})
 	if err != nil {

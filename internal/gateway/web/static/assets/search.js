@@ -48,7 +48,7 @@ export class StreamSearch {
     const last = previous.at(-1);
     try {
       const reply = await fetchStreams({
-        contains: text.replace(TAG_PATTERN, "").trim(), tag: Array.from(text.matchAll(TAG_PATTERN), (match) => match[1]),
+        search: text.replace(TAG_PATTERN, "").trim(), tag: Array.from(text.matchAll(TAG_PATTERN), (match) => match[1]),
         limit: PAGE_SIZE, ...(last && { after: last.name, after_id: last.id }),
       }, signal);
       const total = previous.length + reply.match_count;
