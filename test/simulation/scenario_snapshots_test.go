@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/phasordb/phasordb/test/simulation/remotestore"
 )
 
 func TestScenarioBackupsKeepOnlyWhatTheLastOneNeeds(t *testing.T) {
@@ -22,6 +24,30 @@ func TestScenarioBackupsKeepOnlyWhatTheLastOneNeeds(t *testing.T) {
 		c.UndoDeletion()
 		if stall := c.GetMaxWriteLatency(start); stall > 100*time.Millisecond {
 			c.Fail("snapshots, backups and undos pause no write", "writes stalled for %v", stall)
+		}
+	})
+}
+
+func TestScenarioOverlappingBackupsFailOnlyWithRetryableErrors(t *testing.T) {
+	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
+		c.Sleep(300 * time.Millisecond)
+		hasEnded := false
+		c.startOperation(func() {
+			c.BackUpData()
+			hasEnded = true
+		})
+		for len(c.BackupBucket.ListObjects("backup/inventory/")) == 0 {
+			c.Sleep(100 * time.Microsecond)
+		}
+		// The requests of the first backup's copies arrive after the second one has deleted its inventory.
+		const faultDuration = 20 * time.Millisecond
+		for _, node := range c.Nodes {
+			node.Host.DegradeObjectStore(remotestore.Conditions{MaxDelay: 2 * time.Second}, faultDuration)
+		}
+		c.Sleep(faultDuration)
+		c.BackUpData()
+		for !hasEnded {
+			c.Sleep(faultDuration)
 		}
 	})
 }

@@ -6,6 +6,7 @@ package databackup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -71,10 +72,7 @@ func (s *Service) BackUpData(ctx context.Context, request *pb.BackUpDataRequest)
 		return nil, err
 	}
 	defer r.deleteSourceSnapshot(ctx, source.ID)
-	if err := r.copySnapshots(ctx, source.ID); err != nil {
-		return nil, err
-	}
-	if err := r.commitState(ctx); err != nil {
+	if err := r.updateDestination(ctx, source.ID); err != nil {
 		return nil, err
 	}
 	deletedCount, err := r.deleteUnneeded(ctx)
@@ -123,8 +121,8 @@ func (r *run) deleteSourceSnapshot(ctx context.Context, id series.SnapshotID) {
 	}
 }
 
-// copySnapshots copies the snapshot sourceID as the live data, then the named snapshots, and sets r.next.
-func (r *run) copySnapshots(ctx context.Context, sourceID series.SnapshotID) error {
+// updateDestination sets r.next, copies its objects, and makes it the state of the destination.
+func (r *run) updateDestination(ctx context.Context, sourceID series.SnapshotID) error {
 	state := r.ConfigStore.Snapshot()
 	source := state.FindSnapshot(sourceID)
 	if source == nil {
@@ -132,10 +130,23 @@ func (r *run) copySnapshots(ctx context.Context, sourceID series.SnapshotID) err
 	}
 	r.next = cluster.NewState(r.previous.ClusterID, len(state.Ranges))
 	r.next.Generation, r.next.Revision = state.Generation, source.Revision
+	copyError := r.copySnapshots(ctx, state, source)
+	if copyError == nil {
+		copyError = r.recordReplacedObjects(ctx)
+	}
+	// A concurrent run takes precedence as the cause, because it deletes objects that this one reads.
+	if err := cmp.Or(r.checkNoConcurrentRun(ctx), copyError); err != nil {
+		return err
+	}
+	return checkpoint.Save(ctx, r.destination, r.next)
+}
+
+// copySnapshots copies source as the live data, then the named snapshots of state, and adds them to r.next.
+func (r *run) copySnapshots(ctx context.Context, state *cluster.State, source *cluster.Snapshot) error {
 	if err := r.destination.Put(ctx, formatRunName(r.next), []byte("\n")); err != nil {
 		return err
 	}
-	roots, err := r.copySnapshot(ctx, sourceID, r.previous.ListRoots())
+	roots, err := r.copySnapshot(ctx, source.ID, r.previous.ListRoots())
 	if err != nil {
 		return err
 	}
@@ -200,9 +211,8 @@ func (r *run) copySnapshot(ctx context.Context, id series.SnapshotID, bases [][]
 	})
 }
 
-// commitState makes r.next the state of the destination.
-func (r *run) commitState(ctx context.Context) error {
-	recordingError := r.recordReplacedObjects(ctx) // Another backup can have deleted those objects.
+// checkNoConcurrentRun fails if another backup has saved its checkpoint since this one began.
+func (r *run) checkNoConcurrentRun(ctx context.Context) error {
 	current, err := readBackup(ctx, r.destination, r.destinationURL, r.ConfigStore.Snapshot())
 	if err != nil {
 		return err
@@ -210,8 +220,5 @@ func (r *run) commitState(ctx context.Context) error {
 	if cluster.CompareVersions(current, r.previous) != 0 || cluster.CompareVersions(current, r.next) > 0 {
 		return errConcurrentRun
 	}
-	if recordingError != nil {
-		return recordingError
-	}
-	return checkpoint.Save(ctx, r.destination, r.next)
+	return nil
 }
