@@ -53,13 +53,18 @@ func (p *pacer) resetIfIdle() {
 	}
 }
 
+// discardStaleSample requires the mutex. The age is negative in a test that changes to a fake clock.
+func (p *pacer) discardStaleSample() {
+	if time.Since(p.sampledAt).Abs() > maxSampleAge {
+		p.wakeUpDelay, p.duePause = 0, 0
+	}
+}
+
 // takePause sleeps for the pause that all recorded work has made due.
 func (p *pacer) takePause(ctx context.Context) {
 	var pause time.Duration
 	p.mutex.Lock()
-	if time.Since(p.sampledAt).Abs() > maxSampleAge {
-		p.duePause = 0
-	}
+	p.discardStaleSample()
 	if p.duePause >= minPause {
 		pause, p.duePause = p.duePause, 0
 	}
@@ -73,6 +78,7 @@ func (p *pacer) recordWork(startedAt time.Time) {
 	duration := min(time.Since(startedAt), quantum) // A longer step has probably waited for I/O.
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.discardStaleSample()
 	p.unsampledWork += duration
 	if p.unsampledWork >= sampleInterval && !p.isSampling {
 		p.unsampledWork, p.isSampling = 0, true

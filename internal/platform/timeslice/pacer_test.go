@@ -40,3 +40,14 @@ func TestFlushAfterAnIdlePeriodStartsSlowly(t *testing.T) {
 		require.Greater(t, measurePacedWork(t, &p, 10), 50*time.Millisecond)
 	})
 }
+
+func TestQueryAfterAnIdlePeriodIgnoresEarlierDelays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p pacer
+		for range 10 {
+			p.recordDelay(time.Second)
+		}
+		time.Sleep(2 * maxSampleAge)
+		require.Equal(t, 100*time.Millisecond, measurePacedWork(t, &p, 100))
+	})
+}
