@@ -15,7 +15,10 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-const registrationRetryDelay = 500 * time.Millisecond
+const (
+	registrationRetryDelay   = 500 * time.Millisecond
+	announcementWarningDelay = 2 * time.Second
+)
 
 // ErrNotRestored means that the disk holds data from before a restore that has not inspected it.
 var ErrNotRestored = errors.New("did not include this disk")
@@ -34,6 +37,10 @@ func (r *Replica) registerDisk(ctx context.Context) (*cluster.State, error) {
 	}
 	if saved != nil && saved.Generation < state.Generation {
 		if err := checkRestoredDisk(registration, state); err != nil {
+			return nil, err
+		}
+		// The registration can replace the record that this check needs, so no later start may repeat it.
+		if err := r.checkpoints.save(state); err != nil {
 			return nil, err
 		}
 	}
@@ -127,6 +134,17 @@ func (r *Replica) commitRegistration(ctx context.Context, registration cluster.R
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// announceStart returns the first state on which the replica may serve. It waits even if etcd refuses
+// all writes, because a direct seal that the previous process answered could commit afterward.
+func (r *Replica) announceStart(ctx context.Context, loaded *cluster.State) (*cluster.State, error) {
+	warning := r.scheduler.AfterFunc(announcementWarningDelay, func() {
+		slog.Warn("waiting to record the start of this replica in the config store; " +
+			"etcd accepts that write only with a quorum and without a NOSPACE alarm")
+	})
+	defer warning.Stop()
+	return r.configStore.Update(ctx, cluster.AnnounceStart(r.config.ID, r.diskID, loaded))
 }
 
 // recordLocation waits until the cluster's version permits a location, which may take until an upgrade is finalized.

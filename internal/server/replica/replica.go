@@ -129,7 +129,7 @@ func (r *Replica) openStore(ctx context.Context) error {
 		return err
 	}
 	r.diskID = state.Replicas[r.config.ID].DiskID
-	state, err = r.configStore.Update(ctx, cluster.AnnounceStart(r.config.ID, r.diskID, loaded))
+	state, err = r.announceStart(ctx, loaded)
 	if err != nil {
 		return err
 	}
