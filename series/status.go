@@ -140,7 +140,7 @@ type QuarantineStatus struct {
 type TakeoverStatus struct {
 	Node    string `json:"node"`
 	Journal string `json:"journal"`
-	// State is "sealing", "sealed", or "handoff" if the node is alive.
+	// State is "sealing", "sealed", or "handoff" if the node is alive or has drained.
 	State string `json:"state"`
 	// UnassignedRangeCount ranges have no new owner yet.
 	UnassignedRangeCount int `json:"unassigned_range_count"`

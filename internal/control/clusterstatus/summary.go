@@ -127,7 +127,8 @@ func (o *observation) listTakeovers() (takeovers []series.TakeoverStatus) {
 			Node: journal.Node, Journal: journal.ID.String(), State: journal.State.String(),
 			UnassignedRangeCount: unassigned[journal.ID], Survivors: survivors[journal.ID],
 		}
-		if journal.State == cluster.Open {
+		hasDrained := journal.Draining && takeover.UnassignedRangeCount == 0
+		if journal.State == cluster.Open || hasDrained {
 			takeover.State = "handoff"
 			if takeover.Survivors == nil {
 				continue

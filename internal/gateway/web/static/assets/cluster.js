@@ -97,7 +97,7 @@ function createTakeoverTable(takeovers) {
   return createTable(trackProgress(takeovers), "No takeover is in progress.", {
     "Node": (takeover) => takeover.node,
     "Journal": (takeover) => takeover.journal,
-    "State": ({ state }) => createBadge(state, "warning"),
+    "State": ({ state }) => createBadge(state, state === "handoff" ? "" : "warning"),
     "Ranges released": ({ releasedCount, rangeCount }) =>
       createMeter(rangeCount ? releasedCount / rangeCount : 1, `${releasedCount} / ${rangeCount}`),
     "Replaying on": ({ survivors }) => Object.entries(survivors).map(([name, rangeCount]) => `${name} (${rangeCount})`).join(", "),
