@@ -45,3 +45,10 @@ The legend counted the whole of the first and the last window, so it showed 10 a
 Windows anchored at the view's start would be exact, but they match no tree node, and they change with every pan. A separate query for
 the legend would leave the outside spike in the plot. So the two windows at the bounds are each fetched again in two parts. That is
 four parallel queries of one window, and one more round trip.
+
+## Finding the next event
+
+The first rule was a normal range: Tukey's fences around the windows of the whole stream. It passed the generated tests, and found nothing
+in a recorded transmission fault of 11,173 points. There the voltage moves by less than 1%, and the frequency stays between 59.93 and 60.02 Hz,
+while the fences are 59.84 and 60.13 Hz. A second rule therefore compares the change within two windows with the usual one. With it,
+voltage, current and frequency each have one event in that recording, and those are within 33 ms of each other.

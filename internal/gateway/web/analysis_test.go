@@ -35,6 +35,7 @@ func TestFaultAnalysisAt1280Pixels(t *testing.T) {
 		"WordSearch":       checkWordSearch,
 		"MinimumAndEvents": checkMinimumAndEvents,
 		"RecordedSags":     checkRecordedSags,
+		"SuddenChange":     checkSuddenChange,
 		"SeparatePlots":    checkSeparatePlots,
 		"TypedBounds":      checkTypedBounds,
 		"BrowserClock":     checkBrowserClock,
@@ -87,7 +88,7 @@ func checkMinimumAndEvents(page *tab, connection *client.Client) {
 	writeSamples(page.T, connection, "events", 0, 20*time.Minute, values)
 	page.showStreams("events")
 	page.waitForText(".readout", `^min 80 at 2020-09-13 12:36:40\.070000001 `)
-	for _, expected := range []string{"12:31:39.000000001", "12:36:39.070000001", "12:41:39.000000001"} {
+	for _, expected := range []string{"12:31:39.000000001", "12:31:59.000000001", "12:36:39.070000001", "12:41:39.000000001"} {
 		page.click(".show-event")
 		page.waitForValue(readStart, expected)
 	}
@@ -117,6 +118,21 @@ func checkRecordedSags(page *tab, connection *client.Client) {
 		page.click(".show-event")
 		page.waitForValue(readStart, expected)
 	}
+}
+
+// The step is much smaller than the drift, so it stays in the normal range.
+func checkSuddenChange(page *tab, connection *client.Client) {
+	values := map[time.Duration]float64{}
+	for offset := time.Duration(0); offset < time.Minute; offset += samplePeriod {
+		values[offset] = offset.Seconds()
+		if offset >= 10*time.Second {
+			values[offset] += 5
+		}
+	}
+	writeSamples(page.T, connection, "drift", 0, time.Minute, values)
+	page.showStreams("drift")
+	page.click(".show-event")
+	page.waitForValue(readStart, "12:26:49.000000001")
 }
 
 func checkSeparatePlots(page *tab, connection *client.Client) {

@@ -4,16 +4,17 @@
 /** @import {Interval} from "./time.js" */
 /** @import {Sample, Trace} from "./trace.js" */
 import { fetchJson } from "./api.js";
-import { formatValue } from "./format.js";
 import { createPointQuery } from "./quantities.js";
 import { fetchExtent } from "./queries.js";
-import { formatTime, getSpan } from "./time.js";
+import { formatTime, getSpan, intersectIntervals } from "./time.js";
 import { createPointTrace, parseWindows, selectSamples } from "./trace.js";
 
 const WINDOW_COUNT = 1000;
 const MAX_RAW_POINT_COUNT = 2000;
 // Tukey's factor for extreme outliers.
 const FENCE_FACTOR = 3;
+// A sudden change exceeds the usual change within two windows by this factor.
+const SUDDEN_CHANGE_FACTOR = 8;
 const MAX_NOMINAL_DEVIATION = 0.1;
 const VOLTAGE_UNIT_PATTERN = /^(k?V|pu)$/i;
 
@@ -61,19 +62,26 @@ export async function findMinimumTime(stream, trace, signal) {
 }
 
 /**
- * Returns the time of the first point in interval that matches.
+ * Returns the first point in interval that matches.
  * @param {Stream} stream
  * @param {SearchInterval} interval
  * @param {(sample: Sample) => boolean} matches It must also accept each window that has a matching point.
- * @returns {Promise<bigint | undefined>}
+ * @returns {Promise<Sample | undefined>}
  */
-async function findFirstTime(stream, interval, matches) {
+async function findFirstPoint(stream, interval, matches) {
   for (const sample of (await fetchSamples(stream, interval)).filter(matches)) {
-    const time = isPoint(sample) ? sample.start : await findFirstTime(stream, sample, matches);
-    if (time !== undefined) return time;
+    const point = isPoint(sample) ? sample : await findFirstPoint(stream, sample, matches);
+    if (point) return point;
   }
   return undefined;
 }
+
+/** @type {(stream: Stream, interval: Interval, low: number, high: number) => Promise<Sample | undefined>} */
+const findPointOutside = (stream, interval, low, high) =>
+  findFirstPoint(stream, interval, ({ minimum, maximum }) => minimum < low || maximum > high);
+
+/** @type {(values: number[], fraction: number) => number} */
+const computeQuantile = (values, fraction) => values.toSorted((a, b) => a - b)[Math.round((values.length - 1) * fraction)];
 
 /**
  * Returns the limits of the values that are not an event.
@@ -82,8 +90,7 @@ async function findFirstTime(stream, interval, matches) {
  */
 function estimateNormalRange(stream, windows) {
   /** @type {(statistic: "minimum" | "mean" | "maximum", fraction: number) => number} */
-  const getQuantile = (statistic, fraction) =>
-    windows.map((sample) => sample[statistic]).sort((a, b) => a - b)[Math.round((windows.length - 1) * fraction)];
+  const getQuantile = (statistic, fraction) => computeQuantile(windows.map((sample) => sample[statistic]), fraction);
   const lowerQuartile = getQuantile("minimum", 0.25);
   const upperQuartile = getQuantile("maximum", 0.75);
   const margin = FENCE_FACTOR * (upperQuartile - lowerQuartile);
@@ -100,7 +107,42 @@ function estimateNormalRange(stream, windows) {
 }
 
 /**
- * Returns the first time after start at which stream leaves its normal range.
+ * Returns the first point in interval at which stream leaves its normal range. It skips an excursion in progress.
+ * @param {Stream} stream
+ * @param {Sample[]} windows They cover all points of stream.
+ * @param {Interval} interval
+ */
+async function findExcursion(stream, windows, interval) {
+  const { low, high } = estimateNormalRange(stream, windows);
+  const normalPoint = await findFirstPoint(stream, interval, ({ minimum, maximum }) => maximum >= low && minimum <= high);
+  return normalPoint && findPointOutside(stream, { start: normalPoint.start, end: interval.end }, low, high);
+}
+
+/**
+ * Returns the first point in interval at which a sudden change has reached half of the threshold.
+ * @param {Stream} stream
+ * @param {Sample[]} windows They cover all points of stream.
+ * @param {Interval} interval
+ */
+async function findSuddenChange(stream, windows, interval) {
+  // Pairs also reveal a step at the boundary of two windows.
+  const pairs = windows.slice(1).map((second, index) => {
+    const first = windows[index];
+    const spread = Math.max(first.maximum, second.maximum) - Math.min(first.minimum, second.minimum);
+    return { start: first.start, end: second.end, spread };
+  });
+  const threshold = SUDDEN_CHANGE_FACTOR * computeQuantile(pairs.map(({ spread }) => spread), 0.75);
+  for (const pair of pairs.filter(({ spread }) => spread > threshold)) {
+    const part = intersectIntervals(pair, interval);
+    const first = await findFirstPoint(stream, part, hasValue);
+    const point = first && await findPointOutside(stream, part, first.mean - threshold / 2, first.mean + threshold / 2);
+    if (point) return point;
+  }
+  return undefined;
+}
+
+/**
+ * Returns the time of the first excursion or sudden change after start.
  * @param {Stream} stream
  * @param {bigint} start
  */
@@ -108,16 +150,9 @@ export async function findNextEvent(stream, start) {
   const extent = await fetchExtent([stream]);
   const windows = await fetchSamples(stream, extent);
   if (windows.length === 0) throw new Error("The stream has no finite value.");
-  const { low, high } = estimateNormalRange(stream, windows);
-  /** @param {Sample} sample */
-  const overlapsRange = ({ minimum, maximum }) => maximum >= low && minimum <= high;
-  /** @param {Sample} sample */
-  const exceedsRange = ({ minimum, maximum }) => minimum < low || maximum > high;
-
-  const { end } = extent;
-  const normalTime = await findFirstTime(stream, { start, end }, overlapsRange); // This skips an event in progress.
-  const eventTime = await findFirstTime(stream, { start: normalTime ?? end, end }, exceedsRange);
-  if (eventTime !== undefined) return eventTime;
-  throw new Error(`No event after ${formatTime(start)}: the stream does not leave the range ` +
-    `from ${formatValue(low)} to ${formatValue(high)}.`);
+  const excursion = await findExcursion(stream, windows, { start, end: extent.end });
+  const earlierChange = await findSuddenChange(stream, windows, { start, end: excursion?.start ?? extent.end });
+  const point = earlierChange ?? excursion;
+  if (!point) throw new Error(`No event after ${formatTime(start)}.`);
+  return point.start;
 }

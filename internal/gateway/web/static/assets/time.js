@@ -34,6 +34,9 @@ const toDate = (time) => new Date(Number(roundDown(time, MILLISECOND) / MILLISEC
 /** @param {Interval} interval */
 export const getSpan = ({ start, end }) => end - start;
 
+/** @type {(first: Interval, second: Interval) => Interval} */
+export const intersectIntervals = (first, { start, end }) => ({ start: clamp(first.start, start, end), end: clamp(first.end, start, end) });
+
 /**
  * Returns the nearest interval that a query accepts and a plot can show.
  * @param {bigint} start
