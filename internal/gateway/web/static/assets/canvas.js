@@ -104,7 +104,8 @@ function interpolateVertex(inside, outside, x) {
 function computeVariation({ runs }) {
   let variation = 0;
   for (const run of runs) {
-    for (let index = 1; index < run.length; index++) variation += Math.abs(run[index].middle - run[index - 1].middle);
+    const line = run.filter(({ middle }) => !Number.isNaN(middle)); // A window of many turns of an angle can lack a mean.
+    for (let index = 1; index < line.length; index++) variation += Math.abs(line[index].middle - line[index - 1].middle);
   }
   return variation;
 }
