@@ -5,41 +5,25 @@ Usage: python read_pandas.py URL PREFIX [START [END]]
 For a secured cluster, set PHASORDB_TLS_CA, and PHASORDB_TOKEN or PHASORDB_TOKEN_FILE.
 """
 
-import os
 import pathlib
-import ssl
 import sys
-import urllib.error
-import urllib.parse
-import urllib.request
+from typing import Literal
 
-import pyarrow.ipc
+import pandas as pd
 
-
-def load_token():
-    """Return the token that the environment selects, or None."""
-    if path := os.environ.get("PHASORDB_TOKEN_FILE"):
-        return pathlib.Path(path).read_text().strip()
-    return os.environ.get("PHASORDB_TOKEN")
+# In a checkout, the package need not be installed.
+sys.path.append(str(pathlib.Path(__file__).parent / "../../python/src"))
+import phasordb
 
 
-def read_frame(url, query="join", **parameters):
+def read_frame(url: str, query: Literal["join", "raw", "windows"] = "join", **parameters: object) -> pd.DataFrame:
     """Return the result of the query raw, windows or join, indexed by UTC time."""
-    form = urllib.parse.urlencode({**parameters, "format": "arrow"}, doseq=True)
-    request = urllib.request.Request(f"{url}/v1/{query}", form.encode())
-    if token := load_token():
-        request.add_unredirected_header("Authorization", f"Bearer {token}")
-    context = ssl.create_default_context(cafile=os.environ.get("PHASORDB_TLS_CA"))
-    try:
-        with urllib.request.urlopen(request, context=context) as response:
-            table = pyarrow.ipc.open_stream(response).read_all()
-    except urllib.error.HTTPError as error:
-        raise RuntimeError(error.read().decode()) from None
-    return table.to_pandas().set_index("time")
+    frame: pd.DataFrame = phasordb.Client(url).query_arrow(query, **parameters).to_pandas()
+    return frame.set_index("time")
 
 
 if __name__ == "__main__":
     url, *arguments = sys.argv[1:]
-    frame = read_frame(url, **dict(zip(["prefix", "start", "end"], arguments)))
+    frame = read_frame(url, "join", **dict(zip(["prefix", "start", "end"], arguments, strict=False)))
     print(frame.describe().T.to_string())
     print(f"{len(frame)} rows from {frame.index.min()} to {frame.index.max()}")

@@ -1,0 +1,17 @@
+"""A client of the PhasorDB HTTP API, on pyarrow and pandas."""
+
+from ._client import ChangedInterval, Client, Snapshot, Stream
+from ._errors import PhasorDBError
+from ._subscription import Batch, Deletion, Points, Subscription
+
+__all__ = [
+    "Batch",
+    "ChangedInterval",
+    "Client",
+    "Deletion",
+    "PhasorDBError",
+    "Points",
+    "Snapshot",
+    "Stream",
+    "Subscription",
+]

@@ -1,0 +1,185 @@
+"""The operations of the HTTP API."""
+
+import json
+import os
+import pathlib
+import urllib.parse
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Literal, NotRequired, TypedDict, Unpack, cast
+
+import pandas as pd
+import pyarrow as pa
+
+from . import _write
+from ._errors import PhasorDBError
+from ._parameters import (
+    ExcursionQuery,
+    IntervalSelection,
+    PointQuery,
+    Query,
+    Selection,
+    WindowQuery,
+    build_snapshot_request,
+    encode_form,
+    format_parameters,
+)
+from ._subscription import Subscription
+from ._transport import Transport
+
+STREAMS_PER_PAGE = 1000
+TIME_TYPE = "datetime64[ns, UTC]"
+
+
+class Stream(TypedDict):
+    name: str
+    id: str
+    tags: dict[str, str]
+
+
+class Snapshot(TypedDict):
+    """A snapshot, with times in Unix nanoseconds. A whole one has its counts only if it was measured."""
+
+    name: str
+    created: int
+    partial: bool
+    start: int
+    end: int
+    stream_count: NotRequired[int]
+    point_count: NotRequired[int]
+    size_bytes: NotRequired[int]
+
+
+class ChangedInterval(TypedDict):
+    """The interval [start, end) of a stream, in Unix nanoseconds."""
+
+    name: str
+    start: int
+    end: int
+
+
+def load_token() -> str | None:
+    if path := os.environ.get("PHASORDB_TOKEN_FILE"):
+        return pathlib.Path(path).read_text().strip()
+    return os.environ.get("PHASORDB_TOKEN")
+
+
+def index_by_time(table: pa.Table) -> pd.DataFrame:
+    frame: pd.DataFrame = table.to_pandas()
+    return frame.set_index("time")
+
+
+class Client:
+    """A client of one cluster. Threads can share it. A failed request raises PhasorDBError."""
+
+    def __init__(
+        self,
+        url: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        tls_ca: str | os.PathLike[str] | None = None,
+        timeout_seconds: float = 90,
+        retry_seconds: float = 30,
+    ) -> None:
+        """Use the nodes at `url`. The variables PHASORDB_* supply an omitted `url`, `token` or `tls_ca`.
+
+        An attempt fails if its node is silent for `timeout_seconds`. A request is repeated for
+        `retry_seconds` after its first retryable error.
+        """
+        if url is None:
+            url = os.environ.get("PHASORDB_URL") or "http://127.0.0.1:8420"
+        self._transport = Transport(
+            url.split(",") if isinstance(url, str) else url,
+            load_token() if token is None else token,
+            tls_ca or os.environ.get("PHASORDB_TLS_CA"),
+            timeout_seconds,
+            retry_seconds,
+        )
+
+    def query_json(self, query: str, /, **parameters: object) -> Any:
+        """Return the decoded reply of any query, such as "latest" or "completeness"."""
+        return json.loads(self._transport.send_request("POST", f"/v1/{query}", encode_form(parameters)))
+
+    def query_arrow(self, query: Literal["join", "raw", "windows"], /, **parameters: object) -> pa.Table:
+        """Return the result of a query as a table, in which an absent value is null."""
+        body = self._transport.send_request("POST", f"/v1/{query}", encode_form({**parameters, "format": "arrow"}))
+        return pa.ipc.open_stream(body).read_all()
+
+    def read_frame(self, **parameters: Unpack[PointQuery]) -> pd.DataFrame:
+        """Return one column for each stream or quantity, joined on UTC time. An absent value is NaN."""
+        return index_by_time(self.query_arrow("join", **parameters))
+
+    def read_windows(self, **parameters: Unpack[WindowQuery]) -> pd.DataFrame:
+        """Return the statistics of one stream or quantity in each window that has a point."""
+        return index_by_time(self.query_arrow("windows", **parameters))
+
+    def find_excursions(self, **parameters: Unpack[ExcursionQuery]) -> pd.DataFrame:
+        """Return one row for each run of points beyond a threshold."""
+        excursions = self.query_json("excursions", **parameters)["excursions"]
+        types = {"name": "str", "first": TIME_TYPE, "last": TIME_TYPE, "count": "int64", "extreme": "float64"}
+        if parameters.get("relative_to"):
+            types |= {"nominal": "float64", "extreme_per_unit": "float64"}
+        return pd.DataFrame(excursions, columns=list(types)).astype(types)
+
+    def list_streams(self, *, snapshot: str | None = None, **selection: Unpack[Selection]) -> list[Stream]:
+        """Return the selected streams, or all of them, in the order of their names."""
+        parameters = format_parameters({**selection, "snapshot": snapshot, "limit": STREAMS_PER_PAGE})
+        streams: list[Stream] = []
+        while True:
+            page = self.query_json("streams", **parameters)["streams"]
+            streams += page
+            if len(page) < STREAMS_PER_PAGE:
+                return streams
+            parameters["after"] = [page[-1]["name"]]
+
+    def write_frame(
+        self, frame: pd.DataFrame, *, tags: Mapping[str, Mapping[str, str]] | None = None, keep_nan: bool = False
+    ) -> int:
+        """Call write_table for a frame with a DatetimeIndex. A NaN is an absent value unless `keep_nan` is true."""
+        return self.write_table(_write.convert_frame(frame, keep_nan), tags=tags)
+
+    def write_table(self, table: pa.Table, *, tags: Mapping[str, Mapping[str, str]] | None = None) -> int:
+        """Store a table of any size, and return the number of points once all are durable.
+
+        The first column has the times. Each other one is a stream, in which a null is an absent value.
+        A new stream gets the metadata of its field, and `tags[name]`, as its tags.
+        """
+        table = _write.cast_table(table, tags or {})
+        parts = list(_write.split_table(table))
+        # The later of two equal times must win, so parts that may share a time are sent in order.
+        thread_count = _write.CONCURRENT_REQUEST_COUNT if _write.has_increasing_times(table) else 1
+        try:
+            with ThreadPoolExecutor(thread_count) as executor:
+                return sum(executor.map(self._write_part, parts))
+        except PhasorDBError as error:
+            error.may_be_stored |= len(parts) > 1
+            raise
+
+    def _write_part(self, part: pa.Table) -> int:
+        body = _write.encode_table(part)
+        reply = self._transport.send_request("POST", "/v1/write", body, "application/vnd.apache.arrow.stream")
+        return int(json.loads(reply)["point_count"])
+
+    def create_snapshot(self, name: str, **selection: Unpack[IntervalSelection]) -> Snapshot:
+        """Create a snapshot of the selection, or of everything. After a retryable error, it may exist."""
+        body = json.dumps(build_snapshot_request(name, selection)).encode()
+        reply = self._transport.send_request("POST", "/v1/snapshots", body, "application/json", is_idempotent=False)
+        return cast(Snapshot, json.loads(reply))
+
+    def list_snapshots(self, *, measure: bool = False) -> list[Snapshot]:
+        """Return all snapshots. `measure` adds the sizes of whole ones, which takes longer."""
+        reply = self._transport.send_request("GET", f"/v1/snapshots?measure={json.dumps(measure)}")
+        return cast(list[Snapshot], json.loads(reply)["snapshots"])
+
+    def delete_snapshot(self, name: str) -> None:
+        """Delete a snapshot. After a retryable error, it may be deleted."""
+        path = "/v1/snapshots/" + urllib.parse.quote(name, safe="")
+        self._transport.send_request("DELETE", path, is_idempotent=False)
+
+    def list_changes(self, since: str, **parameters: Unpack[Query]) -> list[ChangedInterval]:
+        """Return intervals that cover every write and deletion after the snapshot `since`."""
+        return cast(list[ChangedInterval], self.query_json("changes", since=since, **parameters)["changes"])
+
+    def subscribe(self, *, cursor: str | None = None, **selection: Unpack[Selection]) -> Subscription:
+        """Deliver, at least once, the writes and deletions that follow this call or `cursor`."""
+        return Subscription(self._transport, selection, cursor)

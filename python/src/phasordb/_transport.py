@@ -1,0 +1,113 @@
+"""HTTP requests with credentials, retries and failover between nodes."""
+
+import http.client
+import random
+import ssl
+import time
+import urllib.request
+from collections.abc import Callable, Sequence
+from http import HTTPStatus
+from os import PathLike
+from typing import TypeVar
+
+from ._errors import PhasorDBError, parse_error, translate_network_errors
+
+FORM_TYPE = "application/x-www-form-urlencoded"
+# The server appends this line, with an error document, to a reply that it aborts.
+ABORT_PREFIX = b"\nERROR: the result is incomplete: "
+MIN_BACKOFF_SECONDS = 0.02
+MAX_BACKOFF_SECONDS = 1.0
+# These statuses are retryable if a reply has no error document, as that of a proxy.
+RETRYABLE_STATUSES = {
+    HTTPStatus.TOO_MANY_REQUESTS,
+    HTTPStatus.BAD_GATEWAY,
+    HTTPStatus.SERVICE_UNAVAILABLE,
+    HTTPStatus.GATEWAY_TIMEOUT,
+}
+
+Result = TypeVar("Result")
+
+
+class Transport:
+    """The connection settings of a cluster. Each request has its own connection."""
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str | None,
+        tls_ca: str | PathLike[str] | None,
+        timeout_seconds: float,
+        retry_seconds: float,
+    ) -> None:
+        if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
+            raise ValueError(f"url={urls!r}, expected URLs that start with http:// or https://")
+        uses_tls = [url.startswith("https://") for url in urls]
+        if token and not all(uses_tls):
+            raise ValueError(f"url={urls!r}, but a token needs an https URL")
+        self._urls = [url.rstrip("/") for url in urls]
+        self._url_index = 0
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._timeout_seconds = timeout_seconds
+        self._retry_seconds = retry_seconds
+        # There is no handler for redirects, which would drop the body and disclose the token.
+        self._opener = urllib.request.OpenerDirector()
+        self._opener.add_handler(urllib.request.ProxyHandler())
+        self._opener.add_handler(urllib.request.HTTPHandler())
+        if any(uses_tls):
+            self._opener.add_handler(urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=tls_ca)))
+
+    def run_with_retries(self, attempt: Callable[[str], Result], is_idempotent: bool = True) -> Result:
+        """Call `attempt` with the URL of a node, and after each retryable error with that of the next one."""
+        deadline = None
+        backoff_seconds = MIN_BACKOFF_SECONDS
+        may_be_stored = False
+        while True:
+            url_index = self._url_index
+            try:
+                with translate_network_errors():
+                    return attempt(self._urls[url_index])
+            except PhasorDBError as error:
+                may_be_stored |= error.may_be_stored
+                error.may_be_stored = may_be_stored
+                error.add_note(f"The last attempt used {self._urls[url_index]}.")
+                if not error.retryable:
+                    raise
+                self._url_index = (url_index + 1) % len(self._urls)
+                deadline = deadline or time.monotonic() + self._retry_seconds
+                if not is_idempotent or time.monotonic() >= deadline:
+                    raise
+            time.sleep(random.uniform(0.5, 1) * backoff_seconds)
+            backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+
+    def open_reply(self, method: str, url: str, body: bytes | None, content_type: str) -> http.client.HTTPResponse:
+        """Send one request, and return a successful reply, which the caller must close."""
+        request = urllib.request.Request(url, body, {**self._headers, "Content-Type": content_type}, method=method)
+        reply: http.client.HTTPResponse = self._opener.open(request, timeout=self._timeout_seconds)
+        if reply.status == HTTPStatus.OK:
+            return reply
+        with reply:
+            text = reply.read()
+        message = f"the status is {reply.status}, and the body starts with {text[:200]!r}"
+        raise parse_error(text) or PhasorDBError(
+            "http", message, reply.status in RETRYABLE_STATUSES, may_be_stored=True
+        )
+
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        content_type: str = FORM_TYPE,
+        is_idempotent: bool = True,
+    ) -> bytes:
+        """Return the complete body of a successful reply."""
+
+        def read_reply(url: str) -> bytes:
+            with self.open_reply(method, url + path, body, content_type) as reply:
+                try:
+                    return reply.read()
+                except http.client.IncompleteRead as error:
+                    _, _, document = error.partial.rpartition(ABORT_PREFIX)
+                    raise parse_error(document) or error from None
+
+        return self.run_with_retries(read_reply, is_idempotent)

@@ -1,0 +1,107 @@
+"""Tests against a server with scripted replies."""
+
+import http.server
+import json
+import socket
+import threading
+from collections.abc import Iterator
+
+import pyarrow as pa
+import pytest
+
+import phasordb
+
+TABLE = pa.table({"time": [1], "a": [1.0]})
+
+
+class ScriptedServer(http.server.HTTPServer):
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), ScriptedHandler)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.replies: list[str] = []
+        self.request_bodies: list[bytes] = []
+
+
+class ScriptedHandler(http.server.BaseHTTPRequestHandler):
+    server: ScriptedServer
+
+    def do_POST(self) -> None:
+        self.server.request_bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
+        self.wfile.write(self.server.replies.pop(0).encode())
+
+
+@pytest.fixture
+def server() -> Iterator[ScriptedServer]:
+    with ScriptedServer() as server:
+        threading.Thread(target=server.serve_forever, kwargs={"poll_interval": 0.01}).start()
+        yield server
+        server.shutdown()
+
+
+def format_reply(status: int, body: str, is_complete: bool = True) -> str:
+    last_chunk = "0\r\n\r\n" if is_complete else ""
+    return f"HTTP/1.1 {status} Status\r\nTransfer-Encoding: chunked\r\n\r\n{len(body):x}\r\n{body}\r\n{last_chunk}"
+
+
+def format_error(code: str, retryable: bool) -> str:
+    return json.dumps({"code": code, "message": "scripted", "retryable": retryable, "may_be_stored": False})
+
+
+def test_write_is_repeated_on_the_next_node(server: ScriptedServer) -> None:
+    server.replies = [
+        "",
+        format_reply(429, format_error("journal_full", retryable=True)),
+        format_reply(502, "<html>"),
+        format_reply(200, '{"point_count": 1}'),
+    ]
+    with socket.socket() as refusing_socket:
+        refusing_socket.bind(("127.0.0.1", 0))
+        client = phasordb.Client([f"http://127.0.0.1:{refusing_socket.getsockname()[1]}", server.url])
+        assert client.write_table(TABLE) == 1
+    assert server.request_bodies == server.request_bodies[:1] * 4
+
+
+@pytest.mark.parametrize("lost_reply_count", [0, 1])
+def test_write_may_be_stored_after_any_lost_reply(server: ScriptedServer, lost_reply_count: int) -> None:
+    server.replies = [""] * lost_reply_count + [format_reply(403, format_error("forbidden", retryable=False))]
+    with pytest.raises(phasordb.PhasorDBError, match="forbidden") as failure:
+        phasordb.Client(server.url).write_table(TABLE)
+    assert failure.value.may_be_stored == (lost_reply_count > 0)
+
+
+def test_retryable_error_is_raised_after_retry_seconds(server: ScriptedServer) -> None:
+    server.replies = [format_reply(429, format_error("overloaded", retryable=True))]
+    with pytest.raises(phasordb.PhasorDBError, match="overloaded") as failure:
+        phasordb.Client(server.url, retry_seconds=0).list_streams()
+    assert failure.value.retryable
+
+
+def test_snapshot_creation_is_not_repeated(server: ScriptedServer) -> None:
+    server.replies = ["", format_reply(409, format_error("exists", retryable=False))]
+    with pytest.raises(phasordb.PhasorDBError, match="unavailable"):
+        phasordb.Client(server.url).create_snapshot("a")
+
+
+def test_aborted_query_raises_the_error_of_the_server(server: ScriptedServer) -> None:
+    trailer = f"\nERROR: the result is incomplete: {format_error('data_loss', retryable=False)}\n"
+    server.replies = [format_reply(200, body, is_complete=False) for body in ("rows", "rows" + trailer)]
+    with pytest.raises(phasordb.PhasorDBError, match="data_loss"):
+        phasordb.Client(server.url).read_frame(stream="a")
+
+
+def test_subscription_resumes_from_the_last_complete_event(server: ScriptedServer) -> None:
+    server.replies = [
+        format_reply(200, 'id: A\n\nid: B\ndata: {"str', is_complete=False),
+        format_reply(200, f"id: C\n\nevent: error\ndata: {format_error('unavailable', retryable=True)}\n\n"),
+        format_reply(200, f"event: error\ndata: {format_error('not_found', retryable=False)}\n\n"),
+    ]
+    with phasordb.Client(server.url).subscribe(prefix="") as subscription:
+        assert next(subscription) == phasordb.Batch([], "C")
+        with pytest.raises(phasordb.PhasorDBError, match="not_found"):
+            next(subscription)
+    assert server.request_bodies == [b"prefix=", b"prefix=&cursor=A", b"prefix=&cursor=C"]
+
+
+def test_token_needs_tls(server: ScriptedServer) -> None:
+    with pytest.raises(ValueError, match="https"):
+        phasordb.Client(server.url, token="secret")
