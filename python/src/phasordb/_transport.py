@@ -1,7 +1,9 @@
 """HTTP requests with credentials, retries and failover between nodes."""
 
 import http.client
+import io
 import random
+import shutil
 import ssl
 import time
 import urllib.request
@@ -26,6 +28,20 @@ RETRYABLE_STATUSES = {
 }
 
 Result = TypeVar("Result")
+
+
+def read_body(reply: http.client.HTTPResponse) -> bytes:
+    """Return the body of `reply`, or raise the error for which the server aborted it."""
+    if not reply.chunked:
+        return reply.read()
+    body = io.BytesIO()  # reply.read would hold every chunk, and then a copy of all.
+    try:
+        shutil.copyfileobj(reply, body)
+    except http.client.IncompleteRead as error:
+        body.write(error.partial)
+        _, _, document = body.getvalue().rpartition(ABORT_PREFIX)
+        raise parse_error(document) or error from None
+    return body.getvalue()
 
 
 class Transport:
@@ -104,10 +120,6 @@ class Transport:
 
         def read_reply(url: str) -> bytes:
             with self.open_reply(method, url + path, body, content_type) as reply:
-                try:
-                    return reply.read()
-                except http.client.IncompleteRead as error:
-                    _, _, document = error.partial.rpartition(ABORT_PREFIX)
-                    raise parse_error(document) or error from None
+                return read_body(reply)
 
         return self.run_with_retries(read_reply, is_idempotent)
