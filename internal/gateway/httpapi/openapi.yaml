@@ -20,6 +20,8 @@ paths:
         required: true
         content:
           application/json: {schema: {$ref: '#/components/schemas/Write'}}
+          # A column of times, and then a float64 or float32 column for each stream, with its tags as metadata.
+          application/vnd.apache.arrow.stream: {}
       responses:
         '200':
           description: Every point is durable.
