@@ -10,7 +10,6 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/journal/segment"
-	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
@@ -105,11 +104,7 @@ func TestConcurrentReadersRunALimitedNumberOfRewrites(t *testing.T) {
 			r.appendCommitted(f.makeRecord(true, 0))
 		}
 		f.setJournalState(cluster.Sealed, segmentCount)
-		r.Close()
-		directory := blockingFS{r.directory, make(chan string, segmentCount), make(chan struct{})}
-		var err error
-		r.Store, err = store.Open(directory, r.config, f.state)
-		require.NoError(t, err)
+		directory := r.reopenWithBlockingFS(t, f.state, segmentCount)
 
 		var readers sync.WaitGroup
 		defer readers.Wait()

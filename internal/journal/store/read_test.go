@@ -28,16 +28,22 @@ func (b blockingFS) Create(name string) (vfs.File, error) {
 	return b.FS.Create(name)
 }
 
+func (r *replica) reopenWithBlockingFS(t *testing.T, state *cluster.State, maxBlockedFiles int) blockingFS {
+	t.Helper()
+	r.Close()
+	directory := blockingFS{r.directory, make(chan string, maxBlockedFiles), make(chan struct{})}
+	var err error
+	r.Store, err = store.Open(directory, r.config, state)
+	require.NoError(t, err)
+	return directory
+}
+
 func TestReadersOfOneJournalRewriteDifferentSegmentsAtOnce(t *testing.T) {
 	f, replicas := newFixture(t, 1)
 	r := replicas[0]
 	r.appendCommitted(f.makeRecord(true, 0, 1), f.makeRecord(true, 0, 1))
 	f.setJournalState(cluster.Sealed, 2)
-	r.Close()
-	directory := blockingFS{r.directory, make(chan string, 2), make(chan struct{})}
-	var err error
-	r.Store, err = store.Open(directory, r.config, f.state)
-	require.NoError(t, err)
+	directory := r.reopenWithBlockingFS(t, f.state, 2)
 
 	var readers sync.WaitGroup
 	defer readers.Wait()
