@@ -45,14 +45,20 @@ func (c *Client) planTagUpdates(ctx context.Context, ids []series.StreamID, chan
 		if stream == nil {
 			return nil, series.Errorf(series.CodeNotFound, "stream %s does not exist", ids[index])
 		}
-		updates[index] = series.Stream{ID: stream.ID, Name: stream.Name, Tags: changes}
-		if err := updates[index].Validate(); err != nil {
+		if updates[index], err = planTagUpdate(*stream, changes); err != nil {
 			return nil, err
-		}
-		stream.Tags = series.ApplyTagChanges(stream.Tags, changes)
-		if err := stream.Validate(); err != nil {
-			return nil, series.AsError(err).WithPrefix("after the update")
 		}
 	}
 	return updates, nil
+}
+
+func planTagUpdate(stored series.Stream, changes map[string]string) (series.Stream, error) {
+	// Concurrent updates can exceed the limit together. The tags of such a stream can still be changed and removed.
+	tagCount := len(series.ApplyTagChanges(stored.Tags, changes))
+	if tagCount > max(series.MaxTagCount, len(stored.Tags)) {
+		return series.Stream{}, series.Errorf(series.CodeInvalid,
+			"after the update: stream %q has %d tags, limit is %d", stored.Name, tagCount, series.MaxTagCount)
+	}
+	update := series.Stream{ID: stored.ID, Name: stored.Name, Tags: changes}
+	return update, update.Validate()
 }

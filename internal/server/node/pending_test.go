@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
 )
 
 const inheritedTime = 7
@@ -19,6 +20,7 @@ const inheritedTime = 7
 // sliceReplica holds a slice with one point of testStream.
 type sliceReplica struct {
 	peer.Replica
+	tagChanges map[string]string
 	// mayReplay is closed to answer the reads without a filter.
 	mayReplay chan struct{}
 	// getFilterResult returns nil to act as a replica of the first release.
@@ -28,6 +30,9 @@ type sliceReplica struct {
 func (r *sliceReplica) ReadSlice(_ context.Context, request *pb.ReadSliceRequest, send func(*pb.ReadSliceResponse) error) error {
 	var buffer memtable.Buffer
 	buffer.AppendPoint(inheritedTime, 0)
+	if r.tagChanges != nil {
+		buffer.UpdateTags(series.Stream{ID: testStream.ID, Name: testStream.Name, Tags: r.tagChanges})
+	}
 	block := &pb.RangeBlock{StreamIds: [][]byte{testStream.ID[:]}, Deltas: [][]byte{buffer.Take().AppendBinary(nil)}}
 	response := &pb.ReadSliceResponse{Span: request.Span, Blocks: [][]byte{pb.Marshal(block)}}
 	if request.Filter == nil {
@@ -47,7 +52,11 @@ func (n sliceNetwork) Replica(string) peer.Replica { return n.replica }
 
 // inheritSlice gives the range the epoch 2 and a pending slice.
 func (f *fixture) inheritSlice(getFilterResult func(*pb.SliceFilter) *pb.FilterResult) (allowReplay func()) {
-	replica := &sliceReplica{mayReplay: make(chan struct{}), getFilterResult: getFilterResult}
+	return f.inheritSliceFrom(&sliceReplica{getFilterResult: getFilterResult})
+}
+
+func (f *fixture) inheritSliceFrom(replica *sliceReplica) (allowReplay func()) {
+	replica.mayReplay = make(chan struct{})
 	f.journal.Network = sliceNetwork{replica: replica}
 	f.commitStep(cluster.Step{Range: f.getRange().Transfer(f.journalID, 1)})
 	return func() { close(replica.mayReplay) }
