@@ -90,6 +90,14 @@ func TestSubscribe(t *testing.T) {
 		require.Contains(t, entries, `"tag:bay":"1"`)
 	})
 
+	t.Run("a cursor of a selection by tag also resumes a stream that has lost the tag", func(t *testing.T) {
+		_, cursor := s.subscribe(t, "tag=bay=2", "")
+		s.writeStream(t, "retagged", `"bay":"2"`, "1", "1")
+		s.expectReply(t, "PATCH /v1/streams?tag=bay=2", `{"tags":{"bay":null}}`, `{"stream_count":1}`)
+		resumed, _ := s.subscribe(t, "stream=retagged", cursor)
+		readUntil(t, resumed, `{"name":"retagged","times":[1],"values":[1]}`)
+	})
+
 	t.Run("invalid requests", func(t *testing.T) {
 		for _, query := range []string{"", "stream=a&prefix=a", "prefix=&cursor=x", "prefix=&start=0"} {
 			s.requireStatus(t, "GET /v1/subscribe?"+query, "", http.StatusBadRequest)
