@@ -49,11 +49,16 @@ func startAuditedCluster(t *testing.T) *auditedCluster {
 
 func (c *auditedCluster) getNodeURL() string { return c.Processes(localcluster.RoleNode)[0].HTTPURL }
 
-func (c *auditedCluster) runCommand(token string, arguments ...string) string {
+func (c *auditedCluster) tryCommand(token string, arguments ...string) (string, error) {
 	c.t.Helper()
 	c.t.Setenv("PHASORDB_URL", c.getNodeURL())
 	authority := filepath.Join(c.Credentials().Identity.Directory, security.AuthorityFileName)
-	output, err := runBinary(c.t, append(arguments, "--tls-ca", authority, "--token", c.secrets[token])...)
+	return runBinary(c.t, append(arguments, "--tls-ca", authority, "--token", c.secrets[token])...)
+}
+
+func (c *auditedCluster) runCommand(token string, arguments ...string) string {
+	c.t.Helper()
+	output, err := c.tryCommand(token, arguments...)
 	require.NoError(c.t, err, output)
 	return output
 }
@@ -144,6 +149,9 @@ func TestChangesNeedTheirScopesAndAreAuditedThroughARestore(t *testing.T) {
 	c.runCommand("admin", "retention", "36500d", "--yes")
 	c.runCommand("admin", "attest", c.Processes(localcluster.RoleJournal)[0].Address())
 	c.sendRequest("deleter", "DELETE", url+"/v1/points?stream=pmu/v&start=5&end=7", "", 200)
+	output, err := c.tryCommand("deleter", "delete", "pmu/v", "--start", "1700000000000", "--end", "now")
+	require.Error(t, err)
+	require.Contains(t, output, "cannot be checked without the scope read")
 	c.runCommand("deleter", "delete", "pmu/i", "--all")
 	c.sendRequest("admin", "POST", url+"/v1/deletions/undo?stream=pmu/i", "", 200)
 	require.NoError(t, c.WipeAndRestoreConfigStore(t.Context()))

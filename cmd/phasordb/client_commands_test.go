@@ -80,6 +80,16 @@ func TestClientCommands(t *testing.T) {
 		}
 	})
 	t.Run("PythonExample", func(t *testing.T) { testPythonExample(t, runner) })
+	t.Run("DeleteInMilliseconds", func(t *testing.T) {
+		arguments := []string{"delete", "p/b", "--start", "1706702400000", "--end", "1706702402000"}
+		if _, err := runner.tryCommand(t, arguments...); err == nil || !strings.Contains(err.Error(), "is in 1970") {
+			t.Errorf("got %v, expected a refusal of the bounds", err)
+		}
+		runner.runCommand(t, append(arguments, "--time-unit", "ms")...)
+		if actual := runner.runCommand(t, "query", "p/b"); actual != "time,value\n2024-01-31T12:00:03.000000000Z,-Infinity\n" {
+			t.Errorf("got %q, expected only the last point", actual)
+		}
+	})
 	t.Run("Delete", func(t *testing.T) {
 		runner.runCommand(t, "delete", "p/b", "--start", "2024-01-31", "--end", "now")
 		if actual := runner.runCommand(t, "query", "p/b"); actual != "time,value\n" {

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
-	"time"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/gateway/export"
 	"github.com/phasordb/phasordb/series"
 )
@@ -19,16 +17,13 @@ type deleteCommand struct {
 	Streams []string `arg:"" optional:"" name:"stream" sep:"none" help:"Stream names."`
 	ID      []string `help:"Select a stream by its UUID. Repeatable."`
 	intervalFlags
+	timeUnitFlag
 	All bool `help:"Delete the streams themselves, with all points, names and tags."`
 }
 
 func (c *deleteCommand) Run(ctx context.Context) error {
 	if c.All != (c.Start == "") || c.All != (c.End == "") {
 		return errors.New("pass either both --start and --end, or --all")
-	}
-	interval, err := textformat.ParseInterval(c.Start, c.End, time.Now())
-	if err != nil {
-		return err
 	}
 	streams, err := export.ParseStreams(url.Values{"stream": c.Streams, "id": c.ID})
 	if err != nil {
@@ -41,6 +36,10 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		if err := checkStreamsExist(ctx, connection, streams); err != nil {
 			return err
 		}
+		interval, err := c.parseInterval(ctx, connection, streams)
+		if err != nil {
+			return err
+		}
 		writer := connection.NewWriter(client.WriterOptions{RetryTimeout: commandWriteTimeout})
 		for _, stream := range streams {
 			if err := c.deleteFrom(ctx, writer, stream, interval); err != nil {
@@ -50,6 +49,15 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+func (c *deleteCommand) parseInterval(ctx context.Context, connection *client.Client, streams []series.Stream) (series.Interval, error) {
+	if c.All {
+		return series.AllTime, nil
+	}
+	parameters := setParameters(url.Values{}, "start", c.Start, "end", c.End, "time_unit", c.TimeUnit)
+	request := export.Request{Client: connection, Parameters: parameters}
+	return request.ParseDeletedInterval(ctx, streams)
 }
 
 // checkStreamsExist finds mistyped names. A deletion needs only the scope delete, so it accepts all without the scope read.

@@ -64,13 +64,17 @@ func setParameters(parameters url.Values, pairs ...string) url.Values {
 // selectionFlags are the flags of the commands that print a table.
 type selectionFlags struct {
 	streamFlags
-	Snapshot   string `placeholder:"NAME" help:"Read this snapshot instead of the live streams."`
-	TimeUnit   string `placeholder:"UNIT" help:"The unit of times in flags that are numbers: s, ms, us or ns (the default)."`
+	Snapshot string `placeholder:"NAME" help:"Read this snapshot instead of the live streams."`
+	timeUnitFlag
 	TimeFormat string `enum:"rfc3339,ns" default:"rfc3339" help:"The form of times in CSV: ${enum}."`
 }
 
 func (f *selectionFlags) buildParameters(pairs ...string) url.Values {
 	return f.streamFlags.buildParameters(append(pairs, "snapshot", f.Snapshot, "time_unit", f.TimeUnit, "time_format", f.TimeFormat)...)
+}
+
+type timeUnitFlag struct {
+	TimeUnit string `placeholder:"UNIT" help:"The unit of times in flags that are numbers: s, ms, us or ns (the default)."`
 }
 
 type intervalFlags struct {

@@ -4,29 +4,36 @@ import (
 	"context"
 	"net/http"
 	"net/url"
-	"time"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/gateway/export"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
 	"github.com/phasordb/phasordb/series"
 )
 
 func (a *api) handleDeletePoints(response http.ResponseWriter, request *http.Request) error {
-	start, end := request.URL.Query().Get("start"), request.URL.Query().Get("end")
-	if start == "" || end == "" {
-		return series.Errorf(series.CodeInvalid, "a delete of points requires the parameters start and end")
-	}
-	interval, err := textformat.ParseInterval(start, end, time.Now())
+	parameters, streams, err := parseDeletion(request, []string{"stream", "id", "start", "end", "time_unit"})
 	if err != nil {
 		return err
 	}
-	return a.deleteEach(response, request, []string{"stream", "id", "start", "end"}, &interval)
+	ctx, cancel := context.WithTimeout(request.Context(), queueTimeout+writeTimeout)
+	defer cancel()
+	selection := export.Request{Client: a.client, Parameters: parameters}
+	interval, err := selection.ParseDeletedInterval(ctx, streams)
+	if err != nil {
+		return err
+	}
+	return a.deleteEach(ctx, response, streams, &interval)
 }
 
 func (a *api) handleDeleteStreams(response http.ResponseWriter, request *http.Request) error {
-	return a.deleteEach(response, request, []string{"stream", "id"}, nil)
+	_, streams, err := parseDeletion(request, []string{"stream", "id"})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), queueTimeout+writeTimeout)
+	defer cancel()
+	return a.deleteEach(ctx, response, streams, nil)
 }
 
 // parseURLParameters refuses a malformed parameter, which URL.Query would omit.
@@ -38,24 +45,27 @@ func parseURLParameters(request *http.Request) (url.Values, error) {
 	return parameters, nil
 }
 
-// deleteEach deletes interval from every listed stream, or the streams if it is nil. It returns when that is durable.
-func (a *api) deleteEach(response http.ResponseWriter, request *http.Request, accepted []string, interval *series.Interval) error {
+// parseDeletion returns the parameters of request, whose names must be in accepted, and the streams that they list.
+func parseDeletion(request *http.Request, accepted []string) (url.Values, []series.Stream, error) {
 	parameters, err := parseURLParameters(request)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	if err := export.CheckParameters(parameters, accepted); err != nil {
-		return err
+		return nil, nil, err
 	}
 	streams, err := export.ParseStreams(parameters)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	if len(streams) == 0 {
-		return series.Errorf(series.CodeInvalid, "the parameter stream is missing")
+		return nil, nil, series.Errorf(series.CodeInvalid, "the parameter stream is missing")
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), queueTimeout+writeTimeout)
-	defer cancel()
+	return parameters, streams, nil
+}
+
+// deleteEach deletes interval from each of streams, or the streams if it is nil. It returns when that is durable.
+func (a *api) deleteEach(ctx context.Context, response http.ResponseWriter, streams []series.Stream, interval *series.Interval) (err error) {
 	// Its own writer tells the owners who deletes, and keeps their wait for the audit log from delaying writes.
 	writer := a.client.NewWriterWithContext(ctx, writerOptions)
 	defer writer.Close()

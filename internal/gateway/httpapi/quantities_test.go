@@ -21,6 +21,7 @@ func TestQuantities(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *testServer){
 		"Functions": testFunctions, "CircularMean": testCircularMean, "StatusAndSags": testStatusAndSags,
 		"Resampling": testResampling, "TimeUnit": testTimeUnit, "GrafanaDashboard": testGrafanaDashboard,
+		"TimeUnitOfDeletion": testTimeUnitOfDeletion,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}
@@ -190,6 +191,23 @@ func testResampling(t *testing.T, s *testServer) {
 		"join?prefix=r/&rate=0":               "expected samples per second",
 		"join?prefix=r/&interpolation=linear": "requires rate",
 		both + "&tolerance=1":                 "at most one of",
+	})
+}
+
+func testTimeUnitOfDeletion(t *testing.T, s *testServer) {
+	s.writeStream(t, "trimmed/recent", "", "1700000000000000000,1700000001000000000", "1,2")
+	s.writeStream(t, "trimmed/relative", "", "0,2000000000", "1,2")
+	const deletion = "DELETE /v1/points?stream=trimmed/recent&start=1700000000001"
+	for _, end := range []string{"1700000002000", "now"} {
+		status, reply := s.send(t, deletion+"&end="+end, "")
+		require.Equal(t, http.StatusBadRequest, status, reply)
+		require.Contains(t, reply, "pass time_unit=ms")
+	}
+	s.expectReply(t, deletion+"&end=1700000002000&time_unit=ms", "", `{"stream_count":1}`)
+	s.expectReply(t, "DELETE /v1/points?stream=trimmed/relative&start=1700000000&end=3000000000", "", `{"stream_count":1}`)
+	s.expectRows(t, map[string]string{
+		"raw?stream=trimmed/recent":   "1700000000000000000,1",
+		"raw?stream=trimmed/relative": "0,1",
 	})
 }
 
