@@ -442,6 +442,7 @@ paths:
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/start'
         - $ref: '#/components/parameters/end'
+        - $ref: '#/components/parameters/time_unit'
       responses:
         '200':
           description: The deletion is durable.
