@@ -29,7 +29,7 @@ It also sealed two healthy nodes in 12 minutes. We then turned sealing off, and 
 
 | Cause | Frequency | Longest round trip | Longest gap between messages |
 | --- | --- | --- | --- |
-| A flush on the same host | 3 of about 160 flushes above 80 ms | 116 ms | 82 ms |
+| A flush on the same host | 1 of 77 flushes above 80 ms, in the run that logged them | 103 ms | 82 ms |
 | A whole host, with no work of ours that explains it | About every 5 minutes | 419 ms | 122 ms, in the run that logged gaps |
 
 Our first guess was that the hypervisor paused the machines. A real-time thread on each core never missed 25 ms, so it was not that.
@@ -43,7 +43,7 @@ At first the detector found nothing while a quarter of the nodes were slow. A lo
 for ever. A second tier now seals any minority.
 
 - Without the condition that a whole host is behind, that tier sealed single survivors that were busy with the previous takeover. One run of
-  9 minutes, beside a history checker that forces flushes, had about 40 such cascades.
+  9 minutes, beside a history checker that forces flushes, had dozens of such seals.
 - The hosts of a site fall silent some tens of milliseconds apart. The first takeover gave its ranges to the other silent hosts, which then counted
   as replaying, and it raised the peaks against which they were compared. The seals took 404 to 528 ms from the first to the last. They take 68 to 163 ms
   now that an overdue node is no successor, and silence is compared with the present lag of the majority.

@@ -34,7 +34,7 @@ All ranges had new owners 130 ms after the detection, and the backlog took anoth
 
 The delay alone was our first guess, and only moved the burst. The pacer counted bytes, but a range with a few seconds of data costs a request to a
 replica and several to the object store, so a "small" step read a hundred ranges at once on each of the four nodes of a host.
-The replicas, of which both survivors are needed for every commit, rewrote 40 segments at the moment of the seal.
+The replicas, of which both survivors are needed for every commit, rewrote the last segments of 20 journals at the moment of the seal.
 
 The rows ran from the last to the first, so the earlier rows had more quarantine history behind them. The start delay that was kept grows with the
 number of moved ranges, so that the takeover of one node is not slower to finish.
