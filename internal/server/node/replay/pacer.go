@@ -27,7 +27,7 @@ const (
 const (
 	minStartDelay      = 40 * time.Millisecond
 	maxStartDelay      = 400 * time.Millisecond
-	startDelayPerRange = 100 * time.Microsecond
+	startDelayPerRange = 400 * time.Microsecond
 )
 
 // getStartDelay counts the ranges of all nodes that are pending, or are about to be.
