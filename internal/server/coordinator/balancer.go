@@ -18,6 +18,8 @@ const (
 	actionTimeout = 3 * time.Second
 	// A range takes no writes until its handoff commits, so handoffs must not queue in etcd.
 	maxConcurrentHandoffs = 4
+	// Each handoff costs its target a read of roots and a layout from every client, and all sources can share one target.
+	handoffInterval = 25 * time.Millisecond
 	// A handoff pins its source's segments until the replay, so rebalancing waits for
 	// journal space. It waits only this long, because added nodes may be what ends the shortage.
 	maxShortageDelay = time.Minute
@@ -97,7 +99,10 @@ func (b *balancer) requestHandoffs(ctx context.Context, state *cluster.State, ha
 	sources := slices.DeleteFunc(state.ListOpenJournals(), hasNoMoves)
 	// In a fixed order, the same slow sources could use up the timeout of every round.
 	b.scheduler.Random().Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	start := b.scheduler.Now()
+	interval := min(handoffInterval, actionTimeout*2/3/time.Duration(max(len(sources), 1)))
 	_ = b.scheduler.ForEach(ctx, len(sources), maxConcurrentHandoffs, func(ctx context.Context, index int) error {
+		b.scheduler.Sleep(ctx, time.Duration(index)*interval-b.scheduler.Since(start))
 		b.requestHandoff(ctx, sources[index], handoffs[sources[index].ID])
 		return ctx.Err()
 	})
