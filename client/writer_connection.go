@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	backlogPollDelay = time.Millisecond
+	// The polls of a full socket slow down, because all connections of a process can be full at once.
+	minBacklogPollDelay = time.Millisecond
+	maxBacklogPollDelay = 64 * time.Millisecond
 	// A send takes up to 30 µs, so one goroutine cannot reach 256 nodes 120 times a second.
 	maxSerialSends = 64
 )
@@ -76,10 +78,12 @@ func (c *writeConnection) handleResponse(response *pb.WriteResponse, mayBlock bo
 func (c *writeConnection) sendRequests(ctx context.Context) {
 	for task.System.Wait(ctx, c.hasRequest) {
 		// What is encoded ahead of the socket is wasted if the node refuses.
+		pollDelay := minBacklogPollDelay
 		for c.conn.BacklogBytes() > writequeue.TargetRequestBytes {
-			if !task.System.Sleep(ctx, backlogPollDelay) {
+			if !task.System.Sleep(ctx, pollDelay) {
 				return
 			}
+			pollDelay = min(pollDelay*5/4, maxBacklogPollDelay)
 		}
 		c.sendMutex.Lock()
 		c.sendRequest()

@@ -25,43 +25,40 @@ const (
 // of them, which costs more than a small message. See journal/write-path-wakeups.md.
 type eventLoop struct {
 	poller *poller
-	// sockets is keyed by descriptor, and guarded by the mutex of eventLoops.
-	sockets map[int32]*socket
+	// sockets maps an int32 descriptor to its *socket. The loop takes no lock that opening or closing
+	// a socket holds, because many reconnects would then stop all connections. See journal/overload-collapse.md.
+	sockets sync.Map
+	// socketCount is guarded by the mutex of eventLoops.
+	socketCount int
 }
 
 var eventLoops struct {
-	mutex   sync.RWMutex
+	mutex   sync.Mutex
 	running []*eventLoop
 }
 
 // joinEventLoop sets s.loop.
 func joinEventLoop(s *socket) (err error) {
-	eventLoops.mutex.Lock()
-	defer eventLoops.mutex.Unlock()
-	if s.loop, err = selectEventLoop(); err != nil {
+	if s.loop, err = acquireEventLoop(); err != nil {
 		return err
 	}
-	s.loop.sockets[int32(s.descriptor)] = s
+	s.loop.sockets.Store(int32(s.descriptor), s)
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(s.descriptor)}
 	if err := unix.EpollCtl(s.loop.poller.descriptor, unix.EPOLL_CTL_ADD, s.descriptor, &event); err != nil {
-		s.loop.remove(s)
+		s.loop.removeSocket(s.descriptor)
 		return fmt.Errorf("epoll_ctl: %w", err)
 	}
 	return nil
 }
 
-func leaveEventLoop(s *socket) {
+// acquireEventLoop counts one more socket for a loop, which then runs until the matching removeSocket.
+func acquireEventLoop() (*eventLoop, error) {
 	eventLoops.mutex.Lock()
 	defer eventLoops.mutex.Unlock()
-	_ = unix.EpollCtl(s.loop.poller.descriptor, unix.EPOLL_CTL_DEL, s.descriptor, nil)
-	s.loop.remove(s)
-}
-
-// selectEventLoop requires the mutex of eventLoops.
-func selectEventLoop() (*eventLoop, error) {
 	if running := eventLoops.running; len(running) > 0 {
-		smallest := slices.MinFunc(running, func(a, b *eventLoop) int { return len(a.sockets) - len(b.sockets) })
-		if len(smallest.sockets) < socketsPerLoop || len(running) >= runtime.GOMAXPROCS(0)/processorsPerLoop {
+		smallest := slices.MinFunc(running, func(a, b *eventLoop) int { return a.socketCount - b.socketCount })
+		if smallest.socketCount < socketsPerLoop || len(running) >= runtime.GOMAXPROCS(0)/processorsPerLoop {
+			smallest.socketCount++
 			return smallest, nil
 		}
 	}
@@ -69,15 +66,20 @@ func selectEventLoop() (*eventLoop, error) {
 	if err != nil {
 		return nil, err
 	}
-	loop := &eventLoop{poller: poller, sockets: map[int32]*socket{}}
+	loop := &eventLoop{poller: poller, socketCount: 1}
 	eventLoops.running = append(eventLoops.running, loop)
 	go poller.run(loop.handleEvents)
 	return loop, nil
 }
 
-// remove ends the loop with its last socket. It requires the mutex of eventLoops.
-func (l *eventLoop) remove(s *socket) {
-	if delete(l.sockets, int32(s.descriptor)); len(l.sockets) == 0 {
+// removeSocket ends the loop with its last socket. descriptor must still be open.
+func (l *eventLoop) removeSocket(descriptor int) {
+	_ = unix.EpollCtl(l.poller.descriptor, unix.EPOLL_CTL_DEL, descriptor, nil)
+	l.sockets.Delete(int32(descriptor))
+	eventLoops.mutex.Lock()
+	defer eventLoops.mutex.Unlock()
+	l.socketCount--
+	if l.socketCount == 0 {
 		eventLoops.running = slices.DeleteFunc(eventLoops.running, func(other *eventLoop) bool { return other == l })
 		l.poller.stop()
 	}
@@ -86,12 +88,11 @@ func (l *eventLoop) remove(s *socket) {
 func (l *eventLoop) handleEvents(events []unix.EpollEvent) {
 	deadline := time.Now().Add(maxPollDuration)
 	for _, event := range events {
-		eventLoops.mutex.RLock()
-		s := l.sockets[event.Fd]
-		eventLoops.mutex.RUnlock()
-		if s == nil {
+		value, isOpen := l.sockets.Load(event.Fd)
+		if !isOpen {
 			continue
 		}
+		s := value.(*socket)
 		if event.Events&hangupEvents != 0 {
 			s.hasHangup.Store(true)
 		}

@@ -139,13 +139,14 @@ func (s *socket) Write(data []byte) (written int, err error) {
 
 func (s *socket) Close() error {
 	s.descriptorMutex.Lock()
-	defer s.descriptorMutex.Unlock()
-	if s.descriptor < 0 {
+	descriptor := s.descriptor
+	s.descriptor = -1
+	s.descriptorMutex.Unlock()
+	if descriptor < 0 {
 		return nil
 	}
-	leaveEventLoop(s)
-	err := unix.Close(s.descriptor)
-	s.descriptor = -1
+	s.loop.removeSocket(descriptor)
+	err := unix.Close(descriptor)
 	close(s.closed)
 	return err
 }
