@@ -18,7 +18,6 @@ import (
 // may run at a time.
 func (s *Store) Maintain(now time.Time) error {
 	outlineError := s.computeOutlines()
-	s.evictRecords()
 	if err := s.deleteReleased(now); err != nil {
 		return WrapDiskError(err)
 	}

@@ -166,6 +166,7 @@ func (r *replica) seal() *pb.SealResponse {
 // tryMaintain runs the rewrites and frees that are due in the next minute.
 func (r *replica) tryMaintain() error {
 	for _, now := range []time.Time{time.Unix(1, 0), time.Unix(30, 0), time.Unix(60, 0)} {
+		r.EvictRecords()
 		if err := r.Maintain(now); err != nil {
 			return err
 		}

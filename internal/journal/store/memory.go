@@ -41,9 +41,10 @@ func (r *loggedRecord) getMemoryBytes() int64 {
 // because writers wait at the limit of a majority.
 func (s *Store) isOutOfMemory() bool { return s.memoryBytes > s.config.MemoryLimitBytes/4*5 }
 
-// evictRecords reduces the records in memory to half of the limit. It starts
-// with the segments that can be freed without being decoded again.
-func (s *Store) evictRecords() {
+// EvictRecords reduces the records in memory to half of the limit. It starts
+// with the segments that can be freed without being decoded again. Writers wait for it,
+// so it uses no disk, and the driver calls it independently of Maintain, which can take seconds.
+func (s *Store) EvictRecords() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, takesAny := range []bool{false, true} {

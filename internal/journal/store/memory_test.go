@@ -67,6 +67,7 @@ func (r *replica) appendEvicted() (records []*pb.Record, times []int64) {
 		records, times = append(records, next), append(times, sequence)
 		r.append(next)
 		require.NoError(r.fixture.t, r.Maintain(time.Unix(1, 0)))
+		r.EvictRecords()
 		require.LessOrEqual(r.fixture.t, r.getMemoryBytes(), int64(memoryLimitBytes/2))
 	}
 	require.Empty(r.fixture.t, r.ListRewrites(time.Unix(1, 0)))

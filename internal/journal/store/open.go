@@ -89,7 +89,7 @@ func recoverStore(s *Store, state *cluster.State) (*Store, error) {
 // restoreRecord reports whether the store needs the entry.
 func (s *Store) restoreRecord(message *pb.ReplicationEntry, entry sharedlog.Entry) bool {
 	if s.memoryBytes > s.config.MemoryLimitBytes/4*3 {
-		s.evictRecords()
+		s.EvictRecords()
 	}
 	j := s.findRecovered(cluster.JournalID(message.Journal))
 	if j == nil || validateRecord(message.Record) != nil {

@@ -122,7 +122,7 @@ func (s *Store) ApplyRepair(id cluster.JournalID, entries []*pb.ReplicationEntry
 	if err := s.storeRecords(j, records); err != nil {
 		return err
 	}
-	s.evictRecords()
+	s.EvictRecords()
 	return nil
 }
 

@@ -1,6 +1,6 @@
 // Package store is the state of a journal replica on its disk. It starts no
-// goroutine, reads no clock and uses no network: a driver calls Sync, Maintain
-// and the functions of ListRewrites, and delivers the responses.
+// goroutine, reads no clock and uses no network: a driver calls Sync, Maintain,
+// EvictRecords and the functions of ListRewrites, and delivers the responses.
 //
 // Invariants:
 //   - A record is acknowledged only after it is durable, and never after the

@@ -150,6 +150,7 @@ func (r *Replica) startTasks(ctx context.Context) {
 	r.scheduler.Go(func() { r.runDetector(ctx) })
 	repeat(protocol.LivenessTickInterval, r.reportLiveness)
 	repeat(maintainInterval, func() { r.logFailure("free segments", r.store.Maintain(r.scheduler.Now())) })
+	repeat(maintainInterval, r.store.EvictRecords)
 	repeat(maintainInterval, func() { r.rewriteSegments(ctx) })
 	repeat(repairInterval, func() { r.repair(ctx) })
 	repeat(commitSampleInterval, r.store.SampleCommits)
