@@ -75,3 +75,38 @@ func TestAbandonedWriteIsNotSentAgainAndFailsAtItsTimeoutOrAtAbort(t *testing.T)
 		})
 	}
 }
+
+func (f *fixture) refuseForSpace(c *connection, acceptedCount uint64) {
+	refusal := pb.NewError(series.Errorf(series.CodeJournalFull, "the journal is full"))
+	f.deliverResponse(c, &pb.WriteResponse{Refusal: refusal, AcceptedCount: &acceptedCount})
+}
+
+func TestFullNodeKeepsItsSessionAndIsNotProbedUntilItIsSilent(t *testing.T) {
+	f := newFixture(t, Config{}, 1)
+	f.submitFrame(f.newLayout(0), 0)
+	c := f.completeHandshake("a")
+	f.takeMessage(c)
+	for range 30 {
+		f.refuseForSpace(c, 0)
+		require.True(t, f.takeMessage(c).FollowsRefusal)
+		f.advanceClock(time.Second)
+	}
+	require.False(t, c.isClosed)
+	require.False(t, f.queue.paths.NeedsTicks())
+
+	f.advanceClock(sessionTimeout)
+	require.True(t, c.isClosed)
+	require.True(t, f.queue.paths.NeedsTicks())
+}
+
+func TestFailWhenFullReportsOnlyAcceptedWritesAsPossiblyStored(t *testing.T) {
+	f := newFixture(t, Config{FailWhenFull: true}, 1)
+	layout := f.newLayout(0)
+	accepted, refused := f.submitFrame(layout, 0), f.submitFrame(layout, 10)
+	c := f.completeHandshake("a")
+	f.takeMessage(c)
+	f.refuseForSpace(c, 1)
+	require.True(t, series.HasCode(refused.Err(), series.CodeJournalFull))
+	require.False(t, series.AsError(refused.Err()).MayBeStored)
+	require.True(t, series.AsError(accepted.Err()).MayBeStored)
+}

@@ -34,7 +34,7 @@ func (q *Queue) checkPaths(now time.Time) {
 	var lateLinks []*link
 	for _, l := range q.links {
 		isWaiting := l.parts.length > 0 && l.address != noAddress && (!isInOutage || !l.isDisconnected)
-		if isWaiting && (now.Sub(l.timedSince) > lateLatency || isStalled(l)) {
+		if isWaiting && !l.isNodeFull(now) && (now.Sub(l.timedSince) > lateLatency || isStalled(l)) {
 			lateLinks = append(lateLinks, l)
 		}
 	}

@@ -31,6 +31,8 @@ type Session struct {
 	followsRefusal      bool  // The next request ends the node's discarding of requests.
 	windowBytes         int64 // What the session may still send.
 	dictionary          dictionary
+	// fullAt is the time of the last refusal for lack of space, or zero if an acknowledgement has followed.
+	fullAt time.Time
 }
 
 // CountQueuedParts returns the number of unacknowledged mutations for the node.
@@ -106,9 +108,13 @@ func (q *Queue) endSession(now time.Time, l *link) {
 func (q *Queue) failSession(now time.Time, l *link, failure *series.Error) {
 	q.endSession(now, l)
 	l.lastFailure = failure
-	if !failure.Retryable() || (failure.Code == series.CodeJournalFull && q.config.FailWhenFull) {
+	if q.isPermanent(failure) {
 		q.failParts(l, failure)
 	}
+}
+
+func (q *Queue) isPermanent(failure *series.Error) bool {
+	return !failure.Retryable() || (failure.Code == series.CodeJournalFull && q.config.FailWhenFull)
 }
 
 // HandleDisconnect processes the failure of the connection of s, or of the attempt to open it.
@@ -168,12 +174,15 @@ func (l *link) checkCounts(response *pb.WriteResponse) *series.Error {
 
 func (q *Queue) handleRefusal(now time.Time, l *link, response *pb.WriteResponse) {
 	refusal := response.Refusal.ToSeries()
-	if staysOpen := response.AcceptedCount != nil; staysOpen {
+	if staysOpen := response.AcceptedCount != nil; staysOpen && !q.isPermanent(refusal) {
 		s := l.session
 		s.followsRefusal, s.dictionary = true, dictionary{} // The node discards definitions too.
 		s.windowBytes = max(s.windowBytes, initialWindowBytes)
+		if refusal.Code != series.CodeNotOwner {
+			s.windowBytes, s.fullAt, l.lastFailure = initialWindowBytes, now, refusal
+		}
 	} else {
-		if !refusal.MayBeStored {
+		if !staysOpen && !refusal.MayBeStored {
 			q.resetSentParts(l, 0)
 		}
 		q.failSession(now, l, refusal)
@@ -194,6 +203,7 @@ func (q *Queue) acknowledgeMutations(now time.Time, l *link, durableCount uint64
 	q.measureLatency(now, l)
 	q.recordReconnect(now, l)
 	l.progressAt, l.lastFailure, l.reconnectDelay = now, nil, 0
+	l.session.fullAt = time.Time{}
 	if l.parts.length == 0 {
 		l.timeoutCount = 0
 	}

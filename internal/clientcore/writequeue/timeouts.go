@@ -16,6 +16,8 @@ const (
 	// doubles, so that a node which is only slow can acknowledge in the end.
 	sessionTimeout      = 5 * time.Second
 	maxTimeoutDoublings = 2
+	// A node without space refuses once in each second, which shows that its path works.
+	refusalLifetime = 2 * time.Second
 )
 
 // Tick applies the timeouts.
@@ -45,6 +47,11 @@ func (l *link) isStalled(now time.Time) bool {
 	return l.parts.length > 0 && now.Sub(l.progressAt) > StaleRouteTimeout
 }
 
+// isNodeFull reports whether l waits for space in a node that still responds.
+func (l *link) isNodeFull(now time.Time) bool {
+	return l.session != nil && !l.session.fullAt.IsZero() && now.Sub(l.session.fullAt) < refusalLifetime
+}
+
 func (l *link) isSessionTimedOut(now time.Time) bool {
 	if l.session == nil {
 		return false
@@ -52,6 +59,9 @@ func (l *link) isSessionTimedOut(now time.Time) bool {
 	age := now.Sub(l.session.StartAt)
 	if !l.session.isHandshakeComplete {
 		return age > sessionTimeout
+	}
+	if fullAt := l.session.fullAt; !fullAt.IsZero() {
+		age = now.Sub(fullAt)
 	}
 	timeout := sessionTimeout << min(l.timeoutCount, maxTimeoutDoublings)
 	return l.sentCount > 0 && age > timeout && now.Sub(l.progressAt) > timeout

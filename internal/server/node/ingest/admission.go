@@ -14,7 +14,7 @@ import (
 
 const (
 	// A write waits this long for space before it is refused, so that a short
-	// shortage is backpressure and not a reconnect.
+	// shortage causes no resend.
 	admissionTimeout = time.Second
 	// The polls for memory slow down, so that they leave the processors to the flush.
 	minPollDelay = 2 * time.Millisecond
@@ -83,6 +83,9 @@ func (s *session) admitPortion(ctx context.Context, mayBlock bool) error {
 	}
 	for {
 		err = s.retryAppend(ctx)
+		if ctx.Err() == nil && (series.HasCode(err, series.CodeOverloaded) || series.HasCode(err, series.CodeJournalFull)) {
+			return &noSpaceError{err}
+		}
 		if ctx.Err() != nil || !s.isJournalOnlySlow(err) {
 			return err
 		}

@@ -16,9 +16,14 @@ const (
 	refusalTimeout = time.Second
 )
 
-// refuseRanges discards the mutations that are not yet accepted, and keeps the session. The producer
-// sends them again without the refused ranges, so its other ranges lose only one round trip.
-func (s *session) refuseRanges(cause *notOwnerError) {
+// noSpaceError is the refusal of a mutation that has waited admissionTimeout for journal or buffer space.
+type noSpaceError struct{ error }
+
+func (e *noSpaceError) Unwrap() error { return e.error }
+
+// sendResumableRefusal discards the mutations that are not yet accepted, and keeps the session. The producer
+// sends them again without any refused ranges, so its other ranges lose only one round trip.
+func (s *session) sendResumableRefusal(cause error) {
 	s.pending, s.isDiscarding = nil, true
 	acceptedCount, _ := s.counter.getCounts()
 	response := s.recordRefusal(cause)

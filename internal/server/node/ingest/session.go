@@ -41,7 +41,7 @@ type session struct {
 	generation uint64
 	source     *source
 	counter    *mutationCounter
-	// canResume means that the producer continues on this connection after a refusal of ranges.
+	// canResume means that the producer continues on this connection after a refusal of ranges or for lack of space.
 	canResume bool
 	// isDiscarding is set from such a refusal until the producer has read it.
 	isDiscarding bool
@@ -119,11 +119,16 @@ func (s *session) receiveRequest(ctx context.Context, request *pb.WriteRequest, 
 	}
 	s.isDiscarding = false
 	err := s.handleRequest(ctx, request, mayBlock)
-	if notOwner, ok := errors.AsType[*notOwnerError](err); ok && s.canResume {
-		s.refuseRanges(notOwner)
-		return nil
+	if err == nil || !s.canResume {
+		return err
 	}
-	return err
+	if _, isFull := errors.AsType[*noSpaceError](err); isFull {
+		s.waitForAcknowledgements(ctx) // The producer may fail all that is unacknowledged.
+	} else if _, isNotOwner := errors.AsType[*notOwnerError](err); !isNotOwner {
+		return err
+	}
+	s.sendResumableRefusal(err)
+	return nil
 }
 
 // handleRequest journals the mutations of a request in order. Requests that have arrived together
