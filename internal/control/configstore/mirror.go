@@ -3,6 +3,7 @@ package configstore
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -39,7 +40,7 @@ func (m *mirror) start(ctx context.Context) {
 	for index := range m.pool.members {
 		m.scheduler.Go(func() { m.followMember(ctx, index) })
 	}
-	m.scheduler.Go(func() { m.monitorIdentity(ctx) })
+	m.scheduler.Go(func() { m.monitorHistory(ctx) })
 }
 
 func selectKeys(omitsRoots bool) etcd.KeyRange {
@@ -51,19 +52,19 @@ func selectKeys(omitsRoots bool) etcd.KeyRange {
 
 // reload publishes a new listing. It fails only when ctx ends.
 func (m *mirror) reload(ctx context.Context) error {
-	state, err := m.readState(ctx, m.roots != nil)
+	state, listing, err := m.readState(ctx, m.roots != nil)
 	if err != nil {
 		return err
 	}
-	m.snapshots.applyListing(state)
+	m.snapshots.applyListing(state, listing)
 	return nil
 }
 
-func (m *mirror) readState(ctx context.Context, isLimited bool) (state *cluster.State, err error) {
+func (m *mirror) readState(ctx context.Context, isLimited bool) (state *cluster.State, listing *etcd.GetResponse, err error) {
 	keys := selectKeys(isLimited)
-	err = m.pool.retry(ctx, "list the cluster state", listTimeout, func(ctx context.Context, member etcd.Member) error {
+	err = m.pool.retry(ctx, "list the cluster state", listTimeout, func(ctx context.Context, member etcd.Member) (err error) {
 		earlier := m.snapshots.getCurrent()
-		listing, err := member.Get(ctx, etcd.GetRequest{Key: keys.Start, End: keys.End})
+		listing, err = member.Get(ctx, etcd.GetRequest{Key: keys.Start, End: keys.End})
 		if err != nil {
 			return err
 		}
@@ -88,7 +89,7 @@ func (m *mirror) readState(ctx context.Context, isLimited bool) (state *cluster.
 		m.history.recordListing(listing)
 		return nil
 	})
-	return state, err
+	return state, listing, err
 }
 
 func (m *mirror) followMember(ctx context.Context, index int) {
@@ -110,11 +111,15 @@ func (m *mirror) watchMember(ctx context.Context, index int) error {
 			m.history.markReplaced()
 			return err
 		}
+		var witnesses []witness
+		if !isVerified {
+			witnesses = m.snapshots.listWitnesses() // Before the next check, so that they precede the last event.
+		}
 		if getLastRevision(response.Events) <= m.snapshots.getReceivedRevision() {
 			return nil
 		}
 		if !isVerified {
-			if err := m.verifyHistory(ctx, member); err != nil {
+			if err := m.verifyHistory(ctx, member, witnesses, response.Events); err != nil {
 				return err
 			}
 			isVerified = true
@@ -154,9 +159,29 @@ func (m *mirror) readRootsForEvents(ctx context.Context, member etcd.Member, eve
 	return m.roots.readRoots(ctx, member, journals, revision)
 }
 
-// verifyHistory must follow the first response of a watch. A new etcd can have the cluster ID
+// verifyHistory returns an error unless events, which are the first new ones of a watch, continue the mirror's history.
+func (m *mirror) verifyHistory(ctx context.Context, member etcd.Member, witnesses []witness, events []*mvccpb.Event) error {
+	if err := m.verifyIdentity(ctx, member); err != nil {
+		return err
+	}
+	ctx, cancel := m.scheduler.WithTimeout(ctx, maxRequestTimeout)
+	defer cancel()
+	for _, w := range witnesses {
+		// A witness holds until the next event, and its own revision may be compacted.
+		isLater := func(event *mvccpb.Event) bool { return event.Kv.ModRevision > w.revision }
+		if index := slices.IndexFunc(events, isLater); index >= 0 {
+			w.revision = events[index].Kv.ModRevision - 1
+		}
+		if err := m.history.checkWitness(ctx, member, w, w.revision); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifyIdentity must follow the response that it verifies. A new etcd can have the cluster ID
 // of the lost one, and a watch that starts after its restore shows no change of clusterKey.
-func (m *mirror) verifyHistory(ctx context.Context, member etcd.Member) error {
+func (m *mirror) verifyIdentity(ctx context.Context, member etcd.Member) error {
 	ctx, cancel := m.scheduler.WithTimeout(ctx, maxRequestTimeout)
 	defer cancel()
 	response, err := member.Get(ctx, etcd.GetRequest{Key: clusterKey, IsSerializable: true})
@@ -166,12 +191,13 @@ func (m *mirror) verifyHistory(ctx context.Context, member etcd.Member) error {
 	return err
 }
 
-// monitorIdentity polls, because a watch of a younger etcd waits silently for its start revision.
-func (m *mirror) monitorIdentity(ctx context.Context) {
+// monitorHistory polls, because a watch of a younger etcd waits silently for its start revision.
+func (m *mirror) monitorHistory(ctx context.Context) {
 	var index int
 	m.scheduler.Repeat(ctx, identityCheckInterval, func() {
 		index = (index + 1) % len(m.pool.members)
 		m.pollIdentity(ctx, m.pool.members[index])
+		m.pollWitnesses(ctx, m.pool.members[index])
 	})
 }
 
@@ -190,6 +216,15 @@ func (m *mirror) pollIdentity(ctx context.Context, member etcd.Member) {
 	response, err = m.readOnce(ctx, member, etcd.GetRequest{Key: clusterKey})
 	if err == nil && !isContinuation(response) {
 		m.history.markReplaced()
+	}
+}
+
+// pollWitnesses marks the history as replaced if etcd has lost the newest change that the mirror has applied.
+func (m *mirror) pollWitnesses(ctx context.Context, member etcd.Member) {
+	ctx, cancel := m.scheduler.WithTimeout(ctx, identityCheckInterval/2)
+	defer cancel()
+	for _, w := range m.snapshots.listWitnesses() {
+		_ = m.history.checkWitness(ctx, member, w, 0) // The next poll repeats a failed read.
 	}
 }
 

@@ -29,12 +29,22 @@ const (
 type rootReader struct {
 	scheduler task.Scheduler
 	owner     atomic.Uint64 // A cluster.JournalID.
+	// lastFlush is the root key of the newest flush of this process, or nil.
+	lastFlush atomic.Pointer[witness]
 }
 
 // journalSet is the journals whose root keys must be read.
 type journalSet map[cluster.JournalID]bool
 
 func (r *rootReader) getOwner() cluster.JournalID { return cluster.JournalID(r.owner.Load()) }
+
+// getLastFlush returns nil unless the newest flush of this process was one of the journal id.
+func (r *rootReader) getLastFlush(id cluster.JournalID) *witness {
+	if last := r.lastFlush.Load(); last != nil && strings.HasPrefix(last.key, formatRootPrefix(id)) {
+		return last
+	}
+	return nil
+}
 
 // addPredecessors adds the journals of the slices that entry transfers to the owner.
 func (r *rootReader) addPredecessors(journals journalSet, entry *mvccpb.KeyValue, rangeCount int) {
@@ -131,29 +141,53 @@ func CompleteState(
 func (s *Store) commitOwnFlush(ctx context.Context, state *cluster.State, flush *batch) error {
 	s.mirror.runningFlushCount.Add(1)
 	defer s.mirror.runningFlushCount.Add(-1)
+	id := flush.flushingJournal
+	// No other comparison fails if a rollback of etcd has lost only flushes.
+	previous := s.mirror.roots.getLastFlush(id)
+	if previous != nil {
+		flush.requireRevision(previous.key, previous.entry.ModRevision)
+	}
 	revision, err := s.sendRequest(ctx, state, []etcd.Transaction{flush.makeTransaction(state)})
 	if err != nil {
 		return err
 	}
 	if revision != 0 {
 		put := flush.operations[len(flush.operations)-1]
-		entry := &mvccpb.KeyValue{Key: []byte(put.Key), Value: []byte(put.Value), CreateRevision: revision}
-		return s.snapshots.applyRoots([]*mvccpb.KeyValue{entry})
+		entry := &mvccpb.KeyValue{Key: []byte(put.Key), Value: []byte(put.Value), CreateRevision: revision, ModRevision: revision}
+		return s.applyOwnRoots([]*mvccpb.KeyValue{entry})
 	}
-	// An earlier attempt or another flush has committed, or a watched key has changed.
-	id := flush.flushingJournal
+	// An earlier attempt or another flush has committed, or a watched key or the previous root key has changed.
+	var hasPreviousChanged bool
 	err = s.pool.retry(ctx, "read the committed roots", minRequestTimeout, func(ctx context.Context, member etcd.Member) error {
 		response, err := member.Get(ctx, etcd.GetRequest{Key: formatRootPrefix(id), IsPrefix: true})
 		if err != nil {
 			return err
 		}
-		return s.snapshots.applyRoots(response.Entries)
+		hasPreviousChanged = previous != nil && !previous.matches(response.Entries)
+		if hasPreviousChanged {
+			// CompactRangeKeys changes root keys too, but not at their own revisions.
+			if err := s.history.verifyWitness(ctx, member, *previous); err != nil && !errors.Is(err, etcd.ErrCompacted) {
+				return err
+			}
+		}
+		return s.applyOwnRoots(response.Entries)
 	})
-	if err != nil {
+	if err != nil || hasPreviousChanged {
 		return err
 	}
 	_, err = s.WaitUntil(ctx, func(latest *cluster.State) bool {
 		return latest.Revision > state.Revision || latest.Journals[id].FlushRevision > state.Journals[id].FlushRevision
 	})
 	return err
+}
+
+// applyOwnRoots publishes root keys of the flushing journal, which include its newest one if it has any.
+func (s *Store) applyOwnRoots(entries []*mvccpb.KeyValue) error {
+	var last *witness
+	if len(entries) > 0 {
+		newest := slices.MaxFunc(entries, compareModRevisions)
+		last = &witness{key: string(newest.Key), revision: newest.ModRevision, entry: newest}
+	}
+	s.mirror.roots.lastFlush.Store(last)
+	return s.snapshots.applyRoots(entries)
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -39,12 +40,19 @@ type publisher struct {
 	// unpublished, unless nil, is the state at receivedRevision. It waits for limiter.
 	unpublished *cluster.State
 	limiter     *rate.Limiter
+	witnesses   witnessSet
 }
 
 // getCurrent returns nil before the first listing.
 func (p *publisher) getCurrent() *snapshot { return p.current.Load() }
 
 func (p *publisher) getReceivedRevision() int64 { return p.receivedRevision.Load() }
+
+func (p *publisher) listWitnesses() []witness {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.witnesses.listWitnesses()
+}
 
 func (p *publisher) waitUntil(ctx context.Context, condition func(*cluster.State) bool) (*cluster.State, error) {
 	for {
@@ -59,8 +67,8 @@ func (p *publisher) waitUntil(ctx context.Context, condition func(*cluster.State
 	}
 }
 
-// applyListing publishes state, unless a watch has already delivered its revision.
-func (p *publisher) applyListing(state *cluster.State) {
+// applyListing publishes the state of listing, unless a watch has already delivered its revision.
+func (p *publisher) applyListing(state *cluster.State, listing *etcd.GetResponse) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.limiter == nil {
@@ -76,6 +84,7 @@ func (p *publisher) applyListing(state *cluster.State) {
 			adoptRoot(state, r.Index, r)
 		}
 	}
+	p.witnesses = makeWitnessSet(listing)
 	p.publishState(state)
 }
 
@@ -109,6 +118,7 @@ func (p *publisher) applyEvents(events []*mvccpb.Event, roots []*mvccpb.KeyValue
 		return false, err
 	}
 	p.unpublished.IsPartial = p.isLimited && p.unpublished.Permits(cluster.FormatVersion2)
+	p.witnesses.recordEvents(events)
 	p.receivedRevision.Store(p.unpublished.Revision)
 	if !isScheduled {
 		p.schedulePublication()

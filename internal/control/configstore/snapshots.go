@@ -41,7 +41,7 @@ func (s *Store) SynchronizeSnapshots(ctx context.Context) (*cluster.State, error
 		if err != nil {
 			return err
 		}
-		return s.mirror.verifyHistory(ctx, member)
+		return s.mirror.verifyIdentity(ctx, member)
 	})
 	if err != nil {
 		return nil, err

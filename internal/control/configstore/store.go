@@ -124,7 +124,8 @@ func (s *Store) Follow(ctx context.Context, apply func(*cluster.State)) {
 func (s *Store) ReadState(ctx context.Context) (*cluster.State, error) {
 	ctx, cancel := s.scheduler.WithTimeout(ctx, 3*listTimeout)
 	defer cancel()
-	return s.mirror.readState(ctx, false)
+	state, _, err := s.mirror.readState(ctx, false)
+	return state, err
 }
 
 // Replaced returns a channel that is closed when a loaded Store finds another history.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -71,5 +72,17 @@ func TestEndOfARebuildIsSavedAtOnce(t *testing.T) {
 		time.Sleep(2 * time.Second) // The next periodic checkpoint is then 4 s later.
 		g.commit(cluster.FinishRebuild(id, g.Snapshot().Replicas[id].DiskID))
 		require.False(t, writer.saved.Load().Replicas[id].Rebuilding)
+	})
+}
+
+func TestStoppedReplicaRefusesAStateThatPrecedesItsLastOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, replicas := startGroup(t)
+		earlier := g.Snapshot()
+		g.commit(cluster.BeginDrain(journalID))
+		replicas[2].stop(context.Canceled) // Its first periodic checkpoint would be 2 s later.
+		require.ErrorIs(t, <-replicas[2].result, context.Canceled)
+		_, err := replicas[2].checkHistory(earlier)
+		require.ErrorContains(t, err, "went backward")
 	})
 }

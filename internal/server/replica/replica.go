@@ -110,6 +110,8 @@ func (r *Replica) Run(ctx context.Context) error {
 	r.startTasks(ctx)
 	close(r.ready)
 	r.scheduler.Wait(ctx, nil)
+	// If the config store went backward, the next start must refuse it, and an older checkpoint may not show that.
+	r.saveCheckpoint()
 	return context.Cause(ctx)
 }
 
@@ -154,10 +156,12 @@ func (r *Replica) startTasks(ctx context.Context) {
 	repeat(maintainInterval, func() { r.rewriteSegments(ctx) })
 	repeat(repairInterval, func() { r.repair(ctx) })
 	repeat(commitSampleInterval, r.store.SampleCommits)
-	repeat(checkpointInterval, func() {
-		err := r.checkpoints.save(r.configStore.Snapshot())
-		r.logFailure("save a checkpoint", store.WrapDiskError(err))
-	})
+	repeat(checkpointInterval, r.saveCheckpoint)
+}
+
+func (r *Replica) saveCheckpoint() {
+	err := r.checkpoints.save(r.configStore.Snapshot())
+	r.logFailure("save a checkpoint", store.WrapDiskError(err))
 }
 
 func (r *Replica) applyState(state *cluster.State) {

@@ -4,6 +4,7 @@
 package memetcd
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -88,6 +89,15 @@ func (c *Cluster) LoseAllDisks(clusterID uint64) {
 	c.history, c.leaseDeadlines = newHistory(clusterID), map[string]time.Duration{}
 	for index := range c.members {
 		c.LoseDisk(index)
+	}
+}
+
+// RollBack discards the revisions after revision, as old copies of all disks would. No member may run.
+func (c *Cluster) RollBack(revision int64) {
+	c.history.versions = slices.DeleteFunc(c.history.versions, func(v version) bool { return v.revision > revision })
+	for _, reverted := range c.members {
+		reverted.appliedRevision = min(reverted.appliedRevision, revision)
+		reverted.compactedRevision = min(reverted.compactedRevision, revision)
 	}
 }
 
