@@ -82,6 +82,24 @@ We also let a starting replica compare that revision with the config store, and 
 a config store that went backward soon passes its old revision. So nothing reveals that the config store and every checkpoint went backward together,
 unless a stored write has a later epoch. `freed` also omits the journals that a replica discards while it starts.
 
+## A rollback whose revision catches up
+
+`TestServersRefuseConfigStoreThatWentBackward` failed in 5 of 12 runs on a loaded machine. The logs showed two cases. In one, no server exited: a mirror compared
+only the identity and the revision, once a second, and the nodes' flushes still committed and raised the revision. In the other, the replicas exited,
+but accepted the config store at their next start, which compares it with a checkpoint that can be 5 s old.
+
+| Option | Objection |
+| --- | --- |
+| List the state at each new watch | Every server would list it after each restart of a member. Not built. |
+| A hash chain in one key | Every transaction would conflict with every other one. Not built. |
+| Read back the newest change that the mirror has applied, its *witness* | Chosen. It costs one serializable read of one key (two after a deletion) in each poll and at the first event of a watch. |
+
+A node does not watch flushes, so its flush instead compares the root key of its previous one. A replica also saves its checkpoint when it stops.
+The test then passed in 20 of 20 runs. We did not run it with each change alone, but each has a deterministic test that fails without it.
+
+A witness is a sample, not a proof. It misses a history that repeats the same change at the same revision, and one that differs only by additional
+changes between the newest key of a listing and the revision of that listing. Until the next poll, a server can still commit a transaction whose own comparisons hold.
+
 ## Verifying before changing
 
 The first restore deleted the state and wrote its fence, and then looked for obstacles. It also trusted that the newest state refers to objects that exist, which is
