@@ -17,6 +17,7 @@ const (
 	unresponsiveTimeout = 3 * time.Second
 	// So is a node that fails to flush for this long after a peer has succeeded.
 	flushFailureTimeout = 10 * time.Second
+	maxFailingHosts     = 3
 	// Its pending ranges move earlier, because they hold the journal space of their former owner.
 	replayFailureTimeout = time.Second
 	// A replay is slow if it takes minSlowReplay and slowReplayFactor times as
@@ -98,7 +99,8 @@ func updateSince(since *time.Time, holds bool, now time.Time) time.Duration {
 func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses map[cluster.JournalID]*pb.NodeStatus) Diagnosis {
 	m.trackRanges(now, state)
 	var responsiveCount int
-	var didFlush, isAnyFailing bool
+	var didFlush bool
+	failingHosts := map[cluster.Location]bool{}
 	isResponsive := func(id cluster.JournalID) bool {
 		return statuses[id] != nil && statuses[id].Revision >= m.nodes[id].transferRevision && !statuses[id].ConfigStoreBlocked
 	}
@@ -106,17 +108,21 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 		if status := statuses[id]; isResponsive(id) {
 			responsiveCount++
 			didFlush = didFlush || status.FlushCount > node.flushCount
-			isAnyFailing = isAnyFailing || status.FlushFailingMs > 0
+			if status.FlushFailingMs > 0 {
+				failingHosts[state.Journals[id].GetHost()] = true
+			}
 			node.flushCount = status.FlushCount
 		}
 	}
+	isFailureLocal := isLocalFailure(state, failingHosts)
 	diagnosis := Diagnosis{Failed: map[cluster.JournalID]string{}, SlowReplays: map[cluster.JournalID][]*cluster.Range{}, Unhealthy: map[cluster.JournalID]bool{}}
 	for id, node := range m.nodes {
 		isOutlier := !isResponsive(id) && 2*responsiveCount >= len(m.nodes)
 		if updateSince(&node.unresponsiveSince, isOutlier, now) > unresponsiveTimeout {
 			diagnosis.Failed[id] = "it is unreachable, or does not keep up with the config store"
 		}
-		isFailing := statuses[id].GetFlushFailingMs() > 0 && (didFlush || !node.flushFailingSince.IsZero())
+		isAtFault := isFailureLocal && (didFlush || !node.flushFailingSince.IsZero())
+		isFailing := statuses[id].GetFlushFailingMs() > 0 && isAtFault
 		failureTime := updateSince(&node.flushFailingSince, isFailing, now)
 		if failureTime > flushFailureTimeout {
 			diagnosis.Failed[id] = "it cannot flush: " + statuses[id].FlushError
@@ -129,7 +135,7 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 		var moved []*cluster.Range
 		if failureTime >= replayFailureTimeout {
 			moved = node.pending
-		} else if node.isReplaySlow(now, isAnyFailing) {
+		} else if node.isReplaySlow(now, len(failingHosts) > 0) {
 			node.slowRevision = cmp.Or(node.slowRevision, node.revision)
 			moved = node.listMovable(statuses[id].GetAdvancingRanges())
 		} else {
@@ -144,6 +150,19 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 		diagnosis.Unhealthy[id] = isFailing || now.Before(node.slowUntil) || (isOutlier && statuses[id] == nil)
 	}
 	return diagnosis
+}
+
+// isLocalFailure reports whether hosts are few, or are whole racks. Otherwise the object store is overloaded:
+// some flushes succeed, and each takeover adds to its load.
+func isLocalFailure(state *cluster.State, hosts map[cluster.Location]bool) bool {
+	racks := map[cluster.Location]bool{}
+	for host := range hosts {
+		racks[host.GetRack()] = true
+	}
+	isSpared := func(journal *cluster.Journal) bool {
+		return racks[journal.GetHost().GetRack()] && !hosts[journal.GetHost()]
+	}
+	return len(hosts) <= maxFailingHosts || !slices.ContainsFunc(state.ListOpenJournals(), isSpared)
 }
 
 // chooseProbeNode returns the node with the smallest flush that is not empty, or zero.

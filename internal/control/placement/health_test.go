@@ -153,3 +153,19 @@ func TestPeerIsProbedWhenAFlushFailsAfterItsReplayWasMoved(t *testing.T) {
 		t.Errorf("diagnosis=%+v, expected a probe of journal 2", diagnosis)
 	}
 }
+
+func TestOverloadedObjectStoreIsBlamedOnNoNode(t *testing.T) {
+	for failingCount, expectedCount := range map[int]int{maxFailingHosts: maxFailingHosts, maxFailingHosts + 1: 0} {
+		m := newTestMonitor()
+		m.state = makeState(10, 1)
+		for id := range m.state.Journals {
+			m.statuses[id] = &pb.NodeStatus{FlushCount: 1}
+			if int(id) <= failingCount {
+				m.statuses[id] = &pb.NodeStatus{FlushFailingMs: 1}
+			}
+		}
+		if diagnosis, _ := m.observeFor(time.Minute); len(diagnosis.Failed) != expectedCount {
+			t.Errorf("%d of %d failing nodes are sealed, expected %d", len(diagnosis.Failed), failingCount, expectedCount)
+		}
+	}
+}
