@@ -53,7 +53,7 @@ type RangeCounts struct {
 	Total int `json:"total"`
 	// Serving ranges accept writes and queries.
 	Serving int `json:"serving"`
-	// Replaying ranges accept writes. Queries wait for the replay.
+	// Replaying ranges accept writes and queries, but their unflushed points are still only in a former owner's journal.
 	Replaying int `json:"replaying"`
 	Unowned   int `json:"unowned"`
 	// Unavailable ranges have an owner that cannot serve their writes or their queries.

@@ -42,7 +42,7 @@ func (d *FailureDetector) FindFailed(now time.Time, statuses map[cluster.Journal
 	for id, status := range statuses {
 		switch status {
 		case Failed:
-			failed[id] = "a majority of its journal group does not hear it"
+			failed[id] = "it exited, or sends nothing to a majority of its journal group"
 		case Isolated:
 			since, ok := d.isolatedSince[id]
 			if !ok {
