@@ -43,16 +43,31 @@ func newPool(slotCount int) *pool {
 	return &pool{slots: make(chan struct{}, slotCount), bulkGate: make(chan struct{}, max(1, slotCount*3/4))}
 }
 
+type poolKey struct{}
+
+// WithPrivatePool returns a context whose jobs share slotCount slots only with each other. A test on
+// a fake clock needs it, because that clock stops while a task waits for a slot of the process.
+func WithPrivatePool(ctx context.Context, slotCount int) context.Context {
+	return context.WithValue(ctx, poolKey{}, newPool(slotCount))
+}
+
+func getPool(ctx context.Context) *pool {
+	if private, ok := ctx.Value(poolKey{}).(*pool); ok {
+		return private
+	}
+	return processPool
+}
+
 // Run calls task with each index below taskCount, in parallel, and returns the
 // first error. A task that can outlast a quantum calls Yield with its context,
 // from its own goroutine.
 func Run(ctx context.Context, taskCount int, task Task) error {
-	return processPool.run(ctx, false, taskCount, task)
+	return getPool(ctx).run(ctx, false, taskCount, task)
 }
 
 // RunBulk is Run for one of the many steps of a long job.
 func RunBulk(ctx context.Context, taskCount int, task Task) error {
-	return processPool.run(ctx, true, taskCount, task)
+	return getPool(ctx).run(ctx, true, taskCount, task)
 }
 
 // Yield returns ctx.Err(). In a task whose slot has expired, it first waits for another.

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/platform/timeslice"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
@@ -37,12 +39,15 @@ func resolveLastHints(t *testing.T, f *fleet) []string {
 }
 
 func TestUrgentZoomReadsBottomNodesAndLeavesInOneRoundTrip(t *testing.T) {
+	previousCount := runtime.GOMAXPROCS(maxPartitions) // It determines the partitions of the query.
+	defer runtime.GOMAXPROCS(previousCount)
 	f, objects := writeHistory(t)
 	synctest.Test(t, func(t *testing.T) {
 		startTime, pointCount := time.Now(), 0
 		objects.storeUsage = storeUsage{}
 		reader := openFleetStream(t, NewStore(slowStore{meteredStore: objects}, 0), f.updates[0].Root)
-		require.NoError(t, emitAlignedWindows(objectstore.WithUrgency(t.Context()), reader, series.AllTime, 36, func(window series.Window) error {
+		ctx := objectstore.WithUrgency(timeslice.WithPrivatePool(t.Context(), 16))
+		require.NoError(t, emitAlignedWindows(ctx, reader, series.AllTime, 36, func(window series.Window) error {
 			pointCount += int(window.Count)
 			return nil
 		}))
