@@ -98,6 +98,12 @@ silent, or an external etcd, still takes the timeout.
 | Without the early election and presence connections | 294, 522 | 350, 679 | 372, 705 |
 | With them | 55, 80 | 91, 110 | 92, 139 |
 
+On an overloaded host, a test with an election timeout of 5 s once had no leader for 12.6 s. By its logs, the first member won and
+stopped campaigning, and the second deposed it before it had received the new leader's entry. The second's retries did nothing, because a
+Raft candidate ignores `MsgTimeoutNow`. Now a retry carries a higher term, and a deposed winner campaigns again. With random delays between the
+retries, two Raft nodes with 30 or 55 ms of latency still ended without a leader in 11 and 15% of 3,000 runs. The members therefore
+alternate, at intervals that double.
+
 ## Wrong guesses
 
 - The read stall of `fleet-storm`, 4 s, was the benchmark's own: the replicas were still rewriting the preload at the fault. At a
