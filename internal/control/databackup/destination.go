@@ -47,9 +47,14 @@ func claimDestination(ctx context.Context, destination objectstore.Store, source
 		if err != nil {
 			return err
 		}
-		if !strings.HasPrefix(info.Name, name) {
-			return series.Errorf(series.CodeInvalid, "the destination is neither empty nor a backup of cluster %016x", sourceID)
+		if strings.HasPrefix(info.Name, name) {
+			continue
 		}
+		// A concurrent backup of this cluster may have claimed the destination since the first read.
+		if isClaimed, err := hasObject(ctx, destination, name); isClaimed || err != nil {
+			return err
+		}
+		return series.Errorf(series.CodeInvalid, "the destination is neither empty nor a backup of cluster %016x", sourceID)
 	}
 	return destination.Put(ctx, name, []byte("\n"))
 }
