@@ -46,3 +46,20 @@ func TestScenarioRestoreIncludesAReplicaThatNoCheckpointNamesOnlyByItsAddress(t 
 		})
 	}
 }
+
+func TestScenarioRestoreRefusesASilentReplacementThatOnlyTheConfigStoreNames(t *testing.T) {
+	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
+		const downtime = time.Second
+		// No other server runs during the replacement, so none saves a checkpoint that names it.
+		for _, node := range c.Nodes {
+			node.Crash(downtime)
+		}
+		for _, member := range c.Replicas {
+			member.Crash(downtime)
+		}
+		replacement := c.Replicas[0].Replace()
+		c.WaitForState("the replacement is registered", replacement.isRegisteredIn)
+		replacement.Crash(replacingRestore.ReplicaTimeout + downtime)
+		requireRefusedRestore(c, replacement.Name+`" did not answer`)
+	})
+}

@@ -75,6 +75,25 @@ func (r *restorer) checkRunningCluster(ctx context.Context, current *cluster.Sta
 	return r.checkRisks(risks)
 }
 
+// describeSilentReplacements returns a risk for each replica that did not answer, and that the replaced
+// state registered after the newest checkpoint. Its superseded disk can answer, but lacks the later writes.
+func (r *restorer) describeSilentReplacements(answers []answer) (risks []string) {
+	if r.replaced == nil {
+		return nil
+	}
+	plannedAddresses := listAddresses(r.result.Base)
+	for _, replica := range listNeededReplicas(r.replaced) {
+		version := &cluster.State{Generation: r.replaced.Generation, Revision: replica.Revision}
+		isNewer := cluster.CompareVersions(version, r.result.Base) > 0
+		hasNewAddress := replica.Address != "" && !slices.Contains(plannedAddresses, replica.Address)
+		isItsAnswer := func(a answer) bool { return a.disk != nil && a.disk.address == replica.Address }
+		if isNewer && hasNewAddress && !slices.ContainsFunc(answers, isItsAnswer) {
+			risks = append(risks, describeSilentReplica(replica))
+		}
+	}
+	return risks
+}
+
 // checkStoreIsUnused fails if the cluster still runs on this object store with another
 // config store. Two clusters would then share it. Only a copy of it can be restored.
 func (r *restorer) checkStoreIsUnused(ctx context.Context, answers []answer) error {
