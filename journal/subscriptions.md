@@ -58,6 +58,10 @@ and was not profiled.
 
 - One of 1,000 simulated seeds stalled a subscriber for ever. The description of a layout lists the streams of all of its ranges, and the session looked up one
   whose range had since moved. It could also have selected a stream whose range was still catching up. Descriptions are now limited to the ranges of the group that reads them.
+- In 4 of 100,000 seeds, a subscriber missed a stored write. The config store was lost just after a seal, and the restore ended that journal later, with
+  unacknowledged records of a single replica. The subscriber had already joined the next epoch, so the new owner skipped the longer slice. A position of an
+  earlier generation now skips nothing. Cursors were not affected, because those records get a stamp of the new generation. For that reason, the check
+  now requires only the writes that were effective when it recorded a bound. It still fails in all four seeds without the fix.
 - A subscription to 40,000 streams first fell 12 s behind. The guess was contention for the client's mutex. The profile showed the benchmark's own record of the
   deliveries instead, with two thirds of the subscriber's CPU time.
 - JSON takes about 100 ns and 46 to 100 bytes for each point, on one processor for each subscription. Through HTTP, all 40,000 streams arrived complete,

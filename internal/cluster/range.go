@@ -5,6 +5,15 @@ import (
 	"slices"
 )
 
+// generationShift is the number of low bits of an epoch that count the owners within one generation.
+const generationShift = 32
+
+// GetFirstEpoch returns the epoch at which a restore starts generation. It is above those of every earlier one.
+func GetFirstEpoch(generation uint64) uint64 { return generation << generationShift }
+
+// GetGeneration returns the generation that epoch belongs to.
+func GetGeneration(epoch uint64) uint64 { return epoch >> generationShift }
+
 // Position totally orders the mutations of a range.
 type Position struct {
 	Epoch    uint64

@@ -26,6 +26,8 @@ type subscriberClient struct {
 	scheduler task.Scheduler
 	config    subscriber.Config
 	mirrors   []*streamMirror
+	// batchCounts are the choices for the number of batches after which it disconnects.
+	batchCounts []int
 	// startedAt is the time of its first cursor.
 	startedAt time.Duration
 	// obligations are in the order of their bounds.
@@ -40,15 +42,18 @@ type streamMirror struct {
 	positions [model.TimeCount]cluster.Position
 }
 
-// obligation says that the writes up to the position of each mirror have stamps below bound.
+// obligation lists, for each mirror, writes that have stamps below bound. A position would not
+// identify them, because a restore can add writes before it that a seal had discarded.
 type obligation struct {
-	bound     stamp.Stamp
-	positions []cluster.Position
+	bound  stamp.Stamp
+	writes [][]*journaledWrite
 }
 
 // StartSubscriber adds a client that subscribes to most streams, and checks what it receives.
-func (c *Cluster) StartSubscriber() {
-	c.workload.subscriber = &subscriberClient{cluster: c}
+func (c *Cluster) StartSubscriber() { c.startSubscriber(3, 30, 300) }
+
+func (c *Cluster) startSubscriber(batchCounts ...int) {
+	c.workload.subscriber = &subscriberClient{cluster: c, batchCounts: batchCounts}
 	c.ClientHosts[0].addServer("subscriber", c.workload.subscriber.run)
 }
 
@@ -116,7 +121,7 @@ func (s *subscriberClient) receiveChanges(ctx context.Context) error {
 	if isFirst {
 		s.config.Cursor, s.startedAt = cursor, c.Now()
 	}
-	for range choose(c.random, 3, 30, 300) {
+	for range choose(c.random, s.batchCounts...) {
 		batch, err := subscription.Next(ctx)
 		if err != nil {
 			return err
@@ -182,7 +187,7 @@ func (s *subscriberClient) addObligation() {
 		added.bound.Time = max(added.bound.Time, virtual.StartTime.Add(c.Now()+host.maxClockOffset+time.Millisecond).UnixNano())
 	}
 	for _, mirror := range s.mirrors {
-		added.positions = append(added.positions, mirror.visiblePosition)
+		added.writes = append(added.writes, s.listEffectiveWrites(mirror.stream, mirror.visiblePosition))
 	}
 	s.obligations = append(s.obligations, added)
 }
@@ -193,17 +198,17 @@ func (s *subscriberClient) checkCursor() {
 	for ; len(s.obligations) > 0 && s.obligations[0].bound.Before(cursor); s.obligations = s.obligations[1:] {
 		s.cluster.count("checked cursors")
 		for index, mirror := range s.mirrors {
-			if obstacle := s.describeMissingWrite(mirror, s.obligations[0].positions[index]); obstacle != "" {
+			if obstacle := s.describeMissingWrite(mirror, s.obligations[0].writes[index]); obstacle != "" {
 				s.cluster.Fail(checkDelivery, "at the cursor %+v, %s", cursor, obstacle)
 			}
 		}
 	}
 }
 
-// describeMissingWrite expects the last write of each timestamp up to a position, or a later one.
-func (s *subscriberClient) describeMissingWrite(mirror *streamMirror, position cluster.Position) string {
+// describeMissingWrite expects the last of writes for each timestamp, or a later write.
+func (s *subscriberClient) describeMissingWrite(mirror *streamMirror, writes []*journaledWrite) string {
 	var overwrittenTimes uint64
-	for _, write := range slices.Backward(s.listEffectiveWrites(mirror.stream, position)) {
+	for _, write := range slices.Backward(writes) {
 		times := write.mutation.Times &^ overwrittenTimes
 		overwrittenTimes |= times
 		for time, received := range mirror.positions {
@@ -236,7 +241,8 @@ func (s *subscriberClient) describeDifference() string {
 		return "the subscription has not started"
 	}
 	for _, mirror := range s.mirrors {
-		if obstacle := s.describeMissingWrite(mirror, s.cluster.GetState().Ranges[mirror.rangeIndex].Flushed); obstacle != "" {
+		flushed := s.listEffectiveWrites(mirror.stream, s.cluster.GetState().Ranges[mirror.rangeIndex].Flushed)
+		if obstacle := s.describeMissingWrite(mirror, flushed); obstacle != "" {
 			return obstacle
 		}
 		for time, expected := range s.cluster.checker.readRoot(mirror.stream) {

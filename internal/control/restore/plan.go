@@ -11,9 +11,6 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/span"
 )
 
-// The epochs of generation g start at g<<epochBits, above those of every earlier one.
-const epochBits = 32
-
 // journalData is what the replicas together hold of a journal.
 type journalData struct {
 	group  string
@@ -69,8 +66,8 @@ func planState(base *cluster.State, answers []answer, generation uint64, placeho
 		}
 	}
 	for index, before := range base.Ranges {
-		r := &cluster.Range{Index: before.Index, Epoch: generation << epochBits, Owner: placeholder, Root: before.Root, Flushed: before.Flushed,
-			Unknown: before.Unknown}
+		r := &cluster.Range{Index: before.Index, Epoch: cluster.GetFirstEpoch(generation), Owner: placeholder,
+			Root: before.Root, Flushed: before.Flushed, Unknown: before.Unknown}
 		for _, slice := range before.Pending {
 			slice.End = min(slice.End, p.sealJournal(slice.Journal, slice.End))
 			r.Pending = append(r.Pending, slice)

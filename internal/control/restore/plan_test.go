@@ -52,7 +52,7 @@ func TestPlanAppendsLaterEpochsAndStartsAboveThem(t *testing.T) {
 	}{
 		{cluster.Position{Epoch: 1, Sequence: 4}, []cluster.Slice{{Journal: 1, Epoch: 1, End: 10}, {Journal: 2, Epoch: 2, End: 22}, {Journal: 3, Epoch: 4, End: 30}}},
 		{cluster.Position{Epoch: 1}, []cluster.Slice{{Journal: 3, Epoch: 1, End: 30}}},
-		{cluster.Position{Epoch: 1 << epochBits}, nil},
+		{cluster.Position{Epoch: cluster.GetFirstEpoch(1)}, nil},
 	} {
 		actual := state.Ranges[index]
 		if actual.Flushed != expected.flushed || !slices.Equal(actual.Pending, expected.pending) || !slices.Equal(actual.Root, base.Ranges[index].Root) {
@@ -63,7 +63,7 @@ func TestPlanAppendsLaterEpochsAndStartsAboveThem(t *testing.T) {
 				t.Fatalf("range %d is flushed to %v while epoch %d is pending", index, actual.Flushed, actual.Pending[0].Epoch)
 			}
 		}
-		if expected := (cluster.Position{Epoch: 1<<epochBits + 1}); actual.Flushed != expected {
+		if expected := (cluster.Position{Epoch: cluster.GetFirstEpoch(1) + 1}); actual.Flushed != expected {
 			t.Errorf("after its replay, range %d is flushed to %v, expected %v", index, actual.Flushed, expected)
 		}
 	}

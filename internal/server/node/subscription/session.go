@@ -103,14 +103,15 @@ func (s *Server) classifyRanges(starts []*pb.SubscribeRequest_Start) (live, behi
 			if now.Before(next.after) {
 				return nil, nil, series.Errorf(series.CodeNotOwner, "the stamp of range %d is from a later owner", index)
 			}
-			if offset < len(start.Epochs) {
-				next.position = cluster.Position{Epoch: start.Epochs[offset], Sequence: start.Sequence}
-			}
 			epoch, isLive, err := s.Log.inspectRange(index, next.after)
 			if err != nil {
 				return nil, nil, err
 			}
 			next.RangeEpoch = cluster.RangeEpoch{Range: index, Epoch: epoch}
+			// A restore that does not know a seal can add records before a position of an earlier generation.
+			if offset < len(start.Epochs) && cluster.GetGeneration(start.Epochs[offset]) == cluster.GetGeneration(epoch) {
+				next.position = cluster.Position{Epoch: start.Epochs[offset], Sequence: start.Sequence}
+			}
 			if isLive {
 				live = append(live, next)
 			} else {
