@@ -108,7 +108,12 @@ func TestNodeIsListedAsDownUnlessItWasDrainedStoppedOrForgotten(t *testing.T) {
 	c.apply(c.Pause, paused)
 	waitForDownNodes(1, crashed, forgotten, paused)
 	c.waitForMetric(coordinators[0], `phasordb_problems{code="node_down"}`, func(value float64) bool { return value == 3 })
-	output, err := runStatusCheck(t, url)
+	var output string
+	var err error
+	waitUntil(t, "the status is not stale", func() bool {
+		output, err = runStatusCheck(t, url)
+		return !strings.Contains(output, "status_stale")
+	})
 	require.Error(t, err)
 	require.Regexp(t, `(?s)node-1 +\S+ +down.*is degraded.*phasordb forget --node node-1`, output)
 

@@ -184,7 +184,7 @@ func TestPageOfANode(t *testing.T) {
 		killNode(victim)
 		writePoints(t, connection, stream, []int64{time.Now().UnixNano()}, []float64{2})
 		explorer.waitForText(".readout", "min 1 .* max 2 .* 2 points$")
-		failureEvent := `\d\d:\d\d:\d\d\S*\s+failure\s+` + victim + `\s+it exited, or sends nothing\s+[1-9]\d`
+		failureEvent := `\d\d:\d\d:\d\d\S*\s+failure\s+` + victim + `\s+it exited, or sends nothing to a majority of its journal group\s+[1-9]\d`
 		status.waitForText("#events", failureEvent)
 		status.waitForText("#summary", `Nodes\s+2\s(?s:.*)64 / 64`)
 		status.waitForText("#health", "^1 node down$")
