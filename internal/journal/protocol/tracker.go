@@ -92,12 +92,15 @@ func IsFlushNeeded(usage *pb.JournalUsage, unflushedBytes int64) bool {
 		(unflushedBytes >= usage.QuotaBytes/2/max(usage.WriterCount, 1) || IsNearlyFull(usage))
 }
 
+// MaxLoggedBytes bounds a replica's records without a segment file, and so the rewrites that a takeover needs.
+const MaxLoggedBytes = 4 << 30
+
 // IsFlushCheaperThanRewrite reports whether a writer with unflushedBytes should flush because the replicas'
 // directories fill up. That happens at about half of the quota if no record has a segment file yet. Without
 // flushes, all writes would then wait while each replica compresses them. usage may be nil.
 func IsFlushCheaperThanRewrite(usage *pb.JournalUsage, unflushedBytes int64, directoryFraction float64) bool {
 	return usage != nil && float64(usage.DirectoryPercent) > 100*directoryFraction &&
-		unflushedBytes >= usage.QuotaBytes/4/max(usage.WriterCount, 1)
+		unflushedBytes >= min(usage.QuotaBytes/4, MaxLoggedBytes/2)/max(usage.WriterCount, 1)
 }
 
 // IsNearlyFull reports whether a group is close to its quota. usage may be nil.

@@ -1,6 +1,9 @@
 package store
 
-import "github.com/phasordb/phasordb/internal/pb"
+import (
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
+)
 
 const (
 	// minDirectoryBytes lets a replica with a tiny quota have a log, whose writes are padded.
@@ -9,8 +12,9 @@ const (
 	// rewrites and the writes that are in flight when the quota fills.
 	minReserveBytes = 32 << 20
 	maxReserveBytes = 2 << 30
-	// maxLoggedBytes bounds the records without a segment file, and so the rewrites that a takeover needs.
-	maxLoggedBytes = 4 << 30
+	// With fullLogBytes of records without a file, the directory counts as full. Writers then start
+	// to flush just above the target of ListRewrites, which means that the rewrites do not keep up.
+	fullLogBytes = protocol.MaxLoggedBytes / 4 * 3
 	// maxHeadroomBytes is the free space of a large directory at which rewrites lose their delay.
 	maxHeadroomBytes = 512 << 20
 )
@@ -50,8 +54,9 @@ func (s *Store) getExcessLogBytes() int64 {
 
 // getUsage reports as FreeMemoryBytes the smallest of the limits that rewrites relieve without a flush.
 func (s *Store) getUsage() *pb.JournalUsage {
-	freeBytes := min(s.config.MemoryLimitBytes-s.memoryBytes, maxLoggedBytes-s.loggedBytes, s.getDirectoryFreeBytes()/2)
+	freeBytes := min(s.config.MemoryLimitBytes-s.memoryBytes, protocol.MaxLoggedBytes-s.loggedBytes, s.getDirectoryFreeBytes()/2)
 	directoryPercent := 100 - 100*max(s.getDirectoryFreeBytes(), 0)/max(s.directoryLimitBytes, 1)
+	directoryPercent = max(directoryPercent, min(100*s.loggedBytes/fullLogBytes, 100))
 	return &pb.JournalUsage{UsedBytes: s.usedBytes, QuotaBytes: s.quotaBytes, WriterCount: s.writerCount,
 		FreeMemoryBytes: freeBytes, DirectoryPercent: directoryPercent}
 }

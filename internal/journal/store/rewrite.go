@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -65,7 +66,7 @@ func (s *Store) ListRewrites(now time.Time) []func() error {
 		}
 	}
 	slices.SortStableFunc(waiting, func(a, b *storedSegment) int { return a.firstSeenAt.Compare(b.firstSeenAt) })
-	targetBytes := min(maxLoggedBytes/2, s.quotaBytes/2, recordBytes-s.getExcessLogBytes())
+	targetBytes := min(protocol.MaxLoggedBytes/2, s.quotaBytes/2, recordBytes-s.getExcessLogBytes())
 	var urgent, due []func() error
 	for _, stored := range waiting {
 		rewrite := func() error { return s.rewrite(stored) }
