@@ -18,9 +18,6 @@ const (
 	maxBacklogPollDelay = 64 * time.Millisecond
 	// A send takes up to 30 µs, so one goroutine cannot reach 256 nodes 120 times a second.
 	maxSerialSends = 64
-	// On a busy host, each send can lose the processor. After maxInlineDuration, the goroutines of the
-	// remaining connections send, so that the caller keeps its frame rate.
-	maxInlineDuration = 3 * time.Millisecond
 )
 
 // writeConnection does the I/O of one session of a Writer's queue.
@@ -101,9 +98,8 @@ func sendInline(connections []*writeConnection) {
 		go sendInline(connections[maxSerialSends:])
 		connections = connections[:maxSerialSends]
 	}
-	startedAt := time.Now()
 	for _, c := range connections {
-		if time.Since(startedAt) > maxInlineDuration || !c.sendMutex.TryLock() {
+		if !c.sendMutex.TryLock() {
 			c.hasRequest.Notify()
 			continue
 		}
