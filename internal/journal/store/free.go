@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,12 +15,18 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+// An overloaded replica can lack the outlines of gigabytes, so Maintain frees segments after each outlineBatchBytes.
+const outlineBatchBytes = 64 << 20
+
 // Maintain frees the released segments and returns their space. Only one call
 // may run at a time.
 func (s *Store) Maintain(now time.Time) error {
-	outlineError := s.computeOutlines()
-	if err := s.deleteReleased(now); err != nil {
-		return WrapDiskError(err)
+	var outlineError error
+	for _, segments := range s.listOutlineBatches() {
+		outlineError = cmp.Or(s.computeOutlines(segments), outlineError)
+		if err := s.deleteReleased(now); err != nil {
+			return WrapDiskError(err)
+		}
 	}
 	return outlineError
 }
@@ -53,18 +60,30 @@ func (s *Store) deleteReleased(now time.Time) error {
 	return errors.Join(s.log.Trim(now, excessBytes), s.updateQuota())
 }
 
-// computeOutlines decodes the complete segments that have no file yet.
-func (s *Store) computeOutlines() (failure error) {
-	var segments []*storedSegment
+// listOutlineBatches divides the complete segments that have no outline. It returns at least one batch.
+func (s *Store) listOutlineBatches() (batches [][]*storedSegment) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var segments []*storedSegment
+	var sizeBytes int64
 	for _, j := range s.listJournals() {
 		for _, stored := range j.segments {
-			if stored.outline == nil && stored.isComplete() {
-				segments = append(segments, stored)
+			if stored.outline != nil || !stored.isComplete() {
+				continue
 			}
+			if sizeBytes >= outlineBatchBytes {
+				batches = append(batches, segments)
+				segments, sizeBytes = nil, 0
+			}
+			segments = append(segments, stored)
+			sizeBytes += stored.size
 		}
 	}
-	s.mutex.Unlock()
+	return append(batches, segments)
+}
+
+// computeOutlines decodes segments, and returns the last error.
+func (s *Store) computeOutlines(segments []*storedSegment) (failure error) {
 	for _, stored := range segments {
 		// A segment with a lost entry has a file now, or awaits repair.
 		if _, err := s.loadOutline(stored); err != nil && !errors.Is(err, sharedlog.ErrEntryLost) {

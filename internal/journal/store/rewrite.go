@@ -69,7 +69,7 @@ func (s *Store) ListRewrites(now time.Time) []func() error {
 	targetBytes := min(protocol.MaxLoggedBytes/2, s.quotaBytes/2, recordBytes-s.getExcessLogBytes())
 	var urgent, due []func() error
 	for _, stored := range waiting {
-		rewrite := func() error { return s.rewrite(stored) }
+		rewrite := func() error { return s.rewriteUnlessReleased(stored) }
 		delay := rewriteDelay
 		if isBusy[stored.journal] {
 			delay = busyRewriteDelay
@@ -83,6 +83,22 @@ func (s *Store) ListRewrites(now time.Time) []func() error {
 		}
 	}
 	return append(urgent, due...)
+}
+
+// rewriteUnlessReleased leaves a released segment to Maintain, which may not have reached it yet.
+func (s *Store) rewriteUnlessReleased(stored *storedSegment) error {
+	_, err := s.loadOutline(stored) // The rewrite encounters the same error.
+	if err == nil && s.isReleased(stored) {
+		return nil
+	}
+	return s.rewrite(stored)
+}
+
+// isReleased requires the outline of stored.
+func (s *Store) isReleased(stored *storedSegment) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.state.SkipReleased(stored.unreleased, stored.last)) == 0
 }
 
 // rewriteForRead is rewrite for a reader that needs the records up to last. All
