@@ -11,9 +11,6 @@ const (
 	// TargetRequestBytes is the size at which a request takes no further mutation.
 	TargetRequestBytes    = 512 << 10
 	mutationOverheadBytes = 16
-	// targetPointBytes is the same for its point blocks. The connections of a busy node take turns by
-	// request, and a write waits for the turns of all its nodes. See journal/overload-collapse.md.
-	targetPointBytes = 32 << 10
 	// maxJoinedPoints keeps a joined mutation within the size that a node admits without a wait.
 	maxJoinedPoints = 4000
 	// A Request keeps the memory of at most maxReusedMutations for its next use.
@@ -70,8 +67,8 @@ func (q *Queue) TakeRequest(s *Session, request *Request) bool {
 		request.message.ResetLayouts = true
 	}
 	request.message.FollowsRefusal, s.followsRefusal = s.followsRefusal, false
-	var joinedPointCount, sizeBytes, pointBytes int64
-	for sizeBytes < TargetRequestBytes && pointBytes < targetPointBytes && s.canSend() {
+	var joinedPointCount int64
+	for sizeBytes := int64(0); sizeBytes < TargetRequestBytes && s.canSend(); {
 		p := s.link.firstUnsent
 		s.link.firstUnsent = p.next
 		p.isSent = true
@@ -93,7 +90,6 @@ func (q *Queue) TakeRequest(s *Session, request *Request) bool {
 		request.entries = append(request.entries, requestEntry{p.payload, p.shard, p.shard.layoutID, definesLayout, p.isJoined})
 		blockBytes := p.estimateBlockBytes()
 		sizeBytes += blockBytes + mutationOverheadBytes
-		pointBytes += blockBytes
 		s.windowBytes -= blockBytes + partOverheadBytes
 	}
 	q.scheduleRequest(s)
