@@ -422,6 +422,7 @@ type JournalUsage struct {
 	// The replica's memory limit, less the records that are in no segment file yet. It can be negative.
 	FreeMemoryBytes int64 `protobuf:"varint,4,opt,name=free_memory_bytes,json=freeMemoryBytes,proto3" json:"free_memory_bytes,omitempty"`
 	// The used part of the directory, from 0 to 100. A record without a segment file counts twice.
+	// It is at least the part that those records fill of 3 GiB.
 	DirectoryPercent int64 `protobuf:"varint,5,opt,name=directory_percent,json=directoryPercent,proto3" json:"directory_percent,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

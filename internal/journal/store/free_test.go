@@ -3,6 +3,7 @@ package store_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -127,4 +128,16 @@ func TestFullReplicaRefusesOnlyNewMutations(t *testing.T) {
 	r.requireTimes(0, 1, 3, 1, 3)
 	f.release(0, 3)
 	r.requireNoUsage()
+}
+
+func TestReleasedSegmentIsNotRewrittenBeforeMaintainFreesIt(t *testing.T) {
+	f, replicas := newFixture(t, 1)
+	r := replicas[0]
+	r.appendCommitted(f.makeRecord(true, 0), f.makeRecord(true, 0))
+	f.release(0, 1)
+	require.Empty(t, r.ListRewrites(time.Unix(1, 0)))
+	for _, rewrite := range r.ListRewrites(time.Unix(60, 0)) {
+		require.NoError(t, rewrite())
+	}
+	require.Len(t, r.listFiles("segment-"), 1)
 }

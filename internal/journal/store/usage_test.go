@@ -1,0 +1,21 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/journal/sharedlog"
+)
+
+func TestWritersFlushBeforeTheLogLimitOfALargeQuota(t *testing.T) {
+	const quotaBytes, writerCount = 100 << 30, 64
+	for loggedBytes, expected := range map[int64]bool{protocol.MaxLoggedBytes / 2: false, protocol.MaxLoggedBytes / 3 * 2: true} {
+		s := &Store{
+			log: new(sharedlog.Log), quotaBytes: quotaBytes, directoryLimitBytes: quotaBytes, writerCount: writerCount,
+			usedBytes: loggedBytes, loggedBytes: loggedBytes,
+		}
+		require.Equal(t, expected, protocol.IsFlushCheaperThanRewrite(s.getUsage(), loggedBytes/writerCount, 0.7))
+	}
+}
