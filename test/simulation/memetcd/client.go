@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/simulation/network"
 )
 
@@ -73,7 +74,14 @@ func (c *client) WaitForDisconnect(ctx context.Context) bool {
 
 func (c *client) Get(ctx context.Context, request etcd.GetRequest) (*etcd.GetResponse, error) {
 	c.waitForConnection(ctx)
-	return network.Call(ctx, c.from, c.address, (*server).getEntries, &request)
+	response, err := network.Call(ctx, c.from, c.address, (*server).getEntries, &request)
+	// The network carries only the code and the message of an error.
+	for _, sentinel := range []error{etcd.ErrCompacted, etcd.ErrFutureRevision} {
+		if err != nil && series.AsError(err).Message == sentinel.Error() {
+			return nil, sentinel
+		}
+	}
+	return response, err
 }
 
 func (c *client) Commit(ctx context.Context, transaction etcd.Transaction) (*etcd.TransactionResponse, error) {
