@@ -69,7 +69,7 @@ It depends on real processors, so the simulation does not run it. On a shared ho
 
 Goodput under `overload` still has collapses, although it sealed no node in the three runs since the limit on races. In one run on a shared host, up to 5,300 sessions
 in 8 s reached their timeout of 5 s and connected again, and up to 877 connections were forwarded without need. The longest time of a write in a node was 6 s.
-In another, the sockets were empty and the generator half idle during a collapse. These timeouts are the probable next feedback loop, but no change to them was tried.
+In another, the sockets were empty and the generator half idle during a collapse. [overload-collapse.md](overload-collapse.md) has the causes.
 
 Before the limit on races and the earlier flushes, `fleet-backfill` stalled the fleet for 1,034 ms, and the backfill got 24% of the spare capacity.
 No write spent more than 171 ms in a node, and the p99 of the generator's own delay was 450 ms.
