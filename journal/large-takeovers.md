@@ -44,3 +44,20 @@ number of moved ranges, so that the takeover of one node is not slower to finish
 Raft's election timeout must exceed the slowest `fdatasync` of the leader, because heartbeats wait for it, so we did not lower it. Each follower instead probes
 the leader over HTTP, and starts an election once a majority has had no answer for 100 ms. The leader is then replaced by the time that the nodes are detected:
 losing the site with the leader stalled writes for 602 to 719 ms, and another site for 508 to 622 ms, before the changes of the previous section.
+
+## Spacing the handoffs
+
+A returning host received 200 handoffs a second, and stalled writes for up to 614 ms. With 25 ms between them, the same return took 377 ms, and that after
+a power loss 350 ms instead of 468. A third took 511 ms instead of 207, so one run each does not settle it. A returning host is still sealed again in about
+half of the cases, when its lag reaches the doubled limit of probation.
+
+## 256 nodes
+
+Two runs had 256 nodes on 64 machines, four journal groups, and eight collectors of 20,000 streams.
+
+- The control plane is not the limit. The coordinators used about a tenth of their 8 cores, and a takeover took 29 to 81 ms from its detection.
+- Nodes that start together choose their groups from the same stale counts, and gave them 46 to 84 nodes. Each correction is a drain and up to 255 handoffs, during which writes stalled for 1.4 to 6.9 s.
+- With fixed groups, the collectors differed from 48 to 1,379 ms in the same 5 s, so the limit is probably on their side. One goroutine writes to 256 sockets for each frame, 30,000 times a second.
+  At 1,000 nodes that loop would need several cores. We have no profile that confirms this.
+- The final flush of all nodes overloaded one SeaweedFS server. Some flushes succeeded, which the leader took as proof that the other nodes were at fault, and it sealed
+  hundreds of them. Failed flushes on more than three hosts now count against the object store, unless they cover whole racks. That change was not run at this size.

@@ -116,7 +116,7 @@ its 800,000 streams back took 3.4 minutes, with the S3 servers at their limit.
 
 ### The repeat at `dbaf464`
 
-[Benchmarks](../docs/benchmarks.md#separate-machines) has its figures. All 67.1 G points were read back. Clusters of 8, 8, 16 and 32 nodes ran at the same time,
+`docs/benchmarks.md` at 89c00c8 has its figures. All 67.1 G points were read back. Clusters of 8, 8, 16 and 32 nodes ran at the same time,
 and shared the coordinators' machines and the filer.
 
 The crash stall fell to 98 to 221 ms at every size, which fits [one revision for a takeover](control-plane-cost.md). Every saturated rate rose, but
