@@ -39,8 +39,7 @@ func TestNodeFromBeforeARestoreAcknowledgesNothing(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1, Restart: true})
 	stale, etcd := localcluster.NodeName(0), c.dialEtcd()
 	for range 200 { // The node's next journal gets a revision that the restored config store has not reached.
-		_, err := etcd.Put(t.Context(), "filler", "")
-		require.NoError(t, err)
+		putKey(t, etcd, "filler", "")
 	}
 	c.apply(c.Kill, stale)
 	c.apply(c.Restart, stale)

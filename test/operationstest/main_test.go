@@ -78,6 +78,15 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 	}
 }
 
+// putKey retries, because an election drops the proposals that are in flight.
+func putKey(t *testing.T, etcd clientv3.KV, key, value string) {
+	t.Helper()
+	waitUntil(t, "etcd stores "+key, func() bool {
+		_, err := etcd.Put(t.Context(), key, value)
+		return err == nil
+	})
+}
+
 // getPage returns the empty string unless the status is 200.
 func getPage(url string) string {
 	response, err := http.Get(url)

@@ -18,8 +18,7 @@ import (
 func (c *testCluster) storeLongQuarantine(node, host string, end time.Time) {
 	etcd := c.dialEtcd()
 	value := pb.Marshal(&pb.QuarantineRecord{Host: host, Reason: "the reason", IsSuspicion: true, Level: 10, End: end.UnixNano()})
-	_, err := etcd.Put(c.t.Context(), "/phasordb/state/quarantine/"+node, string(value))
-	require.NoError(c.t, err)
+	putKey(c.t, etcd, "/phasordb/state/quarantine/"+node, string(value))
 }
 
 func TestExcludedHostIsReportedUntilAnOperatorReadmitsIt(t *testing.T) {
