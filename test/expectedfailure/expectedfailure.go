@@ -1,0 +1,43 @@
+// Package expectedfailure marks the check of an open bug as expected to fail.
+//
+// The test does its setup with ordinary assertions, and passes the result of the check that the
+// bug breaks as an error. Only the failure that it names is accepted:
+//
+//	expectedfailure.RequireFailure(t, checkRangesAreServed(cluster), "ranges have no owner")
+//
+// The README's known issues list each such test. The fix replaces the call by require.NoError.
+package expectedfailure
+
+import "strings"
+
+// Reporter is the part of testing.TB that the package calls.
+type Reporter interface {
+	Helper()
+	Logf(format string, arguments ...any)
+	Errorf(format string, arguments ...any)
+}
+
+// RequireFailure is for a bug that shows in every run. It fails the test unless the message of checkError contains expectedMessage.
+func RequireFailure(t Reporter, checkError error, expectedMessage string) {
+	t.Helper()
+	if checkError == nil {
+		t.Errorf("the check passed, expected the failure %q: if the bug is fixed, require success and remove its known issue", expectedMessage)
+		return
+	}
+	AllowFailure(t, checkError, expectedMessage)
+}
+
+// AllowFailure is for a bug that shows only in some runs. Unlike RequireFailure, it accepts a nil checkError.
+func AllowFailure(t Reporter, checkError error, expectedMessage string) {
+	t.Helper()
+	switch {
+	case expectedMessage == "":
+		t.Errorf("expectedMessage is empty, which would accept every failure")
+	case checkError == nil:
+		t.Logf("the expected failure %q did not occur in this run", expectedMessage)
+	case strings.Contains(checkError.Error(), expectedMessage):
+		t.Logf("expected failure: %v", checkError)
+	default:
+		t.Errorf("the check failed with %q, expected the failure %q", checkError, expectedMessage)
+	}
+}

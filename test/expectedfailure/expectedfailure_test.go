@@ -1,0 +1,34 @@
+package expectedfailure
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+type recordingReporter struct {
+	testing.TB
+	hasFailed bool
+}
+
+func (r *recordingReporter) Errorf(string, ...any) { r.hasFailed = true }
+
+func TestOnlyTheNamedFailureIsAccepted(t *testing.T) {
+	for name, test := range map[string]struct {
+		checkError               error
+		expectedMessage          string
+		failsRequire, failsAllow bool
+	}{
+		"named failure": {errors.New("3 ranges have no owner"), "no owner", false, false},
+		"other failure": {errors.New("3 points are lost"), "no owner", true, true},
+		"pass":          {nil, "no owner", true, false},
+		"empty message": {errors.New("3 points are lost"), "", true, true},
+	} {
+		requiring, allowing := &recordingReporter{TB: t}, &recordingReporter{TB: t}
+		RequireFailure(requiring, test.checkError, test.expectedMessage)
+		AllowFailure(allowing, test.checkError, test.expectedMessage)
+		require.Equal(t, test.failsRequire, requiring.hasFailed, name)
+		require.Equal(t, test.failsAllow, allowing.hasFailed, name)
+	}
+}
