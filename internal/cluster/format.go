@@ -15,11 +15,12 @@ const (
 	FormatVersion1 FormatVersion = 1 + iota
 	FormatVersion2
 	FormatVersion3
+	FormatVersion4
 
 	// OldestServedFormatVersion is the version to which a starting server raises an older cluster, so servers never test for it.
 	OldestServedFormatVersion = FormatVersion2
 	// NewestFormatVersion is the version of a new cluster, and the result of a finalization.
-	NewestFormatVersion = FormatVersion3
+	NewestFormatVersion = FormatVersion4
 )
 
 // IsSupported reports whether this program can open a cluster of version v.

@@ -28,7 +28,7 @@ func TestMigrationWaitsWhileTheFirstReleaseRuns(t *testing.T) {
 		u.waitForService()
 		u.restartInTurn(u.oldBinary, name)
 	}
-	u.restartInTurn(buildRelease(t, latestRelease).server, u.cluster.ListNames()...)
+	u.restartInTurn(buildRelease(t, secondRelease).server, u.cluster.ListNames()...)
 	u.requireFormatVersion(cluster.FormatVersion1)
 
 	u.restartInTurn(u.newBinary, replica0)

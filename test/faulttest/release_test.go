@@ -32,12 +32,13 @@ type release struct {
 
 var (
 	firstRelease  = release{"89c00c8", cluster.FormatVersion1, series.FirstRelease}
-	latestRelease = release{"f6df7a1", cluster.FormatVersion2, "f6df7a1"}
+	secondRelease = release{"f6df7a1", cluster.FormatVersion2, "f6df7a1"}
+	latestRelease = release{"8e01133", cluster.FormatVersion3, "8e01133"}
 )
 
 func runOnEachRelease(t *testing.T, test func(*testing.T, release)) {
 	t.Parallel()
-	for _, released := range []release{firstRelease, latestRelease} {
+	for _, released := range []release{firstRelease, secondRelease, latestRelease} {
 		t.Run(released.commit, func(t *testing.T) { test(t, released) })
 	}
 }

@@ -174,7 +174,13 @@ func (u *upgradeScenario) restoreConfigStore() {
 }
 
 func TestRollingUpgradeRollbackAndFinalizationLoseNothing(t *testing.T) {
-	released := latestRelease
+	t.Parallel()
+	for _, released := range []release{secondRelease, latestRelease} {
+		t.Run(released.commit, func(t *testing.T) { testRollingUpgrade(t, released) })
+	}
+}
+
+func testRollingUpgrade(t *testing.T, released release) {
 	u := startUpgradeScenario(t, released, frequentFlushes)
 	first, second, third := listServersAt(0), listServersAt(1), listServersAt(2)
 	u.restartInTurn(u.newBinary, first...)
@@ -227,8 +233,8 @@ func testRecoveryByEachBinary(t *testing.T, released release) {
 	u := startUpgradeScenario(t, released, noFlushes)
 	initial := u.config.Snapshot()
 	if released == firstRelease {
-		// The first start of the new binary migrates the cluster, so a rollback ends at the latest release.
-		u.oldBinary = buildRelease(t, latestRelease).server
+		// The first start of the new binary migrates the cluster, so a rollback ends at the second release.
+		u.oldBinary = buildRelease(t, secondRelease).server
 	}
 	for _, binary := range []string{u.newBinary, u.oldBinary, u.newBinary} {
 		u.kill(u.cluster.ListNames()...)
