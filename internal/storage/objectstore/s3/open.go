@@ -77,7 +77,7 @@ func newClient(parameters url.Values, timeout time.Duration) (*minio.Client, err
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("the endpoint is invalid, expected http://HOST[:PORT] or https://HOST[:PORT]")
 	}
-	keys, err := loadCredentials(parameters.Get("credentials"))
+	keys, err := loadCredentials(parameters.Get("credentials"), timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +90,7 @@ func newClient(parameters url.Values, timeout time.Duration) (*minio.Client, err
 	transport.TLSHandshakeTimeout, transport.ResponseHeaderTimeout = timeout, timeout
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
 	region := chooseRegion(parameters.Get("region"), *endpoint)
-	return minio.New(endpoint.Host, &minio.Options{Creds: keys, Secure: isSecure, Region: region, Transport: transport, MaxRetries: 1})
+	return minio.New(endpoint.Host, &minio.Options{Creds: keys, Secure: isSecure, Region: region, Transport: replyValidator{transport}, MaxRetries: 1})
 }
 
 // chooseRegion returns the empty string if the library is to ask Amazon S3 for the
@@ -106,9 +106,9 @@ func chooseRegion(parameter string, endpoint url.URL) string {
 
 // loadCredentials returns the credentials that source selects. Only the source
 // "instance" contacts a metadata service.
-func loadCredentials(source string) (*credentials.Credentials, error) {
+func loadCredentials(source string, timeout time.Duration) (*credentials.Credentials, error) {
 	if profile, isProfile := strings.CutPrefix(source, "profile:"); isProfile {
-		keys := credentials.NewFileAWSCredentials("", profile)
+		keys := newProfileCredentials(profile, timeout)
 		if err := checkKeys(keys); err != nil {
 			return nil, fmt.Errorf("read profile %q of the AWS credentials file: %w", profile, err)
 		}
@@ -121,7 +121,7 @@ func loadCredentials(source string) (*credentials.Credentials, error) {
 		return credentials.NewStatic("", "", "", credentials.SignatureAnonymous), nil
 	case "":
 		var failure error
-		for _, keys := range []*credentials.Credentials{credentials.NewEnvAWS(), credentials.NewFileAWSCredentials("", "")} {
+		for _, keys := range []*credentials.Credentials{credentials.NewEnvAWS(), newProfileCredentials("", timeout)} {
 			if failure = checkKeys(keys); failure == nil {
 				return keys, nil
 			}

@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"crypto/tls"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"net/http"
@@ -80,5 +81,6 @@ func isTransient(err error) bool {
 		return false
 	}
 	_, isNetworkError := errors.AsType[*url.Error](err)
-	return isNetworkError || errors.Is(err, errInterrupted)
+	_, isMalformed := errors.AsType[*xml.SyntaxError](err)
+	return isNetworkError || isMalformed || errors.Is(err, errInterrupted) || errors.Is(err, errCredentials)
 }

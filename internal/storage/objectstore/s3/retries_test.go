@@ -124,8 +124,8 @@ func TestProfileWithOnlyARoleIsRefused(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", path)
 	t.Setenv("AWS_CONFIG_FILE", path+".absent")
-	_, err := loadCredentials("profile:keys")
+	_, err := loadCredentials("profile:keys", defaultTimeout)
 	require.NoError(t, err)
-	_, err = loadCredentials("profile:role")
+	_, err = loadCredentials("profile:role", defaultTimeout)
 	require.ErrorContains(t, err, "role_arn")
 }

@@ -8,12 +8,10 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -95,11 +93,11 @@ func (s *Store) readRange(ctx context.Context, key string, offset int64, length 
 	if err := options.SetRange(offset, offset+int64(length)-1); err != nil {
 		return nil, err
 	}
-	body, info, header, err := s.client.GetObject(ctx, s.bucket, key, options)
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, key, options)
 	switch response := minio.ToErrorResponse(err); {
-	case response.StatusCode == http.StatusNotFound && response.XMLName.Local == "":
-		// The library reports NoSuchKey for any such response, also that of a proxy.
-		return nil, errors.New("status 404 without an S3 error document: check the endpoint and its proxies")
+	case response.XMLName.Local == "" && (response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusRequestedRangeNotSatisfiable):
+		// A proxy can send either status, and the library reports NoSuchKey for any 404.
+		return nil, fmt.Errorf("status %d without an S3 error document: check the endpoint and its proxies", response.StatusCode)
 	case response.Code == minio.NoSuchKey:
 		return nil, objectstore.ErrNotFound
 	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
@@ -108,12 +106,9 @@ func (s *Store) readRange(ctx context.Context, key string, offset int64, length 
 		return nil, err
 	}
 	defer body.Close()
-	// S3 shortens a range that ends after the object. A proxy may ignore the range.
+	// S3 shortens a range that ends after the object.
 	if info.Size >= 0 && info.Size < int64(length) {
 		return nil, objectstore.ErrOutOfRange
-	}
-	if actual := header.Get("Content-Range"); offset > 0 && !strings.HasPrefix(actual, fmt.Sprintf("bytes %d-", offset)) {
-		return nil, fmt.Errorf("the server ignored the byte range: Content-Range=%q", actual)
 	}
 	data := make([]byte, length)
 	if _, err := io.ReadFull(body, data); err != nil {

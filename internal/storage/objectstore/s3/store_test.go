@@ -24,6 +24,7 @@ func openMockStore(t *testing.T, timeout string, handle func(http.ResponseWriter
 	var requestCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		response.Header().Set("ETag", `"1"`)
 		handle(response, request, requestCount.Add(1))
 	}))
 	t.Cleanup(server.Close)
