@@ -260,7 +260,7 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	}
 	placeholder := cluster.JournalID(max(r.scheduler.Random().Uint64(), 1))
 	state, journalRisks := planState(verified, answers, r.generation, placeholder)
-	risks = slices.Concat(risks, r.divergences, rootRisks, journalRisks, r.describeSilentReplacements(answers))
+	risks = slices.Concat(risks, r.describeMissingGeneration(base), r.divergences, rootRisks, journalRisks, r.describeSilentReplacements(answers))
 	state.Revision = firstRevision
 	state.FormatVersion = r.formatVersion
 	if r.replaced != nil {

@@ -37,7 +37,7 @@ func (r *restorer) acceptTarget(ctx context.Context, current *cluster.State) err
 func (r *restorer) checkRunningCluster(ctx context.Context, current *cluster.State) error {
 	groups := group.Client{Scheduler: r.scheduler, Network: r.network}
 	replicas := listNeededReplicas(current)
-	var risks []string
+	risks := r.describeMissingGeneration(current)
 	rebuildingCounts := map[string]int{}
 	runningCount := 0
 	for _, replica := range replicas {
@@ -77,6 +77,16 @@ func (r *restorer) checkRunningCluster(ctx context.Context, current *cluster.Sta
 	return r.checkRisks(risks)
 }
 
+// describeMissingGeneration returns a risk if the restore that began the generation of state used another object store.
+// This one can then hold the later flushes of another cluster, which would be garbage by state.
+func (r *restorer) describeMissingGeneration(state *cluster.State) (risks []string) {
+	if r.storedVersion == nil || r.storedVersion.Generation >= state.Generation {
+		return nil
+	}
+	return []string{fmt.Sprintf("the object store has no checkpoint of generation %d, so it belongs to another cluster "+
+		"or precedes the last restore: check --object-store", state.Generation)}
+}
+
 // describeSilentReplacements returns a risk for each replica that did not answer, and that the replaced
 // state registered after the newest checkpoint. Its superseded disk can answer, but lacks the later writes.
 func (r *restorer) describeSilentReplacements(answers []answer) (risks []string) {
@@ -100,7 +110,10 @@ func (r *restorer) describeSilentReplacements(answers []answer) (risks []string)
 // checkStoreIsUnused fails if the cluster still runs on this object store with another
 // config store. Two clusters would then share it. Only a copy of it can be restored.
 func (r *restorer) checkStoreIsUnused(ctx context.Context, answers []answer) error {
-	if r.result.Base == nil || !slices.ContainsFunc(answers, func(a answer) bool { return a.hasOtherConfigStore }) {
+	user := r.result.Base
+	if r.stored != nil && r.stored.Generation < user.Generation {
+		user = r.stored // The base can be of a cluster that was opened from a copy of this store.
+	} else if user == nil || !slices.ContainsFunc(answers, func(a answer) bool { return a.hasOtherConfigStore }) {
 		return nil
 	}
 	probe, err := storeidentity.WriteProbe(ctx, r.scheduler, r.objects)
@@ -110,7 +123,7 @@ func (r *restorer) checkStoreIsUnused(ctx context.Context, answers []answer) err
 	defer probe.Delete(ctx, r.objects)
 	callContext, cancel := r.scheduler.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	journals := r.result.Base.ListJournals()
+	journals := user.ListJournals()
 	return r.scheduler.ForEach(callContext, len(journals), len(journals), func(ctx context.Context, index int) error {
 		journal := journals[index]
 		response, err := r.network.Node(journal.Address).FindProbe(ctx, &pb.FindProbeRequest{Probe: uint64(probe)})

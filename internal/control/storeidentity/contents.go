@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
@@ -56,16 +57,23 @@ type Dependencies struct {
 // RequireCheckpoint returns ErrWrongStore unless objects has a checkpoint. A
 // cluster saves one before any range has an owner.
 func RequireCheckpoint(ctx context.Context, objects objectstore.Store) error {
-	_, err := listCheckpoints(ctx, objects, true)
+	_, err := listCheckpoints(ctx, objects, true, 0)
 	return err
 }
 
-func listCheckpoints(ctx context.Context, objects objectstore.Store, isRequired bool) ([]checkpoint.Entry, error) {
+// listCheckpoints returns ErrWrongStore if isRequired is set and no entry has at least minGeneration.
+// A restore saves its generation in the object store before any server can load it.
+func listCheckpoints(ctx context.Context, objects objectstore.Store, isRequired bool, minGeneration uint64) (entries []checkpoint.Entry, err error) {
+	hasGeneration := func(entry checkpoint.Entry) bool { return entry.Version.Generation >= minGeneration }
 	for range checkpointListAttempts {
-		entries, err := checkpoint.List(ctx, objects)
-		if err != nil || len(entries) > 0 || !isRequired {
+		entries, err = checkpoint.List(ctx, objects)
+		if err != nil || slices.ContainsFunc(entries, hasGeneration) || !isRequired {
 			return entries, err
 		}
+	}
+	if len(entries) > 0 {
+		return nil, fmt.Errorf("%w: it has no checkpoint of generation %d, so it belongs to another cluster or precedes the restore; "+
+			"pass the same --object-store as to 'phasordb restore'", ErrWrongStore, minGeneration)
 	}
 	return nil, fmt.Errorf("%w: it has no checkpoint; check --object-store and its mount", ErrWrongStore)
 }
@@ -79,7 +87,7 @@ func CheckContents(ctx context.Context, dependencies Dependencies) error {
 	if err != nil {
 		return err
 	}
-	entries, err := listCheckpoints(ctx, dependencies.Objects, state.IsUsed())
+	entries, err := listCheckpoints(ctx, dependencies.Objects, state.IsUsed(), state.Generation)
 	if err != nil {
 		return err
 	}
@@ -136,8 +144,8 @@ func checkLaterRoots(ctx context.Context, dependencies Dependencies, state, save
 		if !bytes.Equal(latest.Ranges[index].Root, root) {
 			return fmt.Errorf("the root of range %d was replaced during the check", index)
 		}
-		return fmt.Errorf("%w: it lacks the last flush of range %d, as an outdated copy does (%w); check --object-store, "+
-			"and if the original is lost, run 'phasordb restore --replace --accept-data-loss'", ErrWrongStore, index, failure)
+		return fmt.Errorf("%w: it lacks the last flush of range %d, as an outdated copy does (%w); set --object-store to the store "+
+			"that the nodes used last, and if that is lost, run 'phasordb restore --replace --accept-data-loss'", ErrWrongStore, index, failure)
 	}
 	return dependencies.Scheduler.ForEach(ctx, len(state.Ranges), maxConcurrentRanges, checkRange)
 }

@@ -155,3 +155,21 @@ func TestDamagedStoreIsAcceptedSoThatItCanBeRepaired(t *testing.T) {
 	require.NoError(t, objects.Delete(t.Context(), []string{name}))
 	require.NoError(t, CheckContents(t.Context(), c.makeDependencies(objects)))
 }
+
+func TestClusterThatWasOpenedFromACopyRefusesTheOriginalStore(t *testing.T) {
+	c, original := newTestCluster(t)
+	c.flush(t, original)
+	copied := copyStore(t, original)
+	c.state.Generation, c.state.Revision = 1, 1
+	require.NoError(t, checkpoint.Save(t.Context(), copied, c.state))
+	require.ErrorIs(t, c.addNode(1, original).Attempt(t.Context()), ErrWrongStore)
+	require.NoError(t, c.addNode(1, copied).Attempt(t.Context()))
+}
+
+func TestOriginalStoreIsRefusedAfterAFlushToItsCopy(t *testing.T) {
+	c, original := newTestCluster(t)
+	copied := copyStore(t, original)
+	require.NoError(t, c.addNode(1, copied).Attempt(t.Context()))
+	c.flush(t, copied)
+	require.ErrorIs(t, c.addNode(1, original).Attempt(t.Context()), ErrWrongStore)
+}
