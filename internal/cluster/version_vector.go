@@ -26,6 +26,11 @@ func (v VersionVector) ComputeHorizon() int64 {
 	return slices.Sorted(maps.Values(v))[len(v)-MaxWriterCount]
 }
 
+// Includes reports whether v has every transaction of earlier.
+func (v VersionVector) Includes(earlier VersionVector) bool {
+	return v.findMissingRevision(earlier) == 0
+}
+
 // findMissingRevision returns the newest transaction of earlier that v lacks, or zero.
 func (v VersionVector) findMissingRevision(earlier VersionVector) (missingRevision int64) {
 	horizon := v.ComputeHorizon()

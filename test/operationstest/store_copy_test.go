@@ -148,3 +148,39 @@ func TestOnlyACopyOfTheObjectStoreIsRestoredBesideTheRunningCluster(t *testing.T
 	writes.requireFirstFrames(c.GetProcess("copy-node").HTTPURL, frameCount)
 	writes.verify()
 }
+
+func TestOpenedCopyChangesNeitherTheStoreNorTheBackupOfTheOriginal(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	writes := startLoad(t, c.URL())
+	originalURL, backupURL := localcluster.FileURL(c.GetObjectDirectory()), localcluster.FileURL(t.TempDir())
+	runCommand := func(args ...string) (string, error) {
+		output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), args...).CombinedOutput()
+		return string(output), err
+	}
+	frameCount := c.flushAndWaitForCheckpoint(writes)
+	output, err := runCommand("backup-data", "--url", c.URL(), backupURL)
+	require.NoError(t, err, output)
+	copyURL, spare := localcluster.FileURL(c.snapshotObjects()), c.startSpareConfigStore()
+	restoreArgs := []string{"restore", "--etcd", spare, "--replace", "--replica-timeout", "3s", "--accept-data-loss", "--object-store"}
+	output, err = runCommand(append(restoreArgs, copyURL)...)
+	require.NoError(t, err, output)
+
+	c.startAdditional("wrong-node", localcluster.NodeName(0), map[string]string{"--etcd": spare})
+	c.requireExit("wrong-node", "has no checkpoint of generation 1")
+	c.startAdditional("copy-node", localcluster.NodeName(0), map[string]string{"--etcd": spare, "--object-store": copyURL})
+	c.waitForLogEntry("copy-node", `"ready"`)
+	for _, name := range c.ListNames(localcluster.RoleJournal) {
+		c.startAdditional("copy-"+name, name, map[string]string{"--etcd": spare})
+	}
+	writes.requireFirstFrames(c.GetProcess("copy-node").HTTPURL, frameCount)
+	output, err = runCommand("backup-data", "--url", c.GetProcess("copy-node").HTTPURL, backupURL)
+	require.Error(t, err)
+	require.Contains(t, output, "does not continue")
+	output, err = runCommand(append(restoreArgs, originalURL)...)
+	require.Error(t, err)
+	require.Contains(t, output, "uses this object store with another config store")
+
+	output, err = runCommand("backup-data", "--url", c.GetProcess(localcluster.NodeName(0)).HTTPURL, backupURL)
+	require.NoError(t, err, output)
+	writes.verify()
+}

@@ -1,7 +1,7 @@
 // Package databackup copies the data of a cluster to another object store, from which a restore starts a new cluster.
 //
 // Invariant: the newest checkpoint of a destination refers only to objects that the
-// destination has. A backup copies, then saves its checkpoint, and only then deletes.
+// destination has. A backup copies, reads the copy back, saves its checkpoint, and only then deletes.
 package databackup
 
 import (
@@ -36,6 +36,7 @@ var errConcurrentRun = series.Errorf(series.CodeUnavailable, "another backup to 
 type TreeStore interface {
 	gc.TreeStore
 	ListUnsharedObjects(ctx context.Context, roots, bases [][]byte, baseObjects objectstore.Store) (tree.UnsharedObjects, error)
+	FindDamagedObjects(ctx context.Context, roots, bases [][]byte) (map[string]error, error)
 	ReadObject(ctx context.Context, name string) ([]byte, error)
 }
 
@@ -55,6 +56,8 @@ type run struct {
 	destination    objectstore.Store
 	// previous and next are the states that a restore of the destination finds before and after the run.
 	previous, next *cluster.State
+	// sourceWriters precedes the source snapshot, so the checkpoint that its creation saves includes them.
+	sourceWriters cluster.VersionVector
 	// omitsSnapshot means that a concurrent snapshot is left to the next backup. It may need objects that next does not.
 	omitsSnapshot bool
 
@@ -92,8 +95,14 @@ func (r *run) inspectDestination(ctx context.Context) (err error) {
 	if err := claimDestination(ctx, r.Scheduler, r.destination, source.ClusterID); err != nil {
 		return err
 	}
-	r.previous, err = readBackup(ctx, r.destination, r.destinationURL, source)
-	return err
+	if r.previous, err = readBackup(ctx, r.destination, r.destinationURL, source); err != nil {
+		return err
+	}
+	if source, err = r.ConfigStore.ReadState(ctx); err != nil {
+		return err
+	}
+	r.sourceWriters = source.Writers
+	return checkLineage(ctx, r.Objects, source, r.previous)
 }
 
 // createSourceSnapshot replaces the snapshot of an earlier run to the same destination, which then fails if it still runs.
@@ -135,7 +144,7 @@ func (r *run) updateDestination(ctx context.Context, sourceID series.SnapshotID)
 	}
 	r.next = cluster.NewState(r.previous.ClusterID, len(state.Ranges))
 	r.next.Generation, r.next.Revision = state.Generation, source.Revision
-	r.next.FormatVersion = state.FormatVersion
+	r.next.FormatVersion, r.next.Writers = state.FormatVersion, r.sourceWriters
 	r.next.Settings.StoredUndoPeriod = state.Settings.StoredUndoPeriod
 	copyError := r.copySnapshots(ctx, state, source)
 	if copyError == nil {

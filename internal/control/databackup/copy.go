@@ -42,6 +42,9 @@ func (s *Service) CopyRanges(ctx context.Context, request *pb.CopyRangesRequest)
 		return nil, err
 	}
 	response, err := s.copyObjects(ctx, trees, destination, unshared)
+	if err == nil {
+		err = s.verifyCopy(ctx, destination, roots, request.Bases)
+	}
 	if err != nil {
 		return nil, s.ExplainFailure(ctx, id, err)
 	}

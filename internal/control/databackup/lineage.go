@@ -1,0 +1,58 @@
+package databackup
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+	"github.com/phasordb/phasordb/series"
+)
+
+// checkLineage fails unless source, a complete state that was read after the backup previous, descends from the state
+// of that backup. A cluster that is opened from a copy of an object store has the cluster ID of the original.
+func checkLineage(ctx context.Context, sourceObjects objectstore.Store, source, previous *cluster.State) error {
+	if previous.Revision == 0 {
+		return nil // The destination has no backup.
+	}
+	ancestor, err := findAncestor(ctx, sourceObjects, source, previous.Generation)
+	if err != nil {
+		return err
+	}
+	if ancestor == nil || ancestor.Revision < previous.Revision || !ancestor.Writers.Includes(previous.Writers) {
+		return series.Errorf(series.CodeInvalid, "the destination has a backup of generation %d revision %d that this cluster does not continue, "+
+			"as when one of two clusters was opened from a copy; back up to an empty one", previous.Generation, previous.Revision)
+	}
+	return nil
+}
+
+// findAncestor returns the last known state of generation, or nil unless source has taken the place of that generation.
+// A restore that includes no disk of a cluster leaves that cluster able to run.
+func findAncestor(ctx context.Context, objects objectstore.Store, source *cluster.State, generation uint64) (ancestor *cluster.State, _ error) {
+	if source.Generation == generation {
+		return source, nil
+	}
+	entries, err := checkpoint.List(ctx, objects)
+	hasOtherGeneration := func(entry checkpoint.Entry) bool { return entry.Version.Generation != generation }
+	last, isFound := checkpoint.FindNewest(slices.DeleteFunc(entries, hasOtherGeneration))
+	if !isFound || source.Generation < generation {
+		return nil, err
+	}
+	saved, err := checkpoint.Read(ctx, objects, last)
+	if err != nil && !errors.Is(err, checkpoint.ErrDamaged) {
+		return nil, err
+	}
+	if saved != nil && hasCommonDisk(source, saved) {
+		ancestor = saved
+	}
+	return ancestor, nil
+}
+
+func hasCommonDisk(state, earlier *cluster.State) bool {
+	return slices.ContainsFunc(earlier.ListReplicas(), func(before *cluster.Replica) bool {
+		// A restore keeps the records of a drained group without inspecting its disks.
+		return !state.IsGroupDrained(before.ID.Group) && cluster.Registration{StoredDiskID: before.DiskID}.Continues(state.Replicas[before.ID])
+	})
+}

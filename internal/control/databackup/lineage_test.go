@@ -1,0 +1,44 @@
+package databackup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+	"github.com/phasordb/phasordb/series"
+)
+
+func makeState(generation uint64, revision int64, writer cluster.WriterID, diskID uint64) *cluster.State {
+	state := cluster.NewState(7, 1)
+	state.Generation, state.Revision, state.Writers[writer] = generation, revision, revision
+	used, drained := cluster.ReplicaID{Group: "used"}, cluster.ReplicaID{Group: "drained"}
+	state.Replicas[used] = &cluster.Replica{ID: used, GroupSize: 1, DiskID: diskID}
+	state.Replicas[drained] = &cluster.Replica{ID: drained, GroupSize: 1, DiskID: 9, Draining: true}
+	return state
+}
+
+func TestOnlyTheSuccessorOfABackupReplacesIt(t *testing.T) {
+	const writer, otherWriter, disk, otherDisk = 1, 2, 3, 4
+	previous, later, diverged := makeState(1, 10, writer, disk), makeState(1, 20, writer, disk), makeState(1, 20, otherWriter, disk)
+	for name, test := range map[string]struct {
+		source, saved *cluster.State
+		isRefused     bool
+	}{
+		"later state":                    {later, later, false},
+		"restore with the same disks":    {makeState(2, 1, otherWriter, disk), later, false},
+		"opened copy":                    {makeState(2, 1, otherWriter, otherDisk), later, true},
+		"restore of an older store":      {makeState(2, 1, otherWriter, disk), makeState(1, 5, writer, disk), true},
+		"copy with the same generation":  {diverged, diverged, true},
+		"restore of such a copy":         {makeState(2, 1, otherWriter, disk), diverged, true},
+		"original of the backed-up copy": {makeState(0, 30, writer, disk), makeState(0, 30, writer, disk), true},
+	} {
+		objects := memory.New()
+		require.NoError(t, checkpoint.Save(t.Context(), objects, test.saved))
+		err := checkLineage(t.Context(), objects, test.source, previous)
+		require.Equal(t, test.isRefused, err != nil, "%s: %v", name, err)
+		require.Equal(t, test.isRefused, series.HasCode(err, series.CodeInvalid), "%s: %v", name, err)
+	}
+}

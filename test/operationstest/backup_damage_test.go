@@ -1,0 +1,59 @@
+//go:build e2e
+
+package operationstest
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
+	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/clustertest"
+)
+
+func TestBackupOfADamagedLeafFailsUntilItIsRepaired(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	writes, connection, destination := startLoad(t, c.URL()), c.ConnectClient(t.Context()), t.TempDir()
+	_, err := connection.BackUpData(t.Context(), localcluster.FileURL(destination))
+	require.NoError(t, err)
+	previousObjects, err := filepath.Glob(filepath.Join(destination, "*", "*"))
+	require.NoError(t, err)
+	writes.waitForFrames(20)
+	writes.stop()
+	c.flushNodes()
+	intactObjects := map[string][]byte{}
+	for _, path := range c.listFlushedObjects() {
+		_, err := os.Stat(filepath.Join(destination, filepath.Base(filepath.Dir(path)), filepath.Base(path)))
+		if hasLeaves := strings.HasSuffix(path, "-0"); err == nil || !hasLeaves {
+			continue
+		}
+		intactObjects[path], err = os.ReadFile(path)
+		require.NoError(t, err)
+		damaged := bytes.Clone(intactObjects[path])
+		damaged[treeformat.ObjectHeaderBytes+1] ^= 1
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+	}
+
+	_, err = connection.BackUpData(t.Context(), localcluster.FileURL(destination))
+	require.True(t, series.HasCode(err, series.CodeDataLoss), "err=%v", err)
+	require.ErrorContains(t, err, "the backup was not replaced")
+	for _, path := range previousObjects {
+		_, err := os.Stat(path)
+		require.NoError(t, err)
+	}
+
+	for path, data := range intactObjects {
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+	}
+	_, err = connection.BackUpData(t.Context(), localcluster.FileURL(destination))
+	require.NoError(t, err)
+	require.NoError(t, c.KillAll())
+	opened := clustertest.Start(t, localcluster.Config{NodeCount: 1, ObjectStoreURL: localcluster.FileURL(destination), OpensBackup: true})
+	writes.requireFirstFrames(opened.URL(), writes.frameCount.Load())
+}

@@ -1,0 +1,32 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+func TestScenarioRestoreRefusesAnObjectStoreOfAnEarlierGeneration(t *testing.T) {
+	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
+		earlier := c.Bucket.Clone()
+		c.requireNoError(c.Restore(replacingRestore, time.Minute))
+		c.WaitUntilServing()
+		c.OperatorBucket = earlier
+		requireRefusedRestore(c, "has no checkpoint of generation 1")
+		c.LoseConfigStore(0)
+		requireRefusedRestore(c, "has no checkpoint of generation 1")
+		c.OperatorBucket = c.Bucket
+		c.requireNoError(c.Restore(replacingRestore, time.Minute))
+	})
+}
+
+func TestScenarioBackupsContinueAfterACompleteRestore(t *testing.T) {
+	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
+		isAcknowledged := c.BackUpData()
+		c.LoseConfigStore(0)
+		c.requireNoError(c.Restore(replacingRestore, time.Minute))
+		c.WaitUntilServing()
+		if !isAcknowledged || !c.BackUpData() {
+			c.Fail(checkBackup, "a backup failed; isAcknowledged=%v for the first", isAcknowledged)
+		}
+	})
+}
