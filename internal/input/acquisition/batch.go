@@ -16,6 +16,9 @@ const spoolVersion = 1
 // frameHeaderBytes is the size of the time and the time quality of a buffered frame.
 const frameHeaderBytes = 8 + 1
 
+// maxBatchBytes is the size at which a batch gets no more frames, so that a burst can be spooled in parts.
+const maxBatchBytes = 1 << 20
+
 // batch is a sequence of data frames of one device under one configuration. The
 // frames stay in the device's encoding, which is half the size of float64 values.
 type batch struct {
@@ -38,6 +41,11 @@ func decodeSource(source string) (device series.Stream, config *c37118.Config, e
 	}
 	config, err = c37118.ParseConfig(configType, configBody)
 	return device, config, err
+}
+
+func (b *batch) countMemoryBytes() int64 {
+	const batchOverheadBytes = 48
+	return int64(cap(b.frames) + batchOverheadBytes)
 }
 
 func (b *batch) appendFrame(time int64, frame c37118.Frame) {

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -127,8 +128,11 @@ func (c *Collector) Run(ctx context.Context) error {
 	}
 
 	sessions.Wait()
-	c.closeListeners()
+	for _, l := range c.listeners {
+		interruptReader(l.conn)
+	}
 	listeners.Wait()
+	c.closeListeners()
 	c.enqueueBatches(true)
 	hasBatch.Notify()
 	for deadline := time.Now().Add(c.options.DrainTimeout); !c.isDrained() && time.Now().Before(deadline); {
@@ -166,12 +170,18 @@ func (c *Collector) enqueueBatches(isFinal bool) {
 			batches, owners = append(batches, next), append(owners, r)
 		}
 	}
-	if len(batches) == 0 || c.queue.add(batches, now) {
-		return
-	}
-	detail := "received at " + now.UTC().Format(time.RFC3339Nano)
-	for index, r := range owners {
-		r.counters.recordProblem(droppedFrames, batches[index].frameCount, detail)
+	for len(batches) > 0 {
+		count, size := 1, batches[0].countMemoryBytes()
+		for ; count < len(batches) && size+batches[count].countMemoryBytes() <= targetFileBytes; count++ {
+			size += batches[count].countMemoryBytes()
+		}
+		// Without the copy, one entry would keep the frames of all in memory.
+		if !c.queue.add(slices.Clone(batches[:count]), now) {
+			for index, r := range owners[:count] {
+				r.counters.recordProblem(droppedFrames, batches[index].frameCount, "received at "+now.UTC().Format(time.RFC3339Nano))
+			}
+		}
+		batches, owners = batches[count:], owners[count:]
 	}
 }
 

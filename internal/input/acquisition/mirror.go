@@ -12,9 +12,11 @@ import (
 const (
 	mirrorSuffix = ".mirror"
 	// markerName is the file that exists from the start of a collector until it
-	// has stopped without losing frames. It holds the time of the last update.
+	// has stopped without losing frames. It holds the time from which a kill loses frames.
 	markerName = "running"
 )
+
+var errNoMirrorSpace = errors.New("the spool has reached its limit")
 
 // mirror keeps a copy of each of the queue's in-memory entries in a file that is
 // not synced. The page cache keeps such a file if the process is killed, and
@@ -41,7 +43,7 @@ func readMarker(directory vfs.FS) (lastUpdate string, exists bool, err error) {
 // update removes the files of the entries that have left memory, and writes those of new entries.
 func (m *mirror) update(now time.Time) error {
 	directory := m.queue.directory
-	firstInMemory, added := m.queue.listUnmirrored(m.nextNumber)
+	firstInMemory, added, hasSpace := m.queue.listUnmirrored(m.nextNumber)
 	for ; m.firstNumber < min(firstInMemory, m.nextNumber); m.firstNumber++ {
 		if err := removeIfExists(directory, formatFileName(m.firstNumber, mirrorSuffix)); err != nil {
 			return err
@@ -51,12 +53,23 @@ func (m *mirror) update(now time.Time) error {
 		m.firstNumber, m.nextNumber = firstInMemory, firstInMemory
 	}
 	for _, e := range added {
-		if err := m.writeFile(formatFileName(m.nextNumber, mirrorSuffix), e.batches); err != nil {
-			return err
+		err := errNoMirrorSpace
+		if hasSpace {
+			err = m.writeFile(formatFileName(m.nextNumber, mirrorSuffix), e.batches)
+		}
+		if err != nil {
+			return errors.Join(err, m.updateMarker(selectEarlierTime(now, e.addedAt)))
 		}
 		m.nextNumber++
 	}
 	return m.updateMarker(now)
+}
+
+func selectEarlierTime(first, second time.Time) time.Time {
+	if second.Before(first) {
+		return second
+	}
+	return first
 }
 
 func (m *mirror) writeFile(name string, batches []batch) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/formats/c37118"
@@ -19,6 +20,13 @@ const (
 	// udpBufferBytes is requested from the kernel, to absorb pauses of this process.
 	udpBufferBytes = 8 << 20
 	tcpReadBytes   = 16 << 10
+	// maxReadDelay bounds the time for which frames stay in the kernel's buffer, whatever the batch interval.
+	maxReadDelay = 100 * time.Millisecond
+	// A socket counts as drained after drainFailureCount reads that failed, as by waiting for drainReadTimeout.
+	// One is too few, because a deadline can pass before its read starts. maxDrainDuration ends a continuous flow.
+	drainFailureCount = 3
+	drainReadTimeout  = time.Millisecond
+	maxDrainDuration  = time.Second
 )
 
 // listener is a local UDP socket that one or more devices send to.
@@ -39,26 +47,44 @@ func openListener(address string, first *receiver) (*listener, error) {
 	return l, nil
 }
 
-// receiveDatagrams runs until the socket is closed.
+// interruptReader makes the reader of conn drain it and return.
+func interruptReader(conn net.Conn) {
+	_ = conn.SetReadDeadline(time.Now()) // It fails only if conn is closed, which also ends the reader.
+}
+
+// drainSocket calls read until the kernel has no more data for conn, which closing it would discard.
+func drainSocket(conn net.Conn, read func() (int, error)) {
+	deadline := time.Now().Add(maxDrainDuration)
+	for failureCount := 0; failureCount < drainFailureCount && time.Now().Before(deadline); {
+		_ = conn.SetReadDeadline(time.Now().Add(drainReadTimeout)) // The read reports a closed connection.
+		if _, err := read(); err != nil {
+			failureCount++
+		}
+	}
+}
+
+// receiveDatagrams runs until interruptReader.
 func (l *listener) receiveDatagrams() {
 	var splitter c37118.Splitter
 	buffer := make([]byte, c37118.MaxFrameBytes)
-	for {
+	read := func() (int, error) {
 		size, err := l.conn.Read(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err != nil {
-			l.first.counters.recordProblem(connectionFailures, 1, err.Error())
-			time.Sleep(reconnectBackoff.Initial)
-			continue
-		}
 		r := l.receivers[c37118.PeekIDCode(buffer[:size])]
 		if r == nil {
 			r = l.first
 		}
 		r.receiveBytes(&splitter, buffer[:size], time.Now())
 		r.counters.add(corruptBytes, splitter.Reset())
+		return size, err
+	}
+	for {
+		if _, err := read(); errors.Is(err, os.ErrDeadlineExceeded) {
+			drainSocket(l.conn, read)
+			return
+		} else if err != nil {
+			l.first.counters.recordProblem(connectionFailures, 1, err.Error())
+			time.Sleep(reconnectBackoff.Initial)
+		}
 	}
 }
 
@@ -112,27 +138,30 @@ func (c *Collector) runSession(ctx context.Context, r *receiver) error {
 			cancel(c.readConnection(conn, r))
 		}()
 		defer func() {
-			conn.Close()
+			interruptReader(conn)
 			<-isFinished
+			conn.Close()
 		}()
 	}
 	return c.sendCommands(ctx, r, sendFrame)
 }
 
 func (c *Collector) sendCommands(ctx context.Context, r *receiver, sendFrame func([]byte) (int, error)) error {
-	ticker := time.NewTicker(min(commandInterval, c.options.SilenceTimeout) / 2)
+	checkInterval := min(commandInterval, c.options.SilenceTimeout) / 2
+	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	for {
 		for _, command := range r.selectCommands(time.Now()) {
 			_, err := sendFrame(c37118.EncodeCommand(command, r.device.IDCode, uint32(time.Now().Unix())))
 			if err != nil {
-				// A TCP connection that failed can still hold frames, which its reader must finish.
-				task.System.Sleep(ctx, commandInterval)
 				return err
 			}
 		}
-		if err := r.checkSilence(time.Now(), c.options.SilenceTimeout); err != nil {
-			return err
+		// After a pause of this process, the frames are still in the socket. The second check follows their reading.
+		if now := time.Now(); r.checkSilence(now, c.options.SilenceTimeout) != nil && task.System.Sleep(ctx, checkInterval) {
+			if err := r.checkSilence(now, c.options.SilenceTimeout); err != nil {
+				return err
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -153,22 +182,26 @@ func (c *Collector) readConnection(conn net.Conn, r *receiver) error {
 		buffer = make([]byte, c37118.MaxFrameBytes)
 		_ = udpConn.SetReadBuffer(udpBufferBytes) // The default size also works.
 	}
-	for {
+	read := func() (int, error) {
 		size, err := conn.Read(buffer)
-		r.receiveBytes(&splitter, buffer[:size], time.Now())
-		if isUDP || err != nil {
+		if r.receiveBytes(&splitter, buffer[:size], time.Now()); isUDP {
 			r.counters.add(corruptBytes, splitter.Reset())
 		}
-		if errors.Is(err, io.EOF) {
-			return errors.New("the device closed the connection")
-		}
+		return size, err
+	}
+	for {
+		size, err := read()
 		if err != nil {
+			drainSocket(conn, read)
+			if r.counters.add(corruptBytes, splitter.Reset()); errors.Is(err, io.EOF) {
+				return errors.New("the device closed the connection")
+			}
 			return err
 		}
 		if !isUDP && size < len(buffer) {
 			// Waking for each frame costs far more than decoding it, so the kernel
 			// buffers the frames until shortly before the next batch.
-			time.Sleep(c.computeDelayUntilBatch(c.options.BatchInterval / 5))
+			time.Sleep(min(c.computeDelayUntilBatch(c.options.BatchInterval/5), maxReadDelay, c.options.SilenceTimeout/4))
 		}
 	}
 }

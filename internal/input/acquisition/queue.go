@@ -19,9 +19,14 @@ const (
 	corruptSuffix = ".corrupt"
 	// targetFileBytes bounds the memory that writing or reading one spool file needs.
 	targetFileBytes = 16 << 20
+	// maxExcessDuration is the time that the spool gets to absorb a burst that exceeds the memory limit.
+	maxExcessDuration = 30 * time.Second
 )
 
-var errCorruptSpool = errors.New("spool file is corrupt")
+var (
+	errCorruptSpool    = errors.New("spool file is corrupt")
+	errUnreadableSpool = errors.New("spool file cannot be read")
+)
 
 // entry is a group of batches that is sent and acknowledged as a whole. Only
 // submission changes after its creation.
@@ -62,9 +67,11 @@ type queue struct {
 	submittedCount int
 	// addedCount numbers the entries that are added to memory, from 0.
 	addedCount uint64
-	// isSpooling suspends the removal of entries that are in memory.
-	isSpooling bool
-	usage      queueUsage
+	// hasSpoolFailed is set if the last attempt to write a spool file failed.
+	hasSpoolFailed bool
+	// excessSince is the time since which no added entry has fit in maxMemoryBytes, or zero.
+	excessSince time.Time
+	usage       queueUsage
 }
 
 func formatFileName(number uint64, suffix string) string {
@@ -97,7 +104,7 @@ func openQueue(directory vfs.FS, maxMemoryBytes, maxSpoolBytes int64) (*queue, e
 		case vfs.TemporarySuffix:
 			err = directory.Remove(name)
 		case "":
-			err = q.recoverFile(name)
+			q.recoverFile(name)
 		}
 		if err != nil {
 			return nil, err
@@ -116,30 +123,30 @@ func openQueue(directory vfs.FS, maxMemoryBytes, maxSpoolBytes int64) (*queue, e
 // recoverMirrorFile turns a mirror file into the last spool file. It removes an
 // incomplete one, whose loss the report of the unclean stop covers.
 func (q *queue) recoverMirrorFile(name string) error {
-	content, err := vfs.ReadFile(q.directory, name)
-	if err != nil {
-		return err
-	}
-	if _, err := decodeSpoolFile(content); err != nil {
-		return q.directory.Remove(name)
+	if content, err := vfs.ReadFile(q.directory, name); err == nil { // The sender reports and retries an unreadable file.
+		if _, err := decodeSpoolFile(content); err != nil {
+			return q.directory.Remove(name)
+		}
 	}
 	spoolName := formatFileName(q.nextFileNumber, spoolSuffix)
 	if err := q.directory.Rename(name, spoolName); err != nil {
 		return err
 	}
 	q.nextFileNumber++
-	return q.recoverFile(spoolName)
+	q.recoverFile(spoolName)
+	return nil
 }
 
-func (q *queue) recoverFile(name string) error {
-	file, err := q.directory.Open(name)
-	if err != nil {
-		return err
+// recoverFile appends a spool file. The sender reports and retries an unreadable one.
+func (q *queue) recoverFile(name string) {
+	size := int64(1) // A spool with a file of unknown size is not empty.
+	if file, err := q.directory.Open(name); err == nil {
+		if fileSize, err := file.Size(); err == nil {
+			size = fileSize
+		}
+		file.Close()
 	}
-	defer file.Close()
-	size, err := file.Size()
 	q.entries, q.usage.spoolBytes = append(q.entries, &entry{fileName: name, size: size}), q.usage.spoolBytes+size
-	return err
 }
 
 func (q *queue) getUsage() queueUsage {
@@ -148,34 +155,40 @@ func (q *queue) getUsage() queueUsage {
 	return q.usage
 }
 
-// add appends batches, unless they exceed the memory limit.
+// countFreeSpoolBytes requires the mutex.
+func (q *queue) countFreeSpoolBytes() int64 { return q.maxSpoolBytes - q.usage.spoolBytes }
+
+// add appends batches, unless they exceed the memory limit and the spool is full, has failed or is too slow.
 func (q *queue) add(batches []batch, now time.Time) (isAdded bool) {
 	added := &entry{batches: batches, addedAt: now}
 	for _, next := range batches {
-		const batchOverheadBytes = 48
-		added.size += int64(cap(next.frames) + batchOverheadBytes)
+		added.size += next.countMemoryBytes()
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.usage.memoryBytes > 0 && q.usage.memoryBytes+added.size > q.maxMemoryBytes {
-		return false
+	if excessBytes := q.usage.memoryBytes + added.size - q.maxMemoryBytes; excessBytes <= 0 || q.usage.memoryBytes == 0 {
+		q.excessSince = time.Time{}
+	} else {
+		if q.excessSince.IsZero() {
+			q.excessSince = now
+		}
+		if excessBytes > q.countFreeSpoolBytes() || q.hasSpoolFailed || now.Sub(q.excessSince) > maxExcessDuration {
+			return false
+		}
 	}
 	q.entries, q.usage.memoryBytes, q.addedCount = append(q.entries, added), q.usage.memoryBytes+added.size, q.addedCount+1
 	q.hasUnsent.Notify()
 	return true
 }
 
-// listUnmirrored returns the lowest number that is still in memory or unused, and
-// the entries in memory from nextNumber on, unless the spool has no space for them.
-func (q *queue) listUnmirrored(nextNumber uint64) (firstInMemory uint64, added []*entry) {
+// listUnmirrored returns the lowest number that is still in memory or unused, the
+// entries in memory from nextNumber on, and whether the spool has space for them.
+func (q *queue) listUnmirrored(nextNumber uint64) (firstInMemory uint64, added []*entry, hasSpace bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	inMemory := q.entries[q.findFirstInMemory():]
 	firstInMemory = q.addedCount - uint64(len(inMemory))
-	if q.usage.spoolBytes+q.usage.memoryBytes > q.maxSpoolBytes {
-		return firstInMemory, nil
-	}
-	return firstInMemory, slices.Clone(inMemory[max(nextNumber, firstInMemory)-firstInMemory:])
+	return firstInMemory, slices.Clone(inMemory[max(nextNumber, firstInMemory)-firstInMemory:]), q.usage.memoryBytes <= q.countFreeSpoolBytes()
 }
 
 // peekUnsent returns the first entry that is not submitted, or nil.
@@ -203,6 +216,8 @@ func (q *queue) loadBatches(e *entry) (batches []batch, err error) {
 		}
 	} else if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", errCorruptSpool, err)
+	} else {
+		err = fmt.Errorf("%w: %w", errUnreadableSpool, err)
 	}
 	if errors.Is(err, errCorruptSpool) {
 		q.mutex.Lock()
@@ -223,6 +238,29 @@ func (q *queue) markSubmitted(e *entry, writes *submission) {
 	}
 }
 
+// detachUnsent removes a spooled result of peekUnsent from the order, unless the queue was rewound meanwhile.
+// Its file stays in the spool until removeDetached.
+func (q *queue) detachUnsent(e *entry) (isDetached bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if isDetached = q.submittedCount < len(q.entries) && q.entries[q.submittedCount] == e; isDetached {
+		q.entries = slices.Delete(q.entries, q.submittedCount, q.submittedCount+1)
+	}
+	return isDetached
+}
+
+// removeDetached removes the file of a detached entry, of which the cluster has acknowledged pointCount points.
+func (q *queue) removeDetached(e *entry, pointCount int64) error {
+	if err := removeIfExists(q.directory, e.fileName); err != nil {
+		return err
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.usage.spoolBytes -= e.size
+	q.usage.acknowledgedPoints += pointCount
+	return nil
+}
+
 // removeAcknowledged removes the acknowledged entries at the head. If a write
 // has failed, it returns the error and rewinds, so that all entries are sent again.
 func (q *queue) removeAcknowledged() error {
@@ -240,7 +278,7 @@ func (q *queue) removeAcknowledged() error {
 func (q *queue) removeHead() (fileName string, isRemoved bool, err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.submittedCount == 0 || q.isSpooling && q.entries[0].fileName == "" {
+	if q.submittedCount == 0 {
 		return "", false, nil
 	}
 	head := q.entries[0]
@@ -297,6 +335,7 @@ func (q *queue) beginSpooling(cutoff time.Time) (selected []*entry, freeBytes in
 	defer q.mutex.Unlock()
 	candidates := q.entries[q.findFirstInMemory():]
 	if len(candidates) == 0 || candidates[0].addedAt.After(cutoff) && q.usage.memoryBytes < q.maxMemoryBytes/2 {
+		q.hasSpoolFailed = false
 		return nil, 0
 	}
 	freeBytes = q.maxSpoolBytes - q.usage.spoolBytes
@@ -305,7 +344,6 @@ func (q *queue) beginSpooling(cutoff time.Time) (selected []*entry, freeBytes in
 	for ; count < len(candidates) && size+candidates[count].size <= min(targetFileBytes, freeBytes/2); count++ {
 		size += candidates[count].size
 	}
-	q.isSpooling = true
 	return slices.Clone(candidates[:count]), freeBytes
 }
 
@@ -323,17 +361,27 @@ func (q *queue) writeFile(selected []*entry, freeBytes int64) (*entry, error) {
 		return nil, err
 	}
 	q.nextFileNumber++
-	return &entry{fileName: name, size: int64(len(content))}, q.directory.SyncDirectory()
+	return &entry{fileName: name, size: int64(len(content)), addedAt: selected[0].addedAt}, q.directory.SyncDirectory()
 }
 
 // finishSpooling replaces selected with file, unless file is nil.
 func (q *queue) finishSpooling(selected []*entry, file *entry) {
+	if isNeeded := q.replaceWithFile(selected, file); !isNeeded && file != nil {
+		_ = q.directory.Remove(file.fileName) // The next start would only send its frames again.
+	}
+}
+
+// replaceWithFile reports whether file has replaced entries: the cluster may have acknowledged all of selected meanwhile.
+func (q *queue) replaceWithFile(selected []*entry, file *entry) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.isSpooling = false; file == nil {
-		return
-	}
 	start := q.findFirstInMemory()
+	for len(selected) > 0 && (start == len(q.entries) || q.entries[start] != selected[0]) {
+		selected = selected[1:]
+	}
+	if q.hasSpoolFailed = file == nil; file == nil || len(selected) == 0 {
+		return false
+	}
 	end := start + len(selected)
 	if q.submittedCount >= end {
 		file.submission = &submission{}
@@ -350,4 +398,5 @@ func (q *queue) finishSpooling(selected []*entry, file *entry) {
 		q.usage.memoryBytes -= e.size
 	}
 	q.entries, q.usage.spoolBytes = slices.Replace(q.entries, start, end, file), q.usage.spoolBytes+file.size
+	return true
 }

@@ -95,7 +95,7 @@ func (r *receiver) selectCommands(now time.Time) []c37118.Command {
 		return nil
 	}
 	r.lastCommand, r.lastCommandAt = command, now
-	if r.needsConfig && !r.isStarted {
+	if r.needsConfig {
 		r.requestCount++
 		if r.requestCount%stopRequestPeriod == firstStopRequest {
 			return []c37118.Command{c37118.CommandStop, command, c37118.CommandStart}
@@ -237,8 +237,9 @@ func (r *receiver) acceptFrame(frame c37118.Frame) bool {
 	r.timeline.checkFraction(frame, r.config.TimeBase)
 	r.timeline.addFrame(frame.Seconds, frameTime, r.getFramePeriod(), r.lastDataAt)
 	source := r.getSource(r.assignOverlapNumber(frameTime, frame))
-	if len(r.batches) == 0 || r.batches[len(r.batches)-1].source != source {
+	if len(r.batches) == 0 || r.batches[len(r.batches)-1].source != source || len(r.batches[len(r.batches)-1].frames) >= maxBatchBytes {
 		r.batches = append(r.batches, batch{source: source, frames: make([]byte, 0, r.lastBatchBytes)})
+		r.lastBatchBytes = 0 // Alternating sources must not each get that capacity.
 	}
 	r.batches[len(r.batches)-1].appendFrame(frameTime, frame)
 	r.counters.add(receivedFrames, 1)
@@ -293,7 +294,9 @@ func (r *receiver) takeBatches(now time.Time, isFinal bool) []batch {
 	r.timeline.countGaps(now, isFinal)
 	batches := r.batches
 	if len(batches) > 0 {
-		r.lastBatchBytes = len(batches[0].frames)
+		if r.lastBatchBytes = len(batches[0].frames); cap(batches[0].frames) > 4*r.lastBatchBytes { // It follows a burst.
+			batches[0].frames = bytes.Clone(batches[0].frames)
+		}
 	}
 	r.batches = nil
 	return batches

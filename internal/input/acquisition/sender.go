@@ -13,6 +13,8 @@ import (
 
 const (
 	retryDelay = time.Second
+	// unreadableRetryDelay separates the attempts to read spool files whose reading has failed.
+	unreadableRetryDelay = 2 * time.Second
 	// maxCachedSources bounds the cache if devices change their configuration without end.
 	maxCachedSources = 1 << 16
 )
@@ -50,6 +52,9 @@ type sender struct {
 	sources     map[string]openSource
 	times       []int64
 	values      []float64
+	// unreadable holds the detached entries, the first of which is retried at retryAt.
+	unreadable []*entry
+	retryAt    time.Time
 }
 
 type openSource struct {
@@ -59,9 +64,12 @@ type openSource struct {
 
 func (s *sender) sendEntries(ctx context.Context) {
 	for ctx.Err() == nil {
+		s.retryUnreadable(ctx)
 		next := s.queue.peekUnsent()
 		if next == nil {
-			task.System.Wait(ctx, s.queue.hasUnsent)
+			waitCtx, cancel := context.WithTimeout(ctx, unreadableRetryDelay)
+			task.System.Wait(waitCtx, s.queue.hasUnsent)
+			cancel()
 			continue
 		}
 		writes, err := s.submitEntry(ctx, next)
@@ -71,11 +79,47 @@ func (s *sender) sendEntries(ctx context.Context) {
 		case errors.Is(err, errCorruptSpool):
 			s.logger.Error("the frames of a spool file are lost", "file", next.fileName, "error", err)
 			s.queue.markSubmitted(next, &submission{})
+		case errors.Is(err, errUnreadableSpool):
+			s.logger.Error("cannot read a spool file: later frames are sent first", "file", next.fileName, "error", err)
+			if s.queue.detachUnsent(next) {
+				s.unreadable = append(s.unreadable, next)
+			}
 		case ctx.Err() == nil:
 			s.failures.logError(s.logger, "cannot send frames: they stay buffered", err)
 			task.System.Sleep(ctx, retryDelay)
 		}
 	}
+}
+
+// retryUnreadable sends the detached entries in rotation, until one fails.
+func (s *sender) retryUnreadable(ctx context.Context) {
+	for len(s.unreadable) > 0 && !time.Now().Before(s.retryAt) {
+		next := s.unreadable[0]
+		s.unreadable = s.unreadable[1:]
+		writes, err := s.submitEntry(ctx, next)
+		if err == nil {
+			err = waitForAcks(ctx, writes.acks...)
+		}
+		if err == nil {
+			err = s.queue.removeDetached(next, writes.pointCount)
+		}
+		if err != nil {
+			s.failures.logError(s.logger, "cannot send a spool file: it is kept and retried", err)
+			s.unreadable, s.retryAt = append(s.unreadable, next), time.Now().Add(unreadableRetryDelay)
+		}
+	}
+}
+
+func waitForAcks(ctx context.Context, acks ...Ack) error {
+	for _, ack := range acks {
+		if !task.System.Wait(ctx, ack.Done()) {
+			return ctx.Err()
+		}
+		if err := ack.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *sender) submitEntry(ctx context.Context, e *entry) (*submission, error) {
