@@ -79,8 +79,11 @@ The restore had no way to notice, because the checkpoint was the only record of 
 | Store that state's generation and revision in `freed` | Chosen. It adds one write of that file to the deletion of a journal. |
 
 We also let a starting replica compare that revision with the config store, and removed it when it did not refuse in the second run of its test:
-a config store that went backward soon passes its old revision. So nothing reveals that the config store and every checkpoint went backward together,
-unless a stored write has a later epoch. `freed` also omits the journals that a replica discards while it starts.
+a config store that went backward soon passes its old revision. A starting replica now compares it with its own checkpoint instead
+([bug-lost-checkpoint-hides-rollback.md](bug-lost-checkpoint-hides-rollback.md)).
+
+This entry used to say that `freed` omits the journals that a replica discards while it starts. That has been false since 9a53356: they are deleted by `Maintain` like any
+other, after the checkpoint and `freed`. An independent tester (a model) tried the case twice on real processes, and the restore refused both times.
 
 ## A rollback whose revision catches up
 

@@ -29,6 +29,8 @@ type Registration struct {
 	RandomDiskID uint64
 	// SilentDiskID is a registered disk that did not answer at its address, or zero.
 	SilentDiskID uint64
+	// IsUnverified means that the disk has lost the checkpoint by which it would notice a config store that went backward.
+	IsUnverified bool
 }
 
 // Decide is the Decision that registers the disk. In the state on which it returns
@@ -47,6 +49,10 @@ func (r Registration) Decide(state *State) ([]Step, error) {
 	}
 	if !r.Continues(current) {
 		return r.replaceDisk(state, current)
+	}
+	if r.IsUnverified && current.DiskID != r.RandomDiskID {
+		r.SilentDiskID = 0 // Only a majority of other disks can verify the config store instead.
+		return r.beginRebuild(state, current, r.RandomDiskID)
 	}
 	if current.Address == r.Address {
 		return nil, nil

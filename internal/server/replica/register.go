@@ -47,7 +47,7 @@ func (r *Replica) registerDisk(ctx context.Context) (*cluster.State, error) {
 	if err := r.applyCandidateID(&registration, state.Replicas[r.config.ID]); err != nil {
 		return nil, err
 	}
-	state, err = r.commitRegistration(ctx, registration)
+	state, err = r.registerWithCheckpoint(ctx, registration, saved)
 	if errors.Is(err, cluster.ErrSuperseded) {
 		return nil, fmt.Errorf("%w; to replace that disk by this one, delete the file \"identity\" and start again", err)
 	}
@@ -129,7 +129,12 @@ func (r *Replica) commitRegistration(ctx context.Context, registration cluster.R
 		if !errors.Is(err, cluster.ErrGroupRebuilding) {
 			return state, err
 		}
-		slog.Warn("waiting until the other members are rebuilt", "reason", err)
+		if registration.IsUnverified {
+			slog.Warn("this disk has lost its checkpoint, and waits for a majority of complete members; " +
+				"if they have lost theirs too, run 'phasordb restore --replace'")
+		} else {
+			slog.Warn("waiting until the other members are rebuilt", "reason", err)
+		}
 		if !r.scheduler.Sleep(ctx, registrationRetryDelay) {
 			return nil, ctx.Err()
 		}

@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/store"
+)
+
+// registerWithCheckpoint is commitRegistration for a disk whose valid checkpoint is saved, or nil.
+//
+// A replay reads a freed span as empty, and only the checkpoint shows that the config store still has the flush that
+// released it. A disk without that checkpoint therefore counts as lost, and learns its freed spans again from its peers.
+func (r *Replica) registerWithCheckpoint(ctx context.Context, registration cluster.Registration, saved *cluster.State) (*cluster.State, error) {
+	freed, err := store.ReadFreedSpans(r.directory)
+	if err != nil {
+		return nil, err
+	}
+	freeingState := &cluster.State{Generation: freed.FreedBy.GetGeneration(), Revision: freed.FreedBy.GetRevision()}
+	// A restore has already compared the spans of earlier generations with its state.
+	loaded := r.configStore.Snapshot()
+	isOfThisGeneration := freed.FreedBy.GetClusterId() == loaded.ClusterID && freeingState.Generation >= loaded.Generation
+	hasUnverifiedSpans := isOfThisGeneration && (saved == nil || cluster.CompareVersions(freeingState, saved) > 0)
+	registration.IsUnverified = registration.StoredDiskID != 0 && (saved == nil || hasUnverifiedSpans)
+	state, err := r.commitRegistration(ctx, registration)
+	if err != nil || !hasUnverifiedSpans {
+		return state, err
+	}
+	r.recovery = nil // It has the spans.
+	return state, store.ForgetFreedSpans(r.directory)
+}
