@@ -65,7 +65,7 @@ func newLineParser(precision time.Duration, now time.Time, meter *writeMeter) *l
 
 // parseSections returns valid runs, each with at least one point.
 func (p *lineParser) parseSections(sections []lineSection) ([]client.Run, error) {
-	for _, section := range sections {
+	for section := range splitAtOpenQuotes(sections) {
 		p.section, p.series = section, map[string]*lineSeries{}
 		decoder := lineprotocol.NewDecoderWithBytes(section.lines)
 		for decoder.Next() {

@@ -25,7 +25,10 @@ func handlePing(response http.ResponseWriter, _ *http.Request) error {
 // clients never resend a batch after the status 400, so its valid points are
 // stored before that reply.
 func (a *api) handleLineProtocol(response http.ResponseWriter, request *http.Request) error {
-	parameters := request.URL.Query()
+	parameters, err := parseURLParameters(request)
+	if err != nil {
+		return err
+	}
 	precision, ok := precisions[parameters.Get("precision")]
 	if !ok {
 		return series.Errorf(series.CodeInvalid, "precision=%.32q, expected ns, us, ms, s, m or h", parameters.Get("precision"))
@@ -76,6 +79,7 @@ type lineSection struct {
 // name a database or a policy, and omits its CREATE DATABASE statements. The
 // comments supply the fields that requested lacks. Any other body is one section.
 func splitSections(body []byte, requested influxBucket) ([]lineSection, error) {
+	body = bytes.TrimPrefix(body, []byte("\ufeff")) // A byte order mark is no part of the first measurement.
 	if !bytes.HasPrefix(body, []byte("#")) {
 		return []lineSection{{bucket: requested, lines: body}}, nil
 	}

@@ -1,0 +1,35 @@
+package httpapi
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLineWithAnOpenQuoteIsTheOnlyOneDropped(t *testing.T) {
+	for _, test := range []struct {
+		first, second string
+		expectedDrops int
+	}{
+		{`e path="C:\records\" 1`, "", 1},
+		{`e path="C:\records\" 1`, `e path="C:\records\" 2`, 2},
+		{`e note="open 1`, `e note="closed" 2`, 2},
+		{`e note="open 1`, `e note=" closed" 2`, 2},
+		{`e note="open 1`, `e note=",closed" 2`, 2},
+		{`e note="open 1`, `e note="" 2`, 2},
+		{`e note="open\`, `# a "comment"`, 1},
+		{"e note=\"text\nm f=9 9\n\" 1", "e note=\"text\nm f=9 9\n\",broken= 1", 3},
+		{`# a="b`, `e,a="b note="closed"`, 1},
+	} {
+		lines := "\ufeffm f=1 1\n" + test.first + "\nm f=2 2\r\n" + test.second + "\nm f=3 3"
+		sections, err := splitSections([]byte(lines), influxBucket{})
+		require.NoError(t, err)
+		parser := newLineParser(1, time.Now(), new(writeMeter))
+		runs, err := parser.parseSections(sections)
+		require.NoError(t, err)
+		require.Len(t, runs, 1, lines)
+		require.Equal(t, []int64{1, 2, 3}, runs[0].Points.Times, lines)
+		require.Equal(t, test.expectedDrops, parser.droppedCount, lines)
+	}
+}
