@@ -15,6 +15,9 @@ import (
 	"github.com/phasordb/phasordb/internal/formats/table"
 )
 
+// maxLinkCount ends a cycle of symbolic links.
+const maxLinkCount = 40
+
 // FindFileFormat returns the name of the format for the extension of path, or "".
 func FindFileFormat(path string) string {
 	extension := strings.ToLower(filepath.Ext(path))
@@ -34,7 +37,7 @@ func FindFileFormat(path string) string {
 // COMTRADE in a .cfg file is accompanied by a .dat file, and CSV with units by a metadata file.
 func (k Kind) RunToFile(ctx context.Context, request Request, path string) error {
 	progress := request.Output
-	run := func(output io.Writer) error {
+	run := func(output *bufio.Writer) error {
 		request.Output = io.MultiWriter(output, progress)
 		return k.Run(ctx, &request)
 	}
@@ -48,6 +51,11 @@ func (k Kind) RunToFile(ctx context.Context, request Request, path string) error
 		if err := writeFile(path, run); err != nil {
 			return err
 		}
+		if target := findReplaceableFile(path); target != "" && target != path { // A reader can open the link or its target.
+			if err := replaceCSVMetadata(target, columns); err != nil {
+				return err
+			}
+		}
 		return replaceCSVMetadata(path, columns)
 	}
 	extension := filepath.Ext(path)
@@ -58,11 +66,16 @@ func (k Kind) RunToFile(ctx context.Context, request Request, path string) error
 	if extension == ".CFG" { // python-comtrade looks for a data file in the same letter case.
 		dataExtension = ".DAT"
 	}
-	return writeFile(path, func(configuration io.Writer) error {
+	return writeFile(path, func(configuration *bufio.Writer) error {
 		request.Format.NewWriter = func(data io.Writer, schema table.Schema) table.Writer {
 			return table.NewCOMTRADEWriter(configuration, data, schema)
 		}
-		return writeFile(strings.TrimSuffix(path, extension)+dataExtension, run)
+		return writeFile(strings.TrimSuffix(path, extension)+dataExtension, func(data *bufio.Writer) error {
+			if err := run(data); err != nil {
+				return err
+			}
+			return configuration.Flush() // It can fail, so it precedes the replacement of the data file.
+		})
 	})
 }
 
@@ -75,22 +88,47 @@ func replaceCSVMetadata(csvPath string, columns []csvw.Column) error {
 		}
 	}
 	hasUnit := slices.ContainsFunc(columns, func(column csvw.Column) bool { return column.Unit != "" })
-	if info, err := os.Lstat(csvPath); err != nil || !info.Mode().IsRegular() || !hasUnit {
-		return err
+	if !hasUnit || findReplaceableFile(csvPath) == "" {
+		return nil
 	}
-	return writeFile(metadataPath, func(output io.Writer) error { return csvw.WriteMetadata(output, csvPath, columns) })
+	return writeFile(metadataPath, func(output *bufio.Writer) error { return csvw.WriteMetadata(output, csvPath, columns) })
 }
 
-// writeFile replaces a regular file atomically, and writes to a device, a pipe
-// or a link directly.
-func writeFile(path string, write func(io.Writer) error) error {
-	temporaryPath := fmt.Sprintf("%s.partial-%d", path, os.Getpid())
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		temporaryPath = path
+// findReplaceableFile returns the path of the regular or absent file to which path leads. It returns "" for a device,
+// a pipe or an open descriptor, such as /dev/stdout.
+func findReplaceableFile(path string) string {
+	for range maxLinkCount {
+		directory, name := filepath.Split(path)
+		directory, err := filepath.EvalSymlinks(directory)
+		if err != nil || directory == "/dev/fd" || strings.HasPrefix(directory, "/proc/") {
+			break
+		}
+		path = filepath.Join(directory, name)
+		if info, err := os.Lstat(path); err != nil || info.Mode().IsRegular() {
+			return path
+		}
+		if path, err = os.Readlink(path); err != nil {
+			break
+		}
+		if !filepath.IsAbs(path) {
+			path = directory + string(filepath.Separator) + path // Join would resolve ".." before the links.
+		}
+	}
+	return ""
+}
+
+// writeFile replaces a regular file atomically, also through a link, and writes to any other directly.
+func writeFile(path string, write func(*bufio.Writer) error) error {
+	temporaryPath := path
+	if target := findReplaceableFile(path); target != "" {
+		path, temporaryPath = target, fmt.Sprintf("%s.partial-%d", target, os.Getpid())
 	}
 	file, err := os.Create(temporaryPath)
 	if err != nil {
 		return err
+	}
+	if previous, err := os.Stat(path); err == nil && temporaryPath != path {
+		_ = file.Chmod(previous.Mode().Perm()) // Some file systems have no permissions.
 	}
 	buffered := bufio.NewWriterSize(file, 1<<20)
 	if err = write(buffered); err == nil {
