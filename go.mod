@@ -2,6 +2,9 @@ module github.com/phasordb/phasordb
 
 go 1.26.0
 
+// A query can name every stream of a fleet. The HTTP API limits the bytes of its parameters instead.
+godebug urlmaxqueryparams=0
+
 require (
 	connectrpc.com/connect v1.21.1
 	github.com/alecthomas/kong v1.17.0

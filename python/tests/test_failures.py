@@ -105,3 +105,17 @@ def test_subscription_resumes_from_the_last_complete_event(server: ScriptedServe
 def test_token_needs_tls(server: ScriptedServer) -> None:
     with pytest.raises(ValueError, match="https"):
         phasordb.Client(server.url, token="secret")
+
+
+def test_streams_of_equal_names_continue_after_the_last_id(server: ScriptedServer) -> None:
+    page = [{"name": "a", "id": str(index), "tags": {}} for index in range(1000)]
+    server.replies = [format_reply(200, json.dumps({"streams": streams})) for streams in (page, [])]
+    assert phasordb.Client(server.url).list_streams() == page
+    assert b"after=a&after_id=999" in server.request_bodies[1]
+
+
+def test_arrow_reply_without_its_end_marker_is_retried(server: ScriptedServer) -> None:
+    truncated_reply = "HTTP/1.0 200 OK\r\nContent-Type: application/vnd.apache.arrow.stream\r\n\r\nrows"
+    server.replies = [truncated_reply, format_reply(403, format_error("forbidden", retryable=False))]
+    with pytest.raises(phasordb.PhasorDBError, match="forbidden"):
+        phasordb.Client(server.url).read_frame(stream="a")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -12,6 +13,7 @@ import (
 const (
 	spoolMemoryBytes = 2 << 20
 	maxSpoolBytes    = 4 << 30
+	spoolPartBytes   = 256 << 10
 )
 
 // spool holds bytes that are produced before their position in the output is
@@ -65,3 +67,41 @@ func (s *spool) release() {
 		_ = os.Remove(s.file.Name())
 	}
 }
+
+// SpoolWriter holds a whole output until it is complete. The zero value is empty.
+type SpoolWriter struct {
+	spool   spool
+	extents []extent
+}
+
+// Write fails with series.CodeTooLarge at the limit of the temporary space.
+func (w *SpoolWriter) Write(data []byte) (int, error) {
+	for part := range slices.Chunk(data, spoolPartBytes) {
+		appended, err := w.spool.append(part)
+		if err != nil {
+			return 0, err
+		}
+		w.extents = append(w.extents, appended)
+	}
+	return len(data), nil
+}
+
+// Size returns the number of bytes that were written.
+func (w *SpoolWriter) Size() int64 { return w.spool.size }
+
+// CopyTo writes all bytes to output.
+func (w *SpoolWriter) CopyTo(output io.Writer) (err error) {
+	var buffer []byte
+	for _, source := range w.extents {
+		if buffer, err = w.spool.read(source, buffer); err == nil {
+			_, err = output.Write(buffer)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Release deletes the temporary file.
+func (w *SpoolWriter) Release() { w.spool.release() }

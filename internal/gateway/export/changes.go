@@ -27,6 +27,7 @@ func (r *Request) writeChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.expectLateWarnings()
 	writer := r.newRecordWriter(table.RecordSchema{Name: "changes", Fields: []string{"name", "start", "end"}})
 	var whollyChanged []series.Stream
 	for part, err := range r.Client.ScanChanges(ctx, series.ListIDs(streams), interval, since) {

@@ -30,6 +30,7 @@ func (r *Request) writeExcursions(ctx context.Context) error {
 	if r.Parameters.Has("relative_to") {
 		fields = append(fields, "nominal", "extreme_per_unit")
 	}
+	r.expectLateWarnings()
 	writer := r.newRecordWriter(table.RecordSchema{Name: "excursions", Fields: fields})
 	for part, err := range search.ScanResults(ctx) {
 		if err != nil {

@@ -3,6 +3,7 @@ package export
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -134,21 +135,23 @@ func (r *Request) writeStreams(ctx context.Context) error {
 	return writer.Finish()
 }
 
+// selectPage returns all listed streams in their order, unless the request asks for a page.
+func (r *Request) selectPage(listed []series.Stream, after series.Stream, limit int) []series.Stream {
+	if !r.Parameters.Has("limit") && !r.Parameters.Has("after") {
+		return listed
+	}
+	page := slices.SortedFunc(slices.Values(listed), series.CompareStreams)
+	page = slices.DeleteFunc(page, func(stream series.Stream) bool { return series.CompareStreams(stream, after) <= 0 })
+	if limit > 0 && limit < len(page) {
+		return page[:limit]
+	}
+	return page
+}
+
 func (r *Request) listStreams(ctx context.Context) (streams []series.Stream, matchCount int, err error) {
-	if r.Parameters.Has("quantity") {
-		data, err := r.selectDataset(ctx, true)
-		return data.streams, len(data.streams), err
-	}
-	if !r.hasFilter() && (r.Parameters.Has("stream") || r.Parameters.Has("id")) {
-		streams, err = r.selectStreams(ctx, true)
-		return streams, len(streams), err
-	}
-	filter, err := r.parseFilter()
-	if err != nil {
-		return nil, 0, err
-	}
-	if filter.After.Name = r.Parameters.Get("after"); filter.After.Name != "" {
-		if filter.After.ID, err = uuid.Parse(cmp.Or(r.Parameters.Get("after_id"), uuid.Max.String())); err != nil {
+	var after series.Stream
+	if after.Name = r.Parameters.Get("after"); after.Name != "" {
+		if after.ID, err = uuid.Parse(cmp.Or(r.Parameters.Get("after_id"), uuid.Max.String())); err != nil {
 			return nil, 0, invalidf("after_id: %v", err)
 		}
 	}
@@ -158,6 +161,19 @@ func (r *Request) listStreams(ctx context.Context) (streams []series.Stream, mat
 			return nil, 0, err
 		}
 	}
+	if r.Parameters.Has("quantity") {
+		data, err := r.selectDataset(ctx, true)
+		return r.selectPage(data.streams, after, limit), len(data.streams), err
+	}
+	if !r.hasFilter() && (r.Parameters.Has("stream") || r.Parameters.Has("id")) {
+		streams, err = r.selectStreams(ctx, true)
+		return r.selectPage(streams, after, limit), len(streams), err
+	}
+	filter, err := r.parseFilter()
+	if err != nil {
+		return nil, 0, err
+	}
+	filter.After = after
 	streams, matchCount, err = r.findMatches(ctx, filter, limit)
 	if matchCount > len(streams) && r.Format.Name == "csv" && !r.Parameters.Has("limit") { // CSV has no match_count.
 		return nil, 0, series.Errorf(series.CodeTooLarge, "%d streams match, more than the default of %d; pass limit", matchCount, limit)

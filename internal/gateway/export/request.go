@@ -32,6 +32,8 @@ type Request struct {
 	IsCommand bool
 	// ReportWarning, if not nil, receives each warning. It is not called concurrently with a write to Output.
 	ReportWarning func(series.Warning)
+	// ExpectLateWarnings, if not nil, is called before the first write to Output if a warning can follow that write.
+	ExpectLateWarnings func()
 
 	warnings []series.Warning
 }

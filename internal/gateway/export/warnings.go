@@ -12,6 +12,13 @@ func (r *Request) addWarning(warning series.Warning) {
 	}
 }
 
+// expectLateWarnings must precede the output of a query that can add a warning after it has written.
+func (r *Request) expectLateWarnings() {
+	if r.ExpectLateWarnings != nil {
+		r.ExpectLateWarnings()
+	}
+}
+
 // finishWithWarnings completes a list of records. JSON includes the warnings.
 func (r *Request) finishWithWarnings(writer *table.RecordWriter) error {
 	if len(r.warnings) == 0 {

@@ -43,7 +43,10 @@ func readBody(response http.ResponseWriter, request *http.Request, lease *budget
 		if err := lease.EndTransfer(); err != nil {
 			return nil, err
 		}
-		return buffer, readError
+		if readError != nil { // The connection has failed or stalled, and a producer would discard the batch after a permanent error.
+			return nil, series.Errorf(series.CodeUnavailable, "%s", series.AsError(readError).Message)
+		}
+		return buffer, nil
 	})
 	if err != nil {
 		return nil, err // The deadline stays, because the server reads the rest of a body before it replies.

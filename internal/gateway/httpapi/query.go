@@ -56,6 +56,10 @@ func (a *api) newQueryHandler(kind export.Kind) handlerFunc {
 		}
 
 		body := &replyBody{response: response, format: format, lease: memory.Required}
+		defer body.spool.Release()
+		if !request.ProtoAtLeast(1, 1) {
+			body.holdReply() // HTTP/1.0 has no chunks, so only a length shows that a reply is incomplete.
+		}
 		buffer := replyBuffers.Get().(*bufio.Writer)
 		buffer.Reset(body)
 		defer func() {
@@ -64,9 +68,12 @@ func (a *api) newQueryHandler(kind export.Kind) handlerFunc {
 		}()
 		// The wrapper keeps encoders from adopting the buffer and flushing it.
 		err = kind.Run(request.Context(), &export.Request{Client: a.client, Parameters: request.Form, Format: format,
-			Memory: memory, Output: struct{ io.Writer }{buffer}, ReportWarning: body.addWarning})
+			Memory: memory, Output: struct{ io.Writer }{buffer}, ReportWarning: body.addWarning, ExpectLateWarnings: body.holdReply})
 		if err == nil {
 			err = buffer.Flush()
+		}
+		if err == nil && body.isHeld {
+			err = body.sendHeldReply()
 		}
 		if err != nil && body.isStarted {
 			body.abort(err)
@@ -115,6 +122,18 @@ type replyBody struct {
 	lease        *budget.Lease
 	isStarted    bool
 	warningCount int
+	// isHeld says that the bytes enter spool, and that the header can still change.
+	isHeld bool
+	spool  table.SpoolWriter
+}
+
+// holdReply delays the reply until sendHeldReply. It must precede the first write.
+func (b *replyBody) holdReply() { b.isHeld = true }
+
+func (b *replyBody) sendHeldReply() error {
+	b.isHeld = false
+	b.response.Header().Set("Content-Length", strconv.FormatInt(b.spool.Size(), 10))
+	return b.spool.CopyTo(b)
 }
 
 // addWarning has no effect once the reply has started.
@@ -127,6 +146,13 @@ func (b *replyBody) addWarning(warning series.Warning) {
 }
 
 func (b *replyBody) Write(data []byte) (int, error) {
+	if b.isHeld {
+		count, err := b.spool.Write(data)
+		if series.HasCode(err, series.CodeTooLarge) {
+			err = series.Errorf(series.CodeTooLarge, "the result exceeds the server's temporary space; select less, or send the request with HTTP/1.1")
+		}
+		return count, err
+	}
 	if !b.isStarted {
 		b.isStarted = true
 		b.response.Header().Set("Content-Type", b.format.MediaType)
@@ -156,8 +182,10 @@ func (b *replyBody) Write(data []byte) (int, error) {
 // abort ends a reply that has the status 200. The appended text makes the body
 // invalid in its format, and the missing final chunk fails the transfer.
 func (b *replyBody) abort(err error) {
-	document, _ := json.Marshal(httpreply.NewErrorDocument(err))
-	_, _ = fmt.Fprintf(b, "\nERROR: the result is incomplete: %s\n", document)
+	if b.response.Header().Get("Content-Length") == "" { // The text must not complete an announced length.
+		document, _ := json.Marshal(httpreply.NewErrorDocument(err))
+		_, _ = fmt.Fprintf(b, "\nERROR: the result is incomplete: %s\n", document)
+	}
 	_ = http.NewResponseController(b.response).Flush()
 	panic(http.ErrAbortHandler)
 }

@@ -55,7 +55,7 @@ func newSnapshotDocument(snapshot series.Snapshot, isMeasured bool) snapshotDocu
 
 // readDocument decodes the JSON body of request, and rejects unknown members.
 func readDocument(response http.ResponseWriter, request *http.Request, document any) error {
-	if err := export.CheckParameters(request.URL.Query(), nil); err != nil {
+	if parameters, err := parseURLParameters(request); err != nil || len(parameters) > 0 {
 		return series.Errorf(series.CodeInvalid, "this request takes a JSON body, and no parameters in its URL")
 	}
 	return decodeDocument(response, request, document)
@@ -122,7 +122,10 @@ func (a *api) handleCreateSnapshot(response http.ResponseWriter, request *http.R
 }
 
 func (a *api) handleListSnapshots(response http.ResponseWriter, request *http.Request) error {
-	parameters := request.URL.Query()
+	parameters, err := parseURLParameters(request)
+	if err != nil {
+		return err
+	}
 	if err := export.CheckParameters(parameters, []string{"measure"}); err != nil {
 		return err
 	}

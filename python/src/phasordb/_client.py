@@ -130,7 +130,7 @@ class Client:
             streams += page
             if len(page) < STREAMS_PER_PAGE:
                 return streams
-            parameters["after"] = [page[-1]["name"]]
+            parameters |= {"after": [page[-1]["name"]], "after_id": [page[-1]["id"]]}
 
     def write_frame(
         self, frame: pd.DataFrame, *, tags: Mapping[str, Mapping[str, str]] | None = None, keep_nan: bool = False

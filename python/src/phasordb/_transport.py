@@ -16,6 +16,8 @@ from typing import TypeVar
 from ._errors import PhasorDBError, parse_error, translate_network_errors
 
 FORM_TYPE = "application/x-www-form-urlencoded"
+ARROW_TYPE = "application/vnd.apache.arrow.stream"
+ARROW_END_MARKER = b"\xff\xff\xff\xff\0\0\0\0"
 # The server appends this line, with an error document, to a reply that it aborts.
 ABORT_PREFIX = b"\nERROR: the result is incomplete: "
 MIN_BACKOFF_SECONDS = 0.02
@@ -32,6 +34,14 @@ Result = TypeVar("Result")
 
 
 def read_body(reply: http.client.HTTPResponse) -> bytes:
+    """Return the body of `reply`. A proxy can end an incomplete one normally, and pyarrow would accept that."""
+    body = receive_body(reply)
+    if reply.headers.get_content_type() == ARROW_TYPE and not body.endswith(ARROW_END_MARKER):
+        raise parse_error(body.rpartition(ABORT_PREFIX)[2]) or http.client.IncompleteRead(body)
+    return body
+
+
+def receive_body(reply: http.client.HTTPResponse) -> bytes:
     """Return the body of `reply`, or raise the error for which the server aborted it."""
     if not reply.chunked:
         return reply.read()
