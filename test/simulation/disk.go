@@ -21,7 +21,7 @@ const (
 )
 
 // permanentFileNames remain when a replica holds no record.
-var permanentFileNames = []string{identityFileName, "checkpoint", freedFileName}
+var permanentFileNames = []string{identityFileName, "checkpoint", freedFileName, vfs.SpaceReserveName}
 
 var errInjected = errors.New("injected I/O error")
 

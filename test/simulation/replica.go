@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,6 +74,8 @@ func (r *Replica) runProcess(ctx context.Context, endpoint *network.Endpoint) {
 	defer directory.Close()
 	config := c.Settings.Replica
 	config.ID, config.GroupSize, config.Address = r.ID, c.Settings.GroupSize, r.Name
+	// By default there is no space reserve, which would receive most flipped bits.
+	config.SpaceReserveBytes = cmp.Or(config.SpaceReserveBytes, -1)
 	err = c.runWithConfigStore(ctx, endpoint, func(ctx context.Context, store *configstore.Store) error {
 		r.component = replica.New(replica.Dependencies{
 			Scheduler: endpoint.Process.GetScheduler(), Network: endpoint, ConfigStore: store, Directory: directory,

@@ -90,6 +90,18 @@ func (t *Tracker) selectUsage() *pb.JournalUsage {
 	return reports[majority-1]
 }
 
+// HasFillingMember reports whether a member with a smaller quota than the majority needs a flush to keep accepting records.
+// That of a member without any quota would not help.
+func (t *Tracker) HasFillingMember() bool {
+	return slices.ContainsFunc(t.members, func(m member) bool {
+		return m.usage.GetQuotaBytes() > 0 && m.usage.QuotaBytes < t.usage.GetQuotaBytes() &&
+			getQuotaSpace(m.usage).GetUtilization() >= fillingMemberUtilization
+	})
+}
+
+// fillingMemberUtilization is where all nodes flush by default if a majority is that full.
+const fillingMemberUtilization = 0.75
+
 func getFreeBytes(usage *pb.JournalUsage) int64 { return usage.QuotaBytes - usage.UsedBytes }
 
 // GetPressure returns the space signal of a group for a writer with unflushedBytes in its journal. usage may be nil.

@@ -9,11 +9,13 @@
 package sharedlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,17 +71,23 @@ type Log struct {
 }
 
 // Append makes messages durable. Each of them is live until the caller releases it.
-// After an error the contents of the log are unknown, and it must not be used.
+// After an error other than vfs.ErrDiskFull, the contents of the log are unknown, and it must not be used.
+// After any error, Open may find some of the messages.
 func (l *Log) Append(messages []*pb.ReplicationEntry) ([]Entry, error) {
 	file, isFresh := l.acquireFile(len(messages))
 	isCreated := file.size == 0
 	if isFresh {
 		if err := l.startFile(file); err != nil {
-			return nil, err
+			l.cancelAppend(file, len(messages))
+			return nil, vfs.MarkDiskFull(err)
 		}
 	}
 	entries := l.encode(file, messages)
 	_, err := l.handle.WriteAt(l.buffer, l.offset)
+	if err = vfs.MarkDiskFull(err); errors.Is(err, vfs.ErrDiskFull) {
+		err = cmp.Or(l.handle.Truncate(file.size), err) // Frees the space of a partial write.
+		l.cancelAppend(file, len(messages))
+	}
 	if err == nil {
 		err = l.handle.Sync()
 	}
@@ -156,6 +164,20 @@ func (l *Log) acquireFile(entryCount int) (file *logFile, isFresh bool) {
 	l.active.idleSince = time.Time{}
 	return l.active, isFresh
 }
+
+// cancelAppend reverts acquireFile. The next write has the same offset, unless file could not be opened.
+func (l *Log) cancelAppend(file *logFile, entryCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	file.liveCount -= entryCount
+	if l.handle == nil {
+		l.active = nil
+		l.files = slices.DeleteFunc(l.files, func(other *logFile) bool { return other == file && file.size == 0 })
+	}
+}
+
+// IsLogFile reports whether name is that of a file of the log.
+func IsLogFile(name string) bool { return strings.HasPrefix(name, namePrefix) }
 
 // Release declares that entries are no longer needed after a crash.
 func (l *Log) Release(entries ...Entry) {

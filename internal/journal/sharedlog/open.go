@@ -26,7 +26,7 @@ func Open(directory vfs.FS, config Config, restore RestoreFunc) (*Log, error) {
 	}
 	l := &Log{directory: directory, config: config}
 	for _, name := range names {
-		if number, err := strconv.Atoi(strings.TrimPrefix(name, namePrefix)); err == nil && strings.HasPrefix(name, namePrefix) {
+		if number, err := strconv.Atoi(strings.TrimPrefix(name, namePrefix)); err == nil && IsLogFile(name) {
 			l.nextNumber = max(l.nextNumber, number+1)
 			l.files = append(l.files, &logFile{name: name})
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -30,6 +31,25 @@ type Session struct {
 	next        uint64
 	durable     uint64
 	queuedBytes int
+	// hasDroppedRecord is set once a queued record did not fit on the disk. No later one is acknowledged.
+	hasDroppedRecord bool
+	// openCommit is the writer's commit index at the start of the session.
+	openCommit uint64
+	// isBlocked is set if the group had then not committed a record that this replica had refused.
+	isBlocked bool
+}
+
+// isRequired reports whether the writer can flush only after this replica has stored record. That is so for the
+// empty record that closes a segment, and for the records that were in flight when a refusal blocked the journal.
+func (s *Session) isRequired(record *pb.Record) bool {
+	return len(record.Body) == 0 || (s.isBlocked && record.Commit <= s.openCommit)
+}
+
+func (s *Session) checkDroppedRecord() error {
+	if s.hasDroppedRecord {
+		return series.Errorf(series.CodeJournalFull, "the disk had no space for record %d of journal %v", s.durable+1, s.journal.id)
+	}
+	return nil
 }
 
 type queuedRecord struct {
@@ -55,7 +75,8 @@ func (s *Store) OpenSession(open *pb.AppendRequest_Open, respond func(*pb.Append
 		return nil, ErrSealed
 	}
 	j.abstains, j.isAttested, j.commit = false, false, max(j.commit, open.Commit)
-	j.session = &Session{respond: respond, journal: j, next: open.Commit + 1, durable: open.Commit}
+	j.session = &Session{respond: respond, journal: j, next: open.Commit + 1, durable: open.Commit,
+		openCommit: open.Commit, isBlocked: open.Commit < j.refusedSequence}
 	return j.session, nil
 }
 
@@ -68,7 +89,8 @@ func (s *Store) IsCurrent(session *Session) bool {
 
 // Handle applies a request of the writer. A record is queued for Sync; any
 // other request has an immediate response. After an error, the driver closes
-// the connection.
+// the connection. After series.CodeJournalFull, it may first pass on further
+// requests without a record, which have a response even if they repeat the error.
 func (s *Store) Handle(session *Session, request *pb.AppendRequest) (*pb.AppendResponse, error) {
 	requiredVersion, err := record.FindRequiredVersion(request.Record.GetBody())
 	if err != nil {
@@ -84,7 +106,7 @@ func (s *Store) Handle(session *Session, request *pb.AppendRequest) (*pb.AppendR
 		return nil, series.Errorf(series.CodeUnavailable, "journal %v has a newer connection", j.id)
 	case record == nil:
 		j.commit = max(j.commit, request.Commit)
-		return &pb.AppendResponse{Round: request.Round, Usage: s.getUsage()}, nil
+		return &pb.AppendResponse{Round: request.Round, Usage: s.getUsage()}, session.checkDroppedRecord()
 	case record.Sequence != session.next:
 		return nil, series.Errorf(series.CodeInvalid, "journal %v sent record %d, expected %d", j.id, record.Sequence, session.next)
 	case !s.state.Permits(requiredVersion):
@@ -92,12 +114,16 @@ func (s *Store) Handle(session *Session, request *pb.AppendRequest) (*pb.AppendR
 			j.id, requiredVersion, s.state.FormatVersion)
 	case session.queuedBytes > maxQueuedSessionBytes:
 		return nil, series.Errorf(series.CodeOverloaded, "journal %v has %d bytes queued for the disk", j.id, session.queuedBytes)
-	case s.usedBytes > s.limitBytes && len(record.Body) > 0:
-		return nil, series.Errorf(series.CodeJournalFull, "replica uses %d bytes, limit is %d", s.usedBytes, s.limitBytes)
+	case session.hasDroppedRecord:
+		return nil, session.checkDroppedRecord()
 	case s.isOutOfMemory() && len(record.Body) > 0:
 		return nil, series.Errorf(series.CodeOverloaded, "replica has %d bytes of records in memory, limit is %d", s.memoryBytes, s.config.MemoryLimitBytes)
 	}
 	if err := validateRecord(record); err != nil {
+		return nil, err
+	}
+	if err := s.checkSpace(int64(len(record.Body))); err != nil && !session.isRequired(record) {
+		j.refusedSequence = record.Sequence
 		return nil, err
 	}
 	session.next++
@@ -109,6 +135,28 @@ func (s *Store) Handle(session *Session, request *pb.AppendRequest) (*pb.AppendR
 func (s *Store) enqueue(queued queuedRecord) {
 	s.queue = append(s.queue, queued)
 	s.memoryBytes += int64(len(queued.record.Body))
+	s.queuedBytes += int64(len(queued.record.Body))
+}
+
+// releaseQueued ends the accounting of a record that takeQueued has returned. It requires the mutex.
+func (s *Store) releaseQueued(queued queuedRecord) {
+	s.memoryBytes -= int64(len(queued.record.Body))
+	s.queuedBytes -= int64(len(queued.record.Body))
+	if queued.session != nil {
+		queued.session.queuedBytes -= len(queued.record.Body)
+	}
+}
+
+// dropRecords discards records that did not fit on the disk. Their senders repeat them.
+func (s *Store) dropRecords(queue []queuedRecord) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, queued := range queue {
+		s.releaseQueued(queued)
+		if queued.session != nil {
+			queued.session.hasDroppedRecord = true
+		}
+	}
 }
 
 func validateRecord(record *pb.Record) error {
@@ -139,7 +187,7 @@ func (s *Store) takeQueued() []queuedRecord {
 
 // Sync makes the oldest maxSyncBytes of queued records durable, with one write
 // and one fdatasync. It returns a function that sends the acknowledgements, so
-// that the driver can overlap that with the next Sync.
+// that the driver can overlap that with the next Sync. Only a *DiskError is permanent.
 func (s *Store) Sync() (acknowledge func(), err error) {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
@@ -159,6 +207,10 @@ func (s *Store) syncRecords(queue []queuedRecord) (acknowledge func(), err error
 		messages[position] = &pb.ReplicationEntry{Journal: uint64(queued.journal.id), Record: queued.record}
 	}
 	entries, err := s.log.Append(messages)
+	if errors.Is(err, vfs.ErrDiskFull) {
+		s.dropRecords(queue)
+		return nil, WrapWriteError(err)
+	}
 	if err != nil {
 		s.logFailure = WrapDiskError(err)
 		return nil, s.logFailure
@@ -167,14 +219,13 @@ func (s *Store) syncRecords(queue []queuedRecord) (acknowledge func(), err error
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for position, queued := range queue {
-		s.memoryBytes -= int64(len(queued.record.Body))
+		s.releaseQueued(queued)
 		logged := loggedRecord{queued.record.Sequence, entries[position], queued.record}
 		if s.journals[queued.journal.id] != queued.journal || !s.addRecord(queued.journal, queued.record, logged) {
 			s.log.Release(entries[position])
 		}
-		if queued.session != nil {
+		if queued.session != nil && !queued.session.hasDroppedRecord {
 			queued.session.durable = queued.record.Sequence
-			queued.session.queuedBytes -= len(queued.record.Body)
 		}
 	}
 	// Only the last record of each session is acknowledged.
@@ -208,14 +259,16 @@ func (s *Store) storeRecords(ctx context.Context, j *journal, records []*pb.Reco
 		}
 	}
 	s.mutex.Unlock()
+	failure := s.logFailure
 	for remaining := s.CountQueued(); remaining > 0; {
 		taken := s.takeQueued()
 		remaining -= len(taken)
 		acknowledge, err := s.syncRecords(taken)
 		if err != nil {
-			return err
+			failure = err
+			continue // No Sync is due for the remaining records.
 		}
 		acknowledge()
 	}
-	return s.logFailure
+	return failure
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/series"
 )
 
 // An overloaded replica can lack the outlines of gigabytes, so Maintain frees segments after each outlineBatchBytes.
@@ -24,13 +25,25 @@ func (s *Store) Maintain(now time.Time) error {
 	for _, segments := range s.listOutlineBatches() {
 		outlineError = cmp.Or(s.computeOutlines(segments), outlineError)
 		if err := s.deleteReleased(now); err != nil {
-			return WrapDiskError(err)
+			return err
 		}
 	}
 	return outlineError
 }
 
 func (s *Store) deleteReleased(now time.Time) error {
+	err := WrapWriteError(s.deleteFreedSegments())
+	if err != nil && !series.HasCode(err, series.CodeJournalFull) {
+		return err
+	}
+	s.mutex.Lock()
+	excessBytes := s.getExcessLogBytes()
+	s.mutex.Unlock()
+	return cmp.Or(WrapDiskError(errors.Join(s.log.Trim(now, excessBytes), s.updateQuota())), err)
+}
+
+// deleteFreedSegments leaves the segments in s.removed if it fails, so that the next call deletes them.
+func (s *Store) deleteFreedSegments() error {
 	freed, removed, version := s.freeReleased()
 	if s.config.BeforeDelete != nil && freed != nil {
 		s.mutex.Lock()
@@ -54,9 +67,9 @@ func (s *Store) deleteReleased(now time.Time) error {
 		}
 	}
 	s.mutex.Lock()
-	excessBytes := s.getExcessLogBytes()
-	s.mutex.Unlock()
-	return errors.Join(s.log.Trim(now, excessBytes), s.updateQuota())
+	defer s.mutex.Unlock()
+	s.removed = slices.Delete(s.removed, 0, len(removed))
+	return nil
 }
 
 // listOutlineBatches divides the complete segments that have no outline. It returns at least one batch.
@@ -115,8 +128,7 @@ func (s *Store) freeReleased() (freed *pb.FreedSpans, removed []*storedSegment, 
 	if s.freedVersion != s.durableFreedVersion || len(s.removed) > 0 {
 		freed = &spans
 	}
-	removed, s.removed = s.removed, nil
-	return freed, removed, s.freedVersion
+	return freed, slices.Clone(s.removed), s.freedVersion
 }
 
 func (s *Store) deleteSegment(stored *storedSegment) error {

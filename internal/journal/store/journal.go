@@ -26,6 +26,10 @@ type journal struct {
 	isAttested bool
 	commit     uint64
 	session    *Session
+	// refusedSequence is the last record that the replica has refused for lack of space.
+	refusedSequence uint64
+	// refusedRepairBytes is the space that the last repair lacked, or zero.
+	refusedRepairBytes int64
 	// The values of commit at the last two calls of SampleCommits.
 	recentCommit, overdueCommit uint64
 
@@ -46,6 +50,8 @@ type storedSegment struct {
 	firstSeenAt time.Time
 	// isOversized is set if a rewrite found that the file would be too large. The records then stay.
 	isOversized bool
+	// refusedFileBytes is the size of that file if only space was lacking. isOversized then ends once it fits.
+	refusedFileBytes int64
 
 	index       *segment.Index
 	isDamaged   bool

@@ -1,8 +1,12 @@
 package store
 
 import (
+	"strings"
+
 	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/series"
 )
 
 const (
@@ -16,8 +20,21 @@ const (
 	maxHeadroomBytes = 512 << 20
 )
 
+// IsRecordFile reports whether the file called name holds records. The other files are needed to start and to free space.
+func IsRecordFile(name string) bool {
+	return sharedlog.IsLogFile(name) || strings.HasPrefix(name, segmentPrefix) || name == partialFileName
+}
+
 // updateQuota derives the limits from the configured quota, and from what the disk can hold.
+//
+// Each use of the disk leaves a part of diskReserveBytes free. New writes leave all of it, and 3/4 once their
+// segment files exist. The appends and repairs of a replica that is fuller than its group leave 1/2, and rewrites 1/4.
+// The rest is for the records without which a flush, a seal or a replay cannot finish.
 func (s *Store) updateQuota() error {
+	// In this order, a concurrent write makes diskBytes too small, and never too large.
+	s.mutex.Lock()
+	storedBytes := s.getStoredBytes()
+	s.mutex.Unlock()
 	freeBytes, err := s.directory.FreeBytes()
 	if err != nil {
 		return err
@@ -27,16 +44,40 @@ func (s *Store) updateQuota() error {
 	directoryBytes := max(s.config.QuotaBytes, minDirectoryBytes)
 	directoryReserve := min(directoryBytes/8, maxReserveBytes)
 	dataBytes := min(s.config.QuotaBytes, directoryBytes-directoryReserve)
-	s.directoryLimitBytes = directoryBytes - directoryReserve/2
 
 	capacity := s.usedBytes + freeBytes
-	diskReserve := min(max(min(capacity, dataBytes)/4, minReserveBytes), maxReserveBytes)
-	s.quotaBytes = max(min(dataBytes, capacity-diskReserve), 0)
-	s.limitBytes = min(dataBytes+maxReserveBytes, capacity-diskReserve/2)
+	s.diskBytes = storedBytes + freeBytes
+	s.diskReserveBytes = min(max(min(capacity, dataBytes)/4, minReserveBytes), maxReserveBytes)
+	s.quotaBytes = max(min(dataBytes, capacity-s.diskReserveBytes), 0)
+	s.directoryLimitBytes = max(min(directoryBytes-directoryReserve/2, s.diskBytes-s.diskReserveBytes/4*3), 0)
+	s.directoryCapacityBytes = min(directoryBytes-directoryReserve/2, s.diskBytes)
+	s.limitBytes = dataBytes + maxReserveBytes
+	s.resumeRewrites()
 	return nil
 }
 
+// NeedsSpaceReserve reports whether the store has records to free, or the disk is almost full.
+func (s *Store) NeedsSpaceReserve() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getStoredBytes() > 0 || s.quotaBytes == 0
+}
+
 // The remaining methods require the mutex.
+
+func (s *Store) getStoredBytes() int64 { return s.usedBytes - s.loggedBytes + s.log.SizeBytes() }
+
+func (s *Store) getDiskFreeBytes() int64 { return s.diskBytes - s.getStoredBytes() - s.queuedBytes }
+
+// checkSpace refuses sizeBytes of data that the group can store without this replica.
+func (s *Store) checkSpace(sizeBytes int64) error {
+	freeBytes := min(s.limitBytes-s.usedBytes, s.getDiskFreeBytes()-s.loggedBytes-s.diskReserveBytes/2)
+	if sizeBytes > freeBytes {
+		return series.Errorf(series.CodeJournalFull, "replica %v uses %d bytes and has space for %d more, expected at least %d",
+			s.config.ID, s.usedBytes, max(freeBytes, 0), sizeBytes)
+	}
+	return nil
+}
 
 // getDirectoryFreeBytes counts a record without a segment file twice: in the log,
 // and as its future file. A rewrite therefore needs no further space.
@@ -52,7 +93,8 @@ func (s *Store) getExcessLogBytes() int64 {
 // getUsage reports as FreeMemoryBytes the smallest of the limits that rewrites relieve without a flush.
 func (s *Store) getUsage() *pb.JournalUsage {
 	freeBytes := min(s.config.MemoryLimitBytes-s.memoryBytes, protocol.MaxLoggedBytes-s.loggedBytes, s.getDirectoryFreeBytes()/2)
-	directoryPercent := 100 - 100*max(s.getDirectoryFreeBytes(), 0)/max(s.directoryLimitBytes, 1)
+	capacityBytes := max(s.directoryCapacityBytes, s.directoryLimitBytes)
+	directoryPercent := 100 - 100*max(capacityBytes-s.usedBytes-s.log.SizeBytes(), 0)/max(capacityBytes, 1)
 	directoryPercent = max(directoryPercent, min(100*s.loggedBytes/protocol.MaxLoggedBytes, 100))
 	return &pb.JournalUsage{UsedBytes: s.usedBytes, QuotaBytes: s.quotaBytes, WriterCount: s.writerCount,
 		FreeMemoryBytes: freeBytes, DirectoryPercent: directoryPercent}

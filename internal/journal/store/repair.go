@@ -18,6 +18,7 @@ import (
 
 // ListRepairs returns a request for each journal of which committed records are
 // missing or damaged, apart from those that the writer has already sent.
+// Without space for them, a request has no spans. Its response still has the freed spans, which free incomplete segments.
 func (s *Store) ListRepairs() []*pb.FetchRequest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -27,11 +28,45 @@ func (s *Store) ListRepairs() []*pb.FetchRequest {
 		if j.session != nil && !j.isSealed {
 			missing = slices.DeleteFunc(missing, func(gap span.Span) bool { return gap.First > j.session.durable })
 		}
-		if len(missing) > 0 {
-			requests = append(requests, &pb.FetchRequest{Journal: uint64(j.id), Spans: missing.ToMessages()})
+		if len(missing) == 0 {
+			continue
 		}
+		if s.checkRepairSpace(j, j.refusedRepairBytes) != nil {
+			missing = nil
+		}
+		requests = append(requests, &pb.FetchRequest{Journal: uint64(j.id), Spans: missing.ToMessages()})
 	}
 	return requests
+}
+
+// maxReplayGapRecords is the number of missing records up to which a sealed journal is repaired on a full disk.
+// Members that fill up together refuse different records, and a replay needs each segment complete on one of them.
+const maxReplayGapRecords = 128
+
+// checkRepairSpace requires the mutex.
+func (s *Store) checkRepairSpace(j *journal, sizeBytes int64) error {
+	err := s.checkSpace(sizeBytes)
+	if err != nil && j.hasEnd && j.getMissing().Count() <= maxReplayGapRecords {
+		return nil
+	}
+	return err
+}
+
+// reserveSpace takes sizeBytes from the free space, until updateQuota measures that again.
+func (r *Repair) reserveSpace(j *journal, sizeBytes int) error {
+	if sizeBytes == 0 {
+		return nil
+	}
+	s := r.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.checkRepairSpace(j, int64(sizeBytes)); err != nil {
+		j.refusedRepairBytes = r.partialFileBytes + int64(sizeBytes)
+		return err
+	}
+	s.diskBytes -= int64(sizeBytes)
+	j.refusedRepairBytes = 0
+	return nil
 }
 
 // partialFileName holds the parts of a segment file that a repair has received.
@@ -56,12 +91,19 @@ func (r *Repair) ApplyEntries(entries []*pb.ReplicationEntry) error {
 	if j == nil {
 		return nil
 	}
+	var sizeBytes int
+	for _, entry := range entries {
+		r.applyFreed(j, entry)
+		sizeBytes += len(entry.Record.GetBody()) + len(entry.SegmentFile) + len(entry.SegmentPart.GetData())
+	}
+	if err := r.reserveSpace(j, sizeBytes); err != nil {
+		return err
+	}
 	var records []*pb.Record
 	for _, entry := range entries {
 		if entry.Record != nil {
 			records = append(records, entry.Record)
 		}
-		r.applyFreed(j, entry)
 		if entry.SegmentFile != nil {
 			if err := r.applyFile(j, entry.SegmentFile); err != nil {
 				return err
@@ -89,6 +131,7 @@ func (r *Repair) applyFreed(j *journal, entry *pb.ReplicationEntry) {
 	for _, message := range entry.Freed {
 		if held, ok := j.freed.Find(message.First); !ok || held.Last < message.Last {
 			r.store.addFreed(j, span.FromMessage(message))
+			j.refusedRepairBytes = 0 // The refused data may be among the freed.
 		}
 	}
 }
@@ -137,12 +180,12 @@ func (r *Repair) applyPart(j *journal, part *pb.FilePart) error {
 		return err
 	}
 	if err != nil {
-		return WrapDiskError(err)
+		return WrapWriteError(vfs.MarkDiskFull(err))
 	}
 	defer file.Close()
 	r.partialFileBytes = part.Offset + int64(len(part.Data))
 	if _, err := file.WriteAt(part.Data, part.Offset); err != nil || !part.IsLast {
-		return WrapDiskError(err)
+		return WrapWriteError(vfs.MarkDiskFull(err))
 	}
 	index, err := segment.CopyVerified(io.Discard, file, r.partialFileBytes)
 	if err != nil {
@@ -153,7 +196,7 @@ func (r *Repair) applyPart(j *journal, part *pb.FilePart) error {
 			return err
 		}
 		if err := r.store.directory.Rename(partialFileName, name); err != nil {
-			return err
+			return vfs.MarkDiskFull(err)
 		}
 		r.partialFileBytes = 0
 		return r.store.directory.SyncDirectory()

@@ -87,7 +87,7 @@ func (s *Store) continueRewriteLocked(ctx context.Context, stored *storedSegment
 	}
 	file, err := builder.Continue(shouldPause)
 	switch {
-	case errors.Is(err, segment.ErrTooLarge) || !s.hasSpaceFor(stored, int64(len(file))):
+	case errors.Is(err, segment.ErrTooLarge):
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		stored.isOversized = true
@@ -102,7 +102,46 @@ func (s *Store) continueRewriteLocked(ctx context.Context, stored *storedSegment
 	if err != nil {
 		return err
 	}
-	return s.publishSegment(stored, index, func(name string) error { return vfs.PublishDurably(s.directory, name, file) })
+	return s.writeFileIfFits(stored, index, file)
+}
+
+// writeFileIfFits publishes the file of a rewrite, or else makes stored oversized. It requires stored.fileMutex.
+func (s *Store) writeFileIfFits(stored *storedSegment, index *segment.Index, file []byte) error {
+	fileBytes := int64(len(file))
+	if s.reserveFileSpace(stored, fileBytes) {
+		err := s.publishSegment(stored, index, func(name string) error { return vfs.PublishDurably(s.directory, name, file) })
+		s.mutex.Lock()
+		s.rewritingBytes -= fileBytes
+		s.mutex.Unlock()
+		if !series.HasCode(err, series.CodeJournalFull) {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	stored.isOversized, stored.refusedFileBytes = true, fileBytes
+	return nil
+}
+
+func (s *Store) reserveFileSpace(stored *storedSegment, fileBytes int64) (isReserved bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.hasSpaceFor(stored, fileBytes) {
+		return false
+	}
+	s.rewritingBytes += fileBytes
+	return true
+}
+
+// resumeRewrites permits the rewrites that lacked space, if their files now fit. It requires the mutex.
+func (s *Store) resumeRewrites() {
+	for _, j := range s.journals {
+		for _, stored := range j.segments {
+			if stored.refusedFileBytes > 0 && s.hasSpaceFor(stored, stored.refusedFileBytes) {
+				stored.isOversized, stored.refusedFileBytes = false, 0
+			}
+		}
+	}
 }
 
 // takeBuilder returns the paused builder of stored, or a new one for its records logged.
@@ -132,10 +171,12 @@ func (s *Store) getFormatVersion() cluster.FormatVersion {
 }
 
 // hasSpaceFor reports whether the disk can take the file of a segment, even if
-// each concurrent rewrite grows as much. The quota admitted only its records.
+// each concurrent rewrite grows as much. The quota admitted only its records. It requires the mutex.
 func (s *Store) hasSpaceFor(stored *storedSegment, fileBytes int64) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	// The records keep their space until every segment in their log files has a file or is freed.
+	if fileBytes > s.getDiskFreeBytes()-s.rewritingBytes-s.diskReserveBytes/4 {
+		return false
+	}
 	growthBytes := fileBytes - stored.size
 	freeBytes := min(s.limitBytes-s.usedBytes, s.getDirectoryFreeBytes())
 	return growthBytes <= smallGrowthBytes || maxConcurrentDecodes*growthBytes <= freeBytes
@@ -145,7 +186,7 @@ func (s *Store) hasSpaceFor(stored *storedSegment, fileBytes int64) bool {
 // deletion of a segment that is freed meanwhile.
 func (s *Store) publishSegment(stored *storedSegment, index *segment.Index, publish func(name string) error) error {
 	if err := publish(stored.getFileName()); err != nil {
-		return WrapDiskError(fmt.Errorf("write %s: %w", stored.getFileName(), err))
+		return WrapWriteError(fmt.Errorf("write %s: %w", stored.getFileName(), err))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

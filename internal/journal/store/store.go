@@ -7,12 +7,14 @@
 //     journal is sealed here.
 //   - A segment is freed only after every range that it covers has released it,
 //     and its bytes are deleted only after that is durable.
+//   - A full disk is no DiskError: the store refuses what does not fit, and continues to seal, read and free.
 //   - Every wait of a request ends with its context, and no request waits behind work that waits for admission.
 //   - A seal need not be stored. Open takes a state that either shows the seal, or whose
 //     announcement of this start keeps its end from committing: see cluster.SealDirectly.
 package store
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -60,6 +62,14 @@ func WrapDiskError(cause error) error {
 	return &DiskError{cause}
 }
 
+// WrapWriteError is WrapDiskError for a write that can be repeated. A full disk is then no failure of the disk.
+func WrapWriteError(cause error) error {
+	if errors.Is(cause, vfs.ErrDiskFull) {
+		return series.Errorf(series.CodeJournalFull, "%v", cause)
+	}
+	return WrapDiskError(cause)
+}
+
 // Store is safe for concurrent use.
 type Store struct {
 	directory  vfs.FS
@@ -85,10 +95,17 @@ type Store struct {
 	scrubCount int64
 	// directoryLimitBytes is the size of the directory at which writers wait.
 	directoryLimitBytes int64
+	// directoryCapacityBytes also includes the disk's reserve. Nodes flush when half of it is used.
+	directoryCapacityBytes int64
 	// quotaBytes is the usage at which writers refuse writes.
 	quotaBytes  int64
 	limitBytes  int64 // The usage at which the replica itself refuses appends.
 	writerCount int64
+	// diskBytes is the space that the disk has for the log and the segment files, including their present size.
+	diskBytes        int64
+	diskReserveBytes int64
+	// queuedBytes and rewritingBytes are about to be written: the records that await a Sync, and the files of rewrites.
+	queuedBytes, rewritingBytes int64
 }
 
 // Close closes the files. No other call may be running.

@@ -184,6 +184,13 @@ func (w *Writer) GetUsage() *pb.JournalUsage {
 	return w.appender.Usage()
 }
 
+// HasFillingMember is protocol.Tracker.HasFillingMember.
+func (w *Writer) HasFillingMember() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.appender.HasFillingMember()
+}
+
 func (w *Writer) startInterval(interval time.Duration) {
 	w.config.Scheduler.AfterFunc(interval, w.endInterval)
 }

@@ -32,7 +32,7 @@ type congestion struct {
 	// Only work causes samples of the wake-up delay, so they cost an idle process nothing.
 	unsampledWork time.Duration
 	isSampling    bool
-	// shortageAt is the last time at which the buffers were above urgentWatermark.
+	// shortageAt is the last time at which the buffers or the journal were above urgentWatermark.
 	shortageAt time.Time
 }
 
@@ -49,11 +49,16 @@ func StartSlowly(ctx context.Context) {
 	}
 }
 
-// RecordBufferSpace suspends the pauses of the class Flush while buffers is nearly
-// full. A refusal would stall writes for the rest of the flush, which is worse than any congestion.
+// RecordBufferSpace is RecordUtilization for the buffers of a node.
 func RecordBufferSpace(ctx context.Context, buffers Space) {
+	RecordUtilization(ctx, buffers.GetUtilization())
+}
+
+// RecordUtilization suspends the pauses of the class Flush while a resource that flushes free is nearly
+// full. A refusal would stall writes for the rest of the flush, which is worse than any congestion.
+func RecordUtilization(ctx context.Context, utilization float64) {
 	c := findController(ctx)
-	if c == nil || buffers.GetUtilization() < urgentWatermark {
+	if c == nil || utilization < urgentWatermark {
 		return
 	}
 	c.mutex.Lock()

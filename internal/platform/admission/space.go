@@ -5,7 +5,7 @@ package admission
 const (
 	// FlushWatermark leaves as much space to the writes during a flush as that flush frees.
 	FlushWatermark = 0.5
-	// Above urgentWatermark of a node's buffers, its flushes and replays do not yield to congestion.
+	// Above urgentWatermark of a node's buffers or journal, its flushes and replays do not yield to congestion.
 	urgentWatermark = 0.8
 	// RefusalWatermark is the lowest utilization at which a write is refused. The space above
 	// it can be reserved for light producers.

@@ -48,6 +48,8 @@ type File interface {
 	BypassCache() (alignment int)
 	// Size returns the current length in bytes.
 	Size() (int64, error)
+	// Truncate shortens the file to size bytes.
+	Truncate(size int64) error
 	Close() error
 }
 
@@ -57,13 +59,14 @@ func Publish(directory FS, name string, data []byte) error {
 	temporaryName := name + TemporarySuffix
 	file, err := directory.Create(temporaryName)
 	if err != nil {
-		return fmt.Errorf("publish file %q: %w", name, err)
+		return fmt.Errorf("publish file %q: %w", name, MarkDiskFull(err))
 	}
-	if _, err = file.WriteAt(data, 0); err == nil {
+	_, err = file.WriteAt(data, 0)
+	if err = MarkDiskFull(err); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = directory.Rename(temporaryName, name)
+		err = MarkDiskFull(directory.Rename(temporaryName, name))
 	}
 	if err != nil {
 		_ = directory.Remove(temporaryName) // Frees space on a full disk; err is the error to report.

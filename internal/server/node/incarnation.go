@@ -95,7 +95,7 @@ func (n *Node) connectComponents(inc *incarnation) {
 	inc.flusher = flush.NewFlusher(flush.FlusherConfig{
 		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, Buffers: inc.buffers, Committer: inc.committer,
 		Network: n.network, GetState: getState, OnEvicted: inc.sequencer.ForgetStreams,
-		Interval: n.config.FlushInterval, QuotaPercent: n.config.FlushQuotaPercent,
+		Interval: n.config.FlushInterval, QuotaPercent: n.config.FlushQuotaPercent, HasFillingMember: inc.writer.HasFillingMember,
 	})
 	inc.replayer = replay.New(replay.Config{
 		Scheduler: n.scheduler, JournalID: id, Slices: n.sliceReader, Committer: inc.committer,

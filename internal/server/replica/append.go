@@ -10,7 +10,12 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/series"
 )
+
+// After it has refused a record for lack of space, a replica answers heartbeats for fullSessionDuration, so that reads continue and
+// the writer learns the usage. If the record is still uncommitted on the next connection, the group cannot do without this replica.
+const fullSessionDuration = 500 * time.Millisecond
 
 // ServeAppends serves one connection of a journal's writer.
 func (r *Replica) ServeAppends(conn transport.Stream) {
@@ -37,19 +42,23 @@ func (r *Replica) ServeAppends(conn transport.Stream) {
 // receiveAppends returns nil when the connection ends.
 func (r *Replica) receiveAppends(conn transport.Stream, id cluster.JournalID, session *store.Session) (refusal error) {
 	r.detector.recordRequest(id, 0, &pb.AppendRequest{})
+	var refusedAt time.Time
 	_ = transport.ReceiveEach(conn, func(request *pb.AppendRequest, _ bool) error {
 		if len(request.Padding) > 0 {
 			return nil
 		}
-		var response *pb.AppendResponse
-		response, refusal = r.store.Handle(session, request) // It never waits for the disk.
+		var err error
+		if refusal == nil || request.Record == nil {
+			err = r.handleAppend(conn, session, request)
+		}
 		switch {
-		case refusal != nil:
+		case err != nil && !series.HasCode(err, series.CodeJournalFull):
+			refusal = err
 			return refusal
-		case response != nil:
-			r.sendResponse(conn, response)
-		default:
-			r.hasQueued.Notify()
+		case err != nil && refusal == nil:
+			refusal, refusedAt = err, r.scheduler.Now()
+		case refusal != nil && r.scheduler.Since(refusedAt).Abs() >= fullSessionDuration:
+			return refusal
 		}
 		var echo int64
 		if r.config.ID.Member < len(request.Echoes) {
@@ -59,6 +68,17 @@ func (r *Replica) receiveAppends(conn transport.Stream, id cluster.JournalID, se
 		return nil
 	})
 	return refusal
+}
+
+// handleAppend never waits for the disk.
+func (r *Replica) handleAppend(conn transport.Stream, session *store.Session, request *pb.AppendRequest) error {
+	response, err := r.store.Handle(session, request)
+	if response != nil {
+		r.sendResponse(conn, response)
+	} else if err == nil {
+		r.hasQueued.Notify()
+	}
+	return err
 }
 
 func (r *Replica) sendResponse(conn transport.Stream, response *pb.AppendResponse) {

@@ -17,10 +17,12 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/series"
 )
 
 const (
 	logFileBytes          = 16 << 20
+	spaceReserveBytes     = 4 << 20
 	maintainInterval      = 100 * time.Millisecond
 	commitSampleInterval  = time.Second
 	maxConcurrentRewrites = 4
@@ -42,6 +44,9 @@ type Config struct {
 	MemoryLimitBytes int64
 	// LogFileBytes defaults to 16 MiB.
 	LogFileBytes int64
+	// SpaceReserveBytes is the size of the file that lets the replica start and free space on a disk that
+	// another program has filled. It defaults to 4 MiB. If it is negative, there is no such file.
+	SpaceReserveBytes int64
 }
 
 // ConfigStore is the part of *configstore.Store that a replica uses.
@@ -93,13 +98,21 @@ type Replica struct {
 // New returns a replica that starts with Run.
 func New(dependencies Dependencies, config Config) *Replica {
 	scheduler := dependencies.Scheduler
-	return &Replica{
+	r := &Replica{
 		config: config, scheduler: scheduler, network: dependencies.Network,
 		configStore: dependencies.ConfigStore, directory: dependencies.Directory,
 		checkpoints: &checkpointWriter{directory: dependencies.Directory, mutex: scheduler.NewMutex()},
 		detector:    newDetector(scheduler), hasQueued: task.NewSignal(),
 		readerStateMutex: scheduler.NewMutex(), inspectionMutex: scheduler.NewMutex(), ready: make(chan struct{}),
 	}
+	if config.SpaceReserveBytes >= 0 {
+		r.directory = vfs.AddSpaceReserve(r.directory, vfs.SpaceReserveConfig{
+			SizeBytes: cmp.Or(config.SpaceReserveBytes, spaceReserveBytes), IsBulkFile: store.IsRecordFile, Mutex: scheduler.NewMutex(),
+			IsNeeded: func() bool { return !task.TryReceive(r.ready) || r.store.NeedsSpaceReserve() },
+		})
+		r.checkpoints.directory = r.directory
+	}
+	return r
 }
 
 // Ready returns a channel that is closed once the replica has opened its disk.
@@ -184,7 +197,7 @@ func (r *Replica) startTasks(ctx context.Context) {
 
 func (r *Replica) saveCheckpoint() {
 	err := r.checkpoints.save(r.configStore.Snapshot())
-	r.logFailure("save a checkpoint", store.WrapDiskError(err))
+	r.logFailure("save a checkpoint", store.WrapWriteError(err))
 }
 
 func (r *Replica) applyState(state *cluster.State) {
@@ -208,7 +221,10 @@ func (r *Replica) checkDisk(err error) error {
 }
 
 func (r *Replica) logFailure(operation string, err error) {
-	if r.checkDisk(err) != nil {
+	if series.HasCode(err, series.CodeJournalFull) {
+		// It recurs at each maintainInterval, and the log may be on the same disk. The status reports it.
+		slog.Debug("journal maintenance waits for disk space", "operation", operation, "error", err)
+	} else if r.checkDisk(err) != nil {
 		slog.Error("journal maintenance failed", "operation", operation, "error", err)
 	}
 }
@@ -218,10 +234,11 @@ func (r *Replica) runSync(ctx context.Context) {
 		r.detector.beginSync()
 		acknowledge, err := r.store.Sync()
 		r.detector.endSync()
-		if r.checkDisk(err) != nil {
+		if err == nil {
+			r.scheduler.Go(acknowledge)
+		} else if !series.HasCode(r.checkDisk(err), series.CodeJournalFull) {
 			return
 		}
-		r.scheduler.Go(acknowledge)
 		if r.store.CountQueued() > 0 {
 			r.hasQueued.Notify()
 		}

@@ -158,6 +158,13 @@ func (f *file) WriteAt(data []byte, offset int64) (writtenCount int, err error) 
 	return writtenCount, err
 }
 
+func (f *file) Truncate(size int64) error {
+	return f.runOperation("Truncate", f.name, func(*Disk) error {
+		f.node.write(write{offset: int(size), isTruncation: true})
+		return nil
+	})
+}
+
 func (f *file) Sync() error {
 	return f.runOperation("Sync", f.name, func(*Disk) error {
 		f.node.sync()

@@ -16,7 +16,7 @@ type inode struct {
 	unsyncedWrites    []write
 }
 
-// write is an immutable record of a write, or of a truncation to zero bytes.
+// write is an immutable record of a write, or of a truncation to offset bytes.
 type write struct {
 	offset       int
 	data         []byte
@@ -26,7 +26,7 @@ type write struct {
 // apply returns contents after the write.
 func (w write) apply(contents []byte) []byte {
 	if w.isTruncation {
-		return nil
+		return contents[:min(w.offset, len(contents))]
 	}
 	contents = resize(contents, max(len(contents), w.offset+len(w.data)))
 	copy(contents[w.offset:], w.data)
@@ -60,7 +60,7 @@ func (n *inode) crash(survives func() bool, random *rand.Rand) {
 	for _, w := range n.unsyncedWrites {
 		if cached = w.apply(cached); w.isTruncation {
 			if survives() {
-				stored, minSize = nil, 0
+				stored, minSize = w.apply(stored), min(minSize, w.offset)
 			}
 			continue
 		}

@@ -21,6 +21,8 @@ const (
 	flushRetryDelay    = 500 * time.Millisecond
 	// minFlushGap limits the flushes that cannot lower what triggered them.
 	minFlushGap = time.Second
+	// minMemberFlushGap limits the flushes for a minority of the journal group, whose disk may hold almost nothing.
+	minMemberFlushGap = 10 * time.Second
 	// postponedRetryDelay bounds the time until an unreadable range is flushed again.
 	postponedRetryDelay = 30 * time.Second
 
@@ -67,6 +69,8 @@ type FlusherConfig struct {
 	Interval time.Duration
 	// The journal quota causes no flush while less than QuotaPercent of it is used.
 	QuotaPercent int
+	// HasFillingMember, unless nil, reports whether a minority of the journal group needs a flush.
+	HasFillingMember func() bool
 }
 
 // Flusher flushes the node's own writes. It is safe for concurrent use. The
@@ -84,6 +88,7 @@ type Flusher struct {
 	dueAt     time.Time // Zero while nothing is unflushed.
 	nextDelay time.Duration
 	notBefore time.Time
+	frozenAt  time.Time // Of the last flush.
 }
 
 // NewFlusher returns a flusher that starts with Run.
@@ -127,6 +132,7 @@ func (f *Flusher) isBufferLarge() bool {
 func (f *Flusher) Run(ctx context.Context) {
 	checkSpace := func() {
 		admission.RecordBufferSpace(ctx, f.config.Buffers.GetSpace())
+		admission.RecordUtilization(ctx, f.getJournalPressure().Utilization)
 		f.mayBeDue.Notify()
 	}
 	f.scheduler.Go(func() { f.scheduler.Repeat(ctx, flushCheckInterval, checkSpace) })
@@ -158,7 +164,12 @@ func (f *Flusher) isFlushDue() bool {
 	if f.dueAt.IsZero() {
 		f.dueAt = now.Add(f.nextDelay)
 	}
-	return now.After(f.dueAt) || f.isBufferLarge() || f.isJournalLarge()
+	return now.After(f.dueAt) || f.isBufferLarge() || f.isJournalLarge() || f.isMemberFlushDue()
+}
+
+// isMemberFlushDue keeps a replica with a small disk in its group. It requires the mutex.
+func (f *Flusher) isMemberFlushDue() bool {
+	return f.config.HasFillingMember != nil && f.scheduler.Since(f.frozenAt).Abs() >= minMemberFlushGap && f.config.HasFillingMember()
 }
 
 // getMaxQueueWait returns the time for which a due flush may wait for those of its host.
@@ -191,7 +202,8 @@ func (f *Flusher) flushBuffers(ctx context.Context) error {
 		return err
 	}
 	f.nextDelay = f.config.Interval
-	f.dueAt = f.scheduler.Now().Add(f.nextDelay)
+	f.frozenAt = f.scheduler.Now()
+	f.dueAt = f.frozenAt.Add(f.nextDelay)
 	admission.StartSlowly(ctx)
 	postponed, err := f.commitFrozen(ctx, frozen)
 	if err != nil {
