@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
+	"github.com/phasordb/phasordb/internal/platform/fencing"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -21,6 +22,13 @@ type Ack struct {
 func (w *Writer) newAck() *Ack {
 	ack := &Ack{done: make(chan struct{})}
 	ack.write = writequeue.MakeWrite(w.routing.Load(), ack)
+	return ack
+}
+
+// newRequestAck is newAck for a write that belongs to the attempt of ctx, if that has one.
+func (w *Writer) newRequestAck(ctx context.Context) *Ack {
+	ack := w.newAck()
+	ack.write.Attempt = fencing.GetAttempt(ctx)
 	return ack
 }
 

@@ -24,7 +24,7 @@ func (c *Client) UpdateTags(ctx context.Context, ids []series.StreamID, changes 
 	}
 	writer := c.NewWriterWithContext(ctx, WriterOptions{RetryTimeout: updateTagsTimeout})
 	defer writer.Close()
-	ack := writer.newAck()
+	ack := writer.newRequestAck(ctx)
 	for _, update := range updates {
 		ack.write.AddTagUpdate(writer.layouts.getLayout(update))
 	}

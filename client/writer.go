@@ -139,7 +139,7 @@ func (w *Writer) Write(ctx context.Context, runs ...Run) (*Ack, error) {
 			return nil, err
 		}
 	}
-	ack := w.newAck()
+	ack := w.newRequestAck(ctx)
 	for _, run := range mergeRuns(runs) {
 		frames := batch.Frames{Times: run.Points.Times, Values: run.Points.Values, ColumnCount: 1}
 		ack.write.AddFrames(w.layouts.getLayout(run.Stream), frames)
@@ -169,9 +169,19 @@ func (w *Writer) submitDelete(
 	if err := stream.Validate(); err != nil {
 		return nil, err
 	}
-	ack := w.newAck()
+	ack := w.newRequestAck(ctx)
 	ack.write.AddDeletion(w.layouts.getLayout(stream), kind, interval, rand.Uint64())
 	return w.submitWrite(ctx, ack)
+}
+
+// Cancel stops all further attempts of a result of Write, DeleteInterval or DeleteStream
+// of w. What was already sent may be stored. Unless that is all of it, ack later fails.
+func (w *Writer) Cancel(ack *Ack) {
+	w.applyEvent(func() {
+		if !ack.isDone() {
+			w.queue.Cancel(time.Now(), &ack.write)
+		}
+	})
 }
 
 // Flush waits until every earlier write has completed, and returns nil if all of

@@ -67,6 +67,7 @@ func (c *writeConnection) runProtocol(ctx context.Context, target dialTarget) (e
 	if err != nil {
 		return err
 	}
+	c.conn.DiscardOutputOnClose() // A write that has failed must not arrive when a partition ends.
 	go c.sendRequests(ctx)
 	err = c.protocol.receiveMessages(c.conn)
 	return series.Errorf(series.CodeUnavailable, "connection to %s: %w", target.address, err)

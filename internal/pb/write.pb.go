@@ -76,7 +76,7 @@ func (x Mutation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Mutation_Kind.Descriptor instead.
 func (Mutation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{4, 0}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // WriteHello identifies the connection. The node first closes any connection
@@ -153,8 +153,10 @@ type WriteRequest struct {
 	Mutations    []*Mutation `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// Marks the first request after the client has read a refusal with `accepted_count`.
 	FollowsRefusal bool `protobuf:"varint,4,opt,name=follows_refusal,json=followsRefusal,proto3" json:"follows_refusal,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The mutations that belong to attempts, in order and without overlaps.
+	Attempts      []*AttemptSpan `protobuf:"bytes,5,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -215,6 +217,277 @@ func (x *WriteRequest) GetFollowsRefusal() bool {
 	return false
 }
 
+func (x *WriteRequest) GetAttempts() []*AttemptSpan {
+	if x != nil {
+		return x.Attempts
+	}
+	return nil
+}
+
+// AttemptSpan assigns the mutations with the indexes [start, end) to an attempt.
+type AttemptSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       *WriteAttempt          `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Start         uint32                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint32                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptSpan) Reset() {
+	*x = AttemptSpan{}
+	mi := &file_phasordb_v1_write_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptSpan) ProtoMessage() {}
+
+func (x *AttemptSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_write_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptSpan.ProtoReflect.Descriptor instead.
+func (*AttemptSpan) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AttemptSpan) GetAttempt() *WriteAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *AttemptSpan) GetStart() uint32 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *AttemptSpan) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+// WriteAttempt identifies one attempt of a request that its client may repeat
+// through another producer. The client sets it, and no producer changes it.
+type WriteAttempt struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request uint64                 `protobuf:"fixed64,1,opt,name=request,proto3" json:"request,omitempty"` // A random number, the same in all attempts.
+	Number  uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`    // Higher than in all earlier attempts.
+	// True if an earlier attempt may still be in progress. The owner then refuses lower numbers.
+	IsRetry bool `protobuf:"varint,3,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	// From any earlier AttemptRefusal. An owner refuses the ranges that it acquired
+	// after it, because a previous owner may have stored a later attempt.
+	Stamp         *OwnershipStamp `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteAttempt) Reset() {
+	*x = WriteAttempt{}
+	mi := &file_phasordb_v1_write_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteAttempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteAttempt) ProtoMessage() {}
+
+func (x *WriteAttempt) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_write_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteAttempt.ProtoReflect.Descriptor instead.
+func (*WriteAttempt) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WriteAttempt) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *WriteAttempt) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *WriteAttempt) GetIsRetry() bool {
+	if x != nil {
+		return x.IsRetry
+	}
+	return false
+}
+
+func (x *WriteAttempt) GetStamp() *OwnershipStamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+// OwnershipStamp names a state of the config store.
+type OwnershipStamp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Revision      int64                  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnershipStamp) Reset() {
+	*x = OwnershipStamp{}
+	mi := &file_phasordb_v1_write_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnershipStamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnershipStamp) ProtoMessage() {}
+
+func (x *OwnershipStamp) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_write_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnershipStamp.ProtoReflect.Descriptor instead.
+func (*OwnershipStamp) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OwnershipStamp) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *OwnershipStamp) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *OwnershipStamp) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// AttemptRefusal says which mutations of an attempt the owner will never accept.
+type AttemptRefusal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       *WriteAttempt          `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	StaleRanges   []uint32               `protobuf:"varint,2,rep,packed,name=stale_ranges,json=staleRanges,proto3" json:"stale_ranges,omitempty"` // Those that the owner acquired after the attempt's stamp.
+	MinNumber     uint64                 `protobuf:"varint,3,opt,name=min_number,json=minNumber,proto3" json:"min_number,omitempty"`              // The lowest number that the owner accepts for the request.
+	Stamp         *OwnershipStamp        `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`                                        // For the next attempt.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttemptRefusal) Reset() {
+	*x = AttemptRefusal{}
+	mi := &file_phasordb_v1_write_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttemptRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttemptRefusal) ProtoMessage() {}
+
+func (x *AttemptRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_write_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttemptRefusal.ProtoReflect.Descriptor instead.
+func (*AttemptRefusal) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AttemptRefusal) GetAttempt() *WriteAttempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *AttemptRefusal) GetStaleRanges() []uint32 {
+	if x != nil {
+		return x.StaleRanges
+	}
+	return nil
+}
+
+func (x *AttemptRefusal) GetMinNumber() uint64 {
+	if x != nil {
+		return x.MinNumber
+	}
+	return 0
+}
+
+func (x *AttemptRefusal) GetStamp() *OwnershipStamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
 // A Layout names an ordered list of streams once, so that mutations carry only
 // timestamps and values. Its scope is one connection, or one journal segment.
 type Layout struct {
@@ -227,7 +500,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[2]
+	mi := &file_phasordb_v1_write_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +512,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[2]
+	mi := &file_phasordb_v1_write_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +525,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{2}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Layout) GetId() uint64 {
@@ -280,7 +553,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[3]
+	mi := &file_phasordb_v1_write_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +565,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[3]
+	mi := &file_phasordb_v1_write_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +578,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{3}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Column) GetStream() *Stream {
@@ -350,7 +623,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[4]
+	mi := &file_phasordb_v1_write_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +635,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[4]
+	mi := &file_phasordb_v1_write_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +648,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{4}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mutation) GetKind() Mutation_Kind {
@@ -444,13 +717,15 @@ type WriteResponse struct {
 	AcceptedCount *uint64 `protobuf:"varint,4,opt,name=accepted_count,json=acceptedCount,proto3,oneof" json:"accepted_count,omitempty"`
 	// The time that the producer should leave between small requests. It rises with the node's active producers.
 	RequestIntervalMs uint32 `protobuf:"varint,5,opt,name=request_interval_ms,json=requestIntervalMs,proto3" json:"request_interval_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For the code "not_owner", if the refused mutation belongs to an attempt.
+	AttemptRefusal *AttemptRefusal `protobuf:"bytes,6,opt,name=attempt_refusal,json=attemptRefusal,proto3" json:"attempt_refusal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[5]
+	mi := &file_phasordb_v1_write_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +737,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[5]
+	mi := &file_phasordb_v1_write_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +750,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{5}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteResponse) GetDurableCount() uint64 {
@@ -513,6 +788,13 @@ func (x *WriteResponse) GetRequestIntervalMs() uint32 {
 	return 0
 }
 
+func (x *WriteResponse) GetAttemptRefusal() *AttemptRefusal {
+	if x != nil {
+		return x.AttemptRefusal
+	}
+	return nil
+}
+
 // The fields of a ChannelBatch take effect in their order. Only the side that has
 // dialed opens channels, and it never reuses an ID. Frames of an unknown channel are discarded.
 type ChannelBatch struct {
@@ -528,7 +810,7 @@ type ChannelBatch struct {
 
 func (x *ChannelBatch) Reset() {
 	*x = ChannelBatch{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[6]
+	mi := &file_phasordb_v1_write_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +822,7 @@ func (x *ChannelBatch) String() string {
 func (*ChannelBatch) ProtoMessage() {}
 
 func (x *ChannelBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[6]
+	mi := &file_phasordb_v1_write_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +835,7 @@ func (x *ChannelBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelBatch.ProtoReflect.Descriptor instead.
 func (*ChannelBatch) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{6}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChannelBatch) GetOpens() []*ChannelOpen {
@@ -599,7 +881,7 @@ type ChannelOpen struct {
 
 func (x *ChannelOpen) Reset() {
 	*x = ChannelOpen{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[7]
+	mi := &file_phasordb_v1_write_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +893,7 @@ func (x *ChannelOpen) String() string {
 func (*ChannelOpen) ProtoMessage() {}
 
 func (x *ChannelOpen) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[7]
+	mi := &file_phasordb_v1_write_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +906,7 @@ func (x *ChannelOpen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelOpen.ProtoReflect.Descriptor instead.
 func (*ChannelOpen) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChannelOpen) GetChannel() uint64 {
@@ -671,7 +953,7 @@ type ChannelCaller struct {
 
 func (x *ChannelCaller) Reset() {
 	*x = ChannelCaller{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[8]
+	mi := &file_phasordb_v1_write_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +965,7 @@ func (x *ChannelCaller) String() string {
 func (*ChannelCaller) ProtoMessage() {}
 
 func (x *ChannelCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[8]
+	mi := &file_phasordb_v1_write_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +978,7 @@ func (x *ChannelCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelCaller.ProtoReflect.Descriptor instead.
 func (*ChannelCaller) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChannelCaller) GetActor() string {
@@ -752,12 +1034,35 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12)\n" +
-	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\"\xc0\x01\n" +
+	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\"\xf6\x01\n" +
 	"\fWriteRequest\x12#\n" +
 	"\rreset_layouts\x18\x01 \x01(\bR\fresetLayouts\x12-\n" +
 	"\alayouts\x18\x02 \x03(\v2\x13.phasordb.v1.LayoutR\alayouts\x123\n" +
 	"\tmutations\x18\x03 \x03(\v2\x15.phasordb.v1.MutationR\tmutations\x12'\n" +
-	"\x0ffollows_refusal\x18\x04 \x01(\bR\x0efollowsRefusal\"G\n" +
+	"\x0ffollows_refusal\x18\x04 \x01(\bR\x0efollowsRefusal\x124\n" +
+	"\battempts\x18\x05 \x03(\v2\x18.phasordb.v1.AttemptSpanR\battempts\"j\n" +
+	"\vAttemptSpan\x123\n" +
+	"\aattempt\x18\x01 \x01(\v2\x19.phasordb.v1.WriteAttemptR\aattempt\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\rR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\rR\x03end\"\x8e\x01\n" +
+	"\fWriteAttempt\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\x06R\arequest\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
+	"\bis_retry\x18\x03 \x01(\bR\aisRetry\x121\n" +
+	"\x05stamp\x18\x04 \x01(\v2\x1b.phasordb.v1.OwnershipStampR\x05stamp\"k\n" +
+	"\x0eOwnershipStamp\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\xba\x01\n" +
+	"\x0eAttemptRefusal\x123\n" +
+	"\aattempt\x18\x01 \x01(\v2\x19.phasordb.v1.WriteAttemptR\aattempt\x12!\n" +
+	"\fstale_ranges\x18\x02 \x03(\rR\vstaleRanges\x12\x1d\n" +
+	"\n" +
+	"min_number\x18\x03 \x01(\x04R\tminNumber\x121\n" +
+	"\x05stamp\x18\x04 \x01(\v2\x1b.phasordb.v1.OwnershipStampR\x05stamp\"G\n" +
 	"\x06Layout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\acolumns\x18\x02 \x03(\v2\x13.phasordb.v1.ColumnR\acolumns\"a\n" +
@@ -779,13 +1084,14 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x14KIND_DELETE_INTERVAL\x10\x01\x12\x16\n" +
 	"\x12KIND_DELETE_STREAM\x10\x02\x12\x11\n" +
 	"\rKIND_DESCRIBE\x10\x03\x12\x14\n" +
-	"\x10KIND_UPDATE_TAGS\x10\x04\"\xf8\x01\n" +
+	"\x10KIND_UPDATE_TAGS\x10\x04\"\xbe\x02\n" +
 	"\rWriteResponse\x12#\n" +
 	"\rdurable_count\x18\x01 \x01(\x04R\fdurableCount\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.phasordb.v1.ErrorR\arefusal\x12%\n" +
 	"\x0erefused_ranges\x18\x03 \x03(\rR\rrefusedRanges\x12*\n" +
 	"\x0eaccepted_count\x18\x04 \x01(\x04H\x00R\racceptedCount\x88\x01\x01\x12.\n" +
-	"\x13request_interval_ms\x18\x05 \x01(\rR\x11requestIntervalMsB\x11\n" +
+	"\x13request_interval_ms\x18\x05 \x01(\rR\x11requestIntervalMs\x12D\n" +
+	"\x0fattempt_refusal\x18\x06 \x01(\v2\x1b.phasordb.v1.AttemptRefusalR\x0eattemptRefusalB\x11\n" +
 	"\x0f_accepted_count\"\x9b\x01\n" +
 	"\fChannelBatch\x12.\n" +
 	"\x05opens\x18\x01 \x03(\v2\x18.phasordb.v1.ChannelOpenR\x05opens\x12\x1a\n" +
@@ -819,38 +1125,48 @@ func file_phasordb_v1_write_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_phasordb_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_phasordb_v1_write_proto_goTypes = []any{
-	(Mutation_Kind)(0),    // 0: phasordb.v1.Mutation.Kind
-	(*WriteHello)(nil),    // 1: phasordb.v1.WriteHello
-	(*WriteRequest)(nil),  // 2: phasordb.v1.WriteRequest
-	(*Layout)(nil),        // 3: phasordb.v1.Layout
-	(*Column)(nil),        // 4: phasordb.v1.Column
-	(*Mutation)(nil),      // 5: phasordb.v1.Mutation
-	(*WriteResponse)(nil), // 6: phasordb.v1.WriteResponse
-	(*ChannelBatch)(nil),  // 7: phasordb.v1.ChannelBatch
-	(*ChannelOpen)(nil),   // 8: phasordb.v1.ChannelOpen
-	(*ChannelCaller)(nil), // 9: phasordb.v1.ChannelCaller
-	(*Stream)(nil),        // 10: phasordb.v1.Stream
-	(*Interval)(nil),      // 11: phasordb.v1.Interval
-	(*Error)(nil),         // 12: phasordb.v1.Error
+	(Mutation_Kind)(0),     // 0: phasordb.v1.Mutation.Kind
+	(*WriteHello)(nil),     // 1: phasordb.v1.WriteHello
+	(*WriteRequest)(nil),   // 2: phasordb.v1.WriteRequest
+	(*AttemptSpan)(nil),    // 3: phasordb.v1.AttemptSpan
+	(*WriteAttempt)(nil),   // 4: phasordb.v1.WriteAttempt
+	(*OwnershipStamp)(nil), // 5: phasordb.v1.OwnershipStamp
+	(*AttemptRefusal)(nil), // 6: phasordb.v1.AttemptRefusal
+	(*Layout)(nil),         // 7: phasordb.v1.Layout
+	(*Column)(nil),         // 8: phasordb.v1.Column
+	(*Mutation)(nil),       // 9: phasordb.v1.Mutation
+	(*WriteResponse)(nil),  // 10: phasordb.v1.WriteResponse
+	(*ChannelBatch)(nil),   // 11: phasordb.v1.ChannelBatch
+	(*ChannelOpen)(nil),    // 12: phasordb.v1.ChannelOpen
+	(*ChannelCaller)(nil),  // 13: phasordb.v1.ChannelCaller
+	(*Stream)(nil),         // 14: phasordb.v1.Stream
+	(*Interval)(nil),       // 15: phasordb.v1.Interval
+	(*Error)(nil),          // 16: phasordb.v1.Error
 }
 var file_phasordb_v1_write_proto_depIdxs = []int32{
-	3,  // 0: phasordb.v1.WriteRequest.layouts:type_name -> phasordb.v1.Layout
-	5,  // 1: phasordb.v1.WriteRequest.mutations:type_name -> phasordb.v1.Mutation
-	4,  // 2: phasordb.v1.Layout.columns:type_name -> phasordb.v1.Column
-	10, // 3: phasordb.v1.Column.stream:type_name -> phasordb.v1.Stream
-	0,  // 4: phasordb.v1.Mutation.kind:type_name -> phasordb.v1.Mutation.Kind
-	11, // 5: phasordb.v1.Mutation.interval:type_name -> phasordb.v1.Interval
-	10, // 6: phasordb.v1.Mutation.streams:type_name -> phasordb.v1.Stream
-	12, // 7: phasordb.v1.WriteResponse.refusal:type_name -> phasordb.v1.Error
-	8,  // 8: phasordb.v1.ChannelBatch.opens:type_name -> phasordb.v1.ChannelOpen
-	9,  // 9: phasordb.v1.ChannelOpen.caller:type_name -> phasordb.v1.ChannelCaller
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 0: phasordb.v1.WriteRequest.layouts:type_name -> phasordb.v1.Layout
+	9,  // 1: phasordb.v1.WriteRequest.mutations:type_name -> phasordb.v1.Mutation
+	3,  // 2: phasordb.v1.WriteRequest.attempts:type_name -> phasordb.v1.AttemptSpan
+	4,  // 3: phasordb.v1.AttemptSpan.attempt:type_name -> phasordb.v1.WriteAttempt
+	5,  // 4: phasordb.v1.WriteAttempt.stamp:type_name -> phasordb.v1.OwnershipStamp
+	4,  // 5: phasordb.v1.AttemptRefusal.attempt:type_name -> phasordb.v1.WriteAttempt
+	5,  // 6: phasordb.v1.AttemptRefusal.stamp:type_name -> phasordb.v1.OwnershipStamp
+	8,  // 7: phasordb.v1.Layout.columns:type_name -> phasordb.v1.Column
+	14, // 8: phasordb.v1.Column.stream:type_name -> phasordb.v1.Stream
+	0,  // 9: phasordb.v1.Mutation.kind:type_name -> phasordb.v1.Mutation.Kind
+	15, // 10: phasordb.v1.Mutation.interval:type_name -> phasordb.v1.Interval
+	14, // 11: phasordb.v1.Mutation.streams:type_name -> phasordb.v1.Stream
+	16, // 12: phasordb.v1.WriteResponse.refusal:type_name -> phasordb.v1.Error
+	6,  // 13: phasordb.v1.WriteResponse.attempt_refusal:type_name -> phasordb.v1.AttemptRefusal
+	12, // 14: phasordb.v1.ChannelBatch.opens:type_name -> phasordb.v1.ChannelOpen
+	13, // 15: phasordb.v1.ChannelOpen.caller:type_name -> phasordb.v1.ChannelCaller
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_write_proto_init() }
@@ -859,14 +1175,14 @@ func file_phasordb_v1_write_proto_init() {
 		return
 	}
 	file_phasordb_v1_common_proto_init()
-	file_phasordb_v1_write_proto_msgTypes[5].OneofWrappers = []any{}
+	file_phasordb_v1_write_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_write_proto_rawDesc), len(file_phasordb_v1_write_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

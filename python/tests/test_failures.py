@@ -4,6 +4,7 @@ import http.server
 import json
 import socket
 import threading
+import urllib.parse
 from collections.abc import Iterator
 
 import pyarrow as pa
@@ -20,6 +21,7 @@ class ScriptedServer(http.server.HTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.replies: list[str] = []
         self.request_bodies: list[bytes] = []
+        self.attempts: list[dict[str, str]] = []
 
 
 class ScriptedHandler(http.server.BaseHTTPRequestHandler):
@@ -27,6 +29,7 @@ class ScriptedHandler(http.server.BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         self.server.request_bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.attempts.append(dict(urllib.parse.parse_qsl(self.headers.get("Phasordb-Attempt", ""))))
         self.wfile.write(self.server.replies.pop(0).encode())
 
 
@@ -67,6 +70,32 @@ def test_write_may_be_stored_after_any_lost_reply(server: ScriptedServer, lost_r
     with pytest.raises(phasordb.PhasorDBError, match="forbidden") as failure:
         phasordb.Client(server.url).write_table(TABLE)
     assert failure.value.may_be_stored == (lost_reply_count > 0)
+
+
+def format_attempt_refusal(parameters: str) -> str:
+    body = json.dumps({"code": "unavailable", "message": "scripted", "retryable": True, "may_be_stored": True})
+    return format_reply(412, body).replace("\r\n", f"\r\nPhasordb-Attempt: {parameters}\r\n", 1)
+
+
+def test_retry_of_a_write_supersedes_the_abandoned_attempt(server: ScriptedServer) -> None:
+    success = format_reply(200, '{"point_count": 1}')
+    min_number = 2**63
+    server.replies = [format_attempt_refusal(f"stamp=s&ranges=r&number={min_number}"), "", success, success]
+    client = phasordb.Client(server.url)
+    assert [client.write_table(TABLE), client.write_table(TABLE)] == [1, 1]
+    refused, abandoned, retry, next_write = server.attempts
+    expected = {"request": refused["request"], "stamp": "s", "ranges": "r"}
+    assert abandoned == {**expected, "number": str(min_number), "retry": "0"}
+    assert retry == {**expected, "number": str(min_number + 1), "retry": "1"}
+    assert next_write["request"] != refused["request"]
+    assert (next_write["stamp"], next_write["retry"], next_write.get("ranges")) == ("s", "0", None)
+
+
+def test_stamp_is_renewed_without_retries_and_the_error_includes_the_stored_part(server: ScriptedServer) -> None:
+    server.replies = [format_attempt_refusal("stamp=s"), format_reply(429, format_error("overloaded", retryable=True))]
+    with pytest.raises(phasordb.PhasorDBError, match="overloaded") as failure:
+        phasordb.Client(server.url, retry_seconds=0).write_table(TABLE)
+    assert failure.value.may_be_stored
 
 
 def test_retryable_error_is_raised_after_retry_seconds(server: ScriptedServer) -> None:

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/fencing"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 )
 
@@ -57,12 +58,16 @@ type requestEntry struct {
 	shard    *shard
 	layoutID uint64
 	isJoined bool // It belongs to the mutation of the previous entry.
+	attempt  *fencing.Attempt
 }
 
 // TakeRequest fills the empty request with the next unsent mutations of s, which
 // then count as sent. It returns false if s can send nothing.
 func (q *Queue) TakeRequest(s *Session, request *Request) bool {
 	s.isSendScheduled = false
+	if s.link != nil {
+		q.discardCanceledParts(s.link)
+	}
 	if !q.canSend(s) {
 		return false
 	}
@@ -87,11 +92,12 @@ func (q *Queue) TakeRequest(s *Session, request *Request) bool {
 		blockBytes := p.estimateBlockBytes()
 		request.sizeBytes += blockBytes + mutationOverheadBytes
 		s.windowBytes -= blockBytes + partOverheadBytes
+		q.discardCanceledParts(l)
 	}
 	request.mutationCount = len(q.joiner.mutations)
 	q.joiner.reset()
 	for p := first; p != l.firstUnsent; p = p.next {
-		request.entries = append(request.entries, requestEntry{p.payload, p.shard, p.shard.layoutID, p.isJoined})
+		request.entries = append(request.entries, requestEntry{p.payload, p.shard, p.shard.layoutID, p.isJoined, p.write.Attempt})
 	}
 	s.recordRequest()
 	q.scheduleRequest(s)
@@ -130,6 +136,9 @@ func (r *Request) BuildMessage() *pb.WriteRequest {
 		mutation.Interval = entry.payload.interval
 		mutation.DeletionId = entry.payload.deletionID
 		mutation.Points = buildBlock(r.entries[start:end])
+		if entry.attempt != nil {
+			r.addToAttemptSpan(entry.attempt.Message)
+		}
 		r.message.Mutations = append(r.message.Mutations, mutation)
 	}
 	return &r.message

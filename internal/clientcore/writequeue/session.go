@@ -224,6 +224,9 @@ func (q *Queue) handleRefusal(now time.Time, l *link, response *pb.WriteResponse
 		if refusal.Code != series.CodeNotOwner {
 			s.windowBytes, s.fullAt, l.lastFailure = initialWindowBytes, now, refusal
 		}
+		if response.AttemptRefusal != nil {
+			q.discardRefusedParts(l, response.AttemptRefusal)
+		}
 	} else {
 		if !staysOpen && !refusal.MayBeStored {
 			q.resetSentParts(l, 0)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/fencing"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
@@ -20,6 +21,8 @@ const (
 type Write struct {
 	// Token identifies the write to the driver.
 	Token any
+	// Attempt may be nil. Set it before any call of an Add method.
+	Attempt *fencing.Attempt
 
 	// Submit takes over routing and parts.
 	routing *Routing
@@ -31,6 +34,8 @@ type Write struct {
 	submittedAt  time.Time
 	pendingCount int
 	mayBeStored  bool
+	isCanceled   bool
+	isRefused    bool // An owner has refused its Attempt.
 	failure      *series.Error
 }
 
@@ -68,6 +73,9 @@ func (w *Write) AddDeletion(layout *Layout, kind pb.Mutation_Kind, interval *pb.
 }
 
 func (w *Write) addPayload(s *shard, content *payload) {
+	if s.isOmitted(w.Attempt) {
+		return
+	}
 	content.shard, content.referenceCount = s, 1
 	w.blockBytes += int64(len(content.block))
 	w.parts.pushBack(&part{payload: content, shard: s, write: w})
@@ -75,10 +83,15 @@ func (w *Write) addPayload(s *shard, content *payload) {
 
 // Err returns nil if the write is durable, and otherwise a *series.Error. Call it after CompleteWrite.
 func (w *Write) Err() error {
-	if w.failure == nil {
+	var failure series.Error
+	switch {
+	case w.failure != nil:
+		failure = *w.failure
+	case w.isRefused:
+		failure = *series.AsError(fencing.ErrAttemptRefused)
+	default:
 		return nil
 	}
-	failure := *w.failure
 	failure.MayBeStored = w.mayBeStored
 	return &failure
 }

@@ -14,9 +14,11 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/gateway/export"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -49,6 +51,8 @@ type api struct {
 	// Nodes share their capacity among producers, so large requests have their own.
 	writer, bulkWriter *client.Writer
 	requestWriters     *semaphore.Weighted
+	// newestStamp is from the refusals of attempts. It is nil before the first one.
+	newestStamp atomic.Pointer[pb.OwnershipStamp]
 
 	writePool, queryPool, readAheadPool *budget.Pool
 	subscriptionPool                    *budget.Pool
@@ -71,10 +75,10 @@ func Register(mux *http.ServeMux, c *client.Client) {
 
 func (a *api) listRoutes() map[string]handlerFunc {
 	routes := map[string]handlerFunc{
-		"POST /v1/write":       a.handleWrite,
-		"DELETE /v1/points":    a.limitWriters(a.handleDeletePoints),
-		"DELETE /v1/streams":   a.limitWriters(a.handleDeleteStreams),
-		"PATCH /v1/streams":    a.limitWriters(a.handleUpdateTags),
+		"POST /v1/write":       a.fenceAttempts(a.handleWrite),
+		"DELETE /v1/points":    a.fenceAttempts(a.limitWriters(a.handleDeletePoints)),
+		"DELETE /v1/streams":   a.fenceAttempts(a.limitWriters(a.handleDeleteStreams)),
+		"PATCH /v1/streams":    a.fenceAttempts(a.limitWriters(a.handleUpdateTags)),
 		"GET /v1/audit":        a.handleReadAuditLog,
 		"GET /v1/subscribe":    a.handleSubscribe,
 		"POST /v1/subscribe":   a.handleSubscribe,
@@ -105,6 +109,11 @@ type handlerFunc func(http.ResponseWriter, *http.Request) error
 func (f handlerFunc) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	response.Header().Set("X-Content-Type-Options", "nosniff")
 	response.Header().Set("Cache-Control", "no-store")
+	// A request can wait in the socket of a paused process, while its client makes later ones through another.
+	if request.Method != http.MethodGet && transport.IsClientDisconnected(request.Context()) {
+		httpreply.WriteRequestError(response, request, series.Errorf(series.CodeUnavailable, "the client has closed its connection"))
+		return
+	}
 	err := f(response, request)
 	if err == nil {
 		return

@@ -16,6 +16,8 @@ paths:
     post:
       operationId: write
       summary: Store points, and create unknown streams
+      parameters:
+        - $ref: '#/components/parameters/attempt'
       requestBody:
         required: true
         content:
@@ -374,6 +376,7 @@ paths:
       operationId: deleteStreams
       summary: Delete streams with their points and metadata
       parameters:
+        - $ref: '#/components/parameters/attempt'
         - $ref: '#/components/parameters/stream'
         - $ref: '#/components/parameters/id'
       responses:
@@ -386,6 +389,7 @@ paths:
       operationId: updateTags
       summary: Set or remove tags of existing streams
       parameters:
+        - $ref: '#/components/parameters/attempt'
         - $ref: '#/components/parameters/stream'
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/prefix'
@@ -438,6 +442,7 @@ paths:
       operationId: deletePoints
       summary: Delete the points in an interval, both of whose bounds are required
       parameters:
+        - $ref: '#/components/parameters/attempt'
         - $ref: '#/components/parameters/stream'
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/start'
@@ -613,6 +618,14 @@ components:
       content:
         application/json: {schema: {$ref: '#/components/schemas/Error'}}
   parameters:
+    attempt:
+      name: Phasordb-Attempt
+      in: header
+      schema: {type: string}
+      example: request=7&number=2&retry=1&stamp=&ranges=
+      description: >-
+        Makes the cluster refuse the earlier attempts of a repeated request. A reply
+        with the status 412 has the same header, with parameters for the next attempt.
     stream:
       name: stream
       in: query

@@ -42,6 +42,7 @@ func (a *api) writeBody(response http.ResponseWriter, request *http.Request, par
 		return 0, err
 	}
 	meter := &writeMeter{lease: lease}
+	var writer *client.Writer
 	var ack *client.Ack
 	err = confineWork(ctx, len(body), func(ctx context.Context) error {
 		meter.ctx = ctx
@@ -52,24 +53,28 @@ func (a *api) writeBody(response http.ResponseWriter, request *http.Request, par
 		for _, run := range runs {
 			pointCount += len(run.Points.Times)
 		}
-		ack, err = a.submitRuns(ctx, runs, lease.SizeBytes())
+		writer = a.selectWriter(lease.SizeBytes())
+		ctx, cancel := context.WithTimeout(ctx, queueTimeout)
+		defer cancel()
+		ack, err = writer.Write(ctx, runs...)
 		return err
 	})
 	if err != nil {
 		return 0, err
 	}
 	lease.ShrinkTo(meter.streamBytes)
-	return pointCount, ack.Wait(ctx)
+	if err = ack.Wait(ctx); err != nil {
+		writer.Cancel(ack) // Otherwise the write could replace one that its client makes after the error.
+	}
+	return pointCount, err
 }
 
-// submitRuns keeps a request of few memoryBytes from queueing behind large ones.
-func (a *api) submitRuns(ctx context.Context, runs []client.Run, memoryBytes int64) (*client.Ack, error) {
-	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
-	defer cancel()
+// selectWriter keeps a request of few memoryBytes from queueing behind large ones.
+func (a *api) selectWriter(memoryBytes int64) *client.Writer {
 	if memoryBytes > writeMemory.SmallBytes {
-		return a.bulkWriter.Write(ctx, runs...)
+		return a.bulkWriter
 	}
-	return a.writer.Write(ctx, runs...)
+	return a.writer
 }
 
 // confineWork calls work, which processes sizeBytes. Above maxUnconfinedBytes, it

@@ -18,7 +18,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       allowInterrupts,
+		ConnContext:       newConnectionContext,
 		ConnState:         newConnectionLimiter(getConnectionLimit()).recordState,
 		Protocols:         new(http.Protocols),
 	}

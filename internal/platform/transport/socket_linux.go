@@ -47,6 +47,8 @@ type socket struct {
 	readBudget int
 	// deadline is the end of the current poll of the loop. It is zero on another goroutine.
 	deadline time.Time
+
+	discardsOutput atomic.Bool // See Conn.DiscardOutputOnClose.
 }
 
 // newSocket takes over conn if that is plain TCP, and otherwise returns nil.
@@ -146,6 +148,9 @@ func (s *socket) Close() error {
 		return nil
 	}
 	s.loop.removeSocket(descriptor)
+	if s.discardsOutput.Load() {
+		disableLinger(descriptor)
+	}
 	err := unix.Close(descriptor)
 	close(s.closed)
 	return err

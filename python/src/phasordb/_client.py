@@ -157,7 +157,7 @@ class Client:
 
     def _write_part(self, part: pa.Table) -> int:
         body = _write.encode_table(part)
-        reply = self._transport.send_request("POST", "/v1/write", body, "application/vnd.apache.arrow.stream")
+        reply = self._transport.send_write("/v1/write", body, "application/vnd.apache.arrow.stream")
         return int(json.loads(reply)["point_count"])
 
     def create_snapshot(self, name: str, **selection: Unpack[IntervalSelection]) -> Snapshot:

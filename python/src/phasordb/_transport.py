@@ -8,11 +8,12 @@ import ssl
 import time
 import urllib.request
 import warnings
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from http import HTTPStatus
 from os import PathLike
 from typing import TypeVar
 
+from ._attempts import ATTEMPT_HEADER, AttemptSequence
 from ._errors import PhasorDBError, parse_error, translate_network_errors
 
 FORM_TYPE = "application/x-www-form-urlencoded"
@@ -22,6 +23,8 @@ ARROW_END_MARKER = b"\xff\xff\xff\xff\0\0\0\0"
 ABORT_PREFIX = b"\nERROR: the result is incomplete: "
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 1.0
+# A write is repeated at once for this many outdated stamps in a row. The next one is a retryable error.
+MAX_STAMP_RENEWALS = 8
 # These statuses are retryable if a reply has no error document, as that of a proxy.
 RETRYABLE_STATUSES = {
     HTTPStatus.TOO_MANY_REQUESTS,
@@ -62,6 +65,16 @@ def report_warnings(reply: http.client.HTTPResponse) -> None:
         warnings.warn(f"{len(messages)} of {count} warnings of the query: {', '.join(messages)}", stacklevel=1)
 
 
+def require_success(reply: http.client.HTTPResponse) -> http.client.HTTPResponse:
+    """Return `reply` if its status is 200. Otherwise close it, and raise its error."""
+    if reply.status == HTTPStatus.OK:
+        return reply
+    with reply:
+        text = reply.read()
+    message = f"the status is {reply.status}, and the body starts with {text[:200]!r}"
+    raise parse_error(text) or PhasorDBError("http", message, reply.status in RETRYABLE_STATUSES, may_be_stored=True)
+
+
 class Transport:
     """The connection settings of a cluster. Each request has its own connection."""
 
@@ -80,6 +93,7 @@ class Transport:
             raise ValueError(f"url={urls!r}, but a token needs an https URL")
         self._urls = [url.rstrip("/") for url in urls]
         self._url_index = 0
+        self._stamp = ""  # From the last refusal of an attempt.
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._timeout_seconds = timeout_seconds
         self._retry_seconds = retry_seconds
@@ -113,18 +127,41 @@ class Transport:
             time.sleep(random.uniform(0.5, 1) * backoff_seconds)
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
 
+    def _open(self, method: str, url: str, body: bytes | None, headers: Mapping[str, str]) -> http.client.HTTPResponse:
+        request = urllib.request.Request(url, body, {**self._headers, **headers}, method=method)
+        reply: http.client.HTTPResponse = self._opener.open(request, timeout=self._timeout_seconds)
+        return reply
+
     def open_reply(self, method: str, url: str, body: bytes | None, content_type: str) -> http.client.HTTPResponse:
         """Send one request, and return a successful reply, which the caller must close."""
-        request = urllib.request.Request(url, body, {**self._headers, "Content-Type": content_type}, method=method)
-        reply: http.client.HTTPResponse = self._opener.open(request, timeout=self._timeout_seconds)
-        if reply.status == HTTPStatus.OK:
-            return reply
-        with reply:
-            text = reply.read()
-        message = f"the status is {reply.status}, and the body starts with {text[:200]!r}"
-        raise parse_error(text) or PhasorDBError(
-            "http", message, reply.status in RETRYABLE_STATUSES, may_be_stored=True
-        )
+        return require_success(self._open(method, url, body, {"Content-Type": content_type}))
+
+    def send_write(self, path: str, body: bytes, content_type: str) -> bytes:
+        """Call POST like send_request. Once this has returned, none of its attempts takes effect."""
+        attempts = AttemptSequence(self._stamp)
+
+        def open_attempt(url: str) -> http.client.HTTPResponse:
+            headers = {"Content-Type": content_type, ATTEMPT_HEADER: attempts.format_next_header()}
+            return self._open("POST", url + path, body, headers)
+
+        def read_reply(url: str) -> bytes:
+            refusals: list[PhasorDBError] = []
+            while True:
+                refusal_header = None
+                try:
+                    with translate_network_errors(), open_attempt(url) as reply:
+                        if refusal_header := reply.headers[ATTEMPT_HEADER]:
+                            attempts.apply_refusal(refusal_header)
+                            self._stamp = attempts.stamp
+                        return read_body(require_success(reply))
+                except PhasorDBError as error:
+                    if not refusal_header or len(refusals) == MAX_STAMP_RENEWALS:
+                        attempts.is_retry = True
+                        error.may_be_stored |= any(refusal.may_be_stored for refusal in refusals)
+                        raise
+                    refusals.append(error)
+
+        return self.run_with_retries(read_reply)
 
     def send_request(
         self,

@@ -13,6 +13,8 @@ import (
 // ownedRange is one epoch of a range on this node.
 type ownedRange struct {
 	cluster.RangeEpoch
+	// acquiredRevision is the config store revision of the transfer to this node.
+	acquiredRevision int64
 	// buffer stops being served only with the Sequencer's mutex held.
 	buffer *writebuffer.Range
 
@@ -35,7 +37,9 @@ func (s *Sequencer) ApplyChanges(changed []*cluster.Range, revision int64) {
 		if record.Owner == s.config.JournalID && s.ranges[record.Index] == nil {
 			key := cluster.RangeEpoch{Range: record.Index, Epoch: record.Epoch}
 			buffer := s.config.Buffers.Add(key)
-			s.ranges[record.Index] = &ownedRange{RangeEpoch: key, buffer: buffer, isDescribed: map[series.StreamID]bool{}}
+			s.ranges[record.Index] = &ownedRange{
+				RangeEpoch: key, acquiredRevision: record.Revision, buffer: buffer, isDescribed: map[series.StreamID]bool{},
+			}
 		}
 	}
 	s.revision = revision

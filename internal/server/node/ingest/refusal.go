@@ -48,6 +48,9 @@ func (s *session) recordRefusal(cause error) *pb.WriteResponse {
 	if notOwner, ok := errors.AsType[*notOwnerError](cause); ok {
 		response.RefusedRanges = notOwner.ranges
 	}
+	if refused, ok := errors.AsType[*attemptError](cause); ok {
+		response.AttemptRefusal = refused.refusal
+	}
 	refusedWrites.WithLabelValues(response.Refusal.Code).Inc()
 	s.onRefused(cause)
 	return response

@@ -26,7 +26,8 @@ var (
 	columnCost   = &messageCost{sizeBytes: 192, fields: []*messageCost{1: streamCost}}
 	layoutCost   = &messageCost{sizeBytes: 384, fields: []*messageCost{2: columnCost}}
 	mutationCost = &messageCost{sizeBytes: 256, fields: []*messageCost{5: streamCost}}
-	requestCost  = &messageCost{fields: []*messageCost{2: layoutCost, 3: mutationCost}}
+	attemptCost  = &messageCost{sizeBytes: 256}
+	requestCost  = &messageCost{fields: []*messageCost{2: layoutCost, 3: mutationCost, 5: attemptCost}}
 
 	batchEntryCost = &messageCost{sizeBytes: 64}
 	callerCost     = &messageCost{sizeBytes: 160, fields: []*messageCost{6: batchEntryCost}}

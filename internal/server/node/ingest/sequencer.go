@@ -56,6 +56,7 @@ type Sequencer struct {
 	pointCount    int64
 	recentRate    rateMeter
 	volumes       volumeTable
+	attempts      attemptTable
 }
 
 // source is the Sequencer's view of a session.
@@ -70,7 +71,7 @@ type source struct {
 
 // NewSequencer returns a sequencer without ranges.
 func NewSequencer(config SequencerConfig) *Sequencer {
-	s := &Sequencer{config: config, ranges: map[uint32]*ownedRange{}, version: 1}
+	s := &Sequencer{config: config, ranges: map[uint32]*ownedRange{}, version: 1, attempts: attemptTable{}}
 	s.recentRate.addSample(config.Scheduler.Now(), 0)
 	s.window = config.Admission.NewWindow(admission.WindowConfig{
 		MaxBytes:       protocol.MaxWindowBytes,
@@ -113,6 +114,9 @@ func (s *Sequencer) appendPortion(
 	}
 	for _, pending := range next.mutations {
 		if err := s.checkServed(pending.layout); err != nil {
+			return nil, err
+		}
+		if err := s.admitAttempt(pending); err != nil {
 			return nil, err
 		}
 	}

@@ -72,6 +72,7 @@ type pendingMutation struct {
 	pointCount int
 	sizeBytes  int64
 	decoded    record.DecodedSize
+	attempt    *pb.WriteAttempt // It may be nil.
 }
 
 // isSlow reports whether journaling the mutation can take too long for the event loop.
@@ -124,9 +125,10 @@ func (s *session) receiveRequest(ctx context.Context, request *pb.WriteRequest, 
 	if err == nil || !s.canResume {
 		return err
 	}
+	_, isAttemptRefused := errors.AsType[*attemptError](err)
 	if _, isFull := errors.AsType[*noSpaceError](err); isFull {
 		s.waitForAcknowledgements(ctx) // The producer may fail all that is unacknowledged.
-	} else if _, isNotOwner := errors.AsType[*notOwnerError](err); !isNotOwner {
+	} else if _, isNotOwner := errors.AsType[*notOwnerError](err); !isNotOwner && !isAttemptRefused {
 		return err
 	}
 	s.sendResumableRefusal(err)
@@ -164,6 +166,9 @@ func (s *session) addPending(ctx context.Context, request *pb.WriteRequest, mayB
 		return err
 	}
 	mutations, err := s.validateMutations(request.Mutations)
+	if err == nil {
+		err = assignAttempts(mutations, request.Attempts)
+	}
 	if err != nil {
 		return err
 	}
@@ -259,7 +264,7 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 			"mutation has %d bytes, limit is %d", sizeBytes, maxLayoutBytes)
 	}
 	decoded := record.MeasureMutation(received, len(layout.ids))
-	return pendingMutation{received, layout, pointCount, int64(sizeBytes), decoded}, nil
+	return pendingMutation{received, layout, pointCount, int64(sizeBytes), decoded, nil}, nil
 }
 
 // acknowledge makes committed mutations visible, and then reports them. It can run on the event loop.

@@ -1,0 +1,52 @@
+package writequeue
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/fencing"
+	"github.com/phasordb/phasordb/internal/storage/batch"
+	"github.com/phasordb/phasordb/series"
+)
+
+// submitAttempt writes value to each range, in one mutation for each.
+func (f *fixture) submitAttempt(attempt *fencing.Attempt, value float64) *Write {
+	write := MakeWrite(f.queue.GetRouting(), value)
+	write.Attempt = attempt
+	for rangeID := range f.routes {
+		write.AddFrames(f.newLayout(rangeID), batch.Frames{Times: []int64{1}, Values: []float64{value}, ColumnCount: 1})
+	}
+	f.submitWrite(&write)
+	return &write
+}
+
+func TestRefusalOfAnAttemptAffectsOnlyItsStaleRanges(t *testing.T) {
+	for _, hasOtherFailure := range []bool{false, true} {
+		f := newFixture(t, Config{}, 2)
+		attempt := &fencing.Attempt{Message: &pb.WriteAttempt{Request: 7, Number: 1}}
+		refused := f.submitAttempt(attempt, 10)
+		f.submitFrame(f.newLayout(0), 20)
+		c := f.completeHandshake("a")
+		spans := f.takeMessage(c).Attempts
+		require.Len(t, spans, 1)
+		require.Equal(t, []uint32{0, 2}, []uint32{spans[0].Start, spans[0].End})
+
+		f.deliverResponse(c, &pb.WriteResponse{
+			Refusal: pb.NewError(series.Errorf(series.CodeNotOwner, "refused")), AcceptedCount: new(uint64(0)),
+			AttemptRefusal: &pb.AttemptRefusal{Attempt: attempt.Message, StaleRanges: []uint32{0}},
+		})
+		f.requirePoints(c, point{1, 1, 10}, point{0, 1, 20})
+		require.False(t, f.isComplete[refused])
+		if hasOtherFailure {
+			f.queue.Abort(f.now, series.Errorf(series.CodeClosed, "closed"))
+			require.NotErrorIs(t, refused.Err(), fencing.ErrAttemptRefused, "range 1 is not durable, and not among the refused ranges")
+			continue
+		}
+		f.deliverResponse(c, &pb.WriteResponse{DurableCount: 2})
+		require.ErrorIs(t, refused.Err(), fencing.ErrAttemptRefused)
+		f.submitAttempt(&fencing.Attempt{Message: &pb.WriteAttempt{Request: 7, Number: 2}, Ranges: &attempt.RefusedRanges}, 10)
+		f.requirePoints(c, point{0, 1, 10})
+	}
+}

@@ -1,0 +1,107 @@
+package httpapi
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/gateway/export"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/fencing"
+	"github.com/phasordb/phasordb/internal/platform/httpreply"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// attemptHeader has the form of a URL query. docs/http-api.md describes its parameters.
+	attemptHeader = "Phasordb-Attempt"
+	stampFormat   = "%x-%x-%x"
+)
+
+// fenceAttempts passes the attempt of a request to the owners. handler must return
+// fencing.ErrAttemptRefused only after all of its mutations are durable or refused.
+func (a *api) fenceAttempts(handler handlerFunc) handlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) error {
+		header := request.Header.Get(attemptHeader)
+		if header == "" {
+			return handler(response, request)
+		}
+		attempt, err := parseAttempt(header)
+		if err != nil {
+			return series.Errorf(series.CodeInvalid, "parse the header %s: %v", attemptHeader, err)
+		}
+		// The owners would refuse it, which delays the other requests of the Writer by a round trip.
+		if stamp := a.newestStamp.Load(); attempt.Message.Stamp == nil && stamp != nil {
+			discardBody(response, request)
+			writeAttemptRefusal(response, fencing.ErrAttemptRefused, url.Values{"stamp": {formatStamp(stamp)}})
+			return nil
+		}
+		err = handler(response, request.WithContext(fencing.WithAttempt(request.Context(), attempt)))
+		if !errors.Is(err, fencing.ErrAttemptRefused) {
+			return err
+		}
+		// A lost race stores an older stamp, which costs only another refusal.
+		a.newestStamp.Store(fencing.SelectNewerStamp(a.newestStamp.Load(), attempt.NextStamp))
+		writeAttemptRefusal(response, err, url.Values{
+			"stamp": {formatStamp(attempt.NextStamp)}, "ranges": {hex.EncodeToString(attempt.RefusedRanges[:])},
+			"number": {strconv.FormatUint(attempt.MinNumber, 10)},
+		})
+		return nil
+	}
+}
+
+// discardBody precedes an early reply, because many clients read no reply until they have sent the body.
+func discardBody(response http.ResponseWriter, request *http.Request) {
+	_ = http.NewResponseController(response).SetReadDeadline(time.Now().Add(receiveTimeout))
+	_, _ = io.CopyN(io.Discard, request.Body, maxBodyBytes+1)
+}
+
+func writeAttemptRefusal(response http.ResponseWriter, cause error, parameters url.Values) {
+	response.Header().Set(attemptHeader, parameters.Encode())
+	httpreply.WriteJSON(response, http.StatusPreconditionFailed, httpreply.NewErrorDocument(cause))
+}
+
+func formatStamp(stamp *pb.OwnershipStamp) string {
+	return fmt.Sprintf(stampFormat, stamp.GetClusterId(), stamp.GetGeneration(), stamp.GetRevision())
+}
+
+func parseAttempt(header string) (*fencing.Attempt, error) {
+	parameters, err := url.ParseQuery(header)
+	if err != nil {
+		return nil, err
+	}
+	if err := export.CheckParameters(parameters, []string{"request", "number", "retry", "stamp", "ranges"}); err != nil {
+		return nil, err
+	}
+	message := new(pb.WriteAttempt)
+	if message.Request, err = strconv.ParseUint(parameters.Get("request"), 10, 64); err != nil {
+		return nil, fmt.Errorf("request: %w", err)
+	}
+	if message.Number, err = strconv.ParseUint(parameters.Get("number"), 10, 64); err != nil {
+		return nil, fmt.Errorf("number: %w", err)
+	}
+	if message.IsRetry, err = strconv.ParseBool(parameters.Get("retry")); err != nil {
+		return nil, fmt.Errorf("retry: %w", err)
+	}
+	if text := parameters.Get("stamp"); text != "" {
+		stamp := new(pb.OwnershipStamp)
+		if _, err := fmt.Sscanf(text, stampFormat, &stamp.ClusterId, &stamp.Generation, &stamp.Revision); err != nil || formatStamp(stamp) != text {
+			return nil, fmt.Errorf("stamp=%.64q, expected the value of a reply", text)
+		}
+		message.Stamp = stamp
+	}
+	attempt := &fencing.Attempt{Message: message}
+	if text := parameters.Get("ranges"); text != "" {
+		bitmap, err := hex.DecodeString(text)
+		if err != nil || len(bitmap) != len(fencing.RangeSet{}) {
+			return nil, fmt.Errorf("ranges=%.64q, expected the value of a reply", text)
+		}
+		attempt.Ranges = (*fencing.RangeSet)(bitmap)
+	}
+	return attempt, nil
+}

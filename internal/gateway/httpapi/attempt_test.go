@@ -1,0 +1,189 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/series"
+)
+
+// fencedRequest is the client's side of the attempts of the request "METHOD PATH".
+type fencedRequest struct {
+	server     *testServer
+	line, body string
+	parameters url.Values // Of the next attempt.
+}
+
+func (s *testServer) newFencedRequest(id int, stamp, line, body string) *fencedRequest {
+	return &fencedRequest{s, line, body, url.Values{"request": {strconv.Itoa(id)}, "number": {"1"}, "retry": {"0"}, "stamp": {stamp}}}
+}
+
+func (r *fencedRequest) sendAttempt(t *testing.T, header string) (status int, refusal url.Values) {
+	t.Helper()
+	method, path, _ := strings.Cut(r.line, " ")
+	request, err := http.NewRequestWithContext(t.Context(), method, r.server.url+path, strings.NewReader(r.body))
+	require.NoError(t, err)
+	request.Header.Set(attemptHeader, header)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	refusal, err = url.ParseQuery(response.Header.Get(attemptHeader))
+	require.NoError(t, err)
+	return response.StatusCode, refusal
+}
+
+func (r *fencedRequest) advanceAttempt(refusal url.Values) {
+	number, _ := strconv.Atoi(r.parameters.Get("number"))
+	minNumber, _ := strconv.Atoi(refusal.Get("number"))
+	maps.Copy(r.parameters, refusal)
+	r.parameters.Set("number", strconv.Itoa(max(number+1, minNumber)))
+}
+
+// abandonAttempt returns the header of an attempt that has not arrived yet.
+func (r *fencedRequest) abandonAttempt() string {
+	header := r.parameters.Encode()
+	r.advanceAttempt(url.Values{"retry": {"1"}})
+	return header
+}
+
+// sendUntilStored returns the stamp of the successful attempt.
+func (r *fencedRequest) sendUntilStored(t *testing.T) string {
+	t.Helper()
+	for range 100 {
+		status, refusal := r.sendAttempt(t, r.parameters.Encode())
+		if status == http.StatusOK {
+			return r.parameters.Get("stamp")
+		}
+		require.Equal(t, http.StatusPreconditionFailed, status)
+		r.advanceAttempt(refusal)
+	}
+	require.FailNow(t, "every attempt was refused", r.line)
+	return ""
+}
+
+func formatPointWrite(name string, value int) string {
+	return fmt.Sprintf(`{"streams":[{"name":%q,"times":[1],"values":[%d]}]}`, name, value)
+}
+
+func TestAbandonedRequests(t *testing.T) {
+	server := startTestServer(t, localcluster.Config{NodeCount: 3})
+	t.Run("SharedTableEntry", func(t *testing.T) { testRequestsThatShareATableEntrySucceed(t, server) })
+	t.Run("InvalidHeader", func(t *testing.T) { testInvalidAttemptHeaderIsRefused(t, server) })
+	t.Run("EndedRequest", func(t *testing.T) { testWriteOfAnEndedRequestIsNotSent(t, server) })
+	t.Run("ClosedConnection", func(t *testing.T) { testPausedNodeIgnoresTheRequestsOfClosedConnections(t, server) })
+	t.Run("LateAttempts", func(t *testing.T) { testLateAttemptsAreRefusedAlsoByTheNextOwner(t, server) })
+}
+
+func testLateAttemptsAreRefusedAlsoByTheNextOwner(t *testing.T, s *testServer) {
+	stamp := s.newFencedRequest(1, "", "POST /v1/write", formatPointWrite("late", 0)).sendUntilStored(t)
+	requests := []*fencedRequest{
+		s.newFencedRequest(2, stamp, "POST /v1/write", formatPointWrite("late", 1)),
+		s.newFencedRequest(3, stamp, "PATCH /v1/streams?stream=late", `{"tags":{"unit":"A"}}`),
+		s.newFencedRequest(4, stamp, "DELETE /v1/points?stream=late&start=0&end=2&time_unit=ns", ""),
+		s.newFencedRequest(5, stamp, "DELETE /v1/streams?stream=late", ""),
+	}
+	var abandoned []string
+	for _, request := range requests {
+		abandoned = append(abandoned, request.abandonAttempt())
+		request.sendUntilStored(t)
+	}
+	s.expectReply(t, "POST /v1/write", formatPointWrite("late", 2), `{"point_count":1}`)
+	id := series.Named("late").ID
+	deliverAbandonedAttempts := func() {
+		for index, request := range requests {
+			status, _ := request.sendAttempt(t, abandoned[index])
+			require.Equal(t, http.StatusPreconditionFailed, status, request.line)
+		}
+		s.expectReply(t, "GET /v1/raw?stream=late", "", `{"times":[1],"values":[2]}`)
+		streams, err := s.client.Describe(t.Context(), []series.StreamID{id})
+		require.NoError(t, err)
+		require.Empty(t, streams[0].Tags)
+	}
+	deliverAbandonedAttempts()
+	s.cluster.Apply(s.cluster.Kill, s.client.OwnerOf(id).Node)
+	deliverAbandonedAttempts()
+
+	s.newFencedRequest(6, stamp, "POST /v1/write", formatPointWrite("late", 3)).sendUntilStored(t)
+	s.expectReply(t, "GET /v1/raw?stream=late", "", `{"times":[1],"values":[3]}`)
+}
+
+func testRequestsThatShareATableEntrySucceed(t *testing.T, s *testServer) {
+	first := s.newFencedRequest(100, "", "POST /v1/write", formatPointWrite("shared", 1))
+	first.advanceAttempt(url.Values{"retry": {"1"}, "number": {"1000000"}})
+	stamp := first.sendUntilStored(t)
+	s.newFencedRequest(100+1<<16, stamp, "POST /v1/write", formatPointWrite("shared", 2)).sendUntilStored(t)
+	s.expectReply(t, "GET /v1/raw?stream=shared", "", `{"times":[1],"values":[2]}`)
+}
+
+func testInvalidAttemptHeaderIsRefused(t *testing.T, s *testServer) {
+	request := s.newFencedRequest(0, "", "POST /v1/write", formatPointWrite("invalid", 1))
+	const valid = "request=1&number=1&retry=0"
+	for _, header := range []string{"request=1&number=1", "number=1&retry=0", valid + "&stamp=1-2", valid + "&ranges=00", valid + "&other=1", "%"} {
+		status, _ := request.sendAttempt(t, header)
+		require.Equal(t, http.StatusBadRequest, status, header)
+	}
+}
+
+func testWriteOfAnEndedRequestIsNotSent(t *testing.T, s *testServer) {
+	var dialMutex sync.Mutex
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialMutex.Lock()
+		defer dialMutex.Unlock()
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	connection, err := client.Connect(t.Context(), "http://"+s.client.Owners()[0].Address, client.Options{DialContext: dial})
+	require.NoError(t, err)
+	defer connection.Close()
+	mux := http.NewServeMux()
+	Register(mux, connection)
+	sendWrite := func(ctx context.Context, body string) int {
+		response := httptest.NewRecorder()
+		mux.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/write", strings.NewReader(body)))
+		return response.Code
+	}
+
+	dialMutex.Lock()
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	status := sendWrite(ctx, formatPointWrite("ended", 1))
+	dialMutex.Unlock()
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	// This write follows the first in the same queue.
+	require.Equal(t, http.StatusOK, sendWrite(t.Context(), `{"streams":[{"name":"ended","times":[2],"values":[2]}]}`))
+	s.expectReply(t, "GET /v1/raw?stream=ended", "", `{"times":[2],"values":[2]}`)
+}
+
+func testPausedNodeIgnoresTheRequestsOfClosedConnections(t *testing.T, s *testServer) {
+	paused := s.client.Owners()[0]
+	gateway := *s
+	gateway.url = "http://" + paused.Address
+	const correction = `{"streams":[{"name":"closed","times":[2],"values":[2]}]}`
+	gateway.expectReply(t, "POST /v1/write", correction, `{"point_count":1}`)
+	s.cluster.Apply(s.cluster.Pause, paused.Node)
+	for range 20 {
+		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", paused.Address)
+		require.NoError(t, err)
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, gateway.url+"/v1/write", strings.NewReader(formatPointWrite("closed", 1)))
+		require.NoError(t, request.Write(conn))
+		require.NoError(t, conn.Close())
+	}
+	s.cluster.Apply(s.cluster.Resume, paused.Node)
+	for range 3 {
+		gateway.expectReply(t, "POST /v1/write", correction, `{"point_count":1}`)
+	}
+	s.expectReply(t, "GET /v1/raw?stream=closed", "", `{"times":[2],"values":[2]}`)
+}
