@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 )
 
 // Format is the FORMAT word of a station.
@@ -28,6 +29,18 @@ type Config struct {
 	DataRate int16
 }
 
+// FramePeriod returns the time between two data frames, or 0 if the rate is unknown. c may be nil.
+func (c *Config) FramePeriod() time.Duration {
+	switch {
+	case c == nil:
+		return 0
+	case c.DataRate > 0:
+		return time.Second / time.Duration(c.DataRate)
+	default:
+		return -time.Second * time.Duration(c.DataRate)
+	}
+}
+
 // Station is one PMU of a data stream. A concentrator sends several.
 type Station struct {
 	Name             string
@@ -40,6 +53,8 @@ type Station struct {
 	Digitals [][16]string
 	// Latitude and Longitude are in degrees, and are not finite if unknown.
 	Latitude, Longitude float32
+	// ChangeCount is CFGCNT, which a device increments at each change.
+	ChangeCount uint16
 }
 
 // Phasor describes one phasor channel.
@@ -157,7 +172,7 @@ func (r *fieldReader) readStation(frameType FrameType) Station {
 		r.readBytes(4 + 1 + 4 + 4) // PMU_ELEV, SVC_CLASS, WINDOW, GRP_DLY
 	}
 	station.NominalFrequency = 60 - 10*float64(r.readUint16()&1)
-	r.readUint16() // CFGCNT
+	station.ChangeCount = r.readUint16()
 	return station
 }
 
@@ -197,6 +212,24 @@ const (
 	unfragmented = 0
 	lastFragment = 0xFFFF
 )
+
+// EncodeConfigFrames returns the frames that carry body, which is an argument of ParseConfig.
+func EncodeConfigFrames(frameType FrameType, idCode uint16, body []byte) (frames []byte) {
+	if frameType != TypeConfig3 {
+		return Frame{Type: frameType, Version: 1, IDCode: idCode, Body: body}.AppendTo(nil)
+	}
+	const fragmentBytes = MaxFrameBytes - headerBytes - checksumBytes - 2
+	for index := uint16(1); len(body) > 0; index++ {
+		fragment := body[:min(len(body), fragmentBytes)]
+		if body = body[len(fragment):]; len(body) == 0 && index == 1 {
+			index = unfragmented
+		} else if len(body) == 0 {
+			index = lastFragment
+		}
+		frames = Frame{Type: frameType, Version: 2, IDCode: idCode, Body: append(binary.BigEndian.AppendUint16(nil, index), fragment...)}.AppendTo(frames)
+	}
+	return frames
+}
 
 // maxConfigBytes bounds a reassembled CFG-3 frame.
 const maxConfigBytes = 16 << 20

@@ -36,15 +36,17 @@ func (s *Station) countDataBytes() int {
 		len(s.Analogs)*getWidth(FormatFloatAnalogs) + 2*len(s.Digitals)
 }
 
-// AppendChangeFlags appends, for each station, whether a data frame announces a
-// configuration change. The size of body must be c.DataBytes().
-func (c *Config) AppendChangeFlags(flags []bool, body []byte) []bool {
-	for index := range c.Stations {
-		flags = append(flags, binary.BigEndian.Uint16(body)&statusConfigChange != 0)
-		body = body[c.Stations[index].countDataBytes():]
+// ListStatusOffsets returns the offset of each station's STAT word in the body of a data frame.
+func (c *Config) ListStatusOffsets() []int {
+	offsets := make([]int, len(c.Stations))
+	for index := 1; index < len(offsets); index++ {
+		offsets[index] = offsets[index-1] + c.Stations[index-1].countDataBytes()
 	}
-	return flags
+	return offsets
 }
+
+// HasChangeFlag reports whether the STAT word at the start of data has the configuration change bit.
+func HasChangeFlag(data []byte) bool { return binary.BigEndian.Uint16(data)&statusConfigChange != 0 }
 
 // AppendValues appends the values of a data frame, whose body must have the size
 // c.DataBytes(). For each station they are: STAT; the magnitude and the angle in

@@ -91,7 +91,7 @@ func FuzzStream(f *testing.F) {
 			for _, station := range config.Stations {
 				expected += 3 + 2*len(station.Phasors) + len(station.Analogs) + len(station.Digitals)
 			}
-			if actual := len(config.AppendValues(nil, body)); actual != expected || len(config.AppendChangeFlags(nil, body)) != len(config.Stations) {
+			if actual := len(config.AppendValues(nil, body)); actual != expected || len(config.ListStatusOffsets()) != len(config.Stations) {
 				t.Fatalf("a data frame has %d values, expected %d", actual, expected)
 			}
 			new(c37118.Clock).ConvertTime(c37118.Frame{}, config.TimeBase)

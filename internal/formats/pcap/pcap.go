@@ -49,6 +49,9 @@ type Flow struct {
 // FormatSender returns the IP address of the sender.
 func (f Flow) FormatSender() string { return f.hosts.Src().String() }
 
+// IsTCP reports whether the flow is a TCP stream, and not UDP datagrams.
+func (f Flow) IsTCP() bool { return f.connectionNumber != 0 }
+
 // Handler receives the next part of a flow. The payload is valid only during the call.
 type Handler func(flow Flow, payload []byte)
 

@@ -20,6 +20,9 @@ import (
 // captureBatchBytes is the size of the frames of one batch.
 const captureBatchBytes = 1 << 20
 
+// maxCaptureHeldBytes limits the frames that wait for a configuration beyond maxHoldDuration.
+const maxCaptureHeldBytes = 64 << 20
+
 // CaptureOptions selects and names the device of a capture.
 type CaptureOptions struct {
 	// Prefix is the name of the device, which importer.Store adds to the runs. If it is empty,
@@ -39,6 +42,7 @@ type CaptureReader struct {
 	receiver     *receiver // Nil until the first frame of the device.
 	sender       string    // The address of the device in a packet capture.
 	otherIDCodes map[uint16]bool
+	copies       copyFilter
 	pendingBytes int
 	err          error // io.EOF after the last frame.
 
@@ -63,16 +67,26 @@ func NewCaptureReader(ctx context.Context, input *bufio.Reader, catalog Catalog,
 }
 
 // receiveFrame reports whether frame belongs to the selected device.
-func (r *CaptureReader) receiveFrame(sender string, frame c37118.Frame) bool {
+func (r *CaptureReader) receiveFrame(flow *captureFlow, frame c37118.Frame) bool {
 	isConfig := frame.Type == c37118.TypeConfig2 || frame.Type == c37118.TypeConfig3
-	if !isConfig && frame.Type != c37118.TypeData || !r.selectDevice(sender, frame.IDCode) {
+	if !isConfig && frame.Type != c37118.TypeData || !r.selectDevice(flow.sender, frame.IDCode) {
 		return false
 	}
 	if isConfig && r.receiver.config == nil { // The first configuration decides which type names the channels.
 		r.receiver.device.ConfigFrame = map[c37118.FrameType]int{c37118.TypeConfig2: 2, c37118.TypeConfig3: 3}[frame.Type]
 	}
+	if r.copies.isCopy(flow, frame) && (!isConfig || r.receiver.config != nil) {
+		return true
+	}
+	now := r.receiver.lastDataAt // The timestamp of a configuration frame can come from another clock.
+	if !isConfig {
+		now = time.Unix(int64(frame.Seconds), 0)
+	}
+	if flow.isUDP {
+		r.receiver.matcher.reorderWindow = udpReorderWindow
+	}
 	r.pendingBytes += len(frame.Body)
-	r.receiver.receiveFrame(frame, time.Unix(int64(frame.Seconds), 0))
+	r.receiver.receiveFrame(frame, now)
 	return true
 }
 
@@ -85,6 +99,7 @@ func (r *CaptureReader) selectDevice(sender string, idCode uint16) bool {
 	case r.receiver == nil:
 		device := Device{Name: cmp.Or(r.options.Prefix, fmt.Sprint("pmu-", idCode)), IDCode: idCode}
 		r.receiver, r.sender = newReceiver(device, slog.New(slog.DiscardHandler), &deviceCounters{}), sender
+		r.receiver.checksGaps, r.receiver.matcher.isRecording = true, true
 	case idCode != r.receiver.device.IDCode:
 		r.err = fmt.Errorf("the capture has devices with the IDCODEs %d and %d; import each with --id-code and its own --prefix",
 			r.receiver.device.IDCode, idCode)
@@ -111,10 +126,12 @@ func (r *CaptureReader) Read() (importer.Batch, error) {
 	if r.err != nil && !errors.Is(r.err, io.EOF) {
 		return importer.Batch{}, r.err
 	}
-	var now time.Time // Frames wait for the first configuration without a timeout.
-	if r.receiver.config != nil {
-		now = r.receiver.lastDataAt
+	now := r.receiver.lastDataAt
+	heldBytes, heldSince := r.receiver.getHeldUsage(now)
+	if isFinal || r.receiver.config != nil && r.receiver.matcher.needsConfig() && heldBytes > maxCaptureHeldBytes && now.Sub(heldSince).Abs() > maxHoldDuration {
+		r.receiver.matcher.finishRecording()
 	}
+	r.receiver.takeUndecodedFrames() // The file keeps them.
 	return r.decodeBatches(r.receiver.takeBatches(now, isFinal))
 }
 

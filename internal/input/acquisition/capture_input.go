@@ -31,8 +31,8 @@ func IsCapture(head []byte) bool {
 type captureInput struct {
 	// readFrames passes the next frames to handleFrame, or returns io.EOF.
 	readFrames func() error
-	// handleFrame reports whether the frame is imported. sender is empty unless the input is a packet capture.
-	handleFrame func(sender string, frame c37118.Frame) bool
+	// handleFrame reports whether the frame is imported.
+	handleFrame func(flow *captureFlow, frame c37118.Frame) bool
 	flows       map[pcap.Flow]*captureFlow
 	packets     *pcap.Reader // Nil unless the input is a packet capture.
 	isTruncated bool
@@ -40,13 +40,14 @@ type captureInput struct {
 
 // captureFlow is a byte stream that may consist of frames.
 type captureFlow struct {
-	sender                string
+	sender                string // Empty unless the input is a packet capture.
+	isUDP                 bool
 	splitter              c37118.Splitter
 	discardedBytes        int
 	hasFrames, isImported bool
 }
 
-func newCaptureInput(input *bufio.Reader, handleFrame func(string, c37118.Frame) bool) (*captureInput, error) {
+func newCaptureInput(input *bufio.Reader, handleFrame func(*captureFlow, c37118.Frame) bool) (*captureInput, error) {
 	c := &captureInput{handleFrame: handleFrame, flows: map[pcap.Flow]*captureFlow{}}
 	if head, _ := input.Peek(pcap.SignatureBytes); !pcap.IsCapture(head) {
 		flow, buffer := &captureFlow{}, make([]byte, c37118.MaxFrameBytes)
@@ -77,7 +78,7 @@ func (c *captureInput) receivePayload(key pcap.Flow, payload []byte) {
 		if !c37118.HasSyncWord(payload) {
 			return
 		}
-		flow = &captureFlow{sender: key.FormatSender()}
+		flow = &captureFlow{sender: key.FormatSender(), isUDP: !key.IsTCP()}
 		c.flows[key] = flow
 	}
 	if c.pushBytes(flow, payload); !flow.hasFrames && flow.discardedBytes > 0 {
@@ -88,7 +89,7 @@ func (c *captureInput) receivePayload(key pcap.Flow, payload []byte) {
 func (c *captureInput) pushBytes(flow *captureFlow, data []byte) {
 	flow.discardedBytes += flow.splitter.Push(data, func(frame c37118.Frame) {
 		flow.hasFrames = true
-		flow.isImported = c.handleFrame(flow.sender, frame) || flow.isImported
+		flow.isImported = c.handleFrame(flow, frame) || flow.isImported
 	})
 }
 

@@ -2,8 +2,8 @@
 //
 // Devices do not resend, so reception never waits for the cluster. Invariant: a
 // received frame is acknowledged by the cluster, or is in the queue (in memory and
-// a mirror file, and after about a second in a synced spool file), or is counted
-// and logged as lost.
+// a mirror file, and after about a second in a synced spool file), or waits for its
+// configuration, or is counted and logged as undecoded or lost.
 package acquisition
 
 import (
@@ -72,6 +72,7 @@ func New(options Options) (*Collector, error) {
 	}
 	for _, device := range options.Devices {
 		r := newReceiver(device, options.Logger.With("device", device.Name), &deviceCounters{})
+		r.checksGaps = true
 		c.receivers = append(c.receivers, r)
 		if device.Listen == "" {
 			continue
@@ -104,17 +105,19 @@ func (c *Collector) closeListeners() {
 func (c *Collector) Run(ctx context.Context) error {
 	logger := c.options.Logger
 	logger.Info("collecting", "devices", len(c.receivers), "spool_bytes", c.queue.getUsage().spoolBytes)
+	c.loadHeldFrames()
 	deliveryCtx, stopDelivery := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopDelivery()
 	var delivery, sessions, listeners sync.WaitGroup
-	s := &sender{queue: c.queue, destination: c.options.Destination, stations: c.stations, logger: logger, sources: map[string]openSource{}}
-	delivery.Go(func() { s.sendEntries(deliveryCtx) })
+	delivery.Go(func() { c.newSender().sendEntries(deliveryCtx) })
 	delivery.Go(func() { c.removeAcknowledged(deliveryCtx) })
 	delivery.Go(func() { c.spoolBacklog(deliveryCtx) })
 	delivery.Go(func() { c.saveUsedTimes(deliveryCtx) })
+	delivery.Go(func() { c.saveUndecodedFrames(deliveryCtx) })
 	m, hasBatch := &mirror{queue: c.queue}, task.NewSignal()
 	delivery.Go(func() { c.mirrorBatches(deliveryCtx, m, hasBatch) })
 	delivery.Go(func() { task.System.Repeat(deliveryCtx, time.Second, func() { c.logCounters(reportInterval) }) })
+	delivery.Go(func() { task.System.Repeat(deliveryCtx, time.Second, func() { c.limitHeldFrames(time.Now()) }) })
 	for _, r := range c.receivers {
 		r.startSession(time.Now()) // Before the listeners, because it invalidates a configuration that has arrived.
 		sessions.Go(func() { c.runSessions(ctx, r) })
@@ -140,7 +143,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	}
 	stopDelivery()
 	delivery.Wait()
-	err := errors.Join(c.queue.spoolEntries(time.Now()), m.close(), c.options.Spool.SyncDirectory())
+	err := errors.Join(c.queue.spoolEntries(time.Now()), c.saveHeldFrames(), m.close(), c.options.Spool.SyncDirectory())
 	c.logCounters(0)
 	usage := c.queue.getUsage()
 	logger.Info("stopped", "acknowledged_points", usage.acknowledgedPoints, "spool_bytes", usage.spoolBytes)
@@ -148,6 +151,10 @@ func (c *Collector) Run(ctx context.Context) error {
 		return fmt.Errorf("spool the last %d bytes of unacknowledged frames, which may be lost: %w", usage.memoryBytes, err)
 	}
 	return nil
+}
+
+func (c *Collector) newSender() *sender {
+	return &sender{queue: c.queue, destination: c.options.Destination, stations: c.stations, logger: c.options.Logger, sources: map[string]openSource{}}
 }
 
 // computeDelayUntilBatch returns the time until the next instant that precedes a batch by lead.
@@ -158,6 +165,25 @@ func (c *Collector) computeDelayUntilBatch(lead time.Duration) time.Duration {
 func (c *Collector) isDrained() bool {
 	usage := c.queue.getUsage()
 	return usage.memoryBytes+usage.spoolBytes == 0
+}
+
+// measureHeldFrames is getHeldUsage for all receivers.
+func (c *Collector) measureHeldFrames(now time.Time) (totalBytes int64, heldSince time.Time) {
+	heldSince = now
+	for _, r := range c.receivers {
+		heldBytes, firstArrival := r.getHeldUsage(now)
+		totalBytes, heldSince = totalBytes+int64(heldBytes), selectEarlierTime(heldSince, firstArrival)
+	}
+	return totalBytes, heldSince
+}
+
+// limitHeldFrames lets frames wait beyond maxHoldDuration only within the memory limit.
+func (c *Collector) limitHeldFrames(now time.Time) {
+	if totalBytes, _ := c.measureHeldFrames(now); totalBytes+c.queue.getUsage().memoryBytes > c.options.MaxMemoryBytes {
+		for _, r := range c.receivers {
+			r.expireHeldFrames(now)
+		}
+	}
 }
 
 // enqueueBatches moves the frames of all receivers to the queue.
@@ -198,7 +224,8 @@ func (c *Collector) removeAcknowledged(ctx context.Context) {
 func (c *Collector) mirrorBatches(ctx context.Context, m *mirror, hasBatch task.Signal) {
 	var failures throttledLog
 	for task.System.Wait(ctx, hasBatch) {
-		if err := m.update(time.Now()); err != nil {
+		_, heldSince := c.measureHeldFrames(time.Now())
+		if err := m.update(heldSince); err != nil {
 			failures.logError(c.options.Logger, "cannot write to the spool: a kill would lose the frames in memory", err)
 		}
 	}

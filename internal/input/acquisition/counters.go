@@ -50,7 +50,7 @@ var counterDefinitions = [counterCount]struct {
 	corruptBytes:       {"corrupt_bytes", "bytes were discarded: no frame with a correct CRC contains them", slog.LevelWarn},
 	foreignFrames:      {"foreign_frames", "frames were ignored: their IDCODE is not configured", slog.LevelWarn},
 	unusedConfigs:      {"unused_configurations", "configuration frames were not used", slog.LevelWarn},
-	undecodableFrames:  {"undecodable_frames", "data frames were lost: their configuration is unknown", slog.LevelError},
+	undecodableFrames:  {"undecodable_frames", "data frames were not stored: their configuration is unknown", slog.LevelError},
 	droppedFrames:      {"dropped_frames", "data frames were lost: the buffer is full", slog.LevelError},
 	connectionFailures: {"connection_failures", "sessions with the device failed", slog.LevelWarn},
 }

@@ -16,7 +16,7 @@ const (
 	markerName = "running"
 )
 
-var errNoMirrorSpace = errors.New("the spool has reached its limit")
+var errFullSpool = errors.New("the spool has reached its limit")
 
 // mirror keeps a copy of each of the queue's in-memory entries in a file that is
 // not synced. The page cache keeps such a file if the process is killed, and
@@ -53,7 +53,7 @@ func (m *mirror) update(now time.Time) error {
 		m.firstNumber, m.nextNumber = firstInMemory, firstInMemory
 	}
 	for _, e := range added {
-		err := errNoMirrorSpace
+		err := errFullSpool
 		if hasSpace {
 			err = m.writeFile(formatFileName(m.nextNumber, mirrorSuffix), e.batches)
 		}

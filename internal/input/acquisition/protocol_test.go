@@ -179,17 +179,3 @@ func TestDevicesWithoutCommandsShareOnePort(t *testing.T) {
 		h.destination.requireFrames(t, name+"/PMU/VA.magnitude", 0, 10, float64(idCode))
 	}
 }
-
-func TestHeldFramesAreReleasedOrCountedWhenNoConfigArrives(t *testing.T) {
-	r := newReceiver(Device{Name: "site", IDCode: testIDCode}, slog.New(slog.DiscardHandler), &deviceCounters{})
-	config, start := buildConfig(1, "VA"), time.Now()
-	r.receiveBytes(new(c37118.Splitter), slices.Concat(encodeConfigFrames(c37118.TypeConfig2, testIDCode, config),
-		encodeDataFrames(testIDCode, buildConfig(1, "VA", "VB"), 0, 0, 3), encodeDataFrames(testIDCode, config, 0, 3, 8)), start)
-	if early := r.takeBatches(start.Add(maxHoldDuration), false); len(early) > 0 {
-		t.Fatalf("%d batches were released before the timeout", len(early))
-	}
-	late := r.takeBatches(start.Add(maxHoldDuration+1), false)
-	if lostCount := r.counters.totals[undecodableFrames].Load(); len(late) != 1 || late[0].frameCount != 5 || lostCount != 3 {
-		t.Fatalf("the batches are %v and %d frames are counted as lost, expected 5 frames and 3", late, lostCount)
-	}
-}

@@ -67,6 +67,8 @@ type queue struct {
 	submittedCount int
 	// addedCount numbers the entries that are added to memory, from 0.
 	addedCount uint64
+	// reservedBytes is the part of the spool that holds undecoded frames.
+	reservedBytes int64
 	// hasSpoolFailed is set if the last attempt to write a spool file failed.
 	hasSpoolFailed bool
 	// excessSince is the time since which no added entry has fit in maxMemoryBytes, or zero.
@@ -83,6 +85,17 @@ func removeIfExists(directory vfs.FS, name string) error {
 		return err
 	}
 	return nil
+}
+
+// getFileSize returns 1 for an unreadable file, because a spool with such a file is not empty.
+func getFileSize(directory vfs.FS, name string) int64 {
+	if file, err := directory.Open(name); err == nil {
+		defer file.Close()
+		if size, err := file.Size(); err == nil {
+			return size
+		}
+	}
+	return 1
 }
 
 // openQueue returns a queue that starts with the spool files in directory,
@@ -139,13 +152,7 @@ func (q *queue) recoverMirrorFile(name string) error {
 
 // recoverFile appends a spool file. The sender reports and retries an unreadable one.
 func (q *queue) recoverFile(name string) {
-	size := int64(1) // A spool with a file of unknown size is not empty.
-	if file, err := q.directory.Open(name); err == nil {
-		if fileSize, err := file.Size(); err == nil {
-			size = fileSize
-		}
-		file.Close()
-	}
+	size := getFileSize(q.directory, name)
 	q.entries, q.usage.spoolBytes = append(q.entries, &entry{fileName: name, size: size}), q.usage.spoolBytes+size
 }
 
@@ -156,7 +163,25 @@ func (q *queue) getUsage() queueUsage {
 }
 
 // countFreeSpoolBytes requires the mutex.
-func (q *queue) countFreeSpoolBytes() int64 { return q.maxSpoolBytes - q.usage.spoolBytes }
+func (q *queue) countFreeSpoolBytes() int64 {
+	return q.maxSpoolBytes - q.reservedBytes - q.usage.spoolBytes
+}
+
+func (q *queue) getFreeSpoolBytes() int64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.countFreeSpoolBytes()
+}
+
+// reserveSpoolBytes sets reservedBytes, unless the spool lacks that space.
+func (q *queue) reserveSpoolBytes(byteCount int64) (isReserved bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if isReserved = q.usage.spoolBytes+byteCount <= q.maxSpoolBytes; isReserved {
+		q.reservedBytes = byteCount
+	}
+	return isReserved
+}
 
 // add appends batches, unless they exceed the memory limit and the spool is full, has failed or is too slow.
 func (q *queue) add(batches []batch, now time.Time) (isAdded bool) {
@@ -338,7 +363,7 @@ func (q *queue) beginSpooling(cutoff time.Time) (selected []*entry, freeBytes in
 		q.hasSpoolFailed = false
 		return nil, 0
 	}
-	freeBytes = q.maxSpoolBytes - q.usage.spoolBytes
+	freeBytes = q.countFreeSpoolBytes()
 	size := candidates[0].size
 	count := 1
 	for ; count < len(candidates) && size+candidates[count].size <= min(targetFileBytes, freeBytes/2); count++ {

@@ -2,6 +2,7 @@ package acquisition
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -13,10 +14,13 @@ import (
 )
 
 const (
-	// Data frames wait for a configuration for at most maxHoldDuration, which
-	// exceeds the minute between those of a device that takes no commands.
+	// Data frames wait for a configuration for maxHoldDuration even if memory is short. That
+	// exceeds the minute between the configurations of a device that takes no commands.
 	maxHoldDuration = 70 * time.Second
-	maxHeldBytes    = 64 << 20
+	// maxHeldBytes exceeds the size of the largest frames at 120 Hz during maxHoldDuration.
+	maxHeldBytes = 576 << 20
+	// maxFrameGap, plus two frame periods, is the longest gap during which a device is taken not to have restarted.
+	maxFrameGap = 5 * time.Second
 	// commandInterval separates the repetitions of an unanswered command.
 	commandInterval = time.Second
 	// Some devices send their configuration only while they are stopped. A stop can
@@ -35,21 +39,27 @@ type receiver struct {
 	// hasCommand is notified when selectCommands may have a new result.
 	hasCommand task.Signal
 
-	mutex      sync.Mutex
-	fragments  c37118.Reassembler
-	clock      c37118.Clock
-	config     *c37118.Config // Nil until the first configuration arrives.
-	configBody []byte
-	// sources caches the results of getSource.
-	sources   [maxOverlapNumber + 1]string
-	dataBytes int
-	// While needsConfig is set, config may be outdated, and data frames wait in held.
+	// checksGaps makes the frames after a gap above maxFrameGap wait for a configuration.
+	checksGaps bool
+
+	mutex     sync.Mutex
+	fragments c37118.Reassembler
+	clock     c37118.Clock
+	// config and lastConfig are nil until the first configuration arrives. lastConfigFrame has its time.
+	config          *c37118.Config
+	lastConfig      *configuration
+	lastConfigFrame c37118.Frame
+	matcher         configMatcher
+	// needsConfig is set until this session has received a configuration.
 	needsConfig bool
-	held        []c37118.Frame
-	heldBytes   int
-	heldSince   time.Time
-	// changeFlags holds the configuration change bit of each station in the last frame.
-	changeFlags, spareFlags []bool
+	// hasBreak is set from a reconnection until the next data frame.
+	hasBreak bool
+	// lastSeconds and lastArrival describe the last data frame.
+	lastSeconds uint32
+	lastArrival time.Time
+	// undecoded holds the frames that are in no stream, until takeUndecodedFrames.
+	undecoded      []undecodedGroup
+	undecodedBytes int
 	// isStarted is set once this session has sent CommandStart, and isStreaming
 	// by a data frame after that.
 	isStarted, isStreaming bool
@@ -65,10 +75,15 @@ type receiver struct {
 }
 
 func newReceiver(device Device, logger *slog.Logger, counters *deviceCounters) *receiver {
-	return &receiver{
-		device: device, logger: logger, counters: counters, hasCommand: task.NewSignal(), needsConfig: true,
+	r := &receiver{
+		device: device, logger: logger, counters: counters, hasCommand: task.NewSignal(), needsConfig: true, hasBreak: true,
 		timeline: timeline{counters: counters},
 	}
+	r.matcher = configMatcher{acceptFrame: r.acceptFrame, rejectFrame: r.rejectFrame}
+	if network, _ := device.splitAddress(); network == "udp" || device.Listen != "" {
+		r.matcher.reorderWindow = udpReorderWindow
+	}
+	return r
 }
 
 // startSession records a new connection, before which the configuration may have changed.
@@ -76,6 +91,11 @@ func (r *receiver) startSession(now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.needsConfig, r.isStarted, r.isStreaming, r.lastCommand, r.lastDataAt = true, false, false, 0, now
+	// Without a connection, only silence ends a session. followsBreak finds that, and frames may have resumed meanwhile.
+	if network, _ := r.device.splitAddress(); network == "tcp" || r.device.Listen == "" {
+		r.matcher.evaluateObservation(false)
+		r.hasBreak = true
+	}
 }
 
 // selectCommands returns the commands that are due.
@@ -83,8 +103,9 @@ func (r *receiver) selectCommands(now time.Time) []c37118.Command {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var command c37118.Command
+	needsConfig := r.needsConfig || r.matcher.needsConfig()
 	switch {
-	case r.needsConfig:
+	case needsConfig:
 		_, command = r.device.selectConfigFrame()
 	case !r.isStreaming:
 		command, r.isStarted = c37118.CommandStart, true
@@ -95,7 +116,7 @@ func (r *receiver) selectCommands(now time.Time) []c37118.Command {
 		return nil
 	}
 	r.lastCommand, r.lastCommandAt = command, now
-	if r.needsConfig {
+	if needsConfig {
 		r.requestCount++
 		if r.requestCount%stopRequestPeriod == firstStopRequest {
 			return []c37118.Command{c37118.CommandStop, command, c37118.CommandStart}
@@ -108,25 +129,13 @@ func (r *receiver) selectCommands(now time.Time) []c37118.Command {
 func (r *receiver) checkSilence(now time.Time, timeout time.Duration) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if timeout += 2 * r.getFramePeriod(); now.Sub(r.lastDataAt) <= timeout {
+	if timeout += 2 * r.config.FramePeriod(); now.Sub(r.lastDataAt) <= timeout {
 		return nil
 	}
 	if r.needsConfig {
 		return fmt.Errorf("no configuration frame within %v: check id_code=%d and config_frame", timeout.Round(time.Second), r.device.IDCode)
 	}
 	return fmt.Errorf("no data frame within %v", timeout.Round(time.Second))
-}
-
-// getFramePeriod returns 0 if the rate is unknown.
-func (r *receiver) getFramePeriod() time.Duration {
-	switch {
-	case r.config == nil:
-		return 0
-	case r.config.DataRate > 0:
-		return time.Second / time.Duration(r.config.DataRate)
-	default:
-		return -time.Second * time.Duration(r.config.DataRate)
-	}
 }
 
 // receiveBytes processes the next part of the byte stream that splitter belongs to.
@@ -144,13 +153,13 @@ func (r *receiver) receiveFrame(frame c37118.Frame, now time.Time) {
 	case frame.Type == c37118.TypeData:
 		r.receiveData(frame, now)
 	case frame.Type == c37118.TypeConfig2 || frame.Type == c37118.TypeConfig3:
-		if err := r.receiveConfig(frame); err != nil {
+		if err := r.receiveConfig(frame, now); err != nil {
 			r.counters.recordProblem(unusedConfigs, 1, err.Error())
 		}
 	}
 }
 
-func (r *receiver) receiveConfig(frame c37118.Frame) (err error) {
+func (r *receiver) receiveConfig(frame c37118.Frame, now time.Time) (err error) {
 	// Alternating between the types would rename the channels that CFG-2 truncates.
 	if expected, _ := r.device.selectConfigFrame(); frame.Type != expected {
 		if r.config != nil {
@@ -164,90 +173,135 @@ func (r *receiver) receiveConfig(frame c37118.Frame) (err error) {
 			return err
 		}
 	}
-	if r.config == nil || !bytes.Equal(body, r.configBody) {
-		config, err := c37118.ParseConfig(frame.Type, body)
+	if r.config == nil || !bytes.Equal(body, r.lastConfig.body) {
+		if r.matcher.reorderWindow > 0 && isOvertaken(frame, r.lastConfigFrame) {
+			return errors.New("a configuration frame arrived after a later one")
+		}
+		config, err := parseConfiguration(frame.Type, body)
 		if err != nil {
 			return err
 		}
-		// Held frames that precede the change can fit only the old configuration.
-		r.held = slices.DeleteFunc(r.held, func(held c37118.Frame) bool {
-			return len(held.Body) != config.DataBytes() && r.acceptFrame(held)
-		})
-		r.config, r.dataBytes, r.changeFlags = config, config.DataBytes(), nil
-		r.configBody = bytes.Clone(body)
-		clear(r.sources[:])
+		r.config, r.lastConfig = config.Config, config
 		r.logger.Info("received configuration", "stations", len(config.Stations), "rate", formatRate(config.DataRate))
 	}
-	r.requestCount = 0
-	r.releaseHeldFrames()
+	frame.Body = nil
+	r.requestCount, r.needsConfig, r.lastConfigFrame = 0, false, frame
+	r.matcher.addConfig(r.lastConfig, frame, r.hasBreak || r.isLongGap(now.Sub(r.lastArrival)), now)
 	r.hasCommand.Notify()
 	return nil
 }
 
+func (r *receiver) isLongGap(gap time.Duration) bool {
+	return r.checksGaps && gap > maxFrameGap+2*r.config.FramePeriod()
+}
+
+// followsBreak is false after a pause of this process, if the timestamps show that no frame is missing.
+func (r *receiver) followsBreak(frame c37118.Frame, now time.Time) bool {
+	step := time.Duration(int64(frame.Seconds)-int64(r.lastSeconds)) * time.Second
+	return r.hasBreak || r.isLongGap(step-time.Second) || r.isLongGap(now.Sub(r.lastArrival)) && step.Abs() > time.Second+r.config.FramePeriod()
+}
+
 func (r *receiver) receiveData(frame c37118.Frame, now time.Time) {
+	neededConfig := r.matcher.needsConfig()
+	r.matcher.addFrame(dataFrame{frame, now, r.followsBreak(frame, now)})
+	r.matcher.rejectOldest(func(*dataFrame) bool { return r.matcher.heldBytes > maxHeldBytes })
 	r.isStreaming, r.lastDataAt = r.isStarted, now
-	if !r.needsConfig {
-		if r.fitsConfig(frame) && !r.updateChangeFlags(frame) {
-			r.acceptFrame(frame)
-			return
-		}
-		r.needsConfig = true
+	r.hasBreak, r.lastSeconds, r.lastArrival = false, frame.Seconds, now
+	if r.matcher.needsConfig() && !neededConfig {
 		r.hasCommand.Notify()
 	}
-	if len(r.held) == 0 {
-		r.heldSince = now
-	}
-	frame.Body = bytes.Clone(frame.Body)
-	const frameOverheadBytes = 64
-	if r.held, r.heldBytes = append(r.held, frame), r.heldBytes+len(frame.Body)+frameOverheadBytes; r.heldBytes > maxHeldBytes {
-		r.releaseHeldFrames()
-	}
 }
 
-func (r *receiver) fitsConfig(frame c37118.Frame) bool {
-	return r.config != nil && len(frame.Body) == r.dataBytes
-}
-
-// updateChangeFlags reports whether the configuration change bit of a station
-// toggled. Devices set the bit either before a change or after it, so the change
-// can coincide with either edge.
-func (r *receiver) updateChangeFlags(frame c37118.Frame) bool {
-	previous := r.changeFlags
-	r.changeFlags, r.spareFlags = r.config.AppendChangeFlags(r.spareFlags[:0], frame.Body), previous
-	return previous != nil && !slices.Equal(previous, r.changeFlags)
-}
-
-// releaseHeldFrames processes the held frames with the latest configuration.
-func (r *receiver) releaseHeldFrames() {
-	for _, frame := range r.held {
-		if !r.acceptFrame(frame) {
-			r.counters.recordProblem(undecodableFrames, 1, fmt.Sprintf("no configuration describes the data frame at %s with a body of %d bytes",
-				time.Unix(int64(frame.Seconds), 0).UTC().Format(time.RFC3339), len(frame.Body)))
-		}
-	}
-	r.held, r.heldBytes, r.needsConfig = nil, 0, r.config == nil
-}
-
-// acceptFrame adds frame to the current batch if it fits the configuration.
-func (r *receiver) acceptFrame(frame c37118.Frame) bool {
-	if !r.fitsConfig(frame) {
-		return false
-	}
-	frameTime := r.clock.ConvertTime(frame, r.config.TimeBase)
-	r.timeline.checkFraction(frame, r.config.TimeBase)
-	r.timeline.addFrame(frame.Seconds, frameTime, r.getFramePeriod(), r.lastDataAt)
-	source := r.getSource(r.assignOverlapNumber(frameTime, frame))
+// acceptFrame adds a frame that config describes to the current batch.
+func (r *receiver) acceptFrame(frame *dataFrame, config *configuration) {
+	frameTime := r.clock.ConvertTime(frame.Frame, config.TimeBase)
+	r.timeline.checkFraction(frame.Frame, config.TimeBase)
+	r.timeline.addFrame(frame.Seconds, frameTime, config.FramePeriod(), frame.arrival)
+	source := r.getSource(config, r.assignOverlapNumber(frameTime, frame, config))
 	if len(r.batches) == 0 || r.batches[len(r.batches)-1].source != source || len(r.batches[len(r.batches)-1].frames) >= maxBatchBytes {
 		r.batches = append(r.batches, batch{source: source, frames: make([]byte, 0, r.lastBatchBytes)})
 		r.lastBatchBytes = 0 // Alternating sources must not each get that capacity.
 	}
-	r.batches[len(r.batches)-1].appendFrame(frameTime, frame)
+	r.batches[len(r.batches)-1].appendFrame(frameTime, frame.Frame)
 	r.counters.add(receivedFrames, 1)
-	return true
 }
 
-func (r *receiver) assignOverlapNumber(frameTime int64, frame c37118.Frame) int {
-	overlapNumber, isExhausted := r.overlaps.assignNumber(frameTime, frame.Body, r.getFramePeriod())
+func (r *receiver) rejectFrame(frame *dataFrame, before, after *configuration) {
+	r.counters.recordProblem(undecodableFrames, 1, fmt.Sprintf("no configuration is known to describe the data frame at %s with a body of %d bytes",
+		time.Unix(int64(frame.Seconds), 0).UTC().Format(time.RFC3339), len(frame.Body)))
+	r.keepUndecoded(frame, before, after)
+}
+
+func (r *receiver) keepUndecoded(frame *dataFrame, before, after *configuration) {
+	if r.undecodedBytes += len(frame.Body) + frameOverheadBytes; r.undecodedBytes > maxHeldBytes { // The disk hangs.
+		r.counters.recordProblem(droppedFrames, 1, "the spool does not accept undecoded frames")
+		return
+	}
+	if last := len(r.undecoded) - 1; last < 0 || r.undecoded[last].before != before || r.undecoded[last].after != after {
+		r.undecoded = append(r.undecoded, undecodedGroup{before: before, after: after})
+	}
+	group := &r.undecoded[len(r.undecoded)-1]
+	group.frames = frame.AppendTo(group.frames)
+}
+
+func (r *receiver) takeUndecodedFrames() (groups []undecodedGroup) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	groups, r.undecoded, r.undecodedBytes = r.undecoded, nil, 0
+	return groups
+}
+
+// encodeConfig returns the configuration frames of config.
+func (r *receiver) encodeConfig(config *configuration) []byte {
+	configType, _ := r.device.selectConfigFrame()
+	return c37118.EncodeConfigFrames(configType, r.device.IDCode, config.body)
+}
+
+// encodeHeldFrames returns the last configuration and the frames that wait for another one, or nil if none waits.
+func (r *receiver) encodeHeldFrames() (content []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.matcher.held) > 0 && r.matcher.current != nil {
+		content = r.encodeConfig(r.matcher.current)
+	}
+	for _, frame := range r.matcher.held {
+		content = frame.AppendTo(content)
+	}
+	return content
+}
+
+// restoreHeldFrames makes a new receiver hold the result of encodeHeldFrames, between two breaks.
+func (r *receiver) restoreHeldFrames(content []byte, now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.counters.add(corruptBytes, new(c37118.Splitter).Push(content, func(frame c37118.Frame) {
+		r.receiveFrame(frame, now)
+		r.matcher.evaluateObservation(false) // The configuration is not known to describe the frames that follow it.
+	}))
+	r.hasBreak = true
+}
+
+// getHeldUsage returns the memory of the frames that wait for a configuration, and the arrival of the first, or else now.
+func (r *receiver) getHeldUsage(now time.Time) (heldBytes int, heldSince time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.matcher.held) == 0 {
+		return 0, now
+	}
+	return r.matcher.heldBytes, r.matcher.held[0].arrival
+}
+
+// expireHeldFrames rejects the frames that have waited for over maxHoldDuration, unless a configuration has just arrived.
+func (r *receiver) expireHeldFrames(now time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.matcher.rejectOldest(func(frame *dataFrame) bool {
+		return r.matcher.needsConfig() && now.Sub(frame.arrival) > maxHoldDuration
+	})
+}
+
+func (r *receiver) assignOverlapNumber(frameTime int64, frame *dataFrame, config *configuration) int {
+	overlapNumber, isExhausted := r.overlaps.assignNumber(frameTime, frame.Body, config.FramePeriod())
 	if overlapNumber == 0 {
 		return 0
 	}
@@ -259,15 +313,15 @@ func (r *receiver) assignOverlapNumber(frameTime int64, frame c37118.Frame) int 
 	return overlapNumber
 }
 
-// getSource returns the batch.source of the frames with overlapNumber under the current configuration.
-func (r *receiver) getSource(overlapNumber int) string {
-	if r.sources[overlapNumber] == "" {
+// getSource returns the batch.source of the frames with overlapNumber under config.
+func (r *receiver) getSource(config *configuration, overlapNumber int) string {
+	if config.sources[overlapNumber] == "" {
 		device := r.device
 		device.Name = formatOverlapName(device.Name, overlapNumber)
 		configType, _ := device.selectConfigFrame()
-		r.sources[overlapNumber] = encodeSource(device, configType, r.configBody)
+		config.sources[overlapNumber] = encodeSource(device, configType, config.body)
 	}
-	return r.sources[overlapNumber]
+	return config.sources[overlapNumber]
 }
 
 // copyUsedTimes returns the times of each overlap number that is in use.
@@ -283,13 +337,13 @@ func (r *receiver) copyUsedTimes() (usedTimes []timeSet) {
 	return usedTimes
 }
 
-// takeBatches returns the frames that were accepted since the last call. If
-// isFinal is set, no frame continues to wait for a configuration.
+// takeBatches returns the frames that were accepted since the last call. isFinal
+// states that no frame follows.
 func (r *receiver) takeBatches(now time.Time, isFinal bool) []batch {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.held) > 0 && (isFinal || now.Sub(r.heldSince) > maxHoldDuration) {
-		r.releaseHeldFrames()
+	if r.matcher.checkTimeout(now); isFinal {
+		r.matcher.evaluateObservation(false)
 	}
 	r.timeline.countGaps(now, isFinal)
 	batches := r.batches

@@ -59,16 +59,20 @@ func (c *Collector) loadUsedTimes() error {
 	return nil
 }
 
+func (c *Collector) writeUsedTimes() error {
+	timesByDevice := map[string][]timeSet{}
+	for _, r := range c.receivers {
+		timesByDevice[r.device.Name] = r.copyUsedTimes()
+	}
+	return writeStateFile(c.options.Spool, timesFileName, timesByDevice)
+}
+
 // saveUsedTimes saves periodically until ctx ends, and then once more.
 func (c *Collector) saveUsedTimes(ctx context.Context) {
 	var failures throttledLog
 	for isRunning := true; isRunning; {
 		isRunning = task.System.Sleep(ctx, timesSaveInterval)
-		timesByDevice := map[string][]timeSet{}
-		for _, r := range c.receivers {
-			timesByDevice[r.device.Name] = r.copyUsedTimes()
-		}
-		if err := writeStateFile(c.options.Spool, timesFileName, timesByDevice); err != nil {
+		if err := c.writeUsedTimes(); err != nil {
 			failures.logError(c.options.Logger, "cannot save the times of the devices: after a restart, a late clock could overwrite points", err)
 		}
 	}

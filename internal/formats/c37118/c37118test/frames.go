@@ -69,7 +69,7 @@ func encodeStation(isConfig3 bool, station c37118.Station) []byte {
 	}
 	return Pack(encodeName(station.Name), station.IDCode, globalID, station.Format,
 		uint16(len(station.Phasors)), uint16(len(station.Analogs)), uint16(len(station.Digitals)),
-		names, scales, location, uint16((60-station.NominalFrequency)/10), uint16(0))
+		names, scales, location, uint16((60-station.NominalFrequency)/10), station.ChangeCount)
 }
 
 // BuildConfigFrames returns the frames that carry config. CFG-3 is divided into
