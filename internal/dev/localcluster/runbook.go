@@ -102,6 +102,7 @@ func (c *Cluster) runConfigStoreCommand(ctx context.Context, args ...string) err
 		args = append(args, "--tls-dir", c.credentials.Identity.Directory)
 	}
 	command := exec.CommandContext(ctx, c.config.Binary, args...)
+	command.Env = listInheritedEnvironment()
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("run %s: %w\n%s", command, err, output)
 	}

@@ -87,7 +87,7 @@ func (s *supervisor) spawnLocked() error {
 	}
 	defer logFile.Close()
 	command := exec.Command(s.description.Args[0], s.description.Args[1:]...)
-	command.Env = slices.Concat(s.defaultEnvironment, os.Environ())
+	command.Env = slices.Concat(s.defaultEnvironment, listInheritedEnvironment())
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = newProcessAttributes(s.groupID)
 
