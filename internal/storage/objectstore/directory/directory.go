@@ -100,6 +100,7 @@ func (s *Store) publishFile(name string, data []byte) error {
 		return err
 	}
 	if _, err = file.Write(data); err == nil {
+		s.inheritOwner(name, file)
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
