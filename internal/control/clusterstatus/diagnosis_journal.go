@@ -74,6 +74,7 @@ func diagnoseGroup(problems *problemList, name string, group groupSummary) {
 	case group.isMajority(group.rebuildingCount):
 		problems.add(critical, "possible_data_loss",
 			"If the original disk of such a replica exists, delete its file `identity` and restart the replica with it. "+
+				"If a takeover then stays blocked, run `phasordb attest ADDRESS` for each replica that has its original disk. "+
 				"If none exists and a takeover stays blocked, run "+
 				"`phasordb restore --object-store URL --replace --accept-data-loss`, and resend the data since the last flush.",
 			"%d of %d replicas of journal group %s lost their disks, so acknowledged writes that were not flushed may be lost",
