@@ -89,7 +89,7 @@ func (c *Cluster) runWithConfigStore(
 	})
 	err := role(ctx, store)
 	c.Log("%s exits: %v", endpoint.Process.Name, cmp.Or(context.Cause(ctx), err))
-	if ctx.Err() != nil || store.ClusterID() != c.GetState().ClusterID || c.mayBeRolledBack(store) {
+	if ctx.Err() != nil || store.ClusterID() != c.GetState().ClusterID || c.isRefusalOfRollback(store, err) {
 		return nil
 	}
 	return err

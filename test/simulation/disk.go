@@ -44,10 +44,6 @@ func (r *Replica) interceptDiskOperation(operation memfs.Operation) error {
 		process.Sleep(ctx, r.syncTime)
 	case operation.Method == "Rename" && strings.HasPrefix(operation.Name, segmentFilePrefix):
 		c.count("segment files")
-	case operation.Method == "Remove" && operation.Name == identityFileName && r.isRetired:
-		// It was replaced before the cluster held data. As a new disk, it would replace its replacement.
-		r.Disable()
-		r.Crash(0)
 	case operation.Method == "Remove", operation.Method == "Create" && strings.HasPrefix(operation.Name, freedFileName):
 		c.checker.checkFreedSpans(r)
 	}

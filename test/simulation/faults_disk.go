@@ -46,7 +46,7 @@ func (c *Cluster) mayLoseDisk(r *Replica) bool {
 	incompleteCount := 1
 	for _, other := range c.Replicas {
 		record := c.GetState().Replicas[other.ID]
-		isIncomplete := other.isDamaged || other.isJoining || (record != nil && record.Rebuilding)
+		isIncomplete := other.isDamaged || other.isJoining || (record != nil && record.Rebuilding) || c.hasLateMachine(other.ID)
 		if isIncomplete && other != r && other.ID.Group == r.ID.Group {
 			incompleteCount++
 		}
@@ -65,12 +65,11 @@ func (c *Cluster) damageDisk(damage func(*Replica)) bool {
 	return true
 }
 
-// makeReplacementFault replaces only a machine that has stored its identity. Any
-// other is a new disk itself, and would rightly replace its replacement.
+// makeReplacementFault also replaces a machine that has not stored its identity, and so can replace its replacement.
 func makeReplacementFault(name string, replace func(*Cluster, *Replica)) fault {
 	return fault{name, func(c *Cluster) bool {
 		r := c.drawReplica()
-		isPossible := c.mayLoseDisk(r) && !r.isDamaged && !r.isJoining && r.isCompleteMember()
+		isPossible := c.mayLoseDisk(r) && !r.isDamaged
 		if isPossible {
 			replace(c, r)
 		}

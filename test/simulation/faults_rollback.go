@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -15,6 +18,10 @@ const (
 	rollbackPollInterval = 100 * time.Millisecond
 	countRollbacks       = "etcd rollbacks"
 )
+
+func formatRollbackCount(version cluster.FormatVersion) string {
+	return fmt.Sprintf("%s at format version %d", countRollbacks, version)
+}
 
 // restoreAfterRollback returns etcd to its present state once every replica has saved a later one.
 // The servers start on that state, one of them perhaps with an empty disk, before the operator restores.
@@ -39,7 +46,6 @@ func (c *Cluster) restoreAfterRollback() {
 func (c *Cluster) isRefusedByAllReplicas(state *cluster.State) bool {
 	advanced := *state
 	advanced.Revision = c.GetState().Revision
-	advanced.HasRecordRevisions = false // The servers can write each record again.
 	return !slices.ContainsFunc(c.Replicas, func(r *Replica) bool {
 		saved, err := r.readCheckpoint()
 		return err != nil || advanced.CheckSucceeds(saved) == nil
@@ -50,6 +56,7 @@ func (c *Cluster) isRefusedByAllReplicas(state *cluster.State) bool {
 func (c *Cluster) rollBackConfigStore(earlier *cluster.State) {
 	c.Log("etcd returns to revision %d", earlier.Revision)
 	c.count(countRollbacks)
+	c.count(formatRollbackCount(earlier.FormatVersion))
 	servers := slices.Concat(c.Coordinators, c.EtcdMembers)
 	for _, node := range c.Nodes {
 		servers = append(servers, node.Server)
@@ -74,7 +81,8 @@ func (k *checker) isRolledBack() bool {
 	return slices.Contains(k.rolledBackGenerations, k.state.Generation)
 }
 
-// mayBeRolledBack reports whether store has loaded a generation that had a rollback.
-func (c *Cluster) mayBeRolledBack(store *configstore.Store) bool {
-	return store.ClusterID() != 0 && slices.Contains(c.checker.rolledBackGenerations, store.Snapshot().Generation)
+// isRefusalOfRollback reports whether err refuses the state of store, which has loaded a generation that had a rollback.
+func (c *Cluster) isRefusalOfRollback(store *configstore.Store, err error) bool {
+	isRefusal := strings.Contains(fmt.Sprint(err), "went backward") || errors.Is(err, cluster.ErrSuperseded)
+	return isRefusal && store.ClusterID() != 0 && slices.Contains(c.checker.rolledBackGenerations, store.Snapshot().Generation)
 }

@@ -3,6 +3,9 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
 func TestScenarioRestoreAfterAnEtcdRollbackKeepsEveryWrite(t *testing.T) {
@@ -16,7 +19,8 @@ func TestScenarioRestoreAfterAnEtcdRollbackKeepsEveryWrite(t *testing.T) {
 	})
 }
 
-func TestScenarioRollbackOfOnlyTheRetentionIsRefusedBeforeTheFinalization(t *testing.T) {
+// runRollbackBeforeFinalization rolls etcd back past change alone, calls afterRefusal, and requires that no replica serves.
+func runRollbackBeforeFinalization(t *testing.T, change, afterRefusal func(*Cluster)) {
 	settings := MakeDefaultSettings()
 	settings.StartsAtVersion2 = true
 	runScript(t, settings, func(c *Cluster) {
@@ -24,12 +28,44 @@ func TestScenarioRollbackOfOnlyTheRetentionIsRefusedBeforeTheFinalization(t *tes
 		c.workload.isIngestStopped = true
 		c.Sleep(rollbackTimeout) // The last flushes commit.
 		earlier := c.GetState()
-		c.requireNoError(c.SetRetention(c.drawNode(), 48*time.Hour))
+		change(c)
 		c.Sleep(rollbackTimeout)
+		if !c.isRefusedByAllReplicas(earlier) {
+			c.Fail("the replicas refuse the rollback", "a checkpoint agrees with revision %d", earlier.Revision)
+		}
 		c.isRestoring = true
 		c.rollBackConfigStore(earlier)
 		c.Sleep(3 * time.Second)
+		afterRefusal(c)
+		for _, r := range c.Replicas {
+			if r.IsRunning() && task.TryReceive(r.component.Ready()) {
+				c.Fail("the replicas refuse the rollback", "%s serves", r.Name)
+			}
+		}
 		c.restoreUntilSuccessful()
 		c.isRestoring, c.workload.isIngestStopped = false, false
+	})
+}
+
+func doubleRetention(c *Cluster) { c.requireNoError(c.SetRetention(c.drawNode(), 48*time.Hour)) }
+
+func TestScenarioRollbackOfOnlyTheRetentionIsRefusedBeforeTheFinalization(t *testing.T) {
+	runRollbackBeforeFinalization(t, doubleRetention, func(*Cluster) {})
+}
+
+func TestScenarioRollbackOfOnlyASnapshotIsRefusedBeforeTheFinalization(t *testing.T) {
+	runRollbackBeforeFinalization(t, func(c *Cluster) { c.CreateSnapshot(nil) }, func(*Cluster) {})
+}
+
+func TestScenarioRefusalOfARollbackOutlastsARewriteOfItsRecord(t *testing.T) {
+	runRollbackBeforeFinalization(t, doubleRetention, func(c *Cluster) {
+		lostRevision := c.GetState().Revision
+		c.requireNoError(c.UpdateState(func(state *cluster.State) ([]cluster.Step, error) {
+			if state.Settings.Revision > lostRevision {
+				return nil, nil
+			}
+			return []cluster.Step{{Settings: &state.Settings}}, nil
+		}))
+		c.Sleep(3 * time.Second)
 	})
 }

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/buildinfo"
 )
 
@@ -126,6 +127,7 @@ func listMissingEvents(totals map[string]int) []string {
 		"damaged disks repaired", "failed or interrupted disk operations", "config store requests with unknown outcome",
 		"checked queries", "failed writes that may be stored", "failed writes that are not stored", "segment files",
 		"deleted objects", "exits of superseded replicas", "restores", "refused restores", "interrupted restores",
+		formatRollbackCount(cluster.FormatVersion2), formatRollbackCount(cluster.NewestFormatVersion), "late machines",
 		countDetailedCursors,
 		countAggregatedSessions,
 	}

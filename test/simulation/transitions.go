@@ -73,6 +73,9 @@ func (k *checker) checkTransition(previous *cluster.State) {
 
 func (k *checker) checkReplicaChange(before, after *cluster.Replica) {
 	k.cluster.Log("replica %+v", *after)
+	if hasNewAddress := before == nil || before.Address != after.Address; hasNewAddress && k.cluster.acceptLateMachine(after.Address) {
+		k.supersededAddresses = slices.DeleteFunc(k.supersededAddresses, func(address string) bool { return address == after.Address })
+	}
 	if slices.Contains(k.supersededAddresses, after.Address) {
 		k.cluster.Fail(checkMembership, "replica changed from %+v to %+v", before, *after)
 	}

@@ -85,7 +85,9 @@ func (p *planner) planReplicas() {
 			record.Address, record.DiskID, record.Rebuilding = "", 0, true
 		case !found.isRegisteredAs(before):
 			// Only a new disk, or another one at the registered address, shows that the registered disk is lost.
-			if found.id != 0 && before.Address != "" && found.address != before.Address {
+			// One that has joined a rolled-back config store is new too, and is reported as a divergence.
+			isNew := found.id == 0 || (found.checkpoint != nil && p.base.CheckSucceeds(found.checkpoint) != nil)
+			if !isNew && before.Address != "" && found.address != before.Address {
 				p.addRisk("%s", describeSilentReplica(before))
 			}
 			record.Address, record.DiskID, record.Rebuilding = found.address, found.id, true

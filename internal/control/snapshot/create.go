@@ -53,6 +53,9 @@ func (s *Service) createSnapshot(ctx context.Context, request *pb.CreateSnapshot
 	if err == nil && !record.IsComplete() {
 		record, err = s.completeCreation(ctx, begun.Snapshot, selection)
 	}
+	if err == nil && !series.IsBackupSnapshotName(request.Name) {
+		err = s.makeRollbackDetectable(ctx)
+	}
 	if err == nil {
 		err = s.SaveCheckpoint(ctx, s.ConfigStore.Snapshot())
 	}

@@ -115,3 +115,14 @@ func (n fakeNode) CaptureRanges(ctx context.Context, request *pb.CaptureRangesRe
 	}
 	return response, n.cluster.beforeCapture(ctx, n.address, request)
 }
+
+func (n fakeNode) HandOff(_ context.Context, request *pb.HandOffRequest) (*pb.HandOffResponse, error) {
+	c := n.cluster
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.state = c.state.Clone()
+	for _, move := range request.Moves {
+		c.state.Ranges[move.Range] = c.state.Ranges[move.Range].Transfer(cluster.JournalID(move.Target), 0)
+	}
+	return &pb.HandOffResponse{}, nil
+}

@@ -184,7 +184,7 @@ func (r *Replica) checkHistory(state *cluster.State) (*cluster.State, error) {
 		}
 		return nil, diskid.Remove(r.directory)
 	}
-	if err := state.CheckSucceeds(saved); err != nil {
+	if err := r.checkSuccession(state, saved); err != nil {
 		return nil, fmt.Errorf("%w; run 'phasordb restore'", err)
 	}
 	return saved, r.checkStoredEpochs(state)
