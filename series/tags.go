@@ -8,7 +8,7 @@ func ApplyTagChanges(tags, changes map[string]string) map[string]string {
 	if len(changes) == 0 {
 		return tags
 	}
-	updated := make(map[string]string, len(tags)+len(changes))
+	updated := make(map[string]string, len(tags)+min(len(changes), MaxTagCount))
 	maps.Copy(updated, tags)
 	for key, value := range changes {
 		if value == "" {

@@ -47,6 +47,7 @@ type Buffer struct {
 	tailCount      uint16
 	tailLimit      uint16 // The tailCount at which the tail is compressed; 0 before the first point.
 	jitter         uint16 // A fraction of 1<<16.
+	ownsTagChanges bool   // No Delta shares sealed.tagChanges, so UpdateTags need not copy it.
 	tail           []byte
 	sealedBytes    int
 	sealed         *sealedMutations
@@ -58,7 +59,7 @@ type sealedMutations struct {
 	deletesStream bool
 	deletedName   string // Not part of the stored form.
 	stream        *series.Stream
-	tagChanges    map[string]string // It is replaced, and never modified.
+	tagChanges    map[string]string // It is never modified once a Delta has it.
 	replacedTags  []Tag
 	chunks        []Chunk
 	deletions     []Deletion
@@ -267,6 +268,7 @@ func (b *Buffer) SnapshotIdentity() Delta { return b.buildDelta(nil) }
 func (b *Buffer) buildDelta(tail []byte) Delta {
 	delta := Delta{tail: tail, tailCount: int(b.tailCount), sizeBytes: b.sealedBytes + cap(tail)}
 	if b.sealed != nil {
+		b.ownsTagChanges = false
 		delta.sealedMutations = *b.sealed
 		delta.chunks, delta.deletions = slices.Clip(delta.chunks), slices.Clip(delta.deletions)
 	}

@@ -15,8 +15,12 @@ type Tag struct{ Key, Value string }
 // exist. A later Describe then has no effect, so the result does not depend on where a flush divides the mutations.
 func (b *Buffer) UpdateTags(update series.Stream) {
 	b.Describe(series.Stream{ID: update.ID, Name: update.Name})
-	changes := make(map[string]string, len(b.sealed.tagChanges)+len(update.Tags))
-	maps.Copy(changes, b.sealed.tagChanges)
+	changes := b.sealed.tagChanges
+	if !b.ownsTagChanges {
+		changes = make(map[string]string, len(b.sealed.tagChanges)+len(update.Tags))
+		maps.Copy(changes, b.sealed.tagChanges)
+		b.ownsTagChanges = true
+	}
 	for key, value := range update.Tags {
 		if previous := changes[key]; previous != "" && previous != value {
 			b.sealed.replacedTags = append(b.sealed.replacedTags, Tag{key, previous})

@@ -61,16 +61,19 @@ func listReplacedTags(id series.StreamID, stored *series.Stream, deltas []memtab
 	change, effective := treeread.ResolveIdentity(deltas)
 	change.TagChanges = nil
 	initial, _ := change.ApplyToMetadata(id, stored)
-	tags := initial.Tags
+	tags := map[string]string{}
+	maps.Copy(tags, initial.Tags)
 	for index := range effective {
 		changes := effective[index].TagChanges()
 		for _, key := range slices.Sorted(maps.Keys(changes)) {
 			if previous, exists := tags[key]; exists && previous != changes[key] {
 				replaced = append(replaced, memtable.Tag{Key: key, Value: previous})
 			}
+			if tags[key] = changes[key]; changes[key] == "" {
+				delete(tags, key)
+			}
 		}
 		replaced = append(replaced, effective[index].ReplacedTags()...)
-		tags = series.ApplyTagChanges(tags, changes)
 	}
 	return replaced
 }

@@ -1,6 +1,7 @@
 package treeread
 
 import (
+	"maps"
 	"slices"
 	"sort"
 
@@ -51,8 +52,13 @@ func (c identityChange) ApplyToMetadata(id series.StreamID, stored *series.Strea
 	case c.Stream != nil:
 		stream.Name, stream.Tags = c.Stream.Name, c.Stream.Tags
 	}
-	for _, changes := range c.TagChanges {
-		stream.Tags = series.ApplyTagChanges(stream.Tags, changes)
+	if len(c.TagChanges) > 0 {
+		// ApplyTagChanges copies the tags, so a call for each delta would take quadratic time.
+		merged := map[string]string{}
+		for _, changes := range c.TagChanges {
+			maps.Copy(merged, changes)
+		}
+		stream.Tags = series.ApplyTagChanges(stream.Tags, merged)
 	}
 	return stream, exists || c.CreatesStream
 }
