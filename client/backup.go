@@ -19,8 +19,11 @@ type DataBackup struct {
 // BackUpData makes the nodes copy a new snapshot of all data, and the named snapshots, to the object store at
 // destinationURL. That must be empty or hold an earlier backup of the cluster, which is updated and then replaced.
 func (c *Client) BackUpData(ctx context.Context, destinationURL string) (DataBackup, error) {
-	request := &pb.BackUpDataRequest{Destination: destinationURL}
-	response, err := callAnyNode(ctx, c, int(rand.Int32()), pbconnect.StorageServiceClient.BackUpData, request)
+	newRequest := func(ticket *pb.CallTicket) *pb.BackUpDataRequest {
+		return &pb.BackUpDataRequest{Destination: destinationURL, Ticket: ticket}
+	}
+	response, err := callWithTickets(ctx, c, int(rand.Int32()),
+		pbconnect.NewStorageServiceClient, pbconnect.StorageServiceClient.BackUpData, newRequest)
 	if err != nil {
 		return DataBackup{}, err
 	}

@@ -17,6 +17,9 @@ const setRetentionTimeout = 30 * time.Second
 func (c *Client) SetRetention(ctx context.Context, retention time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, setRetentionTimeout)
 	defer cancel()
-	_, err := callAnyNode(ctx, c, 0, pbconnect.StorageServiceClient.SetRetention, &pb.SetRetentionRequest{Retention: int64(retention)})
+	newRequest := func(ticket *pb.CallTicket) *pb.SetRetentionRequest {
+		return &pb.SetRetentionRequest{Retention: int64(retention), Ticket: ticket}
+	}
+	_, err := callWithTickets(ctx, c, 0, pbconnect.NewStorageServiceClient, pbconnect.StorageServiceClient.SetRetention, newRequest)
 	return err
 }

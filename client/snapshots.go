@@ -14,8 +14,12 @@ import (
 // acknowledged before the call and none sent after it, and keeps them beyond the retention.
 // The error has series.CodeExists if the name is in use. After a retryable one, the snapshot may exist.
 func (c *Client) CreateSnapshot(ctx context.Context, name string, selection series.SnapshotSelection) (series.Snapshot, error) {
-	request := &pb.CreateSnapshotRequest{Name: name, Request: rand.Uint64(), Selection: pb.NewSnapshotSelection(selection)}
-	response, err := callSnapshotService(ctx, c, pbconnect.SnapshotServiceClient.CreateSnapshot, request)
+	requestID := rand.Uint64()
+	newRequest := func(ticket *pb.CallTicket) *pb.CreateSnapshotRequest {
+		return &pb.CreateSnapshotRequest{Name: name, Request: requestID, Selection: pb.NewSnapshotSelection(selection), Ticket: ticket}
+	}
+	response, err := callWithTickets(ctx, c, int(rand.Int32()),
+		pbconnect.NewSnapshotServiceClient, pbconnect.SnapshotServiceClient.CreateSnapshot, newRequest)
 	return response.ToSeries(), err
 }
 

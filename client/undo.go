@@ -70,6 +70,9 @@ func (c *Client) UndoDeletions(ctx context.Context, deletions []series.Deletion)
 func (c *Client) SetUndoPeriod(ctx context.Context, period time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, setRetentionTimeout)
 	defer cancel()
-	_, err := callAnyNode(ctx, c, 0, pbconnect.StorageServiceClient.SetUndoPeriod, &pb.SetUndoPeriodRequest{Period: int64(period)})
+	newRequest := func(ticket *pb.CallTicket) *pb.SetUndoPeriodRequest {
+		return &pb.SetUndoPeriodRequest{Period: int64(period), Ticket: ticket}
+	}
+	_, err := callWithTickets(ctx, c, 0, pbconnect.NewStorageServiceClient, pbconnect.StorageServiceClient.SetUndoPeriod, newRequest)
 	return err
 }

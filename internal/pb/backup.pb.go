@@ -24,6 +24,7 @@ const (
 type BackUpDataRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Destination   string                 `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"` // The URL of an object store.
+	Ticket        *CallTicket            `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +64,13 @@ func (x *BackUpDataRequest) GetDestination() string {
 		return x.Destination
 	}
 	return ""
+}
+
+func (x *BackUpDataRequest) GetTicket() *CallTicket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type BackUpDataResponse struct {
@@ -266,9 +274,10 @@ var File_phasordb_v1_backup_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18phasordb/v1/backup.proto\x12\vphasordb.v1\"5\n" +
+	"\x18phasordb/v1/backup.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/ticket.proto\"f\n" +
 	"\x11BackUpDataRequest\x12 \n" +
-	"\vdestination\x18\x01 \x01(\tR\vdestination\"\xbe\x01\n" +
+	"\vdestination\x18\x01 \x01(\tR\vdestination\x12/\n" +
+	"\x06ticket\x18\x02 \x01(\v2\x17.phasordb.v1.CallTicketR\x06ticket\"\xbe\x01\n" +
 	"\x12BackUpDataResponse\x12#\n" +
 	"\rsnapshot_time\x18\x01 \x01(\x10R\fsnapshotTime\x12.\n" +
 	"\x13copied_object_count\x18\x02 \x01(\x04R\x11copiedObjectCount\x12!\n" +
@@ -303,13 +312,15 @@ var file_phasordb_v1_backup_proto_goTypes = []any{
 	(*BackUpDataResponse)(nil), // 1: phasordb.v1.BackUpDataResponse
 	(*CopyRangesRequest)(nil),  // 2: phasordb.v1.CopyRangesRequest
 	(*CopyRangesResponse)(nil), // 3: phasordb.v1.CopyRangesResponse
+	(*CallTicket)(nil),         // 4: phasordb.v1.CallTicket
 }
 var file_phasordb_v1_backup_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: phasordb.v1.BackUpDataRequest.ticket:type_name -> phasordb.v1.CallTicket
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_backup_proto_init() }
@@ -317,6 +328,7 @@ func file_phasordb_v1_backup_proto_init() {
 	if File_phasordb_v1_backup_proto != nil {
 		return
 	}
+	file_phasordb_v1_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -248,6 +248,7 @@ type CreateSnapshotRequest struct {
 	// A random number. A call with the same name and number is a retry, and returns the same snapshot.
 	Request       uint64             `protobuf:"fixed64,2,opt,name=request,proto3" json:"request,omitempty"`
 	Selection     *SnapshotSelection `protobuf:"bytes,3,opt,name=selection,proto3" json:"selection,omitempty"` // Absent or empty for a whole snapshot.
+	Ticket        *CallTicket        `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +300,13 @@ func (x *CreateSnapshotRequest) GetRequest() uint64 {
 func (x *CreateSnapshotRequest) GetSelection() *SnapshotSelection {
 	if x != nil {
 		return x.Selection
+	}
+	return nil
+}
+
+func (x *CreateSnapshotRequest) GetTicket() *CallTicket {
+	if x != nil {
+		return x.Ticket
 	}
 	return nil
 }
@@ -595,7 +603,7 @@ var File_phasordb_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1aphasordb/v1/snapshot.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"\xd4\x01\n" +
+	"\x1aphasordb/v1/snapshot.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x18phasordb/v1/ticket.proto\"\xd4\x01\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -618,11 +626,12 @@ const file_phasordb_v1_snapshot_proto_rawDesc = "" +
 	"\binterval\x18\x05 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x83\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb4\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x06R\arequest\x12<\n" +
-	"\tselection\x18\x03 \x01(\v2\x1e.phasordb.v1.SnapshotSelectionR\tselection\"*\n" +
+	"\tselection\x18\x03 \x01(\v2\x1e.phasordb.v1.SnapshotSelectionR\tselection\x12/\n" +
+	"\x06ticket\x18\x04 \x01(\v2\x17.phasordb.v1.CallTicketR\x06ticket\"*\n" +
 	"\x14ListSnapshotsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"L\n" +
 	"\x15ListSnapshotsResponse\x123\n" +
@@ -669,6 +678,7 @@ var file_phasordb_v1_snapshot_proto_goTypes = []any{
 	(*CaptureRangesResponse)(nil),  // 9: phasordb.v1.CaptureRangesResponse
 	nil,                            // 10: phasordb.v1.SnapshotSelection.TagsEntry
 	(*Interval)(nil),               // 11: phasordb.v1.Interval
+	(*CallTicket)(nil),             // 12: phasordb.v1.CallTicket
 }
 var file_phasordb_v1_snapshot_proto_depIdxs = []int32{
 	11, // 0: phasordb.v1.Snapshot.interval:type_name -> phasordb.v1.Interval
@@ -676,20 +686,21 @@ var file_phasordb_v1_snapshot_proto_depIdxs = []int32{
 	10, // 2: phasordb.v1.SnapshotSelection.tags:type_name -> phasordb.v1.SnapshotSelection.TagsEntry
 	11, // 3: phasordb.v1.SnapshotSelection.interval:type_name -> phasordb.v1.Interval
 	2,  // 4: phasordb.v1.CreateSnapshotRequest.selection:type_name -> phasordb.v1.SnapshotSelection
-	0,  // 5: phasordb.v1.ListSnapshotsResponse.snapshots:type_name -> phasordb.v1.Snapshot
-	2,  // 6: phasordb.v1.CaptureRangesRequest.selection:type_name -> phasordb.v1.SnapshotSelection
-	1,  // 7: phasordb.v1.CaptureRangesResponse.cost:type_name -> phasordb.v1.SnapshotCost
-	3,  // 8: phasordb.v1.SnapshotService.CreateSnapshot:input_type -> phasordb.v1.CreateSnapshotRequest
-	4,  // 9: phasordb.v1.SnapshotService.ListSnapshots:input_type -> phasordb.v1.ListSnapshotsRequest
-	6,  // 10: phasordb.v1.SnapshotService.DeleteSnapshot:input_type -> phasordb.v1.DeleteSnapshotRequest
-	0,  // 11: phasordb.v1.SnapshotService.CreateSnapshot:output_type -> phasordb.v1.Snapshot
-	5,  // 12: phasordb.v1.SnapshotService.ListSnapshots:output_type -> phasordb.v1.ListSnapshotsResponse
-	7,  // 13: phasordb.v1.SnapshotService.DeleteSnapshot:output_type -> phasordb.v1.DeleteSnapshotResponse
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 5: phasordb.v1.CreateSnapshotRequest.ticket:type_name -> phasordb.v1.CallTicket
+	0,  // 6: phasordb.v1.ListSnapshotsResponse.snapshots:type_name -> phasordb.v1.Snapshot
+	2,  // 7: phasordb.v1.CaptureRangesRequest.selection:type_name -> phasordb.v1.SnapshotSelection
+	1,  // 8: phasordb.v1.CaptureRangesResponse.cost:type_name -> phasordb.v1.SnapshotCost
+	3,  // 9: phasordb.v1.SnapshotService.CreateSnapshot:input_type -> phasordb.v1.CreateSnapshotRequest
+	4,  // 10: phasordb.v1.SnapshotService.ListSnapshots:input_type -> phasordb.v1.ListSnapshotsRequest
+	6,  // 11: phasordb.v1.SnapshotService.DeleteSnapshot:input_type -> phasordb.v1.DeleteSnapshotRequest
+	0,  // 12: phasordb.v1.SnapshotService.CreateSnapshot:output_type -> phasordb.v1.Snapshot
+	5,  // 13: phasordb.v1.SnapshotService.ListSnapshots:output_type -> phasordb.v1.ListSnapshotsResponse
+	7,  // 14: phasordb.v1.SnapshotService.DeleteSnapshot:output_type -> phasordb.v1.DeleteSnapshotResponse
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_snapshot_proto_init() }
@@ -698,6 +709,7 @@ func file_phasordb_v1_snapshot_proto_init() {
 		return
 	}
 	file_phasordb_v1_common_proto_init()
+	file_phasordb_v1_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -686,6 +686,7 @@ func (x *FindProbeResponse) GetIsFound() bool {
 type SetRetentionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Retention     int64                  `protobuf:"varint,1,opt,name=retention,proto3" json:"retention,omitempty"` // In nanoseconds, or 0 to keep all points.
+	Ticket        *CallTicket            `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +726,13 @@ func (x *SetRetentionRequest) GetRetention() int64 {
 		return x.Retention
 	}
 	return 0
+}
+
+func (x *SetRetentionRequest) GetTicket() *CallTicket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type SetRetentionResponse struct {
@@ -767,7 +775,7 @@ var File_phasordb_v1_storage_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x19phasordb/v1/storage.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/backup.proto\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"F\n" +
+	"\x19phasordb/v1/storage.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/backup.proto\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x18phasordb/v1/ticket.proto\x1a\x16phasordb/v1/undo.proto\"F\n" +
 	"\x0eGetPinsRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"h\n" +
@@ -807,9 +815,10 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\x05probe\x18\x03 \x01(\x06R\x05probe\"Q\n" +
 	"\x11FindProbeResponse\x12!\n" +
 	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\x12\x19\n" +
-	"\bis_found\x18\x02 \x01(\bR\aisFound\"3\n" +
+	"\bis_found\x18\x02 \x01(\bR\aisFound\"d\n" +
 	"\x13SetRetentionRequest\x12\x1c\n" +
-	"\tretention\x18\x01 \x01(\x03R\tretention\"\x16\n" +
+	"\tretention\x18\x01 \x01(\x03R\tretention\x12/\n" +
+	"\x06ticket\x18\x02 \x01(\v2\x17.phasordb.v1.CallTicketR\x06ticket\"\x16\n" +
 	"\x14SetRetentionResponse2\xb7\b\n" +
 	"\x0eStorageService\x12D\n" +
 	"\aGetPins\x12\x1b.phasordb.v1.GetPinsRequest\x1a\x1c.phasordb.v1.GetPinsResponse\x12G\n" +
@@ -860,52 +869,54 @@ var file_phasordb_v1_storage_proto_goTypes = []any{
 	(*SetRetentionResponse)(nil),  // 14: phasordb.v1.SetRetentionResponse
 	(*Stream)(nil),                // 15: phasordb.v1.Stream
 	(*Interval)(nil),              // 16: phasordb.v1.Interval
-	(*CaptureRangesRequest)(nil),  // 17: phasordb.v1.CaptureRangesRequest
-	(*BackUpDataRequest)(nil),     // 18: phasordb.v1.BackUpDataRequest
-	(*CopyRangesRequest)(nil),     // 19: phasordb.v1.CopyRangesRequest
-	(*UndoDeletionsRequest)(nil),  // 20: phasordb.v1.UndoDeletionsRequest
-	(*SetUndoPeriodRequest)(nil),  // 21: phasordb.v1.SetUndoPeriodRequest
-	(*CaptureRangesResponse)(nil), // 22: phasordb.v1.CaptureRangesResponse
-	(*BackUpDataResponse)(nil),    // 23: phasordb.v1.BackUpDataResponse
-	(*CopyRangesResponse)(nil),    // 24: phasordb.v1.CopyRangesResponse
-	(*UndoDeletionsResponse)(nil), // 25: phasordb.v1.UndoDeletionsResponse
-	(*SetUndoPeriodResponse)(nil), // 26: phasordb.v1.SetUndoPeriodResponse
+	(*CallTicket)(nil),            // 17: phasordb.v1.CallTicket
+	(*CaptureRangesRequest)(nil),  // 18: phasordb.v1.CaptureRangesRequest
+	(*BackUpDataRequest)(nil),     // 19: phasordb.v1.BackUpDataRequest
+	(*CopyRangesRequest)(nil),     // 20: phasordb.v1.CopyRangesRequest
+	(*UndoDeletionsRequest)(nil),  // 21: phasordb.v1.UndoDeletionsRequest
+	(*SetUndoPeriodRequest)(nil),  // 22: phasordb.v1.SetUndoPeriodRequest
+	(*CaptureRangesResponse)(nil), // 23: phasordb.v1.CaptureRangesResponse
+	(*BackUpDataResponse)(nil),    // 24: phasordb.v1.BackUpDataResponse
+	(*CopyRangesResponse)(nil),    // 25: phasordb.v1.CopyRangesResponse
+	(*UndoDeletionsResponse)(nil), // 26: phasordb.v1.UndoDeletionsResponse
+	(*SetUndoPeriodResponse)(nil), // 27: phasordb.v1.SetUndoPeriodResponse
 }
 var file_phasordb_v1_storage_proto_depIdxs = []int32{
 	6,  // 0: phasordb.v1.VerifyRangeResponse.damages:type_name -> phasordb.v1.Damage
 	15, // 1: phasordb.v1.Damage.stream:type_name -> phasordb.v1.Stream
 	16, // 2: phasordb.v1.Damage.interval:type_name -> phasordb.v1.Interval
-	0,  // 3: phasordb.v1.StorageService.GetPins:input_type -> phasordb.v1.GetPinsRequest
-	2,  // 4: phasordb.v1.StorageService.Relocate:input_type -> phasordb.v1.RelocateRequest
-	4,  // 5: phasordb.v1.StorageService.VerifyRange:input_type -> phasordb.v1.VerifyRangeRequest
-	7,  // 6: phasordb.v1.StorageService.DropDamage:input_type -> phasordb.v1.DropDamageRequest
-	9,  // 7: phasordb.v1.StorageService.MeasureStore:input_type -> phasordb.v1.MeasureStoreRequest
-	11, // 8: phasordb.v1.StorageService.FindProbe:input_type -> phasordb.v1.FindProbeRequest
-	13, // 9: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
-	17, // 10: phasordb.v1.StorageService.CaptureRanges:input_type -> phasordb.v1.CaptureRangesRequest
-	18, // 11: phasordb.v1.StorageService.BackUpData:input_type -> phasordb.v1.BackUpDataRequest
-	19, // 12: phasordb.v1.StorageService.CopyRanges:input_type -> phasordb.v1.CopyRangesRequest
-	20, // 13: phasordb.v1.StorageService.UndoDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
-	20, // 14: phasordb.v1.StorageService.UndoOwnDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
-	21, // 15: phasordb.v1.StorageService.SetUndoPeriod:input_type -> phasordb.v1.SetUndoPeriodRequest
-	1,  // 16: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
-	3,  // 17: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
-	5,  // 18: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
-	8,  // 19: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
-	10, // 20: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
-	12, // 21: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
-	14, // 22: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
-	22, // 23: phasordb.v1.StorageService.CaptureRanges:output_type -> phasordb.v1.CaptureRangesResponse
-	23, // 24: phasordb.v1.StorageService.BackUpData:output_type -> phasordb.v1.BackUpDataResponse
-	24, // 25: phasordb.v1.StorageService.CopyRanges:output_type -> phasordb.v1.CopyRangesResponse
-	25, // 26: phasordb.v1.StorageService.UndoDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
-	25, // 27: phasordb.v1.StorageService.UndoOwnDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
-	26, // 28: phasordb.v1.StorageService.SetUndoPeriod:output_type -> phasordb.v1.SetUndoPeriodResponse
-	16, // [16:29] is the sub-list for method output_type
-	3,  // [3:16] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	17, // 3: phasordb.v1.SetRetentionRequest.ticket:type_name -> phasordb.v1.CallTicket
+	0,  // 4: phasordb.v1.StorageService.GetPins:input_type -> phasordb.v1.GetPinsRequest
+	2,  // 5: phasordb.v1.StorageService.Relocate:input_type -> phasordb.v1.RelocateRequest
+	4,  // 6: phasordb.v1.StorageService.VerifyRange:input_type -> phasordb.v1.VerifyRangeRequest
+	7,  // 7: phasordb.v1.StorageService.DropDamage:input_type -> phasordb.v1.DropDamageRequest
+	9,  // 8: phasordb.v1.StorageService.MeasureStore:input_type -> phasordb.v1.MeasureStoreRequest
+	11, // 9: phasordb.v1.StorageService.FindProbe:input_type -> phasordb.v1.FindProbeRequest
+	13, // 10: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
+	18, // 11: phasordb.v1.StorageService.CaptureRanges:input_type -> phasordb.v1.CaptureRangesRequest
+	19, // 12: phasordb.v1.StorageService.BackUpData:input_type -> phasordb.v1.BackUpDataRequest
+	20, // 13: phasordb.v1.StorageService.CopyRanges:input_type -> phasordb.v1.CopyRangesRequest
+	21, // 14: phasordb.v1.StorageService.UndoDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
+	21, // 15: phasordb.v1.StorageService.UndoOwnDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
+	22, // 16: phasordb.v1.StorageService.SetUndoPeriod:input_type -> phasordb.v1.SetUndoPeriodRequest
+	1,  // 17: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
+	3,  // 18: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
+	5,  // 19: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
+	8,  // 20: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
+	10, // 21: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
+	12, // 22: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
+	14, // 23: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
+	23, // 24: phasordb.v1.StorageService.CaptureRanges:output_type -> phasordb.v1.CaptureRangesResponse
+	24, // 25: phasordb.v1.StorageService.BackUpData:output_type -> phasordb.v1.BackUpDataResponse
+	25, // 26: phasordb.v1.StorageService.CopyRanges:output_type -> phasordb.v1.CopyRangesResponse
+	26, // 27: phasordb.v1.StorageService.UndoDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
+	26, // 28: phasordb.v1.StorageService.UndoOwnDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
+	27, // 29: phasordb.v1.StorageService.SetUndoPeriod:output_type -> phasordb.v1.SetUndoPeriodResponse
+	17, // [17:30] is the sub-list for method output_type
+	4,  // [4:17] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_storage_proto_init() }
@@ -916,6 +927,7 @@ func file_phasordb_v1_storage_proto_init() {
 	file_phasordb_v1_backup_proto_init()
 	file_phasordb_v1_common_proto_init()
 	file_phasordb_v1_snapshot_proto_init()
+	file_phasordb_v1_ticket_proto_init()
 	file_phasordb_v1_undo_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -301,6 +301,7 @@ func (*UndoDeletionsResponse) Descriptor() ([]byte, []int) {
 type SetUndoPeriodRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Period        int64                  `protobuf:"varint,1,opt,name=period,proto3" json:"period,omitempty"` // In nanoseconds.
+	Ticket        *CallTicket            `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +341,13 @@ func (x *SetUndoPeriodRequest) GetPeriod() int64 {
 		return x.Period
 	}
 	return 0
+}
+
+func (x *SetUndoPeriodRequest) GetTicket() *CallTicket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type SetUndoPeriodResponse struct {
@@ -382,7 +390,7 @@ var File_phasordb_v1_undo_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_undo_proto_rawDesc = "" +
 	"\n" +
-	"\x16phasordb/v1/undo.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"\xb5\x01\n" +
+	"\x16phasordb/v1/undo.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x18phasordb/v1/ticket.proto\"\xb5\x01\n" +
 	"\bDeletion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12+\n" +
@@ -399,9 +407,10 @@ const file_phasordb_v1_undo_proto_rawDesc = "" +
 	"\tdeletions\x18\x01 \x03(\v2\x15.phasordb.v1.DeletionR\tdeletions\"K\n" +
 	"\x14UndoDeletionsRequest\x123\n" +
 	"\tdeletions\x18\x01 \x03(\v2\x15.phasordb.v1.DeletionR\tdeletions\"\x17\n" +
-	"\x15UndoDeletionsResponse\".\n" +
+	"\x15UndoDeletionsResponse\"_\n" +
 	"\x14SetUndoPeriodRequest\x12\x16\n" +
-	"\x06period\x18\x01 \x01(\x03R\x06period\"\x17\n" +
+	"\x06period\x18\x01 \x01(\x03R\x06period\x12/\n" +
+	"\x06ticket\x18\x02 \x01(\v2\x17.phasordb.v1.CallTicketR\x06ticket\"\x17\n" +
 	"\x15SetUndoPeriodResponseB*Z(github.com/phasordb/phasordb/internal/pbb\x06proto3"
 
 var (
@@ -427,17 +436,19 @@ var file_phasordb_v1_undo_proto_goTypes = []any{
 	(*SetUndoPeriodResponse)(nil), // 6: phasordb.v1.SetUndoPeriodResponse
 	(*Stream)(nil),                // 7: phasordb.v1.Stream
 	(*Interval)(nil),              // 8: phasordb.v1.Interval
+	(*CallTicket)(nil),            // 9: phasordb.v1.CallTicket
 }
 var file_phasordb_v1_undo_proto_depIdxs = []int32{
 	7, // 0: phasordb.v1.Deletion.stream:type_name -> phasordb.v1.Stream
 	8, // 1: phasordb.v1.Deletion.interval:type_name -> phasordb.v1.Interval
 	0, // 2: phasordb.v1.ListDeletionsResponse.deletions:type_name -> phasordb.v1.Deletion
 	0, // 3: phasordb.v1.UndoDeletionsRequest.deletions:type_name -> phasordb.v1.Deletion
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	9, // 4: phasordb.v1.SetUndoPeriodRequest.ticket:type_name -> phasordb.v1.CallTicket
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_undo_proto_init() }
@@ -446,6 +457,7 @@ func file_phasordb_v1_undo_proto_init() {
 		return
 	}
 	file_phasordb_v1_common_proto_init()
+	file_phasordb_v1_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -66,11 +66,15 @@ type run struct {
 
 // BackUpData implements peer.Node.
 func (s *Service) BackUpData(ctx context.Context, request *pb.BackUpDataRequest) (*pb.BackUpDataResponse, error) {
+	ticket, err := s.ResolveTicket(request.Ticket)
+	if err != nil {
+		return nil, err
+	}
 	r := &run{Service: s, destinationURL: request.Destination}
 	if err := r.inspectDestination(ctx); err != nil {
 		return nil, err
 	}
-	source, err := r.createSourceSnapshot(ctx)
+	source, err := r.createSourceSnapshot(ctx, ticket)
 	if err != nil {
 		return nil, err
 	}
@@ -106,10 +110,13 @@ func (r *run) inspectDestination(ctx context.Context) (err error) {
 }
 
 // createSourceSnapshot replaces the snapshot of an earlier run to the same destination, which then fails if it still runs.
-func (r *run) createSourceSnapshot(ctx context.Context) (series.Snapshot, error) {
+func (r *run) createSourceSnapshot(ctx context.Context, ticket cluster.Ticket) (series.Snapshot, error) {
 	listed, err := r.ListSnapshots(ctx, &pb.ListSnapshotsRequest{})
 	if err != nil {
 		return series.Snapshot{}, err
+	}
+	if !ticket.IsValid(r.ConfigStore.Snapshot()) { // An abandoned attempt must not interrupt its retry.
+		return series.Snapshot{}, cluster.ErrTicketOutdated
 	}
 	destinationID := r.previous.ClusterID
 	for _, earlier := range listed.Snapshots {
@@ -120,7 +127,7 @@ func (r *run) createSourceSnapshot(ctx context.Context) (series.Snapshot, error)
 			return series.Snapshot{}, err
 		}
 	}
-	created, err := r.CreateBackupSnapshot(ctx, destinationID)
+	created, err := r.CreateBackupSnapshot(ctx, ticket, destinationID)
 	if series.HasCode(err, series.CodeExists) {
 		return series.Snapshot{}, errConcurrentRun
 	}

@@ -26,16 +26,21 @@ func (s *Service) CreateSnapshot(ctx context.Context, request *pb.CreateSnapshot
 	if err != nil {
 		return nil, err
 	}
-	return s.createSnapshot(ctx, request, selection)
+	ticket, err := s.ResolveTicket(request.Ticket)
+	if err != nil {
+		return nil, err
+	}
+	return s.createSnapshot(ctx, ticket, request, selection)
 }
 
 // CreateBackupSnapshot creates the whole snapshot of a data backup. From format version 3, it also holds the undo logs.
-func (s *Service) CreateBackupSnapshot(ctx context.Context, destinationID uint64) (*pb.Snapshot, error) {
+func (s *Service) CreateBackupSnapshot(ctx context.Context, ticket cluster.Ticket, destinationID uint64) (*pb.Snapshot, error) {
 	request := &pb.CreateSnapshotRequest{Name: series.FormatBackupSnapshotName(destinationID)}
-	return s.createSnapshot(ctx, request, series.SnapshotSelection{})
+	return s.createSnapshot(ctx, ticket, request, series.SnapshotSelection{})
 }
 
-func (s *Service) createSnapshot(ctx context.Context, request *pb.CreateSnapshotRequest, selection series.SnapshotSelection,
+func (s *Service) createSnapshot(
+	ctx context.Context, ticket cluster.Ticket, request *pb.CreateSnapshotRequest, selection series.SnapshotSelection,
 ) (*pb.Snapshot, error) {
 	ctx, cancel := s.Scheduler.WithTimeout(ctx, creationTimeout)
 	defer cancel()
@@ -49,7 +54,7 @@ func (s *Service) createSnapshot(ctx context.Context, request *pb.CreateSnapshot
 	s.setRunning(begun.ID, true)
 	defer s.setRunning(begun.ID, false)
 
-	record, err := s.beginCreation(ctx, begun)
+	record, err := s.beginCreation(ctx, ticket, begun)
 	if err == nil && !record.IsComplete() {
 		record, err = s.completeCreation(ctx, begun.Snapshot, selection)
 	}
@@ -67,7 +72,7 @@ func (s *Service) createSnapshot(ctx context.Context, request *pb.CreateSnapshot
 }
 
 // beginCreation returns the record of begun, or the complete one of an earlier attempt of its request.
-func (s *Service) beginCreation(ctx context.Context, begun cluster.Snapshot) (*cluster.Snapshot, error) {
+func (s *Service) beginCreation(ctx context.Context, ticket cluster.Ticket, begun cluster.Snapshot) (*cluster.Snapshot, error) {
 	_, err := s.ConfigStore.SynchronizeSnapshots(ctx)
 	if err != nil {
 		return nil, err
@@ -75,7 +80,7 @@ func (s *Service) beginCreation(ctx context.Context, begun cluster.Snapshot) (*c
 	if begun.Creator, err = s.WaitUntilWritable(ctx); err != nil {
 		return nil, err
 	}
-	state, err := s.ConfigStore.Update(ctx, cluster.BeginSnapshot(begun))
+	state, err := s.ConfigStore.Update(ctx, cluster.RequireTicket(ticket, cluster.BeginSnapshot(begun)))
 	if err != nil {
 		return nil, err
 	}

@@ -40,6 +40,7 @@ func newFakeCluster() *fakeCluster {
 	c.service = NewService(Dependencies{
 		Scheduler: task.System, Network: c, ConfigStore: c, Objects: memory.New(),
 		WaitUntilWritable: func(context.Context) (cluster.JournalID, error) { return journalA, nil },
+		ResolveTicket:     func(*pb.CallTicket) (cluster.Ticket, error) { return c.Snapshot().IssueTicket(journalA) },
 		SaveCheckpoint: func(_ context.Context, state *cluster.State) error {
 			c.checkpoint = state
 			return nil

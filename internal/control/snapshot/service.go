@@ -39,6 +39,8 @@ type Dependencies struct {
 	Objects     objectstore.Store
 	// WaitUntilWritable returns the node's open journal, once the node may change Objects.
 	WaitUntilWritable func(context.Context) (cluster.JournalID, error)
+	// ResolveTicket returns the ticket of a call, or a new one if message is nil.
+	ResolveTicket func(message *pb.CallTicket) (cluster.Ticket, error)
 	// SaveCheckpoint makes a state of the mirror survive a restore.
 	SaveCheckpoint func(context.Context, *cluster.State) error
 }

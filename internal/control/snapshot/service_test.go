@@ -98,14 +98,14 @@ func TestSnapshotsOfUsersAndOfBackupsCannotStopEachOther(t *testing.T) {
 	c := newFakeCluster()
 	_, err := c.service.CreateSnapshot(t.Context(), &pb.CreateSnapshotRequest{Name: series.FormatBackupSnapshotName(1)})
 	requireCode(t, series.CodeInvalid, err)
-	_, err = c.service.CreateBackupSnapshot(t.Context(), 1)
+	_, err = c.service.CreateBackupSnapshot(t.Context(), cluster.Ticket{Journal: journalA}, 1)
 	require.NoError(t, err)
 	for index := range cluster.MaxWholeSnapshots {
 		c.createSnapshot(t, fmt.Sprint(index))
 	}
 	_, err = c.service.CreateSnapshot(t.Context(), &pb.CreateSnapshotRequest{Name: "excess"})
 	requireCode(t, series.CodeTooLarge, err)
-	_, err = c.service.CreateBackupSnapshot(t.Context(), 2)
+	_, err = c.service.CreateBackupSnapshot(t.Context(), cluster.Ticket{Journal: journalA}, 2)
 	require.NoError(t, err)
 }
 
@@ -120,7 +120,7 @@ func TestOnlyABackupAtFormatVersion3CapturesTheUndoLogs(t *testing.T) {
 		}
 		c.createSnapshot(t, "running-data-backup-2024")
 		require.False(t, keepsUndoLogs.Load())
-		_, err := c.service.CreateBackupSnapshot(t.Context(), 1)
+		_, err := c.service.CreateBackupSnapshot(t.Context(), cluster.Ticket{Journal: journalA}, 1)
 		require.NoError(t, err)
 		require.Equal(t, expected, keepsUndoLogs.Load(), "version=%d", version)
 	}

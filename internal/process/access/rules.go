@@ -53,6 +53,7 @@ var rules = addQueryRules(map[string]rule{
 	// A snapshot holds space, as a write does. Only an administrator can delete one. The handlers require read for a partial one.
 	"POST /v1/snapshots":                             writers,
 	pbconnect.SnapshotServiceCreateSnapshotProcedure: writers,
+	pbconnect.TicketServiceIssueTicketProcedure:      writers,
 
 	"POST /v1/write":     writers,
 	"POST /api/v2/write": writers,

@@ -87,6 +87,7 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 	env.Mux.Handle(limitCalls(pbconnect.NewRoutingServiceHandler(streamingService{component}, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewQueryServiceHandler(query.NewService(component, snapshots, trees, openSearcher), publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewSnapshotServiceHandler(access.SnapshotGuard{SnapshotServiceHandler: snapshots}, publicOptions, audited)))
+	env.Mux.Handle(limitCalls(pbconnect.NewTicketServiceHandler(component, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewSubscriptionServiceHandler(streamingService{component}, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewStatusServiceHandler(status, publicOptions)))
 	env.Mux.Handle(pbconnect.NewNodeServiceHandler(component, options))

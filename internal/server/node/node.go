@@ -167,7 +167,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	n.rootSaver = newRootSaver(n)
 	n.snapshots = snapshot.NewService(snapshot.Dependencies{
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
-		WaitUntilWritable: n.waitUntilWritable, SaveCheckpoint: n.saveCheckpoint,
+		WaitUntilWritable: n.waitUntilWritable, ResolveTicket: n.resolveTicket, SaveCheckpoint: n.saveCheckpoint,
 	})
 	n.backups = &databackup.Service{
 		Service: n.snapshots, OpenStore: dependencies.OpenBackupStore,

@@ -144,21 +144,23 @@ func (n *Node) SetRetention(ctx context.Context, request *pb.SetRetentionRequest
 	if retention != 0 && retention < cluster.MinRetention {
 		return nil, series.Errorf(series.CodeInvalid, "retention is %v, expected at least %v", retention, cluster.MinRetention)
 	}
-	return &pb.SetRetentionResponse{}, n.changeSetting(ctx, "retention", retention, cluster.SetRetention(retention))
+	return &pb.SetRetentionResponse{}, n.changeSetting(ctx, request.Ticket, "retention", retention, cluster.SetRetention(retention))
 }
 
 // changeSetting commits decide, which gives the setting called name a new value.
-func (n *Node) changeSetting(ctx context.Context, name string, value time.Duration, decide cluster.Decision) error {
-	// A stale mirror could show the requested value after another change replaced it.
+func (n *Node) changeSetting(ctx context.Context, message *pb.CallTicket, name string, value time.Duration, decide cluster.Decision) error {
+	ticket, err := n.resolveTicket(message)
+	if err != nil {
+		return err
+	}
+	// A ticket from a stale mirror would make another change look like the commit of this one.
 	current, err := n.configStore.ReadState(ctx)
-	if err == nil {
-		_, err = n.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
-			return state.Settings.Revision >= current.Settings.Revision
-		})
+	if err == nil && (current.Generation != ticket.Generation || current.Settings.Revision != ticket.SettingsRevision) {
+		err = cluster.ErrTicketOutdated
 	}
 	var updated *cluster.State
 	if err == nil {
-		updated, err = n.configStore.Update(ctx, decide)
+		updated, err = n.configStore.Update(ctx, cluster.ReplaceSettings(ticket, decide))
 	}
 	if err != nil {
 		return series.AsError(err).WithPrefix("set the %s to %v", name, value)

@@ -100,5 +100,5 @@ func (n *Node) SetUndoPeriod(ctx context.Context, request *pb.SetUndoPeriodReque
 	if period != 0 && period < time.Second {
 		return nil, series.Errorf(series.CodeInvalid, "the undo period is %v, expected 0 or at least 1s", period)
 	}
-	return &pb.SetUndoPeriodResponse{}, n.changeSetting(ctx, "undo period", period, cluster.SetUndoPeriod(period))
+	return &pb.SetUndoPeriodResponse{}, n.changeSetting(ctx, request.Ticket, "undo period", period, cluster.SetUndoPeriod(period))
 }
