@@ -24,5 +24,7 @@ The client changed between the two versions too.
 
 ## Limits
 
+[A later fix](bug-collector-overwrites-after-clock-step.md) changed the limit of 64 intervals and removed the overwrites below.
+
 A killed collector forgets up to a second of used times. Two collectors of one device can number an overlap differently if only one of them saw the first recording.
 A stopped clock keeps nine of its frames; the others are counted as overwriting.

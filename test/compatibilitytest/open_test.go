@@ -28,7 +28,16 @@ func TestClusterStartsOnReleasedDataAndCollectorDrainsReleasedSpool(t *testing.T
 		c.drainSpool(filepath.Join(c.Directory, spoolDirectoryName))
 		expected := maps.Clone(c.manifest.Stored)
 		maps.Copy(expected, c.manifest.Spooled)
-		c.requireDataset(expected)
+		actual := c.readDataset()
+		for id, stream := range c.manifest.Spooled {
+			// The collector gives each new stream of a channel a tag that earlier releases lack.
+			if (stream.Tags["channel"] != "" || stream.Tags["kind"] == "digital") && stream.Tags["definition"] == "" {
+				require.Contains(c.t, actual, id, stream.Name)
+				require.NotEmpty(c.t, actual[id].Tags["definition"], stream.Name)
+				delete(actual[id].Tags, "definition")
+			}
+		}
+		c.requireEqualDatasets(expected, actual)
 	})
 }
 

@@ -33,19 +33,29 @@ func encodeSource(device Device, configType c37118.FrameType, configBody []byte)
 	return string(wire.AppendBytes(append(source, byte(configType)), configBody))
 }
 
-func decodeSource(source string) (device series.Stream, config *c37118.Config, err error) {
+// splitSource returns the arguments of encodeSource.
+func splitSource(source string) (device series.Stream, configType c37118.FrameType, configBody []byte, err error) {
 	decoder := wire.NewDecoder([]byte(source), spoolVersion)
-	device, configType, configBody := decoder.ReadStream(), c37118.FrameType(decoder.ReadUint8()), decoder.ReadBytes()
-	if err := decoder.Finish(); err != nil {
-		return device, nil, err
+	device, configType, configBody = decoder.ReadStream(), c37118.FrameType(decoder.ReadUint8()), decoder.ReadBytes()
+	return device, configType, configBody, decoder.Finish()
+}
+
+func decodeSource(source string) (device series.Stream, config *c37118.Config, err error) {
+	device, configType, configBody, err := splitSource(source)
+	if err == nil {
+		config, err = c37118.ParseConfig(configType, configBody)
 	}
-	config, err = c37118.ParseConfig(configType, configBody)
 	return device, config, err
 }
 
 func (b *batch) countMemoryBytes() int64 {
 	const batchOverheadBytes = 48
 	return int64(cap(b.frames) + batchOverheadBytes)
+}
+
+// getLastTime requires a batch with frames.
+func (b *batch) getLastTime() int64 {
+	return int64(binary.LittleEndian.Uint64(b.frames[len(b.frames)-len(b.frames)/b.frameCount:]))
 }
 
 func (b *batch) appendFrame(time int64, frame c37118.Frame) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/internal/input/importer"
+	"github.com/phasordb/phasordb/series"
 )
 
 // captureBatchBytes is the size of the frames of one batch.
@@ -35,9 +36,10 @@ type CaptureOptions struct {
 // CaptureReader is the importer.Source of recorded frames. It yields the streams and points that a Collector
 // would store if it received them.
 type CaptureReader struct {
-	options     CaptureOptions
-	input       *captureInput
-	assignNames func(device string, stations []c37118.Station) ([]string, error)
+	options        CaptureOptions
+	input          *captureInput
+	channels       *channelRegistry
+	resolveStreams func(source string) (string, *c37118.Config, []series.Stream, error)
 
 	receiver     *receiver // Nil until the first frame of the device.
 	sender       string    // The address of the device in a packet capture.
@@ -58,8 +60,10 @@ func NewCaptureReader(ctx context.Context, input *bufio.Reader, catalog Catalog,
 	registry := &stationRegistry{catalog: catalog, logger: slog.New(slog.DiscardHandler), owners: map[string]string{}}
 	options.Prefix = strings.TrimSuffix(options.Prefix, "/")
 	r := &CaptureReader{options: options, otherIDCodes: map[uint16]bool{}, runIndexes: map[string]int{}}
-	r.assignNames = func(device string, stations []c37118.Station) ([]string, error) {
-		return registry.assignNames(ctx, device, stations)
+	r.channels = newChannelRegistry(catalog, nil, registry.logger)
+	r.channels.keepsCalibrationConflicts = true
+	r.resolveStreams = func(source string) (string, *c37118.Config, []series.Stream, error) {
+		return resolveStreams(ctx, source, registry, r.channels)
 	}
 	var err error
 	r.input, err = newCaptureInput(input, r.receiveFrame)
@@ -171,15 +175,10 @@ func (r *CaptureReader) decodeBatches(batches []batch) (result importer.Batch, e
 }
 
 func (r *CaptureReader) appendPoints(frames batch) error {
-	device, config, err := decodeSource(frames.source)
+	_, config, streams, err := r.resolveStreams(frames.source)
 	if err != nil {
 		return err
 	}
-	stationNames, err := r.assignNames(device.Name, config.Stations)
-	if err != nil {
-		return err
-	}
-	streams := describeStreams(device, config, stationNames)
 	r.times, r.values = frames.decodeFrames(config, r.times[:0], r.values[:0])
 	for column, stream := range streams {
 		if _, exists := r.runIndexes[stream.Name]; !exists {
@@ -200,6 +199,9 @@ func (r *CaptureReader) ListMessages() importer.Messages {
 	messages := r.input.listMessages()
 	if r.receiver != nil {
 		messages.Warnings = append(r.receiver.counters.listProblems(), messages.Warnings...)
+	}
+	if names := r.channels.alternateNames; len(names) > 0 {
+		messages.AddWarning("%s (count: %d, first: %s)", separateStreamsMessage, len(names), names[0])
 	}
 	return messages
 }

@@ -40,6 +40,22 @@ func (c *Cluster) DescribeStreams(ctx context.Context, ids []series.StreamID) ([
 	return c.client.Describe(ctx, ids)
 }
 
+// FindNearest implements Destination.
+func (c *Cluster) FindNearest(ctx context.Context, ids []series.StreamID, timestamp int64, direction series.Direction) ([]*series.Point, error) {
+	if err := c.ensureConnected(ctx); err != nil {
+		return nil, err
+	}
+	return c.client.Nearest(ctx, ids, timestamp, direction)
+}
+
+// ReadPoints implements Destination.
+func (c *Cluster) ReadPoints(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]series.Points, error) {
+	if err := c.ensureConnected(ctx); err != nil {
+		return nil, err
+	}
+	return c.client.RawMany(ctx, ids, interval)
+}
+
 // OpenStreams implements Destination.
 func (c *Cluster) OpenStreams(ctx context.Context, streams []series.Stream) (WriteFunc, error) {
 	if err := c.ensureConnected(ctx); err != nil {

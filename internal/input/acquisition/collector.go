@@ -44,10 +44,12 @@ type Collector struct {
 	listeners map[string]*listener
 	queue     *queue
 	stations  *stationRegistry
+	channels  *channelRegistry
 	// Batches are made at multiples of BatchInterval after createdAt.
 	createdAt time.Time
 	// uncleanStopCount is 1 if the previous collector of the spool was killed or failed.
 	uncleanStopCount int64
+	killedAt         time.Time
 }
 
 // New recovers the spool and opens the UDP sockets, which Run closes.
@@ -63,10 +65,15 @@ func New(options Options) (*Collector, error) {
 	if c.stations, err = openStationRegistry(options.Destination, options.Spool, options.Logger); err != nil {
 		return nil, fmt.Errorf("recover spool: %w", err)
 	}
+	c.channels = newChannelRegistry(options.Destination, options.Spool, options.Logger)
+	if err := readStateFile(options.Spool, channelFileName, &c.channels.definitions); err != nil {
+		return nil, fmt.Errorf("recover spool: %w", err)
+	}
 	if lastUpdate, exists, err := readMarker(options.Spool); err != nil {
 		return nil, fmt.Errorf("recover spool: %w", err)
 	} else if exists {
 		c.uncleanStopCount = 1
+		c.killedAt, _ = time.Parse(time.RFC3339, lastUpdate) // A power loss can leave the marker empty.
 		options.Logger.Error("the previous collector did not stop cleanly: frames are lost from about last_batch until now, "+
 			"unless another collector received them; 'phasordb query completeness' lists the gaps", "last_batch", lastUpdate)
 	}
@@ -154,7 +161,15 @@ func (c *Collector) Run(ctx context.Context) error {
 }
 
 func (c *Collector) newSender() *sender {
-	return &sender{queue: c.queue, destination: c.options.Destination, stations: c.stations, logger: c.options.Logger, sources: map[string]openSource{}}
+	s := &sender{
+		queue: c.queue, destination: c.options.Destination, stations: c.stations, channels: c.channels, logger: c.options.Logger,
+		detector: &overwriteDetector{history: c.options.Destination, devices: map[string]deviceHistory{}},
+		sources:  map[string]openSource{}, counters: map[string]*deviceCounters{},
+	}
+	for _, r := range c.receivers {
+		s.counters[r.device.Name] = r.counters
+	}
+	return s
 }
 
 // computeDelayUntilBatch returns the time until the next instant that precedes a batch by lead.

@@ -45,7 +45,7 @@ var counterDefinitions = [counterCount]struct {
 	missingFrames:      {"missing_frames", "data frames were skipped by the timestamps", slog.LevelWarn},
 	clockJumps:         {"clock_jumps", "the device's clock jumped: frames are stored at the times that it sent", slog.LevelWarn},
 	overlappingFrames:  {"overlapping_frames", "data frames repeat times that are in use, so they are stored in separate streams", slog.LevelWarn},
-	overwritingFrames:  {"overwriting_frames", "data frames overwrote others: their times are in use in all overlap streams", slog.LevelError},
+	overwritingFrames:  {"overwriting_frames", "data frames were not stored, because they would overwrite others: their times are in use in all overlap streams", slog.LevelError},
 	fractionOverflows:  {"fraction_overflows", "data frames have wrong times: FRACSEC exceeds TIME_BASE", slog.LevelWarn},
 	corruptBytes:       {"corrupt_bytes", "bytes were discarded: no frame with a correct CRC contains them", slog.LevelWarn},
 	foreignFrames:      {"foreign_frames", "frames were ignored: their IDCODE is not configured", slog.LevelWarn},

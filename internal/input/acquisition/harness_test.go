@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -73,6 +74,7 @@ type fakeDestination struct {
 	points      map[string]map[int64]float64
 	isPaused    bool
 	isWriteOnly bool
+	readCount   int
 	pending     []*fakeAck
 }
 
@@ -99,6 +101,45 @@ func (d *fakeDestination) DescribeStreams(_ context.Context, ids []series.Stream
 		streams = append(streams, d.streams[id])
 	}
 	return streams, nil
+}
+
+func (d *fakeDestination) ReadPoints(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]series.Points, error) {
+	streams, err := d.DescribeStreams(ctx, ids)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.readCount++
+	results := make([]series.Points, len(ids))
+	for index, stream := range streams {
+		if stream == nil {
+			continue
+		}
+		result := &results[index]
+		for pointTime := range d.points[stream.Name] {
+			if pointTime >= interval.Start && pointTime < interval.End {
+				result.Times = append(result.Times, pointTime)
+			}
+		}
+		slices.Sort(result.Times)
+		for _, pointTime := range result.Times {
+			result.Values = append(result.Values, d.points[stream.Name][pointTime])
+		}
+	}
+	return results, err
+}
+
+func (d *fakeDestination) FindNearest(ctx context.Context, ids []series.StreamID, timestamp int64, direction series.Direction) ([]*series.Point, error) {
+	interval, selectTime := series.Interval{Start: timestamp, End: series.AllTime.End}, slices.Min[[]int64]
+	if direction == series.Backward {
+		interval, selectTime = series.Interval{Start: series.AllTime.Start, End: timestamp}, slices.Max[[]int64]
+	}
+	results, err := d.ReadPoints(ctx, ids, interval)
+	nearest := make([]*series.Point, len(ids))
+	for index, points := range results {
+		if len(points.Times) > 0 {
+			nearest[index] = &series.Point{Time: selectTime(points.Times)}
+		}
+	}
+	return nearest, err
 }
 
 func (d *fakeDestination) OpenStreams(_ context.Context, streams []series.Stream) (WriteFunc, error) {

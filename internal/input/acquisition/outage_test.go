@@ -137,7 +137,7 @@ func TestQueueKeepsOrderUnderRandomInterleavingAndFaults(t *testing.T) {
 		q, err := openQueue(spool, 1<<20, 1<<20)
 		require.NoError(t, err)
 		s := &sender{queue: q, destination: destination, logger: slog.New(slog.DiscardHandler), sources: map[string]openSource{}}
-		s.stations = newTestRegistry(destination)
+		s.stations, s.channels = newTestRegistry(destination), newChannelRegistry(destination, nil, s.logger)
 		m := &mirror{queue: q}
 		destination.setPaused(true, nil)
 		injectError := func(operation memfs.Operation) error {

@@ -386,7 +386,7 @@ func (q *queue) writeFile(selected []*entry, freeBytes int64) (*entry, error) {
 		return nil, err
 	}
 	q.nextFileNumber++
-	return &entry{fileName: name, size: int64(len(content)), addedAt: selected[0].addedAt}, q.directory.SyncDirectory()
+	return &entry{fileName: name, size: int64(len(content)), addedAt: selected[len(selected)-1].addedAt}, q.directory.SyncDirectory()
 }
 
 // finishSpooling replaces selected with file, unless file is nil.

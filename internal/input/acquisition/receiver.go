@@ -217,13 +217,23 @@ func (r *receiver) acceptFrame(frame *dataFrame, config *configuration) {
 	frameTime := r.clock.ConvertTime(frame.Frame, config.TimeBase)
 	r.timeline.checkFraction(frame.Frame, config.TimeBase)
 	r.timeline.addFrame(frame.Seconds, frameTime, config.FramePeriod(), frame.arrival)
-	source := r.getSource(config, r.assignOverlapNumber(frameTime, frame, config))
+	r.counters.add(receivedFrames, 1)
+	r.overlaps.arrivalTime = frame.arrival.UnixNano()
+	overlapNumber, isExhausted := r.overlaps.assignNumber(frameTime, frame.Body, config.FramePeriod())
+	if isExhausted {
+		r.counters.recordProblem(overwritingFrames, 1, "the frame at "+formatTime(frameTime))
+		r.keepUndecoded(frame, config, config)
+		return
+	}
+	if overlapNumber > 0 {
+		r.counters.recordProblem(overlappingFrames, 1, describeOverlap(frameTime, r.device.Name, overlapNumber))
+	}
+	source := r.getSource(config, overlapNumber)
 	if len(r.batches) == 0 || r.batches[len(r.batches)-1].source != source || len(r.batches[len(r.batches)-1].frames) >= maxBatchBytes {
 		r.batches = append(r.batches, batch{source: source, frames: make([]byte, 0, r.lastBatchBytes)})
 		r.lastBatchBytes = 0 // Alternating sources must not each get that capacity.
 	}
 	r.batches[len(r.batches)-1].appendFrame(frameTime, frame.Frame)
-	r.counters.add(receivedFrames, 1)
 }
 
 func (r *receiver) rejectFrame(frame *dataFrame, before, after *configuration) {
@@ -298,19 +308,6 @@ func (r *receiver) expireHeldFrames(now time.Time) {
 	r.matcher.rejectOldest(func(frame *dataFrame) bool {
 		return r.matcher.needsConfig() && now.Sub(frame.arrival) > maxHoldDuration
 	})
-}
-
-func (r *receiver) assignOverlapNumber(frameTime int64, frame *dataFrame, config *configuration) int {
-	overlapNumber, isExhausted := r.overlaps.assignNumber(frameTime, frame.Body, config.FramePeriod())
-	if overlapNumber == 0 {
-		return 0
-	}
-	detail := fmt.Sprintf("the frame at %s is in the streams %s/*", formatTime(frameTime), formatOverlapName(r.device.Name, overlapNumber))
-	r.counters.recordProblem(overlappingFrames, 1, detail)
-	if isExhausted {
-		r.counters.recordProblem(overwritingFrames, 1, detail)
-	}
-	return overlapNumber
 }
 
 // getSource returns the batch.source of the frames with overlapNumber under config.

@@ -55,6 +55,9 @@ func (c *Collector) loadUsedTimes() error {
 		}
 		copy(r.overlaps.usedTimes[:], usedTimes)
 		r.overlaps.historyEnd = c.createdAt.UnixNano()
+		if c.uncleanStopCount > 0 {
+			r.overlaps.downtime = max(c.createdAt.Sub(c.killedAt), 1)
+		}
 	}
 	return nil
 }

@@ -18,6 +18,9 @@ const (
 	// spareNameCount is the number of unused names past which a search continues,
 	// because the streams of some stations may have been deleted.
 	spareNameCount = 4
+	// unknownOwner owns a name that several IDCODEs had when a collector that may not read first received it.
+	// Their order may have changed since streams were written, so each gets the name NAME@IDCODE.
+	unknownOwner = "unknown"
 )
 
 // stationRegistry names the stations of each device.
@@ -33,6 +36,8 @@ type stationRegistry struct {
 	// owners maps DEVICE/STATION to a decimal IDCODE.
 	owners    map[string]string
 	needsSave bool
+	// isForbidden is set if the token may not read.
+	isForbidden bool
 }
 
 func openStationRegistry(catalog Catalog, directory vfs.FS, logger *slog.Logger) (*stationRegistry, error) {
@@ -83,9 +88,14 @@ func (r *stationRegistry) assignNames(ctx context.Context, device string, statio
 		}
 		return ""
 	}
+	r.markUnknownOwners(device, stations)
+	qualifiedNames := nameSet{}
 	for index, station := range stations {
 		base, idCode := getBaseName(station), strconv.Itoa(int(station.IDCode))
 		name := findName(base, idCode)
+		if name == "" && r.owners[device+"/"+base] == unknownOwner {
+			name = qualifiedNames.claim(base + "@" + idCode)
+		}
 		if name == "" {
 			name = findName(base, "")
 			r.owners[device+"/"+name] = idCode
@@ -97,6 +107,17 @@ func (r *stationRegistry) assignNames(ctx context.Context, device string, statio
 		names[index], isAssigned[name] = name, true
 	}
 	return names, nil
+}
+
+func (r *stationRegistry) markUnknownOwners(device string, stations []c37118.Station) {
+	idCodes := map[string]uint16{}
+	for _, station := range stations {
+		path := device + "/" + getBaseName(station)
+		if idCode, exists := idCodes[path]; r.isForbidden && exists && idCode != station.IDCode && r.owners[path] == "" {
+			r.owners[path] = unknownOwner
+		}
+		idCodes[path] = station.IDCode
+	}
 }
 
 func (r *stationRegistry) hasName(device string, station c37118.Station) bool {
@@ -147,15 +168,19 @@ func (r *stationRegistry) listCandidates(ctx context.Context, device string, sta
 	return candidates, nil
 }
 
+// isPermanentLookupFailure reports whether err is a failure that must not stop the collection.
+func isPermanentLookupFailure(err error) bool {
+	return series.HasCode(err, series.CodeForbidden) || series.HasCode(err, series.CodeDataLoss)
+}
+
 func (r *stationRegistry) loadOwners(ctx context.Context, paths []string) error {
 	ids := make([]series.StreamID, len(paths))
 	for index, path := range paths {
 		ids[index] = series.IDFromName(path + "/status")
 	}
 	streams, err := r.catalog.DescribeStreams(ctx, ids)
-	// These failures are permanent, and must not stop the collection.
-	if series.HasCode(err, series.CodeForbidden) || series.HasCode(err, series.CodeDataLoss) {
-		r.needsSave = true
+	if isPermanentLookupFailure(err) {
+		r.needsSave, r.isForbidden = true, series.HasCode(err, series.CodeForbidden)
 		return nil
 	}
 	for index, stream := range streams {

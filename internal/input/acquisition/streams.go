@@ -2,6 +2,7 @@ package acquisition
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -12,6 +13,25 @@ import (
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/series"
 )
+
+// resolveStreams returns the device and the configuration of a batch.source, and the streams that its frames belong in.
+func resolveStreams(
+	ctx context.Context, source string, stations *stationRegistry, channels *channelRegistry,
+) (deviceName string, config *c37118.Config, streams []series.Stream, err error) {
+	device, configType, configBody, err := splitSource(source)
+	if err == nil {
+		config, err = c37118.ParseConfig(configType, configBody)
+	}
+	if err != nil {
+		return "", nil, nil, err
+	}
+	stationNames, err := stations.assignNames(ctx, device.Name, config.Stations)
+	if err != nil {
+		return "", nil, nil, err
+	}
+	streams = describeStreams(device, config, stationNames)
+	return device.Name, config, streams, channels.assignStreams(ctx, streams, configType)
+}
 
 // describeStreams returns a stream for the time quality, and then one for each
 // value of config.AppendValues. Their names and tags extend those of device.

@@ -3,8 +3,9 @@ package acquisition
 import "slices"
 
 const (
-	// maxTimeSetBounds limits a timeSet to 64 intervals.
-	maxTimeSetBounds = 128
+	// Above targetTimeSetBounds, past gaps are filled. Only wrong timestamps take a timeSet to maxTimeSetBounds, at which any gap is.
+	targetTimeSetBounds = 128
+	maxTimeSetBounds    = 8192
 	// minFrameTime precedes the time of every frame, without an overflow of their difference.
 	minFrameTime = -1 << 60
 )
@@ -34,26 +35,49 @@ func (s timeSet) addTime(timestamp, maxGap int64) timeSet {
 		s[index-1] = timestamp + 1
 	case joinsNext:
 		s[index] = timestamp
-	case len(s) < maxTimeSetBounds:
-		return slices.Insert(s, index, timestamp, timestamp+1)
 	default:
-		if s = s.removeClosestBounds(); !s.containsTime(timestamp) {
-			return s.addTime(timestamp, maxGap)
-		}
+		return slices.Insert(s, index, timestamp, timestamp+1).fillSmallestGaps(maxTimeSetBounds, func(_, _ int64) bool { return true })
 	}
 	return s
 }
 
-// removeClosestBounds makes the smallest change that saves an interval: it fills the gap of a few lost frames,
-// or forgets the interval of a few wrong timestamps.
-func (s timeSet) removeClosestBounds() timeSet {
-	closest := 0
-	for index := range len(s) - 1 {
-		if s[index+1]-s[index] < s[closest+1]-s[closest] {
-			closest = index
+// fillSmallestGaps fills gaps that canFill accepts, until s has at most boundCount bounds. No time is ever removed: a
+// filled gap only moves a frame to the overlap streams, whereas a forgotten time lets it overwrite.
+func (s timeSet) fillSmallestGaps(boundCount int, canFill func(start, end int64) bool) timeSet {
+	for len(s) > boundCount {
+		smallest := 0
+		for index := 1; index < len(s)-1; index += 2 {
+			if (smallest == 0 || s[index+1]-s[index] < s[smallest+1]-s[smallest]) && canFill(s[index], s[index+1]) {
+				smallest = index
+			}
+		}
+		if smallest == 0 {
+			break
+		}
+		s = slices.Delete(s, smallest, smallest+2)
+	}
+	return s
+}
+
+// fillPastGaps keeps the gaps of frames that can be in transit at frameTime, and the long gaps that end after
+// arrivalTime, which only a wrong timestamp can have ended.
+func (s timeSet) fillPastGaps(frameTime, arrivalTime int64) timeSet {
+	return s.fillSmallestGaps(targetTimeSetBounds, func(start, end int64) bool {
+		return end < frameTime-int64(maxClockStep) && (end < arrivalTime || end-start < int64(maxClockStep))
+	})
+}
+
+// extendIntervals moves the end of each interval to the result of computeEnd, if that is later.
+func (s timeSet) extendIntervals(computeEnd func(end int64) int64) (extended timeSet) {
+	for bounds := range slices.Chunk(s, 2) {
+		end := max(bounds[1], computeEnd(bounds[1]))
+		if last := len(extended) - 1; last >= 0 && bounds[0] <= extended[last] {
+			extended[last] = max(extended[last], end)
+		} else {
+			extended = append(extended, bounds[0], end)
 		}
 	}
-	return slices.Delete(s, closest, closest+2)
+	return extended
 }
 
 // addTimesBefore adds every time before end.

@@ -1,0 +1,188 @@
+package acquisition
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	channelFileName = "channels.json"
+	// definitionTag holds the hash of what a device declared about a stream's values. It stays when an operator corrects other tags.
+	definitionTag          = "definition"
+	separateStreamsMessage = "a channel has separate streams, because its quantity, scale, offset or bit names differ from those of the first ones"
+)
+
+// calibrationTags has the tags that only CFG-3 declares.
+var calibrationTags = []string{"scale", "offset", "angle_offset"}
+
+// channelRegistry gives a channel other streams when its device changes the meaning of its values.
+//
+// Invariant: a stream has points of one definition, because its tags apply to all its points. A collector that may not
+// read the tag definitionTag keeps its own record in the spool directory.
+type channelRegistry struct {
+	catalog   Catalog
+	directory vfs.FS
+	logger    *slog.Logger
+	// keepsCalibrationConflicts leaves a conflict with the unit or the calibration of a stored stream for the importer to report.
+	keepsCalibrationConflicts bool
+	// definitions maps the name of each channel, which is that of its streams without a suffix such as ".angle", to its definition.
+	definitions map[string]string
+	needsSave   bool
+	// alternateNames holds the names that this process has given to channels with separate streams.
+	alternateNames []string
+}
+
+func newChannelRegistry(catalog Catalog, directory vfs.FS, logger *slog.Logger) *channelRegistry {
+	return &channelRegistry{catalog: catalog, directory: directory, logger: logger, definitions: map[string]string{}}
+}
+
+// saveDefinitions makes the definitions durable that the catalog cannot be asked for.
+func (r *channelRegistry) saveDefinitions() error {
+	if !r.needsSave {
+		return nil
+	}
+	err := writeStateFile(r.directory, channelFileName, r.definitions)
+	r.needsSave = err != nil
+	return err
+}
+
+// channel is the two streams of a phasor, or the stream of an analog value or a digital word.
+type channel struct {
+	name, definition string
+	streams          []series.Stream
+	// keys holds the tags of which definition is the hash.
+	keys []string
+}
+
+// listChannels returns channels that alias streams, which is a result of describeStreams.
+func listChannels(streams []series.Stream) (channels []channel) {
+	for index, stream := range streams {
+		keys, end := append([]string{"quantity", "user_factor"}, calibrationTags...), index+1
+		switch kind := stream.Tags["kind"]; kind {
+		case "magnitude", "real":
+			stream.Name, end = strings.TrimSuffix(stream.Name, "."+kind), index+2
+		case "digital":
+			for bit := range 16 {
+				keys = append(keys, fmt.Sprint("bit", bit))
+			}
+		case "analog":
+		default:
+			continue
+		}
+		var declared []byte
+		for _, key := range keys {
+			declared = append(append(declared, stream.Tags[key]...), 0)
+		}
+		channels = append(channels, channel{stream.Name, fmt.Sprintf("%08x", uint32(xxhash.Sum64(declared))), streams[index:end], keys})
+	}
+	return channels
+}
+
+// formatAlternateName inserts the definition in the name of c or of one of its streams.
+func (c channel) formatAlternateName(name string) string {
+	return c.name + "@" + c.definition + strings.TrimPrefix(name, c.name)
+}
+
+// differsInTags reports whether one of stored, which has an element for each stream of c, has another value for one of keys.
+func (c channel) differsInTags(stored []*series.Stream, keys ...string) bool {
+	for index, stream := range stored {
+		if stream != nil && slices.ContainsFunc(keys, func(key string) bool { return stream.Tags[key] != c.streams[index].Tags[key] }) {
+			return true
+		}
+	}
+	return false
+}
+
+// statesOtherCalibration reports whether c and stored both have a unit or a calibration tag, with different values.
+func (c channel) statesOtherCalibration(stored *series.Stream) bool {
+	return stored != nil && slices.ContainsFunc(append([]string{"unit"}, calibrationTags...), func(key string) bool {
+		declared := c.streams[0].Tags[key]
+		return declared != "" && stored.Tags[key] != "" && declared != stored.Tags[key]
+	})
+}
+
+// conflictsWithStored reports whether stored has another definition. The streams of earlier releases show that only in their other tags.
+func (c channel) conflictsWithStored(stored []*series.Stream, configType c37118.FrameType) bool {
+	for _, stream := range stored {
+		if stream != nil && stream.Tags[definitionTag] != "" {
+			return stream.Tags[definitionTag] != c.definition && c.differsInTags(stored, c.keys...)
+		}
+	}
+	return c.differsInTags(stored, "quantity", "user_factor") || configType == c37118.TypeConfig3 && c.differsInTags(stored, calibrationTags...)
+}
+
+// assignStreams adds definitionTag to a result of describeStreams, and renames the streams whose names belong to another definition.
+func (r *channelRegistry) assignStreams(ctx context.Context, streams []series.Stream, configType c37118.FrameType) error {
+	channels := listChannels(streams)
+	unknown := slices.DeleteFunc(slices.Clone(channels), func(c channel) bool {
+		return r.definitions[c.name] == c.definition || r.definitions[c.formatAlternateName(c.name)] != ""
+	})
+	stored, err := r.describeChannels(ctx, unknown)
+	if err != nil {
+		return fmt.Errorf("look up %d channels: %w", len(unknown), err)
+	}
+	for _, c := range unknown {
+		own, alternate := stored[:len(c.streams)], stored[len(c.streams)]
+		stored = stored[len(c.streams)+1:]
+		ownsName := own[0] != nil && own[0].Tags[definitionTag] == c.definition
+		if alternate != nil && !ownsName || r.isNameInUse(c, own, configType) {
+			r.logger.Warn(separateStreamsMessage, "channel", c.name, "streams", c.formatAlternateName(c.name), definitionTag, c.definition)
+			c.name = c.formatAlternateName(c.name)
+			r.alternateNames = append(r.alternateNames, c.name)
+		}
+		r.definitions[c.name] = c.definition
+	}
+	for _, c := range channels {
+		for index, stream := range c.streams {
+			if r.definitions[c.name] != c.definition {
+				stream.Name = c.formatAlternateName(stream.Name)
+			}
+			c.streams[index] = newStream(stream.Name, mergeTags(stream.Tags, definitionTag, c.definition))
+		}
+	}
+	return nil
+}
+
+// isNameInUse reports whether the name of c belongs to another definition.
+func (r *channelRegistry) isNameInUse(c channel, stored []*series.Stream, configType c37118.FrameType) bool {
+	isRecorded := r.definitions[c.name] != ""
+	switch {
+	case stored[0] == nil && isRecorded: // The stream cannot be read, or its first write is outstanding.
+		return true
+	case isRecorded && stored[0].Tags[definitionTag] == "":
+		return c.differsInTags(stored, c.keys...)
+	case !isRecorded && r.keepsCalibrationConflicts && c.statesOtherCalibration(stored[0]):
+		return false
+	default:
+		return c.conflictsWithStored(stored, configType)
+	}
+}
+
+// describeChannels returns, for each of channels, its stored streams and then its first alternate stream. Absent ones are nil.
+func (r *channelRegistry) describeChannels(ctx context.Context, channels []channel) ([]*series.Stream, error) {
+	var ids []series.StreamID
+	for _, c := range channels {
+		for _, stream := range c.streams {
+			ids = append(ids, stream.ID)
+		}
+		ids = append(ids, series.IDFromName(c.formatAlternateName(c.streams[0].Name)))
+	}
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	stored, err := r.catalog.DescribeStreams(ctx, ids)
+	if isPermanentLookupFailure(err) {
+		r.needsSave = true
+		return make([]*series.Stream, len(ids)), nil
+	}
+	return stored, err
+}
