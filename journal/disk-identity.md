@@ -36,6 +36,6 @@ mirror's. Revisions restart with a restore, so a journal from before it looked n
 Refusing every superseded disk looked simplest. But a replica that starts before its volume is mounted registers an empty directory,
 and the real disk would then be refused for good. At the same address, with the successor silent, it rejoins as a rebuilding disk.
 
-## Remaining limit
+## Clones
 
-Two running copies of one disk behind one advertised address are indistinguishable.
+Two running copies of one disk behind one advertised address have the same ID: see [bug-cloned-replica.md](bug-cloned-replica.md).

@@ -47,6 +47,15 @@ func (r Registration) Decide(state *State) ([]Step, error) {
 		diskID := cmp.Or(r.StoredDiskID, r.RandomDiskID)
 		return []Step{{Replica: &Replica{ID: r.ID, GroupSize: r.GroupSize, Address: r.Address, DiskID: diskID}}}, nil
 	}
+	steps, err := r.changeMember(state, current)
+	if len(steps) > 0 && current.Address != r.Address && state.Permits(FormatVersion4) {
+		steps[0].Replica.HasNewAddress = true
+	}
+	return steps, err
+}
+
+// changeMember is Decide for a member that has the record current.
+func (r Registration) changeMember(state *State, current *Replica) ([]Step, error) {
 	if !r.Continues(current) {
 		return r.replaceDisk(state, current)
 	}

@@ -49,3 +49,16 @@ func (s *State) ListAvailableGroups() (groups []string) {
 	slices.Sort(groups)
 	return groups
 }
+
+// ConfirmAddresses clears HasNewAddress of each replica that isRecorded accepts.
+func ConfirmAddresses(isRecorded func(*Replica) bool) Decision {
+	return func(state *State) (steps []Step, _ error) {
+		for _, member := range state.ListReplicas() {
+			if next := *member; next.HasNewAddress && isRecorded(member) {
+				next.HasNewAddress = false
+				steps = append(steps, Step{Replica: &next})
+			}
+		}
+		return steps, nil
+	}
+}

@@ -63,10 +63,13 @@ type Replica struct {
 	GroupSize  int
 	Address    string
 	DiskID     uint64
-	Rebuilding bool
-	Draining   bool
-	Location   Location
-	Unknown    UnknownFields
+	StartToken uint64 // It names the process that serves the disk: see AnnounceProcess.
+	// HasNewAddress is set until a node has found Address in the object store's checkpoint.
+	HasNewAddress bool
+	Rebuilding    bool
+	Draining      bool
+	Location      Location
+	Unknown       UnknownFields
 }
 
 // State is a consistent, immutable snapshot of the config store. Successive

@@ -451,8 +451,12 @@ type ReplicaRecord struct {
 	// The member lost its disk and has not yet copied its data from its peers.
 	Rebuilding bool `protobuf:"varint,6,opt,name=rebuilding,proto3" json:"rebuilding,omitempty"`
 	// Nodes leave a group in which any member has this flag.
-	Draining      bool   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
-	Location      string `protobuf:"bytes,8,opt,name=location,proto3" json:"location,omitempty"` // The replica's --location. Since format version 2.
+	Draining bool   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
+	Location string `protobuf:"bytes,8,opt,name=location,proto3" json:"location,omitempty"` // The replica's --location. Since format version 2.
+	// Names the process that serves: the number of starts in the upper 32 bits, and 32 random bits. Since format version 4.
+	StartToken uint64 `protobuf:"fixed64,9,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
+	// The address has changed, and the object store's checkpoint may lack it. Since format version 4.
+	HasNewAddress bool `protobuf:"varint,10,opt,name=has_new_address,json=hasNewAddress,proto3" json:"has_new_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +545,20 @@ func (x *ReplicaRecord) GetLocation() string {
 		return x.Location
 	}
 	return ""
+}
+
+func (x *ReplicaRecord) GetStartToken() uint64 {
+	if x != nil {
+		return x.StartToken
+	}
+	return 0
+}
+
+func (x *ReplicaRecord) GetHasNewAddress() bool {
+	if x != nil {
+		return x.HasNewAddress
+	}
+	return false
 }
 
 // The key that a running coordinator holds in an election. The first release leaves it empty.
@@ -787,7 +805,7 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x19.phasordb.v1.JournalStateR\x05state\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\x04R\x03end\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x1a\n" +
-	"\blocation\x18\a \x01(\tR\blocation\"\xe7\x01\n" +
+	"\blocation\x18\a \x01(\tR\blocation\"\xb0\x02\n" +
 	"\rReplicaRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1d\n" +
@@ -799,7 +817,11 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"rebuilding\x18\x06 \x01(\bR\n" +
 	"rebuilding\x12\x1a\n" +
 	"\bdraining\x18\a \x01(\bR\bdraining\x12\x1a\n" +
-	"\blocation\x18\b \x01(\tR\blocation\"~\n" +
+	"\blocation\x18\b \x01(\tR\blocation\x12\x1f\n" +
+	"\vstart_token\x18\t \x01(\x06R\n" +
+	"startToken\x12&\n" +
+	"\x0fhas_new_address\x18\n" +
+	" \x01(\bR\rhasNewAddress\"~\n" +
 	"\x0fCandidateRecord\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
 	"\aprogram\x18\x02 \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\x12\x1a\n" +

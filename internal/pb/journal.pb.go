@@ -204,9 +204,11 @@ func (x *RecordBody) GetMutations() []*Mutation {
 // The disk for which a request is intended. A replica with another disk, or of
 // another generation of the cluster, refuses the request.
 type ReplicaTarget struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	DiskId        uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	DiskId     uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// The highest ReplicaRecord.start_token that the sender knows, or 0. A process with a lower one refuses the request.
+	StartToken    uint64 `protobuf:"fixed64,3,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *ReplicaTarget) GetGeneration() uint64 {
 func (x *ReplicaTarget) GetDiskId() uint64 {
 	if x != nil {
 		return x.DiskId
+	}
+	return 0
+}
+
+func (x *ReplicaTarget) GetStartToken() uint64 {
+	if x != nil {
+		return x.StartToken
 	}
 	return 0
 }
@@ -561,6 +570,7 @@ type AppendResponse struct {
 	Usage                 *JournalUsage `protobuf:"bytes,4,opt,name=usage,proto3" json:"usage,omitempty"`
 	Time                  int64         `protobuf:"fixed64,5,opt,name=time,proto3" json:"time,omitempty"`                                                                    // The nanoseconds for which the replica has run.
 	TypicalBytesPerSecond int64         `protobuf:"varint,10,opt,name=typical_bytes_per_second,json=typicalBytesPerSecond,proto3" json:"typical_bytes_per_second,omitempty"` // The rate of a journal once the ranges are balanced.
+	StartToken            uint64        `protobuf:"fixed64,15,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`                                     // The ReplicaRecord.start_token of the answering process.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -633,6 +643,13 @@ func (x *AppendResponse) GetTime() int64 {
 func (x *AppendResponse) GetTypicalBytesPerSecond() int64 {
 	if x != nil {
 		return x.TypicalBytesPerSecond
+	}
+	return 0
+}
+
+func (x *AppendResponse) GetStartToken() uint64 {
+	if x != nil {
+		return x.StartToken
 	}
 	return 0
 }
@@ -2250,12 +2267,14 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\n" +
 	"RecordBody\x12-\n" +
 	"\alayouts\x18\x01 \x03(\v2\x13.phasordb.v1.LayoutR\alayouts\x123\n" +
-	"\tmutations\x18\x02 \x03(\v2\x15.phasordb.v1.MutationR\tmutations\"H\n" +
+	"\tmutations\x18\x02 \x03(\v2\x15.phasordb.v1.MutationR\tmutations\"i\n" +
 	"\rReplicaTarget\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x17\n" +
-	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\"\xbb\x03\n" +
+	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12\x1f\n" +
+	"\vstart_token\x18\x03 \x01(\x06R\n" +
+	"startToken\"\xbb\x03\n" +
 	"\rAppendRequest\x123\n" +
 	"\x04open\x18\x01 \x01(\v2\x1f.phasordb.v1.AppendRequest.OpenR\x04open\x12+\n" +
 	"\x06record\x18\x02 \x01(\v2\x13.phasordb.v1.RecordR\x06record\x12\x14\n" +
@@ -2291,7 +2310,7 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\n" +
 	"connection\x18\x01 \x01(\x06R\n" +
 	"connection\x12\x18\n" +
-	"\apadding\x18\x02 \x01(\fR\apadding\"\xd6\x01\n" +
+	"\apadding\x18\x02 \x01(\fR\apadding\"\xf7\x01\n" +
 	"\x0eAppendResponse\x12\x18\n" +
 	"\adurable\x18\x01 \x01(\x04R\adurable\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
@@ -2299,7 +2318,9 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x05usage\x18\x04 \x01(\v2\x19.phasordb.v1.JournalUsageR\x05usage\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\x10R\x04time\x127\n" +
 	"\x18typical_bytes_per_second\x18\n" +
-	" \x01(\x03R\x15typicalBytesPerSecond\"\xca\x01\n" +
+	" \x01(\x03R\x15typicalBytesPerSecond\x12\x1f\n" +
+	"\vstart_token\x18\x0f \x01(\x06R\n" +
+	"startToken\"\xca\x01\n" +
 	"\fJournalUsage\x12\x1d\n" +
 	"\n" +
 	"used_bytes\x18\x01 \x01(\x03R\tusedBytes\x12\x1f\n" +

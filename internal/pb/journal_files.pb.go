@@ -23,11 +23,13 @@ const (
 
 // The file "identity".
 type DiskIdentity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
-	Member        uint32                 `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"`
-	DiskId        uint64                 `protobuf:"fixed64,4,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Group     string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Member    uint32                 `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"`
+	DiskId    uint64                 `protobuf:"fixed64,4,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// The state at which the disk finished its rebuild under this ID. Since format version 4.
+	RebuiltAt     *StateVersion `protobuf:"bytes,5,opt,name=rebuilt_at,json=rebuiltAt,proto3" json:"rebuilt_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *DiskIdentity) GetDiskId() uint64 {
 		return x.DiskId
 	}
 	return 0
+}
+
+func (x *DiskIdentity) GetRebuiltAt() *StateVersion {
+	if x != nil {
+		return x.RebuiltAt
+	}
+	return nil
 }
 
 // The file "freed".
@@ -374,13 +383,15 @@ var File_phasordb_v1_journal_files_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_journal_files_proto_rawDesc = "" +
 	"\n" +
-	"\x1fphasordb/v1/journal_files.proto\x12\vphasordb.v1\x1a\x19phasordb/v1/journal.proto\"t\n" +
+	"\x1fphasordb/v1/journal_files.proto\x12\vphasordb.v1\x1a\x19phasordb/v1/journal.proto\"\xae\x01\n" +
 	"\fDiskIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\rR\x06member\x12\x17\n" +
-	"\adisk_id\x18\x04 \x01(\x06R\x06diskId\"}\n" +
+	"\adisk_id\x18\x04 \x01(\x06R\x06diskId\x128\n" +
+	"\n" +
+	"rebuilt_at\x18\x05 \x01(\v2\x19.phasordb.v1.StateVersionR\trebuiltAt\"}\n" +
 	"\n" +
 	"FreedSpans\x129\n" +
 	"\bjournals\x18\x01 \x03(\v2\x1d.phasordb.v1.ReplicationEntryR\bjournals\x124\n" +
@@ -433,14 +444,15 @@ var file_phasordb_v1_journal_files_proto_goTypes = []any{
 	(*Span)(nil),             // 6: phasordb.v1.Span
 }
 var file_phasordb_v1_journal_files_proto_depIdxs = []int32{
-	5, // 0: phasordb.v1.FreedSpans.journals:type_name -> phasordb.v1.ReplicationEntry
-	2, // 1: phasordb.v1.FreedSpans.freed_by:type_name -> phasordb.v1.StateVersion
-	6, // 2: phasordb.v1.SegmentIndex.span:type_name -> phasordb.v1.Span
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: phasordb.v1.DiskIdentity.rebuilt_at:type_name -> phasordb.v1.StateVersion
+	5, // 1: phasordb.v1.FreedSpans.journals:type_name -> phasordb.v1.ReplicationEntry
+	2, // 2: phasordb.v1.FreedSpans.freed_by:type_name -> phasordb.v1.StateVersion
+	6, // 3: phasordb.v1.SegmentIndex.span:type_name -> phasordb.v1.Span
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_journal_files_proto_init() }

@@ -169,6 +169,12 @@ func (m *ReplicaTarget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartToken != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartToken))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.DiskId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiskId))
@@ -542,6 +548,12 @@ func (m *AppendResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartToken != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StartToken))
+		i--
+		dAtA[i] = 0x79
 	}
 	if m.TypicalBytesPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TypicalBytesPerSecond))
@@ -1175,6 +1187,9 @@ func (m *ReplicaTarget) SizeVT() (n int) {
 	if m.DiskId != 0 {
 		n += 9
 	}
+	if m.StartToken != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1335,6 +1350,9 @@ func (m *AppendResponse) SizeVT() (n int) {
 	}
 	if m.TypicalBytesPerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TypicalBytesPerSecond))
+	}
+	if m.StartToken != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n

@@ -91,8 +91,9 @@ type DiskInventory struct {
 	// The contents of the file "checkpoint". It is empty on a new disk.
 	Checkpoint    []byte              `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Journals      []*JournalInventory `protobuf:"bytes,4,rep,name=journals,proto3" json:"journals,omitempty"`
-	DiskId        uint64              `protobuf:"fixed64,5,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`  // Zero on a new disk.
-	FreedBy       *StateVersion       `protobuf:"bytes,6,opt,name=freed_by,json=freedBy,proto3" json:"freed_by,omitempty"` // As in the file "freed".
+	DiskId        uint64              `protobuf:"fixed64,5,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`        // Zero on a new disk.
+	FreedBy       *StateVersion       `protobuf:"bytes,6,opt,name=freed_by,json=freedBy,proto3" json:"freed_by,omitempty"`       // As in the file "freed".
+	RebuiltAt     *StateVersion       `protobuf:"bytes,7,opt,name=rebuilt_at,json=rebuiltAt,proto3" json:"rebuilt_at,omitempty"` // As in the file "identity".
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +166,13 @@ func (x *DiskInventory) GetDiskId() uint64 {
 func (x *DiskInventory) GetFreedBy() *StateVersion {
 	if x != nil {
 		return x.FreedBy
+	}
+	return nil
+}
+
+func (x *DiskInventory) GetRebuiltAt() *StateVersion {
+	if x != nil {
+		return x.RebuiltAt
 	}
 	return nil
 }
@@ -280,7 +288,7 @@ const file_phasordb_v1_restore_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x06R\trestoreId\x123\n" +
 	"\x05tails\x18\x02 \x03(\v2\x1d.phasordb.v1.ReplicationEntryR\x05tails\x12\x17\n" +
-	"\adisk_id\x18\x03 \x01(\x06R\x06diskId\"\xe7\x01\n" +
+	"\adisk_id\x18\x03 \x01(\x06R\x06diskId\"\xa1\x02\n" +
 	"\rDiskInventory\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1e\n" +
@@ -289,7 +297,9 @@ const file_phasordb_v1_restore_proto_rawDesc = "" +
 	"checkpoint\x129\n" +
 	"\bjournals\x18\x04 \x03(\v2\x1d.phasordb.v1.JournalInventoryR\bjournals\x12\x17\n" +
 	"\adisk_id\x18\x05 \x01(\x06R\x06diskId\x124\n" +
-	"\bfreed_by\x18\x06 \x01(\v2\x19.phasordb.v1.StateVersionR\afreedBy\"\x93\x02\n" +
+	"\bfreed_by\x18\x06 \x01(\v2\x19.phasordb.v1.StateVersionR\afreedBy\x128\n" +
+	"\n" +
+	"rebuilt_at\x18\a \x01(\v2\x19.phasordb.v1.StateVersionR\trebuiltAt\"\x93\x02\n" +
 	"\x10JournalInventory\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12'\n" +
 	"\x05known\x18\x02 \x03(\v2\x11.phasordb.v1.SpanR\x05known\x12\x16\n" +
@@ -329,16 +339,17 @@ var file_phasordb_v1_restore_proto_depIdxs = []int32{
 	3, // 0: phasordb.v1.InspectDiskRequest.tails:type_name -> phasordb.v1.ReplicationEntry
 	2, // 1: phasordb.v1.DiskInventory.journals:type_name -> phasordb.v1.JournalInventory
 	4, // 2: phasordb.v1.DiskInventory.freed_by:type_name -> phasordb.v1.StateVersion
-	5, // 3: phasordb.v1.JournalInventory.known:type_name -> phasordb.v1.Span
-	5, // 4: phasordb.v1.JournalInventory.logged:type_name -> phasordb.v1.Span
-	6, // 5: phasordb.v1.JournalInventory.tail:type_name -> phasordb.v1.Record
-	0, // 6: phasordb.v1.RestoreService.InspectDisk:input_type -> phasordb.v1.InspectDiskRequest
-	1, // 7: phasordb.v1.RestoreService.InspectDisk:output_type -> phasordb.v1.DiskInventory
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 3: phasordb.v1.DiskInventory.rebuilt_at:type_name -> phasordb.v1.StateVersion
+	5, // 4: phasordb.v1.JournalInventory.known:type_name -> phasordb.v1.Span
+	5, // 5: phasordb.v1.JournalInventory.logged:type_name -> phasordb.v1.Span
+	6, // 6: phasordb.v1.JournalInventory.tail:type_name -> phasordb.v1.Record
+	0, // 7: phasordb.v1.RestoreService.InspectDisk:input_type -> phasordb.v1.InspectDiskRequest
+	1, // 8: phasordb.v1.RestoreService.InspectDisk:output_type -> phasordb.v1.DiskInventory
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_restore_proto_init() }

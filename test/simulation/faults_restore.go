@@ -15,6 +15,7 @@ import (
 const (
 	restoreReplicaTimeout = 5 * time.Second
 	restoreRetryDelay     = 200 * time.Millisecond
+	countGroupMoves       = "moves of all replicas"
 )
 
 // acceptableRefusal matches the refusal of a restore that has no other problem than lost groups and diverged states.
@@ -35,6 +36,7 @@ var restoreFaults = []fault{
 	makeRestoreFault("restore with a silent replica", (*Cluster).restoreWithSilentReplica),
 	makeRestoreFault("interrupted restore", (*Cluster).interruptRestore),
 	makeRestoreFault("restore after a rollback of etcd", (*Cluster).restoreAfterRollback),
+	makeRestoreFault("restore after a move of the replicas", func(c *Cluster) { c.restoreAfterMove(c.loop.DrawDuration(0, 2*time.Second)) }),
 	makeFault("retention change", func(c *Cluster) {
 		c.startOperation(func() { _ = c.SetRetention(c.drawNode(), 24*time.Hour+c.Now()) })
 	}),
@@ -65,8 +67,9 @@ func (c *Cluster) restoreUntilSuccessful() {
 			return
 		}
 		c.count("failed restores")
-		// An outdated checkpoint can make an intact disk look lost. The checks still require every write.
-		config.AcceptsDataLoss = c.Now() > c.healedAt && !c.isInjectingFaults && acceptableRefusal.MatchString(err.Error())
+		// Before format version 4, an outdated checkpoint can make a rebuilt disk look lost. The checks still require every write.
+		isAcceptable := acceptableRefusal.MatchString(err.Error()) && (c.Settings.StartsAtVersion2 || !strings.Contains(err.Error(), "lost its disks"))
+		config.AcceptsDataLoss = c.Now() > c.healedAt && !c.isInjectingFaults && isAcceptable
 		if strings.Contains(err.Error(), "have diverged") && !c.checker.isRolledBack() {
 			c.Fail(checkNoError, "etcd was not rolled back, but %v", err)
 		}
@@ -125,6 +128,30 @@ func (c *Cluster) restoreAfterSeal() {
 		member.Host.LosePower(0) // What the partitions hold back is lost too.
 	}
 	c.LoseConfigStore(0)
+	c.restoreUntilSuccessful()
+}
+
+// restoreAfterMove starts a copy of every stopped replica at a new address, and loses the config store after delay.
+// The former machines then start too.
+func (c *Cluster) restoreAfterMove(delay time.Duration) {
+	isIncomplete := func(r *Replica) bool {
+		return r.isDamaged || r.isJoining || !r.IsRunning() || c.hasLateMachine(r.ID) || r.isNewDisk()
+	}
+	if slices.ContainsFunc(c.Replicas, isIncomplete) {
+		return
+	}
+	c.count(countGroupMoves)
+	originals := slices.Clone(c.Replicas)
+	for _, original := range originals {
+		original.Disable()
+		original.Crash(0)
+		original.ReplaceByCopy().isDamaged = false // The copy of a stopped replica is complete.
+	}
+	c.Sleep(delay)
+	c.LoseConfigStore(0)
+	for _, original := range originals {
+		c.loop.Schedule(0, original.Enable)
+	}
 	c.restoreUntilSuccessful()
 }
 

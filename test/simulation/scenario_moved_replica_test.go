@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/test/expectedfailure"
+	"github.com/phasordb/phasordb/test/simulation/remotestore"
 )
 
 // moveReplicaWithoutCheckpoint loses the config store while only the moved replica's own checkpoint has its address.
@@ -61,5 +63,57 @@ func TestScenarioRestoreRefusesASilentReplacementThatOnlyTheConfigStoreNames(t *
 		c.WaitForState("the replacement is registered", replacement.isRegisteredIn)
 		replacement.Crash(replacingRestore.ReplicaTimeout + downtime)
 		requireRefusedRestore(c, replacement.Name+`" did not answer`)
+	})
+}
+
+// makeGroupMoveScript moves every replica during an outage of the object store, so that no checkpoint has the new addresses.
+func makeGroupMoveScript(restartsNodes bool) func(*Cluster) {
+	return func(c *Cluster) {
+		const outage = 4 * time.Second
+		c.WaitUntilServing()
+		c.Sleep(time.Second)
+		for _, node := range c.Nodes {
+			node.Host.DegradeObjectStore(remotestore.Conditions{FailureProbability: 1}, outage+time.Second)
+			if restartsNodes {
+				node.Crash(200 * time.Millisecond)
+			}
+		}
+		c.isRestoring = true
+		c.restoreAfterMove(outage)
+		c.isRestoring = false
+		if c.counts[countGroupMoves] == 0 {
+			c.Fail("the group moves", "a replica was incomplete")
+		}
+	}
+}
+
+func TestScenarioRestoreAfterTheMoveOfAWholeGroupKeepsEveryWrite(t *testing.T) {
+	for name, restartsNodes := range map[string]bool{"running nodes": false, "starting nodes": true} {
+		t.Run(name, func(t *testing.T) { runScript(t, MakeDefaultSettings(), makeGroupMoveScript(restartsNodes)) })
+	}
+}
+
+func TestRestoreAfterTheMoveOfAWholeGroupWithStartingNodesBeforeTheFinalization(t *testing.T) {
+	t.Parallel()
+	scenario := Scenario{Settings: MakeDefaultSettings(), Script: makeGroupMoveScript(true)}
+	scenario.Settings.StartsAtVersion2 = true
+	var err error
+	if violation := scenario.Run(*firstSeed, nil).Violation; violation != nil {
+		err = violation
+	}
+	expectedfailure.RequireFailure(t, err, "includes every acknowledged write")
+}
+
+func TestScenarioRestoreCountsADiskWhoseRebuildEndedAfterTheLastCheckpoint(t *testing.T) {
+	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
+		rebuilt, lost := c.Replicas[0], c.Replicas[1]
+		rebuilt.Crash(0)
+		rebuilt.EmptyDisk()
+		c.WaitForState("the rebuild begins", func(state *cluster.State) bool { return state.Replicas[rebuilt.ID].Rebuilding })
+		c.WaitForState("the rebuild ends", func(state *cluster.State) bool { return !state.Replicas[rebuilt.ID].Rebuilding })
+		c.stopReplicas(maxRestartDelay)
+		lost.EmptyDisk()
+		c.LoseConfigStore(0)
+		c.requireNoError(c.Restore(replacingRestore, time.Minute))
 	})
 }

@@ -27,6 +27,12 @@ func (d *disk) isRegisteredAs(record *cluster.Replica) bool {
 	return cluster.Registration{StoredDiskID: d.id, Address: d.address}.Continues(record)
 }
 
+// hasFinishedRebuild reports whether the disk, which may be nil, is that of record and has caught up in generation.
+// Only a restore begins another rebuild under the same ID.
+func (d *disk) hasFinishedRebuild(record *cluster.Replica, generation uint64) bool {
+	return d != nil && d.id != 0 && d.id == record.DiskID && d.rebuiltAt != nil && d.rebuiltAt.Generation == generation
+}
+
 // computeRank orders the disks that answer for the member record, which may be nil. A superseded one has the lowest rank.
 func (d *disk) computeRank(record *cluster.Replica) int {
 	isAtRegisteredAddress := record != nil && record.Address == d.address
@@ -93,6 +99,9 @@ func (p *planner) planReplicas() {
 			record.Address, record.DiskID, record.Rebuilding = found.address, found.id, true
 		case found.address != before.Address:
 			record = *cluster.Registration{StoredDiskID: found.id, Address: found.address}.Move(before)
+		}
+		if found.hasFinishedRebuild(before, p.base.Generation) {
+			record.Rebuilding = false
 		}
 		if hasAnswered[record.ID.Group] {
 			p.next.Replicas[record.ID] = &record

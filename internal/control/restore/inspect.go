@@ -35,6 +35,7 @@ type disk struct {
 	checkpoint *cluster.State
 	journals   []*pb.JournalInventory
 	freedBy    *pb.StateVersion // Nil if the disk has recorded none.
+	rebuiltAt  *pb.StateVersion // Nil unless the disk has finished a rebuild under its ID.
 	// versionError is set if a later release has written the checkpoint.
 	versionError error
 }
@@ -129,7 +130,7 @@ func (r *restorer) inspectReplica(ctx context.Context, address string, restoreID
 // decodeInventory returns nil for a disk with the data of another cluster.
 func (r *restorer) decodeInventory(address string, inventory *pb.DiskInventory) *disk {
 	found := &disk{replica: cluster.ReplicaID{Group: inventory.Group, Member: int(inventory.Member)}, address: address,
-		journals: inventory.Journals, freedBy: inventory.FreedBy}
+		journals: inventory.Journals, freedBy: inventory.FreedBy, rebuiltAt: inventory.RebuiltAt}
 	saved, err := configstore.DecodeCheckpoint(inventory.Checkpoint)
 	switch {
 	case errors.Is(err, configstore.ErrUnsupportedVersion):

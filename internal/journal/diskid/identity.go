@@ -43,7 +43,26 @@ func Read(directory vfs.FS, id cluster.ReplicaID, clusterID uint64) (uint64, err
 // Write stores diskID, which must already be registered. A stored ID that
 // the config store lacks therefore always belongs to a superseded disk.
 func Write(directory vfs.FS, id cluster.ReplicaID, clusterID, diskID uint64) error {
-	identity := &pb.DiskIdentity{ClusterId: clusterID, Group: id.Group, Member: uint32(id.Member), DiskId: diskID}
+	return writeIdentity(directory, id, clusterID, diskID, nil)
+}
+
+// WriteRebuilt records that the disk diskID has caught up at state.
+func WriteRebuilt(directory vfs.FS, id cluster.ReplicaID, diskID uint64, state *cluster.State) error {
+	rebuiltAt := &pb.StateVersion{ClusterId: state.ClusterID, Generation: state.Generation, Revision: state.Revision}
+	return writeIdentity(directory, id, state.ClusterID, diskID, rebuiltAt)
+}
+
+// ReadRebuilt returns the state that WriteRebuilt has recorded for the present ID, or nil.
+func ReadRebuilt(directory vfs.FS) *pb.StateVersion {
+	var identity pb.DiskIdentity
+	if segment.ReadEnvelopeFile(directory, identityName, identityMagic, &identity) != nil {
+		return nil
+	}
+	return identity.RebuiltAt
+}
+
+func writeIdentity(directory vfs.FS, id cluster.ReplicaID, clusterID, diskID uint64, rebuiltAt *pb.StateVersion) error {
+	identity := &pb.DiskIdentity{ClusterId: clusterID, Group: id.Group, Member: uint32(id.Member), DiskId: diskID, RebuiltAt: rebuiltAt}
 	return vfs.PublishDurably(directory, identityName, segment.EncodeEnvelope(identityMagic, identity))
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -35,6 +36,11 @@ type member struct {
 	silentTicks int
 	typicalRate int64
 	usage       *pb.JournalUsage // The last report on conn.
+	// startToken is the highest one of any connection, so that no earlier process of the member gets a session.
+	startToken uint64
+	// unrecorded is the replica to which conn leads, until Config.IsRecorded accepts it. withheldDurable is what that has acknowledged.
+	unrecorded      *cluster.Replica
+	withheldDurable uint64
 }
 
 // outgoingRecord is a record for one connection.
@@ -113,10 +119,12 @@ func (w *Writer) runSession(index int) (wasConnected bool) {
 		return false
 	}
 	w.mutex.Lock()
-	w.members[index] = member{conn: conn, diskID: replica.DiskID}
+	target := protocol.MakeTarget(state, replica.ID)
+	target.StartToken = max(target.StartToken, w.members[index].startToken)
+	w.members[index] = member{conn: conn, diskID: replica.DiskID, startToken: target.StartToken, unrecorded: replica}
 	requests, uncommitted := w.appender.Connect(&pb.AppendRequest_Open{
 		Journal: uint64(journal.ID), Revision: journal.CreateRevision, Group: journal.Group, Member: uint32(index),
-		Target: protocol.MakeTarget(state, replica.ID),
+		Target: target,
 	})
 	for _, request := range requests {
 		conn.Send(request)
@@ -151,6 +159,8 @@ func (w *Writer) runSession(index int) (wasConnected bool) {
 func (w *Writer) receive(index int, response *pb.AppendResponse) {
 	w.mutex.Lock()
 	w.members[index].silentTicks = 0
+	w.members[index].startToken = max(w.members[index].startToken, response.StartToken)
+	w.withholdUntilRecorded(&w.members[index], response)
 	w.recordUsage(&w.members[index], response.Usage)
 	w.members[index].typicalRate = response.TypicalBytesPerSecond
 	now := w.config.Scheduler.Now()
@@ -164,6 +174,17 @@ func (w *Writer) receive(index int, response *pb.AppendResponse) {
 	w.mutex.Unlock()
 	w.outbox.run(isSmall)
 	w.completions.run(isSmall)
+}
+
+// withholdUntilRecorded moves the acknowledgements of m to its first response after Config.IsRecorded accepts it. It requires the mutex.
+func (w *Writer) withholdUntilRecorded(m *member, response *pb.AppendResponse) {
+	if m.unrecorded == nil || w.config.IsRecorded == nil {
+		return
+	}
+	m.withheldDurable, response.Durable = max(m.withheldDurable, response.Durable), 0
+	if w.config.IsRecorded(m.unrecorded) {
+		m.unrecorded, response.Durable = nil, m.withheldDurable
+	}
 }
 
 // recordUsage wakes the writes that wait for space, unless m has gained none. It requires the mutex.

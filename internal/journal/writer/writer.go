@@ -30,6 +30,9 @@ type Config struct {
 	Network   peer.Network
 	// GetState returns the latest state, for the addresses of the replicas.
 	GetState func() *cluster.State
+	// IsRecorded, unless nil, reports whether a restore would find a replica. Until then, its acknowledgements of records do not count.
+	// It is called with the mutex held.
+	IsRecorded func(*cluster.Replica) bool
 	// OnSealed is called when a replica reports the seal.
 	OnSealed func()
 	// WrapCompletions, unless nil, calls run, which runs the completion functions that became due together.

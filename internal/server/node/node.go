@@ -136,6 +136,7 @@ type Node struct {
 	snapshots   *snapshot.Service
 	undoMutex   task.Mutex
 	rootSaver   *rootSaver
+	addresses   *addressRecorder
 	backups     *databackup.Service
 	diagnostics *diagnostics.Recorder
 	channels    multiplex.Server
@@ -164,7 +165,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
 		NewPresenceCheck: dependencies.NewPresenceCheck,
 	}
-	n.rootSaver = newRootSaver(n)
+	n.rootSaver, n.addresses = newRootSaver(n), &addressRecorder{node: n}
 	n.snapshots = snapshot.NewService(snapshot.Dependencies{
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
 		WaitUntilWritable: n.waitUntilWritable, ResolveTicket: n.resolveTicket, SaveCheckpoint: n.saveCheckpoint,
@@ -187,6 +188,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	if err := n.checkObjectStore(ctx); err != nil {
 		return nil, err
 	}
+	n.addresses.loadAddresses(ctx)
 	return n, nil
 }
 
@@ -223,6 +225,7 @@ func (n *Node) runIncarnation(ctx context.Context) error {
 		current.flushHealth.RecordResult(flushError)
 	}
 	n.current.Store(current)
+	n.scheduler.Go(func() { n.addresses.recordAddresses(current.ctx) })
 
 	var storeError error
 	isStoreWrong := task.NewSignal()

@@ -34,6 +34,7 @@ func (n *Node) checkObjectStore(ctx context.Context) error {
 		}
 		slog.Error("cannot check that the object store belongs to this cluster", "error", err)
 		if n.configStore.Snapshot().IsUsed() {
+			n.addresses.inferAddresses()
 			return nil // The cluster accepts writes while the object store is down.
 		}
 		if !n.scheduler.Sleep(ctx, time.Second) {
@@ -104,8 +105,10 @@ func (n *Node) announceGroup(ctx context.Context, state *cluster.State, group st
 	if err != nil {
 		slog.Error("waiting for the object store before opening a journal", "group", group, "error", err)
 		n.scheduler.Sleep(ctx, time.Second)
+		return err
 	}
-	return err
+	n.addresses.setRecorded(state)
+	return nil
 }
 
 // findAnnouncedGroup returns a group in which a journal can open while the object store is down, or the empty string.

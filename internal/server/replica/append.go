@@ -24,6 +24,10 @@ func (r *Replica) ServeAppends(conn transport.Stream) {
 		return
 	}
 	id := cluster.JournalID(first.Open.Journal)
+	if err := r.checkRequest("", first.Open.Target); err != nil {
+		slog.Warn("refused a writer", "journal", id, "error", err)
+		return
+	}
 	session, err := r.store.OpenSession(first.Open, func(response *pb.AppendResponse) { r.sendResponse(conn, response) })
 	if err == nil {
 		err = r.receiveAppends(conn, id, session)
@@ -83,5 +87,6 @@ func (r *Replica) handleAppend(conn transport.Stream, session *store.Session, re
 
 func (r *Replica) sendResponse(conn transport.Stream, response *pb.AppendResponse) {
 	r.detector.addMeasurements(response)
+	response.StartToken = r.startToken
 	conn.Send(response)
 }

@@ -18,6 +18,8 @@ import (
 const (
 	registrationRetryDelay   = 500 * time.Millisecond
 	announcementWarningDelay = 2 * time.Second
+	// cloneProbeTimeout delays each start of a replica that cannot reach its own address.
+	cloneProbeTimeout = 500 * time.Millisecond
 )
 
 // ErrNotRestored means that the disk holds data from before a restore that has not inspected it.
@@ -122,6 +124,9 @@ func (r *Replica) commitRegistration(ctx context.Context, registration cluster.R
 		state := r.configStore.Snapshot()
 		current := state.Replicas[registration.ID]
 		isRegistered := registration.Continues(current) && current.Address == registration.Address
+		if isRegistered && r.isAddressServed(ctx, state) {
+			return nil, fmt.Errorf("%w: it answers at %s; stop it, or give this one another address", cluster.ErrCloned, current.Address)
+		}
 		if current != nil && !isRegistered && !groups.IsRunning(ctx, state, current.ID) {
 			registration.SilentDiskID = current.DiskID
 		}
@@ -141,6 +146,13 @@ func (r *Replica) commitRegistration(ctx context.Context, registration cluster.R
 	}
 }
 
+// isAddressServed reports whether another process answers as the registered disk. This one is not ready, and refuses the probe.
+func (r *Replica) isAddressServed(ctx context.Context, state *cluster.State) bool {
+	ctx, cancel := r.scheduler.WithTimeout(ctx, cloneProbeTimeout)
+	defer cancel()
+	return group.Client{Scheduler: r.scheduler, Network: r.network}.IsRunning(ctx, state, r.config.ID)
+}
+
 // announceStart returns the first state on which the replica may serve. It waits even if etcd refuses
 // all writes, because a direct seal that the previous process answered could commit afterward.
 func (r *Replica) announceStart(ctx context.Context, loaded *cluster.State) (*cluster.State, error) {
@@ -149,7 +161,7 @@ func (r *Replica) announceStart(ctx context.Context, loaded *cluster.State) (*cl
 			"etcd accepts that write only with a quorum and without a NOSPACE alarm")
 	})
 	defer warning.Stop()
-	state, err := r.configStore.Update(ctx, cluster.AnnounceStart(r.config.ID, r.diskID, loaded))
+	state, err := r.configStore.Update(ctx, cluster.AnnounceProcess(r.config.ID, r.diskID, loaded, r.scheduler.Random().Uint32()))
 	if err != nil {
 		return nil, err
 	}

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/diskid"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
@@ -34,12 +36,24 @@ func (r *Replica) repair(ctx context.Context) {
 		}
 	}
 	if state.Replicas[r.config.ID].Rebuilding && r.store.IsCaughtUp() {
+		if err := r.recordRebuild(state); err != nil {
+			r.logFailure("record the end of the rebuild", store.WrapWriteError(err))
+			return
+		}
 		ctx, cancel := r.scheduler.WithTimeout(ctx, repairIdleTimeout)
 		defer cancel()
 		if _, err := r.configStore.Update(ctx, cluster.FinishRebuild(r.config.ID, r.diskID)); err == nil {
 			slog.Info("rebuilt the disk from the peers")
 		}
 	}
+}
+
+// recordRebuild lets a restore count the disk as complete, even if no checkpoint has the end of its rebuild.
+func (r *Replica) recordRebuild(state *cluster.State) error {
+	if !state.Permits(cluster.FormatVersion4) {
+		return nil
+	}
+	return diskid.WriteRebuilt(r.directory, r.config.ID, r.diskID, state)
 }
 
 // repairFromQuickPeers uses the peers in the order in which they answer, until no record is missing.

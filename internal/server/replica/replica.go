@@ -88,9 +88,10 @@ type Replica struct {
 	recovery        *store.Recovery
 
 	// The remaining fields are set before ready is closed.
-	ready  chan struct{}
-	diskID uint64
-	store  *store.Store
+	ready      chan struct{}
+	diskID     uint64
+	startToken uint64
+	store      *store.Store
 	// stop ends Run when the disk has failed or is superseded.
 	stop context.CancelCauseFunc
 }
@@ -169,6 +170,7 @@ func (r *Replica) openStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.startToken = state.Replicas[r.config.ID].StartToken
 	recovery, err := r.recoverDisk()
 	if err != nil {
 		return err
@@ -205,7 +207,8 @@ func (r *Replica) applyState(state *cluster.State) {
 		r.logFailure("save a checkpoint", store.WrapDiskError(err))
 		return
 	}
-	if err := state.CheckDisk(r.config.ID, r.diskID); err != nil {
+	id := r.config.ID
+	if err := cmp.Or(state.CheckDisk(id, r.diskID), cluster.CheckStartToken(id, r.startToken, state.Replicas[id].StartToken)); err != nil {
 		r.stop(err)
 		return
 	}

@@ -36,7 +36,7 @@ func (r *Replica) InspectDisk(ctx context.Context, request *pb.InspectDiskReques
 	if err != nil {
 		return nil, err
 	}
-	inventory.FreedBy = freed.FreedBy
+	inventory.FreedBy, inventory.RebuiltAt = freed.FreedBy, diskid.ReadRebuilt(r.directory)
 	if len(request.Tails) > 0 {
 		// Records on a disk without a checkpoint would make every later restore report a risk.
 		if inventory.DiskId != request.DiskId {

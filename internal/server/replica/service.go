@@ -20,7 +20,13 @@ func (r *Replica) checkRequest(receiver string, target *pb.ReplicaTarget) error 
 	if receiver != "" && receiver != r.config.ID.String() {
 		return series.Errorf(series.CodeUnavailable, "this is replica %v, expected %s", r.config.ID, receiver)
 	}
-	return r.store.CheckTarget(target)
+	if err := r.store.CheckTarget(target); err != nil {
+		return err
+	}
+	if err := cluster.CheckStartToken(r.config.ID, r.startToken, target.GetStartToken()); err != nil {
+		return series.Errorf(series.CodeUnavailable, "%w", err)
+	}
+	return nil
 }
 
 // Seal implements peer.Replica.

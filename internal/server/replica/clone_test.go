@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/protocol"
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/test/expectedfailure"
+)
+
+// startClone starts a copy of the disk of original with the same configuration, and returns the error of that start.
+func (g *testGroup) startClone(original testReplica, receivesAddress bool) error {
+	directory, err := original.disk.Clone().Open()
+	require.NoError(g.t, err)
+	clone := New(Dependencies{Scheduler: task.System, Network: g, ConfigStore: g, Directory: directory}, original.config)
+	if receivesAddress {
+		g.replicas.Store(original.config.Address, clone)
+	}
+	defer time.Sleep(time.Second)
+	return clone.openStore(g.t.Context())
+}
+
+func checkCloneStopsOriginal(t *testing.T, version cluster.FormatVersion) error {
+	g := &testGroup{t: t, state: cluster.NewState(1, 1)}
+	g.state.FormatVersion = version
+	original := g.startReplica(0, "0")
+	require.NoError(t, g.startClone(original, true))
+	if len(original.result) == 0 {
+		return errors.New("both processes serve")
+	}
+	require.ErrorIs(t, <-original.result, cluster.ErrCloned)
+	return nil
+}
+
+func TestCloneDoesNotStartWhileTheOriginalAnswersAtItsAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, replicas := startGroup(t)
+		require.ErrorIs(t, g.startClone(replicas[0], false), cluster.ErrCloned)
+		require.Empty(t, replicas[0].result)
+	})
+}
+
+func TestCloneThatHasTheAddressStopsTheOriginal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, checkCloneStopsOriginal(t, cluster.FormatVersion4)) })
+}
+
+func TestCloneThatHasTheAddressStopsTheOriginalBeforeTheFinalization(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expectedfailure.RequireFailure(t, checkCloneStopsOriginal(t, cluster.FormatVersion3), "both processes serve")
+	})
+}
+
+func TestProcessThatMissedTheStartOfItsCloneDoesNotVote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, replicas := startGroup(t)
+		state := g.Snapshot()
+		target := protocol.MakeTarget(state, replicas[0].config.ID)
+		request := &pb.SealRequest{Journal: journalID, Revision: state.Journals[journalID].CreateRevision, Target: target}
+		_, err := replicas[0].Seal(t.Context(), request)
+		require.NoError(t, err)
+		target.StartToken++
+		_, err = replicas[0].Seal(t.Context(), request)
+		require.ErrorContains(t, err, cluster.ErrCloned.Error())
+	})
+}
