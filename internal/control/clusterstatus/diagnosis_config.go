@@ -46,10 +46,18 @@ func (o *observation) diagnoseMembers(problems *problemList) {
 		problems.add(warning, "status_stale", "Ask another node before you act on this status.",
 			"this node's copy of the cluster state is behind the config store, or could not be compared with it")
 	}
-	for _, endpoint := range failed {
-		problems.add(warning, "coordinator_unreachable",
-			"Restart that coordinator, or that member of an external etcd. Restart no other one meanwhile.",
-			"the config store member at %s does not complete a read", endpoint)
+	for _, member := range o.members {
+		switch {
+		case member.IsDiverged:
+			problems.add(warning, "coordinator_unreachable",
+				"Restart that coordinator with the --peers of the others, or add that member to the external etcd again. "+
+					"Restart no other one meanwhile.",
+				"the endpoint %s serves an empty, foreign or outdated config store, and is ignored", member.Endpoint)
+		case member.ReadError != nil:
+			problems.add(warning, "coordinator_unreachable",
+				"Restart that coordinator, or that member of an external etcd. Restart no other one meanwhile.",
+				"the config store member at %s does not complete a read", member.Endpoint)
+		}
 	}
 }
 

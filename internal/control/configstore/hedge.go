@@ -2,6 +2,7 @@ package configstore
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,8 @@ type hedgedMember struct {
 	delay time.Duration
 	// index is the member that answered last. It gets the next call, because it has every revision that the caller has seen.
 	index atomic.Int32
+	// lastAnswerIndex is the source of the last result, which may be an error.
+	lastAnswerIndex atomic.Int32
 }
 
 func (p *memberPool) newHedgedMember(delay time.Duration) *hedgedMember {
@@ -90,7 +93,12 @@ func (m *hedgedMember) getDelay(callIndex int) time.Duration {
 	return max(m.delay, repetitionBackoff.ComputeLimit(callIndex+1-len(m.pool.members)))
 }
 
-// callMembers returns the first result or error of call.
+// isFinalError is false for the refusal of a hedge, as by a learner, which must not cancel the calls to the other members.
+func isFinalError(callIndex int, err error) bool {
+	return callIndex == 0 || errors.Is(err, etcd.ErrCompacted) || errors.Is(err, etcd.ErrFutureRevision)
+}
+
+// callMembers returns the first result or final error of call.
 func callMembers[Response any](
 	ctx context.Context, m *hedgedMember, call func(_ context.Context, _ etcd.Member, isHedge bool) (Response, error),
 ) (Response, error) {
@@ -101,13 +109,14 @@ func callMembers[Response any](
 	members, firstIndex := m.pool.members, int(m.index.Load())
 	hedge := retry.Hedge[answer]{
 		Scheduler: m.pool.scheduler, Budget: m.pool.hedges, MaxAttempts: maxHedgedCalls, GetDelay: m.getDelay,
-		IsFinal: func(int, error) bool { return true },
+		IsFinal: isFinalError,
 	}
 	first, err := hedge.Run(ctx, func(ctx context.Context, callIndex int) (answer, error) {
 		index := (firstIndex + callIndex) % len(members)
-		response, err := call(ctx, members[index], callIndex > 0)
+		response, err := call(ctx, m.pool.getCheckedMember(index), callIndex > 0)
 		return answer{response, index}, err
 	})
+	m.lastAnswerIndex.Store(int32(first.memberIndex))
 	if err != nil {
 		m.pool.preferMember((first.memberIndex + 1) % len(members))
 	} else if first.memberIndex != firstIndex {

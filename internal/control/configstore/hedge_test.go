@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -66,5 +67,24 @@ func TestSilentMemberCostsOneHedgeDelayOnce(t *testing.T) {
 			require.Equal(t, requestHedgeDelay, measureRequest(t, request))
 			require.Zero(t, measureRequest(t, request))
 		}
+	})
+}
+
+// learnerMember refuses each call at once.
+type learnerMember struct{ delayedMember }
+
+func (*learnerMember) Get(context.Context, etcd.GetRequest) (*etcd.GetResponse, error) {
+	return nil, rpctypes.ErrGRPCNotSupportedForLearner
+}
+
+func TestRefusalOfALearnerCancelsNoCallToAVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency = 5 * requestHedgeDelay
+		voter := &delayedMember{readLatency: latency, commitLatency: latency}
+		store := openMembers(t, voter, voter, new(learnerMember))
+		ctx, cancel := context.WithTimeout(t.Context(), 3*latency)
+		defer cancel()
+		require.NoError(t, store.ProbeCommit(ctx))
+		require.NoError(t, store.WaitForQuorum(ctx))
 	})
 }

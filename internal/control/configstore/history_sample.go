@@ -35,19 +35,18 @@ func (sample historySample) matches(entries []*mvccpb.KeyValue) bool {
 
 // checkHistorySample calls verifyHistorySample only if a serializable read at readRevision, which is zero for the newest
 // one, contradicts sample. That read needs no Raft messages, but a member that is behind or removed can answer it.
-func (h *history) checkHistorySample(ctx context.Context, member etcd.Member, sample historySample, readRevision int64) error {
+func checkHistorySample(ctx context.Context, member etcd.Member, sample historySample, readRevision int64) error {
 	response, err := member.Get(ctx, etcd.GetRequest{Key: sample.key, Revision: readRevision, IsSerializable: true})
 	if err != nil || sample.matches(response.Entries) {
 		return err
 	}
-	return h.verifyHistorySample(ctx, member, sample)
+	return verifyHistorySample(ctx, member, sample)
 }
 
-// verifyHistorySample marks the history as replaced and returns ErrReplaced if a linearizable read contradicts sample.
-func (h *history) verifyHistorySample(ctx context.Context, member etcd.Member, sample historySample) error {
+// verifyHistorySample returns ErrReplaced if a linearizable read contradicts sample.
+func verifyHistorySample(ctx context.Context, member etcd.Member, sample historySample) error {
 	response, err := member.Get(ctx, etcd.GetRequest{Key: sample.key, Revision: sample.revision})
 	if errors.Is(err, etcd.ErrFutureRevision) || (err == nil && !sample.matches(response.Entries)) {
-		h.markReplaced()
 		return ErrReplaced
 	}
 	return err

@@ -2,6 +2,7 @@ package configstore
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
@@ -18,7 +19,12 @@ const (
 func (s *Store) Lead(ctx context.Context, name string, candidate *pb.CandidateRecord, work func(context.Context)) {
 	for ctx.Err() == nil {
 		_, member := s.pool.pickMember()
-		member.Campaign(ctx, leaderPrefix+name, marshalMessage(candidate), leaderLeaseSeconds, work)
+		member.Campaign(ctx, leaderPrefix+name, marshalMessage(candidate), leaderLeaseSeconds, func(ctx context.Context) {
+			// A foreign etcd grants its own lease.
+			if !errors.Is(checkQuorum(ctx, member), errDivergedMember) {
+				work(ctx)
+			}
+		})
 		s.scheduler.Sleep(ctx, campaignRetryDelay)
 	}
 }

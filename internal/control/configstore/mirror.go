@@ -42,6 +42,7 @@ func (m *mirror) start(ctx context.Context) {
 		m.scheduler.Go(func() { m.followMember(ctx, index) })
 	}
 	m.scheduler.Go(func() { m.monitorHistory(ctx) })
+	m.scheduler.Go(func() { m.confirmDivergences(ctx) })
 }
 
 func selectKeys(omitsRoots bool) etcd.KeyRange {
@@ -70,8 +71,10 @@ func (m *mirror) readState(ctx context.Context, isLimited bool) (state *cluster.
 			return err
 		}
 		if !m.history.matchesIdentity(listing) {
-			m.history.markReplaced()
 			return ErrReplaced
+		}
+		if err := m.pool.confirmIdentity(ctx, listing); err != nil {
+			return err
 		}
 		state, err = decodeState(listing.Entries, listing.Revision)
 		if err != nil {
@@ -84,7 +87,6 @@ func (m *mirror) readState(ctx context.Context, isLimited bool) (state *cluster.
 			}
 		}
 		if earlier != nil && !continuesHistory(state, earlier.state) {
-			m.history.markReplaced()
 			return ErrReplaced
 		}
 		m.history.recordListing(listing)
@@ -95,9 +97,11 @@ func (m *mirror) readState(ctx context.Context, isLimited bool) (state *cluster.
 
 func (m *mirror) followMember(ctx context.Context, index int) {
 	for ctx.Err() == nil {
-		err := m.watchMember(ctx, index)
-		if errors.Is(err, etcd.ErrCompacted) {
+		switch err := m.watchMember(ctx, index); {
+		case errors.Is(err, etcd.ErrCompacted):
 			_ = m.reload(ctx)
+		case errors.Is(err, ErrReplaced):
+			m.pool.markDiverged(index)
 		}
 		m.scheduler.Sleep(ctx, rewatchDelay)
 	}
@@ -105,11 +109,19 @@ func (m *mirror) followMember(ctx context.Context, index int) {
 
 // watchMember applies the events of one member until its watch ends.
 func (m *mirror) watchMember(ctx context.Context, index int) error {
+	if m.pool.isDiverged(index) {
+		return errDivergedMember
+	}
 	startRevision := m.snapshots.getReceivedRevision() + 1
 	member, isVerified := m.pool.members[index], false
 	return member.Watch(ctx, selectKeys(m.roots != nil), startRevision, func(response etcd.WatchResponse) error {
+		if m.pool.isDiverged(index) {
+			return errDivergedMember
+		}
 		if err := m.history.recordEvents(response); err != nil {
-			m.history.markReplaced()
+			if isVerified {
+				m.history.markReplaced() // A quorum of this history has committed its end.
+			}
 			return err
 		}
 		var samples []historySample
@@ -173,7 +185,7 @@ func (m *mirror) verifyHistory(ctx context.Context, member etcd.Member, samples 
 		if index := slices.IndexFunc(events, isLater); index >= 0 {
 			sample.revision = events[index].Kv.ModRevision - 1
 		}
-		if err := m.history.checkHistorySample(ctx, member, sample, sample.revision); err != nil {
+		if err := checkHistorySample(ctx, member, sample, sample.revision); err != nil {
 			return err
 		}
 	}
@@ -187,7 +199,7 @@ func (m *mirror) verifyIdentity(ctx context.Context, member etcd.Member) error {
 	defer cancel()
 	response, err := member.Get(ctx, etcd.GetRequest{Key: clusterKey, IsSerializable: true})
 	if err == nil && !m.history.matchesIdentity(response) {
-		return ErrReplaced // Only the linearizable read of pollIdentity proves it.
+		return errDivergedMember // The member may only be behind. The linearizable read of pollIdentity decides.
 	}
 	return err
 }
@@ -197,36 +209,47 @@ func (m *mirror) monitorHistory(ctx context.Context) {
 	var index int
 	m.scheduler.Repeat(ctx, identityCheckInterval, func() {
 		index = (index + 1) % len(m.pool.members)
-		m.pollIdentity(ctx, m.pool.members[index])
-		m.pollHistorySamples(ctx, m.pool.members[index])
+		m.pollMember(ctx, index)
 	})
 }
 
-// pollIdentity marks the history as replaced if etcd does not continue it.
-func (m *mirror) pollIdentity(ctx context.Context, member etcd.Member) {
-	knownRevision := m.snapshots.getCurrent().state.Revision
-	isContinuation := func(response *etcd.GetResponse) bool {
-		return response.Revision >= knownRevision && m.history.matchesIdentity(response)
-	}
-	response, err := m.readOnce(ctx, member, etcd.GetRequest{Key: clusterKey, IsSerializable: true})
-	if err == nil && isContinuation(response) {
-		return
-	}
-	// A linearizable read costs a round of Raft messages, but only it proves a replacement.
-	_, member = m.pool.pickMember()
-	response, err = m.readOnce(ctx, member, etcd.GetRequest{Key: clusterKey})
-	if err == nil && !isContinuation(response) {
-		m.history.markReplaced()
+// confirmDivergences polls the other members as soon as one has diverged, because they decide whether etcd was replaced.
+func (m *mirror) confirmDivergences(ctx context.Context) {
+	for m.scheduler.Wait(ctx, m.pool.hasNewDivergence) {
+		for index := range m.pool.members {
+			if !m.pool.isDiverged(index) {
+				m.scheduler.Go(func() { m.pollMember(ctx, index) })
+			}
+		}
 	}
 }
 
-// pollHistorySamples marks the history as replaced if etcd has lost the newest change that the mirror has applied.
-func (m *mirror) pollHistorySamples(ctx context.Context, member etcd.Member) {
+// pollMember marks a member that does not continue the history. The next poll repeats a failed read.
+func (m *mirror) pollMember(ctx context.Context, index int) {
+	member := m.pool.members[index]
+	if m.pollIdentity(ctx, member) || m.pollHistorySamples(ctx, member) {
+		m.pool.markDiverged(index)
+	}
+}
+
+// pollIdentity reports whether member has another identity than the history, or a lower revision.
+func (m *mirror) pollIdentity(ctx context.Context, member etcd.Member) (hasDiverged bool) {
+	knownRevision := m.snapshots.getCurrent().state.Revision
+	isContradictedBy := func(request etcd.GetRequest) bool {
+		response, err := m.readOnce(ctx, member, request)
+		return err == nil && (response.Revision < knownRevision || !m.history.matchesIdentity(response))
+	}
+	// A linearizable read costs a round of Raft messages, but only it proves a divergence.
+	return isContradictedBy(etcd.GetRequest{Key: clusterKey, IsSerializable: true}) && isContradictedBy(etcd.GetRequest{Key: clusterKey})
+}
+
+// pollHistorySamples reports whether member lacks the newest change that the mirror has applied.
+func (m *mirror) pollHistorySamples(ctx context.Context, member etcd.Member) (hasDiverged bool) {
 	ctx, cancel := m.scheduler.WithTimeout(ctx, identityCheckInterval/2)
 	defer cancel()
-	for _, sample := range m.snapshots.listHistorySamples() {
-		_ = m.history.checkHistorySample(ctx, member, sample, 0) // The next poll repeats a failed read.
-	}
+	return slices.ContainsFunc(m.snapshots.listHistorySamples(), func(sample historySample) bool {
+		return errors.Is(checkHistorySample(ctx, member, sample, 0), ErrReplaced)
+	})
 }
 
 func (m *mirror) readOnce(ctx context.Context, member etcd.Member, request etcd.GetRequest) (*etcd.GetResponse, error) {

@@ -165,7 +165,7 @@ func (s *Store) commitOwnFlush(ctx context.Context, state *cluster.State, flush 
 		hasPreviousChanged = previous != nil && !previous.matches(response.Entries)
 		if hasPreviousChanged {
 			// CompactRangeKeys changes root keys too, but not at their own revisions.
-			if err := s.history.verifyHistorySample(ctx, member, *previous); err != nil && !errors.Is(err, etcd.ErrCompacted) {
+			if err := verifyHistorySample(ctx, member, *previous); err != nil && !errors.Is(err, etcd.ErrCompacted) {
 				return err
 			}
 		}

@@ -35,23 +35,38 @@ type memberPool struct {
 	// commitLatency is the time.Duration of the last successful call of Commit.
 	commitLatency atomic.Int64
 
+	history *history
+	// getKnownRevision returns a revision that the history has reached, or zero.
+	getKnownRevision func() int64
+	// divergedAt has the time at which each member last contradicted the history, or nil.
+	divergedAt       []atomic.Pointer[time.Time]
+	hasNewDivergence task.Signal
+
 	mutex           sync.Mutex
 	runningAttempts []*context.CancelFunc
 }
 
-// requestFunc is one attempt of an idempotent request.
+func newMemberPool(scheduler task.Scheduler, members []etcd.Member, history *history, getKnownRevision func() int64) *memberPool {
+	return &memberPool{
+		scheduler: scheduler, members: members, hedges: retry.NewBudget(scheduler, hedgeBudget),
+		history: history, getKnownRevision: getKnownRevision,
+		divergedAt: make([]atomic.Pointer[time.Time], len(members)), hasNewDivergence: task.NewSignal(),
+	}
+}
+
+// requestFunc is one attempt of an idempotent request. It returns ErrReplaced if the last answer contradicts the history.
 type requestFunc func(context.Context, etcd.Member) error
 
-// pickMember returns the preferred member, or the next one that is connected.
+// pickMember returns the preferred member, or the next one that is connected and has not diverged.
 func (p *memberPool) pickMember() (index int, _ etcd.Member) {
 	preferred := int(p.preferred.Load())
 	for offset := range p.members {
 		index := (preferred + offset) % len(p.members)
-		if p.members[index].IsConnected() {
-			return index, p.members[index]
+		if p.members[index].IsConnected() && !p.isDiverged(index) {
+			return index, p.getCheckedMember(index)
 		}
 	}
-	return preferred, p.members[preferred]
+	return preferred, p.getCheckedMember(preferred)
 }
 
 func (p *memberPool) preferMember(index int) { p.preferred.Store(int32(index)) }
@@ -100,7 +115,14 @@ func (p *memberPool) runAttempt(ctx context.Context, hedgeDelay time.Duration, r
 	defer cancel()
 	p.addAttempt(&cancel)
 	defer p.removeAttempt(&cancel)
-	err = request(ctx, p.newHedgedMember(hedgeDelay))
+	member := p.newHedgedMember(hedgeDelay)
+	err = request(ctx, member)
+	switch index := int(member.lastAnswerIndex.Load()); {
+	case errors.Is(err, ErrReplaced):
+		p.markDiverged(index)
+	case errors.Is(err, errDivergedMember):
+		p.preferMember((index + 1) % len(p.members))
+	}
 	return context.Cause(ctx), err
 }
 

@@ -2,6 +2,7 @@ package configstore
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,6 +16,8 @@ type MemberReport struct {
 	Endpoint string
 	// ReadError is the error of a linearizable read through the member.
 	ReadError error
+	// IsDiverged means that the endpoint serves another config store than the one that the Store has loaded.
+	IsDiverged bool
 	// The alarms apply to all members, whichever raised them.
 	HasNoSpaceAlarm, HasCorruptionAlarm bool
 	// UsedBytes omits the free pages of the database. QuotaBytes is 0 before etcd 3.6.
@@ -25,7 +28,7 @@ type MemberReport struct {
 func (s *Store) ProbeMembers(ctx context.Context) []MemberReport {
 	reports := make([]MemberReport, len(s.pool.members))
 	probes := task.StartCalls(s.scheduler, len(reports), func(index int) MemberReport {
-		return probeMember(ctx, s.scheduler, s.pool.members[index])
+		return probeMember(ctx, s.scheduler, s.pool.getCheckedMember(index))
 	})
 	for range reports {
 		index, report := probes.Next()
@@ -43,6 +46,7 @@ func probeMember(ctx context.Context, scheduler task.Scheduler, member etcd.Memb
 	return MemberReport{
 		Endpoint:           member.Endpoint(),
 		ReadError:          readError,
+		IsDiverged:         errors.Is(readError, errDivergedMember),
 		HasNoSpaceAlarm:    strings.Contains(alarms, etcdserverpb.AlarmType_NOSPACE.String()),
 		HasCorruptionAlarm: strings.Contains(alarms, etcdserverpb.AlarmType_CORRUPT.String()),
 		UsedBytes:          status.GetDbSizeInUse(),

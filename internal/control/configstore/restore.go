@@ -57,7 +57,10 @@ func (s *Store) BeginRestore(ctx context.Context, accept func(*cluster.State) er
 func listState(ctx context.Context, pool *memberPool) (listing *etcd.GetResponse, err error) {
 	err = pool.retry(ctx, "list the cluster state", listHedgeDelay, func(ctx context.Context, member etcd.Member) (err error) {
 		listing, err = member.Get(ctx, etcd.GetRequest{Key: statePrefix, IsPrefix: true})
-		return err
+		if err != nil {
+			return err
+		}
+		return pool.confirmIdentity(ctx, listing)
 	})
 	return listing, err
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
-	"github.com/phasordb/phasordb/internal/platform/retry"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -36,11 +35,11 @@ func Open(scheduler task.Scheduler, connect etcd.Connector) (*Store, error) {
 	s := &Store{
 		scheduler: scheduler,
 		connect:   connect,
-		pool:      &memberPool{scheduler: scheduler, members: members, hedges: retry.NewBudget(scheduler, hedgeBudget)},
 		history:   newHistory(),
 		writers:   &writerPool{scheduler: scheduler},
 		snapshots: &publisher{scheduler: scheduler},
 	}
+	s.pool = newMemberPool(scheduler, members, s.history, s.getKnownRevision)
 	s.mirror = &mirror{scheduler: scheduler, pool: s.pool, history: s.history, snapshots: s.snapshots}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	return s, nil
@@ -74,6 +73,9 @@ func (s *Store) CreateCluster(ctx context.Context, rangeCount int) error {
 	return s.pool.retry(ctx, "create the cluster", requestHedgeDelay, func(ctx context.Context, member etcd.Member) error {
 		// Under a NOSPACE alarm, etcd refuses a transaction with a put in either branch.
 		existing, err := member.Get(ctx, etcd.GetRequest{Key: clusterKey})
+		if err == nil {
+			err = s.pool.confirmIdentity(ctx, existing)
+		}
 		if err != nil || len(existing.Entries) > 0 {
 			return err
 		}
@@ -102,6 +104,13 @@ func (s *Store) Snapshot() *cluster.State { return s.snapshots.getCurrent().stat
 func (s *Store) ClusterID() uint64 {
 	if current := s.snapshots.getCurrent(); current != nil {
 		return current.state.ClusterID
+	}
+	return 0
+}
+
+func (s *Store) getKnownRevision() int64 {
+	if current := s.snapshots.getCurrent(); current != nil {
+		return current.state.Revision
 	}
 	return 0
 }

@@ -1,0 +1,119 @@
+package configstore
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/test/simulation/memetcd"
+	"github.com/phasordb/phasordb/test/simulation/network"
+	"github.com/phasordb/phasordb/test/simulation/virtual"
+)
+
+// divergenceFixture is an etcd of three members, and another etcd that can replace the first of them at its address.
+type divergenceFixture struct {
+	t                 *testing.T
+	loop              *virtual.Loop
+	hosts             []*network.Host
+	members           []*network.Endpoint
+	client            *network.Endpoint
+	original, foreign *memetcd.Cluster
+}
+
+func runDivergenceTest(t *testing.T, test func(*divergenceFixture)) {
+	addresses := []string{"etcd-0", "etcd-1", "etcd-2"}
+	loop := virtual.NewLoop(1)
+	f := &divergenceFixture{t: t, loop: loop, original: memetcd.NewCluster(loop, addresses), foreign: memetcd.NewCluster(loop, addresses[:1])}
+	links := network.New(loop, func() time.Duration { return time.Millisecond })
+	f.members = make([]*network.Endpoint, len(addresses))
+	for index, address := range addresses {
+		f.hosts = append(f.hosts, links.AddHost())
+		f.hosts[index].AddAddress(address)
+		f.startMember(f.original, index)
+	}
+	f.client = links.AddHost().NewEndpoint(loop.NewProcess("client"))
+	isFinished := false
+	f.client.Process.Go(func() {
+		test(f)
+		isFinished = true
+		loop.Stop()
+	})
+	loop.Schedule(10*time.Minute, loop.Stop)
+	require.NoError(t, loop.Run())
+	require.True(t, isFinished, "a request is blocked")
+}
+
+func (f *divergenceFixture) startMember(etcdCluster *memetcd.Cluster, index int) {
+	f.members[index] = f.hosts[index].NewEndpoint(f.loop.NewProcess("etcd"))
+	etcdCluster.StartMember(index, f.members[index])
+}
+
+func (f *divergenceFixture) loadStore(etcdCluster *memetcd.Cluster) *Store {
+	store, err := Open(f.client.Process.GetScheduler(), etcdCluster.NewConnector(f.client))
+	assert.NoError(f.t, err)
+	assert.NoError(f.t, store.CreateCluster(f.t.Context(), 1))
+	assert.NoError(f.t, store.Load(f.t.Context()))
+	return store
+}
+
+func (f *divergenceFixture) setRetention(store *Store, retention time.Duration) {
+	_, err := store.Update(f.t.Context(), cluster.SetRetention(retention))
+	assert.NoError(f.t, err)
+}
+
+func TestOneForeignEndpointIsIgnoredUntilItIsRepaired(t *testing.T) {
+	for _, etcdClusterID := range []uint64{1, 2} {
+		t.Run(fmt.Sprintf("etcd cluster %d", etcdClusterID), func(t *testing.T) {
+			runDivergenceTest(t, func(f *divergenceFixture) {
+				running := f.loadStore(f.original)
+				f.setRetention(running, time.Hour)
+				f.members[0].Close()
+				f.foreign.LoseAllDisks(etcdClusterID)
+				f.startMember(f.foreign, 0)
+				f.loadStore(f.foreign)
+				for hours := range time.Duration(30) {
+					f.client.Process.Sleep(t.Context(), identityCheckInterval)
+					running.pool.preferMember(0)
+					f.setRetention(running, (2+hours)*time.Hour)
+				}
+				assert.False(t, task.TryReceive(running.Replaced()))
+				assert.Equal(t, running.ClusterID(), f.loadStore(f.original).ClusterID(), "the cluster that a starting server loads")
+				assert.True(t, running.ProbeMembers(t.Context())[0].IsDiverged)
+
+				f.members[0].Close()
+				f.startMember(f.original, 0)
+				f.client.Process.Sleep(t.Context(), divergenceLifetime)
+				assert.False(t, slices.ContainsFunc(running.ProbeMembers(t.Context()), func(report MemberReport) bool { return report.ReadError != nil }))
+			})
+		})
+	}
+}
+
+func TestRollbackOfAQuorumIsRefused(t *testing.T) {
+	for _, runningCount := range []int{2, 3} {
+		runDivergenceTest(t, func(f *divergenceFixture) {
+			running := f.loadStore(f.original)
+			earlierRevision := running.Snapshot().Revision
+			f.setRetention(running, time.Hour)
+			for _, member := range f.members {
+				member.Close()
+			}
+			f.original.RollBack(earlierRevision)
+			f.original.SkipRevisions(3)
+			for index := range runningCount {
+				f.startMember(f.original, index)
+			}
+			f.client.Process.Sleep(t.Context(), 3*identityCheckInterval)
+			assert.True(t, task.TryReceive(running.Replaced()), "runningCount=%d", runningCount)
+			_, err := running.pool.newHedgedMember(requestHedgeDelay).Commit(t.Context(), etcd.Transaction{})
+			assert.ErrorIs(t, err, errDivergedMember)
+		})
+	}
+}
