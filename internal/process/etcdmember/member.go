@@ -102,6 +102,7 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 		cancel(nil)
 		closeEtcd(member)
 	}
+	go enforceStreamTimeout(ctx, member.Server)
 	go meter.run(ctx, config.DataDirectory)
 	monitor.startCampaigner(ctx, member.Server)
 	if err = promote(ctx, member.Server); err == nil {

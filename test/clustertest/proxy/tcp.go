@@ -25,6 +25,7 @@ type TCP struct {
 
 	dropsResponses atomic.Bool
 	responseDelay  atomic.Int64
+	silenceCount   atomic.Int64
 }
 
 // ListenTCP returns a proxy whose connections wait for ForwardTo.
@@ -61,6 +62,9 @@ func (p *TCP) ForwardTo(target string) {
 // DropResponses discards all that the target sends from now on, and keeps the connections open.
 func (p *TCP) DropResponses() { p.dropsResponses.Store(true) }
 
+// SilenceOpenConnections is DropResponses for the existing connections only.
+func (p *TCP) SilenceOpenConnections() { p.silenceCount.Add(1) }
+
 // SetResponseDelay delays each read from the target.
 func (p *TCP) SetResponseDelay(delay time.Duration) { p.responseDelay.Store(int64(delay)) }
 
@@ -72,6 +76,7 @@ func (p *TCP) Close() {
 
 func (p *TCP) forwardConnection(client net.Conn, target string) {
 	defer client.Close()
+	silenceCount := p.silenceCount.Load()
 	stopWatching := context.AfterFunc(p.lifetime, func() { _ = client.Close() })
 	defer stopWatching()
 	server, err := net.Dial("tcp", target)
@@ -85,7 +90,7 @@ func (p *TCP) forwardConnection(client net.Conn, target string) {
 	buffer := make([]byte, responseBufferBytes)
 	for count, err := server.Read(buffer); err == nil; count, err = server.Read(buffer) {
 		time.Sleep(time.Duration(p.responseDelay.Load()))
-		if !p.dropsResponses.Load() {
+		if !p.dropsResponses.Load() && p.silenceCount.Load() == silenceCount {
 			_, _ = client.Write(buffer[:count])
 		}
 	}
