@@ -16,8 +16,11 @@ func (c *Client) sendProbe(ctx context.Context, probe *pathselect.Probe) (isAnsw
 	}
 	ctx, cancel := context.WithTimeout(ctx, pathselect.ProbeTimeout)
 	defer cancel()
-	err := c.dialer.ForwardThrough(probe.Forwarder).ProbePath(ctx, probe.Owner)
-	return err == nil
+	dialer := c.dialer.ForwardThrough(probe.Forwarder)
+	if probe.IsPadded {
+		return dialer.ProbePathWithPadding(ctx, probe.Owner) == nil
+	}
+	return dialer.ProbePath(ctx, probe.Owner) == nil
 }
 
 // queryEndpoint has the addresses of an owner, and of its forwarder or pathselect.Direct.

@@ -111,6 +111,9 @@ func (s *Selector) advanceRace(now time.Time, p *path) {
 
 func (s *Selector) isRoundDue(now time.Time, r *race) bool {
 	age := now.Sub(r.startedAt)
+	if r.current != nil && r.current.IsPadded {
+		return age >= paddedAlternativeDelay<<r.roundCount
+	}
 	if s.IsCrowded {
 		return age >= crowdedAlternativeDelay<<r.roundCount
 	}

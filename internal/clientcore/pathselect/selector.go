@@ -42,6 +42,8 @@ type Node struct {
 type Probe struct {
 	Owner     string
 	Forwarder string
+	// IsPadded asks for packets of the full size in both directions.
+	IsPadded bool
 
 	startedAt time.Time
 }
@@ -97,6 +99,7 @@ type path struct {
 	// hasForwarderLeft means that the forwarder has lost its ranges since its selection, so it is degraded or stopping.
 	hasForwarderLeft bool
 	recovery         recovery
+	padding          padding
 
 	race       *race // Nil between races.
 	nextRaceAt time.Time
@@ -163,10 +166,13 @@ func (s *Selector) ReportLate(now time.Time, owner string) {
 		s.pathsByOwner[owner] = p
 		s.paths = append(s.paths, p)
 	}
+	p.padding.recordLateness(now)
 	if neighbor := s.findReroutedNeighbor(now, p); neighbor != nil {
 		p.recovery.forwardedLatency = neighbor.recovery.forwardedLatency
+		p.padding.isEnabled = neighbor.padding.isEnabled
 		s.changePath(now, p, &Probe{Owner: owner, Forwarder: neighbor.forwarder, startedAt: now})
 	} else if p.canStartRace(now) && !s.isAtRaceLimit() {
+		s.choosePadding(now, p)
 		p.startRace(now, s.startProbe(now, p, p.forwarder))
 	}
 }
@@ -247,7 +253,7 @@ func (s *Selector) TakeEvents() []Event {
 }
 
 func (s *Selector) startProbe(now time.Time, p *path, forwarder string) *Probe {
-	probe := &Probe{Owner: p.owner.Address, Forwarder: forwarder, startedAt: now}
+	probe := &Probe{Owner: p.owner.Address, Forwarder: forwarder, IsPadded: p.padding.isEnabled, startedAt: now}
 	s.events = append(s.events, Event{Kind: StartProbe, Probe: probe})
 	return probe
 }

@@ -29,6 +29,8 @@ type fixture struct {
 	now        time.Time
 	getOutcome func(forwarder string) outcome
 	pending    []*Probe
+	// dropsLargePackets makes the direct path silent for padded probes.
+	dropsLargePackets bool
 
 	probeCount, changeCount int
 }
@@ -75,6 +77,9 @@ func (f *fixture) advanceClock(duration time.Duration, isLate bool) {
 
 func (f *fixture) completeProbe(probe *Probe) (isComplete bool) {
 	result := f.getOutcome(probe.Forwarder)
+	if f.dropsLargePackets && probe.IsPadded && probe.Forwarder == Direct {
+		result = silent
+	}
 	if f.now.Sub(probe.startedAt) < result.latency {
 		return false
 	}

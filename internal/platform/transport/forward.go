@@ -72,9 +72,18 @@ func (t securedTunnel) Close() error { return closeWithoutBlocking(t.Conn) }
 
 // ProbePath returns nil if the server at address answers on a new connection, with any status.
 func (d *Dialer) ProbePath(ctx context.Context, address string) error {
+	return d.probePath(ctx, address, false)
+}
+
+// ProbePathWithPadding is ProbePath with packets of the full size in both directions.
+func (d *Dialer) ProbePathWithPadding(ctx context.Context, address string) error {
+	return d.probePath(ctx, address, true)
+}
+
+func (d *Dialer) probePath(ctx context.Context, address string, isPadded bool) error {
 	pool := d.pool.Clone()
 	pool.DisableKeepAlives = true
-	_, err := d.requestHealth(ctx, pool, address)
+	_, err := d.requestHealth(ctx, pool, address, isPadded)
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 )
 
 const deregisterTimeout = 2 * time.Second
@@ -21,6 +22,7 @@ const influxHealthPath = "/health"
 func (e *Environment) SetHealthCheck(check func(context.Context) error) { e.checkHealth = check }
 
 func (e *Environment) serveHealth(writer http.ResponseWriter, request *http.Request) {
+	transport.EchoPadding(writer, request)
 	if e.checkHealth != nil {
 		if err := e.checkHealth(request.Context()); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)

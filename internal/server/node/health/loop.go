@@ -20,7 +20,12 @@ const (
 	connectTime = time.Second
 	// A connection that delivers nothing for stallTimeout is replaced, because TCP then retransmits only rarely.
 	stallTimeout = 2 * time.Second
+	// A link with too small an MTU passes small probes and no writes. The first probe of a connection, and then one in each
+	// fullPacketInterval, fills a packet. The later probes queue behind it if that is dropped.
+	fullPacketInterval = time.Second
 )
+
+var fullPacketPadding = make([]byte, transport.FullPacketBytes)
 
 // loop is a connection from the node to itself, through the forwarder of a peer. A probe
 // that arrives has taken the way of a forwarded or an aggregated write, and of its response.
@@ -34,6 +39,7 @@ type loop struct {
 	// failedSince is zero unless the loop has delivered nothing since then, through a change of its connection.
 	failedSince time.Time
 	roundTrip   time.Duration
+	paddedAt    time.Time
 }
 
 func (l *loop) getLag(now time.Time) time.Duration {
@@ -49,6 +55,9 @@ func (l *loop) getLag(now time.Time) time.Duration {
 
 func (l *loop) sendProbe(now time.Time, padding []byte) {
 	if l.stream != nil {
+		if len(padding) < len(fullPacketPadding) && now.Sub(l.paddedAt) >= fullPacketInterval {
+			padding, l.paddedAt = fullPacketPadding, now
+		}
 		l.sendTimes = append(l.sendTimes, now)
 		l.stream.Send(&pb.LoopProbe{Connection: l.connectionID, Padding: padding})
 	}

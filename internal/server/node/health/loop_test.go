@@ -3,11 +3,14 @@ package health
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 )
 
 func TestLoopsSpreadOverARackThatJoinsLater(t *testing.T) {
@@ -31,4 +34,23 @@ func TestLoopsSpreadOverARackThatJoinsLater(t *testing.T) {
 	require.Equal(t, map[cluster.Location]int{"a": 2, "b": 3}, countLoops())
 	addRack("c")
 	require.Equal(t, map[cluster.Location]int{"a": 1, "b": 2, "c": 2}, countLoops())
+}
+
+// recordingStream records the size of the padding of each probe.
+type recordingStream struct {
+	transport.Stream
+	paddingSizes []int
+}
+
+func (s *recordingStream) Send(message pb.Message) {
+	s.paddingSizes = append(s.paddingSizes, len(message.(*pb.LoopProbe).Padding))
+}
+
+func TestLoopSendsAFullPacketFirstAndThenOnceInEachInterval(t *testing.T) {
+	stream := new(recordingStream)
+	l := loop{stream: stream}
+	for index := range time.Duration(4) {
+		l.sendProbe(time.Unix(1, 0).Add(index*fullPacketInterval/2), nil)
+	}
+	require.Equal(t, []int{transport.FullPacketBytes, 0, transport.FullPacketBytes, 0}, stream.paddingSizes)
 }
