@@ -290,9 +290,14 @@ type NodeStatus struct {
 	MaxWriteQueueMs *float64 `protobuf:"fixed64,40,opt,name=max_write_queue_ms,json=maxWriteQueueMs,proto3,oneof" json:"max_write_queue_ms,omitempty"`
 	// The nodes of a host flush in the order of their tickets. A ticket is 0 while no flush
 	// is due, 1 while one runs, and otherwise the Unix time in nanoseconds since which one waits.
-	FlushTicket   int64 `protobuf:"varint,45,opt,name=flush_ticket,json=flushTicket,proto3" json:"flush_ticket,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FlushTicket int64 `protobuf:"varint,45,opt,name=flush_ticket,json=flushTicket,proto3" json:"flush_ticket,omitempty"`
+	// The number of successful probes that read the object store, and whether the last one has failed.
+	StoreReadCount      int64 `protobuf:"varint,50,opt,name=store_read_count,json=storeReadCount,proto3" json:"store_read_count,omitempty"`
+	IsStoreReadFailing  bool  `protobuf:"varint,51,opt,name=is_store_read_failing,json=isStoreReadFailing,proto3" json:"is_store_read_failing,omitempty"`
+	IsStoreWriteFailing bool  `protobuf:"varint,52,opt,name=is_store_write_failing,json=isStoreWriteFailing,proto3" json:"is_store_write_failing,omitempty"` // Its flushes fail, and so has the last probe that writes one byte.
+	IsStoreThrottled    bool  `protobuf:"varint,53,opt,name=is_store_throttled,json=isStoreThrottled,proto3" json:"is_store_throttled,omitempty"`            // The object store has recently asked the node for fewer requests.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -512,6 +517,34 @@ func (x *NodeStatus) GetFlushTicket() int64 {
 		return x.FlushTicket
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetStoreReadCount() int64 {
+	if x != nil {
+		return x.StoreReadCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetIsStoreReadFailing() bool {
+	if x != nil {
+		return x.IsStoreReadFailing
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsStoreWriteFailing() bool {
+	if x != nil {
+		return x.IsStoreWriteFailing
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsStoreThrottled() bool {
+	if x != nil {
+		return x.IsStoreThrottled
+	}
+	return false
 }
 
 type FlushRequest struct {
@@ -842,7 +875,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
 	"\blocation\x18\x05 \x01(\tR\blocation\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xde\t\n" +
+	"\x14GetNodeStatusRequest\"\x9e\v\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -874,7 +907,11 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\aprogram\x18\x1b \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\x123\n" +
 	"\x16is_journal_nearly_full\x18\x1c \x01(\bR\x13isJournalNearlyFull\x120\n" +
 	"\x12max_write_queue_ms\x18( \x01(\x01H\x01R\x0fmaxWriteQueueMs\x88\x01\x01\x12!\n" +
-	"\fflush_ticket\x18- \x01(\x03R\vflushTicketB\x1b\n" +
+	"\fflush_ticket\x18- \x01(\x03R\vflushTicket\x12(\n" +
+	"\x10store_read_count\x182 \x01(\x03R\x0estoreReadCount\x121\n" +
+	"\x15is_store_read_failing\x183 \x01(\bR\x12isStoreReadFailing\x123\n" +
+	"\x16is_store_write_failing\x184 \x01(\bR\x13isStoreWriteFailing\x12,\n" +
+	"\x12is_store_throttled\x185 \x01(\bR\x10isStoreThrottledB\x1b\n" +
 	"\x19_recent_points_per_secondB\x15\n" +
 	"\x13_max_write_queue_ms\"\x0e\n" +
 	"\fFlushRequest\"\x0f\n" +

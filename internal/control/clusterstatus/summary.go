@@ -47,7 +47,7 @@ func (o *observation) countRanges(groups map[string]groupSummary) series.RangeCo
 		switch {
 		case !o.state.IsOpen(record.Owner):
 			counts.Unowned++
-		case !canServe[record.Owner]:
+		case !canServe[record.Owner] || hasMissedTransfer(o.nodes[record.Owner], record):
 			counts.Unavailable++
 		case len(record.Pending) > 0:
 			counts.Replaying++
@@ -56,6 +56,11 @@ func (o *observation) countRanges(groups map[string]groupSummary) series.RangeCo
 		}
 	}
 	return counts
+}
+
+// hasMissedTransfer reports whether the owner of record is cut off from the config store, and has not learned of that range.
+func hasMissedTransfer(report *pb.NodeStatus, record *cluster.Range) bool {
+	return report.ConfigStoreError != "" && report.Revision < record.Revision
 }
 
 // compareNames compares the lengths first, so that node-9 precedes node-10.

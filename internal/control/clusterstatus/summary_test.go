@@ -19,3 +19,11 @@ func TestReplayAfterADrainIsAHandoff(t *testing.T) {
 		require.Equal(t, expected, actual[0].State)
 	}
 }
+
+func TestRangeOfWhichItsOwnerCannotLearnIsUnavailable(t *testing.T) {
+	o := observeHealthyCluster()
+	o.state.Ranges[0].Revision = 1
+	require.Zero(t, o.summarize().Ranges.Unavailable)
+	o.nodes[1].ConfigStoreError = "timeout"
+	require.Equal(t, 1, o.summarize().Ranges.Unavailable)
+}

@@ -38,6 +38,9 @@ const (
 	suspectRank
 )
 
+// SetUnusable replaces the nodes that are proved unable to flush. They add no capacity, so no budget limits their exclusion.
+func (d *Detector) SetUnusable(unusable map[cluster.JournalID]bool) { d.unusable = unusable }
+
 // FindExcluded returns the nodes that must receive no ranges. failing has those that the caller knows to be impaired.
 func (d *Detector) FindExcluded(failing map[cluster.JournalID]bool) map[cluster.JournalID]bool {
 	ranks := rankQuarantines(d.time, d.state)
@@ -45,10 +48,13 @@ func (d *Detector) FindExcluded(failing map[cluster.JournalID]bool) map[cluster.
 	var alive []*cluster.Journal
 	// A node that has only just connected may be restarting in a loop.
 	prefersEstablished := d.areMostNodesEstablished()
+	hasUsableNode := slices.ContainsFunc(d.nodes, func(n *node) bool {
+		return n.isEstablished() && !n.journal.Draining && !d.unusable[n.journal.ID]
+	})
 	for _, n := range d.nodes {
 		id := n.journal.ID
 		// A new journal has no status until its replicas receive from its node, which may be cut off.
-		if d.statuses[id] != protocol.Alive || (prefersEstablished && n.aliveTime < recoveryTime) {
+		if d.statuses[id] != protocol.Alive || (hasUsableNode && d.unusable[id]) || (prefersEstablished && n.aliveTime < recoveryTime) {
 			excluded[id] = true
 			continue
 		}

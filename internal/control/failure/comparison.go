@@ -57,20 +57,29 @@ type verdict struct {
 	wasLate     bool
 }
 
-// getTypicalLags returns the median of each path's peaks, and of its present lags.
-func (g *group) getTypicalLags() (peaks, present [pathCount]time.Duration) {
-	for measured := range pathCount {
-		peaks[measured] = getLowerMedian(g.nodes, func(n *node) time.Duration { return n.peaks[measured].getPeak() })
-		present[measured] = getLowerMedian(g.nodes, func(n *node) time.Duration { return n.getRecentLag(measured) })
+// typicalLags has the median of each path's peaks, and of its present lags.
+type typicalLags struct{ peaks, present [pathCount]time.Duration }
+
+func (t *typicalLags) measurePaths(nodes []*node, paths ...path) {
+	for _, measured := range paths {
+		t.peaks[measured] = getLowerMedian(nodes, func(n *node) time.Duration { return n.peaks[measured].getPeak() })
+		t.present[measured] = getLowerMedian(nodes, func(n *node) time.Duration { return n.getRecentLag(measured) })
 	}
+}
+
+// getTypicalLags adds the paths to the replicas of g to lags, which has those that all nodes share.
+// The only node of a group would otherwise be its own reference for them.
+func (g *group) getTypicalLags(lags typicalLags) (peaks, present [pathCount]time.Duration) {
+	lags.measurePaths(g.nodes, replicaPath, commitPath)
+	peaks, present = lags.peaks, lags.present
 	peaks[commitPath] = max(peaks[commitPath], g.replicaLagPeaks.getPeak())
 	present[commitPath] = max(present[commitPath], g.replicaLag)
 	return peaks, present
 }
 
 // compareGroup updates the verdicts of the nodes of g. surcharge is added to each tolerance for a seal.
-func (d *Detector) compareGroup(g *group, elapsed, surcharge time.Duration) {
-	medians, present := g.getTypicalLags()
+func (d *Detector) compareGroup(g *group, clusterLags typicalLags, elapsed, surcharge time.Duration) {
+	medians, present := g.getTypicalLags(clusterLags)
 	g.updateRecoveryAllowance(elapsed, max(present[replicaPath], present[commitPath]))
 	var margins [pathCount]time.Duration
 	for measured := range pathCount {

@@ -1,6 +1,6 @@
 // Package failure decides which nodes lose their ranges, and which receive none. It performs no I/O and reads no clock.
 //
-// Invariant: a node that runs is judged only against the other nodes of its journal group, so
+// Invariant: a node that runs is judged only against the other nodes that share a path with it, so
 // the failure of something that they share seals none. journal/failure-detection.md has the measurements.
 package failure
 
@@ -35,6 +35,7 @@ type Detector struct {
 	groups        map[string]*group
 	statuses      map[cluster.JournalID]protocol.WriterStatus
 	commitLatency peakWindow[time.Duration]
+	unusable      map[cluster.JournalID]bool
 	// reconnectGrace is the time that remains for the nodes to reconnect after all of them were silent.
 	reconnectGrace time.Duration
 }
@@ -69,10 +70,14 @@ func (d *Detector) Observe(observation Observation) {
 		}
 	}
 	surcharge := d.getSurcharge()
+	var clusterLags typicalLags
+	if len(d.nodes) > 0 {
+		clusterLags.measurePaths(d.nodes, peerPath, configStorePath)
+	}
 	for _, g := range d.groups {
 		g.measureReplicas(observation, elapsed)
 		g.measureOwners(elapsed)
-		d.compareGroup(g, elapsed, surcharge)
+		d.compareGroup(g, clusterLags, elapsed, surcharge)
 	}
 	d.updateReconnectGrace(elapsed)
 }

@@ -250,3 +250,32 @@ func TestHostReceivesRangesOnlyAfterItsTrial(t *testing.T) {
 	f.observeFor(20*ms, delayUpTo(0, 0))
 	require.Empty(t, f.listExcluded())
 }
+
+func TestOnlyNodeOfAGroupIsComparedWithOtherGroupsOnTheSharedPaths(t *testing.T) {
+	for measured, degrade := range map[path]func(*pb.WriterLag, time.Duration){
+		peerPath:        func(lag *pb.WriterLag, elapsed time.Duration) { addPeerLags(lag, elapsed, 3, 5, 7) },
+		configStorePath: func(lag *pb.WriterLag, elapsed time.Duration) { lag.TransferLag = int64(elapsed) },
+	} {
+		f := newTestFleet(8)
+		f.State = f.State.Clone()
+		f.State.Journals[1].Group = "other"
+		for member := range 3 {
+			id := cluster.ReplicaID{Group: "other", Member: member}
+			f.State.Replicas[id] = &cluster.Replica{ID: id, GroupSize: 3}
+		}
+		sealed, _ := f.observeFor(5*time.Second, func(lag *pb.WriterLag, _ int, elapsed time.Duration) {
+			if lag.Journal == 1 {
+				degrade(lag, elapsed)
+			}
+		})
+		require.Equal(t, journalIDs{1}, sealed, pathDescriptions[measured])
+	}
+}
+
+func TestUnusableNodesAreExcludedBeyondTheBudgetWhileAnotherCanOwnRanges(t *testing.T) {
+	f := newTestFleet(5)
+	f.SetUnusable(map[cluster.JournalID]bool{1: true, 2: true, 3: true, 4: true})
+	require.Equal(t, journalIDs{1, 2, 3, 4}, f.listExcluded())
+	f.State.Journals[5].Draining = true
+	require.Empty(t, f.listExcluded())
+}

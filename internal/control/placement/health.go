@@ -14,9 +14,10 @@ const (
 	// A node that is unreachable, or cannot commit to the config store, for
 	// this long while most nodes are not, is sealed.
 	unresponsiveTimeout = 3 * time.Second
-	// So is a node that fails to flush for this long after a peer has succeeded.
+	// So is a node that fails to use the object store for this long after a peer has succeeded.
 	flushFailureTimeout = 10 * time.Second
-	maxFailingHosts     = 3
+	// After a failure of all nodes, their running requests need this long to time out and to be repeated.
+	outageRecoveryTime = 30 * time.Second
 	// Its pending ranges move earlier, because they hold the journal space of their former owner.
 	replayFailureTimeout = time.Second
 	// A replay is slow if it takes minSlowReplay and slowReplayFactor times as
@@ -33,12 +34,14 @@ const (
 type HealthMonitor struct {
 	nodes          map[cluster.JournalID]*nodeHealth
 	replayingCount int
+	// lastOutageAt is the last observation in which every responsive node failed to use the object store.
+	lastOutageAt time.Time
 }
 
 type nodeHealth struct {
 	// The zero time means that the condition does not hold.
 	unresponsiveSince time.Time
-	flushFailingSince time.Time // Since a peer flushed while this node was failing.
+	flushFailingSince time.Time // Since a peer succeeded while this node was failing.
 	replayingSince    time.Time
 	replayProgressAt  time.Time
 	slowUntil         time.Time
@@ -49,8 +52,12 @@ type nodeHealth struct {
 	flushCount *int64
 	// flushedAt is the observation that showed the last flush. It is zero after a failure.
 	flushedAt time.Time
-	revision  int64 // The newest revision of the node's ranges.
-	pending   []*cluster.Range
+	// readCount and readAt are the same for the probes that read the object store.
+	readCount int64
+	readAt    time.Time
+
+	revision int64 // The newest revision of the node's ranges.
+	pending  []*cluster.Range
 	// slowRevision is the value of revision when the replay was found to be slow, or 0.
 	slowRevision int64
 }
@@ -63,8 +70,10 @@ type Diagnosis struct {
 	SlowReplays map[cluster.JournalID][]*cluster.Range
 	// Unhealthy nodes should receive no ranges.
 	Unhealthy map[cluster.JournalID]bool
+	// Unusable are the unhealthy nodes that fail to use an object store which works for others.
+	Unusable map[cluster.JournalID]bool
 	// ProbeNode, if not zero, is to flush now. Its success shows that a node whose
-	// replay fails is at fault, and not the object store.
+	// flush or replay fails is at fault, and not the object store.
 	ProbeNode cluster.JournalID
 }
 
@@ -85,8 +94,7 @@ func updateSince(since *time.Time, holds bool, now time.Time) time.Duration {
 func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses map[cluster.JournalID]*pb.NodeStatus) Diagnosis {
 	m.trackRanges(now, state)
 	var responsiveCount int
-	var lastFlushAt time.Time
-	failingHosts := map[cluster.Location]bool{}
+	evidence := newStoreEvidence()
 	isResponsive := func(id cluster.JournalID) bool {
 		return statuses[id] != nil && !statuses[id].ConfigStoreBlocked
 	}
@@ -94,37 +102,36 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 		if status := statuses[id]; isResponsive(id) {
 			responsiveCount++
 			node.observeFlushes(now, status)
-			if node.flushedAt.After(lastFlushAt) {
-				lastFlushAt = node.flushedAt
-			}
-			if status.FlushFailingMs > 0 {
-				failingHosts[state.Journals[id].GetHost()] = true
-			}
+			evidence.addNode(state.Journals[id].GetHost(), node, status)
 		}
 	}
-	isFailureLocal := isLocalFailure(state, failingHosts)
-	diagnosis := Diagnosis{Failed: map[cluster.JournalID]string{}, SlowReplays: map[cluster.JournalID][]*cluster.Range{}, Unhealthy: map[cluster.JournalID]bool{}}
+	evidence.judgeOverload(state)
+	if responsiveCount > 1 && evidence.failingCount == responsiveCount {
+		m.lastOutageAt = now
+	}
+	diagnosis := Diagnosis{
+		Failed: map[cluster.JournalID]string{}, SlowReplays: map[cluster.JournalID][]*cluster.Range{},
+		Unhealthy: map[cluster.JournalID]bool{}, Unusable: map[cluster.JournalID]bool{},
+	}
 	for id, node := range m.nodes {
 		isOutlier := !isResponsive(id) && 2*responsiveCount >= len(m.nodes)
 		if updateSince(&node.unresponsiveSince, isOutlier, now) > unresponsiveTimeout {
 			diagnosis.Failed[id] = "it is unreachable, or cannot commit to the config store"
 		}
-		// The proof is a flush during this failure, by a node that has not failed since.
-		isAtFault := isFailureLocal && !lastFlushAt.Before(cmp.Or(node.flushFailingSince, now))
-		isFailing := statuses[id].GetFlushFailingMs() > 0 && isAtFault
+		// The proof is a success during this failure, by a node that has not failed since.
+		isFailing := evidence.mayBeAtFault(statuses[id]) && evidence.hasProof(statuses[id], cmp.Or(node.flushFailingSince, now))
 		failureTime := updateSince(&node.flushFailingSince, isFailing, now)
-		if failureTime > flushFailureTimeout {
-			diagnosis.Failed[id] = "it cannot flush: " + statuses[id].FlushError
+		isRecovering := now.Sub(m.lastOutageAt) < outageRecoveryTime
+		if failureTime > flushFailureTimeout && !isRecovering {
+			diagnosis.Failed[id] = describeStoreFailure(statuses[id])
 		}
-		// A replay can be moved as slow before its first failure is reported.
-		hasRecentReplay := len(node.pending) > 0 || now.Before(node.slowUntil)
-		if statuses[id].GetFlushFailingMs() > 0 && !isFailing && hasRecentReplay {
+		if statuses[id].GetFlushFailingMs() > 0 && !isFailing && evidence.mayBeAtFault(statuses[id]) {
 			diagnosis.ProbeNode = m.chooseProbeNode(statuses)
 		}
 		var moved []*cluster.Range
 		if failureTime >= replayFailureTimeout {
 			moved = node.pending
-		} else if node.isReplaySlow(now, m.replayingCount, len(failingHosts) > 0) {
+		} else if node.isReplaySlow(now, m.replayingCount, evidence.failingCount > 0) {
 			node.slowRevision = cmp.Or(node.slowRevision, node.revision)
 			moved = node.listMovable(statuses[id].GetAdvancingRanges())
 		} else {
@@ -137,40 +144,33 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 			node.replayingSince, node.replayProgressAt = now, now
 			node.peerReplayTime, node.completedPeerCount = 0, 0
 		}
-		isFailingIdle := statuses[id].GetFlushFailingMs() > 0 && len(statuses[id].Ranges) == 0
+		isFailingIdle := isStoreFailing(statuses[id]) && len(statuses[id].Ranges) == 0
+		if isFailing && !isRecovering {
+			diagnosis.Unusable[id] = true
+		}
 		diagnosis.Unhealthy[id] = isFailing || isFailingIdle || now.Before(node.slowUntil) || (isOutlier && statuses[id] == nil)
 	}
 	return diagnosis
 }
 
 func (n *nodeHealth) observeFlushes(now time.Time, status *pb.NodeStatus) {
-	switch {
-	case status.FlushFailingMs > 0:
-		n.flushedAt = time.Time{}
-	case n.flushCount != nil && status.FlushCount > *n.flushCount:
+	if n.flushCount != nil && status.FlushCount > *n.flushCount {
 		n.flushedAt = now
 	}
-	n.flushCount = new(status.FlushCount)
-}
-
-// isLocalFailure reports whether hosts are few, or are whole racks. Otherwise the object store is overloaded:
-// some flushes succeed, and each takeover adds to its load.
-func isLocalFailure(state *cluster.State, hosts map[cluster.Location]bool) bool {
-	racks := map[cluster.Location]bool{}
-	for host := range hosts {
-		racks[host.GetRack()] = true
+	if n.flushCount != nil && status.StoreReadCount > n.readCount {
+		n.readAt = now
 	}
-	isSpared := func(journal *cluster.Journal) bool {
-		return racks[journal.GetHost().GetRack()] && !hosts[journal.GetHost()]
+	if isStoreFailing(status) {
+		n.flushedAt, n.readAt = time.Time{}, time.Time{}
 	}
-	return len(hosts) <= maxFailingHosts || !slices.ContainsFunc(state.ListOpenJournals(), isSpared)
+	n.flushCount, n.readCount = new(status.FlushCount), status.StoreReadCount
 }
 
 // chooseProbeNode returns the node with the smallest flush that is not empty, or zero.
 func (m *HealthMonitor) chooseProbeNode(statuses map[cluster.JournalID]*pb.NodeStatus) (probeNode cluster.JournalID) {
 	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
 		status := statuses[id]
-		if status.GetUnflushedJournalBytes() > 0 && status.FlushFailingMs == 0 && len(m.nodes[id].pending) == 0 &&
+		if status.GetUnflushedJournalBytes() > 0 && !isStoreFailing(status) && len(m.nodes[id].pending) == 0 &&
 			(probeNode == 0 || status.UnflushedJournalBytes < statuses[probeNode].UnflushedJournalBytes) {
 			probeNode = id
 		}

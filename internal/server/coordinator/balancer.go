@@ -21,6 +21,8 @@ const (
 	// A handoff pins its source's segments until the replay, so rebalancing waits for
 	// journal space. It waits only this long, because added nodes may be what ends the shortage.
 	maxShortageDelay = time.Minute
+	// Each round of drains waits this long, so that nodes which stop together do not receive each other's ranges.
+	drainDelay = 50 * time.Millisecond
 )
 
 // balancer does the leader's work: it requests handoffs and group changes.
@@ -63,13 +65,13 @@ func (b *balancer) reconcilePlacement(
 		return
 	}
 	planner := b.getPlanner()
-	handoffs := planner.PlanDrains(state)
+	handoffs := map[cluster.JournalID][]cluster.Move{}
 	for source, ranges := range diagnosis.SlowReplays {
 		handoffs[source] = planner.Evacuate(state, source, ranges)
 	}
 	awaitsJournalSpace := b.observeShortage(statuses)
 	// A takeover has priority, and changes the weights.
-	if len(handoffs) == 0 && mayRebalance && state.IsReady() && !b.rebalancer.isRunning.Load() {
+	if len(handoffs) == 0 && len(planner.PlanDrains(state)) == 0 && mayRebalance && state.IsReady() && !b.rebalancer.isRunning.Load() {
 		var elective map[cluster.JournalID][]cluster.Move
 		if !awaitsJournalSpace {
 			elective = planner.Rebalance(state)
@@ -89,6 +91,32 @@ func (b *balancer) reconcilePlacement(
 		defer b.scheduler.Select(task.Channels{finished})
 	}
 	b.requestHandoffs(ctx, state, handoffs)
+}
+
+// runDrains empties the draining nodes while isLeader holds, until ctx ends.
+// A stopping node waits for it, so it does not share the rounds of the monitor, which a dead node delays.
+func (b *balancer) runDrains(ctx context.Context, isLeader func() bool) {
+	for {
+		_, err := b.store.WaitUntil(ctx, hasDrainingOwner)
+		if err != nil || !b.scheduler.Sleep(ctx, drainDelay) {
+			return
+		}
+		if isLeader() {
+			state := b.store.Snapshot()
+			roundContext, cancel := b.scheduler.WithTimeout(ctx, actionTimeout)
+			b.requestHandoffs(roundContext, state, b.getPlanner().PlanDrains(state))
+			cancel()
+		}
+	}
+}
+
+func hasDrainingOwner(state *cluster.State) bool {
+	for id, journal := range state.Journals {
+		if journal.Draining && state.IsOpen(id) && state.OwnsRanges(id) {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *balancer) requestHandoffs(ctx context.Context, state *cluster.State, handoffs map[cluster.JournalID][]cluster.Move) {

@@ -118,3 +118,13 @@ func TestDrainOfAGroupSkipsANodeWithAFixedGroup(t *testing.T) {
 		require.Equal(t, map[cluster.JournalID]string{2: "b"}, c.listGroupRequests())
 	})
 }
+
+func TestDrainBeginsAtOnceAndSkipsAnExcludedNode(t *testing.T) {
+	runTest(t, func(t taskT, c *testCluster) {
+		journal, now := c.store.Snapshot().Journals[2], c.scheduler.Now()
+		c.commitStep(cluster.Step{Quarantine: &cluster.Quarantine{Node: journal.Node, Host: journal.GetHost(), Level: 7, Start: now, End: now.Add(time.Minute)}})
+		c.updateState(cluster.BeginDrain(1))
+		c.advanceTime(drainDelay)
+		require.Equal(t, rangeCounts{2: 4, 3: 8}, c.countRanges())
+	})
+}

@@ -71,6 +71,7 @@ func startController(ctx context.Context, dependencies Dependencies, store *conf
 	scheduler.Go(func() { sealer.run(ctx) })
 	scheduler.Go(func() { reassigner.run(ctx) })
 	scheduler.Go(func() { monitor.run(ctx) })
+	scheduler.Go(func() { balancer.runDrains(ctx, controller.IsLeader) })
 	scheduler.Go(func() { recorder.run(ctx) })
 	scheduler.Go(func() { controller.runElection(ctx, scheduler, config) })
 	return controller

@@ -62,6 +62,7 @@ func (m *monitor) runRound(ctx context.Context) {
 	now := m.scheduler.Now()
 	diagnosis := m.health.Observe(now, state, statuses)
 	m.measurements.recordStatuses(len(state.Ranges), statuses, diagnosis.Unhealthy)
+	m.detector.inspect(func(detector *failure.Detector) { detector.SetUnusable(diagnosis.Unusable) })
 	m.joins.observeState(now, state)
 	if m.isLeader() {
 		m.sealSuspects(ctx, diagnosis.Failed, statuses)

@@ -41,6 +41,7 @@ func (inc *incarnation) getStatus() *pb.NodeStatus {
 		UnflushedJournalBytes: inc.flusher.GetUnflushedBytes(),
 		FlushTicket:           inc.flusher.GetTicket(),
 		FlushCount:            inc.committer.GetFlushCount(),
+		IsStoreThrottled:      inc.flushHealth.IsThrottled(),
 		ReplayedBytes:         inc.replayer.GetReplayedBytes(),
 	}
 	if duration, err := inc.flushHealth.GetFailure(); err != nil {

@@ -224,3 +224,7 @@ type unconfirmedNode struct{ peer.Node }
 func (unconfirmedNode) FindProbe(context.Context, *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
 	return &pb.FindProbeResponse{}, nil
 }
+
+func (*fakeJournal) DialLoop(context.Context, string, string) (transport.Stream, error) {
+	return nil, io.ErrClosedPipe
+}

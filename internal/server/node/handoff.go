@@ -4,15 +4,15 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/control/placement"
 	"github.com/phasordb/phasordb/internal/server/node/flush"
 )
 
-// A drain that takes longer is abandoned, and the ranges move by takeover.
-const drainTimeout = 3 * time.Second
+// A drain that takes longer is abandoned, and the ranges move by takeover. It outlasts the lease of a failed leader.
+const drainTimeout = 5 * time.Second
 
 // handOff stops serving ranges, and transfers them with their unflushed slices.
 // Once begun, it ends only with the transfer or with the incarnation.
@@ -32,34 +32,37 @@ func (inc *incarnation) handOff(moves []cluster.Move) error {
 	return err
 }
 
-// drain hands every range to the other nodes, if there are any.
+// drain waits until the leading coordinator has moved every range, if other nodes exist.
+// Only the coordinators know which of those can serve them.
 func (inc *incarnation) drain() {
 	ctx, cancel := inc.scheduler.WithTimeout(inc.ctx, drainTimeout)
 	defer cancel()
-	cancelStop := inc.scheduler.AfterDone(ctx, inc.stop)
-	defer cancelStop()
 	// No range can be assigned to the node after this, because that compares its journal's revision.
-	state, err := inc.configStore.Update(ctx, cluster.BeginDrain(inc.journal.ID))
-	for err == nil {
-		owned := slices.DeleteFunc(slices.Clone(state.Ranges), func(r *cluster.Range) bool { return r.Owner != inc.journal.ID })
-		moves := placement.Planner{}.Evacuate(state, inc.journal.ID, owned)
-		if len(moves) == 0 {
-			slog.Info("drained", "remaining_ranges", len(owned))
-			return
-		}
-		inc.sequencer.WaitForRevision(ctx, state.Revision)
-		err = inc.handOff(moves)
-		if err == nil {
-			state, err = inc.waitForTransfers(ctx, moves)
-		}
+	_, err := inc.configStore.Update(ctx, cluster.BeginDrain(inc.journal.ID))
+	if err == nil {
+		_, err = inc.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
+			isSuccessor := func(journal *cluster.Journal) bool { return !journal.Draining }
+			return !state.OwnsRanges(inc.journal.ID) || !slices.ContainsFunc(state.ListOpenJournals(), isSuccessor)
+		})
 	}
-	slog.Warn("stopping without a complete drain", "error", err)
+	if err != nil {
+		slog.Warn("stopping without a complete drain", "error", err)
+		return
+	}
+	slog.Info("drained", "has_remaining_ranges", inc.configStore.Snapshot().OwnsRanges(inc.journal.ID))
 }
 
-// waitForTransfers waits for the moves that handOff skipped because an earlier call had begun them.
-func (inc *incarnation) waitForTransfers(ctx context.Context, moves []cluster.Move) (*cluster.State, error) {
-	return inc.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
-		isPending := func(move cluster.Move) bool { return state.Ranges[move.Range].Epoch == move.Epoch }
-		return !slices.ContainsFunc(moves, isPending)
+// trackDrainFlag retains the last drain flag of the journal until stop is called. It outlives the incarnation, because
+// a paused node can learn of its seal before it learns of a drain, and the record of a drained journal is soon deleted.
+func (inc *incarnation) trackDrainFlag() (isDraining func() bool, stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	var flag atomic.Bool
+	inc.scheduler.Go(func() {
+		inc.configStore.Follow(ctx, func(state *cluster.State) {
+			if record := state.Journals[inc.journal.ID]; record != nil {
+				flag.Store(record.Draining)
+			}
+		})
 	})
+	return flag.Load, stop
 }

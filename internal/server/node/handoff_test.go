@@ -3,6 +3,7 @@ package node
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -61,12 +62,15 @@ func TestHandOffOfAnotherEpochChangesNothing(t *testing.T) {
 	})
 }
 
-func TestStoppingNodeHandsOffItsRanges(t *testing.T) {
+func TestStoppingNodeServesItsRangesUntilTheCoordinatorNamesTheirTarget(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
 		f.addTargetJournal()
 		f.connectProducer(1, 1).writePoint(1)
 		f.stop()
 		synctest.Wait()
+		require.True(t, f.configStore.Snapshot().Journals[f.journalID].Draining)
+		f.requireTimes(1)
+		require.NoError(t, <-f.startHandOff(1))
 		require.Equal(t, targetJournalID, f.getRange().Owner)
 		require.Equal(t, f.journal.getLastSequence(), f.getRange().Pending[0].End)
 	})
@@ -84,4 +88,24 @@ func TestDrainBlocksUntilARunningHandOffEnds(t *testing.T) {
 		require.NoError(t, <-handoff)
 		require.Equal(t, targetJournalID, f.getRange().Owner)
 	})
+}
+
+func TestNextJournalKeepsADrainUnlessThatWasCanceled(t *testing.T) {
+	for _, isCanceled := range []bool{false, true} {
+		runWithNode(t, func(t *testing.T, f *fixture) {
+			f.addTargetJournal()
+			decisions := []cluster.Decision{cluster.BeginDrain(f.journalID)}
+			if isCanceled {
+				decisions = append(decisions, cluster.CancelDrain(f.journalID))
+			}
+			for _, decide := range append(decisions, cluster.BeginSeal(f.journalID)) {
+				_, err := f.configStore.Update(t.Context(), decide)
+				require.NoError(t, err)
+			}
+			time.Sleep(2 * rejoinBackoff.Max)
+			next := f.node.current.Load().journal
+			require.NotEqual(t, f.journalID, next.ID)
+			require.Equal(t, !isCanceled, next.Draining)
+		})
+	}
 }

@@ -145,7 +145,7 @@ type Node struct {
 	routeWatchCount atomic.Int64
 
 	current atomic.Pointer[incarnation]
-	// next holds the group and the drain flag that a change of group gives the next journal.
+	// next holds the group and the drain flag that a change of group or a seal gives the next journal.
 	next cluster.Journal
 	// announcedGroup is the group of the last journal, which a checkpoint names.
 	announcedGroup string
@@ -199,7 +199,7 @@ func (n *Node) GetTreeStore() TreeStore { return n.trees }
 func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	n.diagnostics.StartProbes(ctx, n.configStore.WaitForQuorum, n.probeObjectStore)
+	n.diagnostics.StartProbes(ctx, n.configStore.WaitForQuorum, n.probeObjectStore, n.probeStoreWrite)
 	n.scheduler.Go(func() { n.runRelocations(ctx) })
 	n.scheduler.Go(func() { n.runRetention(ctx) })
 	for ctx.Err() == nil {
@@ -226,6 +226,8 @@ func (n *Node) runIncarnation(ctx context.Context) error {
 	}
 	n.current.Store(current)
 	n.scheduler.Go(func() { n.addresses.recordAddresses(current.ctx) })
+	isDraining, stopTracking := current.trackDrainFlag()
+	defer stopTracking()
 
 	var storeError error
 	isStoreWrong := task.NewSignal()
@@ -253,6 +255,7 @@ func (n *Node) runIncarnation(ctx context.Context) error {
 	case sealed:
 		slog.Warn("the journal was sealed; rejoining without ranges", "journal", journal.ID)
 		n.waitBeforeRejoining(ctx, journal.ID)
+		n.next.Draining = isDraining()
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
 const journalProbeTimeout = 500 * time.Millisecond
@@ -44,9 +45,36 @@ func (n *Node) probeJournal(ctx context.Context) error {
 
 func (n *Node) probeObjectStore(ctx context.Context) error {
 	isUsed := n.configStore.Snapshot().IsUsed()
-	err := storeidentity.RequireCheckpoint(ctx, n.objects)
+	err := storeidentity.RequireCheckpoint(n.observeThrottling(ctx), n.objects)
 	if errors.Is(err, storeidentity.ErrWrongStore) && !isUsed {
 		return nil
 	}
 	return err
+}
+
+// probeStoreWrite stores one byte while the flushes fail. An overloaded store accepts that, unlike one to which the node has no access.
+func (n *Node) probeStoreWrite(ctx context.Context) error {
+	inc := n.current.Load()
+	if inc == nil {
+		return nil
+	}
+	if _, flushError := inc.flushHealth.GetFailure(); flushError == nil {
+		return nil
+	}
+	// An unmounted store must receive no object.
+	if err := n.probeObjectStore(ctx); err != nil {
+		return err
+	}
+	probe, err := storeidentity.WriteProbe(n.observeThrottling(ctx), n.scheduler, n.objects)
+	if err == nil {
+		probe.Delete(ctx, n.objects)
+	}
+	return err
+}
+
+func (n *Node) observeThrottling(ctx context.Context) context.Context {
+	if inc := n.current.Load(); inc != nil {
+		return objectstore.WithThrottlingObserver(ctx, inc.flushHealth.RecordThrottling)
+	}
+	return ctx
 }

@@ -20,7 +20,7 @@ const (
 	// A node that fails one of the config store is no successor, because it would not learn of its ranges.
 	configStoreProbeInterval = 500 * time.Millisecond
 	configStoreProbeTimeout  = 500 * time.Millisecond
-	objectStoreProbeInterval = 10 * time.Second
+	objectStoreProbeInterval = 5 * time.Second
 	objectStoreProbeTimeout  = 5 * time.Second
 	probeRetryDelay          = time.Second
 	// An operation is reported once it has failed this many times in succession.
@@ -31,8 +31,8 @@ const (
 type Recorder struct {
 	scheduler task.Scheduler
 
-	configStore, objectStore, garbageCollection failureCounter
-	lastRefusal                                 atomic.Pointer[writeRefusal]
+	configStore, objectStore, storeWrites, garbageCollection failureCounter
+	lastRefusal                                              atomic.Pointer[writeRefusal]
 }
 
 // NewRecorder returns a Recorder without failures.
@@ -47,6 +47,7 @@ type writeRefusal struct {
 type failureCounter struct {
 	mutex        sync.Mutex
 	failureCount int
+	successCount atomic.Int64
 	lastError    error
 }
 
@@ -56,6 +57,7 @@ func (c *failureCounter) recordResult(err error) {
 	c.lastError = err
 	if err == nil {
 		c.failureCount = 0
+		c.successCount.Add(1)
 	} else {
 		c.failureCount++
 	}
@@ -82,9 +84,7 @@ func (r *Recorder) runProbe(
 	ctx context.Context, results *failureCounter, interval, timeout time.Duration, probe func(context.Context) error,
 ) {
 	for ctx.Err() == nil {
-		probeContext, cancel := r.scheduler.WithTimeout(ctx, timeout)
-		err := probe(probeContext)
-		cancel()
+		err := r.waitForProbe(ctx, results, timeout, probe)
 		results.recordResult(err)
 		delay := interval
 		if err != nil {
@@ -94,14 +94,32 @@ func (r *Recorder) runProbe(
 	}
 }
 
-// StartProbes repeats both probes until ctx ends.
-func (r *Recorder) StartProbes(ctx context.Context, probeConfigStore, probeObjectStore func(context.Context) error) {
+// waitForProbe returns the result of one probe. A call into a hung mount ignores
+// its context, so each further probeRetryDelay without a result is recorded as a failure.
+func (r *Recorder) waitForProbe(ctx context.Context, results *failureCounter, timeout time.Duration, probe func(context.Context) error) error {
+	probeContext, cancel := r.scheduler.WithTimeout(ctx, timeout)
+	defer cancel()
+	running, finish := context.WithCancel(ctx)
+	call := task.StartCalls(r.scheduler, 1, func(int) error {
+		defer finish()
+		return probe(probeContext)
+	})
+	for delay := timeout + probeRetryDelay; r.scheduler.Sleep(running, delay); delay = probeRetryDelay {
+		results.recordResult(context.DeadlineExceeded)
+	}
+	_, err := call.Next()
+	return err
+}
+
+// StartProbes repeats the probes until ctx ends.
+func (r *Recorder) StartProbes(ctx context.Context, probeConfigStore, probeObjectStore, probeStoreWrite func(context.Context) error) {
 	r.scheduler.Go(func() {
 		r.runProbe(ctx, &r.configStore, configStoreProbeInterval, configStoreProbeTimeout, probeConfigStore)
 	})
 	r.scheduler.Go(func() {
 		r.runProbe(ctx, &r.objectStore, objectStoreProbeInterval, objectStoreProbeTimeout, probeObjectStore)
 	})
+	r.scheduler.Go(func() { r.runProbe(ctx, &r.storeWrites, probeRetryDelay, objectStoreProbeTimeout, probeStoreWrite) })
 }
 
 // RecordRefusal keeps cause if it is a lack of space.
@@ -119,6 +137,8 @@ func (r *Recorder) AddToStatus(status *pb.NodeStatus) {
 	if err := r.objectStore.getPersistentError(); err != nil {
 		status.ObjectStoreError = err.Error()
 	}
+	status.StoreReadCount, status.IsStoreReadFailing = r.objectStore.successCount.Load(), r.objectStore.isFailing()
+	status.IsStoreWriteFailing = r.storeWrites.isFailing()
 	if err := r.garbageCollection.getPersistentError(); err != nil {
 		status.GarbageCollectionError = err.Error()
 		status.IsGarbageCollectionSuspended = errors.Is(err, gc.ErrSuspended)

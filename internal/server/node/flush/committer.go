@@ -16,6 +16,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/gc"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 )
@@ -102,6 +103,8 @@ func hasMutations(update writebuffer.Update) bool { return len(update.Deltas) > 
 func (c *Committer) flushTrees(
 	ctx context.Context, updates []writebuffer.Update, work Maintenance,
 ) (tree.SkippedRangesError, error) {
+	advance, finish := c.config.Health.trackProgress()
+	defer func() { finish(ctx.Err()) }()
 	// Without mutations or maintenance, a flush changes only the positions in its roots.
 	if !work.isEmpty() || slices.ContainsFunc(updates, hasMutations) {
 		if err := c.config.StoreGate.WaitUntilConfirmed(ctx); err != nil {
@@ -125,13 +128,17 @@ func (c *Committer) flushTrees(
 	running := c.statuses.beginFlush(updates)
 	defer c.statuses.markEnded(running)
 	hooks := tree.FlushHooks{
-		OnProgress: func() { c.statuses.markAdvanced(running) },
+		OnProgress: func() {
+			advance()
+			c.statuses.markAdvanced(running)
+		},
 		CheckStore: func() error { return c.config.StoreGate.RequireReadable(ctx) },
 	}
 	if work.isEmpty() {
 		hooks.CommitStep = func(roots [][]byte) error { return c.commitRoots(ctx, updates, roots, work) }
 	}
-	roots, err := c.config.Trees.FlushWithHooks(ctx, objectPrefix, inputs, hooks)
+	storeContext := objectstore.WithThrottlingObserver(ctx, c.config.Health.RecordThrottling)
+	roots, err := c.config.Trees.FlushWithHooks(storeContext, objectPrefix, inputs, hooks)
 	skipped, isPartial := errors.AsType[tree.SkippedRangesError](err)
 	if err != nil && !isPartial {
 		return nil, err

@@ -3,6 +3,7 @@ package flush
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -17,6 +18,15 @@ import (
 var failedFlushes = promauto.NewCounter(prometheus.CounterOpts{Name: "phasordb_node_failed_flushes_total",
 	Help: "Attempts to flush or replay that failed."})
 
+const (
+	// A flush without progress for progressTimeout counts as failing. A request that hangs may never return an error.
+	progressTimeout = 5 * time.Second
+	// throttlingLifetime spans several probes of the object store, so that an idle node reports throttling without a gap.
+	throttlingLifetime = 30 * time.Second
+)
+
+var errNoProgress = fmt.Errorf("a flush has made no progress for %v", progressTimeout)
+
 // Health records for how long flushes have been failing. It is safe for concurrent use.
 type Health struct {
 	scheduler task.Scheduler
@@ -24,10 +34,50 @@ type Health struct {
 	mutex        sync.Mutex
 	failingSince time.Time
 	lastError    error
+	// running has the time of the last progress of each flush that runs.
+	running     map[*time.Time]bool
+	throttledAt time.Time
 }
 
 // NewHealth returns a Health without a failure.
-func NewHealth(scheduler task.Scheduler) *Health { return &Health{scheduler: scheduler} }
+func NewHealth(scheduler task.Scheduler) *Health {
+	return &Health{scheduler: scheduler, running: map[*time.Time]bool{}}
+}
+
+// trackProgress begins to time a flush, which calls advance after each step and then finish with the error of its context.
+func (h *Health) trackProgress() (advance func(), finish func(error)) {
+	advancedAt := new(h.scheduler.Now())
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.running[advancedAt] = true
+	advance = func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		*advancedAt = h.scheduler.Now()
+	}
+	return advance, func(err error) {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		// The end of the journal resolves no stall, so the node's next journal inherits it.
+		if err == nil || h.scheduler.Since(*advancedAt) < progressTimeout {
+			delete(h.running, advancedAt)
+		}
+	}
+}
+
+// RecordThrottling records that the object store has asked for fewer requests.
+func (h *Health) RecordThrottling() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.throttledAt = h.scheduler.Now()
+}
+
+// IsThrottled reports whether RecordThrottling was called recently.
+func (h *Health) IsThrottled() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.scheduler.Since(h.throttledAt) < throttlingLifetime
+}
 
 // RecordResult records the result of an attempt to use the object store.
 func (h *Health) RecordResult(err error) {
@@ -46,12 +96,19 @@ func (h *Health) RecordResult(err error) {
 	h.lastError = err
 }
 
-// GetFailure returns the duration and the last error of the current series of failures, if there is one.
+// GetFailure returns the duration and the last error of the current series of failures, or of a stalled flush.
 func (h *Health) GetFailure() (time.Duration, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.lastError == nil {
+	if h.lastError != nil {
+		return h.scheduler.Since(h.failingSince), h.lastError
+	}
+	var longestStall time.Duration
+	for advancedAt := range h.running {
+		longestStall = max(longestStall, h.scheduler.Since(*advancedAt))
+	}
+	if longestStall < progressTimeout {
 		return 0, nil
 	}
-	return h.scheduler.Since(h.failingSince), h.lastError
+	return longestStall, errNoProgress
 }

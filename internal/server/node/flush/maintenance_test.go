@@ -48,6 +48,7 @@ func TestSlowExpiryLetsFlushesRunAndContinuesAfterAnUnreadableRange(t *testing.T
 		}
 		getState := func() *cluster.State { return state }
 		committer := NewCommitter(CommitterConfig{
+			Health:    NewHealth(task.System),
 			Scheduler: task.System, JournalID: 1, Trees: trees, StoreGate: openGate{}, Pins: gc.NewTracker(getState),
 			TakeStamp:   func() stamp.Stamp { return stamp.Stamp{} },
 			UpdateState: func(context.Context, cluster.Decision) (*cluster.State, error) { return state, nil },

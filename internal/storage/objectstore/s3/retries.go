@@ -15,6 +15,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/retry"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
 // maxAttempts is high because a flush needs thousands of requests. If 30% of attempts fail, one request in 200 million does.
@@ -45,6 +46,9 @@ func init() { minio.DefaultRetryUnit = time.Microsecond }
 func (s *Store) runWithRetries(ctx context.Context, attempt func(isRetry bool) error) error {
 	err := attempt(false)
 	for failureCount := 1; isTransient(err); failureCount++ {
+		if isThrottled(err) {
+			objectstore.ReportThrottling(ctx)
+		}
 		if failureCount == maxAttempts {
 			return err
 		}

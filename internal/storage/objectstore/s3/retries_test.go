@@ -59,6 +59,16 @@ func TestReadOutlastsThrottlingWithFewRequests(t *testing.T) {
 	})
 }
 
+func TestThrottlingIsReportedAlthoughTheRequestSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, _ := openThrottledStore(t, time.Second)
+		isReported := false
+		_, err := store.ReadAt(objectstore.WithThrottlingObserver(t.Context(), func() { isReported = true }), "a", 0, 4)
+		require.NoError(t, err)
+		require.True(t, isReported)
+	})
+}
+
 func TestRetriesOfManyReadsAddABoundedLoadToAThrottlingServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readCount = 1000
