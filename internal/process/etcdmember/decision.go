@@ -18,6 +18,8 @@ type diskState struct {
 	// IsVoter is true if the database lists this member as a voter. etcd loads the
 	// membership from there, so the member says the same as soon as it runs.
 	IsVoter bool `json:"is_voter"`
+	// ClusterID is etcd's. It is zero on an empty or damaged disk, and in the answer of an earlier release.
+	ClusterID uint64 `json:"cluster_id"`
 }
 
 // peerState is the answer of a member. Either Disk or Members is set.
@@ -26,10 +28,44 @@ type peerState struct {
 	// Members is the membership as a running member knows it.
 	Members []memberRecord
 	IsVoter bool
+	// ClusterID is the etcd cluster of a running member.
+	ClusterID uint64
+}
+
+// getClusterID returns zero if the etcd cluster is unknown. peer may be nil.
+func (peer *peerState) getClusterID() uint64 {
+	switch {
+	case peer == nil:
+		return 0
+	case peer.Disk != nil:
+		return peer.Disk.ClusterID
+	default:
+		return peer.ClusterID
+	}
+}
+
+// discountForeignMembers returns peers with a damaged disk in place of each member whose etcd cluster does not
+// have more members than every other. The logs of two clusters do not compare, and their voters form no quorum.
+func discountForeignMembers(peers map[string]*peerState) map[string]*peerState {
+	memberCounts := map[uint64]int{}
+	for _, peer := range peers {
+		memberCounts[peer.getClusterID()]++
+	}
+	delete(memberCounts, 0)
+	result := maps.Clone(peers)
+	for name, peer := range peers {
+		for otherID, otherCount := range memberCounts {
+			if id := peer.getClusterID(); id != 0 && id != otherID && memberCounts[id] <= otherCount {
+				result[name] = &peerState{Disk: &diskState{IsDamaged: true}}
+			}
+		}
+	}
+	return result
 }
 
 // memberRecord is a member in etcd's database, and in its reply to GET /members on a peer address.
 type memberRecord struct {
+	Name       string   `json:"name"`
 	PeerURLs   []string `json:"peerURLs"`
 	ClientURLs []string `json:"clientURLs"`
 	IsLearner  bool     `json:"isLearner"`
@@ -51,6 +87,7 @@ const (
 // chooseAction decides for the member called self. peers has every configured
 // member, with nil for one that did not answer. The reason explains a wait.
 func chooseAction(self string, peers map[string]*peerState) (_ action, reason string) {
+	peers = discountForeignMembers(peers)
 	var unreachable, ranking []string
 	var runningCount, voterCount, lostCount int
 	own, smallestQuorum := peers[self].Disk, len(peers)+1
@@ -84,7 +121,7 @@ func chooseAction(self string, peers map[string]*peerState) (_ action, reason st
 	case lostCount == len(peers) && newerCount == 0 && !slices.ContainsFunc(ranking, isDamaged):
 		return actionCreate, ""
 	case lostCount > len(peers)-majority:
-		return actionWait, fmt.Sprintf("%d of %d members have an empty or damaged disk; if this persists, restore the config store", lostCount, len(peers))
+		return actionWait, fmt.Sprintf("%d of %d members have an empty or damaged disk, or one of another config store; if this persists, restore the config store", lostCount, len(peers))
 	default:
 		return actionWait, fmt.Sprintf("the members with newer logs must elect a leader first; %d are running", runningCount)
 	}

@@ -61,3 +61,28 @@ func TestMemberThatHasJustJoinedIsNoVoter(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberOfAnotherEtcdClusterCountsAsADamagedDisk(t *testing.T) {
+	newWaiting := func(clusterID, index uint64) *peerState {
+		return &peerState{Disk: &diskState{ClusterID: clusterID, Term: 2, Index: index, IsVoter: true}}
+	}
+	newVoter := func(clusterID uint64, voterCount int) *peerState {
+		return &peerState{ClusterID: clusterID, IsVoter: true, Members: make([]memberRecord, voterCount)}
+	}
+	for name, test := range map[string]struct {
+		self, second, third *peerState
+		expected            action
+	}{
+		"the longest log is foreign":       {newWaiting(1, 5), newWaiting(1, 6), newWaiting(2, 99), actionResume},
+		"the own log is foreign":           {newWaiting(2, 99), newWaiting(1, 5), newWaiting(1, 6), actionWait},
+		"the foreign disk rejoins":         {newWaiting(2, 99), newVoter(1, 3), newVoter(1, 3), actionJoin},
+		"a foreign store has a quorum":     {newWaiting(1, 5), newVoter(1, 3), newVoter(2, 1), actionResume},
+		"only a foreign store answers":     {newWaiting(1, 5), nil, newVoter(2, 1), actionWait},
+		"an earlier release reports no ID": {newWaiting(1, 5), newWaiting(0, 6), newWaiting(0, 7), actionWait},
+	} {
+		actual, reason := chooseAction("a", map[string]*peerState{"a": test.self, "b": test.second, "c": test.third})
+		if actual != test.expected {
+			t.Errorf("%s: the action is %d (%s), expected %d", name, actual, reason, test.expected)
+		}
+	}
+}

@@ -39,7 +39,7 @@ func inspectDisk(dataDirectory string) diskState {
 	return state
 }
 
-// readDisk verifies the checksums of the log and the structure of the database.
+// readDisk verifies the checksums of the log and the structure and the content of the database.
 func readDisk(dataDirectory string) (state diskState, err error) {
 	// Both readers panic on some corrupt inputs, and the database is memory-mapped.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
@@ -73,19 +73,25 @@ func readDisk(dataDirectory string) (state diskState, err error) {
 	if err := proto.Unmarshal(encodedMetadata, &metadata); err != nil {
 		return diskState{}, fmt.Errorf("decode the metadata of the log in %s: %w", logDirectory, err)
 	}
-	own, err := readDatabase(datadir.ToBackendFileName(dataDirectory), types.ID(metadata.GetNodeID()))
-	state.IsVoter = own.isVoter()
+	own, err := readDatabase(dataDirectory, types.ID(metadata.GetNodeID()))
+	state.IsVoter, state.ClusterID = own.isVoter(), metadata.GetClusterID()
 	return state, err
 }
 
 // readDatabase visits every key, and returns the record of memberID, which is zero if there is none.
-func readDatabase(path string, memberID types.ID) (record memberRecord, err error) {
+func readDatabase(dataDirectory string, memberID types.ID) (record memberRecord, err error) {
+	path := datadir.ToBackendFileName(dataDirectory)
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
 		return record, fmt.Errorf("open %s: %w", path, err)
 	}
 	defer database.Close()
 	err = database.View(func(transaction *bbolt.Tx) error {
+		if expected, isValid := readChecksum(dataDirectory); isValid {
+			if err := verifyContent(transaction, expected); err != nil {
+				return err
+			}
+		}
 		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
 			return bucket.ForEach(func(key, value []byte) error {
 				if bytes.Equal(name, schema.Members.Name()) && bytes.Equal(key, schema.BackendMemberKey(memberID)) {

@@ -113,6 +113,8 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 		return nil, err
 	}
 	go task.System.Repeat(ctx, quotaCheckInterval, func() { reclaimSpace(ctx, member.Server) })
+	// etcd closes its database only after an attached function has returned.
+	member.Server.GoAttach(func() { maintainChecksum(member.Server, config.DataDirectory) })
 	go monitor.run(ctx, config.OnLeaderChange)
 	go avoidSlowLeadership(ctx, member.Server, meter, s.clientTLS)
 	return stop, nil

@@ -3,8 +3,10 @@ package etcdmember
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -41,19 +43,44 @@ func (s *starter) serveDiskState(inspect func() diskState) (stop func(), err err
 	}, nil
 }
 
-// probePeers returns the state of every member except this one, with nil for no answer.
+// probePeers returns the state of every configured member except this one, with nil for no answer.
+// It adds the running voters that have joined since --peers was written, because the quorum may need them.
 func (s *starter) probePeers(ctx context.Context, client *http.Client) map[string]*peerState {
+	configured, unlisted := map[string]string{}, map[string]string{}
+	for name, address := range s.Peers {
+		configured[name] = toPeerURL(address)
+	}
+	configuredURLs := slices.Collect(maps.Values(configured))
+	delete(configured, s.Name)
+	peers := probeURLs(ctx, client, configured)
+	for _, peer := range discountForeignMembers(peers) {
+		if peer == nil || !peer.IsVoter {
+			continue
+		}
+		for _, member := range peer.Members {
+			if member.isVoter() && s.Peers[member.Name] == "" && !slices.Contains(configuredURLs, member.PeerURLs[0]) {
+				unlisted[member.Name] = member.PeerURLs[0]
+			}
+		}
+	}
+	for name, peer := range probeURLs(ctx, client, unlisted) {
+		if peer != nil && peer.IsVoter {
+			peers[name] = peer
+		}
+	}
+	return peers
+}
+
+// probeURLs takes and returns maps by the names of the members.
+func probeURLs(ctx context.Context, client *http.Client, peerURLs map[string]string) map[string]*peerState {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	peers := map[string]*peerState{}
 	var mutex sync.Mutex
 	var probes sync.WaitGroup
-	for name, address := range s.Peers {
-		if name == s.Name {
-			continue
-		}
+	for name, peerURL := range peerURLs {
 		probes.Go(func() {
-			state := probePeer(ctx, client, toPeerURL(address))
+			state := probePeer(ctx, client, peerURL)
 			mutex.Lock()
 			defer mutex.Unlock()
 			peers[name] = state
@@ -81,6 +108,7 @@ func probePeer(ctx context.Context, client *http.Client, peerURL string) *peerSt
 	if json.NewDecoder(response.Body).Decode(document) != nil {
 		return nil
 	}
+	state.ClusterID, _ = strconv.ParseUint(response.Header.Get("X-Etcd-Cluster-ID"), 16, 64) // A waiting member sends none.
 	state.IsVoter = isVoter(state.Members, peerURL)
 	// A member that crashed before it stored the membership learns it from its log.
 	if state.Disk == nil && len(state.Members) == 0 {

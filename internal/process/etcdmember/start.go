@@ -106,7 +106,7 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 			slog.Info("resuming the etcd member from its disk", "term", disk.Term, "index", disk.Index)
 			return &settings, nil
 		case actionJoin:
-			settings.InitialCluster, err = s.addLearner(ctx, peers, func() error {
+			settings.InitialCluster, err = s.addLearner(ctx, discountForeignMembers(peers), func() error {
 				disk = diskState{}
 				return discardDisk(s.DataDirectory)
 			})

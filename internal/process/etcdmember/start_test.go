@@ -2,6 +2,7 @@ package etcdmember
 
 import (
 	"context"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -79,4 +80,17 @@ func TestLearnerIsAddedIfTheStepsTogetherExceedTheRequestTimeout(t *testing.T) {
 	}
 	_, err := (&starter{Config: joining}).addLearner(t.Context(), peers, discardSlowly)
 	require.NoError(t, err)
+}
+
+func TestMemberJoinsThroughAQuorumThatItsPeersDoNotList(t *testing.T) {
+	t.Parallel()
+	configs := makeConfigs(t, "a", "b")
+	results := make(chan error)
+	for _, config := range configs {
+		go func() { results <- startMember(t, config) }()
+	}
+	require.NoError(t, errors.Join(<-results, <-results))
+	joining := makeConfigs(t, "c")[0]
+	joining.Peers["a"] = configs[0].PeerListen
+	require.NoError(t, startMember(t, joining))
 }
