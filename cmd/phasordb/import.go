@@ -31,6 +31,8 @@ type importCommand struct {
 	Exclude     []string `sep:"none" placeholder:"COLUMN" help:"Ignore a column. Repeatable."`
 	SkipInvalid bool     `help:"Skip and count malformed cells and rows instead of stopping."`
 
+	AllowShortRows bool `help:"Accept CSV rows that have fewer cells than the others, and so could be truncated."`
+
 	Separator   string         `group:"Detected by default:" placeholder:"CHARACTER" help:"The field separator, or 'tab'."`
 	DecimalMark string         `group:"Detected by default:" placeholder:"CHARACTER" help:"A point or a comma."`
 	TimeColumn  string         `group:"Detected by default:" placeholder:"COLUMN" help:"The name of the time column, or its number from 1."`
@@ -53,7 +55,7 @@ func (c *importCommand) parseOptions() (options tableimport.Options, err error) 
 	options = tableimport.Options{
 		DecimalMark: c.DecimalMark, Encoding: c.Encoding, TimeColumn: c.TimeColumn, TimeUnit: textformat.Units[c.TimeUnit],
 		DateOrder: textformat.DateOrder(c.DateOrder), Exclude: c.Exclude, Radixes: c.Radix, SkipInvalid: c.SkipInvalid,
-		KeyColumns: c.KeyColumn, IsWide: c.Wide,
+		KeyColumns: c.KeyColumn, IsWide: c.Wide, AllowShortRows: c.AllowShortRows,
 	}
 	if c.TimeUnit == "ticks" {
 		options.TimeUnit = tableimport.Tick

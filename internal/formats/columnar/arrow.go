@@ -1,6 +1,8 @@
 package columnar
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -10,19 +12,35 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 )
 
-// OpenArrowStream reads the Arrow IPC streaming format.
+var errSchemaChange = errors.New("the concatenated Arrow streams differ in their columns, types or units; import each as a separate file")
+
+// OpenArrowStream reads the Arrow IPC streaming format. Concatenated streams must have the same schema.
 func OpenArrowStream(input io.Reader) (_ *Reader, err error) {
 	defer recoverFromDamage(&err)
-	messages := &messageReader{input: input}
-	stream, err := ipc.NewReaderFromMessageReader(messages, ipc.WithAllocator(&messages.allocator))
+	buffered := bufio.NewReader(input)
+	messages := &messageReader{input: buffered}
+	openStream := func() (*ipc.Reader, error) {
+		return ipc.NewReaderFromMessageReader(messages, ipc.WithAllocator(&messages.allocator))
+	}
+	stream, err := openStream()
 	if err != nil {
 		return nil, describeDamage(err)
 	}
-	return newArrowReader(stream.Schema(), func() (arrow.RecordBatch, error) {
-		if stream.Next() {
-			return stream.RecordBatch(), nil
+	schema := stream.Schema()
+	return newArrowReader(schema, func() (arrow.RecordBatch, error) {
+		for !stream.Next() {
+			if _, err := buffered.Peek(1); stream.Err() != nil || errors.Is(err, io.EOF) {
+				return nil, stream.Err()
+			}
+			next, err := openStream()
+			if err != nil {
+				return nil, fmt.Errorf("read the bytes after the end of an Arrow stream: %w", err)
+			}
+			if stream = next; !stream.Schema().Equal(schema) {
+				return nil, errSchemaChange
+			}
 		}
-		return nil, stream.Err()
+		return stream.RecordBatch(), nil
 	}), nil
 }
 
@@ -67,7 +85,9 @@ func newArrowReader(schema *arrow.Schema, readRecord func() (arrow.RecordBatch, 
 	reader.decodeNext = func(batch *Batch, rowCount int) (err error) {
 		for batch.RowCount < rowCount {
 			if record == nil || offset == int(record.NumRows()) {
-				if record, err = readRecord(); err != nil {
+				if record, err = readRecord(); errors.Is(err, errSchemaChange) {
+					return err
+				} else if err != nil {
 					return describeDamage(err)
 				} else if record == nil {
 					return io.EOF

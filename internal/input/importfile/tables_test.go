@@ -163,3 +163,16 @@ func TestTimeZoneAppliesToParquetInt96(t *testing.T) {
 	result, err := importFiles(t, Options{Table: tableimport.Options{Location: time.FixedZone("", 1)}}, "file", file.String())
 	require.Equal(t, "Voltage -1000:230\n", describeOutcome(result, err))
 }
+
+func TestConcatenatedArrowStreamsAreReadOrRefused(t *testing.T) {
+	first, second := exportTable(t, "arrow", exportedSchema, buildRows(3)), exportTable(t, "arrow", exportedSchema, buildRows(5))
+	result, err := importFiles(t, Options{}, "file", first+second+first)
+	require.NoError(t, err)
+	require.EqualValues(t, 11, result.Rows)
+	_, err = importFiles(t, Options{}, "file", first+strings.Replace(second, "kV", "mV", 1))
+	require.ErrorContains(t, err, "import each as a separate file")
+	for _, suffix := range []string{"\n", "time,a\n", "\x00\x00\x00\x00" + second, second[:20]} {
+		_, err = importFiles(t, Options{}, "file", first+suffix)
+		require.ErrorContains(t, err, "after the end of an Arrow stream")
+	}
+}

@@ -1,7 +1,6 @@
 package tableimport
 
 import (
-	"fmt"
 	"math"
 	"regexp"
 	"slices"
@@ -92,26 +91,4 @@ func isValue(cell string) bool {
 	_, withPoint := parseValue(cell, ".")
 	_, withComma := parseValue(cell, ",")
 	return withPoint || withComma
-}
-
-// detectDecimalMark returns the mark of the first cell that parses with only one of them.
-func detectDecimalMark(rows []row, columns []Column) (string, error) {
-	var ambiguity error
-	for _, row := range rows {
-		for _, column := range columns {
-			cell := row.cell(column.index)
-			pointValue, withPoint := parseValue(cell, ".")
-			commaValue, withComma := parseValue(cell, ",")
-			switch {
-			case withPoint && !withComma:
-				return ".", nil
-			case withComma && !withPoint:
-				return ",", nil
-			case withPoint && strings.Contains(cell, ",") && ambiguity == nil:
-				ambiguity = fmt.Errorf("line %d, column %q: %q can mean %v or %v; pass --decimal-mark with ',' or '.'",
-					row.line, column.Name, cell, commaValue, pointValue)
-			}
-		}
-	}
-	return ".", ambiguity
 }

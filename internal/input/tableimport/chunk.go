@@ -42,7 +42,8 @@ type chunk struct {
 	// The results of parse.
 	runs        []streamRun // For each key, one for each element of layout.values.
 	batch       importer.Batch
-	first, last timedRow // Set only if the layout has a guard.
+	first, last timedRow           // Set only if the layout has a guard.
+	secondEnds  map[string][]int64 // By key, the time of the last row of each second. Set only for a detected sample rate.
 	warnings    []string
 	err         error
 	done        chan struct{}
@@ -54,7 +55,7 @@ func (c *chunk) parse(appendRows func(*chunk) error) {
 	c.parsers = slices.Clone(c.layout.times)
 	c.times = make([]int64, len(c.parsers))
 	c.keyOffsets = make(map[string]int, len(c.keyOffsets))
-	c.runs = c.runs[:0]
+	c.runs, c.secondEnds = c.runs[:0], map[string][]int64{}
 	c.first, c.last = timedRow{}, timedRow{}
 	c.batch, c.warnings = importer.Batch{Runs: c.batch.Runs[:0]}, nil
 	c.err = appendRows(c)
@@ -66,8 +67,8 @@ func (c *chunk) parse(appendRows func(*chunk) error) {
 }
 
 func (c *chunk) appendTextRows(separator rune) error {
-	rows := newRowReader(bytes.NewReader(c.text), separator)
-	rows.lineOffset = c.lineOffset
+	rows := newRowReader(c.text, separator)
+	rows.lineCount = c.lineOffset
 	hasLineEnd := bytes.HasSuffix(c.text, []byte("\n")) || bytes.HasSuffix(c.text, []byte("\r"))
 	for {
 		next, err := rows.read()
@@ -76,10 +77,13 @@ func (c *chunk) appendTextRows(separator rune) error {
 		} else if err != nil {
 			return err
 		}
+		if err := c.checkQuotedLines(next, rows.rowText, separator); err != nil {
+			return err
+		}
 		if next.line < c.layout.sample.data[0].line {
 			continue
 		}
-		if !hasLineEnd && rows.records.InputOffset() == int64(len(c.text)) {
+		if !hasLineEnd && rows.offset == len(c.text) {
 			return c.appendUnterminatedRow(next)
 		}
 		if err := c.appendRow(next); err != nil {
@@ -88,36 +92,21 @@ func (c *chunk) appendTextRows(separator rune) error {
 	}
 }
 
-// appendUnterminatedRow handles a last row without a line end. That is valid, but it is also what an
-// interrupted copy leaves, so the row is compared with those of the sample.
-func (c *chunk) appendUnterminatedRow(last row) error {
-	sample := c.layout.sample
-	others := slices.DeleteFunc(slices.Clone(sample.data), func(other row) bool { return other.line == last.line })
-	hasAsFewCells := func(other row) bool { return len(other.cells) <= len(last.cells) }
-	if !hasAsFewCells(sample.header) && !slices.ContainsFunc(others, hasAsFewCells) {
-		return c.rejectOrSkip(fmt.Errorf("line %d: the file is truncated: its last row has %d of %d cells and no line end",
-			last.line, len(last.cells), len(sample.header.cells)))
-	}
-	index := len(last.cells) - 1
-	isAsShort := func(other row) bool {
-		return !isMissing(other.cell(index)) && len(other.cell(index)) <= len(last.cell(index))
-	}
-	if len(others) > 0 && !slices.ContainsFunc(others, isAsShort) {
-		c.warnings = append(c.warnings, fmt.Sprintf("line %d has no line end, and its last cell %.64q is shorter than "+
-			"those above it; the file may be truncated", last.line, last.cell(index)))
-	}
-	return c.appendRow(last)
-}
-
 func (c *chunk) appendRow(row row) error {
 	if err := c.parseTimesAndKey(row); err != nil {
 		return c.handleInvalidRow(row, err)
+	}
+	if c.layout.mayBeTruncated(row) {
+		return c.rejectOrSkip(fmt.Errorf("line %d: the row has %d of %d cells, so its last cell %.64q may be truncated; "+
+			"if the file omits empty cells, pass --allow-short-rows",
+			row.line, len(row.cells), len(c.layout.sample.header.cells), row.cell(len(row.cells)-1)))
 	}
 	if err := c.applyGuard(timedRow{row, c.times[0]}); err != nil {
 		return err
 	}
 	c.batch.RowCount++
 	offset := c.findOrAddKey(row)
+	c.recordSecondEnd(c.runs[offset].key)
 	return c.appendValues(row, c.runs[offset:offset+len(c.layout.values)])
 }
 
@@ -212,6 +201,9 @@ func (c *chunk) appendValues(row row, runs []streamRun) error {
 			continue
 		}
 		value, ok, err := run.parseCell(cell, c.layout.decimalMark)
+		if err == nil {
+			err = c.layout.checkDecimalMark(cell)
+		}
 		if ok {
 			run.appendPoint(c.times[run.parserIndex], value)
 		} else if err == nil && !isMissing(cell) {

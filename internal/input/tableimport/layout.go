@@ -46,6 +46,9 @@ type layout struct {
 	keys        []Column  // None in the wide layout.
 	unitIndex   int       // The column with the unit of each key, or -1.
 	guard       *keyGuard // May be nil.
+
+	ambiguousMarks string // The characters that can be a decimal mark or a thousands separator.
+	cellWidths     []int  // The result of measureCellWidths, or nil if short rows are allowed.
 }
 
 // detectLayout analyzes the first rows of a file.
@@ -77,8 +80,11 @@ func detectLayout(survey survey, options Options) (*layout, error) {
 	if err := result.checkColumns(options); err != nil {
 		return nil, err
 	}
+	if !options.AllowShortRows {
+		result.cellWidths = result.sample.measureCellWidths()
+	}
 	if result.decimalMark == "" {
-		result.decimalMark, err = detectDecimalMark(result.sample.data, result.values)
+		err = result.detectDecimalMark(survey.separator)
 	}
 	for index := range result.times {
 		result.times[index].decimalMark = result.decimalMark

@@ -5,6 +5,7 @@ package tableimport
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"maps"
 	"runtime"
@@ -42,6 +43,8 @@ type Options struct {
 	Units map[string]string
 	// SkipInvalid counts malformed cells and rows instead of failing.
 	SkipInvalid bool
+	// AllowShortRows states that a row with fewer cells than the others is not truncated.
+	AllowShortRows bool
 
 	// File, if not nil, has the content of the input. It lets detection find keys that first differ late in the file.
 	File *io.SectionReader
@@ -61,6 +64,7 @@ type Reader struct {
 
 	unusedRadixes map[string]int // The elements of Options.Radixes that have named no stream.
 	warnings      []string
+	keyRates      map[string]*keyRate
 }
 
 // NewCSVReader detects the layout of input.
@@ -86,7 +90,7 @@ func newReader(survey survey, options Options) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{layout: layout, options: options, unusedRadixes: maps.Clone(options.Radixes)}, nil
+	return &Reader{layout: layout, options: options, unusedRadixes: maps.Clone(options.Radixes), keyRates: map[string]*keyRate{}}, nil
 }
 
 // Read implements importer.Source. A blank cell yields no point.
@@ -108,12 +112,18 @@ func (r *Reader) Read() (importer.Batch, error) {
 	if err := cmp.Or(boundaryError, next.err); err != nil {
 		return importer.Batch{}, err
 	}
+	if err := r.checkSampleRates(next.secondEnds); err != nil {
+		return importer.Batch{}, err
+	}
 	r.warnings = append(r.warnings, next.warnings...)
 	for _, run := range next.batch.Runs {
 		delete(r.unusedRadixes, run.Name)
 	}
 	return next.batch, nil
 }
+
+// isExhausted reports whether no chunk follows the current one.
+func (r *Reader) isExhausted() bool { return len(r.pending) == 0 && errors.Is(r.sourceError, io.EOF) }
 
 func (r *Reader) startChunk() error {
 	next := r.spare

@@ -262,7 +262,7 @@ func TestLastRowWithoutALineEndIsCheckedForTruncation(t *testing.T) {
 		complete + "2024-01":        "line 4: the file is truncated",
 		complete + "@2,50.03,23":    `[line 4 has no line end, and its last cell "23" is shorter`,
 		complete + "@2,50.03,230.3": "2000:230.3 [] <nil>",
-		complete + "@2,5|":          "2000:5 b 0:230.1 1000:230.2 [] <nil>",
+		complete + "@2,5|":          `line 4: the row has 2 of 3 cells, so its last cell "5" may be truncated`,
 		"t,a,b|@0,1,2|@1,3|@2,4":    "2000:4 b 0:2 [] <nil>",
 	} {
 		streams, summary, err := readStreams(strings.TrimSuffix(expandFile(text), "\n"), Options{})

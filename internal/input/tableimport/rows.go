@@ -4,9 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/csv"
 	"errors"
-	"fmt"
 	"io"
 	"regexp"
 	"slices"
@@ -58,42 +56,6 @@ func (r *timedRow) copyFrom(source timedRow) {
 	r.cells = append(r.cells[:0], source.cells...)
 }
 
-// rowReader splits text into rows.
-type rowReader struct {
-	records *csv.Reader
-	input   *io.LimitedReader
-	// lineOffset is the number of lines of the file that precede input.
-	lineOffset int
-}
-
-func newRowReader(input io.Reader, separator rune) *rowReader {
-	limited := &io.LimitedReader{R: input}
-	records := csv.NewReader(limited)
-	records.Comma, records.FieldsPerRecord, records.ReuseRecord = separator, -1, true
-	records.LazyQuotes, records.TrimLeadingSpace = true, separator != '\t' && separator != ' '
-	return &rowReader{records: records, input: limited}
-}
-
-// read returns the next row, whose cells are valid until the next call, or io.EOF.
-func (r *rowReader) read() (row, error) {
-	for {
-		r.input.N = maxRowBytes
-		cells, err := r.records.Read()
-		if err != nil {
-			return row{}, err
-		}
-		line, _ := r.records.FieldPos(0)
-		if line += r.lineOffset; r.input.N == 0 {
-			return row{}, fmt.Errorf("line %d is longer than %d bytes, or has an unclosed quote", line, maxRowBytes)
-		}
-		// A header may start with "#", as may a spreadsheet error such as #REF!.
-		isComment := strings.HasPrefix(cells[0], "#") && !slices.ContainsFunc(cells[1:], isNonBlank)
-		if !isComment && slices.ContainsFunc(cells, isNonBlank) {
-			return row{line: line, cells: cells}, nil
-		}
-	}
-}
-
 func isNonBlank(cell string) bool { return strings.TrimSpace(cell) != "" }
 
 // chunkSource cuts text into runs of whole rows.
@@ -124,10 +86,10 @@ func (s *chunkSource) findRowStart(text []byte) (offset int) {
 	if quote := bytes.LastIndexByte(text[:lineStart], '"'); quote < 0 || s.isClosingQuote(text, quote) {
 		return lineStart
 	}
-	reader := newRowReader(bytes.NewReader(text), s.separator)
-	for end := 0; end < len(text); end = int(reader.records.InputOffset()) {
+	reader := newRowReader(text, s.separator)
+	for end := 0; end < len(text); end = reader.offset {
 		offset = end
-		if _, err := reader.read(); err != nil {
+		if _, err := reader.read(); err != nil || reader.mayContinue {
 			break
 		}
 	}
@@ -183,7 +145,7 @@ func openRows(input io.Reader, options Options) (*chunkSource, survey, error) {
 
 // readRows returns copies of the first maxCount rows of text.
 func readRows(text []byte, separator rune, maxCount int) (rows []row, err error) {
-	for reader := newRowReader(bytes.NewReader(text), separator); len(rows) < maxCount; {
+	for reader := newRowReader(text, separator); len(rows) < maxCount; {
 		next, err := reader.read()
 		if errors.Is(err, io.EOF) {
 			break
@@ -200,7 +162,7 @@ func readRows(text []byte, separator rune, maxCount int) (rows []row, err error)
 func detectSeparator(sample []byte) rune {
 	bestSeparator, bestScore := ',', 0
 	for _, separator := range "\t;|," {
-		reader, score := newRowReader(bytes.NewReader(sample), separator), 0
+		reader, score := newRowReader(sample, separator), 0
 		for range separatorSampleRowCount {
 			next, err := reader.read()
 			if err != nil {

@@ -35,6 +35,8 @@ type Subsecond struct {
 	First, Last int64
 
 	index int
+	// isRateDetected is set if First and Last are only the extremes of the sample.
+	isRateDetected bool
 }
 
 // ParseSubsecond parses text of the form COLUMN=FIRST..LAST.
@@ -156,7 +158,7 @@ func (s *Subsecond) ordersRows(rows []timedRow) bool {
 // detectSampleNumbers returns the range of a column that counts from 0 or 1 in each second, or nil.
 // The rate is known only if the highest number is followed by the lowest in the next second.
 func detectSampleNumbers(column Column, rows []timedRow) *Subsecond {
-	result := &Subsecond{Column: column.Name, First: math.MaxInt64, index: column.index}
+	result := &Subsecond{Column: column.Name, First: math.MaxInt64, index: column.index, isRateDetected: true}
 	var numbers, times []int64
 	for _, row := range rows {
 		if number, ok := parseInteger(row.cell(column.index)); ok {

@@ -1,0 +1,79 @@
+package tableimport
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// formatRows returns rowCount rows for expandFile. format receives a Unix time in seconds.
+func formatRows(rowCount int, format string) string {
+	var text strings.Builder
+	for index := range int64(rowCount) {
+		fmt.Fprintf(&text, "|"+format, noon/1e9+index)
+	}
+	return text.String()
+}
+
+func TestQuoteInTextDiscardsNoRow(t *testing.T) {
+	for _, note := range []string{`"A" phase`, `"open`, `"`, `"a, b" `, `5" pipe`, `"two|lines"`, `""x`} {
+		checkPoints(t, "t,a,note|@0,1,"+note+"|@1,2,|@2,3,\"x\"", Options{}, "a 0:1 1000:2 2000:3")
+		checkPoints(t, "note,t,a|"+note+",@0,1|,@1,2|,@2,3", Options{}, "a 0:1 1000:2 2000:3")
+	}
+	for _, text := range []string{`t,a,note|@0,1,x|@1,2,"|@2,3,"`, `t,note,a|@0,x,1|@1,"y,2|@2,,3|@3,5",4`} {
+		checkError(t, text, Options{SkipInvalid: true}, "line 3: a quote starts a cell that contains the following rows")
+	}
+}
+
+func TestUnclosedQuoteDiscardsNoRowOfLaterChunks(t *testing.T) {
+	const rowCount = 300
+	rows := formatRows(rowCount, "%d,1,"+strings.Repeat("x", 3*chunkBytes/rowCount))
+	for _, index := range []int64{0, 60, 99, 100, 299} {
+		start := fmt.Sprint(noon/1e9+index, ",1,")
+		_, summary, err := readStreams(expandFile("t,a,note"+strings.Replace(rows, start, start+`"`, 1)), Options{})
+		if err != nil || summary.Points != rowCount {
+			t.Errorf("a quote in row %d gave %d points, %v, expected %d", index, summary.Points, err, rowCount)
+		}
+	}
+}
+
+func TestTruncatedInnerRowIsRefused(t *testing.T) {
+	const text = "t,a,b|@0,7200.5,1|@1,72|@2,7200.5,3"
+	checkError(t, text, Options{}, "--allow-short-rows")
+	checkPoints(t, text, Options{SkipInvalid: true}, "a 0:7200.5 2000:7200.5 b 0:1 2000:3")
+	checkPoints(t, text, Options{AllowShortRows: true}, "a 0:7200.5 1000:72 2000:7200.5 b 0:1 2000:3")
+	checkPoints(t, "t,a,b|@0,1.5,1|@1,2.5|@2,3.5,3", Options{}, "a 0:1.5 1000:2.5 2000:3.5 b 0:1 2000:3")
+	checkPoints(t, "t,a,note|@0,1.25|@1,2,sag|@2,3", Options{}, "a 0:1.25 1000:2 2000:3")
+}
+
+func TestDecimalMarkThatTheSampleLacksIsNotGuessed(t *testing.T) {
+	integers := "t;a" + formatRows(sampleRowCount, "%d;1")
+	for _, cell := range []string{"49,950", "49,95", "1.250"} {
+		checkError(t, integers+"|1706709999;"+cell, Options{SkipInvalid: true}, "--decimal-mark")
+	}
+	checkError(t, "t;a|@0;980|@1;1.250", Options{}, "--decimal-mark")
+	checkPoints(t, "t;a|@0;980|@1;1.250", Options{DecimalMark: ","}, "a 0:980 1000:1250")
+	checkPoints(t, "t;a|@0.5;49.950", Options{}, "a 500:49.95")
+	checkPoints(t, "t,a|@0,49.950", Options{}, "a 0:49.95")
+}
+
+func TestSampleNumbersOfALowerRateAreRefused(t *testing.T) {
+	formatSeconds := func(device string, counts ...int) string {
+		var text strings.Builder
+		for second, count := range counts {
+			for number := range count {
+				fmt.Fprintf(&text, "|@%d,%d,%s,0.5", second, number, device)
+			}
+		}
+		return text.String()
+	}
+	north := "t,SampleNumber,Device,f" + formatSeconds("north", 6, 6, 6)
+	for _, counts := range [][]int{{3, 3}, {6, 3, 3, 3, 3}} {
+		checkError(t, north+formatSeconds("south", counts...), Options{}, `does not reach 5 in the rows of "south"`)
+	}
+	for _, counts := range [][]int{{6, 5, 6, 2}, {1, 1, 1, 1, 1}} {
+		if _, err := readAll(expandFile(north+formatSeconds("south", counts...)), Options{}); err != nil {
+			t.Errorf("seconds with %v rows gave %v, expected no error", counts, err)
+		}
+	}
+}
