@@ -1,6 +1,7 @@
 """Tests against a cluster with TLS and tokens."""
 
 import datetime
+import decimal
 import itertools
 import pickle
 import subprocess
@@ -57,6 +58,19 @@ def test_times_and_values_are_converted(client: phasordb.Client, name: str, time
     client.write_frame(pd.DataFrame(columns, pd.DatetimeIndex([time]).as_unit("s")))
     actual = client.read_frame(prefix=name, start=datetime.datetime.fromisoformat(time), end=START)
     assert list(actual.itertuples(name=None)) == [(START.floor("s"), 7, 1, 1.5)]
+
+
+@pytest.mark.parametrize("value_type", [np.float16, np.float32, np.float64])
+def test_nan_of_an_arrow_column_is_absent(client: phasordb.Client, name: str, value_type: type) -> None:
+    table = pa.table({name: np.array([1, np.nan], value_type)})
+    client.write_frame(table.to_pandas(types_mapper=pd.ArrowDtype).set_index(pd.date_range(START, periods=2)))
+    assert client.query_json("raw", stream=name)["values"] == [1]
+
+
+def test_decimal_becomes_the_nearest_float(client: phasordb.Client, name: str) -> None:
+    numbers = [decimal.Decimal(49500 + index).scaleb(-3) for index in range(100)]
+    client.write_frame(pd.DataFrame({name: numbers}, pd.date_range(START, periods=len(numbers))))
+    assert client.query_json("raw", stream=name)["values"] == [float(number) for number in numbers]
 
 
 def test_index_of_arrow_timestamps_is_accepted(client: phasordb.Client, name: str) -> None:

@@ -6,12 +6,28 @@ from collections.abc import Iterator, Mapping
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.compute as pc
 
 # Four such requests need about two thirds of a node's memory for HTTP writes.
 POINTS_PER_REQUEST = 1 << 19
 CONCURRENT_REQUEST_COUNT = 4
 # This many streams are within the limits of a write even if each has the largest possible tags.
 STREAMS_PER_REQUEST = 512
+
+
+def replace_nan_by_null(column: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+    column = decode_dictionary(column)
+    return pc.if_else(pc.is_nan(column), None, column) if pa.types.is_floating(column.type) else column
+
+
+def decode_dictionary(column: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+    return column.cast(column.type.value_type) if pa.types.is_dictionary(column.type) else column
+
+
+def convert_decimals(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Return the nearest float64 of each decimal, which Arrow's direct cast misses. Other values are unchanged."""
+    column = decode_dictionary(column)
+    return column.cast(pa.string()).cast(pa.float64()) if pa.types.is_decimal(column.type) else column
 
 
 def convert_frame(frame: pd.DataFrame, keep_nan: bool) -> pa.Table:
@@ -25,6 +41,8 @@ def convert_frame(frame: pd.DataFrame, keep_nan: bool) -> pa.Table:
     is_uniform = all(dtype == np.float64 for dtype in frame.dtypes)
     columns = list(frame.to_numpy().T) if is_uniform else [column for _, column in frame.items()]
     values = [pa.array(column, from_pandas=not keep_nan) for column in columns]
+    if not (keep_nan or is_uniform):  # from_pandas has no effect on an extension array.
+        values = [replace_nan_by_null(column) for column in values]
     return pa.table([pa.array(frame.index), *values], names=["time", *frame.columns])
 
 
@@ -42,7 +60,7 @@ def cast_table(table: pa.Table, tags: Mapping[str, Mapping[str, str]]) -> pa.Tab
         raise ValueError(f"tags has the keys {sorted(unknown_names)}, expected names of columns")
     fields = [pa.field("time", pa.int64()), *(convert_field(field, tags) for field in list(table.schema)[1:])]
     nanoseconds = times.cast(pa.timestamp("ns", "UTC")).cast(pa.int64())
-    return pa.Table.from_arrays([nanoseconds, *columns], schema=pa.schema(fields))
+    return pa.Table.from_arrays([nanoseconds, *map(convert_decimals, columns)], schema=pa.schema(fields))
 
 
 def is_numeric(value_type: pa.DataType) -> bool:
