@@ -38,7 +38,7 @@ func TestParseTimeAcceptsEachDocumentedForm(t *testing.T) {
 func TestParseTimeRejectsInexactAndAmbiguousText(t *testing.T) {
 	for _, text := range []string{
 		"", "1.7e18", "1706702400.5", "9223372036854775808", "01/02/2024", "2024-02-30", "2300-01-01",
-		"2024-01-31 12:00:00 EST", "now-", "now+290y", "now-5x", "5m",
+		"2024-01-31 12:00:00 EST", "now-", "now+290y", "now-5x", "now-6M", "-6M", "NOW-1y6M", "5m",
 	} {
 		if actual, err := ParseTime(text, time.Unix(0, noon)); err == nil {
 			t.Errorf("ParseTime(%q) = %d, expected an error", text, actual)

@@ -19,6 +19,8 @@ var Units = map[string]time.Duration{
 	"d": 24 * time.Hour, "w": 7 * 24 * time.Hour, "y": 365 * 24 * time.Hour,
 }
 
+const unitNames = "ns, us, ms, s, m (minutes), h, d, w and y"
+
 var (
 	durationTermPattern = regexp.MustCompile(`^([0-9.]+)(\pL+)`)
 	// In a URL query, an unescaped plus sign decodes to a space.
@@ -35,7 +37,8 @@ func ParseDuration(text string) (time.Duration, error) {
 	for rest := text; ; {
 		match := durationTermPattern.FindStringSubmatch(rest)
 		if match == nil || Units[match[2]] == 0 {
-			return 0, fmt.Errorf("%.64q is not a duration: expected non-negative integer nanoseconds, or a form such as 500ms, 1h30m or 7d", text)
+			return 0, fmt.Errorf("%.64q is not a duration: expected non-negative integer nanoseconds, or a form such as 500ms, 1h30m or 7d "+
+				"with the units %s", text, unitNames)
 		}
 		term, ok := ParseScaled(match[1], int64(Units[match[2]]))
 		if !ok || term > math.MaxInt64-total {
@@ -69,7 +72,10 @@ func ParseTime(text string, now time.Time) (int64, error) {
 	if strings.EqualFold(text, "now") {
 		return now.UnixNano(), nil
 	}
-	relative := strings.TrimPrefix(strings.ToLower(text), "now")
+	relative := text // The units keep their case, because M is a month in other programs.
+	if len(text) > len("now") && strings.EqualFold(text[:len("now")], "now") {
+		relative = text[len("now"):]
+	}
 	if relative != "" && (relative[0] == '-' || relative[0] == '+') {
 		if distance, err := ParseDuration(relative[1:]); err == nil {
 			if relative[0] == '-' {
@@ -80,7 +86,8 @@ func ParseTime(text string, now time.Time) (int64, error) {
 			}
 		}
 	}
-	return 0, fmt.Errorf("%.64q is not a time: expected int64 Unix nanoseconds, RFC 3339 such as 2024-01-31T12:00:00Z, or a form such as now-5m", text)
+	return 0, fmt.Errorf("%.64q is not a time: expected int64 Unix nanoseconds, RFC 3339 such as 2024-01-31T12:00:00Z, "+
+		"or a form such as now-5m with the units %s", text, unitNames)
 }
 
 // ParseInterval parses both bounds with ParseTime. An empty bound is unlimited.

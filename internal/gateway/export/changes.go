@@ -20,6 +20,9 @@ func (r *Request) writeChanges(ctx context.Context) error {
 		return err
 	}
 	streams, err := r.selectStreamsSince(ctx, since)
+	if err == nil {
+		err = r.checkTimeUnit(ctx, streams)
+	}
 	if err != nil {
 		return err
 	}

@@ -16,9 +16,23 @@ func (r *Request) ParseDeletedInterval(ctx context.Context, streams []series.Str
 	if err != nil {
 		return series.Interval{}, err
 	}
-	err = r.checkTimeUnit(ctx, streams)
+	err = r.checkDeletedBounds(ctx, streams, interval)
 	if series.HasCode(err, series.CodeForbidden) {
 		err = invalidf("start or end is in 1970 as Unix nanoseconds, which cannot be checked without the scope read; pass time_unit")
 	}
 	return interval, err
+}
+
+// checkDeletedBounds also refuses a doubtful start of a deletion that reaches points after 1970. Points in 1970
+// do not confirm it, because a device without a time source sends some.
+func (r *Request) checkDeletedBounds(ctx context.Context, streams []series.Stream, interval series.Interval) error {
+	name := r.findDoubtfulTime()
+	if name == "" || interval.End <= endOf1970 {
+		return r.checkTimeUnit(ctx, streams)
+	}
+	extent, hasPoints, err := r.Client.Extent(ctx, series.ListIDs(streams))
+	if !hasPoints || extent.End <= endOf1970 {
+		return err
+	}
+	return r.describeDoubtfulTime(name)
 }

@@ -20,8 +20,31 @@ func (r *Request) CreateSnapshot(ctx context.Context, name string) (series.Snaps
 		streams, err = r.selectStreams(ctx, true)
 		selection.Streams = series.ListIDs(streams)
 	}
+	if err == nil {
+		err = r.checkSnapshotBounds(ctx, selection)
+	}
 	if err != nil {
 		return series.Snapshot{}, err
 	}
 	return r.Client.CreateSnapshot(ctx, name, selection)
+}
+
+// checkSnapshotBounds is checkTimeUnit for a request that has no parameter time_unit.
+func (r *Request) checkSnapshotBounds(ctx context.Context, selection series.SnapshotSelection) error {
+	name, ids := r.findDoubtfulTime(), selection.Streams
+	if name == "" {
+		return nil
+	}
+	if len(ids) == 0 {
+		streams, _, err := r.Client.FindStreams(ctx, selection.Filter, maxSelectedStreams)
+		if err != nil {
+			return err
+		}
+		ids = series.ListIDs(streams)
+	}
+	extent, hasPoints, err := r.Client.Extent(ctx, ids)
+	if !hasPoints || extent.Start < endOf1970 {
+		return err
+	}
+	return invalidf("%s=%s is in 1970 as Unix nanoseconds; pass a date such as 2024-01-31", name, r.Parameters.Get(name))
 }

@@ -17,6 +17,12 @@ const (
 	maxPlausibleSeconds = 4_000_000_000
 )
 
+const (
+	// minDoubtfulTime is the lowest number that can be meant as a year.
+	minDoubtfulTime = 1970
+	endOf1970       = int64(365 * 24 * time.Hour)
+)
+
 var (
 	coarseTimeUnits = []string{"s", "ms", "us"}
 	numberPattern   = regexp.MustCompile(`^[-+]?\d+(\.\d+)?$`)
@@ -38,25 +44,37 @@ func (r *Request) convertTime(name string) (string, error) {
 	return strconv.FormatInt(nanoseconds, 10), nil
 }
 
-// checkTimeUnit refuses a time without a time_unit that is plausible in a coarser unit than nanoseconds,
-// unless streams have points in 1970 or earlier, to which it can refer.
+// checkTimeUnit refuses the result of findDoubtfulTime, unless streams have points in 1970 or earlier, to which it can refer.
 func (r *Request) checkTimeUnit(ctx context.Context, streams []series.Stream) error {
-	if r.Parameters.Get("time_unit") != "" {
+	name := r.findDoubtfulTime()
+	if name == "" {
 		return nil
 	}
-	for _, name := range []string{"start", "end", "time", "trigger"} {
-		unit := guessTimeUnit(r.Parameters.Get(name))
-		if unit == "" {
-			continue
-		}
-		extent, hasPoints, err := r.Client.Extent(ctx, series.ListIDs(streams))
-		if !hasPoints || extent.Start < int64(textformat.Units["y"]) {
-			return err
-		}
-		return invalidf("%s=%s is in 1970 as Unix nanoseconds, before the first selected point; pass time_unit=%s, or time_unit=ns to confirm it",
-			name, r.Parameters.Get(name), unit)
+	extent, hasPoints, err := r.Client.Extent(ctx, series.ListIDs(streams))
+	if !hasPoints || extent.Start < endOf1970 {
+		return err
 	}
-	return nil
+	return r.describeDoubtfulTime(name)
+}
+
+// findDoubtfulTime returns the name of a parameter that lacks a time_unit and is in 1970 as nanoseconds, or "".
+// Unix times in coarser units and dates such as 20240131 are such numbers.
+func (r *Request) findDoubtfulTime() string {
+	for _, name := range []string{"start", "end", "time", "trigger"} {
+		number, err := strconv.ParseInt(r.Parameters.Get(name), 10, 64)
+		if err == nil && number >= minDoubtfulTime && number < endOf1970 && r.Parameters.Get("time_unit") == "" {
+			return name
+		}
+	}
+	return ""
+}
+
+func (r *Request) describeDoubtfulTime(name string) error {
+	text, advice := r.Parameters.Get(name), "a date such as 2024-01-31"
+	if unit := guessTimeUnit(text); unit != "" {
+		advice = "time_unit=" + unit
+	}
+	return invalidf("%s=%s is in 1970 as Unix nanoseconds; pass %s, or time_unit=ns to confirm it", name, text, advice)
 }
 
 // guessTimeUnit returns the one of coarseTimeUnits in which text is a plausible time, or "".

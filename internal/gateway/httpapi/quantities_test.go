@@ -208,6 +208,14 @@ func testTimeUnitOfDeletion(t *testing.T, s *testServer) {
 		require.Equal(t, http.StatusBadRequest, status, reply)
 		require.Contains(t, reply, "pass time_unit=ms")
 	}
+	s.writeStream(t, "trimmed/unsynchronized", "", "0,1700000000000000000", "1,2")
+	for _, stream := range []string{"trimmed/recent", "trimmed/unsynchronized"} {
+		for _, start := range []string{"2024", "20240131", "31012024", "20240131120000"} {
+			status, reply := s.send(t, "DELETE /v1/points?end=now&stream="+stream+"&start="+start, "")
+			require.Equal(t, http.StatusBadRequest, status, reply)
+			require.Contains(t, reply, "pass a date such as 2024-01-31")
+		}
+	}
 	s.expectReply(t, deletion+"&end=1700000002000&time_unit=ms", "", `{"stream_count":1}`)
 	s.expectReply(t, "DELETE /v1/points?stream=trimmed/relative&start=1700000000&end=3000000000", "", `{"stream_count":1}`)
 	s.expectRows(t, map[string]string{
@@ -219,6 +227,8 @@ func testTimeUnitOfDeletion(t *testing.T, s *testServer) {
 func testTimeUnit(t *testing.T, s *testServer) {
 	s.writeStream(t, "t/recent", "", "1700000000000000000,1700000001000000000", "1,2")
 	s.writeStream(t, "t/relative", "", "0,2000000000", "1,2")
+	_, reply := s.send(t, "POST /v1/snapshots", `{"name":"compact-date","prefix":"t/recent","start":20231114,"end":20231115}`)
+	require.Contains(t, reply, "is in 1970")
 	s.expectRows(t, map[string]string{
 		"raw?stream=t/recent&start=1700000000001&end=1700000002000&time_unit=ms": "1700000001000000000,2",
 		"raw?stream=t/recent&start=2023-11-14&end=1700000000.5&time_unit=s":      "1700000000000000000,1",
@@ -231,6 +241,7 @@ func testTimeUnit(t *testing.T, s *testServer) {
 		`raw?quantity=2 * "t/recent"&end=1700000002`:                                  "pass time_unit=s",
 		"nearest?stream=t/recent&time=1700000001000000":                               "pass time_unit=us",
 		"raw?stream=t/recent&end=1700000002000&time_unit=s":                           "outside the years",
+		"raw?stream=t/recent&start=20231114":                                          "pass a date such as",
 		"raw?stream=t/recent&time_unit=h":                                             "expected s, ms, us or ns",
 	})
 }
