@@ -100,6 +100,8 @@ func TestCheckAcceptsOnlyHistoriesThatKeepTheGuarantees(t *testing.T) {
 		"readers disagree after both returns": {[]any{makeWrite("a", 0, 2, 1, 7), makeWrite("b", 1, 2, 1, 8), makeRead(3, 4, 1, 7), makeRead(5, 6, 1, 8)}, KindOrder},
 		"old value follows a pending one": {[]any{makeWrite("a", 0, 1, 1, 7), makeWrite("b", 2, 9, 1, 8), makeRead(3, 4, 1, 8),
 			makeRead(5, 6, 1, 7), makeRead(10, 11, 1, 8)}, KindOrder},
+		"attempt follows its acknowledgement": {[]any{makeWrite("a", 0, 1, 1, 7), makeWrite("b", 2, 3, 1, 8), makeRead(4, 5, 1, 8),
+			makeRead(6, 7, 1, 7)}, KindOrder},
 		"failed write follows another producer": {[]any{setFailure(makeWrite("a", 0, 1, 1, 7), errIndeterminate), makeWrite("b", 2, 3, 1, 8), makeRead(4, 5, 1, 7)}, ""},
 		"failed write follows its correction":   {[]any{setFailure(makeWrite("a", 0, 1, 1, 7), errIndeterminate), makeWrite("a", 2, 3, 1, 8), makeRead(4, 5, 1, 7)}, KindOrder},
 		"refused overwrite is visible":          {[]any{makeWrite("a", 0, 1, 1, 7), setFailure(makeWrite("a", 2, 3, 1, 8), errNotStored), makeRead(4, 5, 1, 8)}, KindNotStored},

@@ -52,20 +52,25 @@ func (r *Recorder) startHTTPWriters(posted, shared []series.Stream) {
 func (r *Recorder) startHTTPWriter(name string, makeRuns func(*rand.Rand) []client.Run) {
 	failureCount := 0
 	r.startLoop(50*time.Millisecond, func(random *rand.Rand) {
-		var streams []map[string]any
-		var writes []*history.Write
-		for _, run := range makeRuns(random) {
-			streams = append(streams, map[string]any{"name": run.Stream.Name, "times": run.Points.Times, "values": run.Points.Values})
-			// A request that failed is not ordered with later ones, so those are of another producer.
-			writes = append(writes, &history.Write{Span: pinned, Stream: run.Stream.Name, Producer: fmt.Sprintf("%s-%d", name, failureCount), Points: run.Points})
-		}
-		body, _ := json.Marshal(map[string]any{"streams": streams}) // The values are finite.
+		// A request that failed is not ordered with later ones, so those are of another producer.
+		body, writes := encodeRuns(fmt.Sprintf("%s-%d", name, failureCount), makeRuns(random)...)
 		complete := r.beginWrites(writes...)
 		err := r.sendRequest(r.lifetime, requestTimeout, http.MethodPost, r.dialer.URL(r.pickAddress(random))+"/v1/write", body, &struct{}{})
 		if complete(err); err != nil {
 			failureCount++
 		}
 	})
+}
+
+// encodeRuns returns the body of an HTTP write, and its records.
+func encodeRuns(producerName string, runs ...client.Run) (body []byte, writes []*history.Write) {
+	var streams []map[string]any
+	for _, run := range runs {
+		streams = append(streams, map[string]any{"name": run.Stream.Name, "times": run.Points.Times, "values": run.Points.Values})
+		writes = append(writes, &history.Write{Span: pinned, Stream: run.Stream.Name, Producer: producerName, Points: run.Points})
+	}
+	body, _ = json.Marshal(map[string]any{"streams": streams}) // The values are finite.
+	return body, writes
 }
 
 func (r *Recorder) readWithHTTP(ctx context.Context, address string, timeout time.Duration, read *history.Read) {
@@ -97,19 +102,34 @@ func (r *Recorder) readWithHTTP(ctx context.Context, address string, timeout tim
 
 // sendRequest decodes a successful reply into result, and any other into the error.
 func (r *Recorder) sendRequest(ctx context.Context, timeout time.Duration, method, target string, body []byte, result any) error {
+	_, err := r.sendAttempt(ctx, timeout, method, target, "", body, result)
+	return err
+}
+
+// sendAttempt is sendRequest with a value of attemptHeader, which may be empty. It also returns that of the reply.
+func (r *Recorder) sendAttempt(ctx context.Context, timeout time.Duration, method, target, attempt string, body []byte, result any,
+) (refusal string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
 	if err != nil {
-		return series.Errorf(series.CodeInvalid, "%s %s: %v", method, target, err)
+		return "", series.Errorf(series.CodeInvalid, "%s %s: %v", method, target, err)
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if attempt != "" {
+		request.Header.Set(attemptHeader, attempt)
+	}
 	response, err := r.dialer.Do(request)
 	if err != nil {
-		return makeIndeterminate(err)
+		return "", makeIndeterminate(err)
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err != nil {
+	return response.Header.Get(attemptHeader), decodeReply(target, response, result, attempt != "")
+}
+
+func decodeReply(target string, response *http.Response, result any, hasAttempt bool) error {
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
 		return makeIndeterminate(err)
 	}
 	var failure struct {
@@ -117,10 +137,13 @@ func (r *Recorder) sendRequest(ctx context.Context, timeout time.Duration, metho
 		Message     string
 		MayBeStored bool `json:"may_be_stored"`
 	}
-	switch status := response.StatusCode; {
+	status := response.StatusCode
+	isRetryable := status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable ||
+		(hasAttempt && status == http.StatusPreconditionFailed)
+	switch {
 	case status == http.StatusOK && json.Unmarshal(body, result) == nil:
 		return nil
-	case (status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable) && json.Unmarshal(body, &failure) == nil:
+	case isRetryable && json.Unmarshal(body, &failure) == nil:
 		return &series.Error{Code: failure.Code, Message: failure.Message, MayBeStored: failure.MayBeStored}
 	default:
 		return &series.Error{Code: series.CodeInvalid, Message: fmt.Sprintf("%s replied %d: %.200q", target, status, body), MayBeStored: true}
