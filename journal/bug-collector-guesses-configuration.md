@@ -2,7 +2,7 @@
 
 - **Found by** an independent tester (a model).
 - **Symptom.** One lost CFG-2 datagram, or a restart, during an announced change stored a minute of currents as voltages, over the correct points of a second collector.
-  By reading, frames that waited for 70 s or until a stop got the previous configuration, and large frames waited for only 27 s.
+  Frames that waited until a stop, or by reading for 70 s, got the previous configuration. At 5,000 streams, frames were discarded after waiting 28 s.
 - **Cause.** Waiting frames got whichever configuration was the latest when the wait ended, if their size fitted.
 - **Fix.** Frames form segments between the points at which a change can occur, and a segment is decoded only on the evidence that docs/internals/collector.md lists.
   Other frames are kept in files for an import, and waiting frames survive a clean restart. Reading a set bit as "before the change" was rejected: a device that sets

@@ -61,7 +61,7 @@ func NewCaptureReader(ctx context.Context, input *bufio.Reader, catalog Catalog,
 	options.Prefix = strings.TrimSuffix(options.Prefix, "/")
 	r := &CaptureReader{options: options, otherIDCodes: map[uint16]bool{}, runIndexes: map[string]int{}}
 	r.channels = newChannelRegistry(catalog, nil, registry.logger)
-	r.channels.keepsCalibrationConflicts = true
+	r.channels.isImport = true
 	r.resolveStreams = func(source string) (string, *c37118.Config, []series.Stream, error) {
 		return resolveStreams(ctx, source, registry, r.channels)
 	}

@@ -32,8 +32,9 @@ type channelRegistry struct {
 	catalog   Catalog
 	directory vfs.FS
 	logger    *slog.Logger
-	// keepsCalibrationConflicts leaves a conflict with the unit or the calibration of a stored stream for the importer to report.
-	keepsCalibrationConflicts bool
+	// isImport leaves a conflict with the unit or the calibration of a stored stream for the importer to report.
+	// Unlike a collector, an import need not have the type of configuration frame that wrote a stream.
+	isImport bool
 	// definitions maps the name of each channel, which is that of its streams without a suffix such as ".angle", to its definition.
 	definitions map[string]string
 	needsSave   bool
@@ -75,6 +76,7 @@ func listChannels(streams []series.Stream) (channels []channel) {
 				keys = append(keys, fmt.Sprint("bit", bit))
 			}
 		case "analog":
+			keys = append(keys, "integer")
 		default:
 			continue
 		}
@@ -108,6 +110,19 @@ func (c channel) statesOtherCalibration(stored *series.Stream) bool {
 		declared := c.streams[0].Tags[key]
 		return declared != "" && stored.Tags[key] != "" && declared != stored.Tags[key]
 	})
+}
+
+// hasUnknownScaling reports whether stored is an integer analog of an earlier release that the other type of configuration
+// frame can have scaled. Only CFG-2 gives the tag user_factor, and only CFG-3 the tag latitude.
+func (c channel) hasUnknownScaling(stored *series.Stream, configType c37118.FrameType) bool {
+	declared := c.streams[0].Tags
+	if stored == nil || stored.Tags[definitionTag] != "" || declared["integer"] == "" {
+		return false
+	}
+	if configType == c37118.TypeConfig2 {
+		return stored.Tags["user_factor"] == ""
+	}
+	return declared["integer"] == "scaled" && stored.Tags["latitude"] == ""
 }
 
 // conflictsWithStored reports whether stored has another definition. The streams of earlier releases show that only in their other tags.
@@ -160,8 +175,10 @@ func (r *channelRegistry) isNameInUse(c channel, stored []*series.Stream, config
 		return true
 	case isRecorded && stored[0].Tags[definitionTag] == "":
 		return c.differsInTags(stored, c.keys...)
-	case !isRecorded && r.keepsCalibrationConflicts && c.statesOtherCalibration(stored[0]):
+	case !isRecorded && r.isImport && c.statesOtherCalibration(stored[0]):
 		return false
+	case r.isImport && c.hasUnknownScaling(stored[0], configType):
+		return true
 	default:
 		return c.conflictsWithStored(stored, configType)
 	}

@@ -1,6 +1,8 @@
 package acquisition
 
 import (
+	"bufio"
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -83,6 +85,35 @@ func TestCorrectedTagsKeepAChannelInItsStreams(t *testing.T) {
 	collectStreams(t, memfs.New(), destination, 3, 1, encodeScaledPhasors(1, 2))
 	collectStreams(t, memfs.New(), destination, 3, 1, encodeScaledPhasors(2, 600))
 	require.Len(t, destination.getPoints(testStream), 3)
+}
+
+func TestImportWithTheOtherConfigurationTypeKeepsIntegerAnalogs(t *testing.T) {
+	config := buildConfig(1)
+	config.Stations[0].Analogs = []c37118.Analog{{Name: "MW", Scale: c37118.Scale{Multiplier: 0.125}}}
+	captures := map[int][]byte{}
+	for configFrame, frameType := range map[int]c37118.FrameType{2: c37118.TypeConfig2, 3: c37118.TypeConfig3} {
+		captures[configFrame] = append(encodeConfigFrames(frameType, testIDCode, config), encodeDataFrames(testIDCode, config, 0, 0, 1)...)
+	}
+	for collectedType, collected := range captures {
+		destination := newFakeDestination()
+		collectStreams(t, memfs.New(), destination, collectedType, 1, collected)
+		for _, release := range []string{"this release", "an earlier release"} {
+			for importedType, imported := range captures {
+				reader, err := NewCaptureReader(t.Context(), bufio.NewReader(bytes.NewReader(imported)), destination, CaptureOptions{Prefix: "site"})
+				require.NoError(t, err)
+				actual, err := reader.Read()
+				require.NoError(t, err)
+				description := fmt.Sprintf("CFG-%d is imported after %s collected CFG-%d", importedType, release, collectedType)
+				// Without user_factor, an earlier release's stream of counts has the tags of a scaled one.
+				isKnownToMatch := importedType == collectedType && (release == "this release" || collectedType == 3)
+				require.Equal(t, isKnownToMatch, actual.Runs[len(actual.Runs)-1].Name == "PMU/MW", description)
+				require.Equal(t, isKnownToMatch, len(reader.ListMessages().Warnings) == 0, description)
+			}
+			tags := destination.streams[series.IDFromName("site/PMU/MW")].Tags
+			delete(tags, definitionTag)
+			delete(tags, "integer")
+		}
+	}
 }
 
 // collectStationsWithoutReadAccess runs a new collector for each list of IDCODEs, and checks that no stream has a foreign value.

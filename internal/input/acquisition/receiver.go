@@ -229,9 +229,11 @@ func (r *receiver) acceptFrame(frame *dataFrame, config *configuration) {
 		r.counters.recordProblem(overlappingFrames, 1, describeOverlap(frameTime, r.device.Name, overlapNumber))
 	}
 	source := r.getSource(config, overlapNumber)
-	if len(r.batches) == 0 || r.batches[len(r.batches)-1].source != source || len(r.batches[len(r.batches)-1].frames) >= maxBatchBytes {
+	if last := len(r.batches) - 1; last < 0 || r.batches[last].source != source {
 		r.batches = append(r.batches, batch{source: source, frames: make([]byte, 0, r.lastBatchBytes)})
 		r.lastBatchBytes = 0 // Alternating sources must not each get that capacity.
+	} else if size := len(r.batches[last].frames); size >= maxBatchBytes {
+		r.batches = append(r.batches, batch{source: source, frames: make([]byte, 0, size)})
 	}
 	r.batches[len(r.batches)-1].appendFrame(frameTime, frame.Frame)
 }

@@ -77,8 +77,13 @@ func appendStationStreams(streams []series.Stream, prefix string, stationTags ma
 	for index, analog := range station.Analogs {
 		channel := cmp.Or(cleanName(analog.Name), fmt.Sprint("analog", index+1))
 		tagPairs := []string{"kind", "analog", "channel", channel, "user_factor", formatUnlessEqual(analog.UserFactor, 0)}
-		if station.Format&c37118.FormatFloatAnalogs != 0 {
+		switch {
+		case station.Format&c37118.FormatFloatAnalogs != 0:
 			tagPairs = append(tagPairs, "scale", formatUnlessEqual(analog.Scale.Multiplier, 1), "offset", formatUnlessEqual(analog.Scale.Offset, 0))
+		case analog.Scale.Multiplier == 1 && analog.Scale.Offset == 0:
+			tagPairs = append(tagPairs, "integer", "count")
+		default:
+			tagPairs = append(tagPairs, "integer", "scaled")
 		}
 		addStream(channel+analogSuffixes[index], tagPairs...)
 	}
