@@ -4,37 +4,44 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 )
 
-// openLog follows a power loss, and returns the sorted journal IDs of the entries.
+// openLog follows a power loss, and returns the journal IDs of the entries: by file name, and then in the order of their restoration.
 func openLog(t *testing.T, disk *memfs.Disk, fileBytes int64) (log *Log, ids []uint64) {
 	t.Helper()
 	random := rand.New(rand.NewPCG(uint64(disk.OperationCount()), 0))
 	disk.Crash(random)
 	directory, err := disk.Open()
+	idsByFile := map[string][]uint64{}
 	if err == nil {
 		var mutex sync.Mutex
 		config := Config{FileBytes: fileBytes, MaxSpareBytes: 1 << 20, Random: random, Scheduler: task.System}
-		log, err = Open(directory, config, func(message *pb.ReplicationEntry, _ Entry) bool {
+		log, err = Open(directory, config, func(message *pb.ReplicationEntry, entry Entry) bool {
 			mutex.Lock()
 			defer mutex.Unlock()
-			ids = append(ids, message.Journal)
+			idsByFile[entry.file.name] = append(idsByFile[entry.file.name], message.Journal)
 			return true
 		})
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	slices.Sort(ids)
+	for _, name := range slices.Sorted(maps.Keys(idsByFile)) {
+		ids = append(ids, idsByFile[name]...)
+	}
 	return log, ids
 }
 
@@ -57,11 +64,11 @@ func TestReusedFileShowsNoEntryOfItsEarlierUse(t *testing.T) {
 	released := appendIDs(t, log, 1, 2, 3)
 	appendIDs(t, log, 4)
 	log.Release(released...)
-	if reused := appendIDs(t, log, 5); reused[0].file != released[0].file {
+	if reused := appendIDs(t, log, 6, 5); reused[0].file != released[0].file {
 		t.Fatalf("appended to %s, expected the released file %s", reused[0].file.name, released[0].file.name)
 	}
-	if _, actual := openLog(t, disk, 1); !slices.Equal(actual, []uint64{4, 5}) {
-		t.Fatalf("ids=%v, expected [4 5]", actual)
+	if _, actual := openLog(t, disk, 1); !slices.Equal(actual, []uint64{6, 5, 4}) {
+		t.Fatalf("ids=%v, expected [6 5 4]", actual)
 	}
 }
 
@@ -77,6 +84,25 @@ func TestTrimDeletesOnlyFilesThatStayWithoutLiveEntries(t *testing.T) {
 			t.Fatalf("call %d left %d bytes with err=%v, expected %d", position, disk.UsedBytes(), err, expected)
 		}
 	}
+}
+
+func TestOpenAfterAFailedSyncRestoresOnlyWhatTheDiskHas(t *testing.T) {
+	disk := memfs.New()
+	log, _ := openLog(t, disk, 1<<20)
+	appendIDs(t, log, 1)
+	disk.FailOperation(disk.OperationCount()+2, syscall.EIO) // The operation after the write.
+	_, err := log.Append([]*pb.ReplicationEntry{{Journal: 2}})
+	require.ErrorIs(t, err, syscall.EIO)
+	disk.FailWriteback()
+
+	var restoredIDs []uint64
+	_, err = Open(log.directory, log.config, func(message *pb.ReplicationEntry, _ Entry) bool {
+		restoredIDs = append(restoredIDs, message.Journal)
+		return true
+	})
+	require.NoError(t, err)
+	_, durableIDs := openLog(t, disk, 1<<20)
+	require.Equal(t, durableIDs, restoredIDs)
 }
 
 func encodeFile(ids ...uint64) []byte {

@@ -50,6 +50,14 @@ func (l *Log) restoreFile(file *logFile, buffer *[]byte, restore RestoreFunc) er
 		return err
 	}
 	defer handle.Close()
+	// After a process crash, entries may be only in the page cache.
+	if err := handle.Sync(); err != nil {
+		return err
+	}
+	// If that process has failed to sync them, the kernel counts them as written, although the disk lacks them.
+	if err := handle.DropCache(); err != nil {
+		return err
+	}
 	data, err := vfs.ReadAll(handle, *buffer)
 	if err != nil {
 		return err
@@ -69,6 +77,5 @@ func (l *Log) restoreFile(file *logFile, buffer *[]byte, restore RestoreFunc) er
 			file.liveCount++
 		}
 	}
-	// After a process crash, the entries may be only in the page cache.
-	return handle.Sync()
+	return nil
 }

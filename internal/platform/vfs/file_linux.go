@@ -26,6 +26,19 @@ func (f osFile) Sync() error {
 	return nil
 }
 
+func (f osFile) DropCache() error {
+	connection, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var adviceErr error
+	err = connection.Control(func(descriptor uintptr) { adviceErr = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) })
+	if err = errors.Join(err, adviceErr); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return &os.PathError{Op: "fadvise", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
 // directAlignment is a multiple of the sector size of common disks.
 const directAlignment = 4096
 

@@ -46,6 +46,8 @@ type File interface {
 	// BypassCache makes later reads and writes skip the page cache, if that is
 	// supported. Their offsets, lengths and addresses must then be multiples of alignment.
 	BypassCache() (alignment int)
+	// DropCache discards the cached pages that count as written, so that later reads show what the disk has.
+	DropCache() error
 	// Size returns the current length in bytes.
 	Size() (int64, error)
 	// Truncate shortens the file to size bytes.

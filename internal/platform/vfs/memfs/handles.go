@@ -172,6 +172,15 @@ func (f *file) Sync() error {
 	})
 }
 
+func (f *file) DropCache() error {
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	if len(f.node.unsyncedWrites) == 0 {
+		f.node.data = append(f.node.data[:0], f.node.durableData...)
+	}
+	return nil
+}
+
 func (*file) BypassCache() int { return 1 }
 
 func (f *file) Size() (size int64, err error) {

@@ -18,7 +18,7 @@ import (
 // DefaultCapacity is the size of a new Disk in bytes.
 const DefaultCapacity = 1 << 40
 
-// Operation describes a call of a method of vfs.FS or vfs.File, other than Close.
+// Operation describes a call of a method of vfs.FS or vfs.File, other than Close, BypassCache and DropCache.
 type Operation struct {
 	// Number counts the operations on the Disk, from 1.
 	Number int
@@ -95,6 +95,15 @@ func (d *Disk) Crash(random *rand.Rand) {
 	d.crashCount++
 	for _, name := range d.listNames() {
 		d.entries[name].crash(survives, random)
+	}
+}
+
+// FailWriteback models Linux after a failed sync: the unsynced writes stay readable, but no later sync stores them.
+func (d *Disk) FailWriteback() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, node := range d.entries {
+		node.unsyncedWrites = nil
 	}
 }
 
