@@ -88,3 +88,27 @@ func TestStalledReadersHoldBoundedMemoryAndYieldItToOthers(t *testing.T) {
 		require.NoError(t, r.ReadSlice(t.Context(), request, discardResponse))
 	})
 }
+
+func TestReadersOnASaturatedLinkAreNotDisconnected(t *testing.T) {
+	const readerCount, transferDuration = 200, 4 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		r, _, _ := newLargeFileFixture(t)
+		request := &pb.ReadSliceRequest{Journal: uint64(journalID), Epoch: 1, Span: &pb.Span{First: 2, Last: 2}, AcceptsParts: true}
+		var failureCount atomic.Int64
+		var readers sync.WaitGroup
+		for range readerCount {
+			readers.Go(func() {
+				delayFirstResponse := sync.OnceFunc(func() { time.Sleep(transferDuration) })
+				err := r.ReadSlice(t.Context(), request, func(*pb.ReadSliceResponse) error {
+					delayFirstResponse()
+					return nil
+				})
+				if err != nil {
+					failureCount.Add(1)
+				}
+			})
+		}
+		readers.Wait()
+		require.Zero(t, failureCount.Load())
+	})
+}

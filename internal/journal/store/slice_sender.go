@@ -17,12 +17,15 @@ const (
 	targetResponseBytes = 1 << 20
 	// A response is in memory responseCopyCount times while it is sent, because the RPC layer encodes it.
 	responseCopyCount = 2
+	// responseStallTimeout is the longest time that a reader waits for a response.
+	// A sender sees no progress within one, so a shorter timeout would end transfers that a reader still accepts.
+	responseStallTimeout = 8 * time.Second
 )
 
 // responseMemoryConfig bounds the responses of all readers, however many of them have stopped receiving.
 var responseMemoryConfig = budget.Config{
 	Purpose: "slice responses", LimitBytes: 256 << 20, SmallBytes: 256 << 10,
-	StallTimeout: time.Second, QueueTimeout: 10 * time.Second,
+	StallTimeout: responseStallTimeout, QueueTimeout: 10 * responseStallTimeout,
 }
 
 // sliceSender collects consecutive blocks in one response.
