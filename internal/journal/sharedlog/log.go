@@ -38,6 +38,9 @@ type logFile struct {
 	size      int64
 	liveCount int
 	idleSince time.Time // When Trim first saw no live entries.
+
+	hasReleasedEntry bool
+	releasedSince    time.Time // When SelectRetainingEntries first saw hasReleasedEntry.
 }
 
 // Config sizes a log.
@@ -117,7 +120,7 @@ func (l *Log) startFile(file *logFile) (err error) {
 	if err != nil {
 		return err
 	}
-	l.salt, l.offset, l.alignment = l.config.Random.Uint64(), 0, l.handle.BypassCache()
+	l.salt, l.offset, l.alignment = l.drawSalt(), 0, l.handle.BypassCache()
 	return nil
 }
 
@@ -155,14 +158,26 @@ func (l *Log) acquireFile(entryCount int) (file *logFile, isFresh bool) {
 		index := slices.IndexFunc(l.files, func(file *logFile) bool { return file.liveCount == 0 })
 		if index < 0 {
 			index = len(l.files)
-			l.files = append(l.files, &logFile{name: namePrefix + strconv.Itoa(l.nextNumber)})
-			l.nextNumber++
+			l.files = append(l.files, l.newFile())
 		}
 		l.active = l.files[index]
+		l.active.hasReleasedEntry, l.active.releasedSince = false, time.Time{}
 	}
 	l.active.liveCount += entryCount
 	l.active.idleSince = time.Time{}
 	return l.active, isFresh
+}
+
+// newFile requires the mutex.
+func (l *Log) newFile() *logFile {
+	l.nextNumber++
+	return &logFile{name: namePrefix + strconv.Itoa(l.nextNumber-1)}
+}
+
+func (l *Log) drawSalt() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.config.Random.Uint64()
 }
 
 // cancelAppend reverts acquireFile. The next write has the same offset, unless file could not be opened.
@@ -185,6 +200,7 @@ func (l *Log) Release(entries ...Entry) {
 	defer l.mutex.Unlock()
 	for _, entry := range entries {
 		entry.file.liveCount--
+		entry.file.hasReleasedEntry = true
 	}
 }
 

@@ -77,5 +77,6 @@ func (l *Log) restoreFile(file *logFile, buffer *[]byte, restore RestoreFunc) er
 			file.liveCount++
 		}
 	}
+	file.hasReleasedEntry = file.liveCount < len(payloads)
 	return nil
 }

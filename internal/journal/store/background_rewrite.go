@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/journal/protocol"
-	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 )
 
@@ -30,6 +29,7 @@ const (
 // shared log to its own file, most urgent first. They may run concurrently, and the controller of ctx admits them.
 func (s *Store) ListRewrites(ctx context.Context, now time.Time) []func() error {
 	listedAt := s.config.Scheduler.Now()
+	s.markNewSegments(now)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var waiting []*storedSegment
@@ -39,9 +39,6 @@ func (s *Store) ListRewrites(ctx context.Context, now time.Time) []func() error 
 		for _, stored := range j.segments {
 			if stored.index != nil {
 				continue
-			}
-			if stored.firstSeenAt.IsZero() {
-				stored.firstSeenAt = now
 			}
 			if stored.size >= largeSegmentBytes && now.Sub(stored.firstSeenAt) < busyDuration {
 				isBusy[j] = true
@@ -71,6 +68,20 @@ func (s *Store) ListRewrites(ctx context.Context, now time.Time) []func() error 
 		}
 	}
 	return append(urgent, due...)
+}
+
+// markNewSegments starts the delays of new segments. Maintain calls it too, because the
+// next ListRewrites follows only after the previous rewrites, which can take maxRewriteDelay.
+func (s *Store) markNewSegments(now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, j := range s.journals {
+		for _, stored := range j.segments {
+			if stored.firstSeenAt.IsZero() {
+				stored.firstSeenAt = now
+			}
+		}
+	}
 }
 
 // rewriteInBackground follows admission for admissionTimeout.
@@ -107,13 +118,21 @@ func (s *Store) rewriteWhileAdmitted(ctx context.Context, stored *storedSegment,
 	return admissionError == nil, err
 }
 
-// rewriteOverdue takes at most one processor from live writes.
+// rewriteOverdue takes at most one processor from live writes. It pauses for a compaction, which frees space sooner.
 func (s *Store) rewriteOverdue(ctx context.Context, stored *storedSegment) error {
 	if ctx.Err() != nil || !s.overdueRewriteMutex.LockUnlessDone(ctx) {
 		return ctx.Err()
 	}
 	defer s.overdueRewriteMutex.Unlock()
-	return s.rewriteUnlessReleased(ctx, stored, segment.NeverPause)
+	for {
+		if err := s.rewriteUnlessReleased(ctx, stored, s.isCompacting.Load); !errors.Is(err, errRewritePaused) {
+			return err
+		}
+		if !s.compactionMutex.LockUnlessDone(ctx) {
+			return ctx.Err()
+		}
+		s.compactionMutex.Unlock()
+	}
 }
 
 // rewriteUnlessReleased leaves a released segment to Maintain, which may not have reached it yet.

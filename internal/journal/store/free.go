@@ -21,10 +21,16 @@ const outlineBatchBytes = 64 << 20
 // Maintain frees the released segments and returns their space. Only one call
 // may run at a time.
 func (s *Store) Maintain(now time.Time) error {
+	startedAt := s.config.Scheduler.Now()
+	s.markNewSegments(now)
 	var outlineError error
 	for _, segments := range s.listOutlineBatches() {
 		outlineError = cmp.Or(s.computeOutlines(segments), outlineError)
+		now := now.Add(s.config.Scheduler.Since(startedAt)) // An overloaded replica takes seconds for each batch.
 		if err := s.deleteReleased(now); err != nil {
+			return err
+		}
+		if err := s.compactLog(now); err != nil {
 			return err
 		}
 	}

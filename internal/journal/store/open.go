@@ -46,6 +46,7 @@ func newStore(directory vfs.FS, config Config) *Store {
 	s.filterTokens = newFilterTokens(s.config.Scheduler)
 	s.responseMemory = budget.NewPool(s.config.Scheduler, responseMemoryConfig)
 	s.overdueRewriteMutex = s.config.Scheduler.NewMutex()
+	s.compactionMutex = s.config.Scheduler.NewMutex()
 	s.syncMutex = s.config.Scheduler.NewMutex()
 	s.journalIndex = journalIndex{scheduler: config.Scheduler, journals: map[cluster.JournalID]*journal{}}
 	return s

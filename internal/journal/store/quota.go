@@ -69,6 +69,11 @@ func (s *Store) getStoredBytes() int64 { return s.usedBytes - s.loggedBytes + s.
 
 func (s *Store) getDiskFreeBytes() int64 { return s.diskBytes - s.getStoredBytes() - s.queuedBytes }
 
+// canCopy reports whether a rewrite or a compaction may write sizeBytes. Its input keeps its space until those log files are empty.
+func (s *Store) canCopy(sizeBytes int64) bool {
+	return sizeBytes <= s.getDiskFreeBytes()-s.rewritingBytes-s.diskReserveBytes/4
+}
+
 // checkSpace refuses sizeBytes of data that the group can store without this replica.
 func (s *Store) checkSpace(sizeBytes int64) error {
 	freeBytes := min(s.limitBytes-s.usedBytes, s.getDiskFreeBytes()-s.loggedBytes-s.diskReserveBytes/2)

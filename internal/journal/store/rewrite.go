@@ -173,8 +173,7 @@ func (s *Store) getFormatVersion() cluster.FormatVersion {
 // hasSpaceFor reports whether the disk can take the file of a segment, even if
 // each concurrent rewrite grows as much. The quota admitted only its records. It requires the mutex.
 func (s *Store) hasSpaceFor(stored *storedSegment, fileBytes int64) bool {
-	// The records keep their space until every segment in their log files has a file or is freed.
-	if fileBytes > s.getDiskFreeBytes()-s.rewritingBytes-s.diskReserveBytes/4 {
+	if !s.canCopy(fileBytes) {
 		return false
 	}
 	growthBytes := fileBytes - stored.size

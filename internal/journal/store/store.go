@@ -18,6 +18,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -81,6 +82,10 @@ type Store struct {
 	filterTokens        filterTokens
 	overdueRewriteMutex task.Mutex
 	responseMemory      *budget.Pool
+
+	// compactionMutex is held while isCompacting is set.
+	compactionMutex task.Mutex
+	isCompacting    atomic.Bool
 
 	syncMutex  task.Mutex // Precedes mutex.
 	logFailure error

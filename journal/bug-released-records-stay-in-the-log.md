@@ -1,0 +1,15 @@
+# Released records stayed in the shared log for over 60 s
+
+- **Found by:** an independent reviewer (a model). An independent tester (a model) showed it on real processes.
+- **Symptom:** one node flushed every 2 s and another never, at 1 million points a second. On a replica that shared its processor with 24 busy loops,
+  log files remained for over 70 s. The quota returned in time.
+- **Cause:** a log file stayed until all unreleased segments in it were rewritten. Their deadline of 45 s began only after the previous batch of
+  rewrites, and a starved replica rewrites more slowly than records arrive. An oversized segment kept its log files until its release.
+- **Fix:** the deadline begins when `Maintain` first sees the segment. 50 s after the first release in a log file, or 30 s while rewrites are late,
+  the replica copies the remaining records to a new file without decoding them. Overdue rewrites pause meanwhile.
+- **Rejected:** the earlier deadline alone, with which the tester measured 76 s. Appending the copies among new records, from where they had to be copied again.
+- **Tests:** `TestReleasedRecordsLeaveTheLogWithinAMinuteWithoutRewrites`, `TestRewriteDelayOfASegmentRunsDuringEarlierRewrites`,
+  `TestRecordsSurviveAPowerLossAtEveryDiskOperationOfACompaction`.
+- **Cost:** a record whose rewrite is late is written once more. No format changes.
+- **Limit:** reclamation no longer waits for rewrites, but it still needs processor time. With the same setup on a host with a load average of about 220,
+  the replica also fell behind on appends and missed status probes, and the oldest log file reached 68, 68 and 75 s in three runs.
