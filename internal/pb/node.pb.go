@@ -292,10 +292,11 @@ type NodeStatus struct {
 	// is due, 1 while one runs, and otherwise the Unix time in nanoseconds since which one waits.
 	FlushTicket int64 `protobuf:"varint,45,opt,name=flush_ticket,json=flushTicket,proto3" json:"flush_ticket,omitempty"`
 	// The number of successful probes that read the object store, and whether the last one has failed.
-	StoreReadCount      int64 `protobuf:"varint,50,opt,name=store_read_count,json=storeReadCount,proto3" json:"store_read_count,omitempty"`
-	IsStoreReadFailing  bool  `protobuf:"varint,51,opt,name=is_store_read_failing,json=isStoreReadFailing,proto3" json:"is_store_read_failing,omitempty"`
-	IsStoreWriteFailing bool  `protobuf:"varint,52,opt,name=is_store_write_failing,json=isStoreWriteFailing,proto3" json:"is_store_write_failing,omitempty"` // Its flushes fail, and so has the last probe that writes one byte.
-	IsStoreThrottled    bool  `protobuf:"varint,53,opt,name=is_store_throttled,json=isStoreThrottled,proto3" json:"is_store_throttled,omitempty"`            // The object store has recently asked the node for fewer requests.
+	StoreReadCount      int64                `protobuf:"varint,50,opt,name=store_read_count,json=storeReadCount,proto3" json:"store_read_count,omitempty"`
+	IsStoreReadFailing  bool                 `protobuf:"varint,51,opt,name=is_store_read_failing,json=isStoreReadFailing,proto3" json:"is_store_read_failing,omitempty"`
+	IsStoreWriteFailing bool                 `protobuf:"varint,52,opt,name=is_store_write_failing,json=isStoreWriteFailing,proto3" json:"is_store_write_failing,omitempty"` // Its flushes fail, and so has the last probe that writes one byte.
+	IsStoreThrottled    bool                 `protobuf:"varint,53,opt,name=is_store_throttled,json=isStoreThrottled,proto3" json:"is_store_throttled,omitempty"`            // The object store has recently asked the node for fewer requests.
+	PendingConfirmation *PendingConfirmation `protobuf:"bytes,54,opt,name=pending_confirmation,json=pendingConfirmation,proto3" json:"pending_confirmation,omitempty"`      // It is absent once the node has confirmed its object store.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -547,6 +548,73 @@ func (x *NodeStatus) GetIsStoreThrottled() bool {
 	return false
 }
 
+func (x *NodeStatus) GetPendingConfirmation() *PendingConfirmation {
+	if x != nil {
+		return x.PendingConfirmation
+	}
+	return nil
+}
+
+type PendingConfirmation struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AwaitsPeers    bool                   `protobuf:"varint,1,opt,name=awaits_peers,json=awaitsPeers,proto3" json:"awaits_peers,omitempty"`                  // Only the other nodes have kept the last attempt from succeeding.
+	SilentJournals []uint64               `protobuf:"fixed64,2,rep,packed,name=silent_journals,json=silentJournals,proto3" json:"silent_journals,omitempty"` // Those whose nodes did not answer it.
+	AwaitsGroup    bool                   `protobuf:"varint,3,opt,name=awaits_group,json=awaitsGroup,proto3" json:"awaits_group,omitempty"`                  // No attempt has begun, because no majority of its journal group has answered.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PendingConfirmation) Reset() {
+	*x = PendingConfirmation{}
+	mi := &file_phasordb_v1_node_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingConfirmation) ProtoMessage() {}
+
+func (x *PendingConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_node_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingConfirmation.ProtoReflect.Descriptor instead.
+func (*PendingConfirmation) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PendingConfirmation) GetAwaitsPeers() bool {
+	if x != nil {
+		return x.AwaitsPeers
+	}
+	return false
+}
+
+func (x *PendingConfirmation) GetSilentJournals() []uint64 {
+	if x != nil {
+		return x.SilentJournals
+	}
+	return nil
+}
+
+func (x *PendingConfirmation) GetAwaitsGroup() bool {
+	if x != nil {
+		return x.AwaitsGroup
+	}
+	return false
+}
+
 type FlushRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -555,7 +623,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[5]
+	mi := &file_phasordb_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +635,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[5]
+	mi := &file_phasordb_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +648,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 type FlushResponse struct {
@@ -591,7 +659,7 @@ type FlushResponse struct {
 
 func (x *FlushResponse) Reset() {
 	*x = FlushResponse{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[6]
+	mi := &file_phasordb_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +671,7 @@ func (x *FlushResponse) String() string {
 func (*FlushResponse) ProtoMessage() {}
 
 func (x *FlushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[6]
+	mi := &file_phasordb_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +684,7 @@ func (x *FlushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushResponse.ProtoReflect.Descriptor instead.
 func (*FlushResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 type HandOffRequest struct {
@@ -629,7 +697,7 @@ type HandOffRequest struct {
 
 func (x *HandOffRequest) Reset() {
 	*x = HandOffRequest{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[7]
+	mi := &file_phasordb_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +709,7 @@ func (x *HandOffRequest) String() string {
 func (*HandOffRequest) ProtoMessage() {}
 
 func (x *HandOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[7]
+	mi := &file_phasordb_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +722,7 @@ func (x *HandOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOffRequest.ProtoReflect.Descriptor instead.
 func (*HandOffRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HandOffRequest) GetSource() uint64 {
@@ -679,7 +747,7 @@ type HandOffResponse struct {
 
 func (x *HandOffResponse) Reset() {
 	*x = HandOffResponse{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[8]
+	mi := &file_phasordb_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +759,7 @@ func (x *HandOffResponse) String() string {
 func (*HandOffResponse) ProtoMessage() {}
 
 func (x *HandOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[8]
+	mi := &file_phasordb_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +772,7 @@ func (x *HandOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOffResponse.ProtoReflect.Descriptor instead.
 func (*HandOffResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 type ChangeGroupRequest struct {
@@ -717,7 +785,7 @@ type ChangeGroupRequest struct {
 
 func (x *ChangeGroupRequest) Reset() {
 	*x = ChangeGroupRequest{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[9]
+	mi := &file_phasordb_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +797,7 @@ func (x *ChangeGroupRequest) String() string {
 func (*ChangeGroupRequest) ProtoMessage() {}
 
 func (x *ChangeGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[9]
+	mi := &file_phasordb_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +810,7 @@ func (x *ChangeGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGroupRequest.ProtoReflect.Descriptor instead.
 func (*ChangeGroupRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeGroupRequest) GetSource() uint64 {
@@ -767,7 +835,7 @@ type ChangeGroupResponse struct {
 
 func (x *ChangeGroupResponse) Reset() {
 	*x = ChangeGroupResponse{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[10]
+	mi := &file_phasordb_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +847,7 @@ func (x *ChangeGroupResponse) String() string {
 func (*ChangeGroupResponse) ProtoMessage() {}
 
 func (x *ChangeGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[10]
+	mi := &file_phasordb_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +860,7 @@ func (x *ChangeGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGroupResponse.ProtoReflect.Descriptor instead.
 func (*ChangeGroupResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 type HandOffRequest_Move struct {
@@ -806,7 +874,7 @@ type HandOffRequest_Move struct {
 
 func (x *HandOffRequest_Move) Reset() {
 	*x = HandOffRequest_Move{}
-	mi := &file_phasordb_v1_node_proto_msgTypes[11]
+	mi := &file_phasordb_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +886,7 @@ func (x *HandOffRequest_Move) String() string {
 func (*HandOffRequest_Move) ProtoMessage() {}
 
 func (x *HandOffRequest_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_node_proto_msgTypes[11]
+	mi := &file_phasordb_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +899,7 @@ func (x *HandOffRequest_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOffRequest_Move.ProtoReflect.Descriptor instead.
 func (*HandOffRequest_Move) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{7, 0}
+	return file_phasordb_v1_node_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *HandOffRequest_Move) GetRange() uint32 {
@@ -875,7 +943,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
 	"\blocation\x18\x05 \x01(\tR\blocation\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x9e\v\n" +
+	"\x14GetNodeStatusRequest\"\xf3\v\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -911,9 +979,14 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x10store_read_count\x182 \x01(\x03R\x0estoreReadCount\x121\n" +
 	"\x15is_store_read_failing\x183 \x01(\bR\x12isStoreReadFailing\x123\n" +
 	"\x16is_store_write_failing\x184 \x01(\bR\x13isStoreWriteFailing\x12,\n" +
-	"\x12is_store_throttled\x185 \x01(\bR\x10isStoreThrottledB\x1b\n" +
+	"\x12is_store_throttled\x185 \x01(\bR\x10isStoreThrottled\x12S\n" +
+	"\x14pending_confirmation\x186 \x01(\v2 .phasordb.v1.PendingConfirmationR\x13pendingConfirmationB\x1b\n" +
 	"\x19_recent_points_per_secondB\x15\n" +
-	"\x13_max_write_queue_ms\"\x0e\n" +
+	"\x13_max_write_queue_ms\"\x84\x01\n" +
+	"\x13PendingConfirmation\x12!\n" +
+	"\fawaits_peers\x18\x01 \x01(\bR\vawaitsPeers\x12'\n" +
+	"\x0fsilent_journals\x18\x02 \x03(\x06R\x0esilentJournals\x12!\n" +
+	"\fawaits_group\x18\x03 \x01(\bR\vawaitsGroup\"\x0e\n" +
 	"\fFlushRequest\"\x0f\n" +
 	"\rFlushResponse\"\xac\x01\n" +
 	"\x0eHandOffRequest\x12\x16\n" +
@@ -948,41 +1021,43 @@ func file_phasordb_v1_node_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_node_proto_rawDescData
 }
 
-var file_phasordb_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_phasordb_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_phasordb_v1_node_proto_goTypes = []any{
 	(*WatchRoutesRequest)(nil),   // 0: phasordb.v1.WatchRoutesRequest
 	(*RouteUpdate)(nil),          // 1: phasordb.v1.RouteUpdate
 	(*OwnerRoutes)(nil),          // 2: phasordb.v1.OwnerRoutes
 	(*GetNodeStatusRequest)(nil), // 3: phasordb.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),           // 4: phasordb.v1.NodeStatus
-	(*FlushRequest)(nil),         // 5: phasordb.v1.FlushRequest
-	(*FlushResponse)(nil),        // 6: phasordb.v1.FlushResponse
-	(*HandOffRequest)(nil),       // 7: phasordb.v1.HandOffRequest
-	(*HandOffResponse)(nil),      // 8: phasordb.v1.HandOffResponse
-	(*ChangeGroupRequest)(nil),   // 9: phasordb.v1.ChangeGroupRequest
-	(*ChangeGroupResponse)(nil),  // 10: phasordb.v1.ChangeGroupResponse
-	(*HandOffRequest_Move)(nil),  // 11: phasordb.v1.HandOffRequest.Move
-	(*ProgramVersion)(nil),       // 12: phasordb.v1.ProgramVersion
+	(*PendingConfirmation)(nil),  // 5: phasordb.v1.PendingConfirmation
+	(*FlushRequest)(nil),         // 6: phasordb.v1.FlushRequest
+	(*FlushResponse)(nil),        // 7: phasordb.v1.FlushResponse
+	(*HandOffRequest)(nil),       // 8: phasordb.v1.HandOffRequest
+	(*HandOffResponse)(nil),      // 9: phasordb.v1.HandOffResponse
+	(*ChangeGroupRequest)(nil),   // 10: phasordb.v1.ChangeGroupRequest
+	(*ChangeGroupResponse)(nil),  // 11: phasordb.v1.ChangeGroupResponse
+	(*HandOffRequest_Move)(nil),  // 12: phasordb.v1.HandOffRequest.Move
+	(*ProgramVersion)(nil),       // 13: phasordb.v1.ProgramVersion
 }
 var file_phasordb_v1_node_proto_depIdxs = []int32{
 	2,  // 0: phasordb.v1.RouteUpdate.owners:type_name -> phasordb.v1.OwnerRoutes
-	12, // 1: phasordb.v1.NodeStatus.program:type_name -> phasordb.v1.ProgramVersion
-	11, // 2: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
-	0,  // 3: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
-	3,  // 4: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
-	5,  // 5: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
-	7,  // 6: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
-	9,  // 7: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
-	1,  // 8: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
-	4,  // 9: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
-	6,  // 10: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
-	8,  // 11: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
-	10, // 12: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
-	8,  // [8:13] is the sub-list for method output_type
-	3,  // [3:8] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	13, // 1: phasordb.v1.NodeStatus.program:type_name -> phasordb.v1.ProgramVersion
+	5,  // 2: phasordb.v1.NodeStatus.pending_confirmation:type_name -> phasordb.v1.PendingConfirmation
+	12, // 3: phasordb.v1.HandOffRequest.moves:type_name -> phasordb.v1.HandOffRequest.Move
+	0,  // 4: phasordb.v1.RoutingService.WatchRoutes:input_type -> phasordb.v1.WatchRoutesRequest
+	3,  // 5: phasordb.v1.NodeService.GetNodeStatus:input_type -> phasordb.v1.GetNodeStatusRequest
+	6,  // 6: phasordb.v1.NodeService.Flush:input_type -> phasordb.v1.FlushRequest
+	8,  // 7: phasordb.v1.NodeService.HandOff:input_type -> phasordb.v1.HandOffRequest
+	10, // 8: phasordb.v1.NodeService.ChangeGroup:input_type -> phasordb.v1.ChangeGroupRequest
+	1,  // 9: phasordb.v1.RoutingService.WatchRoutes:output_type -> phasordb.v1.RouteUpdate
+	4,  // 10: phasordb.v1.NodeService.GetNodeStatus:output_type -> phasordb.v1.NodeStatus
+	7,  // 11: phasordb.v1.NodeService.Flush:output_type -> phasordb.v1.FlushResponse
+	9,  // 12: phasordb.v1.NodeService.HandOff:output_type -> phasordb.v1.HandOffResponse
+	11, // 13: phasordb.v1.NodeService.ChangeGroup:output_type -> phasordb.v1.ChangeGroupResponse
+	9,  // [9:14] is the sub-list for method output_type
+	4,  // [4:9] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_node_proto_init() }
@@ -998,7 +1073,7 @@ func file_phasordb_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_node_proto_rawDesc), len(file_phasordb_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -42,6 +42,7 @@ type nodeHealth struct {
 	// The zero time means that the condition does not hold.
 	unresponsiveSince time.Time
 	flushFailingSince time.Time // Since a peer succeeded while this node was failing.
+	blockingSince     time.Time
 	replayingSince    time.Time
 	replayProgressAt  time.Time
 	slowUntil         time.Time
@@ -66,6 +67,8 @@ type nodeHealth struct {
 type Diagnosis struct {
 	// Failed nodes are to be sealed. The value is the reason.
 	Failed map[cluster.JournalID]string
+	// Blocking journals are to be sealed even if they own no range, because no node can confirm the object store before that.
+	Blocking []cluster.JournalID
 	// SlowReplays are to be handed to other nodes.
 	SlowReplays map[cluster.JournalID][]*cluster.Range
 	// Unhealthy nodes should receive no ranges.
@@ -113,7 +116,11 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 		Failed: map[cluster.JournalID]string{}, SlowReplays: map[cluster.JournalID][]*cluster.Range{},
 		Unhealthy: map[cluster.JournalID]bool{}, Unusable: map[cluster.JournalID]bool{},
 	}
+	blockers := findConfirmationBlockers(state, statuses)
 	for id, node := range m.nodes {
+		if updateSince(&node.blockingSince, blockers[id], now) > confirmationTimeout {
+			diagnosis.Blocking = append(diagnosis.Blocking, id)
+		}
 		isOutlier := !isResponsive(id) && 2*responsiveCount >= len(m.nodes)
 		if updateSince(&node.unresponsiveSince, isOutlier, now) > unresponsiveTimeout {
 			diagnosis.Failed[id] = "it is unreachable, or cannot commit to the config store"
@@ -150,6 +157,7 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 		}
 		diagnosis.Unhealthy[id] = isFailing || isFailingIdle || now.Before(node.slowUntil) || (isOutlier && statuses[id] == nil)
 	}
+	slices.Sort(diagnosis.Blocking)
 	return diagnosis
 }
 

@@ -19,6 +19,17 @@ const queriedPeerCount = 3
 // ErrUnconfirmed means that the object store works, but the other nodes cannot confirm it yet.
 var ErrUnconfirmed = errors.New("no other node has confirmed the object store yet")
 
+// SilentPeersError is an ErrUnconfirmed that names the journals whose nodes did not answer.
+type SilentPeersError struct {
+	Journals []cluster.JournalID
+	// cause describes the last of them.
+	cause error
+}
+
+func (e *SilentPeersError) Error() string { return e.cause.Error() }
+
+func (e *SilentPeersError) Unwrap() error { return e.cause }
+
 // Confirmation is what the writer of one journal knows about its object store.
 //
 // A node is confirmed by a confirmed node that finds its probe. If all others answer
@@ -118,20 +129,24 @@ func (c *Confirmation) findConfirmedPeer(ctx context.Context, peers []*cluster.J
 		response, err := c.dependencies.Network.Node(peers[index].Address).FindProbe(callContext, request)
 		return result{response, err}
 	})
-	var failure error
+	var failure SilentPeersError
 	for range peers {
 		index, next := calls.Next()
 		peer := peers[index]
 		switch {
 		case next.err != nil:
-			failure = fmt.Errorf("%w: ask node %s: %w", ErrUnconfirmed, peer.Node, next.err)
+			failure.Journals = append(failure.Journals, peer.ID)
+			failure.cause = fmt.Errorf("%w: ask node %s: %w", ErrUnconfirmed, peer.Node, next.err)
 		case next.response.IsFound:
 			return peer.ID, nil
 		case next.response.IsConfirmed:
 			return 0, c.explainMissingProbe(ctx, probe, peer)
 		}
 	}
-	return 0, failure
+	if failure.cause != nil {
+		return 0, &failure
+	}
+	return 0, nil
 }
 
 func (c *Confirmation) explainMissingProbe(ctx context.Context, probe Probe, peer *cluster.Journal) error {

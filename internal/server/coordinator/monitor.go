@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"time"
 
@@ -66,6 +67,7 @@ func (m *monitor) runRound(ctx context.Context) {
 	m.joins.observeState(now, state)
 	if m.isLeader() {
 		m.sealSuspects(ctx, diagnosis.Failed, statuses)
+		m.sealBlocking(ctx, diagnosis.Blocking)
 		m.updateQuarantines(ctx)
 		mayRebalance := now.Sub(m.joins.lastJoinTime) >= joinSettleTime
 		m.balancer.reconcilePlacement(ctx, diagnosis, statuses, mayRebalance)
@@ -78,6 +80,17 @@ func (m *monitor) sealSuspects(ctx context.Context, reasons map[cluster.JournalI
 		maps.DeleteFunc(reasons, func(id cluster.JournalID, _ string) bool { return statuses[id] == nil && detector.ReachesPeers(id) })
 	})
 	m.detector.sealFailed(ctx, reasons)
+}
+
+// sealBlocking quarantines no node, because a fault of its journal group or of one link is enough to make it block.
+func (m *monitor) sealBlocking(ctx context.Context, blocking []cluster.JournalID) {
+	if len(blocking) == 0 {
+		return
+	}
+	slog.Warn("sealing the journals that keep all nodes from confirming the object store", "journals", blocking)
+	ctx, cancel := m.scheduler.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	_, _ = m.store.Update(ctx, cluster.BeginSeal(blocking...)) // The next round repeats an update that fails.
 }
 
 // updateQuarantines prolongs those whose nodes fail their trials, and deletes those that have decayed.

@@ -42,6 +42,7 @@ func (inc *incarnation) getStatus() *pb.NodeStatus {
 		FlushTicket:           inc.flusher.GetTicket(),
 		FlushCount:            inc.committer.GetFlushCount(),
 		IsStoreThrottled:      inc.flushHealth.IsThrottled(),
+		PendingConfirmation:   inc.storeGate.DescribePending(),
 		ReplayedBytes:         inc.replayer.GetReplayedBytes(),
 	}
 	if duration, err := inc.flushHealth.GetFailure(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/storegate"
 )
 
@@ -56,13 +57,35 @@ func (inc *incarnation) confirmObjectStore() error {
 	if err := inc.writer.ConfirmOpen(inc.ctx); err != nil {
 		return nil // It fails only when the incarnation ends.
 	}
-	err := inc.storeGate.Confirm(inc.ctx, inc.flushHealth.RecordResult, inc.isAwaited)
+	var err error
+	for err == nil && inc.ctx.Err() == nil && !task.TryReceive(inc.storeGate.Confirmed()) {
+		err = inc.confirmUntilPeerSeal()
+	}
 	if !errors.Is(err, storegate.ErrIsolated) {
 		return err
 	}
 	slog.Error("giving up the journal, because only other nodes reach the object store", "journal", inc.journal.ID)
 	inc.stop()
 	return nil
+}
+
+// confirmUntilPeerSeal is storegate.Gate.Confirm, but returns nil at the seal of a
+// journal whose node does not answer. The next attempt must begin before that node has rejoined.
+func (inc *incarnation) confirmUntilPeerSeal() error {
+	ctx, cancel := context.WithCancel(inc.ctx)
+	defer cancel()
+	previous := inc.configStore.Snapshot()
+	inc.scheduler.Go(func() {
+		inc.configStore.Follow(ctx, func(state *cluster.State) {
+			for _, id := range inc.storeGate.DescribePending().GetSilentJournals() {
+				if previous.IsOpen(cluster.JournalID(id)) && !state.IsOpen(cluster.JournalID(id)) {
+					cancel()
+				}
+			}
+			previous = state
+		})
+	})
+	return inc.storeGate.Confirm(ctx, inc.flushHealth.RecordResult, inc.isAwaited)
 }
 
 // isAwaited reports whether ranges wait for the node's flushes, or other nodes for the confirmation of the oldest journal.

@@ -3,6 +3,7 @@
 package storegate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,9 @@ type Gate struct {
 	confirmed     chan struct{}
 	// hasPeerWritten is set by each request of another node, which has just stored its probe.
 	hasPeerWritten atomic.Bool
+	hasBegun       atomic.Bool
+	// lastError is that of the last attempt. It is nil before the first.
+	lastError atomic.Pointer[error]
 }
 
 // New returns a closed Gate.
@@ -80,6 +84,7 @@ func (g *Gate) RequireReadable(ctx context.Context) error {
 // Confirm returns nil when the gate opens or ctx ends. It passes its success and its persistent failures to recordResult.
 // It fails with storeidentity.ErrWrongStore, or with ErrIsolated while isAwaited reports that others wait for this node.
 func (g *Gate) Confirm(ctx context.Context, recordResult func(error), isAwaited func() bool) error {
+	g.hasBegun.Store(true)
 	timeout, delay := minConfirmationTimeout, minConfirmationDelay
 	for isolatedCount := 0; isolatedCount < maxIsolatedAttempts; {
 		attemptContext, cancel := g.scheduler.WithTimeout(ctx, timeout)
@@ -93,6 +98,10 @@ func (g *Gate) Confirm(ctx context.Context, recordResult func(error), isAwaited 
 		if errors.Is(err, storeidentity.ErrWrongStore) {
 			return err
 		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		g.lastError.Store(&err)
 		hasPeerWritten := g.hasPeerWritten.Swap(false)
 		if delay == maxConfirmationDelay { // Earlier failures are usual while several nodes start.
 			recordResult(fmt.Errorf("confirm the object store: %w", err))
@@ -107,6 +116,21 @@ func (g *Gate) Confirm(ctx context.Context, recordResult func(error), isAwaited 
 		delay = min(4*delay, maxConfirmationDelay)
 	}
 	return ErrIsolated
+}
+
+// DescribePending returns nil once the gate is open.
+func (g *Gate) DescribePending() *pb.PendingConfirmation {
+	if task.TryReceive(g.confirmed) {
+		return nil
+	}
+	err := *cmp.Or(g.lastError.Load(), new(error))
+	pending := &pb.PendingConfirmation{AwaitsGroup: !g.hasBegun.Load(), AwaitsPeers: errors.Is(err, storeidentity.ErrUnconfirmed)}
+	if silent, hasSilentPeers := errors.AsType[*storeidentity.SilentPeersError](err); hasSilentPeers {
+		for _, id := range silent.Journals {
+			pending.SilentJournals = append(pending.SilentJournals, uint64(id))
+		}
+	}
+	return pending
 }
 
 // Confirmed returns a channel that is closed when the gate opens.
