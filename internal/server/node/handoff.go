@@ -38,9 +38,9 @@ func (inc *incarnation) drain() {
 	ctx, cancel := inc.scheduler.WithTimeout(inc.ctx, drainTimeout)
 	defer cancel()
 	// No range can be assigned to the node after this, because that compares its journal's revision.
-	_, err := inc.configStore.Update(ctx, cluster.BeginDrain(inc.journal.ID))
+	state, err := inc.configStore.Update(ctx, cluster.BeginDrain(inc.journal.ID))
 	if err == nil {
-		_, err = inc.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
+		state, err = inc.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
 			isSuccessor := func(journal *cluster.Journal) bool { return !journal.Draining }
 			return !state.OwnsRanges(inc.journal.ID) || !slices.ContainsFunc(state.ListOpenJournals(), isSuccessor)
 		})
@@ -49,7 +49,8 @@ func (inc *incarnation) drain() {
 		slog.Warn("stopping without a complete drain", "error", err)
 		return
 	}
-	slog.Info("drained", "has_remaining_ranges", inc.configStore.Snapshot().OwnsRanges(inc.journal.ID))
+	owned := slices.DeleteFunc(slices.Clone(state.Ranges), func(r *cluster.Range) bool { return r.Owner != inc.journal.ID })
+	slog.Info("drained", "remaining_ranges", len(owned))
 }
 
 // trackDrainFlag retains the last drain flag of the journal until stop is called. It outlives the incarnation, because
