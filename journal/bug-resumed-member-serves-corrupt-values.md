@@ -15,4 +15,4 @@ A key that was once lost in a test is a separate matter, whose probable cause is
 
 **Cost.** One local read of all keys every 2 s on each coordinator. Earlier releases ignore the file, which stays valid or is skipped after they have run.
 
-**Test.** `TestDiskWithAnAlteredValueIsDamaged`.
+**Test.** `TestDiskWithAnAlteredValueIsDamaged`. `TestAlteredValueThatNoChecksumCoversYetIsDetected` is expected to fail.

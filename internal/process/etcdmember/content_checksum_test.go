@@ -2,6 +2,7 @@ package etcdmember
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -12,9 +13,11 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/phasordb/phasordb/internal/process/access"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
-func TestDiskWithAnAlteredValueIsDamaged(t *testing.T) {
+// makeAlteredDisk returns the data directory of a stopped member, in whose database one value has changed.
+func makeAlteredDisk(t *testing.T) string {
 	config := makeConfigs(t, "a")[0]
 	stop, err := Start(t.Context(), config, access.Policy{}, func(error) {})
 	require.NoError(t, err)
@@ -44,6 +47,22 @@ func TestDiskWithAnAlteredValueIsDamaged(t *testing.T) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte("original value"), []byte("original walue")), 0o600))
-	_, err = readDisk(config.DataDirectory)
+	return config.DataDirectory
+}
+
+func TestDiskWithAnAlteredValueIsDamaged(t *testing.T) {
+	t.Parallel()
+	_, err := readDisk(makeAlteredDisk(t))
 	require.ErrorContains(t, err, "checksum")
+}
+
+func TestAlteredValueThatNoChecksumCoversYetIsDetected(t *testing.T) {
+	t.Parallel()
+	directory := makeAlteredDisk(t)
+	require.NoError(t, os.Remove(getChecksumPath(directory)))
+	var checkError error
+	if !inspectDisk(directory).IsDamaged {
+		checkError = errors.New("the disk counts as intact")
+	}
+	expectedfailure.RequireFailure(t, checkError, "counts as intact")
 }
