@@ -152,7 +152,10 @@ func TestChangesNeedTheirScopesAndAreAuditedThroughARestore(t *testing.T) {
 	output, err := c.tryCommand("deleter", "delete", "pmu/v", "--start", "1700000000000", "--end", "now")
 	require.Error(t, err)
 	require.Contains(t, output, "cannot be checked without the scope read")
-	c.runCommand("deleter", "delete", "pmu/i", "--all")
+	output, err = c.tryCommand("deleter", "delete", "pmu/mistyped", "--all")
+	require.Error(t, err)
+	require.Contains(t, output, "--skip-stream-check")
+	c.runCommand("deleter", "delete", "pmu/i", "--all", "--skip-stream-check")
 	c.sendRequest("admin", "POST", url+"/v1/deletions/undo?stream=pmu/i", "", 200)
 	require.NoError(t, c.WipeAndRestoreConfigStore(t.Context()))
 

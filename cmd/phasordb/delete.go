@@ -18,7 +18,8 @@ type deleteCommand struct {
 	ID      []string `help:"Select a stream by its UUID. Repeatable."`
 	intervalFlags
 	timeUnitFlag
-	All bool `help:"Delete the streams themselves, with all points, names and tags."`
+	All             bool `help:"Delete the streams themselves, with all points, names and tags."`
+	SkipStreamCheck bool `help:"Without the scope read, delete although a mistyped name cannot be detected."`
 }
 
 func (c *deleteCommand) Run(ctx context.Context) error {
@@ -33,11 +34,11 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		return errors.New("name at least one stream")
 	}
 	return c.withClient(ctx, func(connection *client.Client) error {
-		if err := checkStreamsExist(ctx, connection, streams); err != nil {
-			return err
-		}
 		interval, err := c.parseInterval(ctx, connection, streams)
 		if err != nil {
+			return err
+		}
+		if err := c.checkStreamsExist(ctx, connection, streams); err != nil {
 			return err
 		}
 		writer := connection.NewWriter(client.WriterOptions{RetryTimeout: commandWriteTimeout})
@@ -60,11 +61,14 @@ func (c *deleteCommand) parseInterval(ctx context.Context, connection *client.Cl
 	return request.ParseDeletedInterval(ctx, streams)
 }
 
-// checkStreamsExist finds mistyped names. A deletion needs only the scope delete, so it accepts all without the scope read.
-func checkStreamsExist(ctx context.Context, connection *client.Client, streams []series.Stream) error {
+// checkStreamsExist finds mistyped names.
+func (c *deleteCommand) checkStreamsExist(ctx context.Context, connection *client.Client, streams []series.Stream) error {
 	stored, err := connection.Describe(ctx, series.ListIDs(streams))
 	if series.HasCode(err, series.CodeForbidden) {
-		return nil
+		if c.SkipStreamCheck {
+			return nil
+		}
+		return errors.New("the existence of the streams cannot be checked without the scope read; use a token that has it, or pass --skip-stream-check")
 	}
 	if index := slices.Index(stored, nil); index >= 0 {
 		return fmt.Errorf("delete from stream %q: it does not exist", streams[index].Name)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -38,7 +39,7 @@ type importCommand struct {
 	TimeColumn  string         `group:"Detected by default:" placeholder:"COLUMN" help:"The name of the time column, or its number from 1."`
 	TimeUnit    string         `group:"Detected by default:" enum:",ns,us,ms,s,m,h,d,ticks" default:"" placeholder:"UNIT" help:"The unit of numeric times: ns, us, ms, s, m, h, d, or ticks of .NET."`
 	DateOrder   string         `group:"Detected by default:" enum:",day-first,month-first,year-first" default:"" placeholder:"ORDER" help:"How to read 01/02/24: day-first, month-first or year-first."`
-	TimeZone    string         `group:"Detected by default:" placeholder:"ZONE" help:"The zone of dates without an offset, such as America/Los_Angeles or +08:00. It is UTC unless the header states one."`
+	TimeZone    string         `group:"Detected by default:" placeholder:"ZONE" help:"The zone of times, and of a --time-origin, without an offset, such as America/Los_Angeles or +08:00. It is UTC unless the header states one."`
 	Subsecond   string         `group:"Detected by default:" placeholder:"COLUMN=FIRST..LAST" help:"A column whose numbers divide each second, such as Sample=1..10."`
 	KeyColumn   []string       `group:"Detected by default:" xor:"layout" sep:"none" placeholder:"COLUMN" help:"A column that identifies the device or signal of each row. Repeatable."`
 	Wide        bool           `group:"Detected by default:" xor:"layout" help:"Detect no key column and no subsecond column: each column of numbers is one stream."`
@@ -48,7 +49,9 @@ type importCommand struct {
 	Encoding   string `placeholder:"NAME" help:"The encoding of a file without a byte order mark, such as windows-1252. The default is UTF-8."`
 	IDCode     uint16 `name:"id-code" placeholder:"NUMBER" help:"The IDCODE of the device to import from a C37.118 capture that has several."`
 
-	UseTimestamps bool `help:"Take the times of a COMTRADE record from its timestamps, and ignore its sample rates."`
+	UseTimestamps   bool `help:"Take the times of a COMTRADE record from its timestamps, and ignore its sample rates."`
+	IgnoreTimeCode  bool `help:"Apply --time-zone also to a COMTRADE record that states its UTC offset."`
+	SkipStreamCheck bool `help:"Without the scope read, store values whose unit or scale cannot be compared with those of existing streams."`
 }
 
 func (c *importCommand) parseOptions() (options tableimport.Options, err error) {
@@ -75,11 +78,12 @@ func (c *importCommand) parseOptions() (options tableimport.Options, err error) 
 		}
 	}
 	if c.TimeOrigin != "" {
-		origin, err := textformat.ParseTime(c.TimeOrigin, time.Now())
-		if err != nil {
+		if options.TimeOrigin, options.OriginHasZone, err = parseTimeOrigin(c.TimeOrigin); err != nil {
 			return options, fmt.Errorf("--time-origin: %w", err)
 		}
-		options.TimeOrigin = &origin
+	}
+	if c.IgnoreTimeCode && c.TimeZone == "" {
+		return options, errors.New("--ignore-time-code needs --time-zone")
 	}
 	if c.TimeZone != "" {
 		if options.Location, err = tableimport.LoadZone(c.TimeZone); err != nil {
@@ -90,6 +94,18 @@ func (c *importCommand) parseOptions() (options tableimport.Options, err error) 
 		options.Subsecond, err = tableimport.ParseSubsecond(c.Subsecond)
 	}
 	return options, err
+}
+
+func parseTimeOrigin(text string) (_ *int64, hasZone bool, _ error) {
+	var dates textformat.DateParser
+	if origin, err := dates.Parse(text); err == nil {
+		return &origin, dates.HasZone(), nil
+	}
+	origin, err := textformat.ParseTime(text, time.Now())
+	if err == nil && origin > 0 && origin < int64(textformat.Units["y"]) {
+		err = fmt.Errorf("%s is in 1970 as Unix nanoseconds; pass a date such as 2024-01-31", text)
+	}
+	return &origin, true, err
 }
 
 func (c *importCommand) Run(ctx context.Context) error {
@@ -143,7 +159,7 @@ func (c *importCommand) importFile(
 ) (summary importer.Summary, err error) {
 	file, err := importfile.Open(ctx, path, importfile.Options{
 		Table: options, Capture: acquisition.CaptureOptions{Prefix: c.Prefix, IDCode: c.IDCode}, Catalog: streamCatalog{connection},
-		UseTimestamps: c.UseTimestamps,
+		UseTimestamps: c.UseTimestamps, IgnoreTimeCode: c.IgnoreTimeCode,
 		StartProgress: func(size int64) io.WriteCloser { return newProgressBar(size, path) },
 	})
 	if err != nil {
@@ -156,25 +172,30 @@ func (c *importCommand) importFile(
 	writer := connection.NewWriter(client.WriterOptions{RetryTimeout: commandWriteTimeout})
 	defer writer.Close()
 	fileImport := importer.New(file, allPoints)
-	ids, err := fileImport.Store(ctx, writer, importer.Destination{Prefix: c.Prefix, Tags: tags, DescribeStreams: connection.Describe})
+	ids, err := fileImport.Store(ctx, writer, importer.Destination{
+		Prefix: c.Prefix, Tags: tags, DescribeStreams: connection.Describe, SkipStreamCheck: c.SkipStreamCheck,
+	})
 	if err != nil {
 		return summary, fmt.Errorf("%w\nEarlier rows may be stored; repeating the import is harmless", err)
 	}
 	return fileImport.Summarize(), tagExistingStreams(ctx, connection, ids, tags)
 }
 
-// checkFlags rejects the flags that would change the points or the streams of a table, but have no effect on format.
+// checkFlags rejects the flags that have no effect on format.
 func (c *importCommand) checkFlags(format importfile.Format) error {
 	isTable, isCapture := format == importfile.Table, format == importfile.Capture
 	for _, flag := range []struct {
 		name             string
 		isSet, hasEffect bool
 	}{
-		{"time-column", c.TimeColumn != "", isTable}, {"time-unit", c.TimeUnit != "", isTable},
+		{"time-column", c.TimeColumn != "", isTable}, {"time-unit", c.TimeUnit != "", !isCapture},
 		{"time-origin", c.TimeOrigin != "", isTable}, {"subsecond", c.Subsecond != "", isTable},
 		{"key-column", len(c.KeyColumn) > 0, isTable}, {"radix", len(c.Radix) > 0, isTable},
 		{"exclude", len(c.Exclude) > 0, !isCapture}, {"time-zone", c.TimeZone != "", !isCapture},
 		{"id-code", c.IDCode != 0, isCapture}, {"use-timestamps", c.UseTimestamps, format == importfile.COMTRADE},
+		{"ignore-time-code", c.IgnoreTimeCode, format == importfile.COMTRADE}, {"allow-short-rows", c.AllowShortRows, isTable},
+		{"separator", c.Separator != "", isTable}, {"decimal-mark", c.DecimalMark != "", isTable}, {"wide", c.Wide, isTable},
+		{"date-order", c.DateOrder != "", !isCapture}, {"encoding", c.Encoding != "", !isCapture},
 	} {
 		if flag.isSet && !flag.hasEffect {
 			return fmt.Errorf("--%s does not apply to %s", flag.name, format)

@@ -110,7 +110,11 @@ func (v *Vector) FormatCell(row int) string {
 	case Text:
 		return v.texts[row]
 	case Float:
-		return string(textformat.AppendFloat(buffer[:0], math.Float64frombits(v.words[row])))
+		value := math.Float64frombits(v.words[row])
+		if magnitude := math.Abs(value); magnitude > 1e-20 && magnitude < 1<<53 { // A time with an exponent counts as rounded.
+			return strconv.FormatFloat(value, 'f', -1, 64)
+		}
+		return string(textformat.AppendFloat(buffer[:0], value))
 	case Integer:
 		return strconv.FormatInt(int64(v.words[row]), 10)
 	case Unsigned, Boolean:

@@ -26,13 +26,14 @@ var (
 	datePattern = regexp.MustCompile(
 		`^(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/. ](\d\d?|\pL{3,9})[-/. ]\d{2,4}|\pL{3,9} \d\d?,? \d{4})($|[Tt ,])`)
 	unambiguousDateLayouts = []string{
-		"2006-1-2", "2006/1/2", "2006.1.2", "2.1.2006",
+		"2006-1-2", "2006/1/2", "2006.1.2",
 		"2 Jan 2006", "2-Jan-2006", "2 January 2006", "Jan 2, 2006", "Jan 2 2006", "January 2, 2006",
 		"2 Jan 06", "2-Jan-06",
 	}
 	orderedDateLayouts = map[DateOrder][]string{
-		DayFirst:   {"2/1/2006", "2-1-2006", "2/1/06", "2-1-06", "2.1.06"},
-		MonthFirst: {"1/2/2006", "1-2-2006", "1/2/06", "1-2-06", "1.2.06"},
+		"":         {"2.1.2006"},
+		DayFirst:   {"2/1/2006", "2-1-2006", "2/1/06", "2-1-06", "2.1.06", "2.1.2006"},
+		MonthFirst: {"1/2/2006", "1-2-2006", "1/2/06", "1-2-06", "1.2.06", "1.2.2006"},
 		YearFirst:  {"06/1/2", "06-1-2", "06.1.2"},
 	}
 	// time.Parse accepts a fraction after the seconds of any layout.
@@ -89,6 +90,18 @@ func (p *DateParser) ParseWithFraction(text string, fraction time.Duration) (int
 		return 0, fmt.Errorf("time %q is outside the years 1678 to 2261", text)
 	}
 	return parsed.UnixNano(), nil
+}
+
+// LocalizeTimestamp returns the Unix nanoseconds at which clocks in p.Location show the UTC date and time of wallClock.
+func (p *DateParser) LocalizeTimestamp(wallClock int64) (int64, error) {
+	if p.Location == nil || p.Location == time.UTC {
+		return wallClock, nil
+	}
+	instant, err := localizeTime(time.Unix(0, wallClock), p.Location)
+	if err != nil {
+		return 0, fmt.Errorf("time %s %w", time.Unix(0, wallClock).UTC().Format(time.DateTime), err)
+	}
+	return instant.UnixNano(), nil
 }
 
 // HasZone reports whether the last parsed text stated its UTC offset.

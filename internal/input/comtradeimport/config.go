@@ -24,6 +24,7 @@ var (
 	// A time code is the offset of the recorder's clock from UTC, such as -5h30.
 	timeCodePattern    = regexp.MustCompile(`(?i)^([-+]?\d\d?)(?:[h:](\d\d?)?)?t?$`)
 	nanosecondsPattern = regexp.MustCompile(`\.\d{7,}$`)
+	dottedDatePattern  = regexp.MustCompile(`\. *\d{4}$`)
 	// Some recorders pad the parts of a date or a time with spaces.
 	paddedSeparatorPattern = regexp.MustCompile(` *([/:.]) *`)
 )
@@ -39,7 +40,7 @@ type config struct {
 	sampleCount int64 // 0 if it is unknown.
 	// startTime and triggerTime are Unix nanoseconds. hasZone is set if their UTC offset is known.
 	startTime, triggerTime int64
-	hasZone                bool
+	hasZone, hasTimeCode   bool
 	dataFormat             dataFormat
 	tickNanoseconds        float64 // The unit of the timestamps.
 }
@@ -211,10 +212,8 @@ func (p *configParser) readSegments(result *config) {
 // readTimes reads the rest of the file, because the time zone of the dates follows them.
 func (p *configParser) readTimes(result *config, options Options) {
 	p.readLine("the date and the time of the first sample", 2)
-	start, baseUnit := *p, time.Microsecond
-	if nanosecondsPattern.MatchString(p.getField(1)) {
-		baseUnit = time.Nanosecond
-	}
+	start := *p
+	baseUnit := p.selectTimestampUnit(result, options)
 	p.readLine("the date and the time of the trigger", 2)
 	trigger := *p
 
@@ -227,15 +226,31 @@ func (p *configParser) readTimes(result *config, options Options) {
 	result.tickNanoseconds = cmp.Or(p.parseNumber(0, "the time multiplier", 1), 1) * float64(baseUnit)
 
 	dates := textformat.DateParser{Order: options.DateOrder, Location: options.Location}
-	if p.readOptionalLine(); dates.Location == nil {
+	p.readOptionalLine()
+	if result.hasTimeCode = timeCodePattern.MatchString(p.getField(0)); result.hasTimeCode && !options.IgnoreTimeCode || dates.Location == nil {
 		dates.Location = p.parseTimeCode()
 	}
-	if dates.Order == "" && result.revisionYear == 1991 {
+	if dates.Order == "" && result.revisionYear == 1991 && !dottedDatePattern.MatchString(start.getField(0)) {
 		dates.Order = textformat.MonthFirst
 	}
 	dates.Order, result.hasZone = cmp.Or(dates.Order, textformat.DayFirst), dates.Location != nil
 	result.startTime, result.triggerTime = start.parseDate(dates), trigger.parseDate(dates)
 	p.err = cmp.Or(start.err, trigger.err, p.err)
+}
+
+// selectTimestampUnit reads the line of the first sample. Its decimals select nanoseconds only since the revision of 2013.
+func (p *configParser) selectTimestampUnit(result *config, options Options) time.Duration {
+	switch {
+	case options.TimestampUnit != 0:
+		return options.TimestampUnit
+	case !nanosecondsPattern.MatchString(p.getField(1)):
+	case result.revisionYear >= 2013:
+		return time.Nanosecond
+	case len(result.segments) == 0 || options.UseTimestamps:
+		p.failf("the time %q has over 6 decimals in the revision of %v, so the timestamps can be microseconds or nanoseconds; "+
+			"pass --time-unit us or --time-unit ns", p.getField(1), result.revisionYear)
+	}
+	return time.Microsecond
 }
 
 // parseTimeCode returns nil if the current line states no UTC offset.

@@ -30,6 +30,10 @@ type Options struct {
 	SkipInvalid bool
 	// UseTimestamps ignores the sample rates.
 	UseTimestamps bool
+	// IgnoreTimeCode applies Location also to a record that states its UTC offset.
+	IgnoreTimeCode bool
+	// TimestampUnit is the unit to which the time multiplier applies.
+	TimestampUnit time.Duration
 }
 
 // Reader is the importer.Source of a record.
@@ -154,6 +158,9 @@ func (r *Reader) ListMessages() (messages importer.Messages) {
 	messages.AddNote("the trigger is at %s", textformat.AppendTime(nil, r.config.triggerTime))
 	if !r.config.hasZone {
 		messages.AddNote("the record states no time zone, so its times were read as UTC; --time-zone selects another")
+	}
+	if r.config.hasTimeCode && r.options.Location != nil && !r.options.IgnoreTimeCode {
+		messages.AddNote("the record states its UTC offset, so --time-zone does not apply without --ignore-time-code")
 	}
 	for _, run := range r.runs {
 		if run.Tags["side"] == "secondary" {

@@ -28,6 +28,8 @@ type Destination struct {
 	Tags map[string]string
 	// DescribeStreams has the contract of (*client.Client).Describe.
 	DescribeStreams func(context.Context, []series.StreamID) ([]*series.Stream, error)
+	// SkipStreamCheck accepts runs that state a scale even if DescribeStreams is forbidden.
+	SkipStreamCheck bool
 }
 
 // streamTable holds the streams of one file.
@@ -95,7 +97,11 @@ func (t *streamTable) addStreams(ctx context.Context, runs []Run) error {
 		t.ids = append(t.ids, t.byRunName[run.Name].ID)
 	}
 	stored, err := t.DescribeStreams(ctx, t.ids[firstIndex:])
-	if series.HasCode(err, series.CodeForbidden) { // The scope write suffices for an import.
+	if series.HasCode(err, series.CodeForbidden) {
+		if index := slices.IndexFunc(runs, t.statesScale); index >= 0 && !t.SkipStreamCheck {
+			return fmt.Errorf("the unit or scale of %q cannot be compared with that of an existing stream without the scope read; "+
+				"use a token that has it, or pass --skip-stream-check", t.Prefix+runs[index].Name)
+		}
 		stored = make([]*series.Stream, len(runs))
 	} else if err != nil {
 		return fmt.Errorf("read the tags of %d streams: %w", len(runs), err)
@@ -113,6 +119,11 @@ func (t *streamTable) addStreams(ctx context.Context, runs []Run) error {
 		}
 	}
 	return nil
+}
+
+// statesScale reports whether the file gives run one of scaleTagKeys that t.Tags does not override.
+func (t *streamTable) statesScale(run Run) bool {
+	return slices.ContainsFunc(scaleTagKeys, func(key string) bool { return t.byRunName[run.Name].Tags[key] != t.Tags[key] })
 }
 
 // checkScale returns an error if run and stored state different scales. A stream without the tag side is primary.

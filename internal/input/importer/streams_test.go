@@ -69,3 +69,17 @@ func TestAngleWithoutUnitGetsAWarningIfItCouldBeRadians(t *testing.T) {
 		require.Len(t, table.listWarnings(), test.expectedCount, "case %d", index)
 	}
 }
+
+func TestUnitThatCannotBeComparedIsRefused(t *testing.T) {
+	destination := Destination{DescribeStreams: func(context.Context, []series.StreamID) ([]*series.Stream, error) {
+		return nil, series.Errorf(series.CodeForbidden, "the token lacks the scope read")
+	}}
+	resolveRun := func(run Run) error {
+		_, err := newStreamTable(destination).resolveRuns(t.Context(), []Run{run})
+		return err
+	}
+	require.NoError(t, resolveRun(Run{Name: "a"}))
+	require.ErrorContains(t, resolveRun(Run{Name: "a", Unit: "kV"}), "--skip-stream-check")
+	destination.SkipStreamCheck = true
+	require.NoError(t, resolveRun(Run{Name: "a", Unit: "kV"}))
+}

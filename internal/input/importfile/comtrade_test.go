@@ -14,6 +14,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/input/tableimport"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 const (
@@ -55,7 +56,7 @@ func TestEveryFormOfARecordGivesTheSamePoints(t *testing.T) {
 			"a.dat", strings.Replace(asciiSamples, "99999", "", 1),
 		},
 		"nanosecond timestamps": {
-			"a.cfg", editConfig("1\n1000,3", "0\n0,3", ".000000", ".000000000", "ASCII\n1", "ASCII\n1000"), "a.dat", asciiSamples,
+			"a.cfg", editConfig("1999", "2013", "1\n1000,3", "0\n0,3", ".000000", ".000000000", "ASCII\n1", "ASCII\n1000"), "a.dat", asciiSamples,
 		},
 		"path of the data file":    {"a.dat", asciiSamples, "a.CFG", editConfig("\n", " \r\n", ",", ", ")},
 		"UTF-16":                   {"a.cfg", utf16Config, "a.DAT", "\ufeff" + asciiSamples},
@@ -166,4 +167,37 @@ func TestSkewBecomesATagAndAWarning(t *testing.T) {
 	result, err := importFiles(t, Options{}, "a.cff", combineRecord(editConfig("0.5,1,0", "0.5,1,800"), asciiSamples))
 	require.Contains(t, describeOutcome(result, err), recordPoints+"\n"+`channel "IA" has a skew of 800 µs (14.4° at 50 Hz)`)
 	require.Equal(t, "800", result.runs["north/relay/IA"].Tags["skew_us"])
+}
+
+func TestTimeZoneDoesNotReplaceATimeCode(t *testing.T) {
+	record := combineRecord(editConfig("1999", "2013")+"0,0\n0,0\n", asciiSamples)
+	for ignoreTimeCode, expected := range map[bool]int64{false: noon, true: noon - int64(time.Hour)} {
+		options := Options{Table: tableimport.Options{Location: time.FixedZone("", 3600)}, IgnoreTimeCode: ignoreTimeCode}
+		result, err := importFiles(t, options, "a.cff", record)
+		require.NoError(t, err)
+		require.Equal(t, expected, result.First)
+	}
+}
+
+func TestTimestampsOf1999NeedAUnitIfTheStartHasNanoseconds(t *testing.T) {
+	record := combineRecord(editConfig("1\n1000,3", "0\n0,3", ".000000", ".0000000"), asciiSamples)
+	_, err := importFiles(t, Options{}, "a.cff", record)
+	require.ErrorContains(t, err, "--time-unit us")
+	for _, unit := range []time.Duration{time.Microsecond, time.Nanosecond} {
+		result, err := importFiles(t, Options{Table: tableimport.Options{TimeUnit: unit}}, "a.cff", record)
+		require.NoError(t, err)
+		require.Equal(t, noon+2000*int64(unit), result.Last)
+	}
+}
+
+// A gap of 80 minutes gives the same file as one of 80 minutes less 2^32 microseconds.
+func TestGapBeyondThePeriodOfTimestampsIsRestored(t *testing.T) {
+	gap := 80 * time.Minute
+	samples := fmt.Sprintf("1,0,1,0\n2,%d,2,0\n", uint32(gap.Microseconds()))
+	result, err := importFiles(t, Options{}, "a.cff", combineRecord(editConfig("1\n1000,3", "0\n0,2"), samples))
+	require.NoError(t, err)
+	if actual := time.Duration(result.Last - result.First); actual != gap {
+		err = fmt.Errorf("the gap is %v, expected %v", actual, gap)
+	}
+	expectedfailure.RequireFailure(t, err, "the gap is 8m25")
 }

@@ -44,6 +44,8 @@ type Options struct {
 	Catalog acquisition.Catalog
 	// UseTimestamps ignores the sample rates of a COMTRADE record.
 	UseTimestamps bool
+	// IgnoreTimeCode applies Table.Location also to a COMTRADE record that states its UTC offset.
+	IgnoreTimeCode bool
 	// StartProgress, if not nil, returns a writer that receives the bytes as they are read. size is -1 if it is unknown.
 	StartProgress func(size int64) io.WriteCloser
 }
@@ -51,8 +53,9 @@ type Options struct {
 // File is an open file, or the two files of a COMTRADE record.
 type File struct {
 	importer.Source
-	Format  Format
-	closers []io.Closer
+	Format    Format
+	closers   []io.Closer
+	canReopen bool
 }
 
 // input is the content of a file.
@@ -63,7 +66,27 @@ type input struct {
 }
 
 // Open opens path, which is "-" for standard input. It can be either file of a COMTRADE record.
+// If later rows can disprove the layout of a regular file, Open reads all of them first.
 func Open(ctx context.Context, path string, options Options) (*File, error) {
+	file, err := openFile(ctx, path, options)
+	if err != nil {
+		return nil, err
+	}
+	table, isTable := file.Source.(*tableimport.Reader)
+	if !isTable || !table.HasUnconfirmedLayout() || !file.canReopen {
+		return file, nil
+	}
+	for err == nil {
+		_, err = table.Read()
+		err = cmp.Or(ctx.Err(), err)
+	}
+	if file.Close(); !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return openFile(ctx, path, options)
+}
+
+func openFile(ctx context.Context, path string, options Options) (*File, error) {
 	file := &File{}
 	var err error
 	if file.Source, err = file.openSource(ctx, FindMainPath(path), options); err != nil {
@@ -97,6 +120,7 @@ func (f *File) openSource(ctx context.Context, path string, options Options) (im
 	recordOptions := comtradeimport.Options{
 		Encoding: options.Table.Encoding, DateOrder: options.Table.DateOrder, Location: options.Table.Location,
 		Exclude: options.Table.Exclude, SkipInvalid: options.Table.SkipInvalid, UseTimestamps: options.UseTimestamps,
+		IgnoreTimeCode: options.IgnoreTimeCode, TimestampUnit: options.Table.TimeUnit,
 	}
 	switch table, err := openColumnar(head, content); {
 	case err != nil:
@@ -154,21 +178,21 @@ func readCSVUnits(metadataPath string) (map[string]string, error) {
 
 // openColumnar returns nil if the file that starts with head is neither Parquet nor Arrow.
 func openColumnar(head []byte, content input) (*columnar.Reader, error) {
-	var openFile func(*io.SectionReader) (*columnar.Reader, error)
+	var openTable func(*io.SectionReader) (*columnar.Reader, error)
 	switch {
 	case bytes.HasPrefix(head, []byte("\xff\xff\xff\xff")):
 		return columnar.OpenArrowStream(content)
 	case bytes.HasPrefix(head, []byte("ARROW1\x00")):
-		openFile = columnar.OpenArrowFile
+		openTable = columnar.OpenArrowFile
 	case bytes.HasPrefix(head, []byte("PAR1")) && bytes.Contains(head, []byte{0}): // PAR1 can also name a CSV column.
-		openFile = columnar.OpenParquet
+		openTable = columnar.OpenParquet
 	default:
 		return nil, nil
 	}
 	if content.section == nil {
 		return nil, errors.New("a Parquet or Arrow file has its index at its end, so it cannot be read from a pipe; pass its path")
 	}
-	return openFile(content.section)
+	return openTable(content.section)
 }
 
 func (f *File) openDataFile(configPath string, options Options) (input, error) {
@@ -188,7 +212,7 @@ func (f *File) openInput(path string, options Options) (content input, err error
 		f.closers = append(f.closers, source.file)
 	}
 	if info, err := source.file.Stat(); err == nil && info.Size() > 0 && info.Mode().IsRegular() {
-		size = info.Size()
+		size, f.canReopen = info.Size(), path != "-"
 		content.section = io.NewSectionReader(source, 0, size)
 	}
 	if options.StartProgress != nil {

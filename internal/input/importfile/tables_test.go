@@ -1,6 +1,7 @@
 package importfile
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -175,4 +176,30 @@ func TestConcatenatedArrowStreamsAreReadOrRefused(t *testing.T) {
 		_, err = importFiles(t, Options{}, "file", first+suffix)
 		require.ErrorContains(t, err, "after the end of an Arrow stream")
 	}
+}
+
+func TestExactFloatTimesOfParquetAreRead(t *testing.T) {
+	type reading struct{ Time, Status float64 }
+	var absolute, relative strings.Builder
+	require.NoError(t, parquet.Write(&absolute, []reading{{float64(noon/1000 + 1), 8}}))
+	require.NoError(t, parquet.Write(&relative, []reading{{5e-7, 8}}))
+	require.Equal(t, "Status 0.001:8\n", describeOutcome(importFiles(t, Options{}, "file", absolute.String())))
+	options := Options{Table: tableimport.Options{TimeUnit: time.Second, TimeOrigin: new(noon)}}
+	require.Equal(t, "Status 0.0005:8\n", describeOutcome(importFiles(t, options, "file", relative.String())))
+	for _, options := range []tableimport.Options{{Separator: ';'}, {Radixes: map[string]int{"Status": 16}}} {
+		_, err := importFiles(t, Options{Table: options}, "file", absolute.String())
+		require.ErrorContains(t, err, "not apply")
+	}
+}
+
+func TestFileWithALateSecondDeviceYieldsNoRow(t *testing.T) {
+	var text strings.Builder
+	text.WriteString("t,DeviceID,f\n")
+	for index := range int64(4000) {
+		device := map[bool]int{false: 4, true: 5}[index == 3000]
+		fmt.Fprintf(&text, "%d,%d,0.5%s\n", noon+index, device, strings.Repeat(" ", 2000))
+	}
+	result, err := importFiles(t, Options{}, "file", text.String())
+	require.ErrorContains(t, err, `column "DeviceID" changes`)
+	require.Empty(t, result.runs)
 }

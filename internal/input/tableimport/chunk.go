@@ -2,6 +2,7 @@ package tableimport
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,8 +16,9 @@ import (
 // streamRun is the points of one stream in a chunk. Its Name is that of the stream, without the prefix.
 type streamRun struct {
 	Column
-	key    string
-	points series.Points
+	key     string
+	rowUnit string // From the column of units. It overrides Column.Unit.
+	points  series.Points
 }
 
 func (r *streamRun) appendPoint(timestamp int64, value float64) {
@@ -61,7 +63,7 @@ func (c *chunk) parse(appendRows func(*chunk) error) {
 	c.err = appendRows(c)
 	for _, run := range c.runs {
 		c.batch.Runs = append(c.batch.Runs, importer.Run{
-			Name: run.Name, Unit: run.Unit, Kind: run.kind, Key: run.key, Points: run.points,
+			Name: run.Name, Unit: cmp.Or(run.rowUnit, run.Unit), Kind: run.kind, Key: run.key, Points: run.points,
 		})
 	}
 }
@@ -143,6 +145,11 @@ func (c *chunk) handleInvalidRow(row row, cause error) error {
 	case sample.resemblesHeader(row): // Skipping it would store the next rows in the wrong streams.
 		return fmt.Errorf("line %d: this header differs from that on line %d; import each part as a separate file",
 			row.line, sample.header.line)
+	case c.parsers[0].usesFileZone && !isTimeLike(row.cell(sample.timeIndex)) && mentionsZone(row.joinCells()):
+		return fmt.Errorf("line %d: %.64q may change the time zone; import each part as a separate file, or pass --time-zone",
+			row.line, row.joinCells())
+	case sample.isComment(row):
+		return nil
 	default:
 		return c.rejectOrSkip(fmt.Errorf("line %d: %w", row.line, cause))
 	}
@@ -182,7 +189,7 @@ func (c *chunk) findOrAddKey(row row) int {
 func appendEmptyRun(runs []streamRun, key string, column Column) []streamRun {
 	runs = slices.Grow(runs, 1)[:len(runs)+1]
 	run := &runs[len(runs)-1]
-	run.Column, run.key = column, key
+	run.Column, run.key, run.rowUnit = column, key, ""
 	run.points.Times, run.points.Values = run.points.Times[:0], run.points.Values[:0]
 	return runs
 }
@@ -190,6 +197,11 @@ func appendEmptyRun(runs []streamRun, key string, column Column) []streamRun {
 func (c *chunk) appendValues(row row, runs []streamRun) error {
 	for index := range runs {
 		run := &runs[index]
+		if run.hasUnitColumn {
+			if err := run.applyUnit(row.cell(c.layout.unitIndex)); err != nil {
+				return fmt.Errorf("line %d: %w", row.line, err)
+			}
+		}
 		if run.isNumeric {
 			if value, isPresent := c.cells.Columns[run.index].GetNumber(row.line - c.lineOffset - 1); isPresent {
 				run.appendPoint(c.times[run.parserIndex], value)

@@ -32,13 +32,16 @@ func NewColumnarReader(table *columnar.Reader, options Options) (*Reader, error)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	reader, err := newReader(survey{head: formatSample(table.Fields, first, tail), separator: ','}, options)
+	reader, err := newReader(survey{head: formatSample(table.Fields, first, tail), separator: ',', fields: table.Fields}, options)
 	unsupported := describeUnsupportedFields(table.Fields)
 	if err != nil {
 		return nil, errors.New(strings.Join(append([]string{err.Error()}, unsupported...), "\n"))
 	}
 	reader.warnings = unsupported
 	reader.layout.applyFields(table.Fields)
+	if err := reader.layout.checkColumnarOptions(options); err != nil {
+		return nil, err
+	}
 	lineCount := 1
 	reader.loadChunk = func(next *chunk) (err error) {
 		if lineCount == 1 {
@@ -92,12 +95,26 @@ func (l *layout) applyFields(fields []columnar.Field) {
 	}
 	for offset := range l.values {
 		column := &l.values[offset]
-		column.isNumeric = fields[column.index].Kind.IsNumeric()
 		if fields[column.index].Kind == columnar.Boolean {
 			column.kind = importer.KindBoolean
 		}
 		column.Unit = cmp.Or(fields[column.index].Unit, column.Unit)
 	}
+}
+
+// checkColumnarOptions rejects the options that apply only to text.
+func (l *layout) checkColumnarOptions(options Options) error {
+	if options.Separator != 0 || options.Encoding != "" || options.AllowShortRows {
+		return errors.New("--separator, --encoding and --allow-short-rows do not apply to a Parquet or Arrow table")
+	}
+	for _, column := range l.values {
+		for name, radix := range options.Radixes {
+			if radix == 16 && column.isNumeric && (name == column.Name || column.isGeneric && !l.hasValueColumn(name)) {
+				return fmt.Errorf("--radix %q does not apply to column %q, whose type is numeric", name+"=16", column.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // listTextIndexes returns the indexes of the columns whose cells are needed as text.

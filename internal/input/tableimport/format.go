@@ -13,6 +13,7 @@ var formatsByMagicNumber = map[string]string{
 	"PK\x03\x04":       "a workbook or a ZIP archive",
 	"\xd0\xcf\x11\xe0": "a workbook",
 	"\x1f\x8b":         "a gzip archive",
+	`{"`:               "JSON",
 	"FEA1\x00":         "in version 1 of the Feather format",
 }
 

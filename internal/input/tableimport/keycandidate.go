@@ -2,6 +2,7 @@ package tableimport
 
 import (
 	"regexp"
+	"strings"
 
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 )
@@ -10,6 +11,7 @@ const (
 	deviceNames = `device|pmu|fdr|ied|(?:sub)?station|site|terminal`
 	sourceNames = deviceNames + `|dev|term|relay|meter|sensor|asset|` +
 		`signal|tag|(?:data)?point|channel|measurement|metric|variable|parameter|stream|series`
+	locationNames      = `bus|node|feeder|bay|line|circuit|unit|location|rtu|slave`
 	identifierSuffixes = `id|idcode|guid|uuid|identifier|key|code|no|nr|num|number`
 )
 
@@ -23,11 +25,16 @@ var (
 		`^(?:(?:` + sourceNames + `|unit|historian)(?:` + identifierSuffixes + `)|id|idcode|key|` + deviceNames + `)$`)
 	possibleIDPattern = regexp.MustCompile(
 		`(?:` + identifierSuffixes + `|` + sourceNames + `|unit|source|node|bus|feeder|phase|serial|address)$`)
+	locationNamePattern   = regexp.MustCompile(`^(?:` + locationNames + `)(?:name|` + identifierSuffixes + `)?$`)
 	annotationNamePattern = regexp.MustCompile(
 		`note|comment|remark|message|(?:state|event|alarm|valid|(?:time|clock|sync)source|(?:error|fault)code)$`)
 	timePartNamePattern = regexp.MustCompile(`^(?:hour|minute|sec(?:ond)?)s?$`)
 	unitNamePattern     = regexp.MustCompile(`^(?:(?:eng(?:ineering)?)?units?|uom)$`)
 )
+
+// identifierWordPattern matches the last word of a name such as "BusID" or "Modbus address".
+var identifierWordPattern = regexp.MustCompile(`(?:^|\PL)(?i:id|idcode|identifier|address|addr|serial)$|\p{Ll}(?:I[Dd]|Addr(?:ess)?)$|` +
+	`(?i:serial[ _]?(?:no\.?|number))$`)
 
 // stateCellPattern matches the cells of a column that describes a state.
 var stateCellPattern = regexp.MustCompile(`(?i)^(?:ok|good|fair|poor|bad|weak|strong|high|low|up|down|yes|no|` +
@@ -161,6 +168,18 @@ func (c keyCandidate) isUnambiguousKey() bool {
 func (c keyCandidate) alternatesSources(rowCount int) bool {
 	isAlternating := c.isText && !c.isState && !c.isInBlocks && c.distinctCount > 1 && 2*c.distinctCount <= rowCount
 	return isAlternating && !c.isAnnotation() && (c.isBesideValue || possibleIDPattern.MatchString(c.normalizedName))
+}
+
+// hasIdentifierName reports whether the name is that of a device's address or location. A name with a slash is that of a stream.
+func (c keyCandidate) hasIdentifierName() bool {
+	return (identifierWordPattern.MatchString(c.Name) || locationNamePattern.MatchString(c.normalizedName)) &&
+		!strings.Contains(c.Name, "/") && !c.isAnnotation() && !c.isState
+}
+
+// mayIdentifyDistinctTimes reports whether the column can distinguish devices whose rows have different times.
+func (c keyCandidate) mayIdentifyDistinctTimes(rowCount int) bool {
+	isAlternating := c.isCyclic && possibleIDPattern.MatchString(c.normalizedName) && !c.isAnnotation() && !c.isState
+	return c.distinctCount > 1 && 2*c.distinctCount <= rowCount && !c.isTimePart() && (c.hasIdentifierName() || isAlternating)
 }
 
 func (c keyCandidate) isAnnotation() bool {

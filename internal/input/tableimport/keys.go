@@ -179,6 +179,13 @@ func checkUndecidedColumns(candidates []keyCandidate, keys []Column, rows []time
 				candidate.Name, candidate.Name+"=FIRST..LAST", adviseOnKey(keys, candidate.Name))
 		}
 	}
+	for _, candidate := range candidates {
+		isUnit := candidate.isText && unitNamePattern.MatchString(candidate.normalizedName)
+		if !isUnit && candidate.mayIdentifyDistinctTimes(len(rows)) &&
+			countConflicts(rows, append(slices.Clip(keys), candidate.Column)).keyCount > remaining.keyCount {
+			return fmt.Errorf("column %q can describe one device or distinguish several; %s", candidate.Name, adviseOnKey(keys, candidate.Name))
+		}
+	}
 	return nil
 }
 
@@ -238,13 +245,7 @@ func (l *layout) isKey(column Column) bool {
 	return slices.ContainsFunc(l.keys, func(key Column) bool { return key.index == column.index })
 }
 
-// removeKeyColumns also removes the column with the unit of each signal.
 func (l *layout) removeKeyColumns() {
 	l.values = slices.DeleteFunc(l.values, l.isKey)
 	l.texts = slices.DeleteFunc(l.texts, l.isKey)
-	offset := slices.IndexFunc(l.texts, func(column Column) bool { return unitNamePattern.MatchString(normalizeName(column.Name)) })
-	if offset >= 0 && len(l.keys) > 0 && l.hasGenericColumn() {
-		l.unitIndex = l.texts[offset].index
-		l.texts = slices.Delete(l.texts, offset, offset+1)
-	}
 }

@@ -153,3 +153,12 @@ func TestMoreSignalsThanSampleRowsAreRead(t *testing.T) {
 		t.Errorf("actual %+v, %v, expected 2 points in each of %d streams", summary, err, signalCount)
 	}
 }
+
+func TestPossibleKeyOfRowsWithDistinctTimesIsAnError(t *testing.T) {
+	for _, name := range []string{"BusID", "Address", "Bus", "Feeder No", "transformer_id"} {
+		for _, rows := range []string{"|@0,101,1.5|@0.1,205,2.5|@1,101,3.5|@1.1,205,4.5", "|@0,101,1.5|@1,101,2.5|@2,205,3.5|@3,205,4.5"} {
+			checkError(t, "t,"+name+",f"+rows, Options{}, fmt.Sprintf("--key-column %q, and otherwise --wide", name))
+		}
+	}
+	checkPoints(t, "t,Grid,f|@0,1,5|@1,1,6|@2,2,7|@3,2,8", Options{}, "Grid 0:1 1000:1 2000:2 3000:2 f 0:5 1000:6 2000:7 3000:8")
+}

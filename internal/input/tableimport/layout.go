@@ -15,7 +15,6 @@ import (
 )
 
 var (
-	unitPattern        = regexp.MustCompile(`\[([^\[\]]+)\]$|\(([^()]+)\)$`)
 	genericNamePattern = regexp.MustCompile(`(?i)^_?(?:value|val|reading) *(?:[(\[].*[)\]])?$`)
 	// A column of cells such as "1.5 V" or "(1.5)" is an error, and not text to ignore.
 	decoratedNumberPattern = regexp.MustCompile(`^[-+(]?\d+([.,]\d+\D{1,6}|[ %°)]\D{0,5})$`)
@@ -24,15 +23,16 @@ var (
 // Column is a column of a file.
 type Column struct {
 	Name string
-	// Unit is from the metadata of the file, or else the text in brackets at the end of Name.
+	// Unit is from the metadata of the file, or else from a row below the header, or else from brackets in Name.
 	Unit string
 
-	index       int
-	parserIndex int    // The element of layout.times that gives the times of the values.
-	radix       int    // 10, 16, ambiguousRadix or presumedDecimal.
-	isGeneric   bool   // The name is one such as "Value", which adds nothing to a key.
-	isNumeric   bool   // The cells are numbers in a columnar file, and need no parsing.
-	kind        string // As in importer.Run.
+	index         int
+	parserIndex   int    // The element of layout.times that gives the times of the values.
+	radix         int    // 10, 16, ambiguousRadix or presumedDecimal.
+	isGeneric     bool   // The name is one such as "Value", which adds nothing to a key.
+	isNumeric     bool   // The cells are numbers in a columnar file, and need no parsing.
+	hasUnitColumn bool   // The column at layout.unitIndex gives the unit of each cell.
+	kind          string // As in importer.Run.
 }
 
 // layout is the structure of a file.
@@ -79,6 +79,10 @@ func detectLayout(survey survey, options Options) (*layout, error) {
 	}
 	if err := result.checkColumns(options); err != nil {
 		return nil, err
+	}
+	result.selectUnitColumn()
+	for offset, column := range result.values {
+		result.values[offset].isNumeric = survey.fields != nil && survey.fields[column.index].Kind.IsNumeric()
 	}
 	if !options.AllowShortRows {
 		result.cellWidths = result.sample.measureCellWidths()
@@ -129,7 +133,7 @@ func (l *layout) classifyColumns(options Options) error {
 		if err := importer.CheckEncoding([]byte(column.Name)); err != nil {
 			return fmt.Errorf("line %d: %w", header.line, err)
 		}
-		column.Unit = cmp.Or(options.Units[header.cell(index)], findUnit(column.Name))
+		column.Unit = cmp.Or(options.Units[header.cell(index)], l.sample.findUnitBelowHeader(index), findUnit(column.Name))
 		column.kind = detectKind(column, data...)
 		column.isGeneric = genericNamePattern.MatchString(column.Name) && !l.hasGenericColumn()
 		indexes[column.Name] = index
@@ -193,9 +197,6 @@ func (l *layout) describeStream(column Column, key string, row row) Column {
 	stream.Name = cleanName(key)
 	if column.isGeneric {
 		stream.Unit = cmp.Or(findUnit(stream.Name), column.Unit)
-		if l.unitIndex >= 0 && !isMissing(row.cell(l.unitIndex)) {
-			stream.Unit = row.cell(l.unitIndex)
-		}
 		if column.radix == 10 && l.radixes[column.Name] == 0 && wordNamePattern.MatchString(key) {
 			stream.radix = presumedDecimal
 		}
@@ -207,17 +208,6 @@ func (l *layout) describeStream(column Column, key string, row row) Column {
 		stream.kind = detectKind(stream, row)
 	}
 	return stream
-}
-
-// findUnit returns the text in brackets at the end of name, or "".
-func findUnit(name string) string {
-	if !strings.ContainsAny(name, ")]") {
-		return ""
-	}
-	if match := unitPattern.FindStringSubmatch(name); match != nil && match[1] != "-" {
-		return match[1] + match[2]
-	}
-	return ""
 }
 
 // cleanName converts a cell to a part of a stream name.

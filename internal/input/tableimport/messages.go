@@ -2,7 +2,6 @@ package tableimport
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/input/importer"
@@ -10,13 +9,7 @@ import (
 
 // ListMessages implements importer.Source.
 func (r *Reader) ListMessages() importer.Messages {
-	messages := importer.Messages{Notes: r.layout.listNotes(), Warnings: slices.Concat(r.layout.listWarnings(), r.warnings)}
-	for _, name := range slices.Sorted(maps.Keys(r.unusedRadixes)) {
-		if !r.layout.hasValueColumn(name) {
-			messages.AddWarning("--radix %q matches no column and no signal", name)
-		}
-	}
-	return messages
+	return importer.Messages{Notes: r.layout.listNotes(), Warnings: slices.Concat(r.layout.listWarnings(), r.warnings)}
 }
 
 func (l *layout) listNotes() (notes []string) {

@@ -1,6 +1,7 @@
 package tableimport
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -23,6 +24,8 @@ const (
 	// The Unix epoch in ticks, and in the seconds since 1904 of LabVIEW.
 	unixEpochTicks       = 621355968000000000
 	unixEpochSeconds1904 = 2082844800
+	// gpsEpochSeconds is the Unix time of 1980-01-06.
+	gpsEpochSeconds = 315964800
 )
 
 var (
@@ -85,6 +88,7 @@ func (p *timeParser) detectScale(name string, first row, options Options) error 
 	var headerUnit time.Duration
 	if match := timeNamePattern.FindStringSubmatch(name); match != nil {
 		headerUnit = textformat.Units[strings.ToLower(match[1]+match[2])]
+		headerUnit = cmp.Or(headerUnit, findFractionUnit(match[1]))
 	}
 	if options.TimeOrigin != nil {
 		p.origin = *options.TimeOrigin
@@ -101,7 +105,15 @@ func (p *timeParser) detectScale(name string, first row, options Options) error 
 		p.unit = Tick
 	default:
 		p.unit = detectEpochUnit(cell, 0)
+		if headerUnit != 0 && p.unit != 0 && p.unit != headerUnit {
+			return fmt.Errorf("line %d: %q is not a Unix time in the unit of column %q; pass --time-origin, or --time-unit",
+				first.line, cell, name)
+		}
 		seconds := approximateSeconds(cell, p.unit)
+		if p.unit != 0 && strings.Contains(strings.ToLower(name), "gps") && !importer.IsFuture(time.Unix(int64(seconds)+gpsEpochSeconds, 0)) {
+			return fmt.Errorf("line %d: %q in column %q can count from 1970 or from 1980; pass --time-origin with 1970-01-01, "+
+				"or with 1980-01-05T23:59:42Z for GPS time with 18 leap seconds", first.line, cell, name)
+		}
 		if instant := time.Unix(int64(seconds), 0).UTC(); importer.IsFuture(instant) && isPlausible(seconds-unixEpochSeconds1904) {
 			return fmt.Errorf("line %d: as a Unix time, %q is in the future, on %s; pass --time-origin with 1904-01-01 "+
 				"(LabVIEW), 1900-01-01 (NTP) or 1970-01-01", first.line, cell, instant.Format(time.DateOnly))

@@ -2,6 +2,7 @@ package tableimport
 
 import (
 	"fmt"
+	"math/bits"
 	"regexp"
 	"strconv"
 	"strings"
@@ -12,7 +13,7 @@ const (
 	// cells are accepted only while both give the same value.
 	ambiguousRadix = -1
 	// presumedDecimal marks a column of status words whose sample is decimal. Its
-	// cells are accepted unless they have a form such as 0800 or 21e0.
+	// cells are accepted unless they have a form such as 0800, 8000 or 21e0.
 	presumedDecimal = -2
 )
 
@@ -66,9 +67,15 @@ func parseHexadecimal(cell string) (float64, bool) {
 	return float64(word), err == nil
 }
 
-// resemblesHexadecimal reports whether a decimal number has a leading zero or the letter E.
+// resemblesHexadecimal reports whether a decimal number has a leading zero or the letter E, or is a whole word
+// that sets fewer flags in hexadecimal, as 8000 does and 2048 does not.
 func resemblesHexadecimal(cell string) bool {
-	return len(cell) > 1 && (cell[0] == '0' || strings.ContainsAny(cell, "eE")) && digitsPattern.MatchString(cell)
+	if len(cell) < 2 || !digitsPattern.MatchString(cell) {
+		return false
+	}
+	decimal, _ := strconv.ParseUint(cell, 10, 64)
+	word, _ := strconv.ParseUint(cell, 16, 64)
+	return cell[0] == '0' || strings.ContainsAny(cell, "eE") || wordPattern.MatchString(cell) && bits.OnesCount64(word) < bits.OnesCount64(decimal)
 }
 
 // parseCell is parseValue in the radix of the column. It returns an error if the value depends on an unknown radix.

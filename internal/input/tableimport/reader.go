@@ -6,6 +6,7 @@ package tableimport
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"runtime"
@@ -28,8 +29,10 @@ type Options struct {
 	// is 1970-01-01, or 0001-01-01 for the unit Tick.
 	TimeUnit   time.Duration
 	TimeOrigin *int64
-	Subsecond  *Subsecond
-	// DateOrder and Location apply to dates.
+	// OriginHasZone is set if TimeOrigin is an instant, and not a date and time to which a time zone applies.
+	OriginHasZone bool
+	Subsecond     *Subsecond
+	// DateOrder applies to dates, and Location to all times without a UTC offset.
 	DateOrder textformat.DateOrder
 	Location  *time.Location
 	Exclude   []string // Names of columns to ignore.
@@ -65,6 +68,7 @@ type Reader struct {
 	unusedRadixes map[string]int // The elements of Options.Radixes that have named no stream.
 	warnings      []string
 	keyRates      map[string]*keyRate
+	rowUnits      map[string]string // By stream name.
 }
 
 // NewCSVReader detects the layout of input.
@@ -90,7 +94,10 @@ func newReader(survey survey, options Options) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{layout: layout, options: options, unusedRadixes: maps.Clone(options.Radixes), keyRates: map[string]*keyRate{}}, nil
+	return &Reader{
+		layout: layout, options: options, unusedRadixes: maps.Clone(options.Radixes),
+		keyRates: map[string]*keyRate{}, rowUnits: map[string]string{},
+	}, nil
 }
 
 // Read implements importer.Source. A blank cell yields no point.
@@ -112,14 +119,25 @@ func (r *Reader) Read() (importer.Batch, error) {
 	if err := cmp.Or(boundaryError, next.err); err != nil {
 		return importer.Batch{}, err
 	}
-	if err := r.checkSampleRates(next.secondEnds); err != nil {
+	if err := cmp.Or(r.checkSampleRates(next.secondEnds), r.checkUnits(next.runs)); err != nil {
 		return importer.Batch{}, err
 	}
 	r.warnings = append(r.warnings, next.warnings...)
 	for _, run := range next.batch.Runs {
 		delete(r.unusedRadixes, run.Name)
 	}
+	for name := range r.unusedRadixes {
+		if r.isExhausted() && !r.layout.hasValueColumn(name) {
+			return importer.Batch{}, fmt.Errorf("--radix %q matches no column and no signal", name)
+		}
+	}
 	return next.batch, nil
+}
+
+// HasUnconfirmedLayout reports whether an error of Read can mean that earlier rows have wrong streams, times or values.
+func (r *Reader) HasUnconfirmedLayout() bool {
+	subsecond := r.layout.times[0].subsecond
+	return r.layout.guard != nil || subsecond != nil && subsecond.isRateDetected || len(r.layout.keys) > 0 && len(r.options.Radixes) > 0
 }
 
 // isExhausted reports whether no chunk follows the current one.

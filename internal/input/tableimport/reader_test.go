@@ -182,6 +182,8 @@ func TestStatusWordsAreReadInTheirRadixOrRefused(t *testing.T) {
 		{"North Status", "0", "21e0", 0, "500:0 1000:8672"},
 		{"STAT", "00E1", "1E00", 0, "500:225 1000:7680"},
 		{"Status", "0", "0800", 0, "--radix"},
+		{"Status", "0", "8000", 0, "--radix"},
+		{"PMU1/STAT", "2000", "2000", 0, "--radix"},
 		{"Flags", "12", "1e0", 0, "--radix"},
 		{"Power quality", "0.5", "1e-3", 0, "500:0.5 1000:0.001"},
 		{"Voltage", "0", "21e3", 0, "500:0 1000:21000"},

@@ -77,3 +77,10 @@ func TestSampleNumbersOfALowerRateAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestCommentWithSeparatorsIsIgnored(t *testing.T) {
+	checkPoints(t, "t,a|@0,1|# restarted, by hand, at 3|#datatype,long|@1,2", Options{}, "a 0:1 1000:2")
+	for _, cell := range []string{"#REF!", "#N/A", "########"} {
+		checkError(t, "t,a|@0,1|"+cell+",2", Options{}, "line 3")
+	}
+}

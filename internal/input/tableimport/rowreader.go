@@ -40,7 +40,8 @@ func (r *rowReader) read() (row, error) {
 		if len(r.rowText) > maxRowBytes {
 			return row{}, fmt.Errorf("line %d is longer than %d bytes, or has an unclosed quote", next.line, maxRowBytes)
 		}
-		if !next.isPlainComment() && slices.ContainsFunc(next.cells, isNonBlank) {
+		isIgnored := next.isPlainComment() && !mentionsZone(next.cell(0))
+		if !isIgnored && slices.ContainsFunc(next.cells, isNonBlank) {
 			return next, nil
 		}
 	}

@@ -44,6 +44,8 @@ func (r row) cell(index int) string {
 	return ""
 }
 
+func (r row) joinCells() string { return strings.TrimSpace(strings.Join(r.cells, " ")) }
+
 // timedRow is a data row with its time.
 type timedRow struct {
 	row

@@ -2,11 +2,14 @@ package tableimport
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 )
+
+var spreadsheetErrorPattern = regexp.MustCompile(`^#(?:#{2,}|N/?[AVD]|[\p{Lu}/0¡¿]+[!?])$`)
 
 // sample holds the first rows of a file.
 type sample struct {
@@ -17,6 +20,7 @@ type sample struct {
 	preambleTexts map[string]bool // The results of joinLabels.
 	headerLabels  map[string]bool
 	timeLabel     string
+	timeIndex     int
 }
 
 func newSample(rows []row, timeIndex int) (sample, error) {
@@ -25,7 +29,7 @@ func newSample(rows []row, timeIndex int) (sample, error) {
 		return sample{}, err
 	}
 	result := sample{
-		preamble: rows[:len(rows)-len(data)], header: header, data: data[:1:1],
+		preamble: rows[:len(rows)-len(data)], header: header, data: data[:1:1], timeIndex: timeIndex,
 		preambleTexts: map[string]bool{}, headerLabels: map[string]bool{}, timeLabel: trimLabel(header.cell(timeIndex)),
 	}
 	for _, row := range result.preamble {
@@ -37,7 +41,7 @@ func newSample(rows []row, timeIndex int) (sample, error) {
 		}
 	}
 	for _, row := range data[1:] {
-		if !result.repeatsPreamble(row) {
+		if !result.repeatsPreamble(row) && !result.isComment(row) {
 			result.data = append(result.data, row)
 		}
 	}
@@ -58,6 +62,12 @@ func joinLabels(row row) string {
 
 // repeatsPreamble reports whether row equals the header or one of the rows around it.
 func (s sample) repeatsPreamble(row row) bool { return s.preambleTexts[joinLabels(row)] }
+
+// isComment reports whether row starts with "#", which the data rows do not, and has no time.
+func (s sample) isComment(row row) bool {
+	return strings.HasPrefix(row.cell(0), "#") && !strings.HasPrefix(s.data[0].cell(0), "#") &&
+		!isTimeLike(row.cell(s.timeIndex)) && !spreadsheetErrorPattern.MatchString(row.cell(0))
+}
 
 // resemblesHeader reports whether row has the name of the time column, or at least half of the names of the header.
 func (s sample) resemblesHeader(row row) bool {
@@ -131,7 +141,7 @@ func splitHeader(rows []row, timeIndex int) (header row, data []row, err error) 
 		if timeNamePattern.MatchString(row.cell(timeIndex)) {
 			score += len(row.cells)
 		}
-		if score > bestScore {
+		if score > bestScore && !row.isPlainComment() {
 			headerIndex, bestScore = index, score
 		}
 	}

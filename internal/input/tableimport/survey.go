@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io"
 	"slices"
+
+	"github.com/phasordb/phasordb/internal/formats/columnar"
 )
 
 // A survey reads the start of a file and evenly spaced probes of the rest, because the
@@ -19,6 +21,7 @@ type survey struct {
 	head      []byte // The decoded start of the file.
 	file      *io.SectionReader
 	separator rune
+	fields    []columnar.Field // Nil for a CSV file.
 }
 
 // readRows returns the rows from firstDataLine on, in file order. A probe can start in a quoted

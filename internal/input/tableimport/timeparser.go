@@ -23,11 +23,13 @@ type timeParser struct {
 	index     int
 	subsecond *Subsecond // May be nil.
 
-	// For dates.
+	// For dates. Numbers of a local clock also use the zone.
 	dates      textformat.DateParser
 	clockIndex int    // The column with the time of day that completes a date, or -1.
 	zoneIndex  int    // The column with the time zone of each row, or -1.
 	zoneCell   string // The cell of that column that gave dates.Location.
+	// usesFileZone is set if neither an option nor the times themselves state the zone.
+	usesFileZone bool
 
 	// For numbers.
 	unit        time.Duration // 0 if the column contains dates.
@@ -39,11 +41,19 @@ type timeParser struct {
 // newTimeParser detects the form of the times in column index of the sample.
 func newTimeParser(sample sample, index int, options Options) (timeParser, error) {
 	parser := timeParser{index: index, clockIndex: -1, zoneIndex: -1}
+	first := sample.findFirstRow(index)
 	var err error
-	if first := sample.findFirstRow(index); textformat.IsDate(first.cell(index)) {
+	switch isDate := textformat.IsDate(first.cell(index)); {
+	case isDate && (options.TimeUnit != 0 || options.TimeOrigin != nil):
+		err = fmt.Errorf("line %d: --time-unit and --time-origin do not apply to the date %q", first.line, first.cell(index))
+	case isDate:
 		err = parser.detectDateForm(sample, first, options)
-	} else {
-		err = parser.detectScale(sample.header.cell(index), first, options)
+	case options.DateOrder != "":
+		err = fmt.Errorf("line %d: --date-order does not apply to the numeric time %q", first.line, first.cell(index))
+	default:
+		if err = parser.detectScale(sample.header.cell(index), first, options); err == nil {
+			err = parser.detectNumericZone(sample, options)
+		}
 	}
 	return parser, err
 }
@@ -110,12 +120,14 @@ func (p *timeParser) parse(row row) (timestamp int64, err error) {
 			return 0, err
 		}
 	}
-	if p.unit != 0 {
-		timestamp, err = p.parseNumber(row.cell(p.index))
-		return timestamp + int64(fraction), err
-	}
 	if err := p.selectRowZone(row); err != nil {
 		return 0, err
+	}
+	if p.unit != 0 {
+		if timestamp, err = p.parseNumber(row.cell(p.index)); err != nil {
+			return 0, err
+		}
+		return p.dates.LocalizeTimestamp(timestamp + int64(fraction))
 	}
 	return p.dates.ParseWithFraction(p.joinDateCells(row), fraction)
 }

@@ -1,16 +1,21 @@
 package tableimport
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
+
+	"github.com/phasordb/phasordb/internal/formats/textformat"
 )
 
+const otherZoneAbbreviations = `WI[BT]|WITA|[CEW]AT|[CFGS]ST|[GS]DT|CHST|IR[SD]T|(?:AR|BR|CL|PY|UY|AM|AZ|FJ|PK)S?T|` +
+	`(?:SG|HK|IC|PH|MY|NP|MM|BD|BT|BN|AF|UZ|TM|TJ|KG|TR|CO|PE|EC|VE|BO|GY|SR|PG|MU|CV|ALM|ULA|SAM|YEK|OMS|KRA|IRK|YAK|VLA)T`
+
 var (
-	zoneLabelPattern = regexp.MustCompile(`(?i)time[ _]?zone|(?:utc|gmt)[ _]?offset|^tz$`)
+	zoneLabelPattern = regexp.MustCompile(`(?i)time[ _]?zone|(?:utc|gmt)[ _]?offset|^[# ]*tz(?:$|[ :=])`)
 	// The forms are UTC+8, +8:00 and +0800, but not -300, which can be minutes.
 	zoneOffsetPatterns = []*regexp.Regexp{
 		regexp.MustCompile(`(?i)(?:utc|gmt) ?([-+−]) ?(1[0-4]|0?\d)(?::?([0-5]\d))?(?:$|[^\d.,:])`),
@@ -24,7 +29,13 @@ var (
 	// An abbreviation has several meanings, and is also written for times at which daylight saving applies.
 	unknownZonePattern = regexp.MustCompile(`(?i:local|eastern|central|mountain|pacific|(?:standard|daylight) time|` +
 		`(?:utc|gmt) ?[-+−] ?\d|(?:^|(?:offset|zone)\W+)[-+]?[1-9][\d.:]*$)|` +
-		`(?:^|\PL)(?i:[ECMP][SDP]?T|[CEW]ES?T|MES?Z|(?:A[CEKW]?|NZ?|[BHIJK]|SA)[SD]T|MSK|SGT|HKT|BRT)(?:$|\PL)`)
+		`(?:^|\PL)(?i:[ECMP][SDP]?T|[CEW]ES?T|MES?Z|(?:A[CEKW]?|NZ?|[BHIJK]|SA)[SD]T|MS[KD]|` + otherZoneAbbreviations + `)(?:$|\PL)`)
+	// zoneRemarkPattern matches a title such as "All times are in EST".
+	zoneRemarkPattern = regexp.MustCompile(`(?i)\btime(?:stamp)?s (?:are|in)\b`)
+	// Words in brackets above the times name a zone, unless they are a unit, a format, or the source or role of the times.
+	bracketedWordsPattern = regexp.MustCompile(`[(\[](\pL[\pL ]*)[)\]]`)
+	timeQualifierPattern  = regexp.MustCompile(`(?i)^(?:(?:[ymdhsf]+|[uµμn]s|\pL*sec(?:ond)?s?|min(?:ute)?s?|hours?|days?|ticks|` +
+		`iso|text|string|serial|excel|unix|epoch|date|time|stamp|gps|[np]tp|soc|pmu|pdc|device|server|source|start|end) ?)+$`)
 )
 
 // parseZone returns the time zone that text mentions, or nil if it mentions none.
@@ -63,6 +74,25 @@ func parseRequiredZone(text string) (*time.Location, error) {
 	return location, err
 }
 
+// parseHeaderZone is parseZone for a cell above the times.
+func parseHeaderZone(text string) (*time.Location, error) {
+	for _, match := range bracketedWordsPattern.FindAllStringSubmatch(text, -1) {
+		if !timeQualifierPattern.MatchString(match[1]) {
+			return parseRequiredZone(text)
+		}
+	}
+	return parseZone(text)
+}
+
+// mentionsZone reports whether a title or a comment states the zone of the times.
+func mentionsZone(text string) bool {
+	if !zoneRemarkPattern.MatchString(text) {
+		return zoneLabelPattern.MatchString(text)
+	}
+	location, err := parseZone(text)
+	return location != nil || err != nil || zoneLabelPattern.MatchString(text)
+}
+
 func describeUnknownZone(text string) error {
 	return fmt.Errorf("the time zone in %.64q has no certain UTC offset; "+
 		"pass --time-zone, for example America/Chicago, UTC-6 or UTC", text)
@@ -83,19 +113,20 @@ func LoadZone(name string) (*time.Location, error) {
 // detectZone finds the time zone of dates without an offset: in a column of zones, in the cells
 // above the times, or in a title such as "Time zone: UTC+8".
 func (p *timeParser) detectZone(sample sample) (err error) {
+	p.usesFileZone = true
 	p.zoneIndex = slices.IndexFunc(sample.header.cells, zoneLabelPattern.MatchString)
 	if p.zoneIndex >= 0 && p.zoneIndex != p.index && p.zoneIndex != p.clockIndex {
 		return nil
 	}
 	p.zoneIndex = -1
 	for _, row := range slices.Backward(sample.preamble) {
-		text, parse := row.cell(p.index), parseZone
+		text, parse := row.cell(p.index), parseHeaderZone
 		if p.clockIndex >= 0 {
 			text += " | " + row.cell(p.clockIndex)
 		}
-		if row.line < sample.header.line {
-			text, parse = strings.TrimSpace(strings.Join(row.cells, " ")), parseRequiredZone
-			if !zoneLabelPattern.MatchString(text) {
+		if row.line < sample.header.line || row.line > sample.header.line && mentionsZone(row.joinCells()) {
+			text, parse = row.joinCells(), parseRequiredZone
+			if !mentionsZone(text) {
 				continue
 			}
 		}
@@ -120,4 +151,31 @@ func (p *timeParser) selectRowZone(row row) error {
 	}
 	p.dates.Location, p.zoneCell = location, row.cell(p.zoneIndex)
 	return nil
+}
+
+// detectNumericZone applies a time zone to numeric times. Days, ticks and counts since an epoch are then readings of
+// a local clock. Other numbers are the time elapsed since a local origin.
+func (p *timeParser) detectNumericZone(sample sample, options Options) (err error) {
+	if isAbsolute := options.TimeOrigin == nil && !p.isTicks || options.OriginHasZone; isAbsolute {
+		if options.Location != nil && options.Location != time.UTC {
+			return errors.New("--time-zone does not apply to Unix times, or to a --time-origin with an offset; " +
+				"if the numbers count local time, pass a --time-origin without one, such as 1970-01-01")
+		}
+		return nil
+	}
+	isSerialDate, isSinceEpoch := p.unit == textformat.Units["d"], p.origin <= 0
+	if p.dates.Location = options.Location; p.dates.Location == nil {
+		if err := p.detectZone(sample); err != nil {
+			return err
+		}
+		isLocal := p.zoneIndex >= 0 || p.dates.Location != nil && p.dates.Location != time.UTC
+		if isLocal && !isSerialDate && (isSinceEpoch || p.zoneIndex >= 0) {
+			return errors.New("the file states a time zone, but its numeric times can also be in UTC; pass --time-zone with either")
+		}
+	}
+	if !isSerialDate && !isSinceEpoch {
+		p.origin, err = p.dates.LocalizeTimestamp(p.origin)
+		p.dates.Location = nil
+	}
+	return err
 }

@@ -1,0 +1,47 @@
+package tableimport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/formats/textformat"
+)
+
+func TestStatedZoneIsAppliedOrRefused(t *testing.T) {
+	for _, header := range []string{
+		"Time (WIB),a", "Time [ART],a", "time_ict,a", "Time (Berlin),a", "Time,a|PKT,V", "# Time zone: CAT|t,a", "All times are local|t,a",
+	} {
+		checkError(t, header+"|@0,1", Options{}, "--time-zone")
+	}
+	for _, header := range []string{"# Time zone: UTC+8|t,a", "t,a|# TZ: +08:00", "# Times in Asia/Shanghai|t,a"} {
+		checkPoints(t, header+"|2024-01-31 20:00,1|"+header+"|2024-01-31 20:00:01,2", Options{}, "a 0:1 1000:2")
+	}
+	for _, header := range []string{"Time (ISO),a", "Time (yyyy-mm-dd hh:mm:ss),a", "Time [ms],a", "# Times in order|t,a"} {
+		checkPoints(t, header+"|@0,1", Options{}, "a 0:1")
+	}
+	checkError(t, "t,a|@0,1|# Time zone: UTC+8|@1,2", Options{SkipInvalid: true}, "may change the time zone")
+}
+
+func TestZoneAppliesToNumericTimesOrIsRefused(t *testing.T) {
+	chicago, err := LoadZone("America/Chicago")
+	require.NoError(t, err)
+	serial := Options{TimeUnit: 24 * time.Hour, TimeOrigin: new(time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC).UnixNano())}
+	checkPoints(t, "Time (UTC-6),a|45322.25,1", serial, "a 0:1")
+	serial.Location = chicago
+	checkPoints(t, "t,a|45322.25,1", serial, "a 0:1")
+	checkError(t, "t,a|45599.0625,1", serial, "daylight saving")
+	checkPoints(t, "t (s),a|0.5,1", Options{TimeOrigin: new(noon - int64(6*time.Hour)), Location: chicago}, "a 500:1")
+	checkPoints(t, "t,a|638422776000000000,1", Options{Location: chicago}, "a 0:1")
+	checkError(t, "Time zone: UTC-6|t,a|638422776000000000,1", Options{}, "--time-zone")
+	checkError(t, "t,a|1706702400,1", Options{Location: chicago}, "--time-zone does not apply")
+}
+
+func TestStatedFormOfTimesIsAppliedOrRefused(t *testing.T) {
+	checkError(t, "Time (us),a|1706702400,1", Options{}, "not a Unix time in the unit")
+	checkError(t, "GPS Time,a|1390737618,1", Options{}, "from 1970 or from 1980")
+	checkError(t, "t,a|@0,1", Options{TimeUnit: time.Second}, "do not apply")
+	checkError(t, "t,a|1706702400,1", Options{DateOrder: textformat.DayFirst}, "does not apply")
+	checkPoints(t, "t,a|02.01.2024 12:00,1", Options{DateOrder: textformat.MonthFirst}, "a 8.64e+07:1")
+}

@@ -1,0 +1,90 @@
+package tableimport
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/phasordb/phasordb/internal/storage/angle"
+	"github.com/phasordb/phasordb/series"
+)
+
+var (
+	bracketsPattern  = regexp.MustCompile(`\[[^\[\]]+\]|\([^()]+\)`)
+	knownUnitPattern = regexp.MustCompile(`(?i)^(?:[gmkµμu]?(?:v|a|w|va|var|hz|ohm|Ω|s|volt|amp|watt|deg|degree|rad|radian)` +
+		`(?:s|h|rms|/s|/sec)?|p\.?u\.?|%|°[cf]?)$`)
+	angularUnitPattern = regexp.MustCompile(`(?i)deg|rad|°|gon|turn|cycle|^p\.?u\.?$`)
+	// labelPattern matches text such as "Bus 1", "Phase A" or "2".
+	labelPattern = regexp.MustCompile(`^(?:(\pL{3,}) .*|\d+|-)$`)
+)
+
+// findUnit returns the text in brackets at the end of name, or "" if that is a label. An angle can have only an angular
+// unit, in any brackets, because any other would keep queries from treating it as an angle.
+func findUnit(name string) string {
+	if !strings.ContainsAny(name, ")]") {
+		return ""
+	}
+	isAngle := angle.InferFullTurn(series.Stream{Name: bracketsPattern.ReplaceAllString(name, " ")}) != 0
+	for _, brackets := range slices.Backward(bracketsPattern.FindAllString(name, -1)) {
+		text := brackets[1 : len(brackets)-1]
+		label := labelPattern.FindStringSubmatch(text)
+		isLabel := label != nil && !knownUnitPattern.MatchString(label[1]) || angle.InferFullTurn(series.Stream{Name: text}) != 0
+		// A magnitude can have the word "Ang" in the name of its station. The letter A can be a phase.
+		fitsName := !isAngle || len(text) > 1 && knownUnitPattern.MatchString(text) || text == "V"
+		if !isLabel && (isAngle && angularUnitPattern.MatchString(text) || fitsName && strings.HasSuffix(name, brackets)) {
+			return text
+		}
+	}
+	return ""
+}
+
+// findUnitBelowHeader returns the unit that a row between the header and the data has in the column at index, or "".
+func (s sample) findUnitBelowHeader(index int) string {
+	for _, row := range s.preamble {
+		if text := strings.Trim(row.cell(index), "[]()"); row.line > s.header.line && knownUnitPattern.MatchString(text) {
+			return text
+		}
+	}
+	return ""
+}
+
+// selectUnitColumn removes the column with the unit of each value from the texts. Unless the file has keys and
+// a column such as "Value", it must start with a known unit, because it can also name a generator.
+func (l *layout) selectUnitColumn() {
+	offset := slices.IndexFunc(l.texts, func(column Column) bool { return unitNamePattern.MatchString(normalizeName(column.Name)) })
+	valueOffset := slices.IndexFunc(l.values, func(column Column) bool { return column.isGeneric || len(l.values) == 1 })
+	if offset < 0 || valueOffset < 0 {
+		return
+	}
+	if index := l.texts[offset].index; len(l.keys) > 0 && l.hasGenericColumn() || knownUnitPattern.MatchString(l.sample.findFirstCell(index)) {
+		l.unitIndex, l.values[valueOffset].hasUnitColumn = index, true
+		l.texts = slices.Delete(l.texts, offset, offset+1)
+	}
+}
+
+// applyUnit returns an error if cell, which is from the column of units, differs from an earlier one.
+func (r *streamRun) applyUnit(cell string) error {
+	if cell == r.rowUnit || isMissing(cell) {
+		return nil
+	}
+	if r.rowUnit != "" {
+		return fmt.Errorf("the unit of %q is both %.64q and %.64q; convert the values, "+
+			"or pass --key-column for each key and for the column of units", r.Name, r.rowUnit, cell)
+	}
+	r.rowUnit = strings.Clone(cell)
+	return nil
+}
+
+// checkUnits compares the runs of a chunk with those of earlier chunks.
+func (r *Reader) checkUnits(runs []streamRun) error {
+	for index := range runs {
+		if run := &runs[index]; run.rowUnit != "" {
+			if err := run.applyUnit(r.rowUnits[run.Name]); err != nil {
+				return err
+			}
+			r.rowUnits[run.Name] = run.rowUnit
+		}
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+package tableimport
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLabelInBracketsIsNoUnit(t *testing.T) {
+	for name, expected := range map[string]string{
+		"Voltage Angle (Bus 1)": "", "Angle (A)": "", "VA_ANG [North]": "", "VA (Angle)": "", "Voltage (Phase A)": "", "Voltage (2)": "",
+		"Angle [rad] (Bus 1)": "rad", "Angle (rad/s)": "rad/s", "I (A)": "A", "T (deg C)": "deg C", "P [mbar]": "mbar", "Ang Mo Kio [kV]": "kV",
+	} {
+		require.Equal(t, expected, findUnit(name), name)
+	}
+}
+
+func TestStatedUnitIsApplied(t *testing.T) {
+	for _, text := range []string{
+		"t,a|UTC,kV|@0,1", "t,Value,Unit|@0,1,kV", "t,PMU,Voltage,Unit|@0,a,1,kV|@0,b,1,V", "t,Tag,Value,Unit|@0,a,1,|@0,b,1,V|@1,a,1,kV",
+	} {
+		reader, err := NewCSVReader(strings.NewReader(expandFile(text)), Options{})
+		require.NoError(t, err, text)
+		batch, err := reader.Read()
+		require.NoError(t, err, text)
+		require.Equal(t, "kV", batch.Runs[0].Unit, text)
+	}
+}
+
+func TestChangeOfAUnitIsRefused(t *testing.T) {
+	const start = "t,Signal,Value,Unit|@0,VA,76.2,kV|@0,IA,400,A|"
+	for _, padding := range []string{"", strings.Repeat("#"+strings.Repeat("x", chunkBytes/10)+"|", 11)} {
+		checkError(t, start+padding+"@1,IA,12.5,kA", Options{SkipInvalid: true}, `the unit of "IA" is both`)
+	}
+	checkPoints(t, start+"@1,IA,12.5,kA", Options{KeyColumns: []string{"Signal", "Unit"}}, "VA/kV 0:76.2 IA/A 0:400 IA/kA 1000:12.5")
+}
