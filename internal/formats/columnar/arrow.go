@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
+
+	"github.com/phasordb/phasordb/internal/formats/table"
 )
 
 var errSchemaChange = errors.New("the concatenated Arrow streams differ in their columns, types or units; import each as a separate file")
@@ -29,6 +33,9 @@ func OpenArrowStream(input io.Reader) (_ *Reader, err error) {
 	schema := stream.Schema()
 	return newArrowReader(schema, func() (arrow.RecordBatch, error) {
 		for !stream.Next() {
+			if stream.Err() == nil && !messages.hasEndMarker && isExport(schema) { // The marker is optional for other writers.
+				return nil, errors.New("the export lacks its end-of-stream marker")
+			}
 			if _, err := buffered.Peek(1); stream.Err() != nil || errors.Is(err, io.EOF) {
 				return nil, stream.Err()
 			}
@@ -75,10 +82,12 @@ func OpenArrowFile(input *io.SectionReader) (_ *Reader, err error) {
 
 // newArrowReader returns a Reader of the results of readRecord, which are nil after the last one.
 func newArrowReader(schema *arrow.Schema, readRecord func() (arrow.RecordBatch, error)) *Reader {
-	reader := &Reader{}
+	reader := &Reader{IsExport: isExport(schema)}
 	for _, field := range schema.Fields() {
 		unit, _ := field.Metadata.GetValue("unit")
-		reader.Fields = append(reader.Fields, Field{Name: field.Name, Unit: unit, Kind: findArrowKind(field.Type)})
+		tags := field.Metadata.ToMap()
+		maps.DeleteFunc(tags, func(key, _ string) bool { return !hasExportKey(schema) || !slices.Contains(table.ValueTagKeys, key) })
+		reader.Fields = append(reader.Fields, Field{Name: field.Name, Unit: unit, Tags: tags, Kind: findArrowKind(field.Type)})
 	}
 	var record arrow.RecordBatch
 	var offset int
@@ -103,6 +112,17 @@ func newArrowReader(schema *arrow.Schema, readRecord func() (arrow.RecordBatch, 
 		return nil
 	}
 	return reader
+}
+
+func hasExportKey(schema *arrow.Schema) bool {
+	return schema.Metadata().FindKey(table.ExportMetadataKey) >= 0
+}
+
+// isExport also checks the types, because a program that adds columns to an export can keep its metadata.
+func isExport(schema *arrow.Schema) bool {
+	fields := schema.Fields()
+	return hasExportKey(schema) && len(fields) > 0 && findArrowKind(fields[0].Type) == Instant &&
+		!slices.ContainsFunc(fields[1:], func(field arrow.Field) bool { return field.Type.ID() != arrow.FLOAT64 })
 }
 
 func findArrowKind(dataType arrow.DataType) Kind {

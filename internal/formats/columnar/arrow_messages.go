@@ -1,6 +1,7 @@
 package columnar
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -45,15 +46,22 @@ func (a *boundedAllocator) Allocate(size int) []byte {
 
 // messageReader is an ipc.MessageReader of verified messages.
 type messageReader struct {
-	input     io.Reader
+	input     *bufio.Reader
 	allocator boundedAllocator
+	// hasEndMarker is set if the last call of Message read an end-of-stream marker.
+	hasEndMarker bool
 }
 
 func (*messageReader) Retain()  {}
 func (*messageReader) Release() {}
 
 func (r *messageReader) Message() (*ipc.Message, error) {
+	_, peekError := r.input.Peek(1)
+	if r.hasEndMarker = false; peekError != nil {
+		return nil, peekError
+	}
 	metadata, bodyBytes, err := readVerifiedMetadata(r.input)
+	r.hasEndMarker = errors.Is(err, io.EOF)
 	if err != nil {
 		return nil, err
 	}
@@ -121,8 +129,9 @@ func verifyArrowFile(file *io.SectionReader) error {
 	if err != nil {
 		return err
 	}
-	remainingBytes := file.Size()
+	remainingBytes, lastOffset := file.Size(), int64(0)
 	for _, block := range blocks {
+		lastOffset = max(lastOffset, block.Offset)
 		remainingBytes -= block.MetadataBytes
 		if remainingBytes < 0 {
 			return fmt.Errorf("the footer lists more metadata than the %d bytes of the file", file.Size())
@@ -131,5 +140,5 @@ func verifyArrowFile(file *io.SectionReader) error {
 			return fmt.Errorf("message at offset %d: %w", block.Offset, err)
 		}
 	}
-	return nil
+	return checkSingleFile(file, lastOffset, "ARROW1ARROW1\x00\x00")
 }

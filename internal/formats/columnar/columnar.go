@@ -2,6 +2,7 @@
 package columnar
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -39,6 +40,8 @@ func (k Kind) IsNumeric() bool { return k == Float || k == Integer || k == Unsig
 type Field struct {
 	Name, Unit string
 	Kind       Kind
+	// Tags is set only in an export, because the same keys have other meanings in the metadata of other programs.
+	Tags map[string]string
 }
 
 // Vector holds consecutive cells of a column.
@@ -148,7 +151,9 @@ type decoder func(batch *Batch, rowCount int) error
 
 // Reader reads one table.
 type Reader struct {
-	Fields     []Field
+	Fields []Field
+	// IsExport is set if PhasorDB wrote the table: the time is followed by one column for each stream.
+	IsExport   bool
 	decodeNext decoder
 	decodeTail decoder // Nil without random access.
 }
@@ -182,6 +187,22 @@ func (r *Reader) decodeBatch(decode decoder, rowCount int) (batch Batch, err err
 		return batch, nil
 	}
 	return batch, err
+}
+
+// checkSingleFile returns an error if file has seam, which is the end of one file and the start of another, after offset.
+// The index of the last of concatenated files would select bytes of the first.
+func checkSingleFile(file *io.SectionReader, offset int64, seam string) error {
+	buffer := make([]byte, 1<<16)
+	for ; offset < file.Size(); offset += int64(len(buffer) - len(seam)) {
+		size, err := file.ReadAt(buffer, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if bytes.Contains(buffer[:size], []byte(seam)) {
+			return errors.New("it consists of concatenated files; import each as a separate file")
+		}
+	}
+	return nil
 }
 
 // describeDamage does not wrap cause, so that the io.EOF of a truncated file is not taken for the end of its table.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -41,16 +42,19 @@ func OpenParquet(input *io.SectionReader) (_ *Reader, err error) {
 	if err != nil {
 		return nil, describeDamage(err)
 	}
-	units := readParquetUnits(file)
+	if err := checkSingleFile(input, findLastChunkOffset(file), "\x00PAR1PAR1"); err != nil {
+		return nil, describeDamage(err)
+	}
 	cursor := &parquetCursor{input: input, file: file}
 	reader := &Reader{decodeNext: cursor.appendRows}
 	for index, column := range file.Root().Columns() {
 		kind, converter := selectParquetConverter(column)
-		reader.Fields = append(reader.Fields, Field{Name: column.Name(), Unit: units[column.Name()], Kind: kind})
+		reader.Fields = append(reader.Fields, Field{Name: column.Name(), Kind: kind})
 		if kind != Unsupported {
 			cursor.columns = append(cursor.columns, parquetColumn{column, index, converter})
 		}
 	}
+	reader.applyArrowSchema(file)
 	reader.decodeTail = func(batch *Batch, rowCount int) error {
 		tail := &parquetCursor{columns: cursor.columns, input: input, file: file, nextGroupIndex: len(file.RowGroups()) - 1}
 		if err := tail.seekToLastRows(int64(rowCount)); err != nil {
@@ -61,19 +65,31 @@ func OpenParquet(input *io.SectionReader) (_ *Reader, err error) {
 	return reader, nil
 }
 
-// readParquetUnits returns the units in the Arrow schema of file, by column name. The table does not depend on that
+// applyArrowSchema copies the units and the tags from the Arrow schema of file. The table does not depend on that
 // optional schema, so one that cannot be decoded is ignored.
-func readParquetUnits(file *parquet.File) map[string]string {
+func (r *Reader) applyArrowSchema(file *parquet.File) {
 	encoded, _ := file.Lookup("ARROW:schema")
 	schema, err := OpenArrowStream(base64.NewDecoder(base64.StdEncoding, strings.NewReader(encoded)))
 	if err != nil {
-		return nil
+		return
 	}
-	units := map[string]string{}
+	fieldsByName := map[string]Field{}
 	for _, field := range schema.Fields {
-		units[field.Name] = field.Unit
+		fieldsByName[field.Name] = field
 	}
-	return units
+	for index, field := range r.Fields {
+		r.Fields[index].Unit, r.Fields[index].Tags = fieldsByName[field.Name].Unit, fieldsByName[field.Name].Tags
+	}
+	r.IsExport = schema.IsExport && slices.EqualFunc(schema.Fields, r.Fields, func(a, b Field) bool { return a.Kind == b.Kind })
+}
+
+func findLastChunkOffset(file *parquet.File) (offset int64) {
+	for _, group := range file.Metadata().RowGroups {
+		for _, chunk := range group.Columns {
+			offset = max(offset, chunk.MetaData.DataPageOffset)
+		}
+	}
+	return offset
 }
 
 func (c *parquetCursor) openNextGroup() error {

@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 	"io"
+	"maps"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
@@ -32,10 +33,15 @@ func buildArrowSchema(schema Schema, names []string) *arrow.Schema {
 		if column.IsCount {
 			field.Type = arrow.PrimitiveTypes.Int64
 		}
-		if column.Unit != "" {
-			field.Metadata = arrow.MetadataFrom(map[string]string{"unit": column.Unit})
+		tags := map[string]string{}
+		if maps.Copy(tags, column.Tags); column.Unit != "" {
+			tags["unit"] = column.Unit
 		}
+		field.Metadata = arrow.MetadataFrom(tags)
 		fields = append(fields, field)
+	}
+	if schema.IsJoin {
+		return arrow.NewSchema(fields, new(arrow.MetadataFrom(map[string]string{ExportMetadataKey: "1"})))
 	}
 	return arrow.NewSchema(fields, nil)
 }

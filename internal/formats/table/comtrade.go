@@ -65,7 +65,9 @@ func (w *comtradeWriter) Write(_ context.Context, rows series.Rows) error {
 		w.rate.addTime(timestamp)
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(timestamp))
 		for index, cells := range rows.Columns {
-			w.columns[index].observeValue(cells.Values[row])
+			if err := w.columns[index].observePoint(timestamp, cells.Values[row]); err != nil {
+				return err
+			}
 			buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(float32(cells.Values[row])))
 		}
 	}
@@ -79,6 +81,13 @@ func (w *comtradeWriter) Finish() (err error) {
 	tick := uint64(1)
 	for uint64(w.lastTime-w.startTime)/tick >= maxTimestamp {
 		tick *= 10
+	}
+	for _, column := range w.columns {
+		if column.minInterval > 0 && column.minInterval < tick {
+			return series.Errorf(series.CodeInvalid, "stream %q has points %v apart, but the 32-bit timestamps of this COMTRADE record "+
+				"resolve only %v; select a shorter interval with start and end, or another format",
+				column.Name, time.Duration(column.minInterval), time.Duration(tick))
+		}
 	}
 	channels := selectChannels(w.columns)
 	recordBytes := recordHeaderBytes + 4*len(channels.analogIndexes) + channels.countDigitalBytes()

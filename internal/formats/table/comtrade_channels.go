@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"strings"
+
+	"github.com/phasordb/phasordb/series"
 )
 
 const (
@@ -19,6 +21,10 @@ type comtradeColumn struct {
 	Column
 	minimum, maximum float32 // Of the finite values.
 	hasAbsentValue   bool
+	// minInterval is the least time between two values in nanoseconds, or 0 without two. lastTime applies if hasValue is set.
+	minInterval uint64
+	lastTime    int64
+	hasValue    bool
 	// bitCount is the number of its digital channels. It becomes 0 at a value that they cannot represent.
 	bitCount int
 	// state is the last value that was written to the digital channels, which have no marker for an absent one.
@@ -38,6 +44,21 @@ func (c *comtradeColumn) observeValue(value float64) {
 	} else if c.bitCount > 0 && (value < 0 || value >= float64(int(1)<<c.bitCount) || value != math.Trunc(value)) {
 		c.bitCount = 0
 	}
+}
+
+// observePoint returns an error if value is finite, but its float32 is infinite or can be the marker of a missing value.
+func (c *comtradeColumn) observePoint(timestamp int64, value float64) error {
+	if c.observeValue(value); math.IsNaN(value) {
+		return nil
+	}
+	if interval := uint64(timestamp - c.lastTime); c.hasValue && (c.minInterval == 0 || interval < c.minInterval) {
+		c.minInterval = interval
+	}
+	c.lastTime, c.hasValue = timestamp, true
+	if math.Abs(float64(float32(value))) >= math.MaxFloat32 && !math.IsInf(value, 0) {
+		return series.Errorf(series.CodeInvalid, "stream %q has the value %v, which exceeds the float32 of COMTRADE; select another format", c.Name, value)
+	}
+	return nil
 }
 
 // hasAnalogChannel is false only if one digital channel represents the column completely.
@@ -82,8 +103,9 @@ func (c comtradeChannels) formatLines(columns []comtradeColumn) []string {
 		if column.minimum > column.maximum {
 			column.minimum, column.maximum = 0, 0
 		}
-		lines = append(lines, fmt.Sprintf("%d,%s,,,%s,1,0,0,%.7G,%.7G,%s", offset+1, channelIDs[offset],
-			toField(cmp.Or(column.Unit, "NONE"), maxUnitLength), column.minimum, column.maximum, column.formatTransformer()))
+		lines = append(lines, fmt.Sprintf("%d,%s,,,%s,%s,%s,0,%.7G,%.7G,%s", offset+1, channelIDs[offset],
+			toField(cmp.Or(column.Unit, "NONE"), maxUnitLength), formatDecimal(cmp.Or(column.Multiplier, 1)), formatDecimal(column.Offset),
+			column.minimum, column.maximum, column.formatTransformer()))
 	}
 	for offset, id := range channelIDs[len(c.analogIndexes):] {
 		lines = append(lines, fmt.Sprintf("%d,%s,,,0", offset+1, id))

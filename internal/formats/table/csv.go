@@ -48,7 +48,7 @@ func (s Schema) ListCSVColumns() (columns []csvw.Column) {
 	names := s.listFieldNames()
 	columns = append(columns, csvw.Column{Title: names[0]})
 	for index, column := range s.Columns {
-		columns = append(columns, csvw.Column{Title: textformat.EscapeCell(names[1+index]), Unit: column.Unit})
+		columns = append(columns, csvw.Column{Title: textformat.EscapeCell(names[1+index]), Unit: column.Unit, Tags: column.Tags})
 	}
 	return columns
 }

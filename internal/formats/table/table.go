@@ -15,10 +15,20 @@ import (
 // timeColumnName is the name of the first column in every format but JSON.
 const timeColumnName = "time"
 
+// ExportMetadataKey is in the metadata of an Arrow schema whose first field is the time, and whose other fields are streams.
+const ExportMetadataKey = "phasordb:export"
+
+// ValueTagKeys has the tags, other than the unit, that quantities and searches need to interpret the values of a stream.
+var ValueTagKeys = []string{"kind", "side", "ratio", "scale", "offset", "angle_offset", "user_factor", "nominal", "skew_us"}
+
 // Column describes a value column.
 type Column struct {
 	Name string
 	Unit string
+	// Tags holds the elements of ValueTagKeys that the stream has.
+	Tags map[string]string
+	// Multiplier and Offset calibrate the values in COMTRADE, which has no tags. A Multiplier of 0 means 1.
+	Multiplier, Offset float64
 	// NominalFrequency is the line frequency of the column's grid in hertz, or 0 if it is unknown.
 	NominalFrequency float64
 	// Station may be empty.

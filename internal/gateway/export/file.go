@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/formats/csvw"
@@ -34,7 +33,7 @@ func FindFileFormat(path string) string {
 
 // RunToFile is Run with the file at path as the output, which exists only if
 // the result is complete. request.Output receives a copy, to show progress.
-// COMTRADE in a .cfg file is accompanied by a .dat file, and CSV with units by a metadata file.
+// COMTRADE in a .cfg file is accompanied by a .dat file, and CSV by a metadata file.
 func (k Kind) RunToFile(ctx context.Context, request Request, path string) error {
 	progress := request.Output
 	run := func(output *bufio.Writer) error {
@@ -79,7 +78,7 @@ func (k Kind) RunToFile(ctx context.Context, request Request, path string) error
 	})
 }
 
-// replaceCSVMetadata saves the units of a regular CSV file, and removes those of an earlier export to its path.
+// replaceCSVMetadata saves the metadata of a regular CSV file, and removes that of an earlier export to its path.
 func replaceCSVMetadata(csvPath string, columns []csvw.Column) error {
 	metadataPath := csvPath + csvw.PathSuffix
 	if _, err := os.Lstat(metadataPath); err == nil {
@@ -87,8 +86,7 @@ func replaceCSVMetadata(csvPath string, columns []csvw.Column) error {
 			return err
 		}
 	}
-	hasUnit := slices.ContainsFunc(columns, func(column csvw.Column) bool { return column.Unit != "" })
-	if !hasUnit || findReplaceableFile(csvPath) == "" {
+	if findReplaceableFile(csvPath) == "" {
 		return nil
 	}
 	return writeFile(metadataPath, func(output *bufio.Writer) error { return csvw.WriteMetadata(output, csvPath, columns) })
@@ -133,6 +131,9 @@ func writeFile(path string, write func(*bufio.Writer) error) error {
 	buffered := bufio.NewWriterSize(file, 1<<20)
 	if err = write(buffered); err == nil {
 		err = buffered.Flush()
+	}
+	if err == nil && temporaryPath != path { // After a power failure, the rename could otherwise precede the content.
+		err = file.Sync()
 	}
 	switch err = errors.Join(err, file.Close()); {
 	case temporaryPath == path:

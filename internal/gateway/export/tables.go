@@ -5,7 +5,9 @@ import (
 	"context"
 	"io"
 	"iter"
+	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -177,7 +179,13 @@ func (r *Request) writeJoin(ctx context.Context) error {
 	}
 	schema := table.Schema{IsJoin: true, IntegerTimes: r.hasIntegerTimes(), TriggerTime: triggerTime}
 	for _, stream := range data.streams {
-		schema.Columns = append(schema.Columns, describeColumn(stream))
+		column := describeColumn(stream)
+		if r.Format.Name == "comtrade" {
+			if column.Multiplier, column.Offset, err = quantity.FindLinearCalibration(stream); err != nil {
+				return err
+			}
+		}
+		schema.Columns = append(schema.Columns, column)
 	}
 	return r.writeTable(ctx, r.Output, schema, r.scanRows(ctx, data))
 }
@@ -204,6 +212,8 @@ func describeColumn(stream series.Stream) table.Column {
 	column := table.Column{
 		Name: stream.Name, Unit: tags["unit"], Station: tags["station"], NominalFrequency: parsePositiveTag(tags["nominal_frequency"]),
 	}
+	column.Tags = maps.Clone(tags)
+	maps.DeleteFunc(column.Tags, func(key, _ string) bool { return !slices.Contains(table.ValueTagKeys, key) })
 	if tags["side"] == "secondary" {
 		column.TransformerRatio = cmp.Or(parsePositiveTag(tags["ratio"]), 1)
 	}

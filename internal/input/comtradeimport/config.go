@@ -71,6 +71,8 @@ type configParser struct {
 	lineNumber int
 	fields     []string // Those of the current line.
 	err        error
+	// keepsQuotes is set for an export, in which a quote is a part of a name.
+	keepsQuotes bool
 }
 
 func (p *configParser) failf(format string, arguments ...any) {
@@ -104,6 +106,9 @@ func (p *configParser) readLine(description string, minFieldCount int) {
 func (p *configParser) getField(index int) string {
 	if index >= len(p.fields) {
 		return ""
+	}
+	if p.keepsQuotes {
+		return strings.Trim(p.fields[index], padding)
 	}
 	return strings.Trim(p.fields[index], padding+`"`)
 }
@@ -144,6 +149,7 @@ func parseConfig(text string, options Options) (*config, error) {
 	p.readOptionalLine()
 	result.station, result.device = p.parseName(0), p.parseName(1)
 	result.revisionYear = p.parseNumber(2, "the revision year", 1991)
+	p.keepsQuotes = result.isExport()
 	p.readChannels(result)
 	p.readOptionalLine()
 	result.lineFrequency = p.parseNumber(0, "the line frequency", 0)

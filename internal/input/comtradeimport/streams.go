@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/input/importer"
 )
@@ -50,6 +52,10 @@ func describeStreams(config *config, excludedIDs []string) (streams []stream, ru
 		}
 		next := stream{index, channel.multiplier, channel.offset, channel.skewMicroseconds}
 		run := importer.Run{Name: config.formatStreamName(name), Tags: config.buildTags(channel), IsPrimary: channel.side == "P"}
+		// A tag can correct the calibration of a recorder, but an export has applied the tags of its streams.
+		if config.isExport() {
+			run.HasCalibration, run.TimeResolution = true, time.Duration(math.Round(config.tickNanoseconds))
+		}
 		if index >= len(config.analogs) {
 			next.multiplier, run.Kind = 1, importer.KindBoolean
 		} else if !strings.EqualFold(channel.unit, "NONE") {
@@ -85,7 +91,8 @@ func (c *config) buildTags(channel channel) map[string]string {
 	}
 	if channel.side == "S" {
 		tags["side"] = "secondary"
-		if channel.primary > 0 && channel.secondary > 0 {
+		isUnknown := c.isExport() && channel.primary == channel.secondary // The format has no marker for that.
+		if channel.primary > 0 && channel.secondary > 0 && !isUnknown {
 			tags["ratio"] = fmt.Sprint(channel.primary / channel.secondary)
 		}
 	}

@@ -46,6 +46,10 @@ type Run struct {
 	Tags       map[string]string
 	// IsPrimary is set if the file states that the values are those of the primary side of a transformer.
 	IsPrimary bool
+	// HasCalibration is set if the file states that no scale or offset applies other than those in Tags.
+	HasCalibration bool
+	// TimeResolution, if not 0, is the unit to which an export rounded the times.
+	TimeResolution time.Duration
 	// Key is equal for the streams whose points come from the same rows.
 	Key    string
 	Points series.Points

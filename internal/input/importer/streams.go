@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"slices"
 	"strings"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/series"
 )
@@ -20,6 +22,9 @@ const maxRadians = 6.3
 // scaleTagKeys has the tags that define what a stored number means.
 var scaleTagKeys = []string{"unit", "side", "ratio", "scale", "offset", "angle_offset"}
 
+// identityCalibration has the meaning of each absent calibration tag.
+var identityCalibration = map[string]string{"scale": "1", "offset": "0", "angle_offset": "0"}
+
 // Destination says to which streams the runs of a file belong.
 type Destination struct {
 	// The runs called N belong to the stream Prefix/N.
@@ -28,6 +33,8 @@ type Destination struct {
 	Tags map[string]string
 	// DescribeStreams has the contract of (*client.Client).Describe.
 	DescribeStreams func(context.Context, []series.StreamID) ([]*series.Stream, error)
+	// ScanPoints has the contract of (*client.Client).ScanRaw.
+	ScanPoints func(context.Context, []series.StreamID, series.Interval) iter.Seq2[client.Part[series.Points], error]
 	// SkipStreamCheck accepts runs that state a scale even if DescribeStreams is forbidden.
 	SkipStreamCheck bool
 }
@@ -39,13 +46,17 @@ type streamTable struct {
 	ids       []series.StreamID
 	// ambiguousAngles holds the names of the runs of angles without a unit, all of whose values could be radians.
 	ambiguousAngles map[string]bool
+	// isStored holds the names of the runs whose streams existed before the import.
+	isStored map[string]bool
 }
 
 func newStreamTable(destination Destination) *streamTable {
 	if destination.Prefix != "" {
 		destination.Prefix = strings.TrimSuffix(destination.Prefix, "/") + "/"
 	}
-	return &streamTable{Destination: destination, byRunName: map[string]series.Stream{}, ambiguousAngles: map[string]bool{}}
+	return &streamTable{
+		Destination: destination, byRunName: map[string]series.Stream{}, ambiguousAngles: map[string]bool{}, isStored: map[string]bool{},
+	}
 }
 
 // resolveRuns returns runs with their streams, or an error if the values of a run do not fit its existing stream.
@@ -66,6 +77,9 @@ func (t *streamTable) resolveRuns(ctx context.Context, runs []Run) ([]client.Run
 	}
 	exceedsRadians := func(value float64) bool { return math.Abs(value) > maxRadians }
 	for _, run := range runs {
+		if err := t.checkRoundedTimes(ctx, run); err != nil {
+			return nil, err
+		}
 		if t.ambiguousAngles[run.Name] && slices.ContainsFunc(run.Points.Values, exceedsRadians) {
 			delete(t.ambiguousAngles, run.Name)
 		}
@@ -109,7 +123,7 @@ func (t *streamTable) addStreams(ctx context.Context, runs []Run) error {
 	for index, run := range runs {
 		stream := t.byRunName[run.Name]
 		if stored[index] != nil {
-			stream = *stored[index]
+			stream, t.isStored[run.Name] = *stored[index], true
 			if err := t.checkScale(run, stream); err != nil {
 				return err
 			}
@@ -137,6 +151,9 @@ func (t *streamTable) checkScale(run Run, stored series.Stream) error {
 				fileValue = "primary"
 			}
 		}
+		if identity, exists := identityCalibration[key]; exists && (run.HasCalibration || fileValue != "") {
+			fileValue, storedValue = cmp.Or(fileValue, identity), cmp.Or(storedValue, identity)
+		}
 		if _, isOverridden := t.Tags[key]; !isOverridden && fileValue != "" && storedValue != "" && fileValue != storedValue {
 			differences = append(differences, fmt.Sprintf("%s is %q in the file and %q in the stream", key, fileValue, storedValue))
 		}
@@ -146,6 +163,28 @@ func (t *streamTable) checkScale(run Run, stored series.Stream) error {
 	}
 	return fmt.Errorf("the values do not fit the existing stream %q: %s; pass another --prefix, or correct the stream with 'phasordb tag'",
 		stored.Name, strings.Join(differences, ", "))
+}
+
+// checkRoundedTimes returns an error if a time of run is the rounded time of a stored point, which it would duplicate.
+func (t *streamTable) checkRoundedTimes(ctx context.Context, run Run) error {
+	times, tolerance, stream := run.Points.Times, int64(run.TimeResolution/2), t.byRunName[run.Name]
+	if tolerance == 0 || len(times) == 0 || !t.isStored[run.Name] {
+		return nil
+	}
+	interval := series.Interval{Start: times[0] - tolerance, End: times[len(times)-1] + tolerance}
+	for part, err := range t.ScanPoints(ctx, []series.StreamID{stream.ID}, interval) {
+		if err != nil {
+			return fmt.Errorf("read the points of stream %q: %w", stream.Name, err)
+		}
+		for _, stored := range part.Data.Times {
+			index, _ := slices.BinarySearch(times, stored-tolerance)
+			if index < len(times) && times[index] != stored && times[index] <= stored+tolerance {
+				return fmt.Errorf("the times of the file are rounded to %v, so it would duplicate the point of stream %q at %s; "+
+					"pass another --prefix", run.TimeResolution, stream.Name, textformat.AppendTime(nil, stored))
+			}
+		}
+	}
+	return nil
 }
 
 func (t *streamTable) listWarnings() []string {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/input/tableimport"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 const (
@@ -188,16 +187,4 @@ func TestTimestampsOf1999NeedAUnitIfTheStartHasNanoseconds(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, noon+2000*int64(unit), result.Last)
 	}
-}
-
-// A gap of 80 minutes gives the same file as one of 80 minutes less 2^32 microseconds.
-func TestGapBeyondThePeriodOfTimestampsIsRestored(t *testing.T) {
-	gap := 80 * time.Minute
-	samples := fmt.Sprintf("1,0,1,0\n2,%d,2,0\n", uint32(gap.Microseconds()))
-	result, err := importFiles(t, Options{}, "a.cff", combineRecord(editConfig("1\n1000,3", "0\n0,2"), samples))
-	require.NoError(t, err)
-	if actual := time.Duration(result.Last - result.First); actual != gap {
-		err = fmt.Errorf("the gap is %v, expected %v", actual, gap)
-	}
-	expectedfailure.RequireFailure(t, err, "the gap is 8m25")
 }

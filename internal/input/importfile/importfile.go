@@ -76,8 +76,8 @@ func Open(ctx context.Context, path string, options Options) (*File, error) {
 	if !isTable || !table.HasUnconfirmedLayout() || !file.canReopen {
 		return file, nil
 	}
-	for err == nil {
-		_, err = table.Read()
+	for rows := importer.New(table, nil); err == nil; { // It enforces the limit of streams.
+		_, err = rows.Read()
 		err = cmp.Or(ctx.Err(), err)
 	}
 	if file.Close(); !errors.Is(err, io.EOF) {
@@ -148,11 +148,11 @@ func (f *File) openSource(ctx context.Context, path string, options Options) (im
 }
 
 func openCSV(path string, content input, options tableimport.Options) (importer.Source, error) {
-	units, err := readCSVUnits(path + csvw.PathSuffix)
+	metadata, isExport, err := readCSVMetadata(path + csvw.PathSuffix)
 	if err != nil {
 		return nil, fmt.Errorf("read the units in %s, which is optional: %w", path+csvw.PathSuffix, err)
 	}
-	options.File, options.Units = content.section, units
+	options.File, options.Metadata, options.IsExport = content.section, metadata, isExport
 	source, err := tableimport.NewCSVReader(content, options)
 	switch {
 	case err != nil && hasExtension(path, ".dat"):
@@ -164,16 +164,16 @@ func openCSV(path string, content input, options tableimport.Options) (importer.
 	}
 }
 
-// readCSVUnits returns nil if the metadata file does not exist.
-func readCSVUnits(metadataPath string) (map[string]string, error) {
+// readCSVMetadata returns nil if the metadata file does not exist.
+func readCSVMetadata(metadataPath string) (_ []csvw.Column, isExport bool, _ error) {
 	file, err := os.Open(metadataPath)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENAMETOOLONG) {
-		return nil, nil
+		return nil, false, nil
 	} else if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer file.Close()
-	return csvw.ReadUnits(file)
+	return csvw.ReadColumns(file)
 }
 
 // openColumnar returns nil if the file that starts with head is neither Parquet nor Arrow.

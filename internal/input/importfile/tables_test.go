@@ -192,14 +192,44 @@ func TestExactFloatTimesOfParquetAreRead(t *testing.T) {
 	}
 }
 
-func TestFileWithALateSecondDeviceYieldsNoRow(t *testing.T) {
+// formatLateDevice returns a CSV file in which the detection of keys misses the only row of the second device.
+func formatLateDevice() string {
 	var text strings.Builder
 	text.WriteString("t,DeviceID,f\n")
 	for index := range int64(4000) {
 		device := map[bool]int{false: 4, true: 5}[index == 3000]
 		fmt.Fprintf(&text, "%d,%d,0.5%s\n", noon+index, device, strings.Repeat(" ", 2000))
 	}
-	result, err := importFiles(t, Options{}, "file", text.String())
+	return text.String()
+}
+
+func TestFileWithALateSecondDeviceYieldsNoRow(t *testing.T) {
+	result, err := importFiles(t, Options{}, "file", formatLateDevice())
 	require.ErrorContains(t, err, `column "DeviceID" changes`)
 	require.Empty(t, result.runs)
+}
+
+func TestIncompleteArrowExportAndConcatenatedParquetAreRefused(t *testing.T) {
+	schema := exportedSchema
+	schema.IsJoin = true
+	stream, file := exportTable(t, "arrow", schema, buildRows(3)), exportTable(t, "parquet", schema, buildRows(3))
+	_, err := importFiles(t, Options{}, "file", stream[:len(stream)-8])
+	require.ErrorContains(t, err, "end-of-stream marker")
+	_, err = importFiles(t, Options{}, "file", file+file)
+	require.ErrorContains(t, err, "concatenated files")
+}
+
+func TestCSVExportWithoutItsMetadataIsRestoredOrRefused(t *testing.T) {
+	for name, expected := range map[string]string{
+		"STAT_hex": "--radix", "pmu/id": "--wide", "Nanoseconds": "--wide", "RealTime/P": "RealTime/P 0:7e+08 1000:7.1e+08 2000:7e+08",
+	} {
+		values := []float64{7e8, 7.1e8, 7e8}
+		if name == "STAT_hex" {
+			values = []float64{0, 2048, 32768}
+		}
+		other := series.Cells{Values: []float64{0.5, 1.5, 2.5}}
+		schema := table.Schema{Columns: []table.Column{{Name: "RealTime/F"}, {Name: name}, {Name: "RealTime/Q"}}}
+		rows := series.Rows{Times: []int64{noon, noon + 1e9, noon + 2e9}, Columns: []series.Cells{other, {Values: values}, other}}
+		require.Contains(t, describeOutcome(importFiles(t, Options{}, "file", exportTable(t, "csv", schema, rows))), expected)
+	}
 }

@@ -64,6 +64,8 @@ func (c *chunk) parse(appendRows func(*chunk) error) {
 	for _, run := range c.runs {
 		c.batch.Runs = append(c.batch.Runs, importer.Run{
 			Name: run.Name, Unit: cmp.Or(run.rowUnit, run.Unit), Kind: run.kind, Key: run.key, Points: run.points,
+			Tags: c.layout.metadata[run.index].Tags, IsPrimary: c.layout.isExport && c.layout.metadata[run.index].Tags["side"] == "",
+			HasCalibration: c.layout.isExport,
 		})
 	}
 }

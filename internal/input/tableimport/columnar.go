@@ -2,7 +2,6 @@ package tableimport
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/formats/columnar"
+	"github.com/phasordb/phasordb/internal/formats/csvw"
 	"github.com/phasordb/phasordb/internal/input/importer"
 )
 
@@ -31,6 +31,10 @@ func NewColumnarReader(table *columnar.Reader, options Options) (*Reader, error)
 	tail, err := table.ReadTail(first)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
+	}
+	options.Metadata, options.IsExport = nil, table.IsExport
+	for _, field := range table.Fields {
+		options.Metadata = append(options.Metadata, csvw.Column{Title: field.Name, Unit: field.Unit, Tags: field.Tags})
 	}
 	reader, err := newReader(survey{head: formatSample(table.Fields, first, tail), separator: ',', fields: table.Fields}, options)
 	unsupported := describeUnsupportedFields(table.Fields)
@@ -90,7 +94,7 @@ func formatSample(fields []columnar.Field, batches ...columnar.Batch) []byte {
 
 // applyFields adds what the text of the sample does not show.
 func (l *layout) applyFields(fields []columnar.Field) {
-	if len(l.values) > 1 {
+	if len(l.values) > 1 && !l.isExport {
 		l.values = slices.DeleteFunc(l.values, func(column Column) bool { return column.Name == pandasIndexName })
 	}
 	for offset := range l.values {
@@ -98,7 +102,6 @@ func (l *layout) applyFields(fields []columnar.Field) {
 		if fields[column.index].Kind == columnar.Boolean {
 			column.kind = importer.KindBoolean
 		}
-		column.Unit = cmp.Or(fields[column.index].Unit, column.Unit)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/phasordb/phasordb/internal/formats/csvw"
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/input/importer"
 )
@@ -49,6 +50,10 @@ type layout struct {
 
 	ambiguousMarks string // The characters that can be a decimal mark or a thousands separator.
 	cellWidths     []int  // The result of measureCellWidths, or nil if short rows are allowed.
+
+	metadata map[int]csvw.Column // By the index of the column.
+	// resemblesExport is set if an export can have written the sample, and isExport if its metadata confirms that.
+	resemblesExport, isExport bool
 }
 
 // detectLayout analyzes the first rows of a file.
@@ -60,14 +65,16 @@ func detectLayout(survey survey, options Options) (*layout, error) {
 	if len(rows) < 2 {
 		return nil, errors.New("expected a header row and at least one data row")
 	}
+	result := &layout{decimalMark: options.DecimalMark, radixes: options.Radixes, unitIndex: -1}
+	options = result.detectExport(rows, survey, options)
 	timeIndexes, err := findTimeColumns(rows, options.TimeColumn)
 	if err != nil {
 		return nil, err
 	}
-	result := &layout{decimalMark: options.DecimalMark, radixes: options.Radixes, unitIndex: -1}
 	if result.sample, err = newSample(rows, timeIndexes[0]); err != nil {
 		return nil, err
 	}
+	result.applyMetadata(options.Metadata, survey)
 	if result.times, err = newTimeParsers(result.sample, timeIndexes, options); err != nil {
 		return nil, err
 	}
@@ -77,7 +84,7 @@ func detectLayout(survey survey, options Options) (*layout, error) {
 	if err := result.selectKeys(survey, options); err != nil {
 		return nil, err
 	}
-	if err := result.checkColumns(options); err != nil {
+	if err := cmp.Or(result.checkColumns(options), result.checkPossibleExport(survey, options)); err != nil {
 		return nil, err
 	}
 	result.selectUnitColumn()
@@ -107,7 +114,7 @@ func (l *layout) classifyColumns(options Options) error {
 			continue
 		}
 		if column.radix = options.Radixes[column.Name]; column.radix == 0 {
-			column.radix = detectRadix(column, data)
+			column.radix = l.selectRadix(column)
 		}
 		var valueCount, textCount int
 		for _, row := range data {
@@ -130,11 +137,14 @@ func (l *layout) classifyColumns(options Options) error {
 		case isRepeated:
 			return fmt.Errorf("line %d: columns %d and %d are both named %q", header.line, earlier+1, index+1, column.Name)
 		}
-		if err := importer.CheckEncoding([]byte(column.Name)); err != nil {
+		if err := importer.CheckEncoding([]byte(column.Name)); err != nil && !l.isExport {
 			return fmt.Errorf("line %d: %w", header.line, err)
 		}
-		column.Unit = cmp.Or(options.Units[header.cell(index)], l.sample.findUnitBelowHeader(index), findUnit(column.Name))
-		column.kind = detectKind(column, data...)
+		column.Unit = cmp.Or(l.metadata[index].Unit, findUnit(column.Name), l.sample.findUnitBelowHeader(index))
+		column.kind = cmp.Or(l.metadata[index].Tags["kind"], detectKind(column, data...))
+		if l.isExport {
+			column.Unit, column.kind = l.metadata[index].Unit, l.metadata[index].Tags["kind"]
+		}
 		column.isGeneric = genericNamePattern.MatchString(column.Name) && !l.hasGenericColumn()
 		indexes[column.Name] = index
 		l.values = append(l.values, column)

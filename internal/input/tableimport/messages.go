@@ -32,7 +32,7 @@ func (l *layout) listWarnings() (warnings []string) {
 	timeName := l.sample.header.cell(l.times[0].index)
 	for offset, column := range slices.Concat(l.texts, l.values) {
 		isClock := clockPattern.MatchString(l.sample.findFirstCell(column.index))
-		if isClock || l.sample.containsTimes(column) {
+		if isClock || l.sample.containsTimes(column) && !l.isExport {
 			warnings = append(warnings, fmt.Sprintf("column %q also contains times, but the points have those of column %q; "+
 				"--time-column selects another", column.Name, timeName))
 		} else if offset < len(l.texts) {

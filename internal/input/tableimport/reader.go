@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/formats/csvw"
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/input/importer"
 )
@@ -42,8 +43,9 @@ type Options struct {
 	IsWide bool
 	// Radixes maps the name of a column, or of a stream without its prefix, to 10 or 16.
 	Radixes map[string]int
-	// Units maps cells of the header to the units of their columns.
-	Units map[string]string
+	// Metadata describes the columns with its titles. IsExport is set if an export wrote it.
+	Metadata []csvw.Column
+	IsExport bool
 	// SkipInvalid counts malformed cells and rows instead of failing.
 	SkipInvalid bool
 	// AllowShortRows states that a row with fewer cells than the others is not truncated.

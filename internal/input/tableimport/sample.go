@@ -1,6 +1,7 @@
 package tableimport
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -19,6 +20,7 @@ type sample struct {
 
 	preambleTexts map[string]bool // The results of joinLabels.
 	headerLabels  map[string]bool
+	exportedNames map[int]string // The exact names of the columns of an export, by index.
 	timeLabel     string
 	timeIndex     int
 }
@@ -86,7 +88,7 @@ func (s sample) resemblesHeader(row row) bool {
 // listColumns returns the columns of the header, except those with one of excludedNames.
 func (s sample) listColumns(excludedNames []string) (columns []Column) {
 	for index := range s.header.cells {
-		if name := cleanName(s.header.cell(index)); !slices.Contains(excludedNames, name) {
+		if name := cmp.Or(s.exportedNames[index], cleanName(s.header.cell(index))); !slices.Contains(excludedNames, name) {
 			columns = append(columns, Column{Name: name, index: index})
 		}
 	}

@@ -82,5 +82,5 @@ func (r *Reader) describeLowerRate(key string) error {
 	}
 	return fmt.Errorf("column %q does not reach %d in %s before %s, so they may have a lower rate; "+
 		"import each rate as a separate file, or pass --subsecond %q if rows are missing", part.Column, part.Last, subject,
-		textformat.AppendTime(nil, r.keyRates[key].lastTime.UnixNano()), fmt.Sprintf("%s=%d..%d", part.Column, part.First, part.Last))
+		textformat.AppendTime(nil, r.keyRates[key].lastTime.UnixNano()), part.formatFlag())
 }

@@ -51,6 +51,9 @@ func ParseSubsecond(text string) (*Subsecond, error) {
 	return nil, fmt.Errorf("--subsecond %q: expected COLUMN=FIRST..LAST, such as Sample=1..10 or Milliseconds=0..999", text)
 }
 
+// formatFlag is the inverse of ParseSubsecond.
+func (s *Subsecond) formatFlag() string { return fmt.Sprintf("%s=%d..%d", s.Column, s.First, s.Last) }
+
 // parseFraction returns the offset of row in its second, rounded to the nearest nanosecond.
 func (s *Subsecond) parseFraction(row row) (time.Duration, error) {
 	const scale = int64(time.Second)
@@ -95,7 +98,7 @@ func detectSubsecond(sample sample, parser timeParser, options Options) (*Subsec
 			if len(options.KeyColumns) == 0 && (unit == time.Second || hasMostlyIntegers(column, rows)) {
 				return nil, fmt.Errorf("column %q can be a part of the time or a measurement; "+
 					"if it divides the second, pass --subsecond %q, and otherwise --wide",
-					column.Name, fmt.Sprintf("%s=0..%d", column.Name, result.Last))
+					column.Name, result.formatFlag())
 			}
 		} else if counterNamePattern.MatchString(normalizeName(column.Name)) {
 			if result := detectSampleNumbers(column, rows); result != nil {

@@ -35,7 +35,7 @@ var (
 	// Words in brackets above the times name a zone, unless they are a unit, a format, or the source or role of the times.
 	bracketedWordsPattern = regexp.MustCompile(`[(\[](\pL[\pL ]*)[)\]]`)
 	timeQualifierPattern  = regexp.MustCompile(`(?i)^(?:(?:[ymdhsf]+|[uµμn]s|\pL*sec(?:ond)?s?|min(?:ute)?s?|hours?|days?|ticks|` +
-		`iso|text|string|serial|excel|unix|epoch|date|time|stamp|gps|[np]tp|soc|pmu|pdc|device|server|source|start|end) ?)+$`)
+		`iso|text|string|serial|excel|unix|epoch|date|time|stamp|gps|[np]tp|soc|pmu|pdc|device|server|source|start|end|elapsed|rel(?:ative)?|z(?:ulu)?) ?)+$`)
 )
 
 // parseZone returns the time zone that text mentions, or nil if it mentions none.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/series"
 )
@@ -42,7 +44,9 @@ func findUnit(name string) string {
 // findUnitBelowHeader returns the unit that a row between the header and the data has in the column at index, or "".
 func (s sample) findUnitBelowHeader(index int) string {
 	for _, row := range s.preamble {
-		if text := strings.Trim(row.cell(index), "[]()"); row.line > s.header.line && knownUnitPattern.MatchString(text) {
+		text := strings.Trim(row.cell(index), "[]()")
+		isPhase := text == "A" && slices.ContainsFunc(row.cells, func(cell string) bool { return strings.TrimSpace(cell) == "B" })
+		if row.line > s.header.line && knownUnitPattern.MatchString(text) && !isPhase {
 			return text
 		}
 	}
@@ -68,12 +72,20 @@ func (r *streamRun) applyUnit(cell string) error {
 	if cell == r.rowUnit || isMissing(cell) {
 		return nil
 	}
-	if r.rowUnit != "" {
+	if r.rowUnit == "" {
+		r.rowUnit = strings.Clone(cell)
+	} else if !isSameUnit(cell, r.rowUnit) {
 		return fmt.Errorf("the unit of %q is both %.64q and %.64q; convert the values, "+
 			"or pass --key-column for each key and for the column of units", r.Name, r.rowUnit, cell)
 	}
-	r.rowUnit = strings.Clone(cell)
 	return nil
+}
+
+// isSameUnit ignores differences of spelling, except that between the prefixes m and M.
+func isSameUnit(first, second string) bool {
+	normalize := func(unit string) string { return strings.TrimSuffix(norm.NFKC.String(unit), ".") }
+	first, second = normalize(first), normalize(second)
+	return strings.EqualFold(first, second) && strings.HasPrefix(first, "M") == strings.HasPrefix(second, "M")
 }
 
 // checkUnits compares the runs of a chunk with those of earlier chunks.

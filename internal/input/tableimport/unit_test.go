@@ -33,5 +33,7 @@ func TestChangeOfAUnitIsRefused(t *testing.T) {
 	for _, padding := range []string{"", strings.Repeat("#"+strings.Repeat("x", chunkBytes/10)+"|", 11)} {
 		checkError(t, start+padding+"@1,IA,12.5,kA", Options{SkipInvalid: true}, `the unit of "IA" is both`)
 	}
+	checkError(t, start+"@0,P,1,MW|@1,P,1,mW", Options{}, `the unit of "P" is both`)
+	checkPoints(t, start+"@1,VA,31.5,KV", Options{}, "VA 0:76.2 1000:31.5 IA 0:400")
 	checkPoints(t, start+"@1,IA,12.5,kA", Options{KeyColumns: []string{"Signal", "Unit"}}, "VA/kV 0:76.2 IA/A 0:400 IA/kA 1000:12.5")
 }
