@@ -7,6 +7,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 	"github.com/phasordb/phasordb/test/simulation/remotestore"
 )
 
@@ -129,4 +130,35 @@ func TestScenarioDisksFillAtRandomDuringCrashes(t *testing.T) {
 		}
 		restoreDiskSpace(c)
 	})
+}
+
+// runWithoutSpaceReserve returns the violation of script, on disks that have no free byte and no space reserve.
+func runWithoutSpaceReserve(script func(*Cluster)) error {
+	scenario := Scenario{Settings: MakeDefaultSettings(), Script: func(c *Cluster) {
+		c.WaitUntilServing()
+		failObjectStore(c, 6*time.Second)
+		c.Sleep(3 * time.Second)
+		for _, r := range c.Replicas {
+			r.disk.SetCapacity(0)
+		}
+		script(c)
+		restoreDiskSpace(c)
+	}}
+	if violation := scenario.Run(*firstSeed, nil).Violation; violation != nil {
+		return violation
+	}
+	return nil
+}
+
+func TestScenarioReplicaStartsOnAFullDiskWithoutASpaceReserve(t *testing.T) {
+	err := runWithoutSpaceReserve(func(c *Cluster) {
+		c.Replicas[0].Crash(0)
+		c.Sleep(5 * time.Second)
+	})
+	expectedfailure.RequireFailure(t, err, "the disk is full")
+}
+
+func TestScenarioFullDisksWithoutASpaceReserveAreFreed(t *testing.T) {
+	err := runWithoutSpaceReserve(func(c *Cluster) { waitUntilFreed(c, c.Replicas[0]) })
+	expectedfailure.RequireFailure(t, err, "has not freed its records")
 }

@@ -160,6 +160,11 @@ func (o *observation) diagnoseReplica(problems *problemList, replica series.Repl
 }
 
 func diagnoseJournalUsage(problems *problemList, replica series.ReplicaStatus, pins []series.SegmentPin) {
+	if replica.Reachable && replica.QuotaBytes == 0 {
+		problems.add(critical, "journal_full", "Free space on the disk of its data directory. Never delete journal files.",
+			"journal replica %s/%d has no quota, because its disk is full", replica.Group, replica.Member)
+		return
+	}
 	usage := float64(replica.UsedBytes) / float64(max(1, replica.QuotaBytes))
 	if usage < highUsage {
 		return
