@@ -15,3 +15,10 @@
 
 If no checkpoint had the end of a rebuild, one further lost disk made the restore demand `--accept-data-loss`. From format version 4, a disk records that end in its file `identity`
 before it commits it (`TestScenarioRestoreCountsADiskWhoseRebuildEndedAfterTheLastCheckpoint`). The simulation no longer accepts that refusal in a cluster that was created at this version.
+
+## A copy whose original has served again
+
+Seed 3651 of 4,000 failed the audit of the disks in the new fault. The restore had chosen the original, and its outdated copy later moved in as a complete disk.
+A copy whose checkpoint has a lower start token than the member is now rebuilt, and waits unless the other complete members are a majority
+(`TestMovedCopyIsRebuiltOnlyIfItsOriginalHasStartedSince`). Such a copy from before a restore is refused. That made the seed pass.
+Earlier format versions have no token, so there the fault counts the copy as an old disk, as the other faults with copies do.

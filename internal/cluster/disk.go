@@ -29,7 +29,8 @@ type Registration struct {
 	RandomDiskID uint64
 	// SilentDiskID is a registered disk that did not answer at its address, or zero.
 	SilentDiskID uint64
-	// IsUnverified means that the disk has lost the checkpoint by which it would notice a config store that went backward.
+	// IsUnverified means that the disk has lost the checkpoint by which it would notice a config store that went backward,
+	// or that it is a copy whose original has served since.
 	IsUnverified bool
 }
 

@@ -49,8 +49,10 @@ type checker struct {
 	retentions []time.Duration
 	// supersededAddresses holds the machines that were replaced in the current generation.
 	supersededAddresses []string
-	snapshots           []*namedSnapshot
-	undoClients         []*undoClient
+	// rollbackTarget is the state to which etcd last returned.
+	rollbackTarget *cluster.State
+	snapshots      []*namedSnapshot
+	undoClients    []*undoClient
 }
 
 // journaledWrite is one attempt of a mutation that a node put into its journal.

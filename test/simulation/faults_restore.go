@@ -153,6 +153,10 @@ func (c *Cluster) restoreAfterMove(delay time.Duration) {
 		c.loop.Schedule(0, original.Enable)
 	}
 	c.restoreUntilSuccessful()
+	for _, copied := range c.Replicas {
+		// If the restore has chosen the original, the copy is an old disk. Only format version 4 lets it notice that.
+		copied.isDamaged = copied.isDamaged || (c.Settings.StartsAtVersion2 && !copied.isRegisteredIn(c.GetState()))
+	}
 }
 
 // restoreWithSilentReplica gives up after a refusal, which must leave the cluster as it was.

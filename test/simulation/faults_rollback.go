@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -65,9 +66,17 @@ func (c *Cluster) rollBackConfigStore(earlier *cluster.State) {
 		server.Crash(c.loop.DrawDuration(0, maxRestartDelay))
 	}
 	c.stopReplicas(c.loop.DrawDuration(0, maxRestartDelay))
+	c.checker.rollbackTarget = earlier
 	c.Etcd.RollBack(earlier.Revision)
 	c.Etcd.SkipRevisions(int(c.GetState().Revision))
 	c.checker.rolledBackGenerations = append(c.checker.rolledBackGenerations, earlier.Generation)
+}
+
+// checkRolledBackState takes a later state of the rolled-back history. A flush needs a majority of replicas that accepts it.
+func (k *checker) checkRolledBackState(state *cluster.State) {
+	if !slices.EqualFunc(state.ListRoots(), k.rollbackTarget.ListRoots(), bytes.Equal) {
+		k.cluster.Fail("no node serves a rolled-back state", "revision %d has a new root", state.Revision)
+	}
 }
 
 func (c *Cluster) stopReplicas(downtime time.Duration) {

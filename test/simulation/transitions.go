@@ -26,6 +26,7 @@ func (k *checker) observeRevision(entries []*mvccpb.KeyValue, revision int64) {
 		return
 	}
 	if k.isRolledBack() && next.Generation == previous.Generation {
+		k.checkRolledBackState(next)
 		return
 	}
 	k.state = next

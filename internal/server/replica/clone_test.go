@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
@@ -69,4 +70,23 @@ func TestProcessThatMissedTheStartOfItsCloneDoesNotVote(t *testing.T) {
 		_, err = replicas[0].Seal(t.Context(), request)
 		require.ErrorContains(t, err, cluster.ErrCloned.Error())
 	})
+}
+
+func TestMovedCopyIsRebuiltOnlyIfItsOriginalHasStartedSince(t *testing.T) {
+	for _, isOutdated := range []bool{false, true} {
+		g, original := &testGroup{t: t, state: cluster.NewState(1, 1)}, memfs.New()
+		for _, id := range []cluster.ReplicaID{{Group: "a", Member: 1}, {Group: "a", Member: 2}} {
+			g.state.Replicas[id] = &cluster.Replica{ID: id, GroupSize: 3}
+		}
+		require.NoError(t, g.openDisk(original))
+		directory, err := original.Clone().Open()
+		require.NoError(t, err)
+		if isOutdated {
+			require.NoError(t, g.openDisk(original))
+		}
+		config := firstMember
+		config.Address = "moved"
+		require.NoError(t, New(Dependencies{Scheduler: task.System, Network: g, ConfigStore: g, Directory: directory}, config).openStore(t.Context()))
+		require.Equal(t, isOutdated, g.Snapshot().Replicas[config.ID].Rebuilding)
+	}
 }

@@ -26,11 +26,17 @@ func (r *Replica) registerWithCheckpoint(ctx context.Context, registration clust
 	loaded := r.configStore.Snapshot()
 	isOfThisGeneration := freed.FreedBy.GetClusterId() == loaded.ClusterID && freeingState.Generation >= loaded.Generation
 	hasUnverifiedSpans := isOfThisGeneration && (saved == nil || cluster.CompareVersions(freeingState, saved) > 0)
-	registration.IsUnverified = registration.StoredDiskID != 0 && (saved == nil || hasUnverifiedSpans)
+	registration.IsUnverified = registration.StoredDiskID != 0 && (saved == nil || hasUnverifiedSpans || r.isOutdatedCopy(saved, loaded))
 	state, err := r.commitRegistration(ctx, registration)
 	if err != nil || !hasUnverifiedSpans {
 		return state, err
 	}
 	r.recovery = nil // It has the spans.
 	return state, store.ForgetFreedSpans(r.directory)
+}
+
+// isOutdatedCopy reports whether the member has started at another address since the checkpoint saved of this disk.
+func (r *Replica) isOutdatedCopy(saved, loaded *cluster.State) bool {
+	before, current := saved.Replicas[r.config.ID], loaded.Replicas[r.config.ID]
+	return before != nil && current != nil && current.Address != r.config.Address && current.StartToken > before.StartToken
 }

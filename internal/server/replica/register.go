@@ -38,7 +38,7 @@ func (r *Replica) registerDisk(ctx context.Context) (*cluster.State, error) {
 		return nil, err
 	}
 	if saved != nil && saved.Generation < state.Generation {
-		if err := checkRestoredDisk(registration, state); err != nil {
+		if err := checkRestoredDisk(registration, state, r.isOutdatedCopy(saved, state)); err != nil {
 			return nil, err
 		}
 		// The registration can replace the record that this check needs, so no later start may repeat it.
@@ -106,11 +106,11 @@ func (r *Replica) readDiskID(clusterID uint64, saved *cluster.State) (uint64, er
 
 // checkRestoredDisk refuses a disk of an earlier generation that the restore has not
 // inspected. Its journals can end elsewhere than the restored ones.
-func checkRestoredDisk(registration cluster.Registration, state *cluster.State) error {
+func checkRestoredDisk(registration cluster.Registration, state *cluster.State, isOutdatedCopy bool) error {
 	record := state.Replicas[registration.ID]
 	// The restore records only the address of a disk whose ID it could not read.
 	wasInspectedWithoutID := record != nil && record.DiskID == 0 && record.Address == registration.Address
-	if registration.Continues(record) || wasInspectedWithoutID {
+	if (registration.Continues(record) && !isOutdatedCopy) || wasInspectedWithoutID {
 		return nil
 	}
 	return fmt.Errorf("the restore of generation %d %w of replica %v, so the writes that only it holds are missing; "+
@@ -135,8 +135,8 @@ func (r *Replica) commitRegistration(ctx context.Context, registration cluster.R
 			return state, err
 		}
 		if registration.IsUnverified {
-			slog.Warn("this disk has lost its checkpoint, and waits for a majority of complete members; " +
-				"if they have lost theirs too, run 'phasordb restore --replace'")
+			slog.Warn("this disk has lost its checkpoint or is an outdated copy, and waits for a majority of complete members; " +
+				"start the original of a copy, and otherwise, if a majority logs this, run 'phasordb restore --replace'")
 		} else {
 			slog.Warn("waiting until the other members are rebuilt", "reason", err)
 		}
