@@ -57,7 +57,8 @@ func diagnoseFlushes(problems *problemList, name string, report *pb.NodeStatus) 
 	case report.FlushError == "":
 	case report.FlushFailingMs == 0:
 		problems.add(warning, "flush_failing",
-			"Run `phasordb verify`, and restore the object or delete the interval that it prints."+consequence,
+			"Run `phasordb verify`, and restore the object that it prints. If that is lost, run `phasordb verify --range INDEX --drop-damaged`. "+
+				"Until then, snapshots and backups fail, and the range can fill the journal.",
 			"node %s cannot flush one or more ranges: %s", name, report.FlushError)
 	default:
 		problems.add(warning, "flush_failing", "Check the object store and the config store."+consequence,

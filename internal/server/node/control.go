@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster/buildinfo"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -59,6 +60,9 @@ func (inc *incarnation) getStatus() *pb.NodeStatus {
 		status.PointsPerSecond = append(status.PointsPerSecond, owned.PointsPerSecond)
 		lastFlush := inc.committer.GetRangeStatus(owned.RangeEpoch)
 		status.FlushError = cmp.Or(status.FlushError, lastFlush.Failure)
+		if err := tree.RequireApplied(state.Ranges[owned.Range].Root); err != nil {
+			status.FlushError = cmp.Or(status.FlushError, series.AsError(err).Message)
+		}
 		if lastFlush.IsAdvancing {
 			status.AdvancingRanges = append(status.AdvancingRanges, owned.Range)
 		}

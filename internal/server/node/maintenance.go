@@ -88,6 +88,7 @@ func (n *Node) runRetention(ctx context.Context) {
 	for ctx.Err() == nil {
 		state := n.configStore.Snapshot()
 		settings, interval := state.Settings, n.config.FlushInterval
+		n.applyDeferred(ctx)
 		n.expireUndoRecords(ctx, state, startTime)
 		if settings.Retention > 0 {
 			interval = min(interval, settings.Retention/minExpiriesPerRetention)
@@ -96,6 +97,17 @@ func (n *Node) runRetention(ctx context.Context) {
 		waitContext, cancel := n.scheduler.WithTimeout(ctx, max(interval, minMaintenanceInterval))
 		_, _ = n.configStore.WaitUntil(waitContext, func(state *cluster.State) bool { return state.Settings != settings })
 		cancel()
+	}
+}
+
+// applyDeferred completes the repair of a range that receives no further writes.
+func (n *Node) applyDeferred(ctx context.Context) {
+	inc, err := n.getIncarnation()
+	if err != nil {
+		return
+	}
+	if err := inc.flusher.ApplyDeferred(inc.ctx); err != nil && ctx.Err() == nil {
+		slog.Warn("cannot apply the deferred writes of a damaged range; retrying", "error", err)
 	}
 }
 

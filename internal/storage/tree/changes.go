@@ -63,6 +63,10 @@ func (s *Store) ResolveStamp(ctx context.Context, root []byte, after stamp.Stamp
 // ListDeletedStreams returns the streams that were deleted after since, in the order of their IDs. They may
 // exist again. They have no tags, and no name if that is unknown. state must have no pending mutations.
 func (s *Store) ListDeletedStreams(ctx context.Context, state treeread.RangeState, since treeformat.Version) (streams []series.Stream, _ error) {
+	state, err := s.ResolveDeferredIdentities(ctx, state)
+	if err != nil {
+		return nil, err
+	}
 	root, stored, err := s.LoadRoot(ctx, state.Root)
 	if err != nil {
 		return nil, err
@@ -128,6 +132,9 @@ func (s *Store) OpenChanges(
 	}
 	root, stored, err := s.LoadRoot(ctx, state.Root)
 	if err != nil {
+		return nil, err
+	}
+	if deltas, err = s.PrependDeferredDeltas(ctx, &root, id, deltas); err != nil {
 		return nil, err
 	}
 	unflushed, deletions := treeread.NewOverlay(deltas), stored.History.Deletions[id]

@@ -46,6 +46,9 @@ type RangeUpdate struct {
 	PermitsVersion2 bool
 	// PermitsVersion3 is the same for format version 3.
 	PermitsVersion3 bool
+	// DefersOnDamage, which needs format version 4, stores the deltas that need damaged data beside the trees, and
+	// applies those of earlier flushes once that is possible. Otherwise Deltas and Maintenance precede the deferred mutations.
+	DefersOnDamage bool
 	// Stamp follows all of Deltas. It is stored only with PermitsVersion2.
 	Stamp stamp.Stamp
 	// Undone holds the deletions whose undo Deltas complete.
@@ -192,11 +195,15 @@ func (f *flush) flushRanges(results chan<- rangeResult) {
 func (f *flush) flushUpdate(index int) rangeResult {
 	var root []byte
 	err := admission.RunInClass(f.ctx, admission.Flush, func(ctx context.Context) (err error) {
-		root, err = f.flushRange(ctx, f.updates[index])
+		if update := f.updates[index]; update.DefersOnDamage {
+			root, err = f.flushRangeDeferring(ctx, update)
+		} else {
+			root, err = f.flushRange(ctx, update)
+		}
 		return err
 	})
-	if err != nil && f.ctx.Err() == nil && f.hooks.CheckStore != nil {
-		f.storeCheck.Do(f.checkStore)
+	if err != nil && f.ctx.Err() == nil {
+		f.checkStore()
 	}
 	return rangeResult{index, root, err}
 }
@@ -210,9 +217,14 @@ func (f *flush) recordResult(result rangeResult) {
 }
 
 func (f *flush) checkStore() {
-	if err := f.hooks.CheckStore(); err != nil {
-		f.cancel(err)
+	if f.hooks.CheckStore == nil {
+		return
 	}
+	f.storeCheck.Do(func() {
+		if err := f.hooks.CheckStore(); err != nil {
+			f.cancel(err)
+		}
+	})
 }
 
 // collectResults returns when results is closed. Until then, it commits a step in each stepInterval.

@@ -21,6 +21,7 @@ type streamFlush struct {
 	result  treeformat.CatalogStream
 	exists  bool
 	drafts  []draft // The new tops.
+	damage  error   // The reason for which the tree cannot be updated, with series.CodeDataLoss.
 	hasData bool    // The stream has deltas, so its next flush is likely to have some too.
 }
 
@@ -36,6 +37,10 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 	root, err := treeformat.ParseRoot(update.Root)
 	if err != nil {
 		return nil, err
+	}
+	if trees := root; trees.Deferred.IsStored() {
+		trees.Deferred = treeformat.Pointer{} // The new metadata and history must describe only the trees.
+		update.Root = trees.Encode()
 	}
 	root.RangeIndex, root.Epoch, root.Sequence = update.Range, update.Epoch, update.Sequence
 	if root.UndoLog, err = f.updateUndoLog(&update, &root); err != nil {
@@ -66,11 +71,9 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 		ids = append(ids, stored[index].ID)
 	}
 	slices.SortFunc(ids, treeformat.CompareIDs)
-	var updated treeformat.Catalog
-	for batch := range slices.Chunk(slices.Compact(ids), treeload.StreamsPerBatch) {
-		if updated, err = f.appendFlushedStreams(ctx, updated, &update, stored, batch); err != nil {
-			return nil, err
-		}
+	updated, err := f.flushStreams(ctx, &update, stored, slices.Compact(ids))
+	if err != nil {
+		return nil, err
 	}
 	history, err := f.recordChanges(&update, storedBlob.History, updated)
 	if err != nil {
@@ -82,9 +85,27 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 	return root.Encode(), nil
 }
 
-// appendFlushedStreams appends the streams among ids that exist after update.
+// flushStreams returns the streams among ids that exist after update, or a damagedStreamsError.
+func (f *flush) flushStreams(ctx context.Context, update *RangeUpdate, stored treeformat.Catalog, ids []series.StreamID,
+) (updated treeformat.Catalog, err error) {
+	damaged := new(damagedStreamsError)
+	for batch := range slices.Chunk(ids, treeload.StreamsPerBatch) {
+		if updated, err = f.appendFlushedStreams(ctx, updated, update, stored, batch, damaged); err != nil {
+			return nil, err
+		}
+		if damaged.error != nil && !update.DefersOnDamage {
+			break
+		}
+	}
+	if damaged.error != nil {
+		return nil, damaged
+	}
+	return updated, nil
+}
+
+// appendFlushedStreams appends the streams among ids that exist after update. It adds those that need damaged data to damaged instead.
 func (f *flush) appendFlushedStreams(
-	ctx context.Context, updated treeformat.Catalog, update *RangeUpdate, stored treeformat.Catalog, ids []series.StreamID,
+	ctx context.Context, updated treeformat.Catalog, update *RangeUpdate, stored treeformat.Catalog, ids []series.StreamID, damaged *damagedStreamsError,
 ) (treeformat.Catalog, error) {
 	var expiry []memtable.Delta
 	if update.ExpireBefore != nil {
@@ -108,7 +129,11 @@ func (f *flush) appendFlushedStreams(
 		group.Go(func() error {
 			defer func() { <-f.streamTokens }()
 			return admission.RunInClass(f.ctx, admission.Flush, func(ctx context.Context) error {
-				return f.flushStream(update, &streams[index], &treeload.Loader{Store: &f.store.Storage, Ctx: ctx, SkipsCache: true, Prefetched: edgeNodes})
+				err := f.flushStream(update, &streams[index], &treeload.Loader{Store: &f.store.Storage, Ctx: ctx, SkipsCache: true, Prefetched: edgeNodes})
+				if series.HasCode(err, series.CodeDataLoss) {
+					streams[index], err = streamFlush{damage: err}, nil
+				}
+				return err
 			})
 		})
 	}
@@ -131,6 +156,8 @@ func (f *flush) appendFlushedStreams(
 		if stream := &streams[index]; stream.exists {
 			stream.result.Tops = unwrapDrafts(stream.drafts)
 			updated = append(updated, stream.result)
+		} else if stream.damage != nil {
+			damaged.error, damaged.ids = stream.damage, append(damaged.ids, ids[index])
 		}
 	}
 	return updated, nil

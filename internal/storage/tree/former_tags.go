@@ -16,6 +16,10 @@ const maxFormerTags = 32
 
 // ListFormerTags returns a pattern of each tag that a stream has lost after since. state must have no pending mutations.
 func (s *Store) ListFormerTags(ctx context.Context, state treeread.RangeState, since treeformat.Version) ([]treeformat.StreamTag, error) {
+	state, err := s.ResolveDeferredIdentities(ctx, state)
+	if err != nil {
+		return nil, err
+	}
 	_, stored, err := s.LoadRoot(ctx, state.Root)
 	if err != nil {
 		return nil, err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
@@ -26,6 +25,10 @@ type DeletionSet map[DeletionKey]bool
 
 // ListDeletions returns the deletions of state that can be undone, oldest first. state must have no pending mutations.
 func (s *Store) ListDeletions(ctx context.Context, state treeread.RangeState) (deletions []series.Deletion, _ error) {
+	state, err := s.ResolveDeferredIdentities(ctx, state)
+	if err != nil {
+		return nil, err
+	}
 	root, records, err := s.loadUndoLog(ctx, state.Root)
 	if err != nil {
 		return nil, err
@@ -114,6 +117,9 @@ type UndoStep struct {
 // PrepareStep returns a step of about maxBytes, or what it finds in stepInterval. The caller must flush it
 // on top of root, the range's current one, before it calls the Undo again.
 func (u *Undo) PrepareStep(ctx context.Context, root []byte, maxBytes int) (UndoStep, error) {
+	if err := RequireApplied(root); err != nil {
+		return UndoStep{}, err
+	}
 	_, records, err := u.store.loadUndoLog(ctx, root)
 	if err != nil {
 		return UndoStep{}, err
@@ -196,10 +202,7 @@ func (s *streamStep) advanceTask(ctx context.Context, task *undoTask, copier *po
 
 // openRecord returns a reader of the points in intervals that the flush of record would have left without the omitted deletions.
 func (s *streamStep) openRecord(ctx context.Context, record *treeformat.UndoRecord, intervals []series.Interval) (*treeread.Reader, error) {
-	deltas, err := treeload.LoadParsed(s.store.NewLoader(ctx), &record.Deltas, func(data []byte) ([]memtable.Delta, int, error) {
-		decoder := wire.NewDecoder(data, treeformat.FormatVersion)
-		return memtable.ReadDeltas(decoder), 2 * len(data), decoder.Finish()
-	})
+	deltas, err := treeload.LoadParsed(s.store.NewLoader(ctx), &record.Deltas, treeformat.ParseDeltas)
 	if err != nil {
 		return nil, err
 	}

@@ -107,7 +107,7 @@ func (u *undoLogUpdate) appendRecords(records []treeformat.UndoRecord) error {
 			span := record.ComputeSpan()
 			record.Tops = treewalk.SelectOverlapping(stored.Tops, span.Start, span.End-1)
 		}
-		record.Deltas = u.writeBlob(memtable.AppendDeltas([]byte{treeformat.FormatVersion}, u.update.Deltas[record.Stream.ID]))
+		record.Deltas = u.writeBlob(treeformat.EncodeDeltas(u.update.Deltas[record.Stream.ID]))
 	}
 	last := len(u.pages) - 1
 	if last < 0 {
@@ -139,9 +139,8 @@ func (u *undoLogUpdate) writePages(records []treeformat.UndoRecord) (pages []tre
 	return pages
 }
 
-func (u *undoLogUpdate) writeBlob(data []byte) (written treeformat.Pointer) {
-	u.flush.uploader.writeBlobs(untilUndoExpiry, []newBlob{{data, treeformat.Extent{RangeIndex: u.update.Range, Height: treeformat.RootHeight}, &written}})
-	return written
+func (u *undoLogUpdate) writeBlob(data []byte) treeformat.Pointer {
+	return u.flush.writeRetainedBlob(u.update.Range, data)
 }
 
 func (u *undoLogUpdate) dropBlob(blob *treeformat.Pointer) {

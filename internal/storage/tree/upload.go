@@ -34,7 +34,7 @@ const (
 	// shortLived blobs are replaced by the next flush of their stream or range,
 	// so their object becomes unreachable as a whole.
 	shortLived
-	// untilUndoExpiry blobs belong to undo logs. They are never relocated, so they share no object with a tree.
+	// untilUndoExpiry blobs belong to undo logs or to deferred mutations. They are never relocated, so they share no object with a tree.
 	untilUndoExpiry
 	lifetimeCount
 )
@@ -121,6 +121,12 @@ func (u *uploader) writeBlobs(kind lifetime, blobs []newBlob) {
 		blob.pointer.Object, blob.pointer.Offset = object.name, uint32(len(object.data))
 		object.data, object.extents = append(object.data, blob.data...), treeformat.AppendExtent(object.extents, blob.extent)
 	}
+}
+
+// writeRetainedBlob stores a blob of a range that is no part of a tree.
+func (f *flush) writeRetainedBlob(rangeIndex uint32, data []byte) (written treeformat.Pointer) {
+	f.uploader.writeBlobs(untilUndoExpiry, []newBlob{{data, treeformat.Extent{RangeIndex: rangeIndex, Height: treeformat.RootHeight}, &written}})
+	return written
 }
 
 func (u *uploader) getBuffer(kind lifetime) []byte {

@@ -1,6 +1,7 @@
 package flush
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -24,6 +25,8 @@ type Maintenance struct {
 	tree.Maintenance
 	// Settings are those from which ExpireBefore or ForgetDeletionsBefore was computed.
 	Settings cluster.Settings
+	// appliesDeferred marks an attempt to apply deferred mutations, without other work.
+	appliesDeferred bool
 }
 
 func (m Maintenance) isEmpty() bool { return m == Maintenance{} }
@@ -62,6 +65,34 @@ func (f *Flusher) selectAffectedRanges(work Maintenance, startIndex, limit int) 
 		}
 	}
 	return affected, nextIndex
+}
+
+// ApplyDeferred moves the deferred mutations of the owned ranges into their trees, as far as
+// the damage is repaired. A due flush runs between two of its steps.
+func (f *Flusher) ApplyDeferred(ctx context.Context) (firstError error) {
+	for index, record := range f.config.GetState().Ranges {
+		for hasAdvanced := f.hasDeferredMutations(record); hasAdvanced; {
+			var err error
+			hasAdvanced, err = f.applyDeferredStep(ctx, index)
+			firstError = cmp.Or(firstError, err)
+		}
+	}
+	return firstError
+}
+
+func (f *Flusher) hasDeferredMutations(record *cluster.Range) bool {
+	return record.Owner == f.config.JournalID && len(record.Pending) == 0 && tree.RequireApplied(record.Root) != nil
+}
+
+func (f *Flusher) applyDeferredStep(ctx context.Context, index int) (hasAdvanced bool, _ error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	record := f.config.GetState().Ranges[index]
+	if !f.hasDeferredMutations(record) {
+		return false, nil
+	}
+	err := f.config.Committer.commitMaintenance(ctx, []*cluster.Range{record}, Maintenance{appliesDeferred: true})
+	return err == nil && !bytes.Equal(record.Root, f.config.GetState().Ranges[index].Root), err
 }
 
 // DropDamage commits a root without the damaged data of a range, so that its replay and its flushes can proceed.

@@ -38,7 +38,7 @@ func (f *Flusher) CommitUndoStep(ctx context.Context, undos []RangeUndo, beginCh
 			return writebuffer.NewNotServedError(base.Index)
 		}
 		step, err := batch[index].PrepareStep(ctx, base.Root, undoStepBytes/len(batch))
-		updates[index] = writebuffer.Update{Base: base, Deltas: step.Deltas, Undone: step.Undone, Sequence: base.Flushed.Sequence}
+		updates[index] = writebuffer.Update{Base: base, Deltas: step.Deltas, IsUndo: true, Undone: step.Undone, Sequence: base.Flushed.Sequence}
 		return err
 	})
 	if err != nil {

@@ -15,6 +15,8 @@ type Update struct {
 	Base     *cluster.Range
 	Deltas   Deltas
 	Sequence uint64
+	// IsUndo marks Deltas that no journal has. They precede the range's deferred mutations, and cannot be deferred.
+	IsUndo bool
 	// Undone is tree.RangeUpdate.Undone.
 	Undone tree.DeletionSet
 }

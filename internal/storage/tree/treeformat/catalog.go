@@ -22,13 +22,16 @@ type RangeRoot struct {
 	Catalog, Metadata Pointer
 	Version           Version
 	UndoLog           UndoLogRoot
+	// Deferred locates a list of DeferredBlob.
+	Deferred Pointer
 }
 
 // The flags of a root say which fields follow.
 const (
-	flagHasStreams = 1
-	flagHasVersion = 2
-	flagHasUndoLog = 4
+	flagHasStreams  = 1
+	flagHasVersion  = 2
+	flagHasUndoLog  = 4
+	flagHasDeferred = 8
 )
 
 func (r *RangeRoot) Encode() []byte {
@@ -50,6 +53,10 @@ func (r *RangeRoot) Encode() []byte {
 		buffer = blobio.AppendPointer(buffer, &r.UndoLog.Directory, &r.Metadata)
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.UndoLog.OldestTime))
 	}
+	if r.Deferred.IsStored() {
+		buffer[flagsOffset] |= flagHasDeferred
+		buffer = blobio.AppendPointer(buffer, &r.Deferred, new(Pointer))
+	}
 	return wire.AppendChecksum(buffer, 0)
 }
 
@@ -59,7 +66,7 @@ func ParseRoot(data []byte) (RangeRoot, error) {
 	}
 	decoder := wire.NewCheckedDecoder(data, FormatVersion)
 	root := RangeRoot{RangeIndex: uint32(decoder.ReadBounded(math.MaxInt32)), Epoch: decoder.ReadUvarint(), Sequence: decoder.ReadUvarint()}
-	flags := decoder.ReadBounded(flagHasStreams | flagHasVersion | flagHasUndoLog)
+	flags := decoder.ReadBounded(flagHasStreams | flagHasVersion | flagHasUndoLog | flagHasDeferred)
 	if flags&flagHasStreams != 0 {
 		root.Catalog = blobio.ReadPointer(decoder, new(Pointer))
 		root.Metadata = blobio.ReadPointer(decoder, &root.Catalog)
@@ -69,6 +76,9 @@ func ParseRoot(data []byte) (RangeRoot, error) {
 	}
 	if flags&flagHasUndoLog != 0 {
 		root.UndoLog = UndoLogRoot{Directory: blobio.ReadPointer(decoder, &root.Metadata), OldestTime: int64(decoder.ReadUint64())}
+	}
+	if flags&flagHasDeferred != 0 {
+		root.Deferred = blobio.ReadPointer(decoder, new(Pointer))
 	}
 	if err := decoder.Finish(); err != nil {
 		return RangeRoot{}, series.Errorf(series.CodeDataLoss, "parse range root of %d bytes: %v", len(data), err)

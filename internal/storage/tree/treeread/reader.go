@@ -55,7 +55,11 @@ func (s *StreamStore) OpenStream(ctx context.Context, state RangeState, id serie
 	if err != nil {
 		return nil, err
 	}
-	reader := &Reader{Store: s, ID: id, root: root, Changes: NewOverlay(state.Deltas[id])}
+	deltas, err := s.PrependDeferredDeltas(ctx, &root, id, state.Deltas[id])
+	if err != nil {
+		return nil, err
+	}
+	reader := &Reader{Store: s, ID: id, root: root, Changes: NewOverlay(deltas)}
 	if !reader.Changes.DeletesStream {
 		streams, err := s.NewLoader(ctx).LoadCatalog(&root)
 		if err != nil {
@@ -76,6 +80,9 @@ func (s *StreamStore) OpenStream(ctx context.Context, state RangeState, id serie
 // their IDs. The caller must not modify their tags.
 func (s *StreamStore) ListStreams(ctx context.Context, state RangeState, accept func(series.Stream) bool) (streams []series.Stream, err error) {
 	state, err = state.LoadIdentities(ctx)
+	if err == nil {
+		state, err = s.ResolveDeferredIdentities(ctx, state)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,19 @@ func (c *PresenceCheck) CheckRoot(ctx context.Context, encodedRoot []byte) error
 	if err := c.checkObject(ctx, &root.Catalog); err != nil {
 		return err
 	}
+	if err := c.checkObject(ctx, &root.Deferred); err != nil {
+		return err
+	}
 	return c.checkObject(ctx, &root.Metadata)
+}
+
+func (c *PresenceCheck) checkDeferredBlobs(l *treeload.Loader, encodedRoot []byte) error {
+	root, _ := treeformat.ParseRoot(encodedRoot) // CheckRoot reports a damaged root.
+	blobs, err := l.LoadDeferredList(&root)
+	for index := 0; index < len(blobs) && err == nil; index++ {
+		err = c.checkObject(l.Ctx, &blobs[index].Pointer)
+	}
+	return err
 }
 
 // CheckChanges checks every object that encodedRoot reaches, except through the
@@ -55,6 +67,9 @@ func (c *PresenceCheck) CheckChanges(ctx context.Context, encodedRoot, encodedBa
 	}
 	l := c.store.NewLoader(ctx)
 	l.SkipsCache = true
+	if err := c.checkDeferredBlobs(l, encodedRoot); err != nil {
+		return err
+	}
 	streams, err := readCatalog(l, encodedRoot)
 	if err != nil {
 		return err

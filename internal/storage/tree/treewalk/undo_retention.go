@@ -25,7 +25,10 @@ func (s *Walker) searchUndoLogs(ctx context.Context, indexes []*ObjectIndex, usa
 	if err := search.visitUndoLogs(getRoots); err != nil {
 		return err
 	}
-	// A missing directory or page proves nothing: a flush may have moved its records, and another collector deleted it.
+	if err := search.visitDeferredLists(getRoots); err != nil {
+		return err
+	}
+	// A missing directory, list or page proves nothing: a flush may have moved its records, and another collector deleted it.
 	for position := range usages {
 		usages[position].Damage = cmp.Or(usages[position].Damage, found[position].Damage)
 	}
@@ -72,6 +75,28 @@ func (t *treeSearch) visitUndoLogs(getRoots func(rangeIndex uint32) [][]byte) er
 	}
 	recordPageDamage := func(index int, err error) { recordRangeDamage(t.targets[pageRanges[index]], err) }
 	return t.store.Blobs.Scan(t.ctx, pages, visitPage, recordPageDamage)
+}
+
+// visitDeferredLists counts the blobs that hold the deferred mutations of the roots.
+func (t *treeSearch) visitDeferredLists(getRoots func(rangeIndex uint32) [][]byte) error {
+	var lists []*treeformat.Pointer
+	var listRanges []uint32
+	for _, rangeIndex := range slices.Sorted(maps.Keys(t.targets)) {
+		for _, encodedRoot := range getRoots(rangeIndex) {
+			if root, _ := treeformat.ParseRoot(encodedRoot); root.Deferred.IsStored() { // visitRoots reports a damaged root.
+				lists, listRanges = append(lists, &root.Deferred), append(listRanges, rangeIndex)
+			}
+		}
+	}
+	visitList := func(index int, data []byte) error {
+		t.countRangeBlob(listRanges[index], lists[index])
+		blobs, _, err := treeformat.ParseDeferredList(data)
+		for blobIndex := 0; blobIndex < len(blobs) && err == nil; blobIndex++ {
+			t.countRangeBlob(listRanges[index], &blobs[blobIndex].Pointer)
+		}
+		return err
+	}
+	return t.store.Blobs.Scan(t.ctx, lists, visitList, func(index int, err error) { recordRangeDamage(t.targets[listRanges[index]], err) })
 }
 
 func (t *treeSearch) countRangeBlob(rangeIndex uint32, blob *treeformat.Pointer) {

@@ -19,7 +19,7 @@ type Usage struct {
 	// relocation replaces them, so it makes that much new garbage.
 	Ancestors       int64
 	ExaminedStreams int
-	// IsRetained reports that no tree reaches the object, but the undo of a deletion may need it.
+	// IsRetained reports that no tree reaches the object, but it holds deferred mutations, or the undo of a deletion may need it.
 	IsRetained bool
 	// Damage is set if the object's index, or a part of a tree that may point
 	// into the object, is missing or corrupt. The other fields are then invalid.

@@ -1,0 +1,143 @@
+package tree
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
+	"github.com/phasordb/phasordb/series"
+)
+
+// flushDeferring is the flush of a node at format version 4.
+func (r *testRange) flushDeferring() {
+	r.Helper()
+	r.takeBuffers(false)
+	r.flushCount++
+	update := RangeUpdate{RangeState: r.state, Range: 7, Epoch: 1, Sequence: r.flushCount, Stamp: makeFlushStamp(r.flushCount),
+		PermitsVersion2: true, PermitsVersion3: true, DefersOnDamage: true}
+	roots, err := r.store.Flush(r.Context(), fmt.Sprint("journal/", r.flushCount), []RangeUpdate{update})
+	require.NoError(r, err)
+	r.state = RangeState{Root: roots[0], Deltas: map[series.StreamID][]memtable.Delta{}}
+}
+
+// damageBlob makes blob unreadable until restore is called.
+func (r *testRange) damageBlob(blob treeformat.Pointer) (restore func()) {
+	intact := r.objects
+	r.objects = damagedBlobStore{intact, blob}
+	r.restart()
+	return func() {
+		r.objects = intact
+		r.restart()
+	}
+}
+
+func (r *testRange) parseRoot() treeformat.RangeRoot {
+	root, err := treeformat.ParseRoot(r.state.Root)
+	require.NoError(r, err)
+	return root
+}
+
+func (r *testRange) findFirstLeaf(id series.StreamID) treeformat.Entry {
+	entry := r.openStream(id).Tops[0]
+	for entry.Height > 0 {
+		children, err := r.store.NewLoader(r.Context()).LoadChildren(&entry)
+		require.NoError(r, err)
+		entry = children[0]
+	}
+	return entry
+}
+
+func TestStreamWithADamagedLeafStoresAndServesItsNewMutations(t *testing.T) {
+	ctx, r, id := t.Context(), newTestRange(t, defaultShape), testIDs[0]
+	r.describe(id, "damaged")
+	r.write(id, series.Points{Times: []int64{1, 2}, Values: []float64{1, 2}})
+	r.flushDeferring()
+	restore := r.damageBlob(r.findFirstLeaf(id).Pointer)
+	added, later := series.Points{Times: []int64{10, 11, 12}, Values: []float64{3, 4, 5}}, series.Interval{Start: 10, End: 13}
+	for index := range added.Times {
+		r.write(id, added.Slice(index, index+1))
+		r.write(testIDs[1], added.Slice(index, index+1))
+		r.flushDeferring()
+		r.collectGarbage()
+	}
+	r.getBuffer(id).UpdateTags(series.Stream{ID: id, Name: "damaged", Tags: map[string]string{"name": "other"}})
+	r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.Interval{Start: 5, End: 6}})
+	r.flushDeferring()
+	r.flush(Maintenance{ExpireBefore: new(int64(0))})
+	require.Error(t, RequireApplied(r.state.Root))
+	require.EqualValues(t, 5, r.verify().PointCount, "the other stream is in its tree")
+	checkRaw(t, r.openStream(id), later, added)
+
+	version := r.parseRoot().Version
+	changes, err := r.store.OpenChanges(ctx, r.state, id, version, later)
+	require.NoError(t, err)
+	require.Equal(t, []series.Interval{later}, collect(t, func(emit func(series.Interval) error) error { return changes.VisitIntervals(ctx, emit) }))
+	formerTags, err := r.store.ListFormerTags(ctx, r.state, version)
+	require.NoError(t, err)
+	require.Len(t, formerTags, 1)
+	deletions, err := r.store.ListDeletions(ctx, r.state)
+	require.NoError(t, err)
+	require.Len(t, deletions, 1)
+
+	restore()
+	r.getBuffer(id).UpdateTags(series.Stream{ID: id, Name: "damaged", Tags: map[string]string{"name": "damaged"}})
+	r.flushDeferring()
+	require.NoError(t, RequireApplied(r.state.Root))
+	r.checkContent()
+}
+
+func TestRandomMutationsSurviveAPeriodOfDamage(t *testing.T) {
+	runSeeds(t, func(r *testRange, g *generator) {
+		r.version1FlushCount = 0
+		for round := range 3 {
+			r.write(testIDs[0], g.makePoints())
+			r.flushDeferring()
+			root, tops := r.parseRoot(), r.openStream(testIDs[0]).Tops
+			blob := []treeformat.Pointer{root.Catalog, root.Metadata, tops[len(tops)-1].Pointer}[round]
+			for range 8 {
+				for range 3 {
+					r.mutateRandomly(g, testIDs[g.IntN(2)])
+				}
+				restore := r.damageBlob(blob)
+				r.flushDeferring()
+				restore()
+				r.collectGarbage()
+				r.checkContent()
+			}
+			r.flushDeferring()
+			require.NoError(r, RequireApplied(r.state.Root))
+			r.collectGarbage()
+			r.checkContent()
+			require.Len(r, listObjects(r, r.objects), len(r.verify().ReachableBytes), "no deferred blob remains")
+		}
+	})
+}
+
+func TestDeferredMutationsAreAppliedInOrderOverSeveralFlushes(t *testing.T) {
+	const pointCount = maxAppliedDeferredBytes / 12
+	r, id, random := newTestRange(t, defaultShape), testIDs[0], rand.New(rand.NewPCG(1, 2))
+	var expected series.Points
+	overwriteAndFlush := func() {
+		expected = makeRun(0, 1, pointCount, func(int) float64 { return random.Float64() })
+		r.getBuffer(id).Append(expected.Times, expected.Values)
+		r.flushDeferring()
+	}
+	overwriteAndFlush()
+	restore := r.damageBlob(r.parseRoot().Catalog)
+	for range 5 {
+		overwriteAndFlush()
+	}
+	restore()
+	overwriteAndFlush()
+	require.Error(t, RequireApplied(r.state.Root))
+	for range 3 {
+		checkRaw(t, r.openStream(id), series.AllTime, expected)
+		r.flushDeferring()
+	}
+	require.NoError(t, RequireApplied(r.state.Root))
+	checkRaw(t, r.openStream(id), series.AllTime, expected)
+}
