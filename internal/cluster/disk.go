@@ -123,7 +123,7 @@ func (r Registration) beginRebuild(state *State, current *Replica, diskID uint64
 		}
 	}
 	if len(complete) < Majority(r.GroupSize) {
-		return nil, fmt.Errorf("%w: replica %v runs at %s, and %d of the other members are complete",
+		return nil, fmt.Errorf("%w: replica %v may still run at %s, and %d of the other members are complete",
 			ErrGroupRebuilding, r.ID, current.Address, len(complete))
 	}
 	return []Step{{ReplicaGuards: complete, Replica: &next}}, nil

@@ -31,8 +31,10 @@ func chooseBase(candidates []candidate) (base candidate, risks []string) {
 }
 
 func describeDivergences(base candidate, candidates []candidate) (risks []string) {
+	isReported := map[string]bool{} // Several disks of one member must not outvote the other members.
 	for _, other := range candidates {
-		if err := base.state.CheckSucceeds(other.state); err != nil && !other.isLostDiskOf(base.state) {
+		if err := base.state.CheckSucceeds(other.state); err != nil && !other.isLostDiskOf(base.state) && !isReported[other.source] {
+			isReported[other.source] = true
 			risks = append(risks, fmt.Sprintf("the states of %s and of %s have diverged: in the first, %v", base.source, other.source, err))
 		}
 	}

@@ -117,6 +117,7 @@ func (s *Store) computeOutlines(segments []*storedSegment) (failure error) {
 func (s *Store) freeReleased() (freed *pb.FreedSpans, removed []*storedSegment, version int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.freeReleasedPrefixes()
 	var spans pb.FreedSpans
 	for _, j := range s.listJournals() {
 		// Backward, because freeing removes the element.

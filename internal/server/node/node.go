@@ -246,6 +246,7 @@ func (n *Node) runIncarnation(ctx context.Context) error {
 	case stopping:
 		if !errors.Is(context.Cause(ctx), configstore.ErrReplaced) { // No handoff can commit then.
 			current.drain()
+			defer func() { n.saveFlushes(current, current.getFlushRevision(), lastCheckpointTimeout) }()
 		}
 		if n.finishRequests != nil {
 			n.finishRequests(ctx)

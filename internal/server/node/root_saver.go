@@ -23,7 +23,11 @@ func newRootSaver(n *Node) *rootSaver {
 
 // saveRoot returns once a checkpoint has the present root of an owned range, or a later one.
 func (s *rootSaver) saveRoot(ctx context.Context, rangeIndex uint32) error {
-	requiredRevision := s.node.configStore.Snapshot().Ranges[rangeIndex].FlushRevision
+	return s.saveRevision(ctx, s.node.configStore.Snapshot().Ranges[rangeIndex].FlushRevision)
+}
+
+// saveRevision returns once a checkpoint has at least requiredRevision.
+func (s *rootSaver) saveRevision(ctx context.Context, requiredRevision int64) error {
 	if s.savedRevision.Load() >= requiredRevision {
 		return nil
 	}

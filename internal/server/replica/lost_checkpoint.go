@@ -13,7 +13,7 @@ import (
 // released it. A disk without that checkpoint therefore counts as lost, and learns its freed spans again from its peers.
 func (r *Replica) registerWithCheckpoint(ctx context.Context, registration cluster.Registration, saved *cluster.State) (*cluster.State, error) {
 	if saved == nil {
-		if err := r.removeRefusal(); err != nil { // It refers to the lost checkpoint.
+		if err := r.removeFile(refusalName); err != nil { // It refers to the lost checkpoint.
 			return nil, err
 		}
 	}

@@ -20,7 +20,7 @@ func (r *Replica) checkSuccession(state, saved *cluster.State) error {
 		if refusal != nil {
 			return refusal
 		}
-		return r.removeRefusal()
+		return r.removeFile(refusalName)
 	}
 	if refusal != nil {
 		return errors.Join(refusal, vfs.PublishDurably(r.directory, refusalName, []byte(refusal.Error())))
@@ -35,9 +35,9 @@ func (r *Replica) checkSuccession(state, saved *cluster.State) error {
 	return fmt.Errorf("at an earlier start, %s", reason)
 }
 
-// removeRefusal must be durable before the checkpoint has the next generation.
-func (r *Replica) removeRefusal() error {
-	err := r.directory.Remove(refusalName)
+// removeFile durably removes the file name, if it exists.
+func (r *Replica) removeFile(name string) error {
+	err := r.directory.Remove(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

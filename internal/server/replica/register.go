@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/journal/diskid"
 	"github.com/phasordb/phasordb/internal/journal/group"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -21,6 +22,9 @@ const (
 	// cloneProbeTimeout delays each start of a replica that cannot reach its own address.
 	cloneProbeTimeout = 500 * time.Millisecond
 )
+
+// lossConfirmationName is the file by which the operator confirms that the member's previous disk is lost.
+const lossConfirmationName = "previous-disk-lost"
 
 // ErrNotRestored means that the disk holds data from before a restore that has not inspected it.
 var ErrNotRestored = errors.New("did not include this disk")
@@ -65,7 +69,7 @@ func (r *Replica) registerDisk(ctx context.Context) (*cluster.State, error) {
 			return nil, err
 		}
 	}
-	return state, diskid.RemoveCandidate(r.directory)
+	return state, errors.Join(r.removeFile(lossConfirmationName), diskid.RemoveCandidate(r.directory))
 }
 
 // applyCandidateID lets the first disk of a member continue its registration after a crash that
@@ -127,7 +131,7 @@ func (r *Replica) commitRegistration(ctx context.Context, registration cluster.R
 		if isRegistered && r.isAddressServed(ctx, state) {
 			return nil, fmt.Errorf("%w: it answers at %s; stop it, or give this one another address", cluster.ErrCloned, current.Address)
 		}
-		if current != nil && !isRegistered && !groups.IsRunning(ctx, state, current.ID) {
+		if current != nil && !isRegistered && r.mayTrustSilence(registration, current) && !groups.IsRunning(ctx, state, current.ID) {
 			registration.SilentDiskID = current.DiskID
 		}
 		state, err := r.configStore.Update(ctx, registration.Decide)
@@ -138,12 +142,23 @@ func (r *Replica) commitRegistration(ctx context.Context, registration cluster.R
 			slog.Warn("this disk has lost its checkpoint or is an outdated copy, and waits for a majority of complete members; " +
 				"start the original of a copy, and otherwise, if a majority logs this, run 'phasordb restore --replace'")
 		} else {
-			slog.Warn("waiting until the other members are rebuilt", "reason", err)
+			slog.Warn("waiting until the other members are rebuilt; if the disk that this one replaces is lost for good, "+
+				"create the file \""+lossConfirmationName+"\" in --data-dir", "reason", err)
 		}
 		if !r.scheduler.Sleep(ctx, registrationRetryDelay) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// mayTrustSilence reports whether a failed probe shows that the disk of current no longer serves. For an empty
+// disk on another machine, only the operator can say so: a partition would otherwise discard every complete disk.
+func (r *Replica) mayTrustSilence(registration cluster.Registration, current *cluster.Replica) bool {
+	if registration.StoredDiskID != 0 || current.Address == registration.Address {
+		return true
+	}
+	_, err := vfs.ReadFile(r.directory, lossConfirmationName)
+	return err == nil
 }
 
 // isAddressServed reports whether another process answers as the registered disk. This one is not ready, and refuses the probe.

@@ -158,6 +158,9 @@ func (f *Flusher) isFlushDue() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := f.scheduler.Now()
+	if f.scheduler.Since(f.frozenAt).Abs() >= minMemberFlushGap && f.config.GetState().HasLostMajority(f.config.JournalID) {
+		return true // The buffers may have the only copy, and the rebuild ends only after a flush.
+	}
 	if f.GetUnflushedBytes() == 0 || now.Before(f.notBefore) {
 		return false
 	}

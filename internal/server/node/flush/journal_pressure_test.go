@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
@@ -19,7 +20,10 @@ func TestFlushesDoNotPauseWhileTheJournalIsNearlyFull(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx := admission.WithController(t.Context(), admission.NewController(task.System, 2))
 			journal := &flushingNode{cluster: &flushCluster{usedPercent: usedPercent}}
-			go NewFlusher(FlusherConfig{Scheduler: task.System, Journal: journal, Buffers: writebuffer.NewSet(task.System, 1<<20, 1)}).Run(ctx)
+			go NewFlusher(FlusherConfig{
+				Scheduler: task.System, Journal: journal, Buffers: writebuffer.NewSet(task.System, 1<<20, 1),
+				GetState: func() *cluster.State { return cluster.NewState(1, 1) },
+			}).Run(ctx)
 			time.Sleep(2 * flushCheckInterval)
 
 			admission.StartSlowly(ctx)

@@ -65,13 +65,14 @@ func (b *Set) freezeBuffers(state *cluster.State, sequence uint64) *Frozen {
 	for r := range b.ranges {
 		// The next owner replays the mutations of a range that was transferred.
 		if record := state.Ranges[r.Range]; record.Epoch <= r.Epoch {
-			b.freezeRange(r, record, frozen)
+			b.freezeRange(r, record, frozen, state.HasLostMajority(record.Owner))
 		}
 	}
 	return frozen
 }
 
-func (b *Set) freezeRange(r *Range, record *cluster.Range, frozen *Frozen) {
+// With includesIdle, a range without mutations advances too, so that no replay of it needs the records so far.
+func (b *Set) freezeRange(r *Range, record *cluster.Range, frozen *Frozen, includesIdle bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for id, buffer := range r.streams {
@@ -81,7 +82,7 @@ func (b *Set) freezeRange(r *Range, record *cluster.Range, frozen *Frozen) {
 			frozen.Evicted[r.Range] = append(frozen.Evicted[r.Range], id)
 		}
 	}
-	if len(r.streams) == 0 && !r.hasDeletion && r.frozen == nil {
+	if len(r.streams) == 0 && !r.hasDeletion && r.frozen == nil && !includesIdle {
 		return
 	}
 	if record.Flushed.Epoch != r.Epoch {
