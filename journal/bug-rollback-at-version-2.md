@@ -23,3 +23,7 @@ It also replaces machines that have no identity yet. Such a late machine replace
 
 Seeds 508 and 929 of the first 1,500 then failed. A replacement had joined the rolled-back state, and the restore kept asking for the machine that it had replaced.
 It now reports only the diverged state.
+
+Later seeds showed three more mistakes of a restore after a rollback. Several new disks of one member outvoted the other members, and a superseded disk was preferred to such a new one.
+At version 2, the checkpoint of an empty disk that had joined the rolled-back state looked newest. The restore now compares each checkpoint with the replaced config store too
+(`TestScenarioRestoreIgnoresAnEmptyDiskThatJoinedARollbackBeforeTheFinalization`).

@@ -17,7 +17,10 @@ import (
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/journal/segment"
+	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/test/clustertest"
 )
 
@@ -45,6 +48,21 @@ func (c *testCluster) rollBackCheckpoints(snapshots map[string]string, replicas 
 	for _, name := range replicas {
 		currentPath := filepath.Join(c.GetProcess(name).DataDirectory, "checkpoint")
 		require.NoError(c.t, os.Rename(filepath.Join(snapshots[name], "checkpoint"), currentPath))
+	}
+}
+
+// clearFreeingStates keeps the freed spans of each stopped replica, but not the state by which it freed them. While flushes
+// are blocked, a replica still frees segments without a write, and a restore would refuse a checkpoint from before that.
+func (c *testCluster) clearFreeingStates(replicas ...string) {
+	for _, name := range replicas {
+		directory, err := vfs.OpenDirectory(c.GetProcess(name).DataDirectory)
+		require.NoError(c.t, err)
+		freed, err := store.ReadFreedSpans(directory)
+		require.NoError(c.t, err)
+		c.t.Logf("%s has freed %v", name, freed)
+		freed.FreedBy = nil
+		require.NoError(c.t, vfs.PublishDurably(directory, "freed", segment.EncodeEnvelope("PHFR", freed)))
+		require.NoError(c.t, directory.Close())
 	}
 }
 
@@ -129,6 +147,7 @@ func TestRestoreFindsEpochsAndJournalsThatNoCheckpointKnows(t *testing.T) {
 	require.Empty(t, c.listFlushedObjects())
 	unblockFlushes()
 	c.rollBackCheckpoints(oldDisks, replicas[1:]...)
+	c.clearFreeingStates(replicas[1:]...)
 	// One replica is replaced too, and first joins the empty cluster.
 	c.Apply(c.Wipe, replicas[0])
 	c.destroyCoordinators()
@@ -223,6 +242,7 @@ func TestReplicaRefusesAConfigStoreThatLacksTheEpochOfAStoredWrite(t *testing.T)
 	require.Empty(t, c.listFlushedObjects())
 	unblockFlushes()
 	c.rollBackCheckpoints(oldDisks, replicas...)
+	c.clearFreeingStates(replicas...)
 	for _, name := range coordinators {
 		copyDirectory(t, oldDisks[name], c.GetProcess(name).DataDirectory)
 	}

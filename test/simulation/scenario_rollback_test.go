@@ -69,3 +69,13 @@ func TestScenarioRefusalOfARollbackOutlastsARewriteOfItsRecord(t *testing.T) {
 		c.Sleep(3 * time.Second)
 	})
 }
+
+func TestScenarioRestoreIgnoresAnEmptyDiskThatJoinedARollbackBeforeTheFinalization(t *testing.T) {
+	runRollbackBeforeFinalization(t, doubleRetention, func(c *Cluster) {
+		emptied := c.Replicas[0]
+		emptied.Crash(0)
+		emptied.EmptyDisk()
+		c.Sleep(3 * time.Second)
+		emptied.Crash(time.Second) // It serves the rolled-back state, and its checkpoint has the highest revision.
+	})
+}

@@ -33,8 +33,14 @@ func (d *disk) hasFinishedRebuild(record *cluster.Replica, generation uint64) bo
 	return d != nil && d.id != 0 && d.id == record.DiskID && d.rebuiltAt != nil && d.rebuiltAt.Generation == generation
 }
 
-// computeRank orders the disks that answer for the member record, which may be nil. A superseded one has the lowest rank.
-func (d *disk) computeRank(record *cluster.Replica) int {
+// isNewTo is also true for a disk that has joined a rolled-back config store, which is reported as a divergence.
+func (d *disk) isNewTo(base *cluster.State) bool {
+	return d.id == 0 || (d.checkpoint != nil && base.CheckSucceeds(d.checkpoint) != nil)
+}
+
+// computeRank orders the disks that answer for one member. A superseded one has the lowest rank.
+func (d *disk) computeRank(base *cluster.State) int {
+	record := base.Replicas[d.replica]
 	isAtRegisteredAddress := record != nil && record.Address == d.address
 	switch {
 	case d.isRegisteredAs(record) && isAtRegisteredAddress:
@@ -43,7 +49,7 @@ func (d *disk) computeRank(record *cluster.Replica) int {
 		return 3
 	case isAtRegisteredAddress:
 		return 2
-	case d.id == 0:
+	case d.isNewTo(base):
 		return 1
 	default:
 		return 0
@@ -59,8 +65,7 @@ func chooseDisks(base *cluster.State, answers []answer) map[cluster.ReplicaID]*d
 		if found == nil {
 			continue
 		}
-		chosen, record := disks[found.replica], base.Replicas[found.replica]
-		if chosen == nil || found.computeRank(record) > chosen.computeRank(record) {
+		if chosen := disks[found.replica]; chosen == nil || found.computeRank(base) > chosen.computeRank(base) {
 			disks[found.replica] = found
 		}
 	}
@@ -91,9 +96,7 @@ func (p *planner) planReplicas() {
 			record.Address, record.DiskID, record.Rebuilding = "", 0, true
 		case !found.isRegisteredAs(before):
 			// Only a new disk, or another one at the registered address, shows that the registered disk is lost.
-			// One that has joined a rolled-back config store is new too, and is reported as a divergence.
-			isNew := found.id == 0 || (found.checkpoint != nil && p.base.CheckSucceeds(found.checkpoint) != nil)
-			if !isNew && before.Address != "" && found.address != before.Address {
+			if !found.isNewTo(p.base) && before.Address != "" && found.address != before.Address {
 				p.addRisk("%s", describeSilentReplica(before))
 			}
 			record.Address, record.DiskID, record.Rebuilding = found.address, found.id, true

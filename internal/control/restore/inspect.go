@@ -94,7 +94,7 @@ func (r *restorer) inspectReplicas(ctx context.Context, restoreID uint64) (answe
 		next := inspections.waitForNext()
 		answersByAddress[next.address] = next.answer
 		if next.disk != nil {
-			r.offerState(candidate{next.disk.checkpoint, "replica " + next.disk.replica.String(), next.disk})
+			r.offerState(candidate{state: next.disk.checkpoint, source: "replica " + next.disk.replica.String(), disk: next.disk})
 		}
 	}
 	cancel()

@@ -13,6 +13,26 @@ type candidate struct {
 	source string
 	// disk is nil unless state is the checkpoint of a replica.
 	disk *disk
+	// isCompared is set if the replaced config store is at least as new as state. contradiction is then its CheckSucceeds.
+	isCompared    bool
+	contradiction error
+}
+
+// compareWithReplaced uses the revisions of the records of replaced, which may be nil. Without
+// the version vector, only those show that a checkpoint of a rolled-back history lacks a change.
+func (c *candidate) compareWithReplaced(replaced *cluster.State) {
+	if replaced != nil && replaced.Generation == c.state.Generation && replaced.Revision >= c.state.Revision {
+		c.isCompared, c.contradiction = true, replaced.CheckSucceeds(c.state)
+	}
+}
+
+// checkSucceeds also fails if the replaced config store descends from c, and not from other.
+func (c candidate) checkSucceeds(other candidate) error {
+	err := c.state.CheckSucceeds(other.state)
+	if err == nil && c.isCompared && c.contradiction == nil {
+		return other.contradiction
+	}
+	return err
 }
 
 // chooseBase returns the candidate that descends from all others. After a rollback of etcd there can be
@@ -33,7 +53,7 @@ func chooseBase(candidates []candidate) (base candidate, risks []string) {
 func describeDivergences(base candidate, candidates []candidate) (risks []string) {
 	isReported := map[string]bool{} // Several disks of one member must not outvote the other members.
 	for _, other := range candidates {
-		if err := base.state.CheckSucceeds(other.state); err != nil && !other.isLostDiskOf(base.state) && !isReported[other.source] {
+		if err := base.checkSucceeds(other); err != nil && !other.isLostDiskOf(base.state) && !isReported[other.source] {
 			isReported[other.source] = true
 			risks = append(risks, fmt.Sprintf("the states of %s and of %s have diverged: in the first, %v", base.source, other.source, err))
 		}

@@ -20,7 +20,7 @@ func rollBackFlush(state *cluster.State) *cluster.State {
 
 func listCandidates(disks map[cluster.ReplicaID]*disk) (candidates []candidate) {
 	for _, next := range makeAnswers(disks) {
-		candidates = append(candidates, candidate{next.disk.checkpoint, next.disk.address, next.disk})
+		candidates = append(candidates, candidate{state: next.disk.checkpoint, source: next.disk.address, disk: next.disk})
 	}
 	return candidates
 }

@@ -210,6 +210,11 @@ func (r *restorer) offerState(offered candidate) {
 	r.formatVersion = max(r.formatVersion, offered.state.FormatVersion)
 	r.generation = max(r.generation, offered.state.Generation+1)
 	r.candidates = append(r.candidates, offered)
+	for index := range r.candidates {
+		if !r.candidates[index].isCompared {
+			r.candidates[index].compareWithReplaced(r.replaced)
+		}
+	}
 	base, divergences := chooseBase(r.candidates)
 	r.result.Base, r.result.Source = base.state, base.source
 	r.divergences = divergences
