@@ -66,7 +66,7 @@ func (c *Client) UndoDeletions(ctx context.Context, deletions []series.Deletion)
 }
 
 // SetUndoPeriod sets the time for which a deletion can be undone, also for earlier deletions.
-// With 0, deleted points are discarded after their flush. Status reports the present value.
+// With 0, it returns once all earlier deletions are permanent. Status reports the present value.
 func (c *Client) SetUndoPeriod(ctx context.Context, period time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, setRetentionTimeout)
 	defer cancel()

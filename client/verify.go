@@ -29,10 +29,10 @@ type VerifyOptions struct {
 	SkipLeaves bool
 	// Ranges, if not empty, lists the only ranges to check. The object store is then not listed.
 	Ranges []uint32
-	// DropDamage permanently deletes the damaged data that the result reports. A
+	// DropDamage permanently deletes the damaged data that the result reports for the live ranges. A
 	// damaged catalog holds all flushed points of its range.
 	DropDamage bool
-	// OnRange, if not nil, is called after each range, never concurrently.
+	// OnRange, if not nil, is called after the check of each range and before its repair, never concurrently.
 	OnRange func(*Verification)
 }
 
@@ -42,7 +42,7 @@ type Verification struct {
 	// ReachableBytes is the part of StoredBytes that the trees reference.
 	ObjectCount, StoredBytes, ReachableBytes uint64
 	DamageCount                              uint64
-	Damages                                  []Damage // At most 100 for each range.
+	Damages                                  []Damage
 }
 
 // Damage is stored data that is missing, corrupt or inconsistent.
@@ -51,13 +51,50 @@ type Damage struct {
 	Stream   series.Stream // The zero value if the whole range is affected.
 	Interval series.Interval
 	Message  string
+	// Snapshot is the name of the newest snapshot that has the data, unless the live range has it too.
+	Snapshot string
+	// Object is set if only the header or the index of that object is damaged, which affects no range.
+	Object string
 }
 
-// Verify reads everything that the committed trees reference, and checks its
+// Verify reads everything that the committed trees, their undo logs and the snapshots reference, and checks its
 // checksums and summaries. Each node checks about one range at a time.
 func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verification, error) {
+	snapshots, err := c.ListSnapshots(ctx)
+	if err != nil {
+		return nil, err
+	}
 	result := new(Verification)
+	if err := c.verifyRanges(ctx, options, result); err != nil {
+		return nil, err
+	}
+	if err := c.verifySnapshots(ctx, snapshots, options, result); err != nil {
+		return nil, err
+	}
+	if len(options.Ranges) > 0 {
+		return result, nil
+	}
+	store, err := callAnyNode(ctx, c, 0, pbconnect.StorageServiceClient.MeasureStore, &pb.MeasureStoreRequest{ChecksIndexes: !options.SkipLeaves})
+	if err != nil {
+		return nil, series.AsError(err).WithPrefix("list the object store")
+	}
+	result.ObjectCount, result.StoredBytes = store.ObjectCount, store.SizeBytes
+	for _, reported := range store.Damages {
+		result.DamageCount++
+		result.Damages = append(result.Damages, Damage{Object: reported.Object, Message: reported.Message})
+	}
+	return result, nil
+}
+
+func (c *Client) verifyRanges(ctx context.Context, options VerifyOptions, result *Verification) error {
 	var mutex sync.Mutex
+	reportRange := func(index uint32, response *pb.VerifyRangeResponse) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if result.addRange(index, response); options.OnRange != nil {
+			options.OnRange(result)
+		}
+	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(max(len(c.Owners()), 1))
 	for position := 0; position < cmp.Or(len(options.Ranges), c.RangeCount()) && groupContext.Err() == nil; position++ {
@@ -67,43 +104,36 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 		}
 		group.Go(func() error {
 			response, err := callAnyNode(groupContext, c, position, pbconnect.StorageServiceClient.VerifyRange, request)
+			if err == nil {
+				reportRange(request.Range, response)
+			}
 			if err == nil && options.DropDamage && response.DamageCount > 0 {
-				err = c.dropDamage(groupContext, request)
+				err = c.dropDamage(groupContext, request, response.DamageDigest)
 			}
 			if err != nil {
 				return series.AsError(err).WithPrefix("verify range %d", request.Range)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if result.addRange(request.Range, response); options.OnRange != nil {
-				options.OnRange(result)
 			}
 			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return err
 	}
 	if err := ctx.Err(); err != nil { // The loop may have skipped ranges.
-		return nil, series.AsError(err)
+		return series.AsError(err)
 	}
-	if len(options.Ranges) > 0 {
-		return result, nil
-	}
-	store, err := callAnyNode(ctx, c, 0, pbconnect.StorageServiceClient.MeasureStore, &pb.MeasureStoreRequest{})
-	if err != nil {
-		return nil, series.AsError(err).WithPrefix("list the object store")
-	}
-	result.ObjectCount, result.StoredBytes = store.ObjectCount, store.SizeBytes
-	return result, nil
+	return nil
 }
 
 // dropDamage repeats until the range is undamaged, because a change of owner discards an attempt.
-func (c *Client) dropDamage(ctx context.Context, request *pb.VerifyRangeRequest) error {
+func (c *Client) dropDamage(ctx context.Context, request *pb.VerifyRangeRequest, damageDigest uint64) error {
 	var failure error
 	for attempt := 0; attempt < maxVerifyAttempts && (attempt == 0 || task.System.Sleep(ctx, verifyRetryDelay)); attempt++ {
 		owner := transport.NewClient(c.dialer, c.routes.getTable().addressOf(request.Range), pbconnect.NewStorageServiceClient)
-		if _, failure = owner.DropDamage(ctx, &pb.DropDamageRequest{Range: request.Range}); failure != nil {
+		if _, failure = owner.DropDamage(ctx, &pb.DropDamageRequest{Range: request.Range, DamageDigest: damageDigest}); failure != nil {
+			if refusal := transport.FromRPCError(failure); series.HasCode(refusal, series.CodeDataLoss) || series.HasCode(refusal, series.CodeInvalid) {
+				break
+			}
 			c.routes.suspect()
 			continue
 		}
@@ -122,12 +152,16 @@ func (v *Verification) addRange(index uint32, response *pb.VerifyRangeResponse) 
 	v.ReachableBytes += response.ReachableBytes
 	v.DamageCount += response.DamageCount
 	for _, reported := range response.Damages {
-		damage := Damage{Range: index, Interval: reported.Interval.ToSeries(), Message: reported.Message}
-		if reported.Stream != nil {
-			damage.Stream = reported.Stream.ToSeries()
-		}
-		v.Damages = append(v.Damages, damage)
+		v.Damages = append(v.Damages, newDamage(reported, index, ""))
 	}
+}
+
+func newDamage(reported *pb.Damage, rangeIndex uint32, snapshotName string) Damage {
+	damage := Damage{Range: rangeIndex, Interval: reported.Interval.ToSeries(), Message: reported.Message, Snapshot: snapshotName}
+	if reported.Stream != nil {
+		damage.Stream = reported.Stream.ToSeries()
+	}
+	return damage
 }
 
 // callAnyNode is callServiceOnAnyNode for the storage service.

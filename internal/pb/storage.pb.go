@@ -214,11 +214,16 @@ func (*RelocateResponse) Descriptor() ([]byte, []int) {
 }
 
 type VerifyRangeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Range         uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
-	SkipLeaves    bool                   `protobuf:"varint,2,opt,name=skip_leaves,json=skipLeaves,proto3" json:"skip_leaves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Range      uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	SkipLeaves bool                   `protobuf:"varint,2,opt,name=skip_leaves,json=skipLeaves,proto3" json:"skip_leaves,omitempty"`
+	// Unless it is zero, this snapshot is checked instead. range is then invalid, so that an earlier release refuses the request.
+	Snapshot uint64 `protobuf:"fixed64,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The check omits what the snapshot shares with this one, or with the live ranges if it is zero.
+	BaseSnapshot   uint64   `protobuf:"fixed64,4,opt,name=base_snapshot,json=baseSnapshot,proto3" json:"base_snapshot,omitempty"`
+	SnapshotRanges []uint32 `protobuf:"varint,5,rep,packed,name=snapshot_ranges,json=snapshotRanges,proto3" json:"snapshot_ranges,omitempty"` // Empty for all ranges.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VerifyRangeRequest) Reset() {
@@ -265,13 +270,35 @@ func (x *VerifyRangeRequest) GetSkipLeaves() bool {
 	return false
 }
 
+func (x *VerifyRangeRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *VerifyRangeRequest) GetBaseSnapshot() uint64 {
+	if x != nil {
+		return x.BaseSnapshot
+	}
+	return 0
+}
+
+func (x *VerifyRangeRequest) GetSnapshotRanges() []uint32 {
+	if x != nil {
+		return x.SnapshotRanges
+	}
+	return nil
+}
+
 type VerifyRangeResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	StreamCount    uint64                 `protobuf:"varint,1,opt,name=stream_count,json=streamCount,proto3" json:"stream_count,omitempty"`
 	PointCount     uint64                 `protobuf:"varint,2,opt,name=point_count,json=pointCount,proto3" json:"point_count,omitempty"`
 	ReachableBytes uint64                 `protobuf:"varint,3,opt,name=reachable_bytes,json=reachableBytes,proto3" json:"reachable_bytes,omitempty"`
 	DamageCount    uint64                 `protobuf:"varint,4,opt,name=damage_count,json=damageCount,proto3" json:"damage_count,omitempty"`
-	Damages        []*Damage              `protobuf:"bytes,5,rep,name=damages,proto3" json:"damages,omitempty"` // The first few.
+	Damages        []*Damage              `protobuf:"bytes,5,rep,name=damages,proto3" json:"damages,omitempty"` // An earlier release sends only the first 100.
+	DamageDigest   uint64                 `protobuf:"fixed64,6,opt,name=damage_digest,json=damageDigest,proto3" json:"damage_digest,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -341,12 +368,21 @@ func (x *VerifyRangeResponse) GetDamages() []*Damage {
 	return nil
 }
 
+func (x *VerifyRangeResponse) GetDamageDigest() uint64 {
+	if x != nil {
+		return x.DamageDigest
+	}
+	return 0
+}
+
 // Stored data that is missing, corrupt or inconsistent.
 type Damage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        *Stream                `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"` // Absent if the damage affects the whole range.
 	Interval      *Interval              `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Range         uint32                 `protobuf:"varint,4,opt,name=range,proto3" json:"range,omitempty"`
+	Object        string                 `protobuf:"bytes,5,opt,name=object,proto3" json:"object,omitempty"` // Set if only the header or the index of this object is damaged.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,9 +438,24 @@ func (x *Damage) GetMessage() string {
 	return ""
 }
 
+func (x *Damage) GetRange() uint32 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *Damage) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
 type DropDamageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Range         uint32                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	DamageDigest  uint64                 `protobuf:"fixed64,2,opt,name=damage_digest,json=damageDigest,proto3" json:"damage_digest,omitempty"` // Unless it is zero, nothing is dropped if the range now has other damage.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +493,13 @@ func (*DropDamageRequest) Descriptor() ([]byte, []int) {
 func (x *DropDamageRequest) GetRange() uint32 {
 	if x != nil {
 		return x.Range
+	}
+	return 0
+}
+
+func (x *DropDamageRequest) GetDamageDigest() uint64 {
+	if x != nil {
+		return x.DamageDigest
 	}
 	return 0
 }
@@ -484,6 +542,7 @@ func (*DropDamageResponse) Descriptor() ([]byte, []int) {
 
 type MeasureStoreRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChecksIndexes bool                   `protobuf:"varint,1,opt,name=checks_indexes,json=checksIndexes,proto3" json:"checks_indexes,omitempty"` // Also check the header and the index of each object of the trees.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,10 +577,18 @@ func (*MeasureStoreRequest) Descriptor() ([]byte, []int) {
 	return file_phasordb_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
+func (x *MeasureStoreRequest) GetChecksIndexes() bool {
+	if x != nil {
+		return x.ChecksIndexes
+	}
+	return false
+}
+
 type MeasureStoreResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ObjectCount   uint64                 `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
 	SizeBytes     uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Damages       []*Damage              `protobuf:"bytes,3,rep,name=damages,proto3" json:"damages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +635,13 @@ func (x *MeasureStoreResponse) GetSizeBytes() uint64 {
 		return x.SizeBytes
 	}
 	return 0
+}
+
+func (x *MeasureStoreResponse) GetDamages() []*Damage {
+	if x != nil {
+		return x.Damages
+	}
+	return nil
 }
 
 type FindProbeRequest struct {
@@ -785,30 +859,39 @@ const file_phasordb_v1_storage_proto_rawDesc = "" +
 	"\x05roots\x18\x03 \x03(\fR\x05roots\"+\n" +
 	"\x0fRelocateRequest\x12\x18\n" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\"\x12\n" +
-	"\x10RelocateResponse\"K\n" +
+	"\x10RelocateResponse\"\xb5\x01\n" +
 	"\x12VerifyRangeRequest\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\rR\x05range\x12\x1f\n" +
 	"\vskip_leaves\x18\x02 \x01(\bR\n" +
-	"skipLeaves\"\xd4\x01\n" +
+	"skipLeaves\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\x06R\bsnapshot\x12#\n" +
+	"\rbase_snapshot\x18\x04 \x01(\x06R\fbaseSnapshot\x12'\n" +
+	"\x0fsnapshot_ranges\x18\x05 \x03(\rR\x0esnapshotRanges\"\xf9\x01\n" +
 	"\x13VerifyRangeResponse\x12!\n" +
 	"\fstream_count\x18\x01 \x01(\x04R\vstreamCount\x12\x1f\n" +
 	"\vpoint_count\x18\x02 \x01(\x04R\n" +
 	"pointCount\x12'\n" +
 	"\x0freachable_bytes\x18\x03 \x01(\x04R\x0ereachableBytes\x12!\n" +
 	"\fdamage_count\x18\x04 \x01(\x04R\vdamageCount\x12-\n" +
-	"\adamages\x18\x05 \x03(\v2\x13.phasordb.v1.DamageR\adamages\"\x82\x01\n" +
+	"\adamages\x18\x05 \x03(\v2\x13.phasordb.v1.DamageR\adamages\x12#\n" +
+	"\rdamage_digest\x18\x06 \x01(\x06R\fdamageDigest\"\xb0\x01\n" +
 	"\x06Damage\x12+\n" +
 	"\x06stream\x18\x01 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\x121\n" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\")\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12\x14\n" +
+	"\x05range\x18\x04 \x01(\rR\x05range\x12\x16\n" +
+	"\x06object\x18\x05 \x01(\tR\x06object\"N\n" +
 	"\x11DropDamageRequest\x12\x14\n" +
-	"\x05range\x18\x01 \x01(\rR\x05range\"\x14\n" +
-	"\x12DropDamageResponse\"\x15\n" +
-	"\x13MeasureStoreRequest\"X\n" +
+	"\x05range\x18\x01 \x01(\rR\x05range\x12#\n" +
+	"\rdamage_digest\x18\x02 \x01(\x06R\fdamageDigest\"\x14\n" +
+	"\x12DropDamageResponse\"<\n" +
+	"\x13MeasureStoreRequest\x12%\n" +
+	"\x0echecks_indexes\x18\x01 \x01(\bR\rchecksIndexes\"\x87\x01\n" +
 	"\x14MeasureStoreResponse\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"i\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12-\n" +
+	"\adamages\x18\x03 \x03(\v2\x13.phasordb.v1.DamageR\adamages\"i\n" +
 	"\x10FindProbeRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12%\n" +
 	"\x0eoldest_journal\x18\x02 \x01(\x06R\roldestJournal\x12\x14\n" +
@@ -885,38 +968,39 @@ var file_phasordb_v1_storage_proto_depIdxs = []int32{
 	6,  // 0: phasordb.v1.VerifyRangeResponse.damages:type_name -> phasordb.v1.Damage
 	15, // 1: phasordb.v1.Damage.stream:type_name -> phasordb.v1.Stream
 	16, // 2: phasordb.v1.Damage.interval:type_name -> phasordb.v1.Interval
-	17, // 3: phasordb.v1.SetRetentionRequest.ticket:type_name -> phasordb.v1.CallTicket
-	0,  // 4: phasordb.v1.StorageService.GetPins:input_type -> phasordb.v1.GetPinsRequest
-	2,  // 5: phasordb.v1.StorageService.Relocate:input_type -> phasordb.v1.RelocateRequest
-	4,  // 6: phasordb.v1.StorageService.VerifyRange:input_type -> phasordb.v1.VerifyRangeRequest
-	7,  // 7: phasordb.v1.StorageService.DropDamage:input_type -> phasordb.v1.DropDamageRequest
-	9,  // 8: phasordb.v1.StorageService.MeasureStore:input_type -> phasordb.v1.MeasureStoreRequest
-	11, // 9: phasordb.v1.StorageService.FindProbe:input_type -> phasordb.v1.FindProbeRequest
-	13, // 10: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
-	18, // 11: phasordb.v1.StorageService.CaptureRanges:input_type -> phasordb.v1.CaptureRangesRequest
-	19, // 12: phasordb.v1.StorageService.BackUpData:input_type -> phasordb.v1.BackUpDataRequest
-	20, // 13: phasordb.v1.StorageService.CopyRanges:input_type -> phasordb.v1.CopyRangesRequest
-	21, // 14: phasordb.v1.StorageService.UndoDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
-	21, // 15: phasordb.v1.StorageService.UndoOwnDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
-	22, // 16: phasordb.v1.StorageService.SetUndoPeriod:input_type -> phasordb.v1.SetUndoPeriodRequest
-	1,  // 17: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
-	3,  // 18: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
-	5,  // 19: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
-	8,  // 20: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
-	10, // 21: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
-	12, // 22: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
-	14, // 23: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
-	23, // 24: phasordb.v1.StorageService.CaptureRanges:output_type -> phasordb.v1.CaptureRangesResponse
-	24, // 25: phasordb.v1.StorageService.BackUpData:output_type -> phasordb.v1.BackUpDataResponse
-	25, // 26: phasordb.v1.StorageService.CopyRanges:output_type -> phasordb.v1.CopyRangesResponse
-	26, // 27: phasordb.v1.StorageService.UndoDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
-	26, // 28: phasordb.v1.StorageService.UndoOwnDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
-	27, // 29: phasordb.v1.StorageService.SetUndoPeriod:output_type -> phasordb.v1.SetUndoPeriodResponse
-	17, // [17:30] is the sub-list for method output_type
-	4,  // [4:17] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	6,  // 3: phasordb.v1.MeasureStoreResponse.damages:type_name -> phasordb.v1.Damage
+	17, // 4: phasordb.v1.SetRetentionRequest.ticket:type_name -> phasordb.v1.CallTicket
+	0,  // 5: phasordb.v1.StorageService.GetPins:input_type -> phasordb.v1.GetPinsRequest
+	2,  // 6: phasordb.v1.StorageService.Relocate:input_type -> phasordb.v1.RelocateRequest
+	4,  // 7: phasordb.v1.StorageService.VerifyRange:input_type -> phasordb.v1.VerifyRangeRequest
+	7,  // 8: phasordb.v1.StorageService.DropDamage:input_type -> phasordb.v1.DropDamageRequest
+	9,  // 9: phasordb.v1.StorageService.MeasureStore:input_type -> phasordb.v1.MeasureStoreRequest
+	11, // 10: phasordb.v1.StorageService.FindProbe:input_type -> phasordb.v1.FindProbeRequest
+	13, // 11: phasordb.v1.StorageService.SetRetention:input_type -> phasordb.v1.SetRetentionRequest
+	18, // 12: phasordb.v1.StorageService.CaptureRanges:input_type -> phasordb.v1.CaptureRangesRequest
+	19, // 13: phasordb.v1.StorageService.BackUpData:input_type -> phasordb.v1.BackUpDataRequest
+	20, // 14: phasordb.v1.StorageService.CopyRanges:input_type -> phasordb.v1.CopyRangesRequest
+	21, // 15: phasordb.v1.StorageService.UndoDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
+	21, // 16: phasordb.v1.StorageService.UndoOwnDeletions:input_type -> phasordb.v1.UndoDeletionsRequest
+	22, // 17: phasordb.v1.StorageService.SetUndoPeriod:input_type -> phasordb.v1.SetUndoPeriodRequest
+	1,  // 18: phasordb.v1.StorageService.GetPins:output_type -> phasordb.v1.GetPinsResponse
+	3,  // 19: phasordb.v1.StorageService.Relocate:output_type -> phasordb.v1.RelocateResponse
+	5,  // 20: phasordb.v1.StorageService.VerifyRange:output_type -> phasordb.v1.VerifyRangeResponse
+	8,  // 21: phasordb.v1.StorageService.DropDamage:output_type -> phasordb.v1.DropDamageResponse
+	10, // 22: phasordb.v1.StorageService.MeasureStore:output_type -> phasordb.v1.MeasureStoreResponse
+	12, // 23: phasordb.v1.StorageService.FindProbe:output_type -> phasordb.v1.FindProbeResponse
+	14, // 24: phasordb.v1.StorageService.SetRetention:output_type -> phasordb.v1.SetRetentionResponse
+	23, // 25: phasordb.v1.StorageService.CaptureRanges:output_type -> phasordb.v1.CaptureRangesResponse
+	24, // 26: phasordb.v1.StorageService.BackUpData:output_type -> phasordb.v1.BackUpDataResponse
+	25, // 27: phasordb.v1.StorageService.CopyRanges:output_type -> phasordb.v1.CopyRangesResponse
+	26, // 28: phasordb.v1.StorageService.UndoDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
+	26, // 29: phasordb.v1.StorageService.UndoOwnDeletions:output_type -> phasordb.v1.UndoDeletionsResponse
+	27, // 30: phasordb.v1.StorageService.SetUndoPeriod:output_type -> phasordb.v1.SetUndoPeriodResponse
+	18, // [18:31] is the sub-list for method output_type
+	5,  // [5:18] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_storage_proto_init() }

@@ -219,10 +219,14 @@ func (x *ListDeletionsResponse) GetDeletions() []*Deletion {
 }
 
 type UndoDeletionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Deletions     []*Deletion            `protobuf:"bytes,1,rep,name=deletions,proto3" json:"deletions,omitempty"` // Only the IDs of the deletions and of their streams matter.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Deletions []*Deletion            `protobuf:"bytes,1,rep,name=deletions,proto3" json:"deletions,omitempty"` // Only the IDs of the deletions and of their streams matter.
+	// Only for UndoOwnDeletions, which then undoes nothing. It makes the deletions of these ranges
+	// permanent, if the undo period is 0 in settings that are at least as new as settings_revision.
+	ExpiredRanges    []uint32 `protobuf:"varint,2,rep,packed,name=expired_ranges,json=expiredRanges,proto3" json:"expired_ranges,omitempty"`
+	SettingsRevision int64    `protobuf:"varint,3,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UndoDeletionsRequest) Reset() {
@@ -260,6 +264,20 @@ func (x *UndoDeletionsRequest) GetDeletions() []*Deletion {
 		return x.Deletions
 	}
 	return nil
+}
+
+func (x *UndoDeletionsRequest) GetExpiredRanges() []uint32 {
+	if x != nil {
+		return x.ExpiredRanges
+	}
+	return nil
+}
+
+func (x *UndoDeletionsRequest) GetSettingsRevision() int64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
 }
 
 type UndoDeletionsResponse struct {
@@ -404,9 +422,11 @@ const file_phasordb_v1_undo_proto_rawDesc = "" +
 	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x10R\x05since\"L\n" +
 	"\x15ListDeletionsResponse\x123\n" +
-	"\tdeletions\x18\x01 \x03(\v2\x15.phasordb.v1.DeletionR\tdeletions\"K\n" +
+	"\tdeletions\x18\x01 \x03(\v2\x15.phasordb.v1.DeletionR\tdeletions\"\x9f\x01\n" +
 	"\x14UndoDeletionsRequest\x123\n" +
-	"\tdeletions\x18\x01 \x03(\v2\x15.phasordb.v1.DeletionR\tdeletions\"\x17\n" +
+	"\tdeletions\x18\x01 \x03(\v2\x15.phasordb.v1.DeletionR\tdeletions\x12%\n" +
+	"\x0eexpired_ranges\x18\x02 \x03(\rR\rexpiredRanges\x12+\n" +
+	"\x11settings_revision\x18\x03 \x01(\x03R\x10settingsRevision\"\x17\n" +
 	"\x15UndoDeletionsResponse\"_\n" +
 	"\x14SetUndoPeriodRequest\x12\x16\n" +
 	"\x06period\x18\x01 \x01(\x03R\x06period\x12/\n" +

@@ -11,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func (u *undoClient) deleteStream(ctx context.Context, deletionID uint64) {
@@ -64,22 +65,63 @@ func TestScenarioUndoRestoresNoPointWhoseReplacementHasExpired(t *testing.T) {
 	})
 }
 
-func TestScenarioBackupCanUndoADeletion(t *testing.T) {
-	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
-		var deleter *undoClient
-		c.runUndoClient(func(u *undoClient, ctx context.Context) error {
-			deleter = u
-			u.waitForWrite(ctx, u.submitWrite(u.addPoints))
-			_, err := callUntilAnswered(ctx, u, (*nodeService).BackUpData, &pb.BackUpDataRequest{Destination: "backup"})
-			u.deleteStream(ctx, 1)
-			return err
-		})
-		c.BackUpData()
-		state, _ := c.verifyBackup()
-		if err := deleter.checkUndoInBackup(state.ListRoots()); err != nil {
-			c.Fail(checkBackup, "%v", err)
-		}
+func undoDeletionInBackup(c *Cluster) {
+	var deleter *undoClient
+	c.runUndoClient(func(u *undoClient, ctx context.Context) error {
+		deleter = u
+		u.waitForWrite(ctx, u.submitWrite(u.addPoints))
+		_, err := callUntilAnswered(ctx, u, (*nodeService).BackUpData, &pb.BackUpDataRequest{Destination: "backup"})
+		u.deleteStream(ctx, 1)
+		return err
 	})
+	c.BackUpData()
+	state, _ := c.verifyBackup()
+	if err := deleter.checkUndoInBackup(state.ListRoots()); err != nil {
+		c.Fail(checkBackup, "%v", err)
+	}
+}
+
+func TestScenarioBackupCanUndoADeletion(t *testing.T) {
+	runScript(t, MakeDefaultSettings(), undoDeletionInBackup)
+}
+
+// findScriptViolation runs script with one seed.
+func findScriptViolation(settings Settings, script func(*Cluster)) error {
+	scenario := Scenario{Settings: settings, Script: func(c *Cluster) {
+		c.WaitUntilServing()
+		script(c)
+	}}
+	if violation := scenario.Run(*firstSeed, nil).Violation; violation != nil {
+		return violation
+	}
+	return nil
+}
+
+func TestScenarioBackupAtVersion2CanUndoADeletion(t *testing.T) {
+	t.Parallel()
+	settings := MakeDefaultSettings()
+	settings.StartsAtVersion2 = true
+	expectedfailure.RequireFailure(t, findScriptViolation(settings, undoDeletionInBackup), "deletions are unknown")
+}
+
+func TestScenarioRetentionKeepsPointsAfterARestartWithFastClocks(t *testing.T) {
+	const retention = 24 * time.Hour
+	t.Parallel()
+	settings := MakeDefaultSettings()
+	settings.Node.FlushInterval = 200 * time.Millisecond
+	err := findScriptViolation(settings, func(c *Cluster) {
+		c.runUndoClient(func(u *undoClient, ctx context.Context) error {
+			u.waitForWrite(ctx, u.submitWrite(u.addPoints))
+			_, err := callUntilAnswered(ctx, u, (*nodeService).SetRetention, &pb.SetRetentionRequest{Retention: int64(retention)})
+			return cmp.Or(err, u.checkContent(ctx))
+		})
+		for _, host := range c.Hosts {
+			host.LosePower(time.Second)
+			host.StepClock(2 * retention)
+		}
+		c.Sleep(20 * time.Second)
+	})
+	expectedfailure.RequireFailure(t, err, "a root holds exactly the mutations up to its position")
 }
 
 func (u *undoClient) checkUndoInBackup(roots [][]byte) error {

@@ -241,9 +241,11 @@ func TestVerifyCommandNamesTheStreamOfACorruptLeaf(t *testing.T) {
 	lost := result.Damages[0].Interval
 	_, err = c.writer.DeleteInterval(t.Context(), c.streams[0], lost)
 	c.requireNoError(errors.Join(err, c.writer.Flush(t.Context())))
-	for deadline := time.Now().Add(waitTimeout); result.DamageCount > 0 && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(waitTimeout); result.PointCount == 4*runPoints && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		result, err = c.client.Verify(t.Context(), client.VerifyOptions{})
 		c.requireNoError(err)
 	}
+	// Only the undo of the deletion still needs the leaf.
+	c.requireOutput("deleted points", "verify", "--range", fmt.Sprint(result.Damages[0].Range), "--drop-damaged")
 	c.waitUntilCompact(uint64(4*runPoints - (lost.End - lost.Start)))
 }

@@ -58,3 +58,14 @@ func TestDeletedPointsHoldTheirSpaceOnlyForTheUndoPeriod(t *testing.T) {
 	require.Eventually(t, func() bool { return measureFlushedBytes(directory) < noiseBytes/50 }, time.Minute, 50*time.Millisecond)
 	s.requireStatus(t, "POST /v1/deletions/undo?stream=a", "", http.StatusNotFound)
 }
+
+func TestUndoPeriodOfZeroMakesUnflushedDeletionsPermanent(t *testing.T) {
+	s := startTestServer(t, localcluster.Config{NodeCount: 2, RangeCount: 8})
+	for _, name := range []string{"a", "b", "c", "d"} {
+		s.requireStatus(t, "POST /v1/write", `{"streams":[{"name":"`+name+`","times":[1],"values":[1]}]}`, http.StatusOK)
+		s.requireStatus(t, "DELETE /v1/streams?stream="+name, "", http.StatusOK)
+	}
+	s.requireStatus(t, "PUT /v1/deletions/period", `{"period":"0"}`, http.StatusOK)
+	s.requireStatus(t, "PUT /v1/deletions/period", `{"period":"7d"}`, http.StatusOK)
+	s.expectReply(t, "GET /v1/deletions", "", `{"deletions":[]}`)
+}

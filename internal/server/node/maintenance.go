@@ -129,12 +129,31 @@ func (n *Node) expireUndoRecords(ctx context.Context, state *cluster.State, star
 		isDue := func(r *cluster.Range) bool {
 			return r.Owner == journal.ID && tree.HasDeletionsBefore(r.Root, ownCutoff)
 		}
-		if slices.ContainsFunc(state.Ranges, isDue) {
-			work.Settings = state.Settings
-			work.ForgetDeletionsBefore, err = n.computeCutoff(ctx, journal, state.GetUndoPeriod(), startTime)
+		if !slices.ContainsFunc(state.Ranges, isDue) {
+			return work, nil
 		}
-		return work, err
+		cutoff, err := n.computeCutoff(ctx, journal, state.GetUndoPeriod(), startTime)
+		if err != nil {
+			return work, err
+		}
+		return n.planUndoExpiry(ctx, journal.ID, state.Settings, cutoff)
 	})
+}
+
+// planUndoExpiry returns the work that makes the deletions before cutoff permanent. It delays no flush while it reads their trees.
+func (n *Node) planUndoExpiry(ctx context.Context, journal cluster.JournalID, settings cluster.Settings, cutoff int64) (flush.Maintenance, error) {
+	work := tree.Maintenance{ForgetDeletionsBefore: cutoff, UndoExpiry: tree.NewUndoExpiry()}
+	for _, record := range n.configStore.Snapshot().Ranges {
+		if record.Owner != journal || !tree.HasDeletionsBefore(record.Root, cutoff) {
+			continue
+		}
+		hold := n.pins.NewHold(journal)
+		err := n.trees.PlanUndoExpiry(ctx, work.UndoExpiry, hold.PinRange(record.Index).Ranges[record.Index].Root, cutoff)
+		if hold.Release(); err != nil && ctx.Err() == nil { // One unreadable range must not keep the records of the others.
+			slog.Warn("cannot list the objects of expired deletions", "range", record.Index, "error", err)
+		}
+	}
+	return flush.Maintenance{Maintenance: work, Settings: settings}, ctx.Err()
 }
 
 // computeCutoff returns the time before which data has exceeded maxAge, on the clocks of the node and of its journal group.

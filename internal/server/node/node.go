@@ -97,6 +97,7 @@ type TreeStore interface {
 	Copy(ctx context.Context, objectPrefix string, roots [][]byte, selection tree.CopySelection) ([][]byte, series.SnapshotCost, error)
 	CountContent(ctx context.Context, roots [][]byte) (series.SnapshotCost, error)
 	HintDifferences(ctx context.Context, objectPrefix string, roots, bases [][]byte) error
+	PlanUndoExpiry(ctx context.Context, expiry *tree.UndoExpiry, root []byte, cutoff int64) error
 	PlanUndo(ctx context.Context, root []byte, requested tree.DeletionSet) (*tree.Undo, error)
 }
 

@@ -13,14 +13,12 @@ import (
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
-const (
-	maxReportedDamages  = 100
-	maxRelocatedObjects = 4096
-)
+const maxRelocatedObjects = 4096
 
 // GetPins implements peer.Node.
 func (n *Node) GetPins(ctx context.Context, request *pb.GetPinsRequest) (*pb.GetPinsResponse, error) {
@@ -60,6 +58,9 @@ func (n *Node) VerifyRange(ctx context.Context, request *pb.VerifyRangeRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if request.Snapshot != 0 {
+		return n.verifySnapshot(ctx, request)
+	}
 	if rangeCount := len(n.configStore.Snapshot().Ranges); int(request.Range) >= rangeCount {
 		return nil, series.Errorf(series.CodeInvalid, "verify range %d: the cluster has %d ranges", request.Range, rangeCount)
 	}
@@ -74,17 +75,8 @@ func (n *Node) VerifyRange(ctx context.Context, request *pb.VerifyRangeRequest) 
 	if err := n.trees.VerifyRange(ctx, request.Range, root, &result); err != nil {
 		return nil, err
 	}
-	response := &pb.VerifyRangeResponse{StreamCount: result.StreamCount, PointCount: result.PointCount, DamageCount: uint64(len(result.Damages))}
-	for _, sizeBytes := range result.ReachableBytes {
-		response.ReachableBytes += uint64(sizeBytes)
-	}
-	for _, damage := range result.Damages[:min(len(result.Damages), maxReportedDamages)] {
-		reported := &pb.Damage{Interval: pb.NewInterval(damage.Interval), Message: series.AsError(damage.Err).Message}
-		if damage.Stream.ID != (series.StreamID{}) {
-			reported.Stream = pb.NewStream(damage.Stream)
-		}
-		response.Damages = append(response.Damages, reported)
-	}
+	response := &pb.VerifyRangeResponse{DamageDigest: result.ComputeDigest()}
+	addVerification(response, &result)
 	return response, nil
 }
 
@@ -121,21 +113,55 @@ func (n *Node) DropDamage(ctx context.Context, request *pb.DropDamageRequest) (*
 	if err := storeidentity.RequireCheckpoint(ctx, n.objects); err != nil {
 		return nil, err
 	}
-	defer inc.changeLog.Suspend(request.Range)()
-	return &pb.DropDamageResponse{}, inc.flusher.DropDamage(inc.ctx, request.Range)
+	verified, err := n.verifyOwnRange(ctx, inc, request.Range)
+	if err != nil || len(verified.Damages) == 0 {
+		return &pb.DropDamageResponse{}, err
+	}
+	if request.DamageDigest != 0 && request.DamageDigest != verified.ComputeDigest() {
+		return nil, series.Errorf(series.CodeDataLoss, "the damage of range %d has changed since it was reported; verify it again", request.Range)
+	}
+	resume := inc.changeLog.Suspend(request.Range)
+	err = inc.flusher.DropDamage(inc.ctx, request.Range, verified)
+	if resume(); err == nil {
+		n.applyDeferred(ctx)
+	}
+	return &pb.DropDamageResponse{}, err
+}
+
+// verifyOwnRange reads all of a range, so it must not delay flushes.
+func (n *Node) verifyOwnRange(ctx context.Context, inc *incarnation, index uint32) (*tree.Verification, error) {
+	if ranges := n.configStore.Snapshot().Ranges; int(index) >= len(ranges) || ranges[index].Owner != inc.journal.ID {
+		return nil, writebuffer.NewNotServedError(index)
+	}
+	hold := n.pins.NewHold(inc.journal.ID)
+	defer hold.Release()
+	result := new(tree.Verification)
+	return result, n.trees.VerifyRange(ctx, index, hold.PinRange(index).Ranges[index].Root, result)
 }
 
 // MeasureStore implements peer.Node.
-func (n *Node) MeasureStore(ctx context.Context, _ *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {
+func (n *Node) MeasureStore(ctx context.Context, request *pb.MeasureStoreRequest) (*pb.MeasureStoreResponse, error) {
 	response := new(pb.MeasureStoreResponse)
+	var unchecked []string
+	checkIndexes := func() error {
+		damages, err := n.findDamagedIndexes(ctx, unchecked)
+		response.Damages, unchecked = append(response.Damages, damages...), nil
+		return err
+	}
 	for info, err := range n.objects.List(ctx, "") {
+		if err == nil && len(unchecked) == indexCheckBatchSize {
+			err = checkIndexes()
+		}
 		if err != nil {
 			return nil, err
 		}
 		response.ObjectCount++
 		response.SizeBytes += uint64(info.Size)
+		if request.ChecksIndexes && indexedObjectPattern.MatchString(info.Name) {
+			unchecked = append(unchecked, info.Name)
+		}
 	}
-	return response, nil
+	return response, checkIndexes()
 }
 
 // SetRetention implements peer.Node.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/server/node/flush"
+	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
@@ -60,6 +62,9 @@ func (n *Node) UndoOwnDeletions(ctx context.Context, request *pb.UndoDeletionsRe
 	defer n.undoMutex.Unlock()
 	hold := n.pins.NewHold(inc.journal.ID)
 	defer hold.Release()
+	if len(request.ExpiredRanges) > 0 {
+		return &pb.UndoDeletionsResponse{}, n.expireAllDeletions(ctx, inc, request, hold.PinRange)
+	}
 	undos, err := n.planUndos(ctx, inc, request.Deletions, hold.PinRange)
 	for err == nil && len(undos) > 0 {
 		if err = ctx.Err(); err == nil {
@@ -100,5 +105,55 @@ func (n *Node) SetUndoPeriod(ctx context.Context, request *pb.SetUndoPeriodReque
 	if period != 0 && period < time.Second {
 		return nil, series.Errorf(series.CodeInvalid, "the undo period is %v, expected 0 or at least 1s", period)
 	}
-	return &pb.SetUndoPeriodResponse{}, n.changeSetting(ctx, request.Ticket, "undo period", period, cluster.SetUndoPeriod(period))
+	err := n.changeSetting(ctx, request.Ticket, "undo period", period, cluster.SetUndoPeriod(period))
+	if err != nil || period != 0 {
+		return &pb.SetUndoPeriodResponse{}, err
+	}
+	if err := n.makeDeletionsPermanent(ctx); err != nil {
+		return nil, series.AsError(err).WithPrefix("the undo period is now 0, but not all deletions are permanent yet")
+	}
+	return &pb.SetUndoPeriodResponse{}, nil
+}
+
+// makeDeletionsPermanent returns once no range has a record of an earlier deletion, so that a later period revives none.
+func (n *Node) makeDeletionsPermanent(ctx context.Context) error {
+	state, err := n.configStore.ReadState(ctx)
+	if err != nil {
+		return err
+	}
+	indexes := make([]uint32, len(state.Ranges))
+	for index := range indexes {
+		indexes[index] = uint32(index)
+	}
+	return n.snapshots.CallOwners(ctx, indexes, func(ctx context.Context, owner peer.Node, owned []uint32) error {
+		_, err := owner.UndoOwnDeletions(ctx, &pb.UndoDeletionsRequest{ExpiredRanges: owned, SettingsRevision: state.Settings.Revision})
+		return err
+	})
+}
+
+// expireAllDeletions flushes the deletions of the node, and removes their records while the undo period is 0. It requires undoMutex.
+func (n *Node) expireAllDeletions(ctx context.Context, inc *incarnation, request *pb.UndoDeletionsRequest, pinRange func(uint32) *cluster.State) error {
+	state, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Settings.Revision >= request.SettingsRevision })
+	if err != nil {
+		return err
+	}
+	if period := state.GetUndoPeriod(); period != 0 {
+		return series.Errorf(series.CodeInvalid, "another call has set the undo period to %v", period)
+	}
+	if _, err := inc.flushRanges(ctx, request.ExpiredRanges, pinRange); err != nil {
+		return err
+	}
+	work, err := n.planUndoExpiry(ctx, inc.journal.ID, state.Settings, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	if err := inc.flusher.MaintainTrees(inc.ctx, work); err != nil {
+		return err
+	}
+	for _, index := range request.ExpiredRanges {
+		if n.configStore.Snapshot().Ranges[index].Epoch != state.Ranges[index].Epoch { // The commit may have left it out.
+			return writebuffer.NewNotServedError(index)
+		}
+	}
+	return nil
 }

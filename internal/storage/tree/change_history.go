@@ -19,7 +19,7 @@ func (f *flush) recordChanges(update *RangeUpdate, stored treeformat.ChangeHisto
 		Deletions: map[series.StreamID]treeformat.StreamDeletions{},
 		Horizon:   stored.Horizon,
 	}
-	if update.DropsDamage && len(update.Root) == 0 {
+	if update.losesCatalog {
 		history.Horizon = update.version // The history was lost with the catalog.
 	}
 	maps.Copy(history.Deletions, stored.Deletions)

@@ -18,7 +18,7 @@ func (r *testRange) flushDeferring() {
 	r.takeBuffers(false)
 	r.flushCount++
 	update := RangeUpdate{RangeState: r.state, Range: 7, Epoch: 1, Sequence: r.flushCount, Stamp: makeFlushStamp(r.flushCount),
-		PermitsVersion2: true, PermitsVersion3: true, DefersOnDamage: true}
+		PermitsVersion2: true, PermitsVersion3: true, PermitsVersion4: true, DefersOnDamage: true}
 	roots, err := r.store.Flush(r.Context(), fmt.Sprint("journal/", r.flushCount), []RangeUpdate{update})
 	require.NoError(r, err)
 	r.state = RangeState{Root: roots[0], Deltas: map[series.StreamID][]memtable.Delta{}}

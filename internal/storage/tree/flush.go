@@ -19,6 +19,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
+	"github.com/phasordb/phasordb/series"
 )
 
 // A flush waits for many reads at once. The admission controller bounds its computation.
@@ -44,8 +45,8 @@ type RangeUpdate struct {
 	IsInherited bool
 	// PermitsVersion2 lets the flush store what format version 2 of the cluster adds.
 	PermitsVersion2 bool
-	// PermitsVersion3 is the same for format version 3.
-	PermitsVersion3 bool
+	// PermitsVersion3 and PermitsVersion4 are the same for the later format versions.
+	PermitsVersion3, PermitsVersion4 bool
 	// DefersOnDamage, which needs format version 4, stores the deltas that need damaged data beside the trees, and
 	// applies those of earlier flushes once that is possible. Otherwise Deltas and Maintenance precede the deferred mutations.
 	DefersOnDamage bool
@@ -57,6 +58,11 @@ type RangeUpdate struct {
 
 	// version is that of the new root, or 0 if the update does not raise it.
 	version treeformat.Version
+	// isDamaged has the blobs of DropsDamage. losesCatalog reports that they include the root or the catalog.
+	isDamaged    map[treeformat.Pointer]bool
+	losesCatalog bool
+	// undoable has, by stream, the intervals in which ExpireBefore deletes nothing.
+	undoable map[series.StreamID][]series.Interval
 }
 
 // Maintenance is work that a flush does on every stream of a range, with or
@@ -66,9 +72,12 @@ type Maintenance struct {
 	ExpireBefore *int64
 	// ForgetDeletionsBefore makes the deletions that precede this time permanent.
 	ForgetDeletionsBefore int64
-	Relocation            *treewalk.Relocation
-	// DropsDamage gives up everything that VerifyRange reports. The update must have no deltas.
-	DropsDamage bool
+	// UndoExpiry, if not nil, was planned for ForgetDeletionsBefore.
+	UndoExpiry *UndoExpiry
+	Relocation *treewalk.Relocation
+	// DropsDamage, if not nil, is the result of VerifyRange for this or an earlier root of the range.
+	// The flush gives up what remains of its damaged blobs. The update must have no deltas.
+	DropsDamage *treewalk.Verification
 }
 
 // SkippedRangesError holds, by range index, the error of each range that a flush

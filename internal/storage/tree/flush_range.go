@@ -29,10 +29,13 @@ type streamFlush struct {
 func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, err error) {
 	previousVersion, _ := GetVersion(update.Root) // A repair can discard the root, and ParseRoot reports other damage.
 	var losesNames bool
-	if update.DropsDamage {
-		if update.RangeState, losesNames, err = f.store.planRepair(f.ctx, update.Range, update.Root); err != nil {
-			return nil, err
-		}
+	if update.DropsDamage != nil {
+		losesNames, err = f.planRepair(&update)
+	} else {
+		err = f.findUndoableIntervals(&update)
+	}
+	if err != nil {
+		return nil, err
 	}
 	root, err := treeformat.ParseRoot(update.Root)
 	if err != nil {
@@ -46,7 +49,7 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 	if root.UndoLog, err = f.updateUndoLog(&update, &root); err != nil {
 		return nil, err
 	}
-	isChanged := len(update.Deltas) > 0 || update.DropsDamage && len(update.Root) == 0
+	isChanged := len(update.Deltas) > 0 || update.losesCatalog
 	if !isChanged && !losesNames && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
 		return root.Encode(), nil
 	}
@@ -107,16 +110,10 @@ func (f *flush) flushStreams(ctx context.Context, update *RangeUpdate, stored tr
 func (f *flush) appendFlushedStreams(
 	ctx context.Context, updated treeformat.Catalog, update *RangeUpdate, stored treeformat.Catalog, ids []series.StreamID, damaged *damagedStreamsError,
 ) (treeformat.Catalog, error) {
-	var expiry []memtable.Delta
-	if update.ExpireBefore != nil {
-		var buffer memtable.Buffer
-		buffer.DeleteInterval(series.Interval{Start: series.MinTime, End: *update.ExpireBefore})
-		expiry = []memtable.Delta{buffer.Take()}
-	}
 	streams := make([]streamFlush, len(ids))
 	for index, id := range ids {
 		deltas := update.Deltas[id]
-		streams[index] = streamFlush{stored: stored.FindStream(id), deltas: slices.Concat(deltas, expiry), result: treeformat.CatalogStream{ID: id}, hasData: len(deltas) > 0}
+		streams[index] = streamFlush{stored: stored.FindStream(id), deltas: slices.Concat(deltas, update.makeExpiryDeltas(id)), result: treeformat.CatalogStream{ID: id}, hasData: len(deltas) > 0}
 	}
 	edgeNodes, err := f.prefetchEdges(ctx, streams)
 	if err != nil {

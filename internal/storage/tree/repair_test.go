@@ -54,7 +54,11 @@ func TestDropsDamageKeepsEverythingThatIsReadable(t *testing.T) {
 		"metadata": {root.Metadata, 0, true},
 	} {
 		store := NewStore(damagedBlobStore{objects, test.blob}, 0)
-		roots, err := store.Flush(ctx, name, []RangeUpdate{{RangeState: f.updates[0].RangeState, Maintenance: Maintenance{DropsDamage: true}}})
+		var damaged treewalk.Verification
+		if err := store.VerifyRange(ctx, 0, f.updates[0].Root, &damaged); err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		roots, err := store.Flush(ctx, name, []RangeUpdate{{RangeState: f.updates[0].RangeState, Maintenance: Maintenance{DropsDamage: &damaged}}})
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}

@@ -29,9 +29,16 @@ func (s *Store) ListDeletions(ctx context.Context, state treeread.RangeState) (d
 	if err != nil {
 		return nil, err
 	}
-	root, records, err := s.loadUndoLog(ctx, state.Root)
+	root, err := treeformat.ParseRoot(state.Root)
 	if err != nil {
 		return nil, err
+	}
+	records, isDamaged, err := s.NewLoader(ctx).LoadUndoRecords(&root)
+	if err != nil {
+		return nil, err
+	}
+	if isDamaged {
+		return nil, series.Errorf(series.CodeDataLoss, "the undo log of range %d is damaged (see 'phasordb verify --range %[1]d')", root.RangeIndex)
 	}
 	unflushed, err := draftUndoRecords(s.NewLoader(ctx), &root, state.Deltas)
 	isListed, names := DeletionSet{}, map[series.StreamID]string{}
@@ -55,7 +62,7 @@ func (s *Store) loadUndoLog(ctx context.Context, encodedRoot []byte) (treeformat
 	if err != nil {
 		return root, nil, err
 	}
-	records, err := s.NewLoader(ctx).LoadUndoRecords(&root)
+	records, _, err := s.NewLoader(ctx).LoadUndoRecords(&root)
 	return root, records, err
 }
 
@@ -175,13 +182,14 @@ func (s *streamStep) advanceTask(ctx context.Context, task *undoTask, copier *po
 	restored := intervalset.Clip(s.listRestoredIntervals(recordIndex), series.Interval{Start: task.start, End: series.EndOfTime})
 	deletesStream := slices.ContainsFunc(record.Deletions, func(deletion treeformat.LoggedDeletion) bool { return deletion.DeletesStream })
 	needsMetadata := deletesStream && !s.isDescribed && recordIndex >= s.lastStreamDeletion
+	var deltas []memtable.Delta
 	if needsMetadata || len(restored) > 0 {
-		if copier.source, err = s.openRecord(ctx, record, restored); err != nil {
+		if deltas, err = treeload.LoadParsed(s.store.NewLoader(ctx), &record.Deltas, treeformat.ParseDeltas); err != nil {
 			return err
 		}
 	}
 	if needsMetadata {
-		if stream, _ := copier.source.Changes.ApplyToMetadata(task.stream, &record.Stream); stream.Name != "" {
+		if stream := s.findDeletedMetadata(record, deltas); stream.Name != "" {
 			copier.buffer.Describe(stream)
 			s.isDescribed = true
 		}
@@ -190,6 +198,7 @@ func (s *streamStep) advanceTask(ctx context.Context, task *undoTask, copier *po
 		task.start = series.EndOfTime
 		return nil
 	}
+	copier.source = s.openRecord(record, deltas, restored)
 	copier.current, err = s.store.OpenStream(ctx, treeread.RangeState{Root: s.root}, task.stream)
 	if series.HasCode(err, series.CodeNotFound) {
 		copier.current = s.store.OpenEmptyStream()
@@ -200,12 +209,30 @@ func (s *streamStep) advanceTask(ctx context.Context, task *undoTask, copier *po
 	return err
 }
 
-// openRecord returns a reader of the points in intervals that the flush of record would have left without the omitted deletions.
-func (s *streamStep) openRecord(ctx context.Context, record *treeformat.UndoRecord, intervals []series.Interval) (*treeread.Reader, error) {
-	deltas, err := treeload.LoadParsed(s.store.NewLoader(ctx), &record.Deltas, treeformat.ParseDeltas)
-	if err != nil {
-		return nil, err
+// findDeletedMetadata returns the name and tags that the stream last had before its omitted deletions in record, whose flush had
+// deltas. A stream that was created again does not inherit from its predecessor. The name is empty if there are none.
+func (s *streamStep) findDeletedMetadata(record *treeformat.UndoRecord, deltas []memtable.Delta) series.Stream {
+	original := memtable.OmitMarked(deltas, func(int) bool { return false })
+	remaining := memtable.OmitMarked(deltas, func(markedIndex int) bool { return s.isOmitted(record, markedIndex) })
+	var newest series.Stream
+	start := 0
+	for index := range original {
+		if !original[index].DeletesStream() {
+			continue
+		}
+		change, _ := treeread.ResolveIdentity(original[start:index])
+		if stream, _ := change.ApplyToMetadata(record.Stream.ID, &record.Stream); remaining[index].DeletesStream() {
+			newest = series.Stream{}
+		} else if stream.Name != "" {
+			newest = stream
+		}
+		start = index
 	}
+	return newest
+}
+
+// openRecord returns a reader of the points in intervals that the flush of record would have left without the omitted deletions.
+func (s *streamStep) openRecord(record *treeformat.UndoRecord, deltas []memtable.Delta, intervals []series.Interval) *treeread.Reader {
 	var mask memtable.Buffer
 	for _, interval := range intervalset.Invert(intervals) {
 		mask.DeleteInterval(interval)
@@ -215,7 +242,7 @@ func (s *streamStep) openRecord(ctx context.Context, record *treeformat.UndoReco
 	if !reader.Changes.DeletesStream {
 		reader.Tops = record.Tops
 	}
-	return reader, nil
+	return reader
 }
 
 // pointCopier collects the points of source at whose times current has none.

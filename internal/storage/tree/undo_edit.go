@@ -6,7 +6,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
-	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -20,7 +19,7 @@ type undoLogEdit struct {
 	isChanged, isRemoved map[*treeformat.UndoRecord]bool
 }
 
-// editRecords applies the undo, the erasure and the expiry of the update.
+// editRecords applies the undo, the repair, the erasure and the expiry of the update.
 func (u *undoLogUpdate) editRecords() error {
 	loaded, err := u.loader.LoadUndoPages(u.pages)
 	if err != nil {
@@ -32,13 +31,19 @@ func (u *undoLogUpdate) editRecords() error {
 	}
 	e.streams = groupByStream(e.records...)
 	e.markUndone()
-	if u.isErasing() {
-		e.markErased()
+	if u.update.DropsDamage != nil {
+		e.markDamaged()
+	}
+	if u.isErasing() && e.markErased() && !u.update.PermitsVersion3 {
+		return series.Errorf(series.CodeInvalid, "the damage overlaps a deletion that can be undone, and format version 2 cannot record "+
+			"what its undo must then omit: finalize the upgrade, or end the undo period")
 	}
 	if u.isExpiring() {
 		e.markExpired()
+		e.hintPlannedObjects()
 	}
-	return e.rewritePages()
+	e.rewritePages()
+	return nil
 }
 
 func (e *undoLogEdit) markUndone() {
@@ -74,23 +79,27 @@ func (e *undoLogEdit) markStreamUndone(stream *streamUndo) {
 }
 
 // markErased adds the intervals that the update deletes permanently to UndoRecord.erased.
-func (e *undoLogEdit) markErased() {
+func (e *undoLogEdit) markErased() (isChanged bool) {
+	lostIntervals := listLostIntervals(e.update)
 	for id, log := range e.streams {
 		var intervals []series.Interval
-		if e.update.DropsDamage {
+		if e.update.DropsDamage != nil {
 			intervals = treeformat.ListDeletedIntervals(e.update.Deltas[id])
 		}
 		if e.update.ExpireBefore != nil {
 			intervals = append(intervals, series.Interval{Start: series.MinTime, End: *e.update.ExpireBefore})
 		}
-		for _, record := range log {
+		for _, record := range slices.Backward(log) {
+			// A lost point may have replaced one that an earlier record has.
+			intervals = append(intervals, lostIntervals[record.Deltas]...)
 			erased := intervalset.Clip(intervalset.Merge(slices.Concat(record.Erased, intervals)), record.ComputeSpan())
-			if !slices.Equal(erased, record.Erased) {
+			if !slices.Equal(erased, record.Erased) && !e.isRemoved[record] {
 				record.Erased = erased
-				e.isChanged[record] = true
+				e.isChanged[record], isChanged = true, true
 			}
 		}
 	}
+	return isChanged
 }
 
 func (e *undoLogEdit) markExpired() {
@@ -107,19 +116,19 @@ func (e *undoLogEdit) markExpired() {
 }
 
 // rewritePages replaces the pages that have a changed or a removed record.
-func (e *undoLogEdit) rewritePages() error {
+func (e *undoLogEdit) rewritePages() {
 	var updated []treeformat.Pointer
 	for pageIndex, page := range e.records {
 		// A damaged page stays while it follows a record, so that loadUndoRecords finds the gap.
-		isReplaced := len(page) == 0 && len(updated) == 0 && e.isExpiring()
+		isReplaced := len(page) == 0 && len(updated) == 0 && e.isExpiring() || e.update.isDamaged[e.pages[pageIndex]]
 		var kept []treeformat.UndoRecord
 		for index := range page {
 			record := &page[index]
 			isReplaced = isReplaced || e.isChanged[record] || e.isRemoved[record]
 			if !e.isRemoved[record] {
 				kept = append(kept, *record)
-			} else if err := e.dropRecord(record); err != nil {
-				return err
+			} else {
+				e.dropRecord(record)
 			}
 		}
 		if isReplaced {
@@ -130,11 +139,4 @@ func (e *undoLogEdit) rewritePages() error {
 		}
 	}
 	e.pages = updated
-	return nil
-}
-
-// dropRecord hints at every object that the collector may have kept only for record.
-func (e *undoLogEdit) dropRecord(record *treeformat.UndoRecord) error {
-	walk := treewalk.NewDifferenceWalk(e.flush.ctx, &e.flush.store.Walker, &e.flush.store.Walker, e.flush.garbage.AddObjectOf)
-	return walk.VisitUndoRecord(record, nil)
 }

@@ -3,6 +3,7 @@ package tree
 import (
 	"slices"
 
+	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
@@ -44,24 +45,24 @@ func (f *flush) updateUndoLog(update *RangeUpdate, root *treeformat.RangeRoot) (
 	if err != nil {
 		return treeformat.UndoLogRoot{}, err
 	}
-	// A damaged directory stays until it expires, because an operator may still recover its object.
-	if slices.Equal(u.pages, storedPages) && (len(u.pages) > 0 || !u.isExpiring()) {
+	// A damaged directory stays until its expiry or a repair, because an operator may still recover its object.
+	if slices.Equal(u.pages, storedPages) && (len(u.pages) > 0 || !u.isExpiring()) && !update.isDamaged[root.UndoLog.Directory] {
 		return treeformat.UndoLogRoot{Directory: root.UndoLog.Directory, OldestTime: u.oldestTime}, nil
 	}
 	u.dropBlob(&root.UndoLog.Directory)
 	if len(u.pages) == 0 {
 		return treeformat.UndoLogRoot{}, nil
 	}
-	return treeformat.UndoLogRoot{Directory: u.writeBlob(treeformat.EncodeUndoDirectory(u.pages)), OldestTime: u.oldestTime}, nil
+	return treeformat.UndoLogRoot{Directory: u.writeTwoCopies(treeformat.EncodeUndoDirectory(u.pages)), OldestTime: u.oldestTime}, nil
 }
 
 func (u *undoLogUpdate) isExpiring() bool {
 	return HasDeletionsBefore(u.update.Root, u.update.ForgetDeletionsBefore)
 }
 
-// isErasing reports whether the update deletes points permanently, and may record that.
+// isErasing reports whether the update deletes points permanently that an undo could confuse with absent ones.
 func (u *undoLogUpdate) isErasing() bool {
-	return u.update.PermitsVersion3 && (u.update.ExpireBefore != nil || u.update.DropsDamage)
+	return u.update.PermitsVersion3 && u.update.ExpireBefore != nil || u.update.DropsDamage != nil
 }
 
 // draftUndoRecords returns a record without tops and deltas for each stream with a marked deletion, in the order of the IDs.
@@ -133,7 +134,7 @@ func (u *undoLogUpdate) writePages(records []treeformat.UndoRecord) (pages []tre
 		for ; count < len(records) && len(elements) < undoPageBytes; count++ {
 			elements = records[count].AppendBinary(elements)
 		}
-		pages = append(pages, u.writeBlob(treeformat.EncodeList(count, elements)))
+		pages = append(pages, u.writeTwoCopies(treeformat.EncodeList(count, elements)))
 		records = records[count:]
 	}
 	return pages
@@ -141,6 +142,16 @@ func (u *undoLogUpdate) writePages(records []treeformat.UndoRecord) (pages []tre
 
 func (u *undoLogUpdate) writeBlob(data []byte) treeformat.Pointer {
 	return u.flush.writeRetainedBlob(u.update.Range, data)
+}
+
+// writeTwoCopies stores a directory or a page, whose loss would make all earlier deletions of the range permanent.
+func (u *undoLogUpdate) writeTwoCopies(data []byte) treeformat.Pointer {
+	if !u.update.PermitsVersion4 {
+		return u.writeBlob(data)
+	}
+	first := u.writeBlob(slices.Concat(data, data))
+	first.Length, first.Checksum = uint32(len(data)), wire.Checksum(data)
+	return first
 }
 
 func (u *undoLogUpdate) dropBlob(blob *treeformat.Pointer) {

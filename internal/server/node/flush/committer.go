@@ -122,8 +122,9 @@ func (c *Committer) flushTrees(
 			RangeState: tree.RangeState{Root: update.Base.Root, Deltas: update.Deltas}, Maintenance: work.Maintenance,
 			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Undone: update.Undone,
 			PermitsVersion2: state.Permits(cluster.FormatVersion2), PermitsVersion3: state.Permits(cluster.FormatVersion3), Stamp: now,
-			IsInherited:    len(update.Base.Pending) > 0,
-			DefersOnDamage: state.Permits(cluster.FormatVersion4) && !update.IsUndo && work.Maintenance == tree.Maintenance{},
+			PermitsVersion4: state.Permits(cluster.FormatVersion4),
+			IsInherited:     len(update.Base.Pending) > 0,
+			DefersOnDamage:  state.Permits(cluster.FormatVersion4) && !update.IsUndo && work.Maintenance == tree.Maintenance{},
 		}
 	}
 	running := c.statuses.beginFlush(updates)

@@ -40,7 +40,7 @@ func TestUnconfirmedStoreReceivesNoObjectButEmptySlicesAreCommitted(t *testing.T
 	deltas := writebuffer.Deltas{series.IDFromName("a"): {buffer.Take()}}
 	_, err := committer.CommitUpdates(t.Context(), []writebuffer.Update{{Base: state.Ranges[0], Deltas: deltas, Sequence: 1}})
 	require.ErrorIs(t, err, cluster.ErrFenced)
-	repair := Maintenance{Maintenance: tree.Maintenance{DropsDamage: true}}
+	repair := Maintenance{Maintenance: tree.Maintenance{DropsDamage: new(tree.Verification)}}
 	require.ErrorIs(t, committer.commitMaintenance(t.Context(), state.Ranges, repair), cluster.ErrFenced)
 	require.Zero(t, commitCount)
 

@@ -95,8 +95,8 @@ func (f *Flusher) applyDeferredStep(ctx context.Context, index int) (hasAdvanced
 	return err == nil && !bytes.Equal(record.Root, f.config.GetState().Ranges[index].Root), err
 }
 
-// DropDamage commits a root without the damaged data of a range, so that its replay and its flushes can proceed.
-func (f *Flusher) DropDamage(ctx context.Context, index uint32) error {
+// DropDamage commits a root without the damage that a verification of the range has found.
+func (f *Flusher) DropDamage(ctx context.Context, index uint32, verified *tree.Verification) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	ranges := f.config.GetState().Ranges
@@ -104,7 +104,7 @@ func (f *Flusher) DropDamage(ctx context.Context, index uint32) error {
 		return writebuffer.NewNotServedError(index)
 	}
 	slog.Warn("dropping the damaged data of a range", "range", index)
-	work := Maintenance{Maintenance: tree.Maintenance{DropsDamage: true}}
+	work := Maintenance{Maintenance: tree.Maintenance{DropsDamage: verified}}
 	return f.config.Committer.commitMaintenance(ctx, ranges[index:index+1], work)
 }
 

@@ -9,16 +9,19 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// LoadUndoBlob returns an empty value for a damaged blob, so that it blocks no flush. An intact one is never empty.
+// LoadUndoBlob returns an empty value for a blob without an intact copy, so that it blocks no flush. An intact one is never empty.
 // The caller must not modify the result.
 func LoadUndoBlob[Value any](l *Loader, blob *treeformat.Pointer, parse func([]byte) (Value, int, error)) (Value, error) {
 	value, err := LoadParsed(l, blob, parse)
-	if series.HasCode(err, series.CodeDataLoss) {
-		slog.Error("a part of an undo log is damaged, so its deletions and the earlier ones cannot be undone", "error", err)
-		var empty Value
-		return empty, nil
+	if !series.HasCode(err, series.CodeDataLoss) {
+		return value, err
 	}
-	return value, err
+	value, copyError := LoadParsed(l, treeformat.LocateSecondCopy(blob), parse)
+	if series.HasCode(copyError, series.CodeDataLoss) {
+		slog.Error("a part of an undo log is damaged, so its deletions and the earlier ones cannot be undone", "error", err)
+		return value, nil
+	}
+	return value, copyError
 }
 
 // LoadUndoPages returns an empty page for a damaged one.
@@ -32,10 +35,10 @@ func (l *Loader) LoadUndoPages(directory []treeformat.Pointer) ([]treeformat.Und
 }
 
 // LoadUndoRecords returns the undo log of root after its last damaged page, because an undo must know all later deletions.
-func (l *Loader) LoadUndoRecords(root *treeformat.RangeRoot) ([]treeformat.UndoRecord, error) {
+func (l *Loader) LoadUndoRecords(root *treeformat.RangeRoot) (records []treeformat.UndoRecord, isDamaged bool, _ error) {
 	directory, err := LoadUndoBlob(l, &root.UndoLog.Directory, treeformat.ParseUndoDirectory)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	pages, err := l.LoadUndoPages(directory)
 	firstIntact := 0
@@ -44,5 +47,5 @@ func (l *Loader) LoadUndoRecords(root *treeformat.RangeRoot) ([]treeformat.UndoR
 			firstIntact = index + 1
 		}
 	}
-	return slices.Concat(pages[firstIntact:]...), err
+	return slices.Concat(pages[firstIntact:]...), firstIntact > 0 || len(pages) == 0 && root.UndoLog.Directory.IsStored(), err
 }

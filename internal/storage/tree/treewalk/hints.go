@@ -52,6 +52,13 @@ func (g *GarbageHints) AddObjects(names ...string) {
 	}
 }
 
+// ListObjects returns the names that were added, in ascending order.
+func (g *GarbageHints) ListObjects() []string {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Sorted(maps.Keys(g.objects))
+}
+
 // AddBlob names the object of a dropped blob if the blob starts in its first HintSampleBytes,
 // or crosses a multiple of that. A late write to a large object then rarely causes an
 // examination, and the loss of a third of the object almost certainly does.

@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
+	"github.com/phasordb/phasordb/series"
 )
 
 // UnsharedObjects holds object names in ascending order.
@@ -41,7 +42,25 @@ func (s *Walker) ListUnsharedObjects(ctx context.Context, roots, bases [][]byte,
 }
 
 // ReadObject returns a whole object that Flush or Copy wrote.
+// Its header and its index need not be intact, because no query reads them.
 func (s *Walker) ReadObject(ctx context.Context, name string) ([]byte, error) {
+	data, damage := s.readThroughIndex(ctx, name)
+	if !series.HasCode(damage, series.CodeDataLoss) {
+		return data, damage
+	}
+	for info, err := range s.Blobs.Objects.List(ctx, name) {
+		if err != nil {
+			return nil, err
+		}
+		if info.Name == name {
+			return s.Blobs.ReadRange(ctx, &treeformat.Pointer{Object: name, Length: uint32(info.Size)})
+		}
+	}
+	return nil, damage
+}
+
+// readThroughIndex takes the size of an object from its header.
+func (s *Walker) readThroughIndex(ctx context.Context, name string) ([]byte, error) {
 	header := treeformat.Pointer{Object: name, Length: uint32(treeformat.ObjectHeaderBytes)}
 	data, err := s.Blobs.ReadRange(ctx, &header)
 	if err != nil {

@@ -37,7 +37,7 @@ func (w *differenceWalk) visitUndoLog(encodedRoot, encodedBase []byte) error {
 
 // listUnsharedRecords returns the records in pages that the undo log of base lacks.
 func (w *differenceWalk) listUnsharedRecords(pages []treeformat.Pointer, base *treeformat.RangeRoot) (unshared []*treeformat.UndoRecord, _ error) {
-	baseRecords, err := w.baseLoader.LoadUndoRecords(base)
+	baseRecords, _, err := w.baseLoader.LoadUndoRecords(base)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
@@ -14,20 +15,14 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// Damage is a part of a range that is missing, corrupt or inconsistent.
-type Damage struct {
-	Range uint32
-	// Stream is the zero value if the root, the catalog or the metadata is damaged.
-	Stream   series.Stream
-	Interval series.Interval
-	Err      error
-}
-
 // Verification accumulates the results of VerifyRange.
 type Verification struct {
 	// SkipsLeaves limits the check to nodes, about 3% of the bytes.
 	SkipsLeaves bool
+	// VerifiedRoot, if not empty, is another root of the range. The check omits the subtrees that it has too.
+	VerifiedRoot []byte
 
+	// The counts describe the trees, without the undo log and the deferred mutations.
 	StreamCount, PointCount uint64
 	ReachableBytes          map[string]int64 // By object name.
 	Damages                 []Damage
@@ -40,41 +35,83 @@ func (s *Walker) VerifyRange(ctx context.Context, rangeIndex uint32, encodedRoot
 	if result.ReachableBytes == nil {
 		result.ReachableBytes = map[string]int64{}
 	}
-	v := &verifier{Verification: result, loader: s.NewLoader(ctx), location: Damage{Range: rangeIndex, Interval: series.AllTime}}
+	uncached := *s // A cached node of the base would hide what its damage has kept from being checked.
+	uncached.Cache = nil
+	v := &verifier{Verification: result, loader: s.NewLoader(ctx), walk: NewDifferenceWalk(ctx, s, &uncached, nil),
+		location: Damage{Range: rangeIndex, Kind: DamagedTree}, intervals: []series.Interval{series.AllTime}}
 	root, err := treeformat.ParseRoot(encodedRoot)
-	if err != nil {
-		return v.recordDamage(nil, err)
+	if err == nil && len(encodedRoot) > 0 && root.RangeIndex != rangeIndex {
+		err = series.Errorf(series.CodeDataLoss, "root belongs to range %d", root.RangeIndex)
 	}
-	if len(encodedRoot) > 0 && root.RangeIndex != rangeIndex {
-		return v.recordDamage(nil, series.Errorf(series.CodeDataLoss, "root belongs to range %d", root.RangeIndex))
+	if err != nil {
+		return v.recordBlobDamage(DamagedCatalog, new(treeformat.Pointer), err)
 	}
 	v.addReference(&root.Catalog)
 	v.addReference(&root.Metadata)
-	streams, _, err := treeload.ReadParsed(v.loader, &root.Catalog, treeformat.ParseCatalog)
-	if err != nil {
-		return v.recordDamage(nil, err)
-	}
 	metadata, _, err := treeload.ReadParsed(v.loader, &root.Metadata, treeformat.ParseMetadata)
-	if err == nil && !slices.EqualFunc(streams, metadata, func(a treeformat.CatalogStream, b series.Stream) bool { return a.ID == b.ID }) {
-		err = blobio.NewCorruptionError(&root.Metadata, "metadata does not list the streams of the catalog")
+	if err := v.recordBlobDamage(DamagedMetadata, &root.Metadata, err); err != nil {
+		return err
 	}
-	err = v.recordDamage(nil, err)
-	for index := 0; index < len(streams) && err == nil; index++ {
-		v.location.Stream = series.Stream{ID: streams[index].ID}
-		if described := treeread.FindMetadata(metadata, streams[index].ID); described != nil {
-			v.location.Stream = *described
-		}
-		v.StreamCount++
-		err = v.verifyEntries(streams[index].Tops)
+	if err := v.verifyTrees(&root, metadata); err != nil {
+		return err
 	}
-	return err
+	if err := v.verifyDeferredBlobs(&root, metadata); err != nil {
+		return err
+	}
+	return v.verifyUndoLog(&root)
 }
 
 type verifier struct {
 	*Verification
 	loader   *treeload.Loader
+	walk     *differenceWalk
 	location Damage
-	points   series.Points
+	// The check covers the subtrees that overlap intervals, which are disjoint and in time order.
+	intervals []series.Interval
+	points    series.Points
+}
+
+func (v *verifier) selectStream(stream series.Stream) *verifier {
+	selected := *v
+	selected.location.Stream = stream
+	return &selected
+}
+
+func describeStream(metadata []series.Stream, id series.StreamID) series.Stream {
+	if described := treeread.FindMetadata(metadata, id); described != nil {
+		return *described
+	}
+	return series.Stream{ID: id}
+}
+
+// verifyTrees takes nil for damaged metadata.
+func (v *verifier) verifyTrees(root *treeformat.RangeRoot, metadata []series.Stream) error {
+	streams, _, err := treeload.ReadParsed(v.loader, &root.Catalog, treeformat.ParseCatalog)
+	if err != nil {
+		return v.recordCatalogDamage(root, metadata, err)
+	}
+	if metadata != nil && !slices.EqualFunc(streams, metadata, func(a treeformat.CatalogStream, b series.Stream) bool { return a.ID == b.ID }) {
+		v.addDamage(DamagedMetadata, &root.Metadata, series.AllTime, blobio.NewCorruptionError(&root.Metadata, "metadata does not list the streams of the catalog"))
+	}
+	base, _ := treeformat.ParseRoot(v.VerifiedRoot) // A damaged base is empty.
+	baseStreams, err := v.walk.loadBaseCatalog(&base)
+	for index := 0; index < len(streams) && err == nil; index++ {
+		id := streams[index].ID
+		v.StreamCount++
+		err = v.selectStream(describeStream(metadata, id)).verifyEntries(streams[index].Tops, baseStreams.GetTops(id))
+	}
+	return err
+}
+
+// recordCatalogDamage names each stream that has lost its tree, as far as metadata is intact.
+func (v *verifier) recordCatalogDamage(root *treeformat.RangeRoot, metadata []series.Stream, err error) error {
+	if len(metadata) == 0 || !series.HasCode(err, series.CodeDataLoss) {
+		return v.recordBlobDamage(DamagedCatalog, &root.Catalog, err)
+	}
+	for _, stream := range metadata {
+		v.selectStream(stream).addDamage(DamagedCatalog, &root.Catalog, series.AllTime, err)
+	}
+	return nil
 }
 
 func (v *verifier) addReference(blob *treeformat.Pointer) {
@@ -83,26 +120,57 @@ func (v *verifier) addReference(blob *treeformat.Pointer) {
 	}
 }
 
-// recordDamage returns err unless it means data loss. damaged is nil for a whole range.
-func (v *verifier) recordDamage(damaged *treeformat.Entry, err error) error {
-	if !series.HasCode(err, series.CodeDataLoss) {
-		return err
+func (v *verifier) countEntry(subtree *treeformat.Entry) {
+	if v.location.Kind != DamagedTree {
+		return
 	}
-	damage := v.location
-	if damage.Err = err; damaged != nil {
-		damage.Interval = series.Interval{Start: damaged.First, End: damaged.Last + 1}
+	if v.addReference(&subtree.Pointer); subtree.Height == 0 {
+		v.PointCount += subtree.Count
 	}
-	v.Damages = append(v.Damages, damage)
-	return nil
 }
 
-func (v *verifier) verifyEntries(entries []treeformat.Entry) error {
+func (v *verifier) addDamage(kind DamageKind, blob *treeformat.Pointer, interval series.Interval, err error) {
+	damage := v.location
+	damage.Kind, damage.Blob, damage.Interval, damage.Err = kind, *blob, interval, err
+	v.Damages = append(v.Damages, damage)
+}
+
+// recordBlobDamage returns err unless it means data loss.
+func (v *verifier) recordBlobDamage(kind DamageKind, blob *treeformat.Pointer, err error) error {
+	if series.HasCode(err, series.CodeDataLoss) {
+		v.addDamage(kind, blob, series.AllTime, err)
+	}
+	return ignoreDamage(err)
+}
+
+// recordDamage is recordBlobDamage for a subtree.
+func (v *verifier) recordDamage(damaged *treeformat.Entry, err error) error {
+	if series.HasCode(err, series.CodeDataLoss) {
+		v.addDamage(v.location.Kind, &damaged.Pointer, series.Interval{Start: damaged.First, End: damaged.Last + 1}, err)
+	}
+	return ignoreDamage(err)
+}
+
+func (v *verifier) isOmitted(subtree *treeformat.Entry, base []treeformat.Entry) bool {
+	index := sort.Search(len(v.intervals), func(index int) bool { return v.intervals[index].End > subtree.First })
+	return index == len(v.intervals) || v.intervals[index].Start > subtree.Last ||
+		containsBlob(SelectOverlapping(base, subtree.First, subtree.Last), &subtree.Pointer)
+}
+
+// verifyEntries omits the subtrees that base reaches. The first of entries is the tallest.
+func (v *verifier) verifyEntries(entries, base []treeformat.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	base, err := v.walk.expandBase(entries, base)
+	if err != nil {
+		return err
+	}
+	entries = slices.DeleteFunc(slices.Clone(entries), func(subtree treeformat.Entry) bool { return v.isOmitted(&subtree, base) })
 	pointers := make([]*treeformat.Pointer, len(entries))
 	for index := range entries {
 		pointers[index] = &entries[index].Pointer
-		if v.addReference(pointers[index]); entries[index].Height == 0 {
-			v.PointCount += entries[index].Count
-		}
+		v.countEntry(&entries[index])
 	}
 	if len(entries) == 0 || v.SkipsLeaves && entries[0].Height == 0 {
 		return nil
@@ -117,7 +185,7 @@ func (v *verifier) verifyEntries(entries []treeformat.Entry) error {
 			blob, err = v.loader.ReadBlobs(pointers[index : index+1])
 		}
 		if err == nil {
-			err = v.verifyBlob(&entries[index], blob[0])
+			err = v.verifyBlob(&entries[index], blob[0], base)
 		}
 		if err := v.recordDamage(&entries[index], err); err != nil {
 			return err
@@ -126,7 +194,7 @@ func (v *verifier) verifyEntries(entries []treeformat.Entry) error {
 	return nil
 }
 
-func (v *verifier) verifyBlob(target *treeformat.Entry, blob []byte) (err error) {
+func (v *verifier) verifyBlob(target *treeformat.Entry, blob []byte, base []treeformat.Entry) (err error) {
 	var actual summary.Summary
 	var children []treeformat.Entry
 	if target.Height == 0 {
@@ -146,7 +214,7 @@ func (v *verifier) verifyBlob(target *treeformat.Entry, blob []byte) (err error)
 	if len(target.LeafSpans) > 0 && (target.Height != 1 || !slices.Equal(target.LeafSpans, treeformat.ComputeLeafSpans(children))) {
 		return blobio.NewCorruptionError(&target.Pointer, fmt.Sprintf("leaves are not at the spans %+v", target.LeafSpans))
 	}
-	return v.verifyEntries(children)
+	return v.verifyEntries(children, base)
 }
 
 // isSameSummary tolerates rounding, which differs between processors.

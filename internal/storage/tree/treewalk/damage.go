@@ -1,0 +1,47 @@
+package treewalk
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
+	"github.com/phasordb/phasordb/series"
+)
+
+// DamageKind is the role of a damaged blob. Its value describes that role to an operator.
+type DamageKind string
+
+// docs/storage.md says what a repair gives up for each kind.
+const (
+	DamagedTree          DamageKind = "flushed points"
+	DamagedCatalog       DamageKind = "catalog"
+	DamagedMetadata      DamageKind = "metadata list"
+	DamagedDeferredBlob  DamageKind = "deferred writes"
+	DamagedUndoCopy      DamageKind = "one of two copies of the undo log"
+	DamagedUndoLog       DamageKind = "undo log"
+	DamagedUndoRecord    DamageKind = "undo record"
+	DamagedDeletedPoints DamageKind = "deleted points"
+)
+
+// Damage is a part of a range that is missing, corrupt or inconsistent.
+type Damage struct {
+	Range uint32
+	Kind  DamageKind
+	// Stream is the zero value if the blob belongs to the whole range.
+	Stream   series.Stream
+	Interval series.Interval
+	// Blob is the zero value for a damaged root.
+	Blob treeformat.Pointer
+	// UndoRecord is the UndoRecord.Deltas of the record that retains the blob, if any.
+	UndoRecord treeformat.Pointer
+	Err        error
+}
+
+// ComputeDigest identifies the list of damaged blobs. It is never zero.
+func (v *Verification) ComputeDigest() uint64 {
+	var encoded []byte
+	for index := range v.Damages {
+		encoded = blobio.AppendPointer(append(encoded, v.Damages[index].Kind...), &v.Damages[index].Blob, new(treeformat.Pointer))
+	}
+	return xxhash.Sum64(encoded) | 1
+}

@@ -1,0 +1,65 @@
+package treewalk
+
+import (
+	"slices"
+
+	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
+	"github.com/phasordb/phasordb/series"
+)
+
+// verifyUndoBlob returns the content of a directory or a page, or the zero value if no copy of it is intact.
+func verifyUndoBlob[Value any](v *verifier, blob *treeformat.Pointer, parse func([]byte) (Value, int, error)) (Value, error) {
+	value, _, damage := treeload.ReadParsed(v.loader, blob, parse)
+	if !series.HasCode(damage, series.CodeDataLoss) {
+		return value, damage
+	}
+	value, _, err := treeload.ReadParsed(v.loader, treeformat.LocateSecondCopy(blob), parse)
+	if err == nil {
+		return value, v.recordBlobDamage(DamagedUndoCopy, blob, damage)
+	}
+	if ignoreDamage(err) != nil {
+		return value, err
+	}
+	return value, v.recordBlobDamage(DamagedUndoLog, blob, damage)
+}
+
+func (v *verifier) verifyUndoLog(root *treeformat.RangeRoot) error {
+	pages, err := verifyUndoBlob(v, &root.UndoLog.Directory, treeformat.ParseUndoDirectory)
+	for pageIndex := 0; pageIndex < len(pages) && err == nil; pageIndex++ {
+		var page treeformat.UndoPage
+		page, err = verifyUndoBlob(v, &pages[pageIndex], treeformat.ParseUndoPage)
+		for index := 0; index < len(page) && err == nil; index++ {
+			err = v.verifyUndoRecord(&page[index])
+		}
+	}
+	return err
+}
+
+// verifyUndoRecord checks what an undo of the record's deletions can read.
+func (v *verifier) verifyUndoRecord(record *treeformat.UndoRecord) error {
+	retained := v.selectStream(record.Stream)
+	retained.location.Kind, retained.location.UndoRecord = DamagedDeletedPoints, record.Deltas
+	var deleted []series.Interval
+	for _, deletion := range record.Deletions {
+		deleted = append(deleted, deletion.Interval)
+	}
+	retained.intervals = intervalset.Invert(intervalset.Merge(slices.Concat(intervalset.Invert(intervalset.Merge(deleted)), record.Erased)))
+	_, _, err := treeload.ReadParsed(v.loader, &record.Deltas, treeformat.ParseDeltas)
+	if err := retained.recordBlobDamage(DamagedUndoRecord, &record.Deltas, err); err != nil {
+		return err
+	}
+	return retained.verifyEntries(record.Tops, nil)
+}
+
+func (v *verifier) verifyDeferredBlobs(root *treeformat.RangeRoot, metadata []series.Stream) error {
+	blobs, _, err := treeload.ReadParsed(v.loader, &root.Deferred, treeformat.ParseDeferredList)
+	err = v.recordBlobDamage(DamagedDeferredBlob, &root.Deferred, err)
+	for index := 0; index < len(blobs) && err == nil && !v.SkipsLeaves; index++ {
+		blob := &blobs[index]
+		_, _, err = treeload.ReadParsed(v.loader, &blob.Pointer, treeformat.ParseDeltas)
+		err = v.selectStream(describeStream(metadata, blob.Stream)).recordBlobDamage(DamagedDeferredBlob, &blob.Pointer, err)
+	}
+	return err
+}

@@ -1,0 +1,15 @@
+# At format version 2, an undo could restore an overwritten value
+
+**Found by** the developers (models), who had fixed it only from format version 3. A point is deleted and written again, and the new value expires or is dropped as damaged.
+An undo of the deletion then restored the old value.
+
+**Cause.** Version 2 cannot record the removed interval, so the undo saw no later write.
+
+**Fix.** At version 2, the retention spares the interval of a deletion until that is undone or permanent, and `--drop-damaged` refuses damage in it. Refusing the undo instead
+would need the same missing record to know when.
+
+**Cost.** Points that are written into a deleted interval can outlive the retention by the undo period.
+
+**Open.** A backup at version 2 has no undo logs, because a node of the second release would not copy their objects. `TestScenarioBackupAtVersion2CanUndoADeletion` shows it.
+
+**Test.** `TestUndoAtFormatVersion2RestoresNoReplacedValue`.
