@@ -41,7 +41,11 @@ func (m *multiplexer) Do(request *http.Request) (*http.Response, error) {
 		}
 		return nil, err
 	}
-	return conn.RoundTrip(request)
+	response, err := conn.RoundTrip(request)
+	if err != nil && request.Context().Err() == nil && conn.InFlight() == 0 {
+		_ = conn.Close() // Err does not report a connection that is open but refuses every request.
+	}
+	return response, err
 }
 
 func (m *multiplexer) waitForConnection(ctx context.Context, scheme, address string) (*http.ClientConn, error) {

@@ -53,3 +53,19 @@ func TestRevokedLeaseClosesItsConnectionAndTheNextCallReplacesThat(t *testing.T)
 		require.NoError(t, server.sendMultiplexed(t.Context()))
 	})
 }
+
+func TestConnectionThatOutlivesItsIdleTimerIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newPipeServer(t)
+		server.startServing(t.Context(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		require.NoError(t, server.sendMultiplexed(t.Context()))
+		// A call that starts just as the timer fires keeps the connection open, although it takes no further request.
+		for _, shared := range server.dialer.multiplexer.connections {
+			require.NoError(t, shared.conn.Reserve())
+			time.Sleep(server.dialer.pool.IdleConnTimeout + time.Millisecond)
+			shared.conn.Release()
+		}
+		_ = server.sendMultiplexed(t.Context()) // That call can fail.
+		require.NoError(t, server.sendMultiplexed(t.Context()))
+	})
+}
