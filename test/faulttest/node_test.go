@@ -89,7 +89,7 @@ func TestSurvivorAndItsSuccessorDieDuringReplay(t *testing.T) {
 	config := makeConfig(noFlushes)
 	config.NodeCount = 5
 	s := startScenario(t, config)
-	s.waitUntil(recoveryTimeout, s.flushNodes)
+	s.require(s.flushNodes(t.Context()))
 	s.waitForProgress()
 
 	// Without the object store, a survivor reads its slices and cannot complete them.

@@ -57,8 +57,7 @@ func overwriteFile(t *testing.T, pattern string, start, end int) {
 func (c *testCluster) snapshotDisk(name string) string {
 	c.t.Helper()
 	snapshot := c.t.TempDir()
-	c.Apply(c.Pause, name)
-	time.Sleep(20 * time.Millisecond) // The signal is asynchronous.
+	c.Apply(c.PauseAndWait, name)
 	copyDirectory(c.t, c.GetProcess(name).DataDirectory, snapshot)
 	c.Apply(c.Resume, name)
 	return snapshot

@@ -65,7 +65,6 @@ func TestScenarioWritesLeaveAFaultyAggregator(t *testing.T) {
 
 func TestScenarioSlowJournalMovesNoAggregatedSession(t *testing.T) {
 	runAggregationScript(t, func(c *Cluster, _ aggregatedPath) {
-		c.Sleep(3 * time.Second) // The primary has changed while the nodes joined, and the last link follows it after 5 s.
 		countSessions := func() int { return c.counts[countAggregatedSessions] + c.counts["sessions"] }
 		expected := countSessions()
 		for _, replica := range c.Replicas {

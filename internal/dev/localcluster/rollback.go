@@ -2,12 +2,40 @@ package localcluster
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"time"
 )
 
-// pauseDelay is the time that a process gets to stop, because the signal is asynchronous.
-const pauseDelay = 100 * time.Millisecond
+const pauseTimeout = time.Minute
+
+// runningThreadStatus matches the status file of a thread that is neither stopped nor dead.
+var runningThreadStatus = regexp.MustCompile(`(?m)^State:\s+[RSD]`)
+
+// PauseAndWait is Pause, but returns only when every thread has stopped. That needs the /proc of Linux.
+func (c *Cluster) PauseAndWait(name string) error {
+	process, err := c.Process(name)
+	if err != nil {
+		return err
+	}
+	if err := c.Pause(name); err != nil {
+		return err
+	}
+	isRunning := func(statusPath string) bool {
+		status, _ := os.ReadFile(statusPath) // The thread can have exited.
+		return runningThreadStatus.Match(status)
+	}
+	for deadline := time.Now().Add(pauseTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", process.PID))
+		if !slices.ContainsFunc(paths, isRunning) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s has not stopped within %v", name, pauseTimeout)
+}
 
 func (p Process) getCopyDirectory() string { return p.DataDirectory + ".copy" }
 
@@ -17,10 +45,9 @@ func (c *Cluster) CopyDisk(name string) error {
 	if err != nil {
 		return err
 	}
-	if err := c.Pause(name); err != nil {
+	if err := c.PauseAndWait(name); err != nil {
 		return err
 	}
-	time.Sleep(pauseDelay)
 	err = os.CopyFS(process.getCopyDirectory(), os.DirFS(process.DataDirectory))
 	return errors.Join(err, c.Resume(name))
 }
