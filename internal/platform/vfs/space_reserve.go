@@ -44,6 +44,8 @@ type reservingDirectory struct {
 	heldBytes atomic.Int64
 	// targetBytes is config.SizeBytes while the reserve is needed, and otherwise zero.
 	targetBytes atomic.Int64
+	// hasGrown is set if the file has grown since its last sync.
+	hasGrown atomic.Bool
 }
 
 func (d *reservingDirectory) Create(name string) (File, error) {
@@ -80,6 +82,9 @@ func (d *reservingDirectory) FreeBytes() (int64, error) {
 	if d.config.IsNeeded() {
 		d.targetBytes.Store(d.config.SizeBytes)
 		d.refillReserve(d.config.SizeBytes)
+		if err := d.syncReserve(); err != nil {
+			return 0, err
+		}
 	} else {
 		d.emptyReserve()
 	}
@@ -121,9 +126,29 @@ func (d *reservingDirectory) refillReserve(targetBytes int64) {
 			return false
 		}
 		_, _ = random.Read(buffer) // Zeros would hold no space in a file system with compression.
-		_, err := reserve.WriteAt(buffer[:min(d.stepBytes, targetBytes-heldBytes)], heldBytes)
+		writtenCount, err := reserve.WriteAt(buffer[:min(d.stepBytes, targetBytes-heldBytes)], heldBytes)
+		if writtenCount > 0 {
+			d.hasGrown.Store(true)
+		}
 		return err == nil
 	})
+}
+
+// syncReserve makes the file outlast a power loss. It does not hold config.Mutex, for which an append may wait.
+func (d *reservingDirectory) syncReserve() error {
+	if !d.hasGrown.Load() {
+		return nil
+	}
+	reserve, err := d.FS.Open(SpaceReserveName)
+	if IsOutOfDescriptors(err) || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer reserve.Close()
+	d.hasGrown.Store(false)
+	return errors.Join(reserve.Sync(), d.SyncDirectory())
 }
 
 func (d *reservingDirectory) emptyReserve() {

@@ -1,6 +1,7 @@
 package vfs_test
 
 import (
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"testing"
@@ -40,4 +41,18 @@ func TestBulkFilesLeaveHalfOfTheSpaceReserveToOthers(t *testing.T) {
 	_, err = directory.FreeBytes()
 	require.NoError(t, err)
 	require.EqualValues(t, reserveBytes/4*3, disk.UsedBytes())
+}
+
+func TestSpaceReserveSurvivesAPowerLoss(t *testing.T) {
+	const reserveBytes = 1024
+	for seed := range uint64(10) {
+		disk := memfs.New()
+		plain, err := disk.Open()
+		require.NoError(t, err)
+		config := vfs.SpaceReserveConfig{SizeBytes: reserveBytes, Mutex: new(sync.Mutex), IsNeeded: func() bool { return true }}
+		_, err = vfs.AddSpaceReserve(plain, config).FreeBytes()
+		require.NoError(t, err)
+		disk.Crash(rand.New(rand.NewPCG(seed, 0)))
+		require.EqualValues(t, reserveBytes, disk.UsedBytes(), "seed=%d", seed)
+	}
 }
