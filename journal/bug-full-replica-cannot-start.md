@@ -13,3 +13,4 @@
 - **Cost:** 4 MiB on each replica that holds records. One small disk makes the nodes of its group flush up to every 10 s. No format changes:
   earlier releases delete `reserve.tmp` at their start.
 - **Limit:** a disk with no free block and no reserve, as an earlier release leaves it, needs room for one checkpoint before the replica starts.
+  A replica without records has no reserve either, unless it has seen its disk become almost full.

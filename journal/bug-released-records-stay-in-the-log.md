@@ -11,5 +11,5 @@
 - **Tests:** `TestReleasedRecordsLeaveTheLogWithinAMinuteWithoutRewrites`, `TestRewriteDelayOfASegmentRunsDuringEarlierRewrites`,
   `TestRecordsSurviveAPowerLossAtEveryDiskOperationOfACompaction`.
 - **Cost:** a record whose rewrite is late is written once more. No format changes.
-- **Limit:** reclamation no longer waits for rewrites, but it still needs processor time. With the same setup on a host with a load average of about 220,
-  the replica also fell behind on appends and missed status probes, and the oldest log file reached 68, 68 and 75 s in three runs.
+- **Still open:** reclamation no longer waits for rewrites, but with 24 busy loops the copies are too slow as well: one step of 64 MiB took 8 to 11 s.
+  On a shared host, the oldest log file reached 68 to 75 s in seven runs, against 46 s without the busy loops.
