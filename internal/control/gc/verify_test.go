@@ -13,6 +13,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func (c *testCluster) requireDamageReport(expected string, arguments ...string) {
@@ -51,6 +52,13 @@ func TestDamagedObjectHeaderIsReportedAndBlocksNoBackup(t *testing.T) {
 	}
 	output, err := c.runCommand("backup-data", localcluster.FileURL(t.TempDir()))
 	require.NoError(t, err, output)
+
+	_, err = c.runCommand("verify", "--range", fmt.Sprint(series.RangeOf(c.ids[0], c.client.RangeCount())), "--drop-damaged")
+	require.NoError(t, err)
+	if output, err = c.runCommand("verify"); err != nil {
+		err = fmt.Errorf("damage remains after the repair: %s: %w", output, err)
+	}
+	expectedfailure.RequireFailure(t, err, "the header or the index of object")
 }
 
 func TestVerifyCommandPrintsEachPartThatItDrops(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // flushDeferring is the flush of a node at format version 4.
@@ -140,4 +141,21 @@ func TestDeferredMutationsAreAppliedInOrderOverSeveralFlushes(t *testing.T) {
 	}
 	require.NoError(t, RequireApplied(r.state.Root))
 	checkRaw(t, r.openStream(id), series.AllTime, expected)
+}
+
+func TestDamagedRangeFlushesWithoutAListOfDeferredBlobs(t *testing.T) {
+	r, id := newTestRange(t, defaultShape), testIDs[0]
+	r.write(id, makeRamp(0, 10))
+	r.flushDeferring()
+	r.damageBlob(r.findFirstLeaf(id).Pointer)
+	tryFlush := func(permitsVersion4 bool) error {
+		r.write(id, makeRamp(0, 10))
+		update := RangeUpdate{RangeState: r.getSnapshot(), Range: 7, DefersOnDamage: permitsVersion4}
+		_, err := r.store.Flush(t.Context(), fmt.Sprint("attempt/", permitsVersion4), []RangeUpdate{update})
+		return err
+	}
+	expectedfailure.RequireFailure(t, tryFlush(false), "flush left out 1 ranges")
+	r.flushDeferring()
+	r.damageBlob(r.parseRoot().Deferred)
+	expectedfailure.RequireFailure(t, tryFlush(true), "flush left out 1 ranges")
 }
