@@ -41,9 +41,7 @@ func (l *connectionLimiter) recordState(conn net.Conn, state http.ConnState) {
 	switch {
 	case state == http.StateNew:
 		if len(l.connections) >= l.maxCount {
-			evicted := l.selectEviction().Value.(net.Conn)
-			l.removeConnection(evicted)
-			_ = closeWithoutBlocking(evicted)
+			l.removeConnection(l.evictConnection(conn))
 		}
 		l.addConnection(conn, &l.opening)
 	case state == http.StateActive && wasTracked:
@@ -51,6 +49,23 @@ func (l *connectionLimiter) recordState(conn net.Conn, state http.ConnState) {
 	case state == http.StateIdle && wasTracked:
 		l.addConnection(conn, &l.idle)
 	}
+}
+
+// evictConnection closes a connection other than accepted, and returns it. It prefers one without
+// credentials, but a few of those, which may be in their handshakes, are worth more than an idle one.
+func (l *connectionLimiter) evictConnection(accepted net.Conn) net.Conn {
+	if peer := findPeer(accepted); peer != nil {
+		retainedCount := 1
+		if l.idle.Len() > 0 {
+			retainedCount += l.maxCount / 8
+		}
+		if evicted := peer.pool.closeOldest(retainedCount); evicted != nil {
+			return evicted
+		}
+	}
+	evicted := l.selectEviction().Value.(net.Conn)
+	_ = closeWithoutBlocking(evicted)
+	return evicted
 }
 
 // selectEviction spares old requests, which are the watches and the presence connections.

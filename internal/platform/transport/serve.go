@@ -18,9 +18,12 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       newConnectionContext,
-		ConnState:         newConnectionLimiter(getConnectionLimit()).recordState,
-		Protocols:         new(http.Protocols),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(newConnectionContext(ctx, conn), peerKey{}, findPeer(conn))
+		},
+		HTTP2:     &http.HTTP2Config{MaxReadFrameSize: maxServerFrameBytes},
+		ConnState: newConnectionLimiter(getConnectionLimit()).recordState,
+		Protocols: new(http.Protocols),
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)

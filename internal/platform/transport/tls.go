@@ -18,11 +18,16 @@ type recordConn struct {
 	framed atomic.Pointer[Conn]
 	// handshakePermit is set while the connection holds a permit of limitHandshakes.
 	handshakePermit atomic.Pointer[task.Semaphore]
+	// peer is nil unless the connection is from a guardedListener.
+	peer *anonymousPeer
 }
 
 func (r *recordConn) Read(data []byte) (int, error) {
 	if framed := r.framed.Load(); framed != nil {
 		return framed.socket.Read(data)
+	}
+	if r.peer.isAnonymous() {
+		return r.peer.readLimited(r.Conn, data)
 	}
 	return r.Conn.Read(data)
 }
@@ -38,6 +43,7 @@ func (r *recordConn) Write(data []byte) (int, error) {
 
 func (r *recordConn) Close() error {
 	r.releaseHandshakePermit()
+	defer r.peer.leavePool()
 	return r.Conn.Close()
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -39,6 +40,11 @@ func IgnoreRefusal(security.Caller, string, error) {}
 func (p Policy) Guard(next http.Handler, recordRefusal RefusalRecorder, addresses ...string) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		caller, err := p.authorizeRequest(request, addresses)
+		if caller.Actor != security.Anonymous {
+			transport.MarkAuthenticated(request)
+		} else if p.Identity != nil || err != nil {
+			transport.LimitAnonymousRequest(writer, request)
+		}
 		recordCause := func(cause error) {
 			recordRefusal(caller, request.Method+" "+request.URL.Path, cause) // The query can contain a secret.
 		}

@@ -59,10 +59,10 @@ func (p Policy) CheckAdvertisedAddress(address string) error {
 	return p.Identity.Verify(getHost(address))
 }
 
-// WrapListener adds TLS to listener if the policy has it.
+// WrapListener adds TLS to listener if the policy has it. The handler of that listener must be a Guard.
 func (p Policy) WrapListener(listener net.Listener) net.Listener {
 	if p.Identity == nil {
 		return listener
 	}
-	return transport.NewTLSListener(listener, p.Identity.NewServerConfig())
+	return transport.NewGuardedListener(listener, p.Identity.NewServerConfig())
 }

@@ -37,6 +37,7 @@ func secureEtcd(settings *embed.Config, policy access.Policy) error {
 		SkipClientSANVerify: true, // As for the other roles, the certificate identifies a member, whatever its source address.
 	}
 	settings.PeerTLSInfo = settings.ClientTLSInfo
+	settings.GRPCAdditionalServerOptions = append(settings.GRPCAdditionalServerOptions, newCredentialsOption(policy.Identity))
 	// On a TLS port that it shares with HTTP, etcd serves gRPC through net/http, with 2.3 times the CPU time.
 	settings.ListenClientHttpUrls = toURLs("127.0.0.1:0")
 	return nil
