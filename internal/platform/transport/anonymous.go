@@ -168,10 +168,13 @@ func (a *anonymousPeer) chargeRequest(sizeBytes int) (largest *anonymousPeer) {
 	return largest
 }
 
+// getHandshakeLimit returns the size of the pool of a listener that serves only the servers of the cluster.
+func getHandshakeLimit() int { return int(min(getDescriptorLimit(), maxAnonymousConnections) / 8) }
+
 // NewHandshakeTracker is for a listener whose TLS handshake requires a certificate. trackHandshake closes conn
 // if the call of finish is late, or if newer handshakes occupy an eighth of the process's descriptors.
 func NewHandshakeTracker() (trackHandshake func(conn net.Conn) (finish func())) {
-	pool := newAnonymousPool(int(min(getDescriptorLimit()/8, maxAnonymousConnections/8)))
+	pool := newAnonymousPool(getHandshakeLimit())
 	return func(conn net.Conn) func() {
 		peer := pool.newPeer(conn)
 		peer.joinPool()

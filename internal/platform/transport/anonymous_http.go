@@ -29,6 +29,13 @@ func NewGuardedListener(listener net.Listener, config *tls.Config) net.Listener 
 	return &guardedListener{listener, limitHandshakes(config), newAnonymousPool(maxAnonymousConnections)}
 }
 
+// NewMutualListener is NewGuardedListener for clients that need a certificate. It has the limit of NewHandshakeTracker.
+func NewMutualListener(listener net.Listener, config *tls.Config) net.Listener {
+	config = config.Clone()
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	return &guardedListener{listener, config, newAnonymousPool(getHandshakeLimit())}
+}
+
 func (l *guardedListener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
 	if err != nil {

@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/grpc"
 
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/process/access"
 )
@@ -64,6 +65,9 @@ type starter struct {
 	Config
 	settings  *embed.Config
 	clientTLS *tls.Config
+	identity  *security.Identity // It is nil without certificates.
+	// stopPeerServer ends the peer server of the last launchEtcd.
+	stopPeerServer func()
 	// unusedID is a learner that this process added and never started.
 	unusedID uint64
 }
@@ -75,7 +79,7 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 		return nil, err
 	}
 	meter := cmp.Or(config.diskMeter, newDiskMeter())
-	s := &starter{Config: config, settings: settings, clientTLS: policy.Identity.NewMutualConfig()}
+	s := &starter{Config: config, settings: settings, clientTLS: policy.Identity.NewMutualConfig(), identity: policy.Identity, stopPeerServer: func() {}}
 	monitor := &leaderMonitor{
 		clientTLS: s.clientTLS, meter: meter, readTimeout: config.ElectionTimeout / readTimeoutDivisor, waitForExit: waitForExit,
 	}
@@ -101,6 +105,7 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	stop = func() {
 		cancel(nil)
 		closeEtcd(member)
+		s.stopPeerServer()
 	}
 	go enforceStreamTimeout(ctx, member.Server)
 	go meter.run(ctx, config.DataDirectory)

@@ -9,10 +9,6 @@ import (
 	"strconv"
 	"sync"
 	"time"
-
-	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
-
-	"github.com/phasordb/phasordb/internal/platform/transport"
 )
 
 const (
@@ -25,22 +21,14 @@ const (
 
 // serveDiskState occupies the peer address until stop is called.
 func (s *starter) serveDiskState(inspect func() diskState) (stop func(), err error) {
-	listener, err := etcdtransport.NewListener(s.PeerListen, peerScheme, &s.settings.PeerTLSInfo)
+	listener, err := s.listenForPeers()
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	var serving sync.WaitGroup
-	serving.Go(func() {
-		_ = transport.Serve(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			writer.WriteHeader(waitingStatus)
-			_ = json.NewEncoder(writer).Encode(inspect())
-		}))
-	})
-	return func() {
-		cancel()
-		serving.Wait()
-	}, nil
+	return servePeers(listener, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(waitingStatus)
+		_ = json.NewEncoder(writer).Encode(inspect())
+	})), nil
 }
 
 // probePeers returns the state of every configured member except this one, with nil for no answer.

@@ -35,7 +35,7 @@ func (s *starter) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 		if err != nil {
 			return nil, err
 		}
-		member, err := embed.StartEtcd(settings)
+		member, err := s.launchEtcd(*settings)
 		if listenError, ok := errors.AsType[*net.OpError](err); settings.IsNewCluster() || (ok && listenError.Op == "listen") {
 			return member, err
 		}
@@ -45,7 +45,7 @@ func (s *starter) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 			}
 			member.Server.HardStop() // Close alone would first wait until the member is ready.
 			member.Close()
-			return embed.StartEtcd(settings)
+			return s.launchEtcd(*settings)
 		}
 		slog.Warn("the etcd member could not join; retrying", "error", err)
 	}
