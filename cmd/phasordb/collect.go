@@ -31,6 +31,7 @@ type collectCommand struct {
 	MetricsListen  string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at this address."`
 	TokensFile     string        `placeholder:"FILE" help:"Serve the metrics with the certificate of --tls-dir, to the read tokens in this file."`
 	Insecure       bool          `help:"Permit a --metrics-listen other than loopback without TLS and tokens."`
+	AllowedHosts   string        `env:"PHASORDB_ALLOWED_HOSTS" placeholder:"NAME,..." help:"Without TLS, the further host names by which clients may call --metrics-listen."`
 }
 
 func (c *collectCommand) Run(ctx context.Context) error {
@@ -88,6 +89,7 @@ func (c *collectCommand) listenForMetrics() (listener net.Listener, policy acces
 	if err == nil {
 		listener, err = net.Listen("tcp", c.MetricsListen)
 	}
+	policy.AllowedHosts = c.AllowedHosts
 	return listener, policy, err
 }
 

@@ -34,6 +34,8 @@ type serverFlags struct {
 	EtcdTLSDir string `name:"etcd-tls-dir" placeholder:"DIR" help:"The ca.crt, tls.crt and tls.key for an external etcd. The default is --tls-dir."`
 	Insecure   bool   `help:"Permit addresses other than loopback without TLS and tokens."`
 
+	AllowedHosts string `env:"PHASORDB_ALLOWED_HOSTS" placeholder:"NAME,..." help:"Without TLS, the further host names by which clients may call this server."`
+
 	memoryLimitBytes int64 // A role derives it from its own flags.
 }
 
@@ -48,6 +50,7 @@ func (f *serverFlags) run(ctx context.Context, role func(context.Context, *serve
 	if err != nil {
 		return err
 	}
+	policy.AllowedHosts = f.AllowedHosts
 	etcdIdentity, err := security.LoadIdentity(cmp.Or(f.EtcdTLSDir, f.TLSDir))
 	if err != nil {
 		return err

@@ -285,6 +285,7 @@ type NodeStatus struct {
 	ReplayingRanges     []uint32        `protobuf:"varint,15,rep,packed,name=replaying_ranges,json=replayingRanges,proto3" json:"replaying_ranges,omitempty"`
 	ReplayingEpochs     []uint64        `protobuf:"varint,16,rep,packed,name=replaying_epochs,json=replayingEpochs,proto3" json:"replaying_epochs,omitempty"`
 	Program             *ProgramVersion `protobuf:"bytes,27,opt,name=program,proto3" json:"program,omitempty"`
+	TokensFileError     string          `protobuf:"bytes,70,opt,name=tokens_file_error,json=tokensFileError,proto3" json:"tokens_file_error,omitempty"`                // It is empty unless the last read of the tokens file has failed.
 	IsJournalNearlyFull bool            `protobuf:"varint,28,opt,name=is_journal_nearly_full,json=isJournalNearlyFull,proto3" json:"is_journal_nearly_full,omitempty"` // Its journal group is close to the quota.
 	// The longest time from the reading of a write request to its acknowledgement, in this journal.
 	MaxWriteQueueMs *float64 `protobuf:"fixed64,40,opt,name=max_write_queue_ms,json=maxWriteQueueMs,proto3,oneof" json:"max_write_queue_ms,omitempty"`
@@ -497,6 +498,13 @@ func (x *NodeStatus) GetProgram() *ProgramVersion {
 		return x.Program
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetTokensFileError() string {
+	if x != nil {
+		return x.TokensFileError
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetIsJournalNearlyFull() bool {
@@ -943,7 +951,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
 	"\blocation\x18\x05 \x01(\tR\blocation\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xf3\v\n" +
+	"\x14GetNodeStatusRequest\"\x9f\f\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -972,7 +980,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x10advancing_ranges\x18\x0e \x03(\rR\x0fadvancingRanges\x12)\n" +
 	"\x10replaying_ranges\x18\x0f \x03(\rR\x0freplayingRanges\x12)\n" +
 	"\x10replaying_epochs\x18\x10 \x03(\x04R\x0freplayingEpochs\x125\n" +
-	"\aprogram\x18\x1b \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\x123\n" +
+	"\aprogram\x18\x1b \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\x12*\n" +
+	"\x11tokens_file_error\x18F \x01(\tR\x0ftokensFileError\x123\n" +
 	"\x16is_journal_nearly_full\x18\x1c \x01(\bR\x13isJournalNearlyFull\x120\n" +
 	"\x12max_write_queue_ms\x18( \x01(\x01H\x01R\x0fmaxWriteQueueMs\x88\x01\x01\x12!\n" +
 	"\fflush_ticket\x18- \x01(\x03R\vflushTicket\x12(\n" +

@@ -35,6 +35,7 @@ func (o *observation) diagnose(status series.ClusterStatus) []series.Problem {
 	o.diagnoseSeals(&problems)
 	for _, journal := range o.state.ListOpenJournals() {
 		o.diagnoseNode(&problems, journal)
+		o.diagnoseTokensFile(&problems, journal)
 	}
 	diagnoseQuarantines(&problems, status.Quarantines)
 	diagnoseRanges(&problems, status)

@@ -78,6 +78,8 @@ func TestProblemsNameTheCauseAndTheAction(t *testing.T) {
 			[]string{"writes_refused", "ranges_unavailable"}, "--buffer-limit"},
 		"node without etcd": {func(o *observation) { o.nodes[1].ConfigStoreError = "timeout" },
 			[]string{"node_config_store_unreachable"}, "--etcd"},
+		"missing tokens file": {func(o *observation) { o.nodes[1].TokensFileError = "no such file" },
+			[]string{"tokens_file_invalid"}, "--tokens-file"},
 		"failing collection": {func(o *observation) { o.nodes[1].GarbageCollectionError = "access denied" },
 			[]string{"gc_failing"}, "delete objects"},
 		"restarted replica": {func(o *observation) { o.replicas[makeReplicaID(1)].Journals[0].Abstains = true },

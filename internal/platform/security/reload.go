@@ -13,12 +13,20 @@ const ReloadInterval = time.Second
 // reloader caches what load returns. If a later load fails, as it does for a
 // file that is half copied, the previous value stays in use.
 type reloader[T any] struct {
-	load     func() (*T, error)
-	current  atomic.Pointer[T]
-	isFresh  atomic.Bool
-	hasError atomic.Bool
+	load    func() (*T, error)
+	current atomic.Pointer[T]
+	isFresh atomic.Bool
+	// failure is nil if the last load has succeeded.
+	failure atomic.Pointer[reloadFailure]
 
 	reloadMutex sync.Mutex
+	loadedAt    time.Time
+}
+
+type reloadFailure struct {
+	err error
+	// valueAge is the time since the last successful load.
+	valueAge time.Duration
 }
 
 func newReloader[T any](load func() (*T, error)) (*reloader[T], error) {
@@ -26,7 +34,7 @@ func newReloader[T any](load func() (*T, error)) (*reloader[T], error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &reloader[T]{load: load}
+	r := &reloader[T]{load: load, loadedAt: time.Now()}
 	r.current.Store(value)
 	return r, nil
 }
@@ -48,9 +56,11 @@ func (r *reloader[T]) get() *T {
 
 func (r *reloader[T]) reload() {
 	value, err := r.load()
-	if hadError := r.hasError.Swap(err != nil); err == nil {
+	if err == nil {
+		r.loadedAt = time.Now()
 		r.current.Store(value)
-	} else if !hadError {
-		slog.Error("reload of credentials failed, so the previous ones stay in use", "error", err)
+		r.failure.Store(nil)
+	} else if r.failure.Swap(&reloadFailure{err, time.Since(r.loadedAt)}) == nil {
+		slog.Error("reload of credentials failed", "error", err)
 	}
 }

@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,6 +31,8 @@ const (
 	// tokenPrefix lets secret scanners recognize a token.
 	tokenPrefix       = "phasordb_"
 	tokensFileVersion = 1
+	// tokensGracePeriod is the time after the last successful read for which the tokens of an unusable file stay valid.
+	tokensGracePeriod = 30 * time.Second
 )
 
 var (
@@ -93,6 +97,14 @@ func CreateToken(path, name string, scopes []Scope) (secret string, err error) {
 	if err := token.validate(); err != nil {
 		return "", err
 	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return "", err
+	}
+	lock, err := lockTokens(path)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
 	tokens, err := ListTokens(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
@@ -105,6 +117,11 @@ func CreateToken(path, name string, scopes []Scope) (secret string, err error) {
 
 // RevokeToken removes a token from the file at path.
 func RevokeToken(path, name string) error {
+	lock, err := lockTokens(path)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	tokens, err := ListTokens(path)
 	if err != nil {
 		return err
@@ -114,6 +131,19 @@ func RevokeToken(path, name string) error {
 		return fmt.Errorf("%s has no token with name=%q", path, name)
 	}
 	return writeTokens(path, slices.Delete(tokens, index, index+1))
+}
+
+// lockTokens excludes other changes of the tokens file at path until the returned file
+// is closed. That is a separate file, because each change replaces the tokens file.
+func lockTokens(path string) (*os.File, error) {
+	lock, err := os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, 0o660)
+	if err == nil {
+		if err = lockFile(lock); err == nil {
+			return lock, nil
+		}
+		_ = lock.Close()
+	}
+	return nil, fmt.Errorf("lock tokens file %s: %w", path, err)
 }
 
 func findToken(tokens []Token, name string) int {
@@ -138,7 +168,8 @@ func hashSecret(secret string) string {
 
 // TokenStore follows a tokens file. It is safe for concurrent use.
 type TokenStore struct {
-	byDigest *reloader[map[string]Token]
+	byDigest   *reloader[map[string]Token]
+	isChecking atomic.Bool
 }
 
 // OpenTokenStore reads the tokens file at path.
@@ -154,12 +185,36 @@ func OpenTokenStore(path string) (*TokenStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &TokenStore{byDigest}, nil
+	return &TokenStore{byDigest: byDigest}, nil
 }
 
 // Lookup returns the token that has secret. Its duration depends on the digest,
 // which reveals nothing about a valid secret.
 func (s *TokenStore) Lookup(secret string) (token Token, found bool) {
 	token, found = (*s.byDigest.get())[hashSecret(secret)]
+	if s.IsOutdated() {
+		return Token{}, false
+	}
 	return token, found
+}
+
+// IsOutdated reports whether the last read has found the file unusable beyond its grace period. Lookup then finds no token.
+func (s *TokenStore) IsOutdated() bool {
+	failure := s.byDigest.failure.Load()
+	return failure != nil && failure.valueAge > tokensGracePeriod
+}
+
+// CheckFile returns the error of the last read of the file. It starts the next
+// read if that is due, but does not wait for it, so a heartbeat may call it.
+func (s *TokenStore) CheckFile() error {
+	if !s.byDigest.isFresh.Load() && s.isChecking.CompareAndSwap(false, true) {
+		go func() {
+			s.byDigest.get()
+			s.isChecking.Store(false)
+		}()
+	}
+	if failure := s.byDigest.failure.Load(); failure != nil {
+		return failure.err
+	}
+	return nil
 }

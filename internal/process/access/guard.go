@@ -112,8 +112,10 @@ func (p Policy) watchToken(ctx context.Context, secret string, scopes []security
 func (p Policy) checkBrowserRequest(request *http.Request, required rule, addresses []string) *series.Error {
 	// After DNS rebinding such a page is of the same origin, but Host has its
 	// name. Under TLS the browser rejects the certificate for that name.
-	if p.Identity == nil && !p.Insecure && !isOwnHost(getHost(request.Host), addresses) {
-		return series.Errorf(series.CodeForbidden, "the Host header is %q, expected localhost or an IP address, because this server has no TLS", request.Host)
+	isExempt := p.Identity != nil || (p.Insecure && len(required) == 0) // A health checker can send any name.
+	if host := getHost(request.Host); !isExempt && !isOwnHost(host, addresses) && !isOwnHost(host, strings.Split(p.AllowedHosts, ",")) {
+		return series.Errorf(series.CodeForbidden,
+			"the Host header is %q, expected localhost, an IP address or a name in --allowed-hosts, because this server has no TLS", request.Host)
 	}
 	// A link may open the page or a query. Any other GET, such as that of a profile, counts as a mutation.
 	if len(required) > 0 && !slices.Contains(required, security.ScopeRead) {
@@ -151,9 +153,15 @@ func getSecret(request *http.Request) string {
 
 func (p Policy) findToken(secret string) (security.Token, error) {
 	token, isFound := p.Tokens.Lookup(secret)
+	isOutdated := p.Tokens.IsOutdated()
+	if !isFound && !isOutdated {
+		token, isFound = p.Tokens.Lookup(secret) // The file may have become usable between the two calls.
+	}
 	switch {
 	case secret == "":
 		return token, series.Errorf(series.CodeUnauthorized, "the request has no token: pass --token-file, or the header Authorization: Bearer TOKEN")
+	case isOutdated:
+		return token, series.Errorf(series.CodeUnavailable, "the server cannot verify the token, because its tokens file is missing or invalid")
 	case !isFound:
 		return token, series.Errorf(series.CodeUnauthorized, "the token is unknown or revoked")
 	default:
@@ -163,6 +171,9 @@ func (p Policy) findToken(secret string) (security.Token, error) {
 
 func refuseRequest(writer http.ResponseWriter, request *http.Request, failure *series.Error) {
 	code := connect.CodePermissionDenied
+	if failure.Code == series.CodeUnavailable {
+		code = connect.CodeUnavailable
+	}
 	if failure.Code == series.CodeUnauthorized {
 		code = connect.CodeUnauthenticated
 		writer.Header().Set("WWW-Authenticate", `Bearer realm="phasordb"`)

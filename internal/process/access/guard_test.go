@@ -122,8 +122,11 @@ func TestPagesOfOtherOriginsAreRefusedWithoutTLS(t *testing.T) {
 			t.Errorf("%s %s with headers %v returned %d, expected %d", request.Method, request.URL.Path, request.Header, actual, expected)
 		}
 	}
-	if actual := getStatus(Policy{Insecure: true}, newRequest("POST /v1/write", "Host", "alias.example")); actual != 200 {
-		t.Errorf("an insecure server returned %d for another host name, expected 200", actual)
+	for host, expected := range map[string]int{"alias.example:8420": 200, "db1": 200, "rebound.example": 403} {
+		policy := Policy{Insecure: true, AllowedHosts: "other.example,alias.example"}
+		if actual := getStatus(policy, newRequest("POST /v1/write", "Host", host)); actual != expected {
+			t.Errorf("an insecure server returned %d for host=%s, expected %d", actual, host, expected)
+		}
 	}
 	if actual := getStatus(Policy{Insecure: true}, newRequest("POST /v1/write", "Sec-Fetch-Site", "cross-site")); actual != 403 {
 		t.Errorf("an insecure server returned %d for a cross-site write, expected 403", actual)

@@ -15,8 +15,10 @@ type Policy struct {
 	// Identity and Tokens are both nil or both set.
 	Identity *security.Identity
 	Tokens   *security.TokenStore
-	// Insecure permits any listener and any Host header without them.
+	// Insecure permits any listener without them.
 	Insecure bool
+	// AllowedHosts has the further names, separated by commas, that a Host header may have without TLS.
+	AllowedHosts string
 }
 
 // LoadPolicy reads the files that the server flags name.

@@ -90,7 +90,7 @@ func serveNode(env *server.Environment, component *node.Node, config node.Config
 	env.Mux.Handle(limitCalls(pbconnect.NewTicketServiceHandler(component, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewSubscriptionServiceHandler(streamingService{component}, publicOptions)))
 	env.Mux.Handle(limitCalls(pbconnect.NewStatusServiceHandler(status, publicOptions)))
-	env.Mux.Handle(pbconnect.NewNodeServiceHandler(component, options))
+	env.Mux.Handle(pbconnect.NewNodeServiceHandler(nodeService{component, env.Policy.Tokens}, options))
 	env.Mux.Handle(pbconnect.NewStorageServiceHandler(component, options, audited))
 	env.ExportMetrics(func(samples server.Samples) { addNodeMetrics(samples, component, config, trees) })
 }
