@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/clientcore/joinrule"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/budget"
@@ -51,14 +52,12 @@ type joinInput struct {
 func (i *joinInput) getUnreadTimes() []int64 { return i.points.Times[i.next:] }
 
 type joiner struct {
-	client    *Client
-	inputs    []joinInput
-	tolerance uint64
+	client *Client
+	inputs []joinInput
+	rule   joinrule.Rule
 	// lookahead is the number of points of each stream that must be known beyond a row.
 	lookahead int
 	rows      series.Rows
-	times     []int64    // The reused buffer of findRowEnd.
-	heads     []joinHead // One for each input, during appendRows.
 }
 
 func (c *Client) newJoiner(ids []series.StreamID, interval series.Interval, tolerance time.Duration) (*joiner, error) {
@@ -68,8 +67,8 @@ func (c *Client) newJoiner(ids []series.StreamID, interval series.Interval, tole
 	if tolerance < 0 {
 		return nil, series.Errorf(series.CodeInvalid, "tolerance=%v is negative", tolerance)
 	}
-	j := &joiner{client: c, tolerance: uint64(tolerance), rows: series.Rows{Columns: make([]series.Cells, len(ids))}}
-	j.heads = make([]joinHead, len(ids))
+	j := &joiner{client: c, rows: series.Rows{Columns: make([]series.Cells, len(ids))}}
+	j.rule = joinrule.Rule{Tolerance: uint64(tolerance), Heads: make([]joinrule.Head, len(ids))}
 	if tolerance > 0 {
 		j.lookahead = 1
 	}

@@ -5,7 +5,16 @@ import (
 
 	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/internal/storage/summary"
+	"github.com/phasordb/phasordb/series"
 )
+
+// IsAngle reports whether the values of stream wrap.
+func IsAngle(stream series.Stream) bool { return angle.InferFullTurn(stream) != 0 }
+
+// MayWrapInRadians reports whether window may contain a wrap if its values are radians.
+func MayWrapInRadians(window series.Window) bool {
+	return angle.MayContainWrap(window, angle.RadiansPerTurn)
+}
 
 // unwrapper removes the wraps from a sequence of angles. With a fullTurn of 0, it changes no value.
 type unwrapper struct {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/phasordb/phasordb/internal/storage/gaprule"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
 )
@@ -79,36 +80,59 @@ func (r Reader) filterExcursions(ctx context.Context, stored *Quantity, candidat
 type excursionAggregator struct {
 	threshold float64
 	sign      float64 // It is -1 for a search below the threshold, and otherwise 1.
-	gaps      gapDetector
+	maxGap    uint64  // With 0, the neighbors of a distance decide.
+	buffer    lookaheadBuffer
 	open      series.Excursion
-	results   []series.Excursion
+	// maxDistance is the largest distance between consecutive points of open.
+	maxDistance uint64
+	results     []series.Excursion
 }
 
 func newExcursionAggregator(threshold series.Threshold) *excursionAggregator {
-	a := &excursionAggregator{threshold: threshold.Value, sign: 1, gaps: gapDetector{maxGap: threshold.MaxGap}}
+	a := &excursionAggregator{threshold: threshold.Value, sign: 1, maxGap: uint64(threshold.MaxGap)}
+	if a.maxGap == 0 {
+		a.buffer.maxDistance = math.MaxUint64
+	}
 	if threshold.Below {
 		a.sign = -1
 	}
 	return a
 }
 
+// addPoints delays no point if there is a maxGap.
 func (a *excursionAggregator) addPoints(points series.Points) {
 	for index, value := range points.Values {
-		pointTime := points.Times[index]
-		isMatch := a.sign*value > a.sign*a.threshold && summary.IsFinite(value)
-		if followsGap := a.gaps.addTime(pointTime); followsGap || !isMatch {
-			a.endRun()
-		}
-		if !isMatch {
-			continue
-		}
-		if a.open.Count == 0 {
-			a.open = series.Excursion{First: pointTime, Extreme: value}
-		}
-		a.open.Last = pointTime
-		a.open.Count++
-		a.open.Extreme = a.sign * max(a.sign*a.open.Extreme, a.sign*value)
+		a.buffer.addPoint(points.Times[index], value)
 	}
+	if len(points.Times) > 0 {
+		a.buffer.visitPoints(points.Times[len(points.Times)-1], a.addPoint)
+	}
+}
+
+func (a *excursionAggregator) addPoint(next *neighborhood) {
+	point := next.getPoint()
+	isMatch := a.sign*point.Value > a.sign*a.threshold && summary.IsFinite(point.Value)
+	if !isMatch || a.open.Count > 0 && a.followsGap(next) {
+		a.endRun()
+	}
+	if !isMatch {
+		return
+	}
+	if a.open.Count == 0 {
+		a.open, a.maxDistance = series.Excursion{First: point.Time, Last: point.Time, Extreme: point.Value}, 0
+	}
+	a.maxDistance = max(a.maxDistance, uint64(point.Time-a.open.Last))
+	a.open.Last = point.Time
+	a.open.Count++
+	a.open.Extreme = a.sign * max(a.sign*a.open.Extreme, a.sign*point.Value)
+}
+
+func (a *excursionAggregator) followsGap(next *neighborhood) bool {
+	distance := uint64(next.getPoint().Time - a.open.Last)
+	if a.maxGap > 0 {
+		return distance > a.maxGap
+	}
+	return !gaprule.ContinuesRun(distance, a.maxDistance) && (distance > gaprule.MaxSamplePeriod || next.exceedsNeighbors())
 }
 
 func (a *excursionAggregator) endRun() {
@@ -120,6 +144,7 @@ func (a *excursionAggregator) endRun() {
 
 func (a *excursionAggregator) takeResults(isEnd bool) (results []series.Excursion) {
 	if isEnd {
+		a.buffer.visitPoints(series.EndOfTime, a.addPoint)
 		a.endRun()
 	}
 	results, a.results = a.results, nil

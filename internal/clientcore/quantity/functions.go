@@ -3,8 +3,11 @@ package quantity
 import (
 	"cmp"
 	"go/token"
+	"maps"
+	"math"
 	"math/cmplx"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/storage/angle"
@@ -45,26 +48,17 @@ var operators = map[token.Token]func(left, right float64) float64{
 
 var (
 	electricalUnitPattern = regexp.MustCompile(`^([mkKM]?)(?i:(v|a)(?:olts?|mps?|mperes?)? ?(?:rms)?)$`)
-	prefixFactors         = map[string]float64{"m": 1e-3, "": 1, "k": 1e3, "K": 1e3, "M": 1e6}
+	prefixFactors         = map[string]float64{"u": 1e-6, "µ": 1e-6, "m": 1e-3, "": 1, "k": 1e3, "K": 1e3, "M": 1e6, "G": 1e9}
 )
-
-// findCommonUnit returns an error if two of terms have different units. An unknown unit matches any.
-func findCommonUnit(terms ...term) (unit string, _ error) {
-	for _, operand := range terms {
-		unit = cmp.Or(unit, operand.unit)
-		if operand.unit != "" && !isSameUnit(unit, operand.unit) {
-			return "", invalidf("the operands have the units %q and %q, expected equal units", unit, operand.unit)
-		}
-	}
-	return unit, nil
-}
 
 // unifyOperands converts operands to a common side, and returns a term with that side, their unit, and no kernel.
 func unifyOperands(operands []term) (result term, err error) {
 	if result.side, err = unifySides(operands); err != nil {
 		return result, err
 	}
-	result.unit, err = findCommonUnit(operands...)
+	for _, operand := range operands {
+		err = cmp.Or(err, result.mergeUnit(operand))
+	}
 	return result, err
 }
 
@@ -97,23 +91,39 @@ func requireAngle(operand term) (fullTurn float64, _ error) {
 	return 0, invalidf("%s has the unit %q, expected deg or rad; set its tag unit, or state a missing unit with deg() or rad()", name, operand.unit)
 }
 
-// buildOperation gives a sum or a difference the unit of its operands, and a product or a quotient none.
-func buildOperation(operator token.Token, left, right term) (result term, err error) {
-	apply := operators[operator]
-	if left.constant != nil && right.constant != nil {
+// buildOperation applies operator to two operands.
+func buildOperation(operator token.Token, operands []term) (result term, err error) {
+	apply, left, right := operators[operator], &operands[0], &operands[1]
+	switch {
+	case left.constant != nil && right.constant != nil:
 		return newConstant(apply(*left.constant, *right.constant)), nil
+	case operator == token.ADD || operator == token.SUB:
+		result, err = unifyOperands(operands)
+		result.summands = slices.Concat(left.summands, right.summands)
+	case right.constant != nil:
+		result = describeScaled(operator, *left, *right)
+	case left.constant != nil && operator == token.MUL:
+		result = describeScaled(operator, *right, *left)
+	default:
+		// The ratio cancels in a quotient of like values, even if it is unknown.
+		if operator == token.MUL || left.side != right.side || !isSameUnit(left.unit, right.unit) {
+			err = convertToPrimary(operands)
+		}
+		result.setUnit(multiplyUnits(operator, *left, *right))
 	}
 	result.computeReals = combineKernels(left.computeReals, right.computeReals, apply)
 	result.isUnwrapped = left.isUnwrapped || right.isUnwrapped
-	if operator == token.ADD || operator == token.SUB {
-		result.unit, err = findCommonUnit(left, right)
-	}
 	return result, err
 }
 
-// isLinearOperation reports whether the result scales with its operands, so that their transformer ratio applies to it.
-func isLinearOperation(operator token.Token, left, right term) bool {
-	return operator == token.ADD || operator == token.SUB || right.constant != nil || operator == token.MUL && left.constant != nil
+// describeScaled returns the product or the quotient of operand and a number, without a kernel.
+func describeScaled(operator token.Token, operand, number term) term {
+	if math.Abs(*number.constant) == 1 {
+		return term{unit: operand.unit, derived: operand.derived, side: operand.side, summands: operand.summands}
+	}
+	result := term{side: operand.side}
+	result.setUnit(multiplyUnits(operator, operand, number))
+	return result
 }
 
 func newAngleConversion(unit string) func([]term) (term, error) {
@@ -122,10 +132,14 @@ func newAngleConversion(unit string) func([]term) (term, error) {
 		if operand.unit != "" {
 			return convertAngle(operand, unit)
 		}
-		operand.unit = unit
+		if operand.derived != nil && len(operand.derived.listCommonScales(parseUnit(unit))) == 0 {
+			return term{}, invalidf("the argument has the unit %q; apply %s() to the angle before it is multiplied", operand.derived.name, unit)
+		}
+		operand.unit, operand.derived = unit, nil
 		operand.side = side{}
-		if operand.input != nil {
-			operand.input.fullTurn = angle.FindFullTurn(unit)
+		for _, summand := range operand.summands {
+			summand.fullTurn = angle.FindFullTurn(unit)
+			summand.hasStatedUnit = true
 		}
 		return operand, nil
 	}
@@ -174,7 +188,8 @@ func findBase(arguments []term) (float64, error) {
 func buildPolar(arguments []term) (term, error) {
 	magnitude := arguments[0]
 	radians, err := convertAngle(arguments[1], "rad")
-	return term{unit: magnitude.unit, side: magnitude.side, computePhasors: combineKernels(magnitude.computeReals, radians.computeReals, cmplx.Rect)}, err
+	computePhasors := combineKernels(magnitude.computeReals, radians.computeReals, cmplx.Rect)
+	return term{unit: magnitude.unit, derived: magnitude.derived, side: magnitude.side, computePhasors: computePhasors}, err
 }
 
 func buildRectangular(arguments []term) (term, error) {
@@ -185,7 +200,8 @@ func buildRectangular(arguments []term) (term, error) {
 }
 
 func buildMagnitude(arguments []term) (term, error) {
-	return term{unit: arguments[0].unit, side: arguments[0].side, computeReals: mapKernel(arguments[0].computePhasors, cmplx.Abs)}, nil
+	phasor := arguments[0]
+	return term{unit: phasor.unit, derived: phasor.derived, side: phasor.side, computeReals: mapKernel(phasor.computePhasors, cmplx.Abs)}, nil
 }
 
 func buildAngle(arguments []term) (term, error) {
@@ -200,15 +216,19 @@ func newPower(unit string, selectPart func(complex128) float64) func([]term) (te
 			return term{}, err
 		}
 		voltage, current := arguments[0], arguments[1]
-		voltageBase, voltageFactor := splitUnit(voltage.unit)
-		currentBase, currentFactor := splitUnit(current.unit)
-		if voltageBase == "A" || currentBase == "V" {
-			return term{}, invalidf("the arguments have the units %q and %q, expected a voltage and then a current", voltage.unit, current.unit)
-		}
+		voltageUnit, currentUnit := voltage.getUnit(), current.getUnit()
 		factor := 1.0
-		if voltageBase == "V" && currentBase == "A" {
+		switch {
+		case maps.Equal(voltageUnit.dimension, currentDimension) || maps.Equal(currentUnit.dimension, voltageDimension):
+			return term{}, invalidf("the arguments have the units %q and %q, expected a voltage and then a current", voltageUnit.name, currentUnit.name)
+		case !maps.Equal(voltageUnit.dimension, voltageDimension) || !maps.Equal(currentUnit.dimension, currentDimension):
+			result.setUnit(multiplyUnits(token.MUL, voltage, current))
+		case voltageUnit.isAmbiguous() || currentUnit.isAmbiguous():
+			return term{}, invalidf("an argument is multiplied by a power of 1000, which can convert its unit or scale its value; "+
+				"%q and %q are converted to %s without it, so omit the factor, or apply it to the result", voltageUnit.name, currentUnit.name, unit)
+		default:
 			result.unit = unit
-			factor = voltageFactor * currentFactor
+			factor = voltageUnit.scale * currentUnit.scale
 		}
 		result.computeReals = combineKernels(voltage.computePhasors, current.computePhasors, func(voltage, current complex128) float64 {
 			return factor * selectPart(voltage*cmplx.Conj(current))

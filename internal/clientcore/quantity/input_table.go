@@ -1,84 +1,133 @@
 package quantity
 
 import (
+	"fmt"
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/series"
 )
 
 // inputTable describes the join of the streams that quantities read.
 type inputTable struct {
 	quantities []*Quantity
-	// ids, inputs and extents have one element for each column. The input of a column that is only a status is nil.
+	// ids and inputs have one element for each column. The input of a column that is only a status is nil.
 	ids      []series.StreamID
 	inputs   []*input
-	extents  []series.Interval
-	indexes  map[series.StreamID]int
+	indexes  map[columnKey]int
 	isStatus map[series.StreamID]bool
-	// isAligned says for each quantity whether a row has contained all of its inputs.
-	isAligned []bool
+	// alignments has one element for each quantity.
+	alignments []alignment
+}
+
+// columnKey gives a stream one column for each unit that expressions state for it, because that affects its resampling.
+type columnKey struct {
+	id       series.StreamID
+	fullTurn float64
+}
+
+// alignment records how the points of the inputs of one quantity were paired.
+type alignment struct {
+	hasPoint      bool
+	unpairedCount uint64
+	// extents has one element for each input. It is complete only without hasPoint.
+	extents []series.Interval
 }
 
 func newInputTable(quantities []*Quantity) *inputTable {
-	ids := ListInputIDs(quantities)
-	t := &inputTable{
-		quantities: quantities, ids: ids, inputs: make([]*input, len(ids)), isAligned: make([]bool, len(quantities)),
-		extents: slices.Repeat([]series.Interval{{Start: series.EndOfTime, End: series.MinTime}}, len(ids)),
-		indexes: map[series.StreamID]int{}, isStatus: map[series.StreamID]bool{},
-	}
-	for index, id := range ids {
-		t.indexes[id] = index
-	}
+	t := &inputTable{quantities: quantities, indexes: map[columnKey]int{}, isStatus: map[series.StreamID]bool{}}
 	for _, q := range quantities {
 		for _, input := range q.inputs {
-			t.isStatus[input.status.ID] = true
-			if index := t.indexes[input.stream.ID]; t.inputs[index] == nil || input.fullTurn != angle.InferFullTurn(input.stream) {
-				t.inputs[index] = input // A unit that an expression states has precedence.
+			index := t.addColumn(columnKey{input.stream.ID, input.fullTurn})
+			t.inputs[index] = input
+			if input.hasStatus() {
+				t.addColumn(columnKey{id: input.status.ID})
+				t.isStatus[input.status.ID] = true
 			}
 		}
+		extents := slices.Repeat([]series.Interval{{Start: series.EndOfTime, End: series.MinTime}}, len(q.inputs))
+		t.alignments = append(t.alignments, alignment{extents: extents})
 	}
 	return t
+}
+
+func (t *inputTable) addColumn(key columnKey) (index int) {
+	if _, exists := t.indexes[key]; !exists {
+		t.indexes[key] = len(t.ids)
+		t.ids, t.inputs = append(t.ids, key.id), append(t.inputs, nil)
+	}
+	return t.indexes[key]
 }
 
 // selectColumns returns the column of each input of a quantity.
 func (t *inputTable) selectColumns(rows series.Rows, quantityIndex int) (columns []series.Cells) {
 	for _, input := range t.quantities[quantityIndex].inputs {
-		columns = append(columns, rows.Columns[t.indexes[input.stream.ID]])
+		columns = append(columns, rows.Columns[t.indexes[columnKey{input.stream.ID, input.fullTurn}]])
 	}
 	return columns
 }
 
 func (t *inputTable) recordAlignment(rows series.Rows) {
-	for index := range t.quantities {
-		columns := t.selectColumns(rows, index)
-		for row := 0; row < len(rows.Times) && !t.isAligned[index]; row++ {
-			t.isAligned[index] = !slices.ContainsFunc(columns, func(cells series.Cells) bool { return !cells.Present[row] })
-		}
-	}
-	if !slices.Contains(t.isAligned, false) {
-		return
-	}
-	for index, cells := range rows.Columns {
-		for row, rowTime := range rows.Times {
-			if cells.Present[row] {
-				t.extents[index] = series.Interval{Start: min(t.extents[index].Start, rowTime), End: rowTime + 1}
-			}
+	for index, q := range t.quantities {
+		if q.HasSeveralStreams() {
+			t.alignments[index].addRows(q, rows.Times, t.selectColumns(rows, index))
 		}
 	}
 }
 
-// checkAlignment returns an error if a quantity has no point although its inputs cover a common interval.
+// addRows takes the columns of the inputs of q, before any sample is excluded.
+func (a *alignment) addRows(q *Quantity, times []int64, columns []series.Cells) {
+	for row, rowTime := range times {
+		if q.hasInputs(columns, row) {
+			a.hasPoint = true
+			continue
+		}
+		hasAnyInput := false
+		for index, cells := range columns {
+			if cells.Present[row] {
+				hasAnyInput = true
+				a.extents[index] = series.Interval{Start: min(a.extents[index].Start, rowTime), End: rowTime + 1}
+			}
+		}
+		if hasAnyInput {
+			a.unpairedCount++
+		}
+	}
+}
+
+// checkAlignment ends a scan. It returns an error if a quantity has no point although its inputs cover a common interval.
 func (t *inputTable) checkAlignment() error {
 	for index, q := range t.quantities {
-		common := series.AllTime
-		for _, input := range q.inputs {
-			extent := t.extents[t.indexes[input.stream.ID]]
-			common = series.Interval{Start: max(common.Start, extent.Start), End: min(common.End, extent.End)}
-		}
-		if !t.isAligned[index] && common.Start < common.End {
+		recorded := t.alignments[index]
+		q.unpairedCount = recorded.unpairedCount
+		if !recorded.hasPoint && recorded.hasOverlap(q) {
 			return invalidf("the streams of quantity %.64q have no time in common; pass a larger tolerance, or resample them with rate", q.Stream.Name)
 		}
 	}
 	return nil
+}
+
+// hasOverlap reports whether q would have a point if each input had one at every time of its extent.
+func (a *alignment) hasOverlap(q *Quantity) bool {
+	columns := make([]series.Cells, len(a.extents))
+	return slices.ContainsFunc(a.extents, func(candidate series.Interval) bool {
+		for index, extent := range a.extents {
+			columns[index].Present = append(columns[index].Present[:0], extent.Start <= candidate.Start && candidate.Start < extent.End)
+		}
+		return q.hasInputs(columns, 0)
+	})
+}
+
+// HasSeveralStreams reports whether a scan of q can leave points unpaired.
+func (q *Quantity) HasSeveralStreams() bool {
+	return slices.ContainsFunc(q.inputs, func(other *input) bool { return other.stream.ID != q.inputs[0].stream.ID })
+}
+
+// ListWarnings reports the points that the last complete scan of q could not use.
+func (q *Quantity) ListWarnings() []series.Warning {
+	if q.unpairedCount == 0 {
+		return nil
+	}
+	message := fmt.Sprintf("%.64q omits %d times at which only some of its streams have a point; "+
+		"if their timestamps differ, pass a larger tolerance, or resample them with rate", q.Stream.Name, q.unpairedCount)
+	return []series.Warning{{Code: series.WarningUnpairedPoints, Name: q.Stream.Name, Count: q.unpairedCount, Message: message}}
 }

@@ -7,11 +7,15 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// The filter is a sinc with a Hamming window. Its distances are in periods of the result, and its frequencies are
+// The filter is a sinc with a Kaiser window. Its distances are in periods of the result, and its frequencies are
 // fractions of that rate. It passes frequencies up to 0.33 within 1%, and reduces those from 0.5 to below 0.5%.
 const (
 	filterRadius = 10
-	filterCutoff = 0.415
+	filterCutoff = 0.4125
+	windowShape  = 5.5
+	// A result exceeds the range of its samples by at most this fraction of their summed changes, which limits only steps.
+	// The sinc alone overshoots by up to 12% at a rate close to that of the samples.
+	maxOvershoot = 0.089
 	// The slope at a result is fitted to the samples within slopeRadius.
 	slopeRadius         = 2
 	filterStepsInPeriod = 128
@@ -27,9 +31,18 @@ func computeFilterWeights() []float64 {
 	for step := 1.0; step <= filterRadius*filterStepsInPeriod; step++ {
 		distance := step / filterStepsInPeriod
 		phase := 2 * math.Pi * filterCutoff * distance
-		weights = append(weights, math.Sin(phase)/phase*(0.54+0.46*math.Cos(math.Pi*distance/filterRadius)))
+		window := computeBesselI0(windowShape*math.Sqrt(1-distance*distance/(filterRadius*filterRadius))) / computeBesselI0(windowShape)
+		weights = append(weights, math.Sin(phase)/phase*window)
 	}
 	return weights
+}
+
+func computeBesselI0(x float64) (sum float64) {
+	for index, term := 1.0, 1.0; sum+term != sum; index++ {
+		sum += term
+		term *= x * x / (4 * index * index)
+	}
+	return sum
 }
 
 func getFilterWeight(distance float64) float64 {
@@ -59,10 +72,15 @@ type filterSum struct {
 	// These are the sums of a least-squares line.
 	fitted                         moments
 	squaredDistance, distanceValue float64
+	// These describe the values, of which the first is the reference.
+	lowest, highest, previous, totalChange float64
 }
 
 func (s *filterSum) addSample(duration, distance, value float64) {
 	value -= s.reference
+	s.lowest, s.highest = min(s.lowest, value), max(s.highest, value)
+	s.totalChange += math.Abs(value - s.previous)
+	s.previous = value
 	s.filtered.addSample(duration*getFilterWeight(distance), distance, value)
 	if math.Abs(distance) <= slopeRadius {
 		s.fitted.addSample(1, distance, value)
@@ -77,6 +95,7 @@ func (s *filterSum) computeValue() float64 {
 	line := s.fitted
 	slope := (line.weight*s.distanceValue - line.distance*line.value) / (line.weight*s.squaredDistance - line.distance*line.distance)
 	change := (s.filtered.value - slope*s.filtered.distance) / s.filtered.weight
+	change = min(max(change, s.lowest-maxOvershoot*s.totalChange), s.highest+maxOvershoot*s.totalChange)
 	_, exponent := math.Frexp(s.filtered.value / s.filtered.weight)
 	return s.reference + math.Ldexp(math.Round(math.Ldexp(change, sumPrecisionBits-exponent)), exponent-sumPrecisionBits)
 }
@@ -103,6 +122,15 @@ func newLowPassFilter(rate Rate, fullTurn float64, first series.Point, emit func
 func (f *lowPassFilter) addSample(next series.Point) {
 	f.accumulateLast(next.Time - f.last.Time)
 	f.last = series.Point{Time: next.Time, Value: f.angles.unwrapAngle(next.Value)}
+}
+
+// addEstimates adds lost frames. Their angles are unwrapped such that the last sample has lastValue.
+func (f *lowPassFilter) addEstimates(frames []series.Point, lastValue float64) {
+	turns := f.last.Value - lastValue
+	for _, frame := range frames {
+		f.accumulateLast(frame.Time - f.last.Time)
+		f.last = series.Point{Time: frame.Time, Value: frame.Value + turns}
+	}
 }
 
 // accumulateLast weights the last sample by the trapezoidal rule, and emits the results that are complete.

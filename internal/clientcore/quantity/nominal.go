@@ -23,18 +23,15 @@ func ParseNominal(stream series.Stream) (float64, error) {
 
 func isValidBase(base float64) bool { return base > 0 && !math.IsInf(base, 0) }
 
-// estimateNominal returns the normal level of a magnitude from its windows, or NaN if none has a positive value.
-// That is the median level, unless an excursion beyond the relative threshold lasts for over half of the windows.
-// The level before it or after it then replaces the median.
-func estimateNominal(stream series.Stream, windows []series.Window, threshold series.Threshold) float64 {
-	levels := listLevels(windows)
-	if len(levels) == 0 {
-		return math.NaN()
-	}
-	estimate := slices.Sorted(slices.Values(levels))[len(levels)/2]
+func findMedian(levels []float64) float64 { return slices.Sorted(slices.Values(levels))[len(levels)/2] }
+
+// estimateNominal returns the normal level of a magnitude. That is its median level, unless an excursion beyond the relative
+// threshold lasts for over half of the interval. The level at one of its edges, or the tag nominal, then replaces the median.
+func estimateNominal(stream series.Stream, median float64, edges [2]float64, threshold series.Threshold) float64 {
+	estimate := median
 	minChange := max(math.Abs(threshold.Value-1), minLevelChange)
 	tagged, tagError := ParseNominal(stream)
-	for index, level := range []float64{levels[0], levels[len(levels)-1]} {
+	for index, level := range edges {
 		var isNormal bool
 		switch {
 		case math.Abs(estimate/level-1) <= minChange:
@@ -49,13 +46,11 @@ func estimateNominal(stream series.Stream, windows []series.Window, threshold se
 			estimate = level
 		}
 	}
+	limit := tagged * threshold.Value
+	if tagError == nil && (threshold.Below && estimate < limit && limit <= tagged || !threshold.Below && estimate > limit && limit >= tagged) {
+		return tagged // The excursion covers the whole interval.
+	}
 	return estimate
-}
-
-// hasLevelChange reports whether the levels of windows differ by more than a drift.
-func hasLevelChange(windows []series.Window) bool {
-	levels := listLevels(windows)
-	return len(levels) > 0 && slices.Max(levels) > slices.Min(levels)*(1+minLevelChange)
 }
 
 // listLevels returns the mean of each window, or its maximum if it may contain the zeros that devices send as filler.

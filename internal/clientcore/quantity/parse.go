@@ -68,10 +68,16 @@ func (c *compiler) compileText(ctx context.Context, expression string) error {
 	return nil
 }
 
+func (c *compiler) countTerms(count int) error {
+	if c.termCount += count; c.termCount > maxTermCount {
+		return series.Errorf(series.CodeTooLarge, "the expression has more than %d terms", maxTermCount)
+	}
+	return nil
+}
+
 func (c *compiler) compileNode(ctx context.Context, node ast.Expr) (term, error) {
-	c.termCount++
-	if c.termCount > maxTermCount {
-		return term{}, series.Errorf(series.CodeTooLarge, "the expression has more than %d terms", maxTermCount)
+	if err := c.countTerms(1); err != nil {
+		return term{}, err
 	}
 	switch node := ast.Unparen(node).(type) {
 	case *ast.BasicLit:
@@ -130,6 +136,10 @@ func (c *compiler) findStream(ctx context.Context, name string) (series.Stream, 
 			return *stream, nil
 		}
 	}
+	listed, err := FindNamedStreams(ctx, c.source, []string{name})
+	if stream, exists := listed[name]; exists || err != nil {
+		return stream, err
+	}
 	return series.Stream{}, series.Errorf(series.CodeNotFound, "stream %q does not exist", name)
 }
 
@@ -138,15 +148,7 @@ func (c *compiler) compileOperation(ctx context.Context, operator token.Token, o
 	if err != nil {
 		return term{}, err
 	}
-	commonSide, err := unifySides(arguments)
-	if err != nil {
-		return term{}, err
-	}
-	result, err := buildOperation(operator, arguments[0], arguments[1])
-	if isLinearOperation(operator, arguments[0], arguments[1]) {
-		result.side = commonSide
-	}
-	return result, err
+	return buildOperation(operator, arguments)
 }
 
 func (c *compiler) compileCall(ctx context.Context, name string, nodes []ast.Expr) (term, error) {
@@ -186,20 +188,4 @@ func (c *compiler) compileArguments(ctx context.Context, name string, nodes []as
 		}
 	}
 	return arguments, nil
-}
-
-// compileChannel returns the phasor whose two streams the collector has stored under the name channel.
-func (c *compiler) compileChannel(ctx context.Context, channel string) (term, error) {
-	for _, form := range [][3]string{{"phasor", magnitudeSuffix, angleSuffix}, {"rectangular", realSuffix, imaginarySuffix}} {
-		var nodes []ast.Expr
-		for _, suffix := range form[1:] {
-			nodes = append(nodes, &ast.BasicLit{Kind: token.STRING, Value: strconv.Quote(channel + suffix)})
-		}
-		result, err := c.compileCall(ctx, form[0], nodes)
-		if err == nil || series.AsError(err).Code != series.CodeNotFound {
-			return result, err
-		}
-	}
-	return term{}, series.Errorf(series.CodeNotFound,
-		"phasor %q has neither the streams .magnitude and .angle nor .real and .imaginary; use phasor(MAGNITUDE, ANGLE)", channel)
 }

@@ -15,6 +15,7 @@ import (
 // Source reads stored streams. *client.Client implements it. The means of its windows may be arithmetic.
 type Source interface {
 	Describe(context.Context, []series.StreamID) ([]*series.Stream, error)
+	FindStreams(ctx context.Context, filter series.StreamFilter, limit int) (_ []series.Stream, matchCount int, _ error)
 	Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error]
 	Windows(ctx context.Context, id series.StreamID, interval series.Interval, width time.Duration) ([]series.Window, error)
 	WindowsMany(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]series.Window, error)
@@ -30,6 +31,10 @@ type Quantity struct {
 	Stream series.Stream
 	inputs []*input
 	result term
+	// choices are the phasors that are stored in both forms. Either form suffices for a point.
+	choices []formChoice
+	// unpairedCount is the number of rows of the last complete scan that had only some of the inputs.
+	unpairedCount uint64
 }
 
 // input is a stored stream that a quantity reads.
@@ -37,6 +42,10 @@ type input struct {
 	stream series.Stream
 	// fullTurn is the period at which the values wrap, or 0 if they are not angles.
 	fullTurn float64
+	// hasStatedUnit says that deg() or rad() has set fullTurn.
+	hasStatedUnit bool
+	// isOptional says that the input belongs to a formChoice.
+	isOptional bool
 	// calibration is what the quantity applies to the values.
 	calibration Calibration
 	// status is the stream of the status words, without tags. It is set by FindStatusStreams.
@@ -56,7 +65,7 @@ func (q *Quantity) addInput(stream series.Stream) term {
 	index := len(q.inputs)
 	q.inputs = append(q.inputs, &input{stream: stream, fullTurn: angle.InferFullTurn(stream), calibration: identityCalibration})
 	return term{
-		unit: stream.Tags["unit"], side: parseSide(stream), input: q.inputs[index],
+		unit: stream.Tags["unit"], side: parseSide(stream), input: q.inputs[index], summands: []*input{q.inputs[index]},
 		computeReals: func(columns [][]float64) []float64 { return columns[index] },
 	}
 }

@@ -21,7 +21,7 @@ const (
 // Reader scans quantities. It joins their inputs, excludes samples by their status, resamples, and then evaluates.
 type Reader struct {
 	Source Source
-	// Tolerance is that of the join.
+	// Tolerance pairs the inputs of each quantity, and then the results. It cannot be combined with Resampling.
 	Tolerance time.Duration
 	// StatusMask excludes each sample whose status word has one of its bits.
 	StatusMask uint32
@@ -34,6 +34,9 @@ type Reader struct {
 // ScanRows yields a table with one column for each of quantities, in bounded memory. The rows are valid
 // until the next iteration. If the result is incomplete, the last element is an error.
 func (r Reader) ScanRows(ctx context.Context, quantities []*Quantity, interval series.Interval) iter.Seq2[series.Rows, error] {
+	if r.Tolerance > 0 {
+		return r.scanPairedRows(ctx, quantities, interval)
+	}
 	return func(yield func(series.Rows, error) bool) {
 		table := newInputTable(quantities)
 		results := series.Rows{Columns: make([]series.Cells, len(quantities))}
@@ -86,7 +89,7 @@ func (r Reader) scanInputs(ctx context.Context, table *inputTable, interval seri
 
 func (r Reader) joinInputs(ctx context.Context, table *inputTable, interval series.Interval) iter.Seq2[series.Rows, error] {
 	return func(yield func(series.Rows, error) bool) {
-		for rows, err := range r.Source.Join(ctx, table.ids, interval, r.Tolerance) {
+		for rows, err := range r.Source.Join(ctx, table.ids, interval, 0) {
 			if err == nil && r.Resampling == nil {
 				table.recordAlignment(rows)
 			}
@@ -109,7 +112,7 @@ func (r Reader) excludeSamples(table *inputTable, rows series.Rows) {
 		if input == nil || !input.hasStatus() || table.isStatus[input.stream.ID] {
 			continue
 		}
-		cells, statuses := rows.Columns[index], rows.Columns[table.indexes[input.status.ID]]
+		cells, statuses := rows.Columns[index], rows.Columns[table.indexes[columnKey{id: input.status.ID}]]
 		for row, status := range statuses.Values {
 			if status != 0 && statuses.Present[row] && isExcluded(status, r.StatusMask) {
 				cells.Values[row] = math.NaN()
@@ -129,12 +132,11 @@ func (q *Quantity) evaluateRows(inputs []series.Cells, start, end int, result *s
 		}
 		result.Values = append(result.Values, q.result.computeReals(columns)...)
 	}
-	result.Present = append(result.Present[:0], inputs[0].Present[start:end]...)
-	for _, cells := range inputs {
-		for row, isPresent := range cells.Present[start:end] {
-			if !isPresent {
-				result.Values[row], result.Present[row] = math.NaN(), false
-			}
+	result.Present = slices.Grow(result.Present[:0], end-start)[:end-start]
+	isComplete := !slices.ContainsFunc(inputs, func(cells series.Cells) bool { return slices.Contains(cells.Present[start:end], false) })
+	for row := range result.Present {
+		if result.Present[row] = isComplete || q.hasInputs(inputs, start+row); !result.Present[row] {
+			result.Values[row] = math.NaN()
 		}
 	}
 }

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"math"
 	"path"
 	"regexp"
 	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/storage/gaprule"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -28,7 +30,7 @@ type Resampling struct {
 	// HoldsPrevious selects the previous sample instead of linear interpolation and the low-pass filter.
 	HoldsPrevious bool
 	// MaxGap is the largest distance between two samples across which a value is computed.
-	// With 0, it is 10 sample periods, and at most the larger of defaultMaxDistance and the period of Rate.
+	// With 0, it is 10 sample periods as gaprule measures them, and at most the larger of defaultMaxDistance and the period of Rate.
 	MaxGap time.Duration
 }
 
@@ -36,9 +38,15 @@ func (r *Resampling) getMaxDistance() int64 {
 	return int64(cmp.Or(r.MaxGap, max(defaultMaxDistance, time.Duration(r.Rate.getPeriod()))))
 }
 
+// getNeighborDistance bounds the distance of the samples that decide whether a distance is a gap, and that estimate lost frames.
+func (r *Resampling) getNeighborDistance() int64 {
+	return max(r.getMaxDistance(), int64(2*gaprule.GapFactor*r.Rate.getPeriod()))
+}
+
 // addMargins returns the interval of the samples that can determine a value in interval.
 func (r *Resampling) addMargins(interval series.Interval) series.Interval {
-	margin := max(r.getMaxDistance(), int64((filterRadius+1)*r.Rate.getPeriod()))
+	margin := max(r.getMaxDistance(), int64((filterRadius+gaprule.GapFactor+1)*r.Rate.getPeriod()))
+	margin += min(r.getNeighborDistance(), math.MaxInt64-margin)
 	return series.Interval{
 		Start: max(interval.Start, series.MinTime+margin) - margin,
 		End:   min(interval.End, series.EndOfTime-margin) + margin,
@@ -94,7 +102,7 @@ func (r *Resampling) resampleRows(ctx context.Context, batches iter.Seq2[series.
 			}
 		}
 		for _, queue := range s.queues {
-			queue.endRun()
+			queue.advanceTime(series.EndOfTime)
 		}
 		yieldRowsBefore(interval.End)
 	}
@@ -103,7 +111,8 @@ func (r *Resampling) resampleRows(ctx context.Context, batches iter.Seq2[series.
 func (r *Resampling) newResampler(table *inputTable, start int64) *resampler {
 	s := &resampler{Resampling: r, nextTime: r.Rate.findNextTime(start), rows: series.Rows{Columns: make([]series.Cells, len(table.inputs))}}
 	for _, input := range table.inputs {
-		queue := &sampleQueue{rate: r.Rate, maxDistance: uint64(r.getMaxDistance()), gaps: gapDetector{maxGap: r.MaxGap}, holdsPrevious: true}
+		queue := &sampleQueue{rate: r.Rate, maxDistance: uint64(r.getMaxDistance()), hasMaxGap: r.MaxGap > 0, holdsPrevious: true}
+		queue.buffer.maxDistance = uint64(r.getNeighborDistance())
 		if input != nil {
 			queue.fullTurn = input.fullTurn
 			queue.holdsPrevious = r.HoldsPrevious || isBitField(input.stream) || table.isStatus[input.stream.ID]
@@ -136,9 +145,7 @@ func (s *resampler) enqueueRows(ctx context.Context, rows series.Rows) error {
 func (s *resampler) findDeterminedEnd(lastTime int64) int64 {
 	end := lastTime + 1
 	for _, queue := range s.queues {
-		if queue.filter != nil || queue.gaps.hasPrevious && uint64(lastTime-queue.gaps.previousTime) < uint64(s.getMaxDistance()) {
-			end = min(end, queue.getNewestTime())
-		}
+		end = min(end, queue.findDeterminedEnd(lastTime))
 	}
 	return end
 }

@@ -3,14 +3,24 @@ package quantity
 import (
 	"math"
 	"slices"
+	"time"
 
+	"github.com/phasordb/phasordb/internal/storage/gaprule"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
 )
 
-// Samples are filtered if their distance is at most this fraction of the result's period.
-// A stream that has the result's rate is above it, even if its times are rounded to milliseconds.
-const maxFilteredPeriods = 0.9
+const (
+	// Samples are always filtered if their distance is at most this fraction of the result's period. Above it,
+	// their neighbors must show that the stream is faster than the result, and does not only have rounded times.
+	maxFilteredPeriods = 0.75
+	// A distance of more than this many sample periods contains a lost frame.
+	maxRegularPeriods = 1.5
+	// Lost frames within this fraction of the result's period have too little weight to need an estimate.
+	minEstimatedPeriods = 0.1
+	// maxTimeError is the largest error of a time that a device has rounded.
+	maxTimeError = int64(time.Millisecond / 2)
+)
 
 type sample struct {
 	series.Point
@@ -24,13 +34,21 @@ type sampleQueue struct {
 	fullTurn      float64
 	holdsPrevious bool
 	maxDistance   uint64
+	// hasMaxGap says that only maxDistance defines a gap.
+	hasMaxGap bool
 
+	buffer  lookaheadBuffer
 	samples []sample
 	head    int // The index of the first sample that is still needed.
-	gaps    gapDetector
-	// last is the latest stored point, and filter is nil unless that continues a run.
+	// last is the latest point that has left buffer, except for skipped. filter is nil unless it continues a run.
 	last   series.Point
 	filter *lowPassFilter
+	// period is that of the samples of the run.
+	period float64
+	// skipped are the non-finite points after last. The run continues if a finite one follows soon.
+	skipped []series.Point
+	// nonFinite are the intervals between two samples of the run that have a non-finite point. Their rows are NaN.
+	nonFinite []series.Interval
 }
 
 // addCells adds the points of a batch, and removes the samples that no row from nextRowTime needs.
@@ -40,30 +58,113 @@ func (q *sampleQueue) addCells(times []int64, cells series.Cells, nextRowTime in
 	q.head = 0
 	for row, rowTime := range times {
 		if cells.Present[row] {
-			q.addPoint(series.Point{Time: rowTime, Value: cells.Values[row]})
+			q.buffer.addPoint(rowTime, cells.Values[row])
 		}
 	}
-	if !q.isDense(times[len(times)-1]) {
+	q.advanceTime(times[len(times)-1])
+}
+
+// advanceTime processes what no point after knownTime can change. With series.EndOfTime, that is everything.
+func (q *sampleQueue) advanceTime(knownTime int64) {
+	q.buffer.visitPoints(knownTime, q.addPoint)
+	if knownTime == series.EndOfTime || !q.canContinueRun(min(knownTime, q.buffer.getPendingTime())) {
 		q.endRun()
 	}
 }
 
-func (q *sampleQueue) isDense(nextTime int64) bool {
-	return float64(uint64(nextTime-q.last.Time)) <= maxFilteredPeriods*q.rate.getPeriod()
+// findDeterminedEnd returns the time before which no point after knownTime can change a value.
+func (q *sampleQueue) findDeterminedEnd(knownTime int64) int64 {
+	nextTime := min(knownTime, q.buffer.getPendingTime())
+	end := max(nextTime, series.MinTime+maxTimeError) - maxTimeError
+	if q.filter != nil || len(q.samples) > 0 && uint64(nextTime-q.last.Time) <= q.maxDistance {
+		return min(end, q.getNewestTime())
+	}
+	return end
 }
 
-func (q *sampleQueue) addPoint(point series.Point) {
-	followsGap := q.gaps.addTime(point.Time) || uint64(point.Time-q.last.Time) > q.maxDistance
-	if q.holdsPrevious || followsGap || !q.isDense(point.Time) || !summary.IsFinite(q.last.Value) || !summary.IsFinite(point.Value) {
+func (q *sampleQueue) canContinueRun(nextTime int64) bool {
+	return float64(uint64(nextTime-q.last.Time)) <= (gaprule.GapFactor+1)*q.rate.getPeriod()
+}
+
+func (q *sampleQueue) addPoint(next *neighborhood) {
+	point := next.getPoint()
+	followsGap := next.index == 0 || uint64(point.Time-next.Times[next.index-1]) > q.maxDistance || !q.hasMaxGap && next.exceedsNeighbors()
+	canFilter := !followsGap && summary.IsFinite(q.last.Value) && q.canContinueRun(point.Time)
+	switch isFinite := summary.IsFinite(point.Value); {
+	case q.holdsPrevious:
+		q.appendSample(sample{series.Point{Time: q.restoreRoundedTime(next), Value: point.Value}, followsGap})
+	case canFilter && !isFinite && q.filter != nil && len(q.skipped) < gaprule.NeighborCount:
+		q.skipped = append(q.skipped, point)
+		return
+	case !canFilter || !isFinite || !q.filterPoint(next):
 		q.endRun()
 		q.appendSample(sample{point, followsGap})
-	} else {
-		if q.filter == nil {
-			q.filter = newLowPassFilter(q.rate, q.fullTurn, q.last, func(result series.Point) { q.appendSample(sample{Point: result}) })
-		}
-		q.filter.addSample(point)
 	}
 	q.last = point
+}
+
+// filterPoint starts or continues a run with a finite point. It returns false if the stream is not denser than the rows.
+func (q *sampleQueue) filterPoint(next *neighborhood) bool {
+	point, rowPeriod := next.getPoint(), q.rate.getPeriod()
+	distance, lostCount := float64(point.Time-q.last.Time), 0
+	if q.filter == nil && distance >= rowPeriod*(1-maxClockError) {
+		return false
+	}
+	if q.filter == nil || distance > min(maxRegularPeriods*q.period, maxFilteredPeriods*rowPeriod) || distance < q.period/maxRegularPeriods {
+		var isFaster bool
+		q.period, isFaster = next.measurePeriod(rowPeriod)
+		if periodCount := math.Round(distance / q.period); isFaster && periodCount <= gaprule.GapFactor {
+			lostCount = int(periodCount) - 1
+		} else if distance > maxFilteredPeriods*rowPeriod {
+			return false
+		}
+	}
+	if q.filter == nil {
+		q.filter = newLowPassFilter(q.rate, q.fullTurn, q.last, q.appendResult)
+	}
+	if len(q.skipped) > 0 && q.rate.findNextTime(q.last.Time+1) < point.Time {
+		q.nonFinite = append(q.nonFinite, series.Interval{Start: q.last.Time + 1, End: point.Time})
+	}
+	q.skipped = q.skipped[:0]
+	if lostCount > 0 && distance > minEstimatedPeriods*rowPeriod {
+		if evidence := next.selectEvidence(q.period, q.fullTurn); evidence.index > 0 {
+			q.filter.addEstimates(evidence.estimateLostFrames(lostCount, q.rate), evidence.Values[evidence.index-1])
+		}
+	}
+	q.filter.addSample(point)
+	return true
+}
+
+func (q *sampleQueue) appendResult(result series.Point) {
+	for len(q.nonFinite) > 0 && q.nonFinite[0].End <= result.Time {
+		q.nonFinite = q.nonFinite[1:]
+	}
+	if len(q.nonFinite) > 0 && q.nonFinite[0].Start <= result.Time {
+		result.Value = math.NaN()
+	}
+	q.appendSample(sample{Point: result})
+}
+
+// restoreRoundedTime returns the time of the row to which a device has given the rounded time of next, or else that time.
+// The row would otherwise hold the previous frame wherever a time was rounded up.
+func (q *sampleQueue) restoreRoundedTime(next *neighborhood) int64 {
+	const minResolutionsInPeriod = 4
+	pointTime := next.getPoint().Time
+	distance := uint64(math.MaxUint64)
+	for index := max(next.index, 1); index < min(next.index+2, len(next.Times)); index++ {
+		distance = min(distance, uint64(next.Times[index]-next.Times[index-1]))
+	}
+	resolution := 2 * maxTimeError
+	for resolution > int64(time.Microsecond) && (pointTime%resolution != 0 || distance < uint64(minResolutionsInPeriod*resolution)) {
+		resolution /= 10
+	}
+	if pointTime < -maxSampleTime || pointTime > maxSampleTime || distance < uint64(minResolutionsInPeriod*resolution) {
+		return pointTime
+	}
+	if rowTime := q.rate.findNextTime(pointTime - resolution/2); rowTime <= pointTime+resolution/2 {
+		return rowTime
+	}
+	return pointTime
 }
 
 func (q *sampleQueue) endRun() {
@@ -75,6 +176,10 @@ func (q *sampleQueue) endRun() {
 	if q.getNewestTime() < q.last.Time {
 		q.appendSample(sample{Point: q.last})
 	}
+	for _, q.last = range q.skipped {
+		q.appendSample(sample{Point: q.last})
+	}
+	q.skipped = q.skipped[:0]
 }
 
 func (q *sampleQueue) getNewestTime() int64 { return q.samples[len(q.samples)-1].Time }

@@ -12,7 +12,7 @@ import (
 )
 
 // The nominal value of a stream is estimated from up to NominalWindowCount windows. A stream that is in
-// fewer than minNominalWindowCount of those that cover all selected streams gets windows of its own.
+// fewer than minNominalWindowCount of those that cover the interval gets windows of its own.
 const (
 	NominalWindowCount    = 32
 	minNominalWindowCount = 16
@@ -95,9 +95,7 @@ func (s *Search) loadSummaries(ctx context.Context) (err error) {
 	if err != nil || !s.EstimatesNominals {
 		return err
 	}
-	if grid, err = s.selectLevelGrid(ctx, ids); err != nil {
-		return err
-	}
+	grid = divideInterval(s.Interval)
 	s.levels, err = s.Reader.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
 	return err
 }
@@ -121,6 +119,8 @@ func (s *Search) searchQuantity(ctx context.Context, index int) iter.Seq2[series
 			yield(series.Part[SearchResult]{StreamIndex: index, Warnings: []series.Warning{warning}}, nil)
 		} else if err != nil {
 			yield(series.Part[SearchResult]{}, err)
+		} else if warnings := s.Quantities[index].ListWarnings(); warnings != nil {
+			yield(series.Part[SearchResult]{StreamIndex: index, Warnings: warnings}, nil)
 		}
 	}
 }
@@ -186,38 +186,4 @@ func (s *Search) findNominal(ctx context.Context, index int) (float64, error) {
 		err = errNoLevel
 	}
 	return nominal, err
-}
-
-// estimateNominal reads the points of searched only if it is computed, or if excluded samples may have moved its levels.
-func (s *Search) estimateNominal(ctx context.Context, searched *Quantity, windows []series.Window) (float64, error) {
-	stored, calibration := searched.splitCalibration()
-	needsPoints := stored == nil || s.Excluded.getUpperBound(searched) > 0 && hasLevelChange(windows)
-	if !needsPoints && len(windows) >= minNominalWindowCount {
-		return estimateNominal(searched.Stream, calibration.convertWindows(windows), s.Threshold), nil
-	}
-	grid, err := s.selectLevelGrid(ctx, []series.StreamID{searched.Stream.ID})
-	if err != nil {
-		return 0, err
-	}
-	if !needsPoints {
-		windows, err = s.Reader.Source.Windows(ctx, searched.Stream.ID, grid.Interval, grid.Width)
-		return estimateNominal(searched.Stream, calibration.convertWindows(windows), s.Threshold), err
-	}
-	windows = nil
-	for part, err := range s.Reader.ScanWindows(ctx, searched, grid, MeanArithmetic) {
-		if err != nil {
-			return 0, err
-		}
-		windows = append(windows, part...)
-	}
-	return estimateNominal(searched.Stream, windows, s.Threshold), nil
-}
-
-// selectLevelGrid returns the windows that cover the points of ids in the interval.
-func (s *Search) selectLevelGrid(ctx context.Context, ids []series.StreamID) (WindowGrid, error) {
-	extent, _, err := s.Reader.Source.Extent(ctx, ids)
-	extent.Start = max(extent.Start, s.Interval.Start)
-	extent.End = max(extent.Start, min(extent.End, s.Interval.End))
-	interval, width := extent.AlignWindows(NominalWindowCount)
-	return WindowGrid{Interval: interval, Width: width}, err
 }

@@ -4,8 +4,9 @@ import (
 	"context"
 	"maps"
 	"math"
-	"path"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/phasordb/phasordb/series"
 )
@@ -13,12 +14,22 @@ import (
 // BadStatusMask has the bits of the IEEE C37.118 STAT word for a data error (15 and 14) and an unsynchronized clock (13).
 const BadStatusMask = 0xE000
 
+// quotientPattern matches the parts of a name in which a slash is no separator: brackets, "df/dt" and "Hz/s".
+var quotientPattern = regexp.MustCompile(`(?i)\[[^\[\]]*\]|\([^()]*\)|(d[fvipq]/dt|hz/s(ec)?)([^a-z/]|$)`)
+
+// findDevicePrefix returns the name of stream up to its last slash that is not part of a quotient or of its unit.
+func findDevicePrefix(stream series.Stream) string {
+	name := strings.TrimSuffix(stream.Name, stream.Tags["unit"])
+	name = quotientPattern.ReplaceAllStringFunc(name, func(text string) string { return strings.ReplaceAll(text, "/", " ") })
+	return stream.Name[:strings.LastIndex(name, "/")+1]
+}
+
 // listStatusNames returns the possible names of the status stream of stream, in the order of preference.
 func listStatusNames(stream series.Stream) []string {
 	if name := stream.Tags["status_stream"]; name != "" {
 		return []string{name}
 	}
-	prefix, _ := path.Split(stream.Name)
+	prefix := findDevicePrefix(stream)
 	return []string{prefix + "status", prefix + "Status", prefix + "STATUS", prefix + "stat", prefix + "STAT"}
 }
 
@@ -35,20 +46,37 @@ func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantit
 			candidates[name] = series.IDFromName(name)
 		}
 	}
-	ids := slices.Collect(maps.Values(candidates))
+	var candidateNames []string
+	var ids []series.StreamID
+	for name, id := range candidates {
+		candidateNames, ids = append(candidateNames, name), append(ids, id)
+	}
 	streams, err := source.Describe(ctx, ids)
 	if err != nil {
 		return err
 	}
-	exists := map[series.StreamID]bool{}
+	found := map[string]series.Stream{}
 	for index, stream := range streams {
-		exists[ids[index]] = stream != nil
+		if stream != nil {
+			found[candidateNames[index]] = series.Stream{ID: ids[index]}
+		}
 	}
+	exists := func(name string) bool { return found[name].ID != series.StreamID{} }
+	var missingNames []string
+	for _, input := range inputs {
+		if names := listStatusNames(input.stream); !slices.ContainsFunc(names, exists) {
+			missingNames = append(missingNames, names...)
+		}
+	}
+	listed, err := FindNamedStreams(ctx, source, missingNames)
+	if err != nil {
+		return series.AsError(err).WithPrefix("find the status streams")
+	}
+	maps.Copy(found, listed)
 	for _, input := range inputs {
 		names := listStatusNames(input.stream)
-		index := slices.IndexFunc(names, func(name string) bool { return exists[candidates[name]] })
-		if index >= 0 {
-			input.status = series.Stream{ID: candidates[names[index]], Name: names[index]}
+		if index := slices.IndexFunc(names, exists); index >= 0 {
+			input.status = series.Stream{ID: found[names[index]].ID, Name: names[index]}
 		} else if isRequired || input.stream.Tags["status_stream"] != "" {
 			return series.Errorf(series.CodeNotFound, "stream %q has no status stream: none of %q exists; set its tag status_stream, or pass exclude_status=none",
 				input.stream.Name, names)

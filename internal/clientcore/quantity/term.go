@@ -16,6 +16,10 @@ type term struct {
 	// input is set if the term is one stream with its calibration, and constant if it is a number.
 	input    *input
 	constant *float64
+	// derived is set if a product or a quotient has determined the unit.
+	derived *derivedUnit
+	// summands are the streams that the term adds or subtracts, and that therefore have its unit.
+	summands []*input
 }
 
 func newConstant(value float64) term {

@@ -50,6 +50,18 @@ func (q *Quantity) CheckCircularMean() error {
 	return err
 }
 
+// ListAnglesWithoutUnit returns the inputs of quantities that are angles by their name or kind alone.
+func ListAnglesWithoutUnit(quantities []*Quantity) (ids []series.StreamID) {
+	for _, q := range quantities {
+		for _, input := range q.inputs {
+			if input.fullTurn != 0 && input.stream.Tags["unit"] == "" && !input.hasStatedUnit {
+				ids = append(ids, input.stream.ID)
+			}
+		}
+	}
+	return ids
+}
+
 type windowAggregator struct {
 	grid             WindowGrid
 	fullTurn         float64

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/clientcore/quantity"
@@ -45,7 +46,13 @@ func (r *Request) beginScan(ctx context.Context, data *dataset) (context.Context
 		}
 		r.addWarning(series.Warning{Code: series.WarningPartialSnapshot, Message: series.AsError(err).Message})
 	}
+	if slices.ContainsFunc(data.quantities, (*quantity.Quantity).HasSeveralStreams) {
+		r.expectLateWarnings()
+	}
 	ctx, err := r.reserveScan(ctx, data.streams)
+	if err == nil {
+		err = r.checkAngleUnits(ctx, data)
+	}
 	if err != nil || data.reader.StatusMask == 0 {
 		return ctx, err
 	}
@@ -154,14 +161,30 @@ func (r *Request) scanPoints(ctx context.Context, data dataset) iter.Seq2[client
 	if data.quantities == nil {
 		return r.Client.ScanRaw(ctx, data.listInputIDs(), data.interval)
 	}
-	return quantity.ConcatenateScans(len(data.quantities), func(index int) iter.Seq2[series.Points, error] {
+	return appendWarnings(r, data, quantity.ConcatenateScans(len(data.quantities), func(index int) iter.Seq2[series.Points, error] {
 		return data.reader.ScanPoints(ctx, data.quantities[index], data.interval)
-	})
+	}))
 }
 
 func (r *Request) scanRows(ctx context.Context, data dataset) iter.Seq2[series.Rows, error] {
 	if data.quantities == nil {
 		return r.Client.Join(ctx, data.listInputIDs(), data.interval, data.reader.Tolerance)
 	}
-	return data.reader.ScanRows(ctx, data.quantities, data.interval)
+	return appendWarnings(r, data, data.reader.ScanRows(ctx, data.quantities, data.interval))
+}
+
+// appendWarnings yields parts, which is a scan of all quantities of data, and then adds their warnings.
+func appendWarnings[T any](r *Request, data dataset, parts iter.Seq2[T, error]) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for part, err := range parts {
+			if !yield(part, err) || err != nil {
+				return
+			}
+		}
+		for _, scanned := range data.quantities {
+			for _, warning := range scanned.ListWarnings() {
+				r.addWarning(warning)
+			}
+		}
+	}
 }

@@ -3,10 +3,12 @@ package export
 import (
 	"context"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/google/uuid"
 
+	"github.com/phasordb/phasordb/internal/clientcore/quantity"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -79,10 +81,56 @@ func (r *Request) selectStreams(ctx context.Context, mustExist bool) ([]series.S
 		return r.findStreams(ctx, mustExist, filter)
 	}
 	streams, err := r.parseListedStreams()
-	if err != nil || !mustExist {
-		return streams, err
+	if err != nil {
+		return nil, err
 	}
-	return streams, r.loadMetadata(ctx, streams, true)
+	if mustExist {
+		return streams, r.loadMetadata(ctx, streams, true)
+	}
+	_, err = r.resolveNames(ctx, streams)
+	return streams, err
+}
+
+// resolveNames gives each of streams that is listed by its name, but was written with an ID of its own, that ID.
+// It returns their stored metadata, which is nil for an unknown stream.
+func (r *Request) resolveNames(ctx context.Context, streams []series.Stream) ([]*series.Stream, error) {
+	stored, err := r.Client.Describe(ctx, series.ListIDs(streams))
+	if err != nil {
+		return nil, err
+	}
+	isUnresolved := func(index int) bool {
+		return stored[index] == nil && streams[index].ID == series.IDFromName(streams[index].Name)
+	}
+	var names []string
+	for index, stream := range streams {
+		if isUnresolved(index) {
+			names = append(names, stream.Name)
+		}
+	}
+	listed, err := quantity.FindNamedStreams(ctx, r.Client, names)
+	for index := range streams {
+		if found, exists := listed[streams[index].Name]; exists && isUnresolved(index) {
+			streams[index].ID, stored[index] = found.ID, &found
+		}
+		r.hasListedAngle = r.hasListedAngle || stored[index] != nil && quantity.IsAngle(*stored[index])
+	}
+	return stored, err
+}
+
+// CheckDeletedNames refuses a deletion that names a stream with an ID of its own, which it would leave unchanged.
+// Without the scope read, it accepts all streams.
+func (r *Request) CheckDeletedNames(ctx context.Context, streams []series.Stream) error {
+	streams = slices.DeleteFunc(slices.Clone(streams), func(stream series.Stream) bool { return stream.ID != series.IDFromName(stream.Name) })
+	resolved := slices.Clone(streams)
+	if _, err := r.resolveNames(ctx, resolved); err != nil && !series.HasCode(err, series.CodeForbidden) {
+		return err
+	}
+	for index, stream := range resolved {
+		if stream.ID != streams[index].ID {
+			return invalidf("stream %q was written with an ID of its own; pass id=%s to delete from it", stream.Name, stream.ID)
+		}
+	}
+	return nil
 }
 
 func (r *Request) parseListedStreams() ([]series.Stream, error) {
@@ -95,7 +143,10 @@ func (r *Request) parseListedStreams() ([]series.Stream, error) {
 
 // loadMetadata replaces each of streams that exists by its stored name and tags.
 func (r *Request) loadMetadata(ctx context.Context, streams []series.Stream, mustExist bool) error {
-	stored, err := r.Client.Describe(ctx, series.ListIDs(streams))
+	stored, err := r.resolveNames(ctx, streams)
+	if err != nil {
+		return err
+	}
 	for index, stream := range stored {
 		if stream == nil && mustExist {
 			return series.Errorf(series.CodeNotFound, "stream %q does not exist", streams[index].Name)
@@ -104,7 +155,7 @@ func (r *Request) loadMetadata(ctx context.Context, streams []series.Stream, mus
 			streams[index] = *stream
 		}
 	}
-	return err
+	return nil
 }
 
 // findStreams returns the streams that match one of filters, which are disjoint, in the order of their names.

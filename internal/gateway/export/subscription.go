@@ -25,6 +25,14 @@ func Subscribe(ctx context.Context, connection *client.Client, parameters url.Va
 	if err != nil {
 		return err
 	}
+	if parameters.Has("stream") {
+		if _, err := (&Request{Client: connection}).resolveNames(ctx, listed); err != nil {
+			return err
+		}
+	}
+	if listed != nil {
+		options.IDs = series.ListIDs(listed)
+	}
 	subscription, err := connection.Subscribe(ctx, options)
 	if err != nil {
 		return err
@@ -81,6 +89,5 @@ func parseSubscription(parameters url.Values) (options client.SubscribeOptions, 
 	if err == nil && len(listed) == 0 {
 		err = invalidf("no stream is selected: the parameter stream is missing")
 	}
-	options.IDs = series.ListIDs(listed)
 	return options, listed, err
 }

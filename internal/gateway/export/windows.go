@@ -3,7 +3,10 @@ package export
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
+	"math"
+	"slices"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/clientcore/quantity"
@@ -31,13 +34,59 @@ func (r *Request) parseMean(data dataset) (quantity.Mean, error) {
 
 func (r *Request) scanWindows(ctx context.Context, data dataset, grid quantity.WindowGrid, mean quantity.Mean) windowParts {
 	if data.quantities != nil {
-		return quantity.PrefetchScans(ctx, len(data.quantities), func(ctx context.Context, index int) iter.Seq2[[]series.Window, error] {
+		parts := quantity.PrefetchScans(ctx, len(data.quantities), func(ctx context.Context, index int) iter.Seq2[[]series.Window, error] {
 			return data.reader.ScanWindows(ctx, data.quantities[index], grid, mean)
 		})
+		return appendWarnings(r, data, parts)
 	}
 	source := r.Client
 	if mean == quantity.MeanArithmetic {
 		source = source.WithArithmeticMeans()
 	}
-	return source.ScanWindows(ctx, data.listInputIDs(), grid.Interval, grid.Width)
+	parts := source.ScanWindows(ctx, data.listInputIDs(), grid.Interval, grid.Width)
+	if mean == quantity.MeanArithmetic || !slices.ContainsFunc(data.streams, quantity.IsAngle) && !r.hasListedAngle {
+		return parts
+	}
+	r.expectLateWarnings()
+	return r.reportOmittedMeans(data.streams, parts)
+}
+
+// reportOmittedMeans yields parts, and then adds a warning for each of streams that has windows with points but no mean.
+func (r *Request) reportOmittedMeans(streams []series.Stream, parts windowParts) windowParts {
+	return func(yield func(client.Part[[]series.Window], error) bool) {
+		counts := make([]uint64, len(streams))
+		for part, err := range parts {
+			for _, window := range part.Data {
+				if math.IsNaN(window.Mean) && window.Count > 0 {
+					counts[part.StreamIndex]++
+				}
+			}
+			if !yield(part, err) || err != nil {
+				return
+			}
+		}
+		for index, count := range counts {
+			if name := streams[index].Name; count > 0 {
+				message := fmt.Sprintf("%d windows of %s contain a wrap, and have a mean of NaN; mean=circular reads all their points", count, name)
+				r.addWarning(series.Warning{Code: series.WarningMeanOmitted, Name: name, Count: count, Message: message})
+			}
+		}
+	}
+}
+
+// checkAngleUnits refuses to interpolate or average an angle without a unit, if the result depends on that unit.
+func (r *Request) checkAngleUnits(ctx context.Context, data *dataset) error {
+	interpolates := data.reader.Resampling != nil && !data.reader.Resampling.HoldsPrevious
+	averages := r.hasAnyParameter("width", "max_windows") && r.Parameters.Get("mean") != "arithmetic"
+	ids := quantity.ListAnglesWithoutUnit(data.quantities)
+	if len(ids) == 0 || !interpolates && !averages {
+		return nil
+	}
+	totals, err := r.Client.WithArithmeticMeans().WindowsMany(ctx, ids, data.interval, math.MaxInt64)
+	for index := 0; index < len(totals) && err == nil; index++ {
+		if slices.ContainsFunc(totals[index], quantity.MayWrapInRadians) {
+			_, err = r.Client.Windows(ctx, ids[index], data.interval, math.MaxInt64) // The owner refuses an ambiguous mean.
+		}
+	}
+	return err
 }

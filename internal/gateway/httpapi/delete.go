@@ -68,6 +68,9 @@ func parseDeletion(request *http.Request, accepted []string) (url.Values, []seri
 
 // deleteEach deletes interval from each of streams, or the streams if it is nil. It returns when that is durable.
 func (a *api) deleteEach(ctx context.Context, response http.ResponseWriter, streams []series.Stream, interval *series.Interval) (err error) {
+	if err := (&export.Request{Client: a.client}).CheckDeletedNames(ctx, streams); err != nil {
+		return err
+	}
 	// Its own writer tells the owners who deletes, and keeps their wait for the audit log from delaying writes.
 	writer := a.client.NewWriterWithContext(ctx, writerOptions)
 	defer writer.Close()

@@ -953,7 +953,7 @@ components:
         type: object
         required: [code, message]
         properties:
-          code: {type: string, enum: [bad_status, not_evaluated, partial_snapshot, tags_changed]}
+          code: {type: string, enum: [bad_status, not_evaluated, unpaired_points, mean_omitted, partial_snapshot, tags_changed]}
           name: {type: string}
           count: {type: integer, format: int64}
           message: {type: string}

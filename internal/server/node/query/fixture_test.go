@@ -88,6 +88,10 @@ func limitPages(f *fixture) (callCount *atomic.Int64) {
 	callCount = new(atomic.Int64)
 	f.setIntercept(func(response http.ResponseWriter, request *http.Request, next http.Handler) {
 		callCount.Add(1)
+		if request.URL.Path == pbconnect.QueryServiceListStreamsProcedure { // Its request is no QueryRequest.
+			next.ServeHTTP(response, request)
+			return
+		}
 		// In a concatenation of protobuf messages, the last value of a field wins.
 		suffix, _ := (&pb.QueryRequest{PageBytes: 1}).MarshalVT()
 		limited := request.Clone(request.Context())

@@ -13,6 +13,8 @@ const (
 	nanosecondsPerSecond = 1e9
 	// gapPeriods is the distance between points, in sample periods, above which one is missing.
 	gapPeriods = 1.5
+	// edgeTolerance, in periods, absorbs the rounding of timestamps.
+	edgeTolerance = 0.1
 )
 
 // Completeness compares the points in interval with rate, in points per second,
@@ -33,13 +35,21 @@ func (r *Reader) Completeness(ctx context.Context, interval series.Interval, rat
 		report.GapCount++
 		return emit(series.Gap{Interval: series.Interval{Start: start, End: end}, Missing: max(roundCount(missing), 1)})
 	}
-	// edgeTolerance, in periods, absorbs the rounding of timestamps.
-	const edgeTolerance = 0.1
-	var previous int64
+	preceding, hasPreceding, err := r.findTimeBefore(ctx, interval.Start)
+	if err != nil {
+		return report, err
+	}
+	var previous, earliest int64
+	var missingAtStart float64
 	addPoints := func(first, last int64, count uint64) (err error) {
 		if report.Received == 0 {
-			if missing := math.Floor(countPeriods(uint64(first-interval.Start)) + edgeTolerance); missing >= 1 {
-				err = emitGap(interval.Start, first, missing)
+			earliest = first
+			missingAtStart = math.Floor(countPeriods(uint64(first-interval.Start)) + edgeTolerance)
+			if hasPreceding { // Its frame is not missing, however close to the start it is.
+				missingAtStart = min(missingAtStart, max(math.Round(countPeriods(uint64(first-preceding)))-1, 0))
+			}
+			if missingAtStart >= 1 {
+				err = emitGap(interval.Start, first, missingAtStart)
 			}
 		} else if periods := countPeriods(uint64(first - previous)); periods > gapPeriods {
 			err = emitGap(previous+1, first, periods-1)
@@ -48,7 +58,7 @@ func (r *Reader) Completeness(ctx context.Context, interval series.Interval, rat
 		return err
 	}
 	hasNoGap := func(target *treeformat.Entry) bool { return countPeriods(target.MaxGap) <= gapPeriods }
-	err := r.newCursor(ctx, interval, hasNoGap).VisitPieces(interval.End, func(next *Piece) error {
+	err = r.newCursor(ctx, interval, hasNoGap).VisitPieces(interval.End, func(next *Piece) error {
 		if next.Entry != nil {
 			report.NonFinite += next.NonFinite
 			return addPoints(next.First, next.Last, next.Count)
@@ -63,13 +73,23 @@ func (r *Reader) Completeness(ctx context.Context, interval series.Interval, rat
 		}
 		return nil
 	})
-	report.Expected = roundCount(countPeriods(uint64(interval.End - interval.Start)))
-	switch missing := math.Floor(countPeriods(uint64(interval.End-previous)) - edgeTolerance); {
-	case err != nil:
-	case report.Received == 0 && report.Expected > 0:
-		err = emitGap(interval.Start, interval.End, float64(report.Expected))
-	case report.Received > 0 && missing >= 1:
-		err = emitGap(previous+1, interval.End, missing)
+	if err != nil {
+		return report, err
+	}
+	// The expected times have the phase of the stream's points, which need not be that of the bounds.
+	gapStart, missing := interval.Start, math.Round(countPeriods(uint64(interval.End-interval.Start)))
+	countFramesBetween := func(pointTime, end int64) float64 {
+		return max(math.Floor(countPeriods(uint64(end-pointTime))-edgeTolerance), 0)
+	}
+	var expectedBefore float64
+	if report.Received > 0 {
+		gapStart, missing = previous+1, countFramesBetween(previous, interval.End)
+		expectedBefore = missingAtStart + math.Round(countPeriods(uint64(previous-earliest))) + 1
+	} else if hasPreceding {
+		missing = countFramesBetween(preceding, interval.End) - countFramesBetween(preceding, interval.Start)
+	}
+	if report.Expected = roundCount(expectedBefore + missing); missing >= 1 {
+		err = emitGap(gapStart, interval.End, missing)
 	}
 	return report, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 
+	"github.com/phasordb/phasordb/internal/storage/gaprule"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
@@ -56,7 +57,7 @@ func (s *excursionSearch) allowsDistance(distance uint64) bool {
 	if s.maxGap > 0 {
 		return distance <= s.maxGap
 	}
-	return distance <= min(2*s.maxDistance, MaxSamplePeriod)
+	return gaprule.ContinuesRun(distance, s.maxDistance)
 }
 
 // addInterval processes interval. It descends into every subtree with more than maxIntactCount points.

@@ -4,20 +4,18 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
+	"github.com/phasordb/phasordb/internal/storage/gaprule"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
 
-// Without a known sample rate, a distance between two points is a gap if it
-// exceeds GapFactor times most of the NeighborCount distances on each side.
+// The parameters of the rule for gaps, which package gaprule describes.
 const (
-	GapFactor     = 10
-	NeighborCount = 8
-	// MaxSamplePeriod is the distance above which no neighbor is needed as evidence.
-	MaxSamplePeriod = uint64(7 * 24 * time.Hour)
+	GapFactor       = gaprule.GapFactor
+	NeighborCount   = gaprule.NeighborCount
+	MaxSamplePeriod = gaprule.MaxSamplePeriod
 )
 
 // neighborhood holds the times of consecutive points on each side of one
@@ -30,17 +28,6 @@ func newNeighborhood(before, after []int64) neighborhood {
 
 func (n neighborhood) getDistance() uint64 { return uint64(n.after[0] - n.before[len(n.before)-1]) }
 
-// countComparable returns the number of distances in times that distance exceeds by at most GapFactor times.
-func countComparable(times []int64, distance uint64) (count int) {
-	minDistance := (distance + GapFactor - 1) / GapFactor
-	for index := 1; index < len(times); index++ {
-		if uint64(times[index]-times[index-1]) >= minDistance {
-			count++
-		}
-	}
-	return count
-}
-
 // isGap reports whether the distance of known is a gap. It reads further
 // neighbors only if the known ones do not decide, and regardless of the query's
 // interval, so that the answer depends on neither its pages nor the tree's shape.
@@ -49,18 +36,17 @@ func (r *Reader) isGap(ctx context.Context, known neighborhood) (bool, error) {
 	if distance > MaxSamplePeriod {
 		return true, nil
 	}
-	countBefore := countComparable(known.before, distance)
-	if countBefore == NeighborCount || countBefore+countComparable(known.after, distance) >= NeighborCount {
+	countBefore := gaprule.CountComparable(known.before, distance)
+	if countBefore == NeighborCount || countBefore+gaprule.CountComparable(known.after, distance) >= NeighborCount {
 		return false, nil
 	}
 	after, err := r.extendForward(ctx, known.after)
-	countAfter := countComparable(after, distance)
+	countAfter := gaprule.CountComparable(after, distance)
 	if err != nil || countBefore+countAfter >= NeighborCount {
 		return false, err
 	}
 	before, err := r.extendBackward(ctx, known.before)
-	distanceCount := len(before) + len(after) - 2
-	return 2*(countComparable(before, distance)+countAfter) < distanceCount, err
+	return gaprule.ExceedsNeighbors(before, after), err
 }
 
 // extendForward returns times with those of the next points, up to a full side of a neighborhood.

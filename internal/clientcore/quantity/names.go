@@ -1,0 +1,60 @@
+package quantity
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+const namePageSize = 10_000
+
+// FindNamedStreams returns the streams that have one of names, whatever their IDs are. A name that several streams
+// have is an error. It asks every range, so callers first try the ID that is derived from the name.
+func FindNamedStreams(ctx context.Context, source Source, names []string) (map[string]series.Stream, error) {
+	found := map[string]series.Stream{}
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	var after series.Stream
+	for len(names) > 0 {
+		filter := buildNameFilter(names)
+		filter.After = after
+		if preceding := strings.ToValidUTF8(names[0][:max(len(names[0])-1, 0)], ""); preceding > after.Name {
+			filter.After = series.Named(preceding) // No requested name is before it.
+		}
+		page, _, err := source.FindStreams(ctx, filter, namePageSize)
+		if err != nil {
+			return nil, err
+		}
+		for _, after = range page {
+			if _, isRequested := slices.BinarySearch(names, after.Name); !isRequested {
+				continue
+			}
+			if other, exists := found[after.Name]; exists && other.ID != after.ID {
+				return nil, invalidf("the streams %s and %s both have the name %q; select one by its id", other.ID, after.ID, after.Name)
+			}
+			found[after.Name] = after
+		}
+		if len(page) < namePageSize {
+			break
+		}
+		doneCount, _ := slices.BinarySearch(names, after.Name)
+		names = names[doneCount:]
+	}
+	return found, nil
+}
+
+// buildNameFilter returns a filter that matches all of names, which are sorted.
+func buildNameFilter(names []string) series.StreamFilter {
+	first, last := names[0], names[len(names)-1]
+	length := 0
+	for length < min(len(first), len(last)) && first[length] == last[length] {
+		length++
+	}
+	filter := series.StreamFilter{Prefix: strings.ToValidUTF8(first[:length], "")}
+	const statusInfix = "stat" // The status streams of a fleet share little else.
+	if !slices.ContainsFunc(names, func(name string) bool { return !strings.Contains(strings.ToLower(name), statusInfix) }) {
+		filter.Contains = statusInfix
+	}
+	return filter
+}

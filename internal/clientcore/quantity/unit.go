@@ -1,0 +1,150 @@
+package quantity
+
+import (
+	"cmp"
+	"go/token"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/phasordb/phasordb/internal/storage/angle"
+)
+
+// scaleTolerance accepts a rounded conversion factor, such as 57.3 for 180/π.
+const scaleTolerance = 0.01
+
+var (
+	prefixedUnitPattern = regexp.MustCompile(`^([uµmkKMG]?)(?i:(w|var|va)|(wh|varh|hz|hz/s|s|ohms?))$`)
+
+	voltageDimension = dimension{"V": 1}
+	currentDimension = dimension{"A": 1}
+	powerDimension   = dimension{"V": 1, "A": 1}
+	angleDimension   = dimension{"turn": 1}
+)
+
+// dimension has the exponent of each base unit. None is 0.
+type dimension map[string]int
+
+// derivedUnit follows a unit through products and quotients, including those whose result gets no tag unit.
+type derivedUnit struct {
+	name      string
+	dimension dimension
+	// scale is the size of the unit in base units, such as 1000 for kV.
+	scale float64
+	// factor is the absolute value of the product of the numbers by which the expression has multiplied the value.
+	factor float64
+	// isComposite says that name is only for messages.
+	isComposite bool
+}
+
+// parseUnit returns a dimensionless unit for "".
+func parseUnit(name string) derivedUnit {
+	base, scale := splitUnit(name)
+	unit := derivedUnit{name: cmp.Or(name, "1"), dimension: dimension{base: 1}, scale: scale, factor: 1}
+	if fullTurn := angle.FindFullTurn(name); fullTurn != 0 {
+		unit.dimension, unit.scale = angleDimension, 1/fullTurn
+	} else if name == "" || name == "pu" {
+		unit.dimension = nil
+	} else if match := prefixedUnitPattern.FindStringSubmatch(name); match != nil {
+		unit.dimension, unit.scale = powerDimension, prefixFactors[match[1]]
+		if match[3] != "" {
+			unit.dimension = dimension{strings.ToLower(match[3]): 1}
+		}
+	}
+	return unit
+}
+
+func isSameScale(left, right float64) bool { return math.Abs(left/right-1) <= scaleTolerance }
+
+// isAmbiguous reports whether factor could convert the value to another unit, as in "kV" * 1000, as well as scale it.
+func (u derivedUnit) isAmbiguous() bool {
+	if maps.Equal(u.dimension, angleDimension) {
+		return isSameScale(u.scale*u.scale/u.factor, 1/(angle.DegreesPerTurn*angle.RadiansPerTurn))
+	}
+	exponent := math.Log10(u.factor) / 3
+	return math.Round(exponent) != 0 && math.Abs(exponent-math.Round(exponent)) < 1e-9
+}
+
+// listScales returns the scales that the value can have.
+func (u derivedUnit) listScales() []float64 {
+	if u.isAmbiguous() {
+		return []float64{u.scale, u.scale / u.factor}
+	}
+	return []float64{u.scale}
+}
+
+// listCommonScales returns the scales at which u and other are the same unit.
+func (u derivedUnit) listCommonScales(other derivedUnit) []float64 {
+	return slices.DeleteFunc(u.listScales(), func(scale float64) bool {
+		return !maps.Equal(u.dimension, other.dimension) ||
+			!slices.ContainsFunc(other.listScales(), func(otherScale float64) bool { return isSameScale(scale, otherScale) })
+	})
+}
+
+func (t *term) hasUnit() bool { return t.unit != "" || t.derived != nil }
+
+func (t *term) getUnit() derivedUnit {
+	if t.derived != nil {
+		return *t.derived
+	}
+	return parseUnit(t.unit)
+}
+
+// setUnit leaves a pure number without a unit, so that it matches any.
+func (t *term) setUnit(unit derivedUnit) {
+	t.unit, t.derived = "", &unit
+	if len(unit.dimension) == 0 && isSameScale(unit.scale, 1) {
+		t.derived = nil
+	} else if !unit.isComposite && !unit.isAmbiguous() {
+		t.unit = unit.name
+	}
+}
+
+// mergeUnit gives t the unit that it shares with operand, or returns an error. An unknown unit matches any.
+func (t *term) mergeUnit(operand term) error {
+	if !operand.hasUnit() {
+		return nil
+	}
+	if !t.hasUnit() {
+		t.unit, t.derived = operand.unit, operand.derived
+		return nil
+	}
+	own, other := t.getUnit(), operand.getUnit()
+	switch scales := own.listCommonScales(other); {
+	case len(scales) == 0, t.unit != "" && operand.unit != "" && !isSameUnit(t.unit, operand.unit):
+		return invalidf("the operands have the units %q and %q, expected equal units; correct the tag unit, or convert both with per_unit(VALUE, BASE)",
+			own.name, other.name)
+	case t.unit == operand.unit && own.factor == other.factor && len(scales) == len(own.listScales()):
+	case t.unit != "" || operand.unit != "":
+		t.unit, t.derived = cmp.Or(t.unit, operand.unit), nil
+	default:
+		t.setUnit(derivedUnit{name: own.name, dimension: own.dimension, scale: scales[0], factor: 1, isComposite: true})
+	}
+	return nil
+}
+
+// multiplyUnits returns the unit of a product or a quotient.
+func multiplyUnits(operator token.Token, left, right term) derivedUnit {
+	exponent := 1
+	if operator == token.QUO {
+		exponent = -1
+	}
+	result, other := left.getUnit(), right.getUnit()
+	if right.constant != nil {
+		result.factor *= math.Pow(math.Abs(*right.constant), float64(exponent))
+		return result
+	}
+	product := dimension{}
+	maps.Copy(product, result.dimension)
+	for base, count := range other.dimension {
+		if product[base] += exponent * count; product[base] == 0 {
+			delete(product, base)
+		}
+	}
+	return derivedUnit{
+		name: result.name + operator.String() + other.name, dimension: product, isComposite: true,
+		scale: result.scale * math.Pow(other.scale, float64(exponent)), factor: result.factor * math.Pow(other.factor, float64(exponent)),
+	}
+}
