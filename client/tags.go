@@ -34,6 +34,18 @@ func (c *Client) UpdateTags(ctx context.Context, ids []series.StreamID, changes 
 	return ack.Wait(ctx)
 }
 
+// CreateStreams creates those of streams that do not exist, without points. The others keep their names and tags.
+func (w *Writer) CreateStreams(ctx context.Context, streams ...series.Stream) (*Ack, error) {
+	ack := w.newRequestAck(ctx)
+	for _, stream := range streams {
+		if err := stream.Validate(); err != nil {
+			return nil, err
+		}
+		ack.write.AddDescription(w.layouts.getLayout(stream))
+	}
+	return w.submitWrite(ctx, ack)
+}
+
 // planTagUpdates returns the streams of ids, with changes as their tags.
 func (c *Client) planTagUpdates(ctx context.Context, ids []series.StreamID, changes map[string]string) ([]series.Stream, error) {
 	stored, err := c.Describe(ctx, ids)

@@ -27,7 +27,7 @@ const (
 	Mutation_KIND_POINTS          Mutation_Kind = 0
 	Mutation_KIND_DELETE_INTERVAL Mutation_Kind = 1
 	Mutation_KIND_DELETE_STREAM   Mutation_Kind = 2
-	// Stores metadata for the streams that have none. Only nodes create it.
+	// Stores the metadata of the layout for the streams that have none. Releases up to 8e01133 refuse it from a client.
 	Mutation_KIND_DESCRIBE Mutation_Kind = 3
 	// Sets the tags that the layout gives each stream, and removes those with an
 	// empty value. It creates a stream that does not exist. It needs format version 2.

@@ -6,3 +6,8 @@ import "github.com/phasordb/phasordb/internal/pb"
 func (w *Write) AddTagUpdate(layout *Layout) {
 	w.addPayload(layout.getShards(w.routing)[0], &payload{kind: pb.Mutation_KIND_UPDATE_TAGS})
 }
+
+// AddDescription adds the creation of the only stream of layout.
+func (w *Write) AddDescription(layout *Layout) {
+	w.addPayload(layout.getShards(w.routing)[0], &payload{kind: pb.Mutation_KIND_DESCRIBE})
+}

@@ -50,7 +50,10 @@ type api struct {
 	client *client.Client
 	// Nodes share their capacity among producers, so large requests have their own.
 	writer, bulkWriter *client.Writer
-	requestWriters     *semaphore.Weighted
+	// creationWriter is separate, because a node of an earlier release closes its connection.
+	creationWriter *client.Writer
+	recentOwners   ownerCache
+	requestWriters *semaphore.Weighted
 	// newestStamp is from the refusals of attempts. It is nil before the first one.
 	newestStamp atomic.Pointer[pb.OwnershipStamp]
 
@@ -64,6 +67,7 @@ func Register(mux *http.ServeMux, c *client.Client) {
 	a := &api{
 		client: c,
 		writer: c.NewWriter(writerOptions), bulkWriter: c.NewWriter(writerOptions),
+		creationWriter: c.NewWriter(writerOptions),
 		requestWriters: semaphore.NewWeighted(maxRequestWriters),
 		writePool:      budget.NewPool(task.System, writeMemory), queryPool: budget.NewPool(task.System, queryMemory),
 		readAheadPool: budget.NewPool(task.System, readAheadMemory), subscriptionPool: budget.NewPool(task.System, subscriptionMemory),

@@ -1,46 +1,94 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/series"
 )
 
-const organizationTag = "influx_org"
+const (
+	organizationTag = "influx_org"
+	// ownerReadTimeout applies to a request whose organization has recently written all of its streams. Telegraf waits for 5 s.
+	ownerReadTimeout = 2 * time.Second
+)
+
+var organizationIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
 
 // organizationGuard keeps a request from writing to a stream of another InfluxDB organization. The names of streams
-// omit the organization, and stored data depends on that, so a tag records it. Any node can change that tag, so it is not cached.
+// omit the organization, and stored data depends on that, so a tag records it. Any node can change that tag, so each request reads it.
 type organizationGuard struct {
 	describeStreams func(context.Context, []series.StreamID) ([]*series.Stream, error)
-	organization    string
-	// newIDs are the streams that claimStreams did not find.
-	newIDs []series.StreamID
+	createStreams   func(context.Context, []series.Stream) error
+	recentOwners    *ownerCache
+	// organization is the parameter org, or else organizationID, which is the parameter orgID.
+	organization, organizationID string
+	// unclaimed holds the streams that only the write itself can create, because their node has an earlier release.
+	unclaimed []series.Stream
 }
 
-// claimStreams tags the streams of runs. It fails if one exists with another organization, or if their tags cannot be read.
-func (g *organizationGuard) claimStreams(ctx context.Context, runs []client.Run) (err error) {
+// claimStreams returns the runs that the request may write, and records the others in drops.
+func (g *organizationGuard) claimStreams(ctx context.Context, runs []client.Run, drops *dropReport) (_ []client.Run, err error) {
 	if g.organization == "" {
-		return nil
+		return runs, nil
 	}
-	ids := make([]series.StreamID, len(runs))
+	streams := make([]series.Stream, len(runs))
 	for index, run := range runs {
-		ids[index] = run.Stream.ID
 		if len(run.Stream.Tags) < series.MaxTagCount {
 			run.Stream.Tags[organizationTag] = g.organization
 		}
+		streams[index] = run.Stream
 	}
-	admission.WaitForIO(ctx, func() { g.newIDs, err = g.checkOwners(ctx, ids) })
+	isRefused := map[series.StreamID]bool{}
+	admission.WaitForIO(ctx, func() { err = g.createMissingStreams(ctx, streams, isRefused) })
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(runs, func(run client.Run) bool {
+		if isRefused[run.Stream.ID] {
+			drops.droppedCount += len(run.Points.Times)
+			drops.firstDropReason = cmp.Or(drops.firstDropReason, g.newConflictError(run.Stream).Message)
+		}
+		return isRefused[run.Stream.ID]
+	}), nil
+}
+
+func (g *organizationGuard) newConflictError(stream series.Stream) *series.Error {
+	return series.Errorf(series.CodeInvalid, "series %q belongs to another organization than org=%.64q; use another bucket, or change its tag %s",
+		getSeriesPrefix(stream), g.organization, organizationTag)
+}
+
+// createMissingStreams reads the owners again after the creation, because only the first creation of a stream takes effect.
+func (g *organizationGuard) createMissingStreams(ctx context.Context, streams []series.Stream, isRefused map[series.StreamID]bool) error {
+	missing, err := g.checkOwners(ctx, streams, isRefused)
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	// A node of an earlier release refuses the creation as invalid.
+	if err := g.createStreams(ctx, missing); err != nil && !series.HasCode(err, series.CodeInvalid) {
+		return err
+	}
+	g.unclaimed, err = g.checkOwners(ctx, missing, isRefused)
 	return err
 }
 
-// confirmNewStreams follows the write. It fails if a concurrent request of another organization created one of its streams first.
+// confirmNewStreams follows the write. It fails if a concurrent request of another organization created one of g.unclaimed first.
 func (g *organizationGuard) confirmNewStreams(ctx context.Context) error {
-	if len(g.newIDs) == 0 {
+	if len(g.unclaimed) == 0 {
 		return nil
 	}
-	if _, err := g.checkOwners(ctx, g.newIDs); err != nil {
+	isRefused := map[series.StreamID]bool{}
+	_, err := g.checkOwners(ctx, g.unclaimed, isRefused)
+	if index := slices.IndexFunc(g.unclaimed, func(stream series.Stream) bool { return isRefused[stream.ID] }); index >= 0 {
+		err = g.newConflictError(g.unclaimed[index])
+	}
+	if err != nil {
 		failure := series.AsError(err).WithPrefix("after the write")
 		failure.MayBeStored = true
 		return failure
@@ -48,22 +96,62 @@ func (g *organizationGuard) confirmNewStreams(ctx context.Context) error {
 	return nil
 }
 
-// checkOwners returns those of ids that do not exist.
-func (g *organizationGuard) checkOwners(ctx context.Context, ids []series.StreamID) (newIDs []series.StreamID, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+// checkOwners sets isRefused for the streams of other organizations, and for new fields of their series. It returns the other new streams.
+func (g *organizationGuard) checkOwners(
+	ctx context.Context, streams []series.Stream, isRefused map[series.StreamID]bool,
+) (missing []series.Stream, _ error) {
+	ids, timeout := series.ListIDs(streams), writeTimeout
+	if g.recentOwners.ownsAll(g.organization, ids) {
+		timeout = ownerReadTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	streams, err := g.describeStreams(ctx, ids)
+	stored, err := g.describeStreams(ctx, ids)
 	if err != nil {
-		return nil, series.AsError(err).WithPrefix("read the tag %s", organizationTag)
-	}
-	for index, stream := range streams {
-		if stream == nil {
-			newIDs = append(newIDs, ids[index])
-		} else if owner := stream.Tags[organizationTag]; owner != "" && owner != g.organization { // The caller may lack the scope to read owner.
-			return nil, series.Errorf(series.CodeInvalid,
-				"stream %q belongs to another organization than org=%.64q; use another bucket, or change its tag %s",
-				stream.Name, g.organization, organizationTag)
+		if !g.recentOwners.ownsAll(g.organization, ids) {
+			return nil, series.AsError(err).WithPrefix("read the tag %s", organizationTag)
 		}
+		for _, id := range ids {
+			g.recentOwners.recordOwner(id, g.organization, true)
+		}
+		return nil, nil
 	}
-	return newIDs, nil
+	isForeignSeries := map[string]bool{}
+	for index, stream := range streams {
+		if stored[index] == nil {
+			missing = append(missing, stream)
+		} else if g.conflictsWith(stored[index].Tags[organizationTag]) {
+			isRefused[stream.ID], isForeignSeries[getSeriesPrefix(stream)] = true, true
+		}
+		g.recentOwners.recordOwner(stream.ID, g.organization, stored[index] != nil && !isRefused[stream.ID])
+	}
+	return slices.DeleteFunc(missing, func(stream series.Stream) bool {
+		isRefused[stream.ID] = isForeignSeries[getSeriesPrefix(stream)]
+		return isRefused[stream.ID]
+	}), nil
+}
+
+// conflictsWith compares a name only with a name, and an ID only with an ID, because one organization has both.
+func (g *organizationGuard) conflictsWith(owner string) bool {
+	if owner == "" || owner == g.organization || owner == g.organizationID {
+		return false
+	}
+	return slices.ContainsFunc([]string{g.organization, g.organizationID}, func(requested string) bool {
+		return requested != "" && organizationIDPattern.MatchString(requested) == organizationIDPattern.MatchString(owner)
+	})
+}
+
+func getSeriesPrefix(stream series.Stream) string {
+	return stream.Name[:strings.LastIndexByte(stream.Name, '/')+1]
+}
+
+func (a *api) createStreams(ctx context.Context, streams []series.Stream) error {
+	ack, err := a.creationWriter.CreateStreams(ctx, streams...)
+	if err != nil {
+		return err
+	}
+	if err = ack.Wait(ctx); err != nil {
+		a.creationWriter.Cancel(ack)
+	}
+	return err
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,41 +11,114 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
-var streamOfNorth = &series.Stream{Name: "shared/m/f", Tags: map[string]string{organizationTag: "north"}}
+// fakeOwners is the tags of a cluster, which take readDelay to read.
+type fakeOwners struct {
+	byName        map[string]string
+	readDelay     time.Duration
+	createStreams func(context.Context, []series.Stream) error
+	cache         ownerCache
+	lastGuard     *organizationGuard
+}
 
-// claimForSouth claims streamOfNorth for another organization, with a store that returns stored after delay.
-func claimForSouth(ctx context.Context, stored []*series.Stream, delay time.Duration) (*organizationGuard, error) {
-	describeStreams := func(ctx context.Context, _ []series.StreamID) ([]*series.Stream, error) {
-		select {
-		case <-time.After(delay):
-			return stored, nil
-		case <-ctx.Done():
-			return nil, series.Errorf(series.CodeUnavailable, "%w", ctx.Err())
+func (f *fakeOwners) describeStreams(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
+	select {
+	case <-time.After(f.readDelay):
+	case <-ctx.Done():
+		return nil, series.Errorf(series.CodeUnavailable, "%w", ctx.Err())
+	}
+	stored := make([]*series.Stream, len(ids))
+	for index, id := range ids {
+		for name, owner := range f.byName {
+			if series.IDFromName(name) == id {
+				stored[index] = &series.Stream{Tags: map[string]string{organizationTag: owner}}
+			}
 		}
 	}
-	guard := &organizationGuard{describeStreams: describeStreams, organization: "south"}
-	run := client.Run{Stream: series.Stream{Name: streamOfNorth.Name, Tags: map[string]string{}}}
-	return guard, guard.claimStreams(ctx, []client.Run{run})
+	return stored, nil
+}
+
+// claimForSouth returns those of names that the organization "south" may write.
+func (f *fakeOwners) claimForSouth(ctx context.Context, names ...string) (accepted []string, _ error) {
+	f.lastGuard = &organizationGuard{describeStreams: f.describeStreams, createStreams: f.createStreams, recentOwners: &f.cache, organization: "south"}
+	runs := make([]client.Run, len(names))
+	for index, name := range names {
+		runs[index].Stream = series.Stream{ID: series.IDFromName(name), Name: name, Tags: map[string]string{}}
+	}
+	runs, err := f.lastGuard.claimStreams(ctx, runs, new(dropReport))
+	for _, run := range runs {
+		accepted = append(accepted, run.Stream.Name)
+	}
+	return accepted, err
+}
+
+func (f *fakeOwners) requireAccepted(t *testing.T, names []string, expected ...string) {
+	t.Helper()
+	actual, err := f.claimForSouth(t.Context(), names...)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }
 
 func TestOtherOrganizationIsRefusedHoweverSlowlyTagsAreRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for delay, expected := range map[time.Duration]series.Code{0: series.CodeInvalid, 20 * time.Second: series.CodeInvalid, time.Hour: series.CodeUnavailable} {
-			_, err := claimForSouth(t.Context(), []*series.Stream{streamOfNorth}, delay)
-			require.True(t, series.HasCode(err, expected), "delay=%v returned %v, expected the code %v", delay, err, expected)
-			require.False(t, series.AsError(err).MayBeStored)
+		owners := &fakeOwners{byName: map[string]string{"m/f": "north"}}
+		for _, owners.readDelay = range []time.Duration{0, 20 * time.Second} {
+			owners.requireAccepted(t, []string{"m/f"})
 		}
+		owners.readDelay = time.Hour
+		_, err := owners.claimForSouth(t.Context(), "m/f")
+		require.True(t, series.HasCode(err, series.CodeUnavailable), "err=%v", err)
+		require.False(t, series.AsError(err).MayBeStored)
 	})
 }
 
+func TestOnlyTheSeriesOfAnotherOrganizationAreRefused(t *testing.T) {
+	owners := &fakeOwners{byName: map[string]string{"foreign/f": "north", "own/f": "south", "by-id/f": "0123456789abcdef"}}
+	owners.requireAccepted(t, []string{"foreign/new", "foreign/f", "own/f", "by-id/f"}, "own/f", "by-id/f")
+}
+
+func TestOrganizationThatLosesAConcurrentCreationWritesNoPoint(t *testing.T) {
+	owners := new(fakeOwners)
+	owners.createStreams = func(context.Context, []series.Stream) error {
+		owners.byName = map[string]string{"lost/f": "north", "won/f": "south"}
+		return nil
+	}
+	owners.requireAccepted(t, []string{"lost/f", "won/f"}, "won/f")
+}
+
 func TestWriteFailsIfAnotherOrganizationCreatesItsStreamConcurrently(t *testing.T) {
-	stored := []*series.Stream{nil}
-	guard, err := claimForSouth(t.Context(), stored, 0)
-	require.NoError(t, err)
-	stored[0] = streamOfNorth
-	err = guard.confirmNewStreams(t.Context())
+	owners := &fakeOwners{createStreams: func(context.Context, []series.Stream) error {
+		return series.Errorf(series.CodeInvalid, "the node has an earlier release")
+	}}
+	owners.requireAccepted(t, []string{"m/f"}, "m/f")
+	owners.byName = map[string]string{"m/f": "north"}
+	err := owners.lastGuard.confirmNewStreams(t.Context())
 	require.ErrorContains(t, err, "another organization")
 	require.True(t, series.AsError(err).MayBeStored)
+}
+
+func TestOnlyTheLastKnownOwnerWritesWhileTagsAreUnreadable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		owners := &fakeOwners{byName: map[string]string{"m/f": "south"}}
+		owners.requireAccepted(t, []string{"m/f"}, "m/f")
+		owners.readDelay = time.Hour
+		owners.requireAccepted(t, []string{"m/f"}, "m/f")
+		owners.readDelay, owners.byName["m/f"] = 0, "north"
+		owners.requireAccepted(t, []string{"m/f"})
+		owners.readDelay = time.Hour
+		_, err := owners.claimForSouth(t.Context(), "m/f")
+		require.True(t, series.HasCode(err, series.CodeUnavailable), "err=%v", err)
+	})
+}
+
+func TestStreamWithoutAnOrganizationIsClaimedOrRefused(t *testing.T) {
+	owners := &fakeOwners{byName: map[string]string{"m/f": ""}}
+	accepted, err := owners.claimForSouth(t.Context(), "m/f")
+	require.NoError(t, err)
+	if len(accepted) > 0 && owners.byName["m/f"] == "" {
+		err = errors.New("the write is accepted, and the stream still has no owner")
+	}
+	expectedfailure.RequireFailure(t, err, "still has no owner")
 }

@@ -5,7 +5,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -60,6 +62,20 @@ func testInfluxOrganizations(t *testing.T, s *testServer) {
 	s.expectReply(t, "PATCH /v1/streams?prefix=shared/", `{"tags":{"influx_org":"south"}}`, `{"stream_count":1}`)
 	s.writeLines(t, path+"south", "m f=3 3", http.StatusNoContent)
 	s.expectPoints(t, "shared/", "shared/m/f,1,1", "shared/m/f,2,2", "shared/m/f,3,3")
+
+	for round := range 20 {
+		var statuses [2]int
+		var requests sync.WaitGroup
+		for index := range statuses {
+			requests.Go(func() {
+				statuses[index], _ = s.send(t, fmt.Sprintf("POST /api/v2/write?bucket=race%d&org=o%d", round, index), fmt.Sprint("m f=1 ", index))
+			})
+		}
+		requests.Wait()
+		require.ElementsMatch(t, []int{http.StatusNoContent, http.StatusBadRequest}, statuses)
+		prefix := fmt.Sprintf("race%d/", round)
+		s.expectPoints(t, prefix, fmt.Sprintf("%sm/f,%d,1", prefix, slices.Index(statuses[:], http.StatusNoContent)))
+	}
 }
 
 func testInfluxPartialWrites(t *testing.T, s *testServer) {

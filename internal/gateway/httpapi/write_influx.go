@@ -34,7 +34,10 @@ func (a *api) handleLineProtocol(response http.ResponseWriter, request *http.Req
 		return series.Errorf(series.CodeInvalid, "precision=%.32q, expected ns, us, ms, s, m or h", parameters.Get("precision"))
 	}
 	now := time.Now()
-	guard := organizationGuard{describeStreams: a.client.Describe, organization: cmp.Or(parameters.Get("org"), parameters.Get("orgID"))}
+	guard := organizationGuard{
+		describeStreams: a.client.Describe, createStreams: a.createStreams, recentOwners: &a.recentOwners,
+		organization: cmp.Or(parameters.Get("org"), parameters.Get("orgID")), organizationID: parameters.Get("orgID"),
+	}
 	var drops dropReport
 	pointCount, err := a.writeBody(response, request, func(body []byte, meter *writeMeter) ([]client.Run, error) {
 		sections, err := splitSections(body, parseBucket(parameters))
@@ -47,7 +50,7 @@ func (a *api) handleLineProtocol(response http.ResponseWriter, request *http.Req
 		if err != nil {
 			return nil, err
 		}
-		return runs, guard.claimStreams(meter.ctx, runs)
+		return guard.claimStreams(meter.ctx, runs, &drops)
 	})
 	if err == nil {
 		err = guard.confirmNewStreams(request.Context())

@@ -30,7 +30,7 @@ func (unrestricted) WaitUntilRecorded(context.Context) {}
 
 func (s *session) recordMutations(ctx context.Context, mutations []pendingMutation) error {
 	for _, pending := range mutations {
-		if pending.mutation.Kind == pb.Mutation_KIND_POINTS {
+		if kind := pending.mutation.Kind; kind == pb.Mutation_KIND_POINTS || kind == pb.Mutation_KIND_DESCRIBE {
 			continue
 		}
 		s.isAwaitingAudit = true

@@ -243,11 +243,11 @@ func (s *session) validateMutations(received []*pb.Mutation) (mutations []pendin
 
 func (s *session) validateMutation(validator *record.Validator, received *pb.Mutation) (pendingMutation, error) {
 	layout := s.layouts[received.Layout]
-	if layout == nil || received.Kind == pb.Mutation_KIND_DESCRIBE || received.Streams != nil {
+	if layout == nil || received.Streams != nil {
 		return pendingMutation{}, series.Errorf(series.CodeInvalid,
 			"mutation of kind %v uses the undefined layout %d or carries metadata", received.Kind, received.Layout)
 	}
-	if received.Kind == pb.Mutation_KIND_UPDATE_TAGS {
+	if received.Kind == pb.Mutation_KIND_UPDATE_TAGS || received.Kind == pb.Mutation_KIND_DESCRIBE {
 		// A request can be validated twice, so it is not modified.
 		received = &pb.Mutation{Kind: received.Kind, Streams: layout.streams}
 	}

@@ -1,0 +1,53 @@
+package httpapi
+
+import (
+	"sync"
+	"time"
+	"unique"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	maxCachedOwners = 200_000
+	// An entry of an ownerCache expires after ownerIdleTimeout without a write.
+	ownerIdleTimeout = 10 * time.Minute
+)
+
+// ownerCache has the InfluxDB organization that last wrote each stream through this server. It decides
+// only while the tags cannot be read, as after a takeover without the object store. The zero value is empty.
+type ownerCache struct {
+	mutex  sync.Mutex
+	owners map[series.StreamID]cachedOwner
+}
+
+type cachedOwner struct {
+	organization unique.Handle[string]
+	writtenAt    time.Time
+}
+
+func (c *ownerCache) ownsAll(organization string, ids []series.StreamID) bool {
+	expected, cutoff := unique.Make(organization), time.Now().Add(-ownerIdleTimeout)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, id := range ids {
+		if owner := c.owners[id]; owner.organization != expected || owner.writtenAt.Before(cutoff) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *ownerCache) recordOwner(id series.StreamID, organization string, isOwner bool) {
+	owner := cachedOwner{unique.Make(organization), time.Now()}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.owners == nil || len(c.owners) > maxCachedOwners {
+		c.owners = map[series.StreamID]cachedOwner{}
+	}
+	if isOwner {
+		c.owners[id] = owner
+	} else if c.owners[id].organization == owner.organization {
+		delete(c.owners, id)
+	}
+}
