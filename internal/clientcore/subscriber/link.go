@@ -170,6 +170,9 @@ func (l *link) beginCall() (*pb.SubscribeRequest, error) {
 			request.Streams = append(request.Streams, id[:])
 		}
 	}
+	if err := transport.CheckPublicRequestSize(request); err != nil {
+		return nil, series.AsError(err).WithPrefix("name fewer than %d streams, or select them by prefix or tag", len(request.Streams))
+	}
 	return request, nil
 }
 

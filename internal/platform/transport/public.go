@@ -7,8 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
 )
 
 const (
@@ -35,9 +38,22 @@ func NewCallLimiter() func(pattern string, service http.Handler) (string, http.H
 			defer lease.Release()
 			limited := *request
 			limited.Body = &meteredBody{ReadCloser: request.Body, ctx: request.Context(), lease: lease}
-			service.ServeHTTP(&timedResponse{response, controller}, &limited)
+			timed := &timedResponse{ResponseWriter: response, controller: controller}
+			if request.URL.Path == pbconnect.SubscriptionServiceSubscribeProcedure {
+				timed.startLease = lease
+			}
+			service.ServeHTTP(timed, &limited)
 		})
 	}
+}
+
+// CheckPublicRequestSize fails if a node would refuse request. The node closes the connection
+// while the caller is still sending, so its own refusal can arrive as a retryable network error.
+func CheckPublicRequestSize(request pb.Message) error {
+	if sizeBytes := len(pb.Marshal(request)); sizeBytes > maxPublicRequestBytes {
+		return series.Errorf(series.CodeTooLarge, "the request to one node has %d bytes, limit is %d", sizeBytes, maxPublicRequestBytes)
+	}
+	return nil
 }
 
 // meteredBody reserves the decoded size of what has been read, beyond budget.MinBufferBytes.
@@ -66,9 +82,16 @@ func (b *meteredBody) Read(data []byte) (int, error) {
 type timedResponse struct {
 	http.ResponseWriter
 	controller *http.ResponseController
+	// startLease, if not nil, is emptied by the first write. A subscription has no end, so
+	// its lease would exclude other calls permanently. A node limits the number of subscriptions instead.
+	startLease *budget.Lease
 }
 
 func (r *timedResponse) Write(data []byte) (writtenBytes int, err error) {
+	if r.startLease != nil {
+		r.startLease.ShrinkTo(0)
+		r.startLease = nil
+	}
 	if len(data) <= budget.MinBufferBytes {
 		return r.ResponseWriter.Write(data)
 	}

@@ -3,10 +3,14 @@ package transport
 import (
 	"bytes"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
@@ -20,4 +24,22 @@ func TestOnlyLargeCallsAreRefusedWithoutMemory(t *testing.T) {
 		_, err := io.ReadAll(&meteredBody{ReadCloser: source, ctx: t.Context(), lease: pool.NewLease(nil)})
 		require.Equal(t, isRefused, series.HasCode(err, series.CodeOverloaded), "sizeBytes=%d err=%v", sizeBytes, err)
 	}
+}
+
+func TestOpenSubscriptionsDoNotExcludeFurtherOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		readErrors := make(chan error)
+		_, handler := NewCallLimiter()("", http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			_, err := io.ReadAll(request.Body)
+			_, _ = response.Write([]byte("first response"))
+			readErrors <- err
+			<-t.Context().Done()
+		}))
+		for index := range 10 {
+			body := bytes.NewReader(make([]byte, maxPublicRequestBytes))
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, pbconnect.SubscriptionServiceSubscribeProcedure, body)
+			go handler.ServeHTTP(httptest.NewRecorder(), request)
+			require.NoError(t, <-readErrors, "subscription %d", index)
+		}
+	})
 }
