@@ -22,6 +22,8 @@ const (
 	isolationCheckInterval = 250 * time.Millisecond
 	peerProbeTimeout       = 500 * time.Millisecond
 	maxPeerProbes          = 4
+	// refusalTimeout is the time for which a subscription waits while the other hosts refuse connections.
+	refusalTimeout = 5 * time.Second
 )
 
 var errIsolated = series.Errorf(series.CodeUnavailable, "this node reaches no other host, so retry on another node")
@@ -36,40 +38,50 @@ type isolationGuard struct {
 	// mutex is held during a check, so that all requests share it.
 	mutex      sync.Mutex
 	checkedAt  time.Time
-	isIsolated bool
+	probeError error
 }
 
 func (g *isolationGuard) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	timer := time.AfterFunc(isolationCheckInterval, func() {
-		for ctx.Err() == nil {
-			isIsolated := g.checkIsolation()
-			if isIsolated {
-				cancel(errIsolated)
-			}
-			task.System.Sleep(ctx, isolationCheckInterval)
-		}
+		waitForIsolation(ctx, g.checkIsolation, request.URL.Path == "/v1/subscribe")
+		cancel(errIsolated)
 	})
 	defer timer.Stop()
 	g.next.ServeHTTP(writer, request.WithContext(ctx))
 }
 
-func (g *isolationGuard) checkIsolation() bool {
+// waitForIsolation returns when a request must end, or ctx has ended. A refused connection is from a cluster that restarts,
+// or from a firewall. Other requests then wait up to their own timeout, but a subscription has none.
+func waitForIsolation(ctx context.Context, checkIsolation func() error, isSubscription bool) {
+	for connectedAt := time.Now(); ctx.Err() == nil; task.System.Sleep(ctx, isolationCheckInterval) {
+		switch err := checkIsolation(); {
+		case err == nil:
+			connectedAt = time.Now()
+		case !errors.Is(err, syscall.ECONNREFUSED), isSubscription && time.Since(connectedAt) >= refusalTimeout:
+			return
+		}
+	}
+}
+
+// checkIsolation returns the result of probeOtherHosts if this node reaches neither its journal nor the config store.
+func (g *isolationGuard) checkIsolation() error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if time.Since(g.checkedAt) < isolationCheckInterval {
-		return g.isIsolated
+		return g.probeError
 	}
 	err := g.node.CheckConnectivity(context.Background())
 	if err != nil {
 		err = g.probeOtherHosts()
 	}
-	g.checkedAt, g.isIsolated = time.Now(), err != nil
-	return g.isIsolated
+	g.checkedAt, g.probeError = time.Now(), err
+	return err
 }
 
 // probeOtherHosts fails if other hosts have nodes, and none of a sample of them is reachable.
+// It returns a refusal in preference to other errors.
 func (g *isolationGuard) probeOtherHosts() (err error) {
 	peers := slices.DeleteFunc(slices.Clone(g.env.Config.Snapshot().ListOpenJournals()), func(journal *cluster.Journal) bool {
 		return journal.Address == g.env.Address || journal.GetHost() == g.env.Location
@@ -83,10 +95,12 @@ func (g *isolationGuard) probeOtherHosts() (err error) {
 		go func() { results <- g.env.Dialer.ProbePath(ctx, peer.Address) }()
 	}
 	for range peers {
-		err = <-results
-		// After a refusal, the network works, and the request should wait for the cluster to restart.
-		if err == nil || errors.Is(err, syscall.ECONNREFUSED) {
+		result := <-results
+		if result == nil {
 			return nil
+		}
+		if !errors.Is(err, syscall.ECONNREFUSED) {
+			err = result
 		}
 	}
 	return err
