@@ -3,11 +3,8 @@ package httpapi
 import (
 	"bufio"
 	"context"
-	"fmt"
 	"net/http"
 	"time"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/phasordb/phasordb/internal/gateway/events"
 	"github.com/phasordb/phasordb/internal/gateway/export"
@@ -59,7 +56,7 @@ type eventStream struct {
 
 func (s *eventStream) WriteEvent(event events.Event) error {
 	if s.buffer == nil {
-		s.response.Header().Set("Content-Type", "text/event-stream")
+		s.response.Header().Set("Content-Type", httpreply.EventStreamType)
 		s.response.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise delay the events.
 		s.response.Header().Set("Connection", "close")     // The write deadline must not outlive the reply.
 		s.buffer = bufio.NewWriterSize(s.response, eventBufferBytes)
@@ -85,7 +82,6 @@ func (s *eventStream) Flush() error {
 }
 
 func (s *eventStream) writeError(err error) {
-	document, _ := json.Marshal(httpreply.NewErrorDocument(err))
-	_, _ = fmt.Fprintf(s.buffer, "event: error\ndata: %s\n\n", document)
+	httpreply.WriteErrorEvent(s.buffer, err)
 	_ = s.Flush() // The receiver may be gone.
 }

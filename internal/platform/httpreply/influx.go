@@ -10,6 +10,12 @@ type influxErrorDocument struct {
 
 // WriteRequestError is WriteError in the form that the clients of the request's path expect.
 func WriteRequestError(response http.ResponseWriter, request *http.Request, err error) {
+	if isEventSource(request) && NewErrorDocument(err).Retryable {
+		response.Header().Set("Content-Type", EventStreamType)
+		response.Header().Set("Cache-Control", "no-store")
+		WriteErrorEvent(response, err)
+		return
+	}
 	isVersion1, isVersion2 := request.URL.Path == "/write", request.URL.Path == "/api/v2/write"
 	if !isVersion1 && !isVersion2 {
 		WriteError(response, err)

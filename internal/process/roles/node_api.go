@@ -24,7 +24,7 @@ type lazyAPI struct {
 
 func (a *lazyAPI) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if err := a.start(request.Context()); err != nil {
-		httpreply.WriteError(writer, err)
+		httpreply.WriteRequestError(writer, request, err)
 		return
 	}
 	a.mux.ServeHTTP(writer, request)

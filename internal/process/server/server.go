@@ -142,7 +142,7 @@ func (e *Environment) route(writer http.ResponseWriter, request *http.Request) {
 	isHealthCheck := request.URL.Path == "/healthz" || request.URL.Path == influxHealthPath
 	if !e.isReady.Load() {
 		if _, pattern := e.Mux.Handler(request); pattern == "" || isHealthCheck {
-			httpreply.WriteError(writer, series.Errorf(series.CodeUnavailable, "the server is starting"))
+			httpreply.WriteRequestError(writer, request, series.Errorf(series.CodeUnavailable, "the server is starting"))
 			return
 		}
 	}
