@@ -47,7 +47,11 @@ func (d Delta) KnownName() string {
 	if d.stream != nil {
 		return d.stream.Name
 	}
-	return d.deletedName
+	name := d.deletedName
+	for index := len(d.superseded) - 1; index >= 0 && name == ""; index-- { // A stored delta has no deletedName.
+		name = d.superseded[index].KnownName()
+	}
+	return name
 }
 
 // Chunks returns the compressed points, oldest write first. Chunks can overlap in time.

@@ -24,12 +24,15 @@ func (d Delta) SelectInterval(interval series.Interval) Delta {
 	return selected
 }
 
-// SelectIdentity returns a small delta, of which only DeletesStream, Stream, TagChanges, ReplacedTags and HasPoints
+// SelectIdentity returns a small delta, of which only DeletesStream, Stream, KnownName, TagChanges, ReplacedTags and HasPoints
 // are valid. Unlike that of Buffer.SnapshotIdentity, it can be stored. d must have no tail.
 func (d Delta) SelectIdentity() Delta {
 	var selected Delta
 	selected.deletesStream, selected.stream, selected.tagChanges = d.deletesStream, d.stream, d.tagChanges
-	selected.replacedTags = d.replacedTags
+	selected.replacedTags, selected.streamMark = d.replacedTags, d.streamMark
+	for _, superseded := range d.superseded {
+		selected.superseded = append(selected.superseded, superseded.SelectIdentity())
+	}
 	if len(d.chunks) > 0 {
 		selected.chunks = []Chunk{{Summary: d.chunks[0].Summary}}
 	}
