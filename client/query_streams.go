@@ -35,13 +35,29 @@ func (c *Client) FindStreams(ctx context.Context, filter series.StreamFilter, li
 // in their name or in a tag value, in any letter case.
 func (c *Client) SearchStreams(ctx context.Context, search string, filter series.StreamFilter, limit int,
 ) (streams []series.Stream, matchCount int, err error) {
+	return c.listStreams(ctx, search, filter, limit, 0)
+}
+
+// SearchDeletedStreams is SearchStreams for the streams that were deleted after the snapshot called since. Their tags
+// are unknown, so they match any filter.Tags. A node of a release up to 8e01133 returns its existing streams instead.
+func (c *Client) SearchDeletedStreams(ctx context.Context, since, search string, filter series.StreamFilter, limit int,
+) (streams []series.Stream, matchCount int, err error) {
+	origin, err := c.GetSnapshot(ctx, since)
+	if err != nil {
+		return nil, 0, err
+	}
+	return c.listStreams(ctx, search, filter, limit, origin.ID)
+}
+
+func (c *Client) listStreams(ctx context.Context, search string, filter series.StreamFilter, limit int, deletedSince series.SnapshotID,
+) (streams []series.Stream, matchCount int, err error) {
 	if limit < 0 || limit > math.MaxInt32 {
 		return nil, 0, series.Errorf(series.CodeInvalid, "limit=%d, expected 0 to %d", limit, math.MaxInt32)
 	}
 	var mutex sync.Mutex
 	err = c.callAllRanges(ctx, func(ctx context.Context, service pbconnect.QueryServiceClient, ranges []uint32) error {
 		request := &pb.ListStreamsRequest{Ranges: ranges, Prefix: filter.Prefix, Contains: filter.Contains, Tags: filter.Tags,
-			Search: search, After: pb.NewStream(filter.After), Limit: uint32(limit), Snapshot: uint64(c.snapshot.ID)}
+			Search: search, After: pb.NewStream(filter.After), Limit: uint32(limit), Snapshot: uint64(c.snapshot.ID), DeletedSince: uint64(deletedSince)}
 		response, err := service.ListStreams(ctx, request)
 		if err != nil {
 			return err

@@ -793,10 +793,13 @@ type ListStreamsRequest struct {
 	Contains string                 `protobuf:"bytes,3,opt,name=contains,proto3" json:"contains,omitempty"` // A part of the name, in any letter case.
 	Tags     map[string]string      `protobuf:"bytes,4,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Only streams that follow this one in the order of (name, ID) match.
-	After         *Stream `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32  `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`         // 0 is unlimited.
-	Search        string  `protobuf:"bytes,7,opt,name=search,proto3" json:"search,omitempty"`        // Each of its words is a part of the name or of a tag value, in any letter case.
-	Snapshot      uint64  `protobuf:"fixed64,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // The ID of the snapshot to read, or 0 for the live streams.
+	After  *Stream `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
+	Limit  uint32  `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`  // 0 is unlimited.
+	Search string  `protobuf:"bytes,7,opt,name=search,proto3" json:"search,omitempty"` // Each of its words is a part of the name or of a tag value, in any letter case.
+	// If not 0, the ID of a snapshot. The streams that were deleted after it are listed instead of the existing ones.
+	// They have no tags, and match any. Releases up to 8e01133 ignore it.
+	DeletedSince  uint64 `protobuf:"fixed64,8,opt,name=deleted_since,json=deletedSince,proto3" json:"deleted_since,omitempty"`
+	Snapshot      uint64 `protobuf:"fixed64,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // The ID of the snapshot to read, or 0 for the live streams.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +881,13 @@ func (x *ListStreamsRequest) GetSearch() string {
 		return x.Search
 	}
 	return ""
+}
+
+func (x *ListStreamsRequest) GetDeletedSince() uint64 {
+	if x != nil {
+		return x.DeletedSince
+	}
+	return 0
 }
 
 func (x *ListStreamsRequest) GetSnapshot() uint64 {
@@ -1579,7 +1589,7 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x04gaps\x18\x05 \x03(\v2#.phasordb.v1.CompletenessReport.GapR\x04gaps\x1aR\n" +
 	"\x03Gap\x121\n" +
 	"\binterval\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x18\n" +
-	"\amissing\x18\x02 \x01(\x04R\amissing\"\xcd\x02\n" +
+	"\amissing\x18\x02 \x01(\x04R\amissing\"\xf2\x02\n" +
 	"\x12ListStreamsRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
@@ -1587,7 +1597,8 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x04tags\x18\x04 \x03(\v2).phasordb.v1.ListStreamsRequest.TagsEntryR\x04tags\x12)\n" +
 	"\x05after\x18\x05 \x01(\v2\x13.phasordb.v1.StreamR\x05after\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06search\x18\a \x01(\tR\x06search\x12\x1a\n" +
+	"\x06search\x18\a \x01(\tR\x06search\x12#\n" +
+	"\rdeleted_since\x18\b \x01(\x06R\fdeletedSince\x12\x1a\n" +
 	"\bsnapshot\x18\x0f \x01(\x06R\bsnapshot\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -3114,6 +3114,16 @@ func (m *ListStreamsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Search = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedSince", wireType)
+			}
+			m.DeletedSince = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeletedSince = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Snapshot", wireType)

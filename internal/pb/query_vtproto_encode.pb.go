@@ -1240,6 +1240,12 @@ func (m *ListStreamsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if m.DeletedSince != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeletedSince))
+		i--
+		dAtA[i] = 0x41
+	}
 	if len(m.Search) > 0 {
 		i -= len(m.Search)
 		copy(dAtA[i:], m.Search)
@@ -1892,6 +1898,9 @@ func (m *ListStreamsRequest) SizeVT() (n int) {
 	l = len(m.Search)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeletedSince != 0 {
+		n += 9
 	}
 	if m.Snapshot != 0 {
 		n += 9

@@ -61,7 +61,7 @@ func (r *Request) warnOfChangedTags(ctx context.Context, streams []series.Stream
 	return err
 }
 
-// selectStreamsSince is selectStreams, but includes the streams of a snapshot that were deleted later.
+// selectStreamsSince is selectStreams, but includes the streams that were deleted after a snapshot.
 func (r *Request) selectStreamsSince(ctx context.Context, since string) ([]series.Stream, error) {
 	query := *r
 	query.IsCommand = false // A stream that does not exist may have been deleted.
@@ -69,10 +69,26 @@ func (r *Request) selectStreamsSince(ctx context.Context, since string) ([]serie
 	if err != nil || !r.hasFilter() {
 		return streams, err
 	}
+	deleted, err := r.findDeletedStreams(ctx, since)
+	if err != nil {
+		return nil, err
+	}
 	if query.Client, err = r.Client.OpenSnapshot(ctx, since); err != nil {
 		return nil, err
 	}
 	earlier, err := query.selectStreams(ctx, false)
-	streams = series.SortStreams(append(streams, earlier...), 0)
+	streams = series.SortStreams(slices.Concat(streams, earlier, deleted), 0)
 	return slices.CompactFunc(streams, func(a, b series.Stream) bool { return series.CompareStreams(a, b) == 0 }), err
+}
+
+func (r *Request) findDeletedStreams(ctx context.Context, since string) ([]series.Stream, error) {
+	filter, err := r.parseFilter()
+	if err != nil {
+		return nil, err
+	}
+	streams, matchCount, err := r.Client.SearchDeletedStreams(ctx, since, r.Parameters.Get("search"), filter, maxSelectedStreams)
+	if matchCount > maxSelectedStreams {
+		return nil, series.Errorf(series.CodeTooLarge, "%d deleted streams match, limit is %d", matchCount, maxSelectedStreams)
+	}
+	return streams, err
 }

@@ -34,6 +34,15 @@ func TestChangesCoverWritesAndDeletionsBeforeAndAfterAFlush(t *testing.T) {
 	s.expectReply(t, "GET /v1/changes?stream=c/deleted&since=whole&start=1&end=3", "",
 		`{"changes":[{"name":"c/deleted","start":1,"end":3}]}`)
 
+	s.requireStatus(t, "POST /v1/write", `{"streams":[{"name":"d/temporary","times":[5],"values":[1]}]}`, http.StatusOK)
+	s.requireStatus(t, "DELETE /v1/streams?stream=d/temporary", "", http.StatusOK)
+	const temporary = `{"changes":[{"name":"d/temporary","start":-9223372036854775808,"end":9223372036854775807}]}`
+	s.expectReply(t, "GET /v1/changes?prefix=d/&since=later", "", temporary)
+	s.requireStatus(t, "POST /v1/snapshots", `{"name":"last"}`, http.StatusOK)
+	s.expectReply(t, "GET /v1/changes?prefix=d/&since=later&snapshot=last", "", temporary)
+	s.expectReply(t, "GET /v1/changes?prefix=d/&since=whole&snapshot=later", "", `{"changes":[]}`)
+	s.expectReply(t, "GET /v1/changes?prefix=d/&since=last", "", `{"changes":[]}`)
+
 	s.requireStatus(t, "GET /v1/changes?stream=c/idle&since=unknown", "", http.StatusNotFound)
 	s.requireStatus(t, "GET /v1/changes?stream=c/corrected&since=later&snapshot=whole", "", http.StatusBadRequest)
 	s.requireStatus(t, "GET /v1/changes?stream=c/idle", "", http.StatusBadRequest)

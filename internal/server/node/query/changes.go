@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -47,4 +48,26 @@ func (s *service) addChanges(
 		return nil
 	}
 	return err
+}
+
+// listDeletedStreams returns the streams of a range that were deleted after request.DeletedSince, and that may have matched.
+func (s *service) listDeletedStreams(
+	ctx context.Context, request *pb.ListStreamsRequest, rangeIndex uint32, state tree.RangeState, isMatch func(series.Stream) bool,
+) ([]series.Stream, error) {
+	roots, err := s.snapshots.LoadRoots(ctx, series.SnapshotID(request.DeletedSince))
+	if err != nil {
+		return nil, err
+	}
+	version, err := tree.GetVersion(roots[rangeIndex])
+	if err != nil {
+		return nil, err
+	}
+	if state, err = state.LoadIdentities(ctx); err != nil {
+		return nil, err
+	}
+	deleted, err := s.store.ListDeletedStreams(ctx, state, version)
+	return slices.DeleteFunc(deleted, func(stream series.Stream) bool {
+		stream.Tags = request.Tags
+		return stream.Name == "" || !isMatch(stream)
+	}), err
 }

@@ -196,6 +196,10 @@ func (s *service) buildStreamList(ctx context.Context, source Source, request *p
 	isMatch := func(stream series.Stream) bool { return filter.Matches(stream) && words.Matches(stream) }
 	byRange := make([][]series.Stream, len(states))
 	err = admission.Run(ctx, len(states), func(ctx context.Context, index int) (err error) {
+		if request.DeletedSince != 0 {
+			byRange[index], err = s.listDeletedStreams(ctx, request, request.Ranges[index], states[index], isMatch)
+			return err
+		}
 		byRange[index], err = s.store.ListStreams(ctx, states[index], isMatch)
 		return err
 	})
