@@ -19,6 +19,9 @@ import (
 // Unflushed points that are at most maxChangeGap apart are reported as one interval.
 const maxChangeGap = uint64(time.Second)
 
+// maxSparseChunks limits the unflushed chunks with larger gaps that start within one Changes. Each of their points can be an interval.
+const maxSparseChunks = 4
+
 // Changes describes the mutations of a stream after a version. It may also cover earlier ones.
 type Changes struct {
 	// Interval is the part of the stream that is described.
@@ -119,7 +122,7 @@ func findDescribedName(deltas []memtable.Delta) string {
 }
 
 // OpenChanges returns the changes of a stream, which need not exist, in interval.
-// If state has many pending mutations, the result describes only a prefix of interval.
+// If state has many pending mutations or sparse unflushed points, the result describes only a prefix of interval.
 func (s *Store) OpenChanges(
 	ctx context.Context, state treeread.RangeState, id series.StreamID, since treeformat.Version, interval series.Interval,
 ) (*Changes, error) {
@@ -151,7 +154,27 @@ func (s *Store) OpenChanges(
 		changes.DeletedIntervals = append(changes.DeletedIntervals, deleted.Interval)
 	}
 	changes.DeletedIntervals = intervalset.Merge(changes.DeletedIntervals)
+	if !changes.DeletesStream {
+		changes.Interval.End = findSparseChunkLimit(unflushed.Runs, interval)
+	}
 	return changes, nil
+}
+
+// findSparseChunkLimit returns the end of the prefix of interval that maxSparseChunks permits.
+func findSparseChunkLimit(runs []treeread.Run, interval series.Interval) int64 {
+	var starts []int64
+	for _, current := range runs {
+		for _, chunk := range current.Parts {
+			if chunk.MaxGap > maxChangeGap && chunk.First > interval.Start && chunk.First < interval.End {
+				starts = append(starts, chunk.First)
+			}
+		}
+	}
+	if len(starts) <= maxSparseChunks {
+		return interval.End
+	}
+	slices.Sort(starts)
+	return starts[maxSparseChunks]
 }
 
 // CoverDeletionsAfter makes VisitIntervals also cover what was deleted after an older version.
@@ -189,7 +212,7 @@ func (c *Changes) VisitIntervals(ctx context.Context, emit func(series.Interval)
 		union.queued = []series.Interval{series.AllTime}
 		return union.finish()
 	}
-	written, err := listWrittenIntervals(c.runs)
+	written, err := listWrittenIntervals(c.runs, c.Interval)
 	if err != nil {
 		return err
 	}
@@ -201,11 +224,15 @@ func (c *Changes) VisitIntervals(ctx context.Context, emit func(series.Interval)
 	return union.finish()
 }
 
-func listWrittenIntervals(runs []treeread.Run) (intervals []series.Interval, err error) {
+// listWrittenIntervals covers the points of runs in bounds.
+func listWrittenIntervals(runs []treeread.Run, bounds series.Interval) (intervals []series.Interval, err error) {
 	var decoded series.Points
 	for _, current := range runs {
-		intervals = appendPointIntervals(intervals, current.Points.Times)
+		intervals = appendPointIntervals(intervals, current.Points.Times, bounds)
 		for _, chunk := range current.Parts {
+			if chunk.Last < bounds.Start || chunk.First >= bounds.End {
+				continue
+			}
 			if chunk.MaxGap <= maxChangeGap {
 				intervals = append(intervals, series.Interval{Start: chunk.First, End: chunk.Last + 1})
 				continue
@@ -213,13 +240,16 @@ func listWrittenIntervals(runs []treeread.Run) (intervals []series.Interval, err
 			if decoded, err = chunk.Decode(decoded); err != nil {
 				return nil, err
 			}
-			intervals = appendPointIntervals(intervals, decoded.Times)
+			intervals = appendPointIntervals(intervals, decoded.Times, bounds)
 		}
 	}
 	return intervalset.MergeNearby(intervals, maxChangeGap-1), nil
 }
 
-func appendPointIntervals(intervals []series.Interval, times []int64) []series.Interval {
+func appendPointIntervals(intervals []series.Interval, times []int64, bounds series.Interval) []series.Interval {
+	first, _ := slices.BinarySearch(times, bounds.Start)
+	end, _ := slices.BinarySearch(times, bounds.End)
+	times = times[first:end]
 	for index, time := range times {
 		if index == 0 || uint64(time-times[index-1]) > maxChangeGap {
 			intervals = append(intervals, series.Interval{Start: time})

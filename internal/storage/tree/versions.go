@@ -29,7 +29,7 @@ func (u *treeUpdate) mayHaveWrittenPoint(leaf *summary.Summary) bool {
 	if u.lastLeaf == nil || u.lastLeaf.First != leaf.First || u.lastLeaf.Last != leaf.Last || u.keepsLeaf(u.lastLeaf) {
 		return len(changes.Runs) > 0
 	}
-	written, err := listWrittenIntervals(changes.SelectRuns(series.Interval{Start: leaf.First, End: leaf.Last + 1}))
+	written, err := listWrittenIntervals(changes.SelectRuns(series.Interval{Start: leaf.First, End: leaf.Last + 1}), series.AllTime)
 	overlapsLeaf := func(interval series.Interval) bool { return interval.Start <= leaf.Last && interval.End > leaf.First }
 	return err != nil || slices.ContainsFunc(written, overlapsLeaf)
 }
