@@ -142,15 +142,15 @@ func (s *subscriberClient) checkKey(mirrorIndex, time int, reached stamp.Stamp) 
 	}
 	isStale := mirror.content[time] != write.mutation.Value && mirror.contentPositions[time].Before(write.position)
 	isMissing := mirror.positions[time].Before(write.position) || (isStale && mirror.deletionBounds[time].Before(reached))
-	if isMissing && !mirror.isDeletedAfter(write.position) {
+	if isMissing && !s.isDeletedAfter(mirror, write.position) {
 		s.cluster.Fail(checkDelivery, "at the stamp %+v, %s", reached, mirror.describeMissingWrite(time, write))
 	}
 }
 
 // isDeletedAfter reports that a node may skip the writes up to position, and only deliver the deletion of the stream.
-func (m *streamMirror) isDeletedAfter(position cluster.Position) bool {
+func (s *subscriberClient) isDeletedAfter(m *streamMirror, position cluster.Position) bool {
 	return slices.ContainsFunc(m.writes[m.countWritesUpTo(position):], func(write *journaledWrite) bool {
-		return write.mutation == model.Mutation{Times: model.AllTimes}
+		return write.mutation == model.Mutation{Times: model.AllTimes} && s.cluster.checker.isReplayed(m.stream, write)
 	})
 }
 
