@@ -1,14 +1,21 @@
 package subscription
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/clientcore/subscriber"
+	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -188,5 +195,102 @@ func TestCursorKeepsItsReleasedFormUntilFormatVersion3(t *testing.T) {
 		r.takeOver()
 		require.True(t, m.receiveUntil(acceptChangeNumber(4)))
 		require.Equal(t, expected, m.cursor)
+	})
+}
+
+func TestPointsFollowTheDeletionOfAStreamThatExistsAgainWithAnotherTag(t *testing.T) {
+	for name, interrupt := range map[string]func(*testRange){
+		"from the log":        func(*testRange) {},
+		"from pending slices": (*testRange).takeOver,
+		"from the tree": func(r *testRange) {
+			r.beginFlush()()
+			r.takeOver()
+		},
+	} {
+		runWithRange(t, func(t *testing.T, r *testRange) {
+			m := r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": "1"}})
+			r.write(makeTaggedStream("a", "1"), 0, 10, 1)
+			m.receiveAll()
+			recreated := makeTaggedStream("a", "2")
+			r.deleteStream(recreated)
+			r.write(recreated, 0, 5, 2)
+			interrupt(r)
+			time.AfterFunc(500*time.Millisecond, func() { r.write(recreated, 5, 6, 3) })
+			m.receiveAll()
+			require.Equal(t, content{"a": makeValues(0, 5, 2)}, m.content, name)
+		})
+	}
+}
+
+func TestCatchUpDeliversEveryUnflushedPointOfASlowStream(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		r.limits = DefaultLimits
+		m, expected := r.newMirror(series.StreamFilter{}), map[int64]float64{}
+		r.write(testStream, 0, 1, 1)
+		var points series.Points
+		for index := range int64(8000) {
+			points.Times, points.Values = append(points.Times, index*2e9), append(points.Values, 1)
+			expected[index*2e9] = 1
+		}
+		r.commit(testStream, newWrite(nil, points).mutation, func(buffer *memtable.Buffer) { buffer.Append(points.Times, points.Values) })
+		changes, err := r.trees.OpenChanges(t.Context(), tree.RangeState{Deltas: r.unflushed.groupByStream()}, testStream.ID, 0, series.AllTime)
+		require.NoError(t, err)
+		require.Less(t, changes.Interval.End, points.Times[len(points.Times)-1], "one page must not list every point")
+		r.forceCatchUps()
+		m.receiveAll()
+		require.Equal(t, content{"a": expected}, m.content)
+	})
+}
+
+func TestUnflushedDeletionReachesOnlyTheSubscribersThatSelectedTheStream(t *testing.T) {
+	for _, interrupt := range []func(*testRange){func(*testRange) {}, (*testRange).takeOver} {
+		runWithRange(t, func(t *testing.T, r *testRange) {
+			stream := makeTaggedStream("a", "2")
+			selecting, other := r.newMirror(series.StreamFilter{Tags: stream.Tags}), r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": "1"}})
+			r.write(stream, 0, 5, 1)
+			r.deleteStreamWithMark(stream)
+			r.write(makeTaggedStream("a", "3"), 0, 5, 2)
+			interrupt(r)
+			require.False(t, other.receiveUntil(acceptChangeNumber(1)))
+			require.True(t, selecting.receiveUntil(isDeletion))
+		})
+	}
+}
+
+func TestFlushedDeletionReachesOnlyTheSubscribersThatSelectedTheStream(t *testing.T) {
+	for bay, isSelected := range map[string]bool{"1": true, "2": true, "other": false} {
+		runWithRange(t, func(t *testing.T, r *testRange) {
+			for range 2 {
+				r.write(makeTaggedStream("a", "1"), int64(r.flushCount)*5000, int64(r.flushCount+1)*5000, 1)
+				r.beginFlush()()
+			}
+			m := r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": bay}})
+			for _, nextBay := range []string{"2", "3"} {
+				r.deleteStreamWithMark(testStream)
+				r.write(makeTaggedStream("a", nextBay), 0, 5000, 2)
+				r.beginFlush()()
+			}
+			r.takeOver()
+			require.Equal(t, isSelected, m.receiveUntil(isDeletion), "bay=%s", bay)
+		})
+	}
+}
+
+func TestSubscriptionThatExceedsTheRequestLimitFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		s, err := subscriber.Start(ctx, subscriber.Config{
+			Scheduler: task.System, IDs: make([]series.StreamID, 60_000), OnFailure: func(string, *series.Error) {},
+			Subscribe: func(context.Context, string, *pb.SubscribeRequest, func(*pb.SubscribeResponse) error) error {
+				return series.Errorf(series.CodeUnavailable, "the connection was reset")
+			},
+			WatchRoutes: func() (*writequeue.RouteTable, <-chan struct{}) {
+				return writequeue.NewRouteTable([]writequeue.Route{{Owner: &writequeue.Owner{Address: "node"}}}), nil
+			},
+		})
+		require.NoError(t, err)
+		_, err = s.WaitUntilStarted(ctx)
+		require.True(t, series.HasCode(err, series.CodeTooLarge), "err=%v", err)
 	})
 }

@@ -133,6 +133,12 @@ func (r *testRange) deleteStream(stream series.Stream) {
 	r.commit(stream, newStreamDeletion(nil).mutation, (*memtable.Buffer).DeleteStream)
 }
 
+func (r *testRange) deleteStreamWithMark(stream series.Stream) {
+	r.commit(stream, newStreamDeletion(nil).mutation, func(buffer *memtable.Buffer) {
+		buffer.Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.AllTime, DeletesStream: true})
+	})
+}
+
 func (r *testRange) updateTags(update series.Stream) {
 	mutation := &pb.Mutation{Kind: pb.Mutation_KIND_UPDATE_TAGS, Streams: []*pb.Stream{pb.NewStream(update)}}
 	r.commit(update, mutation, func(buffer *memtable.Buffer) { buffer.UpdateTags(update) })

@@ -19,13 +19,33 @@ type rangeGroup struct {
 	checkedVersion uint64
 	// selected holds the streams whose mutations are forwarded. Of those in deleted, only that deletion is.
 	selected, deleted map[series.StreamID]*pb.Stream
+	// recreated holds those of selected that do not match. They remain in it up to
+	// a stamp after their listing, so that the writes that the listing has seen follow their deletion.
+	recreated map[series.StreamID]stamp.Stamp
 }
 
 func (s *session) newRangeGroup(position stamp.Stamp, listing *rangeListing) *rangeGroup {
-	return &rangeGroup{
+	group := &rangeGroup{
 		position: position, ranges: []cluster.RangeEpoch{listing.RangeEpoch}, hasRange: map[uint32]bool{listing.Range: true},
 		selected: indexStreams(s.omitDeselectedStreams(listing.selected, position)), deleted: indexStreams(listing.deleted),
+		recreated: map[series.StreamID]stamp.Stamp{},
 	}
+	for _, stream := range listing.recreated {
+		group.selected[stream.ID], group.recreated[stream.ID] = newStreamMessage(stream), s.Log.takeStamp()
+	}
+	return group
+}
+
+// deselectRecreatedStreams removes those whose stamp is before position.
+func (g *rangeGroup) deselectRecreatedStreams(position stamp.Stamp) (isChanged bool) {
+	for id, end := range g.recreated {
+		if end.Before(position) {
+			delete(g.recreated, id)
+			delete(g.selected, id)
+			isChanged = true
+		}
+	}
+	return isChanged
 }
 
 func indexStreams(streams []series.Stream) map[series.StreamID]*pb.Stream {
@@ -57,6 +77,7 @@ func mergeGroups(groups []*rangeGroup) (merged []*rangeGroup) {
 		maps.Copy(larger.hasRange, smaller.hasRange)
 		maps.Copy(larger.selected, smaller.selected)
 		maps.Copy(larger.deleted, smaller.deleted)
+		maps.Copy(larger.recreated, smaller.recreated)
 		merged[len(merged)-1] = larger
 	}
 	return merged

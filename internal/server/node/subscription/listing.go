@@ -17,6 +17,8 @@ type rangeListing struct {
 	selected []series.Stream
 	// deleted holds the other streams that the subscriber may have, and that were deleted after versions.Since.
 	deleted []series.Stream
+	// recreated holds such streams if they exist again. They are not in deleted, because their points must follow the deletion.
+	recreated []series.Stream
 }
 
 func (s *session) listRanges(ctx context.Context, starts []rangeStart) ([]*rangeListing, error) {
@@ -43,27 +45,80 @@ func (s *session) listRange(ctx context.Context, start rangeStart, state tree.Ra
 	if listing.selected, err = s.listSelectedStreams(ctx, state, listing.versions.Since); err != nil {
 		return nil, err
 	}
-	deleted, err := s.Trees.ListDeletedStreams(ctx, state, listing.versions.Since)
-	if len(deleted) > 0 {
-		selected := indexStreams(listing.selected)
-		listing.deleted = slices.DeleteFunc(deleted, func(stream series.Stream) bool {
-			return selected[stream.ID] != nil || !s.selection.mayHaveMatched(stream)
-		})
+	// An earlier catch-up can have sent a deletion after versions.Committed, and have ended before the points that follow it.
+	candidates, err := s.listDeletedStreams(ctx, state, listing.versions.Committed, listing.selected)
+	if err != nil || len(candidates) == 0 {
+		return listing, err
 	}
+	byID := indexStreams(candidates)
+	listing.recreated, err = s.Trees.ListStreams(ctx, state, func(stream series.Stream) bool { return byID[stream.ID] != nil })
+	if err != nil {
+		return nil, err
+	}
+	listing.deleted, err = s.listDeletedStreams(ctx, state, listing.versions.Since, slices.Concat(listing.selected, listing.recreated))
 	return listing, err
+}
+
+// listDeletedStreams returns the streams, apart from omitted, that may have matched before a deletion after since.
+func (s *session) listDeletedStreams(
+	ctx context.Context, state tree.RangeState, since tree.Version, omitted []series.Stream,
+) ([]series.Stream, error) {
+	deleted, err := s.Trees.ListDeletedStreams(ctx, state, since)
+	if err != nil || len(deleted) == 0 {
+		return nil, err
+	}
+	byID := indexStreams(omitted)
+	deleted = slices.DeleteFunc(deleted, func(stream series.Stream) bool {
+		return byID[stream.ID] != nil || !s.selection.mayHaveMatched(stream)
+	})
+	if len(deleted) == 0 || len(s.selection.ids) > 0 || !s.PermitsVersion3() { // An earlier version records no former tags.
+		return deleted, nil
+	}
+	return s.omitUnmatchedDeletions(ctx, state, since, deleted)
+}
+
+// omitUnmatchedDeletions omits those of deleted that are known not to have matched after since.
+func (s *session) omitUnmatchedDeletions(
+	ctx context.Context, state tree.RangeState, since tree.Version, deleted []series.Stream,
+) ([]series.Stream, error) {
+	pastByID, err := s.Trees.FindPastMetadata(ctx, state, series.ListIDs(deleted), since)
+	if err != nil {
+		return nil, err
+	}
+	isFormer, err := s.findFormerTags(ctx, state, since)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(deleted, func(stream series.Stream) bool {
+		past := pastByID[stream.ID]
+		if past == nil {
+			return false
+		}
+		for _, tag := range past.Tags {
+			isFormer[tree.StreamTag{ID: stream.ID, Tag: tag}] = true
+		}
+		return !slices.ContainsFunc(past.Names, func(name string) bool {
+			return s.selection.matchesWithFormerTags(series.Stream{ID: stream.ID, Name: name}, isFormer)
+		})
+	}), nil
+}
+
+func (s *session) findFormerTags(ctx context.Context, state tree.RangeState, since tree.Version) (map[tree.StreamTag]bool, error) {
+	formerTags, err := s.Trees.ListFormerTags(ctx, state, since)
+	isFormer := make(map[tree.StreamTag]bool, len(formerTags))
+	for _, tag := range formerTags {
+		isFormer[tag] = true
+	}
+	return isFormer, err
 }
 
 func (s *session) listSelectedStreams(ctx context.Context, state tree.RangeState, since tree.Version) ([]series.Stream, error) {
 	if !s.selection.dependsOnTags() {
 		return s.Trees.ListStreams(ctx, state, s.selection.matches)
 	}
-	formerTags, err := s.Trees.ListFormerTags(ctx, state, since)
+	isFormer, err := s.findFormerTags(ctx, state, since)
 	if err != nil {
 		return nil, err
-	}
-	isFormer := make(map[tree.StreamTag]bool, len(formerTags))
-	for _, tag := range formerTags {
-		isFormer[tag] = true
 	}
 	return s.Trees.ListStreams(ctx, state, func(stream series.Stream) bool {
 		return s.selection.matchesWithFormerTags(stream, isFormer)

@@ -23,7 +23,7 @@ func (s *sender) reselectStreams(ctx context.Context, group *rangeGroup, entry l
 	err := s.selectMatchingStreams(ctx, group, s.listUnselectedStreams(group, entry.Streams), entry.stamp)
 	// The stored tags can be newer than the update, so only the update itself removes a stream.
 	for _, message := range entry.Streams {
-		if stream := message.ToSeries(); s.selection.excludesTags(stream.Tags) {
+		if stream := message.ToSeries(); s.selection.excludesTags(stream.Tags) && group.recreated[stream.ID].IsZero() {
 			delete(group.selected, stream.ID)
 			s.builder.invalidateProjections()
 		}
@@ -34,7 +34,8 @@ func (s *sender) reselectStreams(ctx context.Context, group *rangeGroup, entry l
 func (s *sender) listUnselectedStreams(group *rangeGroup, messages []*pb.Stream) (streams []series.Stream) {
 	for _, message := range messages {
 		stream := message.ToSeries()
-		if group.hasRange[series.RangeOf(stream.ID, len(s.Log.ranges))] && group.selected[stream.ID] == nil {
+		isSelected := group.selected[stream.ID] != nil && group.recreated[stream.ID].IsZero()
+		if group.hasRange[series.RangeOf(stream.ID, len(s.Log.ranges))] && !isSelected {
 			streams = append(streams, stream)
 		}
 	}
@@ -57,6 +58,7 @@ func (s *sender) selectMatchingStreams(ctx context.Context, group *rangeGroup, c
 	for _, stream := range candidates {
 		if s.selection.matches(stream) || matched[stream.ID] != nil {
 			group.selected[stream.ID] = newStreamMessage(stream)
+			delete(group.recreated, stream.ID)
 			s.builder.invalidateProjections()
 		}
 	}

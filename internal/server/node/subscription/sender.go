@@ -170,6 +170,9 @@ func (s *sender) forwardPage(ctx context.Context) (changed <-chan struct{}, _ er
 }
 
 func (s *sender) forwardEntry(ctx context.Context, group *rangeGroup, entry logEntry) error {
+	if group.deselectRecreatedStreams(entry.stamp) {
+		s.builder.invalidateProjections()
+	}
 	switch entry.Kind {
 	case pb.Mutation_KIND_POINTS, pb.Mutation_KIND_DELETE_INTERVAL:
 		return s.builder.addProjection(entry.Mutation, group.selected)
@@ -193,7 +196,9 @@ func (s *sender) removeStreams(group *rangeGroup, ids []series.StreamID) {
 		if stream != nil {
 			s.builder.addChange(newStreamDeletion(stream))
 		}
-		delete(group.selected, id)
+		if group.recreated[id].IsZero() {
+			delete(group.selected, id)
+		}
 		delete(group.deleted, id)
 	}
 }
