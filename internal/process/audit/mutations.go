@@ -28,6 +28,9 @@ func (a *WriteAuthorizer) CheckPermission(kind pb.Mutation_Kind) error {
 		scope = security.ScopeWrite
 	}
 	err := a.Caller.RequireScope(scope)
+	if err == nil && kind == pb.Mutation_KIND_UPDATE_TAGS {
+		err = a.Caller.RequireScope(security.ScopeRead)
+	}
 	if err != nil {
 		a.Log.RecordRefusal(a.Caller, "mutation "+kind.String(), err)
 	}

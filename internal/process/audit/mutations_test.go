@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/test/expectedfailure"
@@ -26,9 +28,8 @@ func TestDeletionWithoutAStoredEntryIsRefused(t *testing.T) {
 func TestUpdateOfTagsNeedsTheScopesWriteAndRead(t *testing.T) {
 	token := &security.Token{Scopes: []security.Scope{security.ScopeWrite}}
 	authorizer := &WriteAuthorizer{Log: NewLog("db1:8420"), Caller: security.Caller{Token: token}}
-	var checkError error
-	if authorizer.CheckPermission(pb.Mutation_KIND_UPDATE_TAGS) == nil {
-		checkError = errors.New("the scope write alone permits the update")
-	}
-	expectedfailure.RequireFailure(t, checkError, "write alone")
+	require.NoError(t, authorizer.CheckPermission(pb.Mutation_KIND_POINTS))
+	require.ErrorContains(t, authorizer.CheckPermission(pb.Mutation_KIND_UPDATE_TAGS), "needs read")
+	token.Scopes = append(token.Scopes, security.ScopeRead)
+	require.NoError(t, authorizer.CheckPermission(pb.Mutation_KIND_UPDATE_TAGS))
 }
