@@ -134,8 +134,7 @@ func TestScenarioDisksFillAtRandomDuringCrashes(t *testing.T) {
 
 // runWithoutSpaceReserve returns the violation of script, on disks that have no free byte and no space reserve.
 func runWithoutSpaceReserve(script func(*Cluster)) error {
-	scenario := Scenario{Settings: MakeDefaultSettings(), Script: func(c *Cluster) {
-		c.WaitUntilServing()
+	return findViolation(func(c *Cluster) {
 		failObjectStore(c, 6*time.Second)
 		c.Sleep(3 * time.Second)
 		for _, r := range c.Replicas {
@@ -143,11 +142,7 @@ func runWithoutSpaceReserve(script func(*Cluster)) error {
 		}
 		script(c)
 		restoreDiskSpace(c)
-	}}
-	if violation := scenario.Run(*firstSeed, nil).Violation; violation != nil {
-		return violation
-	}
-	return nil
+	})
 }
 
 func TestScenarioReplicaStartsOnAFullDiskWithoutASpaceReserve(t *testing.T) {
