@@ -150,11 +150,11 @@ func (b *tab) waitForLine(fraction float64, expected bool) {
 			.some((red, index, data) => index %% 4 === 0 && data[index + 2] - red > 120)`, x), fmt.Sprint(expected))
 }
 
-func (b *tab) waitForCSVExport(expected string) {
+func (b *tab) waitForCSVExport(expected string) string {
 	b.Helper()
 	b.click("#export-button")
 	b.click("#export-csv")
-	b.waitUntil("the download", expected, func() (string, error) {
+	return b.waitUntil("the download", expected, func() (string, error) {
 		content, err := os.ReadFile(filepath.Join(b.downloadDirectory, "phasordb.csv"))
 		return string(content), err
 	})
