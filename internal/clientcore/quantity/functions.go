@@ -217,14 +217,15 @@ func newPower(unit string, selectPart func(complex128) float64) func([]term) (te
 		}
 		voltage, current := arguments[0], arguments[1]
 		voltageUnit, currentUnit := voltage.getUnit(), current.getUnit()
-		factor := 1.0
+		factor, isAmbiguous := 1.0, voltageUnit.isAmbiguous() || currentUnit.isAmbiguous()
 		switch {
 		case maps.Equal(voltageUnit.dimension, currentDimension) || maps.Equal(currentUnit.dimension, voltageDimension):
 			return term{}, invalidf("the arguments have the units %q and %q, expected a voltage and then a current", voltageUnit.name, currentUnit.name)
-		case !maps.Equal(voltageUnit.dimension, voltageDimension) || !maps.Equal(currentUnit.dimension, currentDimension):
+		case !maps.Equal(voltageUnit.dimension, voltageDimension) || !maps.Equal(currentUnit.dimension, currentDimension),
+			isAmbiguous && voltageUnit.scale == 1 && currentUnit.scale == 1: // No prefix can be converted twice.
 			result.setUnit(multiplyUnits(token.MUL, voltage, current))
-		case voltageUnit.isAmbiguous() || currentUnit.isAmbiguous():
-			return term{}, invalidf("an argument is multiplied by a power of 1000, which can convert its unit or scale its value; "+
+		case isAmbiguous:
+			return term{}, invalidf("an argument has a factor that can convert its unit or scale its value; "+
 				"%q and %q are converted to %s without it, so omit the factor, or apply it to the result", voltageUnit.name, currentUnit.name, unit)
 		default:
 			result.unit = unit

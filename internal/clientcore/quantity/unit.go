@@ -15,6 +15,9 @@ import (
 // scaleTolerance accepts a rounded conversion factor, such as 57.3 for 180/π.
 const scaleTolerance = 0.01
 
+// maxPlainFactor is the largest factor or divisor that is assumed to include no conversion of a prefix.
+const maxPlainFactor = 100
+
 var (
 	prefixedUnitPattern = regexp.MustCompile(`^([uµmkKMG]?)(?i:(w|var|va)|(wh|varh|hz|hz/s|s|ohms?))$`)
 
@@ -35,6 +38,8 @@ type derivedUnit struct {
 	scale float64
 	// factor is the absolute value of the product of the numbers by which the expression has multiplied the value.
 	factor float64
+	// prefixFactor is the product of those numbers that are powers of 1000.
+	prefixFactor float64
 	// isComposite says that name is only for messages.
 	isComposite bool
 }
@@ -42,7 +47,7 @@ type derivedUnit struct {
 // parseUnit returns a dimensionless unit for "".
 func parseUnit(name string) derivedUnit {
 	base, scale := splitUnit(name)
-	unit := derivedUnit{name: cmp.Or(name, "1"), dimension: dimension{base: 1}, scale: scale, factor: 1}
+	unit := derivedUnit{name: cmp.Or(name, "1"), dimension: dimension{base: 1}, scale: scale, factor: 1, prefixFactor: 1}
 	if fullTurn := angle.FindFullTurn(name); fullTurn != 0 {
 		unit.dimension, unit.scale = angleDimension, 1/fullTurn
 	} else if name == "" || name == "pu" {
@@ -58,21 +63,34 @@ func parseUnit(name string) derivedUnit {
 
 func isSameScale(left, right float64) bool { return math.Abs(left/right-1) <= scaleTolerance }
 
-// isAmbiguous reports whether factor could convert the value to another unit, as in "kV" * 1000, as well as scale it.
-func (u derivedUnit) isAmbiguous() bool {
-	if maps.Equal(u.dimension, angleDimension) {
-		return isSameScale(u.scale*u.scale/u.factor, 1/(angle.DegreesPerTurn*angle.RadiansPerTurn))
-	}
-	exponent := math.Log10(u.factor) / 3
+func isPowerOf1000(number float64) bool {
+	exponent := math.Log10(number) / 3
 	return math.Round(exponent) != 0 && math.Abs(exponent-math.Round(exponent)) < 1e-9
+}
+
+// isAmbiguous reports whether factor could include a conversion to another unit, as in "kV" * 1000 or "kV" * 577.35.
+func (u derivedUnit) isAmbiguous() bool {
+	if maps.Equal(u.dimension, angleDimension) { // The factor is nearer to the conversion than to 1.
+		return math.Abs(math.Log(u.factor/u.getAngleConversion())) < math.Abs(math.Log(u.factor))
+	}
+	return len(u.listScales()) > 1 || u.factor > maxPlainFactor || u.factor < 1.0/maxPlainFactor
+}
+
+// getAngleConversion returns the factor from radians to degrees, or the reverse if u is degrees.
+func (u derivedUnit) getAngleConversion() float64 {
+	return u.scale * u.scale * angle.DegreesPerTurn * angle.RadiansPerTurn
 }
 
 // listScales returns the scales that the value can have.
 func (u derivedUnit) listScales() []float64 {
-	if u.isAmbiguous() {
+	switch isAngle := maps.Equal(u.dimension, angleDimension); {
+	case isAngle && isSameScale(u.getAngleConversion(), u.factor), !isAngle && isPowerOf1000(u.factor):
 		return []float64{u.scale, u.scale / u.factor}
+	case !isAngle && isPowerOf1000(u.prefixFactor):
+		return []float64{u.scale, u.scale / u.prefixFactor}
+	default:
+		return []float64{u.scale}
 	}
-	return []float64{u.scale}
 }
 
 // listCommonScales returns the scales at which u and other are the same unit.
@@ -117,10 +135,11 @@ func (t *term) mergeUnit(operand term) error {
 		return invalidf("the operands have the units %q and %q, expected equal units; correct the tag unit, or convert both with per_unit(VALUE, BASE)",
 			own.name, other.name)
 	case t.unit == operand.unit && own.factor == other.factor && len(scales) == len(own.listScales()):
+	case own.isAmbiguous() && other.isAmbiguous() && isSameScale(own.scale, other.scale):
 	case t.unit != "" || operand.unit != "":
 		t.unit, t.derived = cmp.Or(t.unit, operand.unit), nil
 	default:
-		t.setUnit(derivedUnit{name: own.name, dimension: own.dimension, scale: scales[0], factor: 1, isComposite: true})
+		t.setUnit(derivedUnit{name: own.name, dimension: own.dimension, scale: scales[0], factor: 1, prefixFactor: 1, isComposite: true})
 	}
 	return nil
 }
@@ -133,7 +152,10 @@ func multiplyUnits(operator token.Token, left, right term) derivedUnit {
 	}
 	result, other := left.getUnit(), right.getUnit()
 	if right.constant != nil {
-		result.factor *= math.Pow(math.Abs(*right.constant), float64(exponent))
+		number := math.Pow(math.Abs(*right.constant), float64(exponent))
+		if result.factor *= number; isPowerOf1000(number) {
+			result.prefixFactor *= number
+		}
 		return result
 	}
 	product := dimension{}
@@ -146,5 +168,6 @@ func multiplyUnits(operator token.Token, left, right term) derivedUnit {
 	return derivedUnit{
 		name: result.name + operator.String() + other.name, dimension: product, isComposite: true,
 		scale: result.scale * math.Pow(other.scale, float64(exponent)), factor: result.factor * math.Pow(other.factor, float64(exponent)),
+		prefixFactor: result.prefixFactor * math.Pow(other.prefixFactor, float64(exponent)),
 	}
 }

@@ -18,6 +18,7 @@ func TestQuantityRules(t *testing.T) {
 		"UnitsOfOperators": testUnitsOfOperators, "BothPhasorForms": testBothPhasorForms, "UnpairedPoints": testUnpairedPoints,
 		"MedianBase": testMedianBase, "OwnIDs": testOwnIDs, "SlashInName": testSlashInName,
 		"AngleWithoutUnit": testAngleWithoutUnit, "CompletenessAtUnalignedBounds": testCompletenessAtUnalignedBounds,
+		"CombinedFactors": testCombinedFactors,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}
@@ -46,6 +47,35 @@ func testUnitsOfOperators(t *testing.T, s *testServer) {
 	})
 	_, reply := s.send(t, escapeQuery("streams?quantity="+power+"/1e6"), "")
 	assert.NotContains(t, reply, `"unit"`)
+}
+
+func testCombinedFactors(t *testing.T, s *testServer) {
+	for _, unit := range []string{"kV", "V", "A", "MW", "rad"} {
+		s.writeStream(t, "f/"+unit, fmt.Sprintf(`"unit":%q`, unit), "1", "2")
+	}
+	formatPower := func(voltage string) string {
+		return `real_power(phasor(` + voltage + `, "f/rad"), phasor("f/A", "f/rad"))`
+	}
+	s.expectRows(t, map[string]string{
+		`raw?quantity="f/kV" * 1000 / 2 + "f/V"`:                        "1,1002",
+		`raw?quantity="f/MW" + 500 * ` + formatPower(`"f/kV"`) + "/1e6": "1,4",
+		"raw?quantity=" + formatPower(`"f/kV" / 2`):                     "1,2000",
+		"raw?quantity=" + formatPower(`"f/V" * 1000`):                   "1,4000",
+		"raw?quantity=" + formatPower(`"f/V" * 600`):                    "1,2400",
+		`raw?quantity=deg(("f/rad" + "f/rad") / 4)`:                     "1,57.296",
+	})
+	s.expectRefusals(t, map[string]string{
+		"raw?quantity=" + formatPower(`"f/kV" * 1000 / 1.732`):       "omit the factor",
+		"raw?quantity=" + formatPower(`"f/kV" * 577.35`):             "omit the factor",
+		"raw?quantity=" + formatPower(`"f/kV" * 400 + "f/kV" * 600`): "omit the factor",
+		`raw?quantity=deg(("f/rad" + "f/rad") / 2 * 180 / 3.14159)`:  "before it is multiplied",
+		`raw?quantity="f/kV" * 120 + "f/V"`:                          "expected equal units",
+	})
+	for _, expression := range []string{"3 * " + formatPower(`"f/V"`) + " / 1e6", `"f/V" * 1.732 / 1000`, `"f/kV" / 115`} {
+		status, reply := s.send(t, escapeQuery("streams?quantity="+expression), "")
+		require.Equal(t, http.StatusOK, status, reply)
+		assert.NotContains(t, reply, `"unit"`, expression)
+	}
 }
 
 func testBothPhasorForms(t *testing.T, s *testServer) {
