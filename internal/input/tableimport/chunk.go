@@ -147,7 +147,7 @@ func (c *chunk) handleInvalidRow(row row, cause error) error {
 	case sample.resemblesHeader(row): // Skipping it would store the next rows in the wrong streams.
 		return fmt.Errorf("line %d: this header differs from that on line %d; import each part as a separate file",
 			row.line, sample.header.line)
-	case c.parsers[0].usesFileZone && !isTimeLike(row.cell(sample.timeIndex)) && mentionsZone(row.joinCells()):
+	case !isTimeLike(row.cell(sample.timeIndex)) && c.parsers[0].mayChangeZone(row.joinCells()):
 		return fmt.Errorf("line %d: %.64q may change the time zone; import each part as a separate file, or pass --time-zone",
 			row.line, row.joinCells())
 	case sample.isComment(row):

@@ -140,7 +140,7 @@ func (l *layout) classifyColumns(options Options) error {
 		if err := importer.CheckEncoding([]byte(column.Name)); err != nil && !l.isExport {
 			return fmt.Errorf("line %d: %w", header.line, err)
 		}
-		column.Unit = cmp.Or(l.metadata[index].Unit, findUnit(column.Name), l.sample.findUnitBelowHeader(index))
+		column.Unit = cmp.Or(l.metadata[index].Unit, findUnit(column.Name), l.sample.findUnitBelowHeader(column))
 		column.kind = cmp.Or(l.metadata[index].Tags["kind"], detectKind(column, data...))
 		if l.isExport {
 			column.Unit, column.kind = l.metadata[index].Unit, l.metadata[index].Tags["kind"]

@@ -61,6 +61,9 @@ func (l *layout) mayBeTruncated(row row) bool {
 // interrupted copy leaves, so the row is compared with those of the sample.
 func (c *chunk) appendUnterminatedRow(last row) error {
 	sample := c.layout.sample
+	if sample.isComment(last) {
+		return c.appendRow(last)
+	}
 	others := slices.DeleteFunc(slices.Clone(sample.data), func(other row) bool { return other.line == last.line })
 	hasAsFewCells := func(other row) bool { return len(other.cells) <= len(last.cells) }
 	if !hasAsFewCells(sample.header) && !slices.ContainsFunc(others, hasAsFewCells) {

@@ -35,7 +35,8 @@ var (
 	// Words in brackets above the times name a zone, unless they are a unit, a format, or the source or role of the times.
 	bracketedWordsPattern = regexp.MustCompile(`[(\[](\pL[\pL ]*)[)\]]`)
 	timeQualifierPattern  = regexp.MustCompile(`(?i)^(?:(?:[ymdhsf]+|[uµμn]s|\pL*sec(?:ond)?s?|min(?:ute)?s?|hours?|days?|ticks|` +
-		`iso|text|string|serial|excel|unix|epoch|date|time|stamp|gps|[np]tp|soc|pmu|pdc|device|server|source|start|end|elapsed|rel(?:ative)?|z(?:ulu)?) ?)+$`)
+		`iso|text|string|serial|excel|unix|epoch|date|time|stamp|gps|[np]tp|soc|pmu|pdc|device|server|source|start|end|elapsed|rel(?:ative)?|z(?:ulu)?|` +
+		`since|from|of|trigger|offset|abs(?:olute)?|recorded|irig|interval|beginning|ending) ?)+$`)
 )
 
 // parseZone returns the time zone that text mentions, or nil if it mentions none.
@@ -91,6 +92,26 @@ func mentionsZone(text string) bool {
 	}
 	location, err := parseZone(text)
 	return location != nil || err != nil || zoneLabelPattern.MatchString(text)
+}
+
+// isUTC reports whether location is nil, or has the offset 0 at all times.
+func isUTC(location *time.Location) bool {
+	if location == nil {
+		return true
+	}
+	epoch := time.Unix(0, 0).In(location)
+	_, offset := epoch.Zone()
+	start, end := epoch.ZoneBounds()
+	return offset == 0 && start.IsZero() && end.IsZero()
+}
+
+// mayChangeZone reports whether text, which is between the data rows, can state another zone than the one in use.
+func (p *timeParser) mayChangeZone(text string) bool {
+	if !p.usesFileZone || !mentionsZone(text) {
+		return false
+	}
+	location, err := parseRequiredZone(text)
+	return err != nil || !isUTC(location) || !isUTC(p.dates.Location)
 }
 
 func describeUnknownZone(text string) error {
@@ -157,7 +178,7 @@ func (p *timeParser) selectRowZone(row row) error {
 // a local clock. Other numbers are the time elapsed since a local origin.
 func (p *timeParser) detectNumericZone(sample sample, options Options) (err error) {
 	if isAbsolute := options.TimeOrigin == nil && !p.isTicks || options.OriginHasZone; isAbsolute {
-		if options.Location != nil && options.Location != time.UTC {
+		if !isUTC(options.Location) {
 			return errors.New("--time-zone does not apply to Unix times, or to a --time-origin with an offset; " +
 				"if the numbers count local time, pass a --time-origin without one, such as 1970-01-01")
 		}
@@ -168,7 +189,7 @@ func (p *timeParser) detectNumericZone(sample sample, options Options) (err erro
 		if err := p.detectZone(sample); err != nil {
 			return err
 		}
-		isLocal := p.zoneIndex >= 0 || p.dates.Location != nil && p.dates.Location != time.UTC
+		isLocal := p.zoneIndex >= 0 || !isUTC(p.dates.Location)
 		if isLocal && !isSerialDate && (isSinceEpoch || p.zoneIndex >= 0) {
 			return errors.New("the file states a time zone, but its numeric times can also be in UTC; pass --time-zone with either")
 		}

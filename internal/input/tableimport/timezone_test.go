@@ -45,3 +45,22 @@ func TestStatedFormOfTimesIsAppliedOrRefused(t *testing.T) {
 	checkError(t, "t,a|1706702400,1", Options{DateOrder: textformat.DayFirst}, "does not apply")
 	checkPoints(t, "t,a|02.01.2024 12:00,1", Options{DateOrder: textformat.MonthFirst}, "a 8.64e+07:1")
 }
+
+func TestTextThatChangesNoZoneIsAccepted(t *testing.T) {
+	for _, comment := range []string{"# All times are in UTC|", "# Time zone: UTC"} {
+		checkPoints(t, "t,a|@0,1|"+comment, Options{}, "a 0:1")
+		checkError(t, "Time (UTC+8),a|2024-01-31 20:00,1|"+comment, Options{}, "may change the time zone")
+	}
+	for _, name := range []string{"Time (seconds since start)", "Time (s from trigger)", "Time (offset)"} {
+		checkPoints(t, name+",a|1,1", Options{TimeOrigin: new(noon), TimeUnit: time.Second}, "a 1000:1")
+	}
+	for name, isAccepted := range map[string]bool{"Etc/UTC": true, "GMT": true, "+00:00": true, "Europe/London": false} {
+		location, err := LoadZone(name)
+		require.NoError(t, err)
+		if isAccepted {
+			checkPoints(t, "t,a|1706702400,1", Options{Location: location}, "a 0:1")
+		} else {
+			checkError(t, "t,a|1706702400,1", Options{Location: location}, "--time-zone does not apply")
+		}
+	}
+}

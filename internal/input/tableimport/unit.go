@@ -17,6 +17,8 @@ var (
 	knownUnitPattern = regexp.MustCompile(`(?i)^(?:[gmkµμu]?(?:v|a|w|va|var|hz|ohm|Ω|s|volt|amp|watt|deg|degree|rad|radian)` +
 		`(?:s|h|rms|/s|/sec)?|p\.?u\.?|%|°[cf]?)$`)
 	angularUnitPattern = regexp.MustCompile(`(?i)deg|rad|°|gon|turn|cycle|^p\.?u\.?$`)
+	// unitOrLabelPattern matches the units that also name a phase or a signal type, as VA does a voltage angle.
+	unitOrLabelPattern = regexp.MustCompile(`(?i)^(?:[asvw]|va)$`)
 	// labelPattern matches text such as "Bus 1", "Phase A" or "2".
 	labelPattern = regexp.MustCompile(`^(?:(\pL{3,}) .*|\d+|-)$`)
 )
@@ -31,7 +33,8 @@ func findUnit(name string) string {
 	for _, brackets := range slices.Backward(bracketsPattern.FindAllString(name, -1)) {
 		text := brackets[1 : len(brackets)-1]
 		label := labelPattern.FindStringSubmatch(text)
-		isLabel := label != nil && !knownUnitPattern.MatchString(label[1]) || angle.InferFullTurn(series.Stream{Name: text}) != 0
+		isLabel := label != nil && !strings.EqualFold(label[1], "per") && !knownUnitPattern.MatchString(label[1]) ||
+			angle.InferFullTurn(series.Stream{Name: text}) != 0
 		// A magnitude can have the word "Ang" in the name of its station. The letter A can be a phase.
 		fitsName := !isAngle || len(text) > 1 && knownUnitPattern.MatchString(text) || text == "V"
 		if !isLabel && (isAngle && angularUnitPattern.MatchString(text) || fitsName && strings.HasSuffix(name, brackets)) {
@@ -41,16 +44,30 @@ func findUnit(name string) string {
 	return ""
 }
 
-// findUnitBelowHeader returns the unit that a row between the header and the data has in the column at index, or "".
-func (s sample) findUnitBelowHeader(index int) string {
+// findUnitBelowHeader returns the unit that a row between the header and the data has in column, or "".
+func (s sample) findUnitBelowHeader(column Column) string {
 	for _, row := range s.preamble {
-		text := strings.Trim(row.cell(index), "[]()")
-		isPhase := text == "A" && slices.ContainsFunc(row.cells, func(cell string) bool { return strings.TrimSpace(cell) == "B" })
-		if row.line > s.header.line && knownUnitPattern.MatchString(text) && !isPhase {
+		text := strings.Trim(row.cell(column.index), "[]()")
+		if row.line <= s.header.line || !knownUnitPattern.MatchString(text) {
+			continue
+		}
+		isLabel := unitOrLabelPattern.MatchString(text) &&
+			(angle.InferFullTurn(series.Stream{Name: column.Name}) != 0 || slices.ContainsFunc(row.cells, isSignalLabel))
+		if !isLabel {
 			return text
 		}
 	}
 	return ""
+}
+
+// isSignalLabel reports whether cell shows that its row has phases or signal types.
+func isSignalLabel(cell string) bool {
+	switch strings.ToUpper(strings.Trim(cell, "[]() ")) {
+	case "PHASE", "TYPE", "B", "R", "U", "VB", "VM", "IA", "IM":
+		return true
+	default:
+		return false
+	}
 }
 
 // selectUnitColumn removes the column with the unit of each value from the texts. Unless the file has keys and

@@ -28,6 +28,19 @@ func TestStatedUnitIsApplied(t *testing.T) {
 	}
 }
 
+func TestLabelBelowTheHeaderIsNoUnit(t *testing.T) {
+	for header, expected := range map[string][]string{
+		"t,Mag,Angle|Type,VM,VA|s,kV,deg": {"kV", "deg"}, "t,a,b|,VA,VB|,kV,kV": {"kV", "kV"}, "t,a,b|,R,S": {"", ""}, "t,a,b|,U,V": {"", ""},
+		"t,a,b|Phase,A,A": {"", ""}, "t,Angle 1,Angle 2|,Va,Va": {"", ""}, "t,a,b|,A,VA": {"A", "VA"}, "t,a (per unit),b|,,V": {"per unit", "V"},
+	} {
+		reader, err := NewCSVReader(strings.NewReader(expandFile(header+"|@0,1,2")), Options{})
+		require.NoError(t, err, header)
+		batch, err := reader.Read()
+		require.NoError(t, err, header)
+		require.Equal(t, expected, []string{batch.Runs[0].Unit, batch.Runs[1].Unit}, header)
+	}
+}
+
 func TestChangeOfAUnitIsRefused(t *testing.T) {
 	const start = "t,Signal,Value,Unit|@0,VA,76.2,kV|@0,IA,400,A|"
 	for _, padding := range []string{"", strings.Repeat("#"+strings.Repeat("x", chunkBytes/10)+"|", 11)} {
