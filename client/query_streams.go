@@ -35,7 +35,14 @@ func (c *Client) FindStreams(ctx context.Context, filter series.StreamFilter, li
 // in their name or in a tag value, in any letter case.
 func (c *Client) SearchStreams(ctx context.Context, search string, filter series.StreamFilter, limit int,
 ) (streams []series.Stream, matchCount int, err error) {
-	return c.listStreams(ctx, search, filter, limit, 0)
+	return c.listStreams(ctx, search, filter, limit, listOptions{})
+}
+
+// FindStreamsWithOwnIDs is FindStreams for the streams whose IDs are not derived from their names.
+// A node of a release up to 8e01133 also returns its other streams.
+func (c *Client) FindStreamsWithOwnIDs(ctx context.Context, filter series.StreamFilter, limit int) ([]series.Stream, error) {
+	streams, _, err := c.listStreams(ctx, "", filter, limit, listOptions{onlyOwnIDs: true})
+	return streams, err
 }
 
 // SearchDeletedStreams is SearchStreams for the streams that were deleted after the snapshot called since. Their tags
@@ -46,10 +53,15 @@ func (c *Client) SearchDeletedStreams(ctx context.Context, since, search string,
 	if err != nil {
 		return nil, 0, err
 	}
-	return c.listStreams(ctx, search, filter, limit, origin.ID)
+	return c.listStreams(ctx, search, filter, limit, listOptions{deletedSince: origin.ID})
 }
 
-func (c *Client) listStreams(ctx context.Context, search string, filter series.StreamFilter, limit int, deletedSince series.SnapshotID,
+type listOptions struct {
+	deletedSince series.SnapshotID
+	onlyOwnIDs   bool
+}
+
+func (c *Client) listStreams(ctx context.Context, search string, filter series.StreamFilter, limit int, options listOptions,
 ) (streams []series.Stream, matchCount int, err error) {
 	if limit < 0 || limit > math.MaxInt32 {
 		return nil, 0, series.Errorf(series.CodeInvalid, "limit=%d, expected 0 to %d", limit, math.MaxInt32)
@@ -57,7 +69,8 @@ func (c *Client) listStreams(ctx context.Context, search string, filter series.S
 	var mutex sync.Mutex
 	err = c.callAllRanges(ctx, func(ctx context.Context, service pbconnect.QueryServiceClient, ranges []uint32) error {
 		request := &pb.ListStreamsRequest{Ranges: ranges, Prefix: filter.Prefix, Contains: filter.Contains, Tags: filter.Tags,
-			Search: search, After: pb.NewStream(filter.After), Limit: uint32(limit), Snapshot: uint64(c.snapshot.ID), DeletedSince: uint64(deletedSince)}
+			Search: search, After: pb.NewStream(filter.After), Limit: uint32(limit), Snapshot: uint64(c.snapshot.ID),
+			DeletedSince: uint64(options.deletedSince), OnlyOwnIds: options.onlyOwnIDs}
 		response, err := service.ListStreams(ctx, request)
 		if err != nil {
 			return err

@@ -798,7 +798,9 @@ type ListStreamsRequest struct {
 	Search string  `protobuf:"bytes,7,opt,name=search,proto3" json:"search,omitempty"` // Each of its words is a part of the name or of a tag value, in any letter case.
 	// If not 0, the ID of a snapshot. The streams that were deleted after it are listed instead of the existing ones.
 	// They have no tags, and match any. Releases up to 8e01133 ignore it.
-	DeletedSince  uint64 `protobuf:"fixed64,8,opt,name=deleted_since,json=deletedSince,proto3" json:"deleted_since,omitempty"`
+	DeletedSince uint64 `protobuf:"fixed64,8,opt,name=deleted_since,json=deletedSince,proto3" json:"deleted_since,omitempty"`
+	// Omits the streams whose IDs are derived from their names. Releases up to 8e01133 ignore it.
+	OnlyOwnIds    bool   `protobuf:"varint,9,opt,name=only_own_ids,json=onlyOwnIds,proto3" json:"only_own_ids,omitempty"`
 	Snapshot      uint64 `protobuf:"fixed64,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // The ID of the snapshot to read, or 0 for the live streams.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -888,6 +890,13 @@ func (x *ListStreamsRequest) GetDeletedSince() uint64 {
 		return x.DeletedSince
 	}
 	return 0
+}
+
+func (x *ListStreamsRequest) GetOnlyOwnIds() bool {
+	if x != nil {
+		return x.OnlyOwnIds
+	}
+	return false
 }
 
 func (x *ListStreamsRequest) GetSnapshot() uint64 {
@@ -1589,7 +1598,7 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x04gaps\x18\x05 \x03(\v2#.phasordb.v1.CompletenessReport.GapR\x04gaps\x1aR\n" +
 	"\x03Gap\x121\n" +
 	"\binterval\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x18\n" +
-	"\amissing\x18\x02 \x01(\x04R\amissing\"\xf2\x02\n" +
+	"\amissing\x18\x02 \x01(\x04R\amissing\"\x94\x03\n" +
 	"\x12ListStreamsRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
@@ -1598,7 +1607,9 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x05after\x18\x05 \x01(\v2\x13.phasordb.v1.StreamR\x05after\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06search\x18\a \x01(\tR\x06search\x12#\n" +
-	"\rdeleted_since\x18\b \x01(\x06R\fdeletedSince\x12\x1a\n" +
+	"\rdeleted_since\x18\b \x01(\x06R\fdeletedSince\x12 \n" +
+	"\fonly_own_ids\x18\t \x01(\bR\n" +
+	"onlyOwnIds\x12\x1a\n" +
 	"\bsnapshot\x18\x0f \x01(\x06R\bsnapshot\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -1240,6 +1240,16 @@ func (m *ListStreamsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x79
 	}
+	if m.OnlyOwnIds {
+		i--
+		if m.OnlyOwnIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.DeletedSince != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeletedSince))
@@ -1901,6 +1911,9 @@ func (m *ListStreamsRequest) SizeVT() (n int) {
 	}
 	if m.DeletedSince != 0 {
 		n += 9
+	}
+	if m.OnlyOwnIds {
+		n += 2
 	}
 	if m.Snapshot != 0 {
 		n += 9

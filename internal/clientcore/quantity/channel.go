@@ -93,7 +93,7 @@ func (c *compiler) findChannelStreams(ctx context.Context, channel string) ([]*s
 	}
 	listed, err := FindNamedStreams(ctx, c.source, names)
 	for index, name := range names {
-		if stream, exists := listed[name]; exists {
+		if stream, exists := listed[name]; exists && streams[index] == nil {
 			streams[index] = &stream
 		}
 	}

@@ -22,9 +22,9 @@ func FindNamedStreams(ctx context.Context, source Source, names []string) (map[s
 		if preceding := strings.ToValidUTF8(names[0][:max(len(names[0])-1, 0)], ""); preceding > after.Name {
 			filter.After = series.Named(preceding) // No requested name is before it.
 		}
-		page, _, err := source.FindStreams(ctx, filter, namePageSize)
+		page, err := source.FindStreamsWithOwnIDs(ctx, filter, namePageSize)
 		if err != nil {
-			return nil, err
+			return nil, series.AsError(err).WithPrefix("search all ranges for a stream %q with an ID of its own", names[0])
 		}
 		for _, after = range page {
 			if _, isRequested := slices.BinarySearch(names, after.Name); !isRequested {

@@ -15,7 +15,7 @@ import (
 // Source reads stored streams. *client.Client implements it. The means of its windows may be arithmetic.
 type Source interface {
 	Describe(context.Context, []series.StreamID) ([]*series.Stream, error)
-	FindStreams(ctx context.Context, filter series.StreamFilter, limit int) (_ []series.Stream, matchCount int, _ error)
+	FindStreamsWithOwnIDs(ctx context.Context, filter series.StreamFilter, limit int) ([]series.Stream, error)
 	Join(ctx context.Context, ids []series.StreamID, interval series.Interval, tolerance time.Duration) iter.Seq2[series.Rows, error]
 	Windows(ctx context.Context, id series.StreamID, interval series.Interval, width time.Duration) ([]series.Window, error)
 	WindowsMany(ctx context.Context, ids []series.StreamID, interval series.Interval, width time.Duration) ([][]series.Window, error)

@@ -34,8 +34,8 @@ func (s memorySource) Describe(_ context.Context, ids []series.StreamID) ([]*ser
 	return streams, nil
 }
 
-func (s memorySource) FindStreams(context.Context, series.StreamFilter, int) ([]series.Stream, int, error) {
-	return nil, 0, nil // Describe finds all of its streams.
+func (s memorySource) FindStreamsWithOwnIDs(context.Context, series.StreamFilter, int) ([]series.Stream, error) {
+	return nil, nil // Describe finds all of its streams.
 }
 
 func (s memorySource) Join(_ context.Context, ids []series.StreamID, interval series.Interval, _ time.Duration) iter.Seq2[series.Rows, error] {

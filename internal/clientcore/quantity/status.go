@@ -70,7 +70,7 @@ func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantit
 	}
 	listed, err := FindNamedStreams(ctx, source, missingNames)
 	if err != nil {
-		return series.AsError(err).WithPrefix("find the status streams")
+		return series.AsError(err).WithPrefix("find the status streams, which exclude_status=none omits")
 	}
 	maps.Copy(found, listed)
 	for _, input := range inputs {

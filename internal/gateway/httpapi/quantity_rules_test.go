@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/series"
 )
 
 func TestQuantityRules(t *testing.T) {
@@ -123,6 +124,10 @@ func testOwnIDs(t *testing.T, s *testServer) {
 	s.expectRows(t, map[string]string{
 		"raw?stream=o/V": "1,100 2,0", "latest?stream=o/V": "o/V,2,0", `raw?quantity=2 * "o/V"`: "1,200", "excursions?prefix=o/V&below=90": "",
 	})
+	s.writeStream(t, "o/derived", "", "1", "1")
+	listed, err := s.client.FindStreamsWithOwnIDs(t.Context(), series.StreamFilter{Prefix: "o/"}, 0)
+	require.NoError(t, err)
+	assert.Len(t, listed, 4)
 	s.expectRefusals(t, map[string]string{"raw?stream=o/twin": "select one by its id"})
 	status, reply := s.send(t, "DELETE /v1/streams?stream=o/V", "")
 	assert.Equal(t, http.StatusBadRequest, status)

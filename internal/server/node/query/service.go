@@ -193,7 +193,9 @@ func (s *service) buildStreamList(ctx context.Context, source Source, request *p
 	defer releaseAfterSend(ctx, response, s.lists, 1)
 	filter := series.StreamFilter{Prefix: request.Prefix, Contains: request.Contains, Tags: request.Tags, After: request.After.ToSeries()}
 	words := series.ParseSearch(request.Search)
-	isMatch := func(stream series.Stream) bool { return filter.Matches(stream) && words.Matches(stream) }
+	isMatch := func(stream series.Stream) bool {
+		return filter.Matches(stream) && words.Matches(stream) && (!request.OnlyOwnIds || stream.ID != series.IDFromName(stream.Name))
+	}
 	byRange := make([][]series.Stream, len(states))
 	err = admission.Run(ctx, len(states), func(ctx context.Context, index int) (err error) {
 		if request.DeletedSince != 0 {
