@@ -66,7 +66,10 @@ func newLineParser(precision time.Duration, now time.Time, meter *writeMeter) *l
 // parseSections returns valid runs, each with at least one point.
 func (p *lineParser) parseSections(sections []lineSection) ([]client.Run, error) {
 	for section := range splitAtOpenQuotes(sections) {
-		p.section, p.series = section, map[string]*lineSeries{}
+		if p.series == nil || section.bucket != p.section.bucket {
+			p.series = map[string]*lineSeries{}
+		}
+		p.section = section
 		decoder := lineprotocol.NewDecoderWithBytes(section.lines)
 		for decoder.Next() {
 			p.entryNumber++

@@ -6,8 +6,9 @@ import (
 	"regexp"
 )
 
-// afterStringField matches what can follow the closing quote of a field: another field, or the optional time and the end of the line.
-var afterStringField = regexp.MustCompile(`^(,(\\.|[^\\=, "\n])+=|( +-?\d*)? *\r?(\n|$))`)
+// afterStringField matches what can follow the closing quote of a field: any unquoted fields, and then
+// the start of another string, or the optional time and the end of the line.
+var afterStringField = regexp.MustCompile(`^(,(\\.|[^\\=, \n])+=[^, "\n]*)*(,(\\.|[^\\=, \n])+="|( +-?\d*)? *\r?(\n|$))`)
 
 // splitAtOpenQuotes ends a section after each line with a string that is not closed.
 // A string can span lines, so one decoder would take the later lines for its content.

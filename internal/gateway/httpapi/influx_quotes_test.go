@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -20,6 +21,8 @@ func TestLineWithAnOpenQuoteIsTheOnlyOneDropped(t *testing.T) {
 		{`e note="open 1`, `e note="" 2`, 2},
 		{`e note="open\`, `# a "comment"`, 1},
 		{"e note=\"text\nm f=9 9\n\" 1", "e note=\"text\nm f=9 9\n\",broken= 1", 3},
+		{`e note="open 1`, `e,size=5",bay=a note="closed" 2`, 2},
+		{"e note=\"text\nm f=9 9\n\",size\"=\"text\" 1", "", 2},
 		{`# a="b`, `e,a="b note="closed"`, 1},
 	} {
 		lines := "\ufeffm f=1 1\n" + test.first + "\nm f=2 2\r\n" + test.second + "\nm f=3 3"
@@ -32,4 +35,13 @@ func TestLineWithAnOpenQuoteIsTheOnlyOneDropped(t *testing.T) {
 		require.Equal(t, []int64{1, 2, 3}, runs[0].Points.Times, lines)
 		require.Equal(t, test.expectedDrops, parser.droppedCount, lines)
 	}
+}
+
+func TestSeriesCountsOnceBetweenLinesWithOpenQuotes(t *testing.T) {
+	const pointCount = maxStreamsPerWrite + 1
+	lines := strings.Repeat("e note=\"open\nm f=1 1\n", pointCount)
+	runs, err := newLineParser(1, time.Now(), new(writeMeter)).parseSections([]lineSection{{lines: []byte(lines)}})
+	require.NoError(t, err)
+	require.Len(t, runs, 1)
+	require.Len(t, runs[0].Points.Times, pointCount)
 }
