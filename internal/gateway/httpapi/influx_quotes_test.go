@@ -1,11 +1,14 @@
 package httpapi
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestLineWithAnOpenQuoteIsTheOnlyOneDropped(t *testing.T) {
@@ -44,4 +47,14 @@ func TestSeriesCountsOnceBetweenLinesWithOpenQuotes(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, runs, 1)
 	require.Len(t, runs[0].Points.Times, pointCount)
+}
+
+func TestLinesBetweenTwoTruncatedStringsAreKept(t *testing.T) {
+	lines := "e note=\"open\nm f=1 1\ne note=\"\n"
+	runs, err := newLineParser(1, time.Now(), new(writeMeter)).parseSections([]lineSection{{lines: []byte(lines)}})
+	require.NoError(t, err)
+	if len(runs) != 1 {
+		err = fmt.Errorf("parsed %d runs, expected 1", len(runs))
+	}
+	expectedfailure.RequireFailure(t, err, "parsed 0 runs")
 }

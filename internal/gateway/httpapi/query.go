@@ -149,7 +149,7 @@ func (b *replyBody) Write(data []byte) (int, error) {
 	if b.isHeld {
 		count, err := b.spool.Write(data)
 		if series.HasCode(err, series.CodeTooLarge) {
-			err = series.Errorf(series.CodeTooLarge, "the result exceeds the server's temporary space; select less, or send the request with HTTP/1.1")
+			err = series.Errorf(series.CodeTooLarge, "the result exceeds the server's temporary space; select fewer streams or a shorter interval")
 		}
 		return count, err
 	}
