@@ -118,6 +118,26 @@ func TestScenarioNodesFlushForTheSmallestDiskOfTheirGroup(t *testing.T) {
 	})
 }
 
+func TestScenarioReplicaStartsOnADiskThatFillsJustAfterItsLastRecordIsFreed(t *testing.T) {
+	runScript(t, makeFullDiskSettings(), func(c *Cluster) {
+		// A majority without a quota makes the nodes flush, and refuse further writes.
+		c.Replicas[1].fillDisk(minAppendFreeBytes)
+		c.Replicas[2].fillDisk(minAppendFreeBytes)
+		emptied := c.Replicas[0]
+		c.requireWithin(reclamationTimeout, checkReclamation, func() string {
+			if status := emptied.getStatus(); status.Usage.UsedBytes > 0 || status.LogBytes > 0 {
+				return emptied.Name + " has not deleted its log"
+			}
+			return ""
+		})
+		c.Sleep(time.Second)
+		emptied.fillDisk(0)
+		emptied.Crash(0)
+		c.Sleep(3 * time.Second)
+		restoreDiskSpace(c)
+	})
+}
+
 func TestScenarioDisksFillAtRandomDuringCrashes(t *testing.T) {
 	runScript(t, makeFullDiskSettings(), func(c *Cluster) {
 		for range 12 {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"strings"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/sharedlog"
@@ -18,6 +19,8 @@ const (
 	maxReserveBytes = 2 << 30
 	// maxHeadroomBytes is the free space of a large directory at which rewrites lose their delay.
 	maxHeadroomBytes = 512 << 20
+	// spaceReserveRetention keeps the space reserve between a flush that frees all records and the next write.
+	spaceReserveRetention = 10 * time.Second
 )
 
 // IsRecordFile reports whether the file called name holds records. The other files are needed to start and to free space.
@@ -56,11 +59,16 @@ func (s *Store) updateQuota() error {
 	return nil
 }
 
-// NeedsSpaceReserve reports whether the store has records to free, or the disk is almost full.
+// NeedsSpaceReserve reports whether the store has had records to free, or an almost full disk, within spaceReserveRetention.
+// The first call also starts that time.
 func (s *Store) NeedsSpaceReserve() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.getStoredBytes() > 0 || s.quotaBytes == 0
+	if s.getStoredBytes() > 0 || s.quotaBytes == 0 || s.spaceReserveNeededAt.IsZero() {
+		s.spaceReserveNeededAt = s.config.Scheduler.Now()
+		return true
+	}
+	return s.config.Scheduler.Since(s.spaceReserveNeededAt).Abs() < spaceReserveRetention
 }
 
 // The remaining methods require the mutex.

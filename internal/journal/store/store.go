@@ -19,6 +19,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -111,6 +112,7 @@ type Store struct {
 	diskReserveBytes int64
 	// queuedBytes and rewritingBytes are about to be written: the records that await a Sync, and the files of rewrites.
 	queuedBytes, rewritingBytes int64
+	spaceReserveNeededAt        time.Time
 }
 
 // Close closes the files. No other call may be running.
