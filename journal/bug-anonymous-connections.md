@@ -9,5 +9,5 @@
   etcd's peer listener has no such hook, so with certificates the coordinator serves etcd's peer handler on its own listener.
   A lower `MaxHeaderBytes` was rejected, because deletions have long URLs, which precede the token.
 - **Tests:** `transport/anonymous_test.go`, `access/anonymous_test.go`, `etcdmember/handshakes_test.go`.
-- **Cost:** anonymous connections last at most 25 s. Only 16 new connections at a time read a header above 8 KiB, so hostile peers can delay such a first request.
+- **Cost:** anonymous connections last at most 25 s. Only 16 new connections at a time read a header above about 20 KiB, so hostile peers can delay such a first request.
   Servers accept HTTP/2 frames of 32 KiB instead of 1 MiB. The effect on speed was not measured.

@@ -14,7 +14,8 @@ const (
 	// anonymousTimeout is the time in which a connection must present credentials.
 	anonymousTimeout = 25 * time.Second
 	// A connection needs one of maxLargeReaders permits to read more than anonymousReadBytes, as for a long URL.
-	anonymousReadBytes = 8 << 10
+	// That covers a handshake and a TLS record of 16 KiB, which can have both the credentials and a part of the body.
+	anonymousReadBytes = 24 << 10
 	maxLargeReaders    = 16
 	// maxAnonymousReadBytes exceeds the largest header and the initial window of HTTP/2.
 	maxAnonymousReadBytes = 3 << 20
@@ -134,7 +135,8 @@ func (a *anonymousPeer) waitUntilReadable() {
 
 func (a *anonymousPeer) readLimited(socket net.Conn, data []byte) (int, error) {
 	a.waitUntilReadable()
-	count, err := socket.Read(data[:min(len(data), anonymousReadBytes)])
+	maxBytes := anonymousReadBytes - int(a.readBytes.Load()%anonymousReadBytes) // No read passes a limit.
+	count, err := socket.Read(data[:min(len(data), maxBytes)])
 	a.readBytes.Add(int64(count))
 	return count, err
 }

@@ -47,6 +47,29 @@ func TestAnonymousConnectionsReadFewBytesAndExpire(t *testing.T) {
 	})
 }
 
+// TLS decrypts only whole records, so the credentials are unreadable until the body in their record has been read.
+func TestLargestFirstRecordNeedsNoPermit(t *testing.T) {
+	const handshakeBytes, recordBytes = 6 << 10, 5 + 16<<10 + 256
+	synctest.Test(t, func(t *testing.T) {
+		acceptor := &pipeAcceptor{}
+		conn, _ := NewGuardedListener(acceptor, &tls.Config{}).Accept()
+		peer, records := findPeer(conn), conn.(*tls.Conn).NetConn()
+		defer records.Close()
+		for range maxLargeReaders {
+			peer.pool.largeReaders <- struct{}{}
+		}
+		go func() {
+			_, _ = acceptor.lastClient.Write(make([]byte, handshakeBytes+recordBytes))
+			_, _ = acceptor.lastClient.Write(make([]byte, maxAnonymousReadBytes))
+		}()
+		_, err := io.ReadFull(records, make([]byte, handshakeBytes+recordBytes))
+		require.NoError(t, err)
+		go func() { _, _ = io.Copy(io.Discard, records) }()
+		synctest.Wait()
+		require.EqualValues(t, anonymousReadBytes, peer.readBytes.Load())
+	})
+}
+
 func TestAnonymousConnectionsEvictNoAuthenticatedRequest(t *testing.T) {
 	listener, limiter := NewGuardedListener(&pipeAcceptor{}, &tls.Config{}), newConnectionLimiter(16)
 	var authenticated []net.Conn
