@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"net"
 	"net/http"
 
@@ -13,7 +14,13 @@ import (
 // Serve serves handler on listener until ctx is done, which also cancels the
 // running requests.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	return ServeWithErrorLog(ctx, listener, handler, nil)
+}
+
+// ServeWithErrorLog is Serve with an http.Server.ErrorLog.
+func ServeWithErrorLog(ctx context.Context, listener net.Listener, handler http.Handler, errorLog *log.Logger) error {
 	server := &http.Server{
+		ErrorLog:          errorLog,
 		Handler:           handler,
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,

@@ -1,7 +1,10 @@
 package etcdmember
 
 import (
+	"bytes"
 	"context"
+	"io"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -28,15 +31,25 @@ func (s *starter) listenForPeers() (net.Listener, error) {
 	return transport.NewMutualListener(listener, s.identity.NewServerConfig()), nil
 }
 
+// peerLogFilter omits the timeouts of handshakes, because the connections of waitForExit never start one.
+type peerLogFilter struct{ output io.Writer }
+
+func (f peerLogFilter) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("TLS handshake error")) && bytes.HasSuffix(line, []byte("i/o timeout\n")) {
+		return len(line), nil
+	}
+	return f.output.Write(line)
+}
+
 // servePeers serves a listener of listenForPeers. That is closed when stop returns.
-func servePeers(listener net.Listener, handler http.Handler) (stop func()) {
+func servePeers(listener net.Listener, handler http.Handler, logOutput io.Writer) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		err := transport.Serve(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		err := transport.ServeWithErrorLog(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			transport.MarkAuthenticated(request)
 			handler.ServeHTTP(writer, request)
-		}))
+		}), log.New(peerLogFilter{logOutput}, "", 0))
 		if err != nil {
 			slog.Error("cannot serve the other etcd members", "error", err)
 		}
@@ -64,6 +77,6 @@ func (s *starter) launchEtcd(settings embed.Config) (*embed.Etcd, error) {
 		_ = listener.Close()
 		return nil, err
 	}
-	s.stopPeerServer = servePeers(listener, etcdhttp.NewPeerHandler(member.GetLogger(), member.Server))
+	s.stopPeerServer = servePeers(listener, etcdhttp.NewPeerHandler(member.GetLogger(), member.Server), log.Writer())
 	return member, nil
 }

@@ -3,6 +3,7 @@ package etcdmember
 import (
 	"context"
 	"encoding/json"
+	"log"
 	"maps"
 	"net/http"
 	"slices"
@@ -28,7 +29,7 @@ func (s *starter) serveDiskState(inspect func() diskState) (stop func(), err err
 	return servePeers(listener, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.WriteHeader(waitingStatus)
 		_ = json.NewEncoder(writer).Encode(inspect())
-	})), nil
+	}), log.Writer()), nil
 }
 
 // probePeers returns the state of every configured member except this one, with nil for no answer.
