@@ -23,6 +23,9 @@ const (
 	maxShortageDelay = time.Minute
 	// Each round of drains waits this long, so that nodes which stop together do not receive each other's ranges.
 	drainDelay = 50 * time.Millisecond
+	// leaderDrainTimeout is the duration of the leader's lease. An election in etcd renews the
+	// lease of a leader that has stopped, so a stopping node cannot wait for its successor.
+	leaderDrainTimeout = 3 * time.Second
 )
 
 // balancer does the leader's work: it requests handoffs and group changes.
@@ -93,30 +96,46 @@ func (b *balancer) reconcilePlacement(
 	b.requestHandoffs(ctx, state, handoffs)
 }
 
-// runDrains empties the draining nodes while isLeader holds, until ctx ends.
+// runDrains empties the draining nodes until ctx ends.
 // A stopping node waits for it, so it does not share the rounds of the monitor, which a dead node delays.
 func (b *balancer) runDrains(ctx context.Context, isLeader func() bool) {
-	for {
-		_, err := b.store.WaitUntil(ctx, hasDrainingOwner)
-		if err != nil || !b.scheduler.Sleep(ctx, drainDelay) {
+	for ctx.Err() == nil {
+		if _, err := b.store.WaitUntil(ctx, hasDrainingOwner); err != nil {
 			return
 		}
-		if isLeader() {
-			state := b.store.Snapshot()
-			roundContext, cancel := b.scheduler.WithTimeout(ctx, actionTimeout)
-			b.requestHandoffs(roundContext, state, b.getPlanner().PlanDrains(state))
-			cancel()
-		}
+		b.completeDrains(ctx, isLeader)
 	}
 }
 
-func hasDrainingOwner(state *cluster.State) bool {
+// completeDrains returns once no draining node owns a range. A follower acts only after leaderDrainTimeout without progress.
+func (b *balancer) completeDrains(ctx context.Context, isLeader func() bool) {
+	previousCount, progressAt := 0, b.scheduler.Now()
+	for b.scheduler.Sleep(ctx, drainDelay) {
+		state := b.store.Snapshot()
+		ownerCount := countDrainingOwners(state)
+		if ownerCount == 0 {
+			return
+		}
+		if isLeader() || b.scheduler.Since(progressAt) >= leaderDrainTimeout {
+			roundContext, cancel := b.scheduler.WithTimeout(ctx, actionTimeout)
+			b.requestHandoffs(roundContext, state, b.getPlanner().PlanDrains(state))
+			cancel()
+		} else if ownerCount < previousCount {
+			progressAt = b.scheduler.Now()
+		}
+		previousCount = ownerCount
+	}
+}
+
+func hasDrainingOwner(state *cluster.State) bool { return countDrainingOwners(state) > 0 }
+
+func countDrainingOwners(state *cluster.State) (count int) {
 	for id, journal := range state.Journals {
 		if journal.Draining && state.IsOpen(id) && state.OwnsRanges(id) {
-			return true
+			count++
 		}
 	}
-	return false
+	return count
 }
 
 func (b *balancer) requestHandoffs(ctx context.Context, state *cluster.State, handoffs map[cluster.JournalID][]cluster.Move) {

@@ -1,12 +1,15 @@
 package coordinator
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/pb"
 )
 
 func TestDrainedNodeLosesItsRangesAndThenItsJournal(t *testing.T) {
@@ -126,5 +129,23 @@ func TestDrainBeginsAtOnceAndSkipsAnExcludedNode(t *testing.T) {
 		c.updateState(cluster.BeginDrain(1))
 		c.advanceTime(drainDelay)
 		require.Equal(t, rangeCounts{2: 4, 3: 8}, c.countRanges())
+	})
+}
+
+func TestFollowerDrainsWhileEtcdRenewsTheLeaseOfAStoppedLeader(t *testing.T) {
+	runTest(t, func(t taskT, c *testCluster) {
+		c.stopFirstCoordinator()
+		c.scheduler.Go(func() {
+			c.store.Lead(t.Context(), configstore.ControllerElection, &pb.CandidateRecord{}, func(ctx context.Context) {
+				c.scheduler.Sleep(ctx, time.Hour)
+			})
+		})
+		c.advanceTime(settleTime)
+		follower, _ := c.startCoordinator()
+		c.advanceTime(settleTime)
+		c.updateState(cluster.BeginDrain(1))
+		c.advanceTime(leaderDrainTimeout + 2*drainDelay)
+		require.False(t, follower.GetController().IsLeader())
+		require.Equal(t, rangeCounts{2: 6, 3: 6}, c.countRanges())
 	})
 }

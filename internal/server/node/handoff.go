@@ -11,7 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/server/node/flush"
 )
 
-// A drain that takes longer is abandoned, and the ranges move by takeover. It outlasts the lease of a failed leader.
+// A drain that takes longer is abandoned, and the ranges move by takeover. It outlasts the wait of the other coordinators for a failed leader.
 const drainTimeout = 5 * time.Second
 
 // handOff stops serving ranges, and transfers them with their unflushed slices.
@@ -32,7 +32,7 @@ func (inc *incarnation) handOff(moves []cluster.Move) error {
 	return err
 }
 
-// drain waits until the leading coordinator has moved every range, if other nodes exist.
+// drain waits until a coordinator has moved every range, if other nodes exist.
 // Only the coordinators know which of those can serve them.
 func (inc *incarnation) drain() {
 	ctx, cancel := inc.scheduler.WithTimeout(inc.ctx, drainTimeout)
