@@ -298,6 +298,7 @@ type NodeStatus struct {
 	IsStoreWriteFailing bool                 `protobuf:"varint,52,opt,name=is_store_write_failing,json=isStoreWriteFailing,proto3" json:"is_store_write_failing,omitempty"` // Its flushes fail, and so has the last probe that writes one byte.
 	IsStoreThrottled    bool                 `protobuf:"varint,53,opt,name=is_store_throttled,json=isStoreThrottled,proto3" json:"is_store_throttled,omitempty"`            // The object store has recently asked the node for fewer requests.
 	PendingConfirmation *PendingConfirmation `protobuf:"bytes,54,opt,name=pending_confirmation,json=pendingConfirmation,proto3" json:"pending_confirmation,omitempty"`      // It is absent once the node has confirmed its object store.
+	IsFlushStalled      bool                 `protobuf:"varint,55,opt,name=is_flush_stalled,json=isFlushStalled,proto3" json:"is_flush_stalled,omitempty"`                  // flush_error reports only a lack of progress, and no failed request.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -561,6 +562,13 @@ func (x *NodeStatus) GetPendingConfirmation() *PendingConfirmation {
 		return x.PendingConfirmation
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetIsFlushStalled() bool {
+	if x != nil {
+		return x.IsFlushStalled
+	}
+	return false
 }
 
 type PendingConfirmation struct {
@@ -951,7 +959,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
 	"\blocation\x18\x05 \x01(\tR\blocation\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x9f\f\n" +
+	"\x14GetNodeStatusRequest\"\xc9\f\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -989,7 +997,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x15is_store_read_failing\x183 \x01(\bR\x12isStoreReadFailing\x123\n" +
 	"\x16is_store_write_failing\x184 \x01(\bR\x13isStoreWriteFailing\x12,\n" +
 	"\x12is_store_throttled\x185 \x01(\bR\x10isStoreThrottled\x12S\n" +
-	"\x14pending_confirmation\x186 \x01(\v2 .phasordb.v1.PendingConfirmationR\x13pendingConfirmationB\x1b\n" +
+	"\x14pending_confirmation\x186 \x01(\v2 .phasordb.v1.PendingConfirmationR\x13pendingConfirmation\x12(\n" +
+	"\x10is_flush_stalled\x187 \x01(\bR\x0eisFlushStalledB\x1b\n" +
 	"\x19_recent_points_per_secondB\x15\n" +
 	"\x13_max_write_queue_ms\"\x84\x01\n" +
 	"\x13PendingConfirmation\x12!\n" +

@@ -16,6 +16,8 @@ const (
 	unresponsiveTimeout = 3 * time.Second
 	// So is a node that fails to use the object store for this long after a peer has succeeded.
 	flushFailureTimeout = 10 * time.Second
+	// That takes slowStoreTimeout while a slow store can explain the failure. It exceeds the time of the largest upload at the lowest supported rate.
+	slowStoreTimeout = time.Minute
 	// After a failure of all nodes, their running requests need this long to time out and to be repeated.
 	outageRecoveryTime = 30 * time.Second
 	// Its pending ranges move earlier, because they hold the journal space of their former owner.
@@ -36,6 +38,7 @@ type HealthMonitor struct {
 	replayingCount int
 	// lastOutageAt is the last observation in which every responsive node failed to use the object store.
 	lastOutageAt time.Time
+	observedAt   time.Time
 }
 
 type nodeHealth struct {
@@ -56,6 +59,13 @@ type nodeHealth struct {
 	// readCount and readAt are the same for the probes that read the object store.
 	readCount int64
 	readAt    time.Time
+	// failedAt is the last observation in which the node failed to use the object store.
+	failedAt time.Time
+	// provenAt is the last observation of its current failure in which a peer's success was a proof.
+	provenAt time.Time
+	// provenFailureTime is the part of that failure within outageRecoveryTime after a proof.
+	// Unlike flushFailingSince, it is not reset by a stall of the peer.
+	provenFailureTime time.Duration
 
 	revision int64 // The newest revision of the node's ranges.
 	pending  []*cluster.Range
@@ -105,7 +115,7 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 		if status := statuses[id]; isResponsive(id) {
 			responsiveCount++
 			node.observeFlushes(now, status)
-			evidence.addNode(state.Journals[id].GetHost(), node, status)
+			evidence.addNode(now, state.Journals[id].GetHost(), node, status)
 		}
 	}
 	evidence.judgeOverload(state)
@@ -128,15 +138,23 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 		// The proof is a success during this failure, by a node that has not failed since.
 		isFailing := evidence.mayBeAtFault(statuses[id]) && evidence.hasProof(statuses[id], cmp.Or(node.flushFailingSince, now))
 		failureTime := updateSince(&node.flushFailingSince, isFailing, now)
-		isRecovering := now.Sub(m.lastOutageAt) < outageRecoveryTime
-		if failureTime > flushFailureTimeout && !isRecovering {
+		if isStoreFailing(statuses[id]) && now.Sub(node.provenAt) < outageRecoveryTime {
+			node.provenFailureTime += now.Sub(m.observedAt)
+		}
+		if isFailing {
+			node.provenAt = now
+		}
+		isPersistent := isFailing && node.provenFailureTime > slowStoreTimeout
+		isAtFault := isPersistent || (isFailing && !evidence.mayBeSlow(statuses[id]))
+		isRecovering := !isPersistent && now.Sub(m.lastOutageAt) < outageRecoveryTime
+		if isPersistent || (isAtFault && failureTime > flushFailureTimeout && !isRecovering) {
 			diagnosis.Failed[id] = describeStoreFailure(statuses[id])
 		}
 		if statuses[id].GetFlushFailingMs() > 0 && !isFailing && evidence.mayBeAtFault(statuses[id]) {
 			diagnosis.ProbeNode = m.chooseProbeNode(statuses)
 		}
 		var moved []*cluster.Range
-		if failureTime >= replayFailureTimeout {
+		if isAtFault && failureTime >= replayFailureTimeout {
 			moved = node.pending
 		} else if node.isReplaySlow(now, m.replayingCount, evidence.failingCount > 0) {
 			node.slowRevision = cmp.Or(node.slowRevision, node.revision)
@@ -152,11 +170,12 @@ func (m *HealthMonitor) Observe(now time.Time, state *cluster.State, statuses ma
 			node.peerReplayTime, node.completedPeerCount = 0, 0
 		}
 		isFailingIdle := isStoreFailing(statuses[id]) && len(statuses[id].Ranges) == 0
-		if isFailing && !isRecovering {
+		if isAtFault && !isRecovering {
 			diagnosis.Unusable[id] = true
 		}
 		diagnosis.Unhealthy[id] = isFailing || isFailingIdle || now.Before(node.slowUntil) || (isOutlier && statuses[id] == nil)
 	}
+	m.observedAt = now
 	slices.Sort(diagnosis.Blocking)
 	return diagnosis
 }
@@ -169,7 +188,9 @@ func (n *nodeHealth) observeFlushes(now time.Time, status *pb.NodeStatus) {
 		n.readAt = now
 	}
 	if isStoreFailing(status) {
-		n.flushedAt, n.readAt = time.Time{}, time.Time{}
+		n.flushedAt, n.readAt, n.failedAt = time.Time{}, time.Time{}, now
+	} else {
+		n.provenAt, n.provenFailureTime = time.Time{}, 0
 	}
 	n.flushCount, n.readCount = new(status.FlushCount), status.StoreReadCount
 }

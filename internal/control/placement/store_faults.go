@@ -31,6 +31,8 @@ type storeEvidence struct {
 	// These are the last flush and the last probe of the nodes that have not failed since.
 	lastFlushAt, lastReadAt time.Time
 	failingCount            int
+	// Of the other nodes, recoveredCount have failed within outageRecoveryTime, and stableCount have not.
+	recoveredCount, stableCount int
 	// overloadedHosts have failures that the store's load can explain.
 	overloadedHosts map[cluster.Location]bool
 	// throttledHosts also has those whose requests succeed in the end.
@@ -43,7 +45,7 @@ func newStoreEvidence() *storeEvidence {
 	return &storeEvidence{overloadedHosts: map[cluster.Location]bool{}, throttledHosts: map[cluster.Location]bool{}}
 }
 
-func (e *storeEvidence) addNode(host cluster.Location, node *nodeHealth, status *pb.NodeStatus) {
+func (e *storeEvidence) addNode(now time.Time, host cluster.Location, node *nodeHealth, status *pb.NodeStatus) {
 	if node.flushedAt.After(e.lastFlushAt) {
 		e.lastFlushAt = node.flushedAt
 	}
@@ -53,11 +55,16 @@ func (e *storeEvidence) addNode(host cluster.Location, node *nodeHealth, status 
 	if status.IsStoreThrottled {
 		e.throttledHosts[host] = true
 	}
-	if isStoreFailing(status) {
+	switch {
+	case isStoreFailing(status):
 		e.failingCount++
 		if !lacksAccess(status) {
 			e.overloadedHosts[host] = true
 		}
+	case now.Sub(node.failedAt) < outageRecoveryTime:
+		e.recoveredCount++
+	default:
+		e.stableCount++
 	}
 }
 
@@ -78,6 +85,12 @@ func (e *storeEvidence) judgeOverload(state *cluster.State) {
 func (e *storeEvidence) mayBeAtFault(status *pb.NodeStatus) bool {
 	sharesThrottling := status.GetIsStoreThrottled() && len(e.throttledHosts) > 1
 	return isStoreFailing(status) && !sharesThrottling && (lacksAccess(status) || !e.isOverloaded)
+}
+
+// mayBeSlow reports whether a store that is slow for all nodes explains the failure in status:
+// half of the working nodes have failed recently too, or only a flush is late while the node's probes pass.
+func (e *storeEvidence) mayBeSlow(status *pb.NodeStatus) bool {
+	return e.recoveredCount >= e.stableCount || (status.IsFlushStalled && !lacksAccess(status))
 }
 
 // hasProof reports whether another node has done, at or after since, what the node of status fails to do.

@@ -57,3 +57,47 @@ func TestPeerIsAskedToFlushWhenAFlushFails(t *testing.T) {
 	diagnosis, _ := m.observeFor(observationInterval)
 	require.Equal(t, cluster.JournalID(2), diagnosis.ProbeNode)
 }
+
+func TestSlowUploadIsNoFaultOfANodeWhoseProbesPass(t *testing.T) {
+	for isStoreWriteFailing, expected := range map[bool]time.Duration{false: slowStoreTimeout + observationInterval, true: replayFailureTimeout} {
+		m := newTestMonitor()
+		m.startReplay(0)
+		m.statuses[1] = &pb.NodeStatus{FlushFailingMs: 1, IsFlushStalled: true, IsStoreWriteFailing: isStoreWriteFailing}
+		m.statuses[2].FlushCount = 1
+		diagnosis, elapsed := m.observeFor(time.Hour)
+		require.Equal(t, expected, elapsed)
+		require.Len(t, diagnosis.SlowReplays[1], 1)
+		require.Equal(t, !isStoreWriteFailing, diagnosis.Failed[1] != "")
+	}
+}
+
+func TestProbesThatFailOnAllNodesInTurnSealNone(t *testing.T) {
+	m := newTestMonitor()
+	duration := time.Second
+	for turn := range 10 {
+		for id, status := range m.statuses {
+			if status.IsStoreReadFailing = int(id) == turn%3+1; !status.IsStoreReadFailing {
+				status.StoreReadCount++
+			}
+		}
+		diagnosis, _ := m.observeFor(duration)
+		require.Empty(t, diagnosis.Failed)
+		duration = 2 * flushFailureTimeout
+	}
+}
+
+func TestNodeWithoutAccessIsSealedAlthoughEachFlushOfItsPeersStalls(t *testing.T) {
+	m := newTestMonitor()
+	m.statuses[1] = &pb.NodeStatus{FlushFailingMs: 1, IsStoreWriteFailing: true}
+	m.statuses[3] = m.statuses[2]
+	var diagnosis Diagnosis
+	for range 7 {
+		m.statuses[2].FlushFailingMs = 1
+		m.observeFor(slowStoreTimeout / 6)
+		m.statuses[2].FlushFailingMs = 0
+		m.statuses[2].FlushCount++
+		diagnosis, _ = m.observeFor(3 * time.Second)
+	}
+	require.Len(t, diagnosis.Failed, 1)
+	require.Contains(t, diagnosis.Failed, cluster.JournalID(1))
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster/buildinfo"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/server/node/flush"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
@@ -48,7 +49,7 @@ func (inc *incarnation) getStatus() *pb.NodeStatus {
 	}
 	if duration, err := inc.flushHealth.GetFailure(); err != nil {
 		status.FlushFailingMs = max(duration.Milliseconds(), 1)
-		status.FlushError = err.Error()
+		status.FlushError, status.IsFlushStalled = err.Error(), flush.IsStall(err)
 	}
 	state := inc.configStore.Snapshot()
 	for _, owned := range load.Ranges {

@@ -34,3 +34,21 @@ func TestProbeThatIgnoresItsTimeoutCountsAsFailingUntilItReturns(t *testing.T) {
 		require.EqualValues(t, 1, after.StoreReadCount)
 	})
 }
+
+func TestLateResponseOfTheObjectStoreEndsTheFailureOfItsProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency = 2 * objectStoreProbeTimeout
+		recorder := NewRecorder(task.System)
+		probe := func(ctx context.Context) error {
+			task.System.Sleep(ctx, latency)
+			return ctx.Err()
+		}
+		recorder.StartProbes(t.Context(), probe, probe, probe)
+		time.Sleep(latency)
+		synctest.Wait()
+		var status pb.NodeStatus
+		recorder.AddToStatus(&status)
+		require.False(t, status.IsStoreReadFailing || status.IsStoreWriteFailing)
+		require.NotEmpty(t, status.ConfigStoreError)
+	})
+}

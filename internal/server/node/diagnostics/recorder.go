@@ -23,6 +23,9 @@ const (
 	objectStoreProbeInterval = 5 * time.Second
 	objectStoreProbeTimeout  = 5 * time.Second
 	probeRetryDelay          = time.Second
+	// A probe of the object store counts as failing after its timeout, but is canceled only after
+	// objectStoreProbeLifetime. The late response of a slow store thus ends the failure.
+	objectStoreProbeLifetime = 12 * time.Second
 	// An operation is reported once it has failed this many times in succession.
 	reportedFailureCount = 3
 )
@@ -81,10 +84,10 @@ func (c *failureCounter) getPersistentError() error {
 
 // runProbe records the results of probe until ctx ends.
 func (r *Recorder) runProbe(
-	ctx context.Context, results *failureCounter, interval, timeout time.Duration, probe func(context.Context) error,
+	ctx context.Context, results *failureCounter, interval, timeout, lifetime time.Duration, probe func(context.Context) error,
 ) {
 	for ctx.Err() == nil {
-		err := r.waitForProbe(ctx, results, timeout, probe)
+		err := r.waitForProbe(ctx, results, timeout, lifetime, probe)
 		results.recordResult(err)
 		delay := interval
 		if err != nil {
@@ -94,10 +97,12 @@ func (r *Recorder) runProbe(
 	}
 }
 
-// waitForProbe returns the result of one probe. A call into a hung mount ignores
-// its context, so each further probeRetryDelay without a result is recorded as a failure.
-func (r *Recorder) waitForProbe(ctx context.Context, results *failureCounter, timeout time.Duration, probe func(context.Context) error) error {
-	probeContext, cancel := r.scheduler.WithTimeout(ctx, timeout)
+// waitForProbe returns the result of one probe, whose context ends after lifetime. A call into a hung mount
+// ignores that, so after timeout, each further probeRetryDelay without a result is recorded as a failure.
+func (r *Recorder) waitForProbe(
+	ctx context.Context, results *failureCounter, timeout, lifetime time.Duration, probe func(context.Context) error,
+) error {
+	probeContext, cancel := r.scheduler.WithTimeout(ctx, lifetime)
 	defer cancel()
 	running, finish := context.WithCancel(ctx)
 	call := task.StartCalls(r.scheduler, 1, func(int) error {
@@ -114,12 +119,14 @@ func (r *Recorder) waitForProbe(ctx context.Context, results *failureCounter, ti
 // StartProbes repeats the probes until ctx ends.
 func (r *Recorder) StartProbes(ctx context.Context, probeConfigStore, probeObjectStore, probeStoreWrite func(context.Context) error) {
 	r.scheduler.Go(func() {
-		r.runProbe(ctx, &r.configStore, configStoreProbeInterval, configStoreProbeTimeout, probeConfigStore)
+		r.runProbe(ctx, &r.configStore, configStoreProbeInterval, configStoreProbeTimeout, configStoreProbeTimeout, probeConfigStore)
 	})
 	r.scheduler.Go(func() {
-		r.runProbe(ctx, &r.objectStore, objectStoreProbeInterval, objectStoreProbeTimeout, probeObjectStore)
+		r.runProbe(ctx, &r.objectStore, objectStoreProbeInterval, objectStoreProbeTimeout, objectStoreProbeLifetime, probeObjectStore)
 	})
-	r.scheduler.Go(func() { r.runProbe(ctx, &r.storeWrites, probeRetryDelay, objectStoreProbeTimeout, probeStoreWrite) })
+	r.scheduler.Go(func() {
+		r.runProbe(ctx, &r.storeWrites, probeRetryDelay, objectStoreProbeTimeout, objectStoreProbeLifetime, probeStoreWrite)
+	})
 }
 
 // RecordRefusal keeps cause if it is a lack of space.

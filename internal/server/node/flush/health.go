@@ -27,6 +27,9 @@ const (
 
 var errNoProgress = fmt.Errorf("a flush has made no progress for %v", progressTimeout)
 
+// IsStall reports whether err, a result of Health.GetFailure, means that a flush may only be slow.
+func IsStall(err error) bool { return errors.Is(err, errNoProgress) }
+
 // Health records for how long flushes have been failing. It is safe for concurrent use.
 type Health struct {
 	scheduler task.Scheduler
