@@ -10,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/series"
 )
 
 const (
@@ -23,21 +24,27 @@ var ErrMismatch = errors.New("identity mismatch")
 // Read returns the ID of the disk, or zero if it has none. It refuses the
 // disk of another cluster or member.
 func Read(directory vfs.FS, id cluster.ReplicaID, clusterID uint64) (uint64, error) {
+	identity, err := readIdentity(directory, id, clusterID)
+	return identity.GetDiskId(), err
+}
+
+// readIdentity returns an empty identity if the disk has none.
+func readIdentity(directory vfs.FS, id cluster.ReplicaID, clusterID uint64) (*pb.DiskIdentity, error) {
 	var identity pb.DiskIdentity
 	err := segment.ReadEnvelopeFile(directory, identityName, identityMagic, &identity)
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return &identity, nil
 	}
 	if err != nil {
-		return 0, fmt.Errorf("read the file %q: %w; if this is the replica's own directory, delete that file and start again", identityName, err)
+		return nil, fmt.Errorf("read the file %q: %w; if this is the replica's own directory, delete that file and start again", identityName, err)
 	}
 	stored := cluster.ReplicaID{Group: identity.Group, Member: int(identity.Member)}
 	if stored != id || identity.ClusterId != clusterID {
-		return 0, fmt.Errorf("%w: data directory belongs to replica %v of cluster %016x, expected replica %v of cluster %016x; "+
+		return nil, fmt.Errorf("%w: data directory belongs to replica %v of cluster %016x, expected replica %v of cluster %016x; "+
 			"if the coordinators lost their disks, run 'phasordb restore'",
 			ErrMismatch, stored, identity.ClusterId, id, clusterID)
 	}
-	return identity.DiskId, nil
+	return &identity, nil
 }
 
 // Write stores diskID, which must already be registered. A stored ID that
@@ -52,13 +59,14 @@ func WriteRebuilt(directory vfs.FS, id cluster.ReplicaID, diskID uint64, state *
 	return writeIdentity(directory, id, state.ClusterID, diskID, rebuiltAt)
 }
 
-// ReadRebuilt returns the state that WriteRebuilt has recorded for the present ID, or nil.
-func ReadRebuilt(directory vfs.FS) *pb.StateVersion {
-	var identity pb.DiskIdentity
-	if segment.ReadEnvelopeFile(directory, identityName, identityMagic, &identity) != nil {
-		return nil
+// InspectIdentity returns the ID of the disk, and the state that WriteRebuilt has recorded for it, or nil.
+// The ID is zero if it is missing, damaged, or of another cluster or member. An I/O error shows none of that.
+func InspectIdentity(directory vfs.FS, id cluster.ReplicaID, clusterID uint64) (diskID uint64, rebuiltAt *pb.StateVersion, _ error) {
+	identity, err := readIdentity(directory, id, clusterID)
+	if errors.Is(err, ErrMismatch) || series.HasCode(err, series.CodeDataLoss) {
+		return 0, nil, nil
 	}
-	return identity.RebuiltAt
+	return identity.GetDiskId(), identity.GetRebuiltAt(), err
 }
 
 func writeIdentity(directory vfs.FS, id cluster.ReplicaID, clusterID, diskID uint64, rebuiltAt *pb.StateVersion) error {

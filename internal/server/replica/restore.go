@@ -30,13 +30,16 @@ func (r *Replica) InspectDisk(ctx context.Context, request *pb.InspectDiskReques
 		return nil, err
 	}
 	if saved, err := configstore.DecodeCheckpoint(inventory.Checkpoint); err == nil {
-		inventory.DiskId, _ = diskid.Read(r.directory, r.config.ID, saved.ClusterID) // Without an ID, the disk counts as lost.
+		// Without an ID, the disk counts as lost.
+		if inventory.DiskId, inventory.RebuiltAt, err = diskid.InspectIdentity(r.directory, r.config.ID, saved.ClusterID); err != nil {
+			return nil, err
+		}
 	}
 	freed, err := store.ReadFreedSpans(r.directory)
 	if err != nil {
 		return nil, err
 	}
-	inventory.FreedBy, inventory.RebuiltAt = freed.FreedBy, diskid.ReadRebuilt(r.directory)
+	inventory.FreedBy = freed.FreedBy
 	if len(request.Tails) > 0 {
 		// Records on a disk without a checkpoint would make every later restore report a risk.
 		if inventory.DiskId != request.DiskId {

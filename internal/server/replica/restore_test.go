@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/diskid"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -65,4 +67,26 @@ func TestDiskOfAnotherClusterWithADamagedCheckpointIsRefused(t *testing.T) {
 			require.NoError(t, err)
 		})
 	}
+}
+
+func TestInspectionCountsADiskAsLostForADamagedIdentityButNotForAReadError(t *testing.T) {
+	_, r, diskID := registerReplica(t)
+	r.disk.InjectErrors(func(operation memfs.Operation) error {
+		if operation.Name == "identity" {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_, err := r.InspectDisk(t.Context(), &pb.InspectDiskRequest{})
+	require.ErrorIs(t, err, syscall.EIO)
+
+	r.disk.InjectErrors(nil)
+	inventory, err := r.InspectDisk(t.Context(), &pb.InspectDiskRequest{})
+	require.NoError(t, err)
+	require.Equal(t, diskID, inventory.DiskId)
+
+	require.NoError(t, r.disk.FlipBit("identity", 200))
+	inventory, err = r.InspectDisk(t.Context(), &pb.InspectDiskRequest{})
+	require.NoError(t, err)
+	require.Zero(t, inventory.DiskId)
 }
