@@ -43,7 +43,7 @@ func (s *Service) CopyRanges(ctx context.Context, request *pb.CopyRangesRequest)
 	}
 	response, err := s.copyObjects(ctx, trees, destination, unshared)
 	if err == nil {
-		err = s.verifyCopy(ctx, destination, roots, request.Bases)
+		err = s.verifyCopy(ctx, destination, roots, request)
 	}
 	if err != nil {
 		return nil, s.ExplainFailure(ctx, id, err)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/snapshot"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
@@ -54,7 +55,7 @@ func (r *run) deleteUnneeded(ctx context.Context) (deletedCount int, _ error) {
 			unneeded = append(unneeded, name)
 		}
 	}
-	unreachable, err := r.selectUnreachable(ctx, flushed)
+	unreachable, err := r.selectUnreachable(ctx, r.destination, r.next, r.destination, flushed)
 	if err != nil {
 		return 0, err
 	}
@@ -87,15 +88,18 @@ func (r *run) readEarlierInventories(ctx context.Context) (inventories, names []
 	return inventories, slices.Compact(names), nil
 }
 
-func (r *run) selectUnreachable(ctx context.Context, names []string) (unreachable []string, _ error) {
+// selectUnreachable returns the names that backup, a state of destination, provably does not reach. It reads their indexes from indexObjects.
+func (s *Service) selectUnreachable(
+	ctx context.Context, destination objectstore.Store, backup *cluster.State, indexObjects objectstore.Store, names []string,
+) (unreachable []string, _ error) {
 	var retained snapshot.RetainedRoots
-	if err := retained.Update(ctx, r.destination, r.next); err != nil {
+	if err := retained.Update(ctx, destination, backup); err != nil {
 		return nil, err
 	}
 	acceptAll := func(*cluster.Snapshot, []byte) bool { return true }
-	getRoots := func(index uint32) [][]byte { return append(retained.List(index, acceptAll), r.next.Ranges[index].Root) }
-	trees := r.NewTreeStore(r.destination)
-	err := trees.VisitObjectIndexes(ctx, names, func(indexes []*tree.ObjectIndex) error {
+	getRoots := func(index uint32) [][]byte { return append(retained.List(index, acceptAll), backup.Ranges[index].Root) }
+	trees := s.NewTreeStore(destination)
+	err := s.NewTreeStore(indexObjects).VisitObjectIndexes(ctx, names, func(indexes []*tree.ObjectIndex) error {
 		usages, err := trees.MeasureUsage(ctx, indexes, getRoots, func(usage tree.Usage) bool { return usage.Reachable > 0 })
 		for position, usage := range usages {
 			if usage.IsUnreachable() {

@@ -5,17 +5,18 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/series"
 )
 
 // verifyCopy fails unless destination has an intact copy of each blob that roots[i] reaches and bases[i] does not.
 // It copies a damaged object once more, because that can remain from a failed backup, whose source was repaired since.
-func (s *Service) verifyCopy(ctx context.Context, destination objectstore.Store, roots, bases [][]byte) error {
+func (s *Service) verifyCopy(ctx context.Context, destination objectstore.Store, roots [][]byte, request *pb.CopyRangesRequest) error {
 	sourceTrees, copiedTrees := s.NewTreeStore(s.Objects), s.NewTreeStore(destination)
 	isCopiedAgain := map[string]bool{}
 	for {
-		damages, err := copiedTrees.FindDamagedObjects(ctx, roots, bases)
+		damages, err := copiedTrees.FindDamagedObjects(ctx, roots, request.Bases)
 		if err != nil || len(damages) == 0 {
 			return err
 		}
@@ -28,9 +29,29 @@ func (s *Service) verifyCopy(ctx context.Context, destination objectstore.Store,
 			if err != nil {
 				return err
 			}
+			if err := s.checkReplaceable(ctx, destination, request.Destination, name); err != nil {
+				return err
+			}
 			if err := destination.Put(ctx, name, data); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// checkReplaceable fails if the previous backup may need the object name, whose copy in the source can have damage in other blobs.
+func (s *Service) checkReplaceable(ctx context.Context, destination objectstore.Store, destinationURL, name string) error {
+	if isPresent, err := hasObject(ctx, destination, name); err != nil || !isPresent {
+		return err
+	}
+	previous, err := readBackup(ctx, destination, destinationURL, s.ConfigStore.Snapshot())
+	if err != nil || previous.Revision == 0 {
+		return err
+	}
+	unreachable, err := s.selectUnreachable(ctx, destination, previous, s.Objects, []string{name})
+	if err != nil || len(unreachable) > 0 {
+		return err
+	}
+	return series.Errorf(series.CodeDataLoss, "the backup was not replaced, because object %q is damaged in the destination, and the previous backup "+
+		"may need it; if 'phasordb verify' finds no damage, delete that object in the destination and back up again", name)
 }
