@@ -8,3 +8,6 @@
 - **Test.** `TestGroupWithOnlyEmptyDisksRecoversFromItsRunningNode`.
 - **Cost.** Those flushes.
 - **Limit.** By the code, the earlier records of a node that owns no range stay missing until it restarts or flushes a range.
+
+`TestGroupWithOnlyEmptyDisksRecoversFromItsRunningNode` failed once with the race detector. It had read the records of the previous disks before the new ones registered,
+and so destroyed the coordinators during the rebuild, which the restore rightly refused. It now waits for the registration first.

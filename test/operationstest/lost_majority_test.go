@@ -17,6 +17,7 @@ func TestGroupWithOnlyEmptyDisksRecoversFromItsRunningNode(t *testing.T) {
 	writes, replicas := startLoad(t, c.URL()), c.ListNames(localcluster.RoleJournal)
 	c.Apply(c.Wipe, replicas...)
 	c.Apply(c.Restart, replicas...)
+	c.waitUntilHealthy(replicas...) // Until a new disk has registered, the state has its complete predecessor.
 	c.waitUntilRebuilt(replicas...)
 	writes.waitForFrames(20)
 	c.destroyCoordinators()
