@@ -23,10 +23,11 @@ func (c *Config) CountChangesSince(earlier *Config) (changeCount int) {
 	return changeCount
 }
 
-// IsEquivalent reports whether two configurations differ at most in CFGCNT.
+// IsEquivalent reports whether two configurations differ at most in CFGCNT and the locations, which can follow a GPS receiver.
 func (c *Config) IsEquivalent(other *Config) bool {
 	return c.TimeBase == other.TimeBase && c.DataRate == other.DataRate && slices.EqualFunc(c.Stations, other.Stations, func(first, second Station) bool {
 		first.ChangeCount = second.ChangeCount
+		first.Latitude, first.Longitude, second.Latitude, second.Longitude = 0, 0, 0, 0
 		return reflect.DeepEqual(first, second)
 	})
 }

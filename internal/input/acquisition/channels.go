@@ -27,7 +27,7 @@ var calibrationTags = []string{"scale", "offset", "angle_offset"}
 // channelRegistry gives a channel other streams when its device changes the meaning of its values.
 //
 // Invariant: a stream has points of one definition, because its tags apply to all its points. A collector that may not
-// read the tag definitionTag keeps its own record in the spool directory.
+// read the tag definitionTag, or finds a stream without it, keeps its own record in the spool directory.
 type channelRegistry struct {
 	catalog   Catalog
 	directory vfs.FS
@@ -38,12 +38,14 @@ type channelRegistry struct {
 	// definitions maps the name of each channel, which is that of its streams without a suffix such as ".angle", to its definition.
 	definitions map[string]string
 	needsSave   bool
+	// collectedDevices is true for each device that an earlier process collected with this spool directory.
+	collectedDevices map[string]bool
 	// alternateNames holds the names that this process has given to channels with separate streams.
 	alternateNames []string
 }
 
 func newChannelRegistry(catalog Catalog, directory vfs.FS, logger *slog.Logger) *channelRegistry {
-	return &channelRegistry{catalog: catalog, directory: directory, logger: logger, definitions: map[string]string{}}
+	return &channelRegistry{catalog: catalog, directory: directory, logger: logger, definitions: map[string]string{}, collectedDevices: map[string]bool{}}
 }
 
 // saveDefinitions makes the definitions durable that the catalog cannot be asked for.
@@ -139,7 +141,7 @@ func (c channel) conflictsWithStored(stored []*series.Stream, configType c37118.
 func (r *channelRegistry) assignStreams(ctx context.Context, streams []series.Stream, configType c37118.FrameType) error {
 	channels := listChannels(streams)
 	unknown := slices.DeleteFunc(slices.Clone(channels), func(c channel) bool {
-		return r.definitions[c.name] == c.definition || r.definitions[c.formatAlternateName(c.name)] != ""
+		return r.definitions[c.name] == c.definition || slices.Contains(r.alternateNames, c.formatAlternateName(c.name))
 	})
 	stored, err := r.describeChannels(ctx, unknown)
 	if err != nil {
@@ -149,7 +151,9 @@ func (r *channelRegistry) assignStreams(ctx context.Context, streams []series.St
 		own, alternate := stored[:len(c.streams)], stored[len(c.streams)]
 		stored = stored[len(c.streams)+1:]
 		ownsName := own[0] != nil && own[0].Tags[definitionTag] == c.definition
-		if alternate != nil && !ownsName || r.isNameInUse(c, own, configType) {
+		hasAlternate := alternate != nil || r.definitions[c.formatAlternateName(c.name)] != ""
+		r.needsSave = r.needsSave || own[0] != nil && own[0].Tags[definitionTag] == ""
+		if hasAlternate && !ownsName || r.isNameInUse(c, own, configType) {
 			r.logger.Warn(separateStreamsMessage, "channel", c.name, "streams", c.formatAlternateName(c.name), definitionTag, c.definition)
 			c.name = c.formatAlternateName(c.name)
 			r.alternateNames = append(r.alternateNames, c.name)
@@ -175,6 +179,8 @@ func (r *channelRegistry) isNameInUse(c channel, stored []*series.Stream, config
 		return true
 	case isRecorded && stored[0].Tags[definitionTag] == "":
 		return c.differsInTags(stored, c.keys...)
+	case stored[0] != nil && stored[0].Tags[definitionTag] == "" && r.collectedDevices[c.streams[0].Tags["device"]]:
+		return false // This is the first start after an upgrade, and an operator may have corrected the tags.
 	case !isRecorded && r.isImport && c.statesOtherCalibration(stored[0]):
 		return false
 	case r.isImport && c.hasUnknownScaling(stored[0], configType):

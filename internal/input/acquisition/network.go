@@ -163,6 +163,9 @@ func (c *Collector) sendCommands(ctx context.Context, r *receiver, sendFrame fun
 				return err
 			}
 		}
+		if err := r.checkHeldFrames(time.Now()); err != nil {
+			return err
+		}
 		select {
 		case <-ctx.Done():
 			// No stop command is sent, because a concentrator can apply it to all its receivers.

@@ -49,6 +49,7 @@ type receiver struct {
 	config          *c37118.Config
 	lastConfig      *configuration
 	lastConfigFrame c37118.Frame
+	lastConfigAt    time.Time
 	matcher         configMatcher
 	// needsConfig is set until this session has received a configuration.
 	needsConfig bool
@@ -138,6 +139,19 @@ func (r *receiver) checkSilence(now time.Time, timeout time.Duration) error {
 	return fmt.Errorf("no data frame within %v", timeout.Round(time.Second))
 }
 
+// checkHeldFrames returns an error if a TCP device has sent a configuration in this session, but none during maxHoldDuration
+// in which frames waited for one. Some devices send it only to a new connection.
+func (r *receiver) checkHeldFrames(now time.Time) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	network, _ := r.device.splitAddress()
+	if network == "tcp" && !r.needsConfig && r.matcher.needsConfig() &&
+		min(now.Sub(r.matcher.held[0].arrival), now.Sub(r.lastConfigAt)) > maxHoldDuration {
+		return fmt.Errorf("data frames have waited for a configuration frame for %v", maxHoldDuration)
+	}
+	return nil
+}
+
 // receiveBytes processes the next part of the byte stream that splitter belongs to.
 func (r *receiver) receiveBytes(splitter *c37118.Splitter, data []byte, now time.Time) {
 	r.mutex.Lock()
@@ -185,7 +199,7 @@ func (r *receiver) receiveConfig(frame c37118.Frame, now time.Time) (err error) 
 		r.logger.Info("received configuration", "stations", len(config.Stations), "rate", formatRate(config.DataRate))
 	}
 	frame.Body = nil
-	r.requestCount, r.needsConfig, r.lastConfigFrame = 0, false, frame
+	r.requestCount, r.needsConfig, r.lastConfigFrame, r.lastConfigAt = 0, false, frame, now
 	r.matcher.addConfig(r.lastConfig, frame, r.hasBreak || r.isLongGap(now.Sub(r.lastArrival)), now)
 	r.hasCommand.Notify()
 	return nil

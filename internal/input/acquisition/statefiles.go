@@ -19,6 +19,8 @@ const (
 	// timesFileName holds overlapTracker.usedTimes by device name, for a clock that is behind at a restart.
 	timesFileName     = "times.json"
 	timesSaveInterval = time.Second
+	// savedAtKey, which is no device's name, holds the time at which that file was written.
+	savedAtKey = ""
 )
 
 // readStateFile leaves state unchanged if the file does not exist.
@@ -48,22 +50,29 @@ func (c *Collector) loadUsedTimes() error {
 	if err := readStateFile(c.options.Spool, timesFileName, &timesByDevice); err != nil {
 		return err
 	}
+	// The marker can be much older than the kill, because it includes the frames that waited for a configuration.
+	savedAt := c.killedAt
+	if bounds := slices.Concat(timesByDevice[savedAtKey]...); len(bounds) > 0 {
+		savedAt = time.Unix(0, bounds[0])
+	}
 	for _, r := range c.receivers {
 		usedTimes := timesByDevice[r.device.Name]
 		if slices.ContainsFunc(usedTimes, func(times timeSet) bool { return !times.isValid() }) {
 			return fmt.Errorf("read %s: the times of device %q are not increasing pairs", timesFileName, r.device.Name)
 		}
 		copy(r.overlaps.usedTimes[:], usedTimes)
+		c.channels.collectedDevices[r.device.Name] = len(usedTimes) > 0
 		r.overlaps.historyEnd = c.createdAt.UnixNano()
 		if c.uncleanStopCount > 0 {
-			r.overlaps.downtime = max(c.createdAt.Sub(c.killedAt), 1)
+			r.overlaps.downtime = max(min(c.createdAt.Sub(savedAt), c.createdAt.Sub(c.killedAt)), 1)
 		}
 	}
 	return nil
 }
 
 func (c *Collector) writeUsedTimes() error {
-	timesByDevice := map[string][]timeSet{}
+	now := time.Now().UnixNano()
+	timesByDevice := map[string][]timeSet{savedAtKey: {{now, now + 1}}}
 	for _, r := range c.receivers {
 		timesByDevice[r.device.Name] = r.copyUsedTimes()
 	}
