@@ -130,3 +130,15 @@ func TestFailedLookupOfOneDeviceDelaysNoOtherDevice(t *testing.T) {
 	s.detector.history = unavailableHistory{s.detector.history}
 	expectedfailure.RequireFailure(t, submitFrames(3*time.Second, map[string]int{"site": 3 * testRate, "delayed": 1}), "waits for its replay")
 }
+
+func TestWrongTimestampsKeepATimeSetWithinItsLimit(t *testing.T) {
+	var times timeSet
+	for index := range int64(maxTimeSetBounds) {
+		require.False(t, times.containsTime(100*index))
+		times = times.addTime(100*index, 15).addTime(1e12+1e5*index, 15)
+	}
+	require.Len(t, times, maxTimeSetBounds)
+	for index := range int64(maxTimeSetBounds) {
+		require.True(t, times.containsTime(100*index) && times.containsTime(1e12+1e5*index), index)
+	}
+}
