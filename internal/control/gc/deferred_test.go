@@ -59,6 +59,7 @@ func TestDamagedRangeReleasesItsJournalAndFinishesItsReplay(t *testing.T) {
 	c.waitUntilFlushed(true)
 	_, err := c.client.CreateSnapshot(ctx, "incomplete", series.SnapshotSelection{})
 	require.True(t, series.HasCode(err, series.CodeDataLoss), "error: %v", err)
+	c.requireNoError(c.client.SetUndoPeriod(ctx, 0))
 
 	c.requireOutput("dropped 1 damaged parts", "verify", "--range", fmt.Sprint(series.RangeOf(c.ids[0], c.client.RangeCount())), "--drop-damaged")
 	c.waitUntilFlushed(false)

@@ -69,11 +69,20 @@ func (n *Node) countContent(ctx context.Context, roots [][]byte) *pb.SnapshotCos
 	return pb.NewSnapshotCost(content)
 }
 
-// flushRanges is readview.Source.ReadFlushed. It ignores the failed flush of another range,
-// and fails unless the trees hold all mutations.
+// flushRanges is readFlushedRanges, but fails unless the trees hold all mutations.
 func (inc *incarnation) flushRanges(ctx context.Context, indexes []uint32, pinRange func(uint32) *cluster.State,
 ) ([]*cluster.Range, error) {
-	records, err := inc.views.ReadFlushed(ctx, indexes, pinRange, func() error {
+	records, err := inc.readFlushedRanges(ctx, indexes, pinRange)
+	for position := 0; position < len(records) && err == nil; position++ {
+		err = tree.RequireApplied(records[position].Root)
+	}
+	return records, err
+}
+
+// readFlushedRanges is readview.Source.ReadFlushed. It ignores the failed flush of another range.
+func (inc *incarnation) readFlushedRanges(ctx context.Context, indexes []uint32, pinRange func(uint32) *cluster.State,
+) ([]*cluster.Range, error) {
+	return inc.views.ReadFlushed(ctx, indexes, pinRange, func() error {
 		err := inc.flusher.Flush(inc.ctx)
 		if skipped, isPartial := errors.AsType[tree.SkippedRangesError](err); isPartial {
 			err = nil
@@ -83,10 +92,6 @@ func (inc *incarnation) flushRanges(ctx context.Context, indexes []uint32, pinRa
 		}
 		return err
 	})
-	for position := 0; position < len(records) && err == nil; position++ {
-		err = tree.RequireApplied(records[position].Root)
-	}
-	return records, err
 }
 
 func makeCopySelection(message *pb.SnapshotSelection) (tree.CopySelection, error) {

@@ -98,6 +98,7 @@ type TreeStore interface {
 	CountContent(ctx context.Context, roots [][]byte) (series.SnapshotCost, error)
 	HintDifferences(ctx context.Context, objectPrefix string, roots, bases [][]byte) error
 	PlanUndoExpiry(ctx context.Context, expiry *tree.UndoExpiry, root []byte, cutoff int64) error
+	RequireAppliedDeletions(ctx context.Context, root []byte) error
 	PlanUndo(ctx context.Context, root []byte, requested tree.DeletionSet) (*tree.Undo, error)
 }
 

@@ -140,7 +140,8 @@ func (n *Node) expireAllDeletions(ctx context.Context, inc *incarnation, request
 	if period := state.GetUndoPeriod(); period != 0 {
 		return series.Errorf(series.CodeInvalid, "another call has set the undo period to %v", period)
 	}
-	if _, err := inc.flushRanges(ctx, request.ExpiredRanges, pinRange); err != nil {
+	records, err := inc.readFlushedRanges(ctx, request.ExpiredRanges, pinRange)
+	if err != nil {
 		return err
 	}
 	work, err := n.planUndoExpiry(ctx, inc.journal.ID, state.Settings, math.MaxInt64)
@@ -155,5 +156,8 @@ func (n *Node) expireAllDeletions(ctx context.Context, inc *incarnation, request
 			return writebuffer.NewNotServedError(index)
 		}
 	}
-	return nil
+	for position := 0; position < len(records) && err == nil; position++ {
+		err = n.trees.RequireAppliedDeletions(ctx, records[position].Root)
+	}
+	return err
 }

@@ -39,6 +39,18 @@ func (d Delta) SelectIdentity() Delta {
 	return selected
 }
 
+// OmitPoints is SelectIdentity, but its result is also valid for ListMarked. It retains no block of d.
+func (d Delta) OmitPoints() Delta {
+	selected := d.SelectIdentity()
+	for _, deletion := range d.deletions {
+		selected.deletions = append(selected.deletions, Deletion{Interval: deletion.Interval, Mark: deletion.Mark})
+	}
+	for index, superseded := range d.superseded {
+		selected.superseded[index] = superseded.OmitPoints()
+	}
+	return selected
+}
+
 // IsEmpty reports whether the delta changes nothing.
 func (d Delta) IsEmpty() bool {
 	return !d.deletesStream && d.stream == nil && len(d.deletions) == 0 && !d.HasPoints()

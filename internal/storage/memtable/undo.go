@@ -147,9 +147,18 @@ func (d Delta) Superseded() []Delta { return d.superseded }
 
 // AppendDeltas appends a list of deltas in their stored form.
 func AppendDeltas(buffer []byte, deltas []Delta) []byte {
+	return appendDeltaList(buffer, deltas, Delta.AppendBinary)
+}
+
+// AppendDeltasWithReplacedTags is AppendDeltas with Delta.ReplacedTags, which need format version 3.
+func AppendDeltasWithReplacedTags(buffer []byte, deltas []Delta) []byte {
+	return appendDeltaList(buffer, deltas, Delta.AppendWithReplacedTags)
+}
+
+func appendDeltaList(buffer []byte, deltas []Delta, appendDelta func(Delta, []byte) []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(deltas)))
 	for _, delta := range deltas {
-		buffer = wire.AppendBytes(buffer, delta.AppendBinary(nil))
+		buffer = wire.AppendBytes(buffer, appendDelta(delta, nil))
 	}
 	return buffer
 }

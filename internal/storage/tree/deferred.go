@@ -30,6 +30,18 @@ func RequireApplied(encodedRoot []byte) error {
 		"range %d is damaged (see 'phasordb verify --range %[1]d'), so some of its writes are stored beside its trees", root.RangeIndex)
 }
 
+// RequireAppliedDeletions is RequireApplied for only the deletions that can be undone. No expiry reaches a deferred one.
+func (s *Store) RequireAppliedDeletions(ctx context.Context, encodedRoot []byte) error {
+	withoutUndoLog, err := RemoveUndoLog(encodedRoot)
+	if err != nil {
+		return err
+	}
+	if deferred, err := s.ListDeletions(ctx, RangeState{Root: withoutUndoLog}); err != nil || len(deferred) == 0 {
+		return err
+	}
+	return RequireApplied(encodedRoot)
+}
+
 // damagedStreamsError names all streams whose trees a flush cannot update because of damage.
 type damagedStreamsError struct {
 	error
@@ -132,7 +144,7 @@ func (d *deferral) storeRemainder(encodedRoot []byte) ([]byte, error) {
 	for _, id := range slices.SortedFunc(maps.Keys(d.update.Deltas), treeformat.CompareIDs) {
 		if deltas := d.update.Deltas[id]; len(deltas) > 0 && (hasBlob[id] || d.applied[id] == nil) {
 			blobs = append(blobs, treeformat.DeferredBlob{
-				Pointer: d.flush.writeRetainedBlob(d.update.Range, treeformat.EncodeDeltas(deltas)),
+				Pointer: d.flush.writeRetainedBlob(d.update.Range, treeformat.EncodeDeferredDeltas(deltas)),
 				Stream:  id, HasOnlyPoints: hasOnlyPoints(deltas),
 			})
 		}

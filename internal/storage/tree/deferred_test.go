@@ -3,6 +3,7 @@ package tree
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -158,4 +159,67 @@ func TestDamagedRangeFlushesWithoutAListOfDeferredBlobs(t *testing.T) {
 	r.flushDeferring()
 	r.damageBlob(r.parseRoot().Deferred)
 	expectedfailure.RequireFailure(t, tryFlush(true), "flush left out 1 ranges")
+}
+
+// newRangeWithDamagedLeaf returns a range that defers each further write of the stream id, until restore is called.
+func newRangeWithDamagedLeaf(t *testing.T) (r *testRange, id series.StreamID, restore func()) {
+	r, id = newTestRange(t, defaultShape), testIDs[0]
+	r.describe(id, "damaged")
+	r.write(id, makeRamp(0, 10))
+	r.flushDeferring()
+	restore = r.damageBlob(r.findFirstLeaf(id).Pointer)
+	r.write(id, makeRamp(0, 10))
+	r.flushDeferring()
+	require.Error(t, RequireApplied(r.state.Root))
+	return r, id, restore
+}
+
+func TestDeferredMutationsKeepTheirReplacedTags(t *testing.T) {
+	r, id, restore := newRangeWithDamagedLeaf(t)
+	version := r.parseRoot().Version
+	for _, value := range []string{"on", ""} {
+		r.getBuffer(id).UpdateTags(series.Stream{ID: id, Name: "damaged", Tags: map[string]string{"alarm": value}})
+	}
+	for _, stage := range []string{"deferred", "applied"} {
+		r.flushDeferring()
+		actual, err := r.store.ListFormerTags(t.Context(), r.state, version)
+		require.NoError(t, err)
+		require.Equal(t, []treeformat.StreamTag{{ID: id, Tag: memtable.Tag{Key: "alarm", Value: "on"}}}, actual, stage)
+		restore()
+	}
+}
+
+func TestListingsSucceedWithAnyVolumeOfDeferredPoints(t *testing.T) {
+	r, id, _ := newRangeWithDamagedLeaf(t)
+	random := rand.New(rand.NewPCG(1, 2))
+	points := makeRun(100, 1, 1<<16, func(int) float64 { return random.Float64() })
+	var buffer memtable.Buffer
+	buffer.Append(points.Times, points.Values)
+	written := buffer.Take()
+	r.state.Deltas[id] = slices.Repeat([]memtable.Delta{written}, 65<<20/len(written.AppendBinary(nil)))
+	r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.Interval{Start: 100, End: 101}})
+	r.getBuffer(id).UpdateTags(series.Stream{ID: id, Name: "damaged", Tags: map[string]string{"alarm": "on"}})
+	r.flushDeferring()
+
+	streams, err := r.store.ListStreams(t.Context(), r.state, func(stream series.Stream) bool { return stream.Tags["alarm"] == "on" })
+	require.NoError(t, err)
+	require.Len(t, streams, 1)
+	deletions, err := r.store.ListDeletions(t.Context(), r.state)
+	require.NoError(t, err)
+	require.Len(t, deletions, 1)
+	_, err = r.store.OpenStream(t.Context(), r.state, id)
+	expectedfailure.RequireFailure(t, err, "bytes of deferred writes, above the limit")
+}
+
+func TestOnlyADeferredDeletionPreventsTheExpiryOfAllDeletions(t *testing.T) {
+	r, id, _ := newRangeWithDamagedLeaf(t)
+	deletion := memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.Interval{Start: 5, End: 6}}
+	r.write(testIDs[1], makeRamp(0, 10))
+	r.getBuffer(testIDs[1]).Delete(deletion)
+	r.flushDeferring()
+	require.NoError(t, r.store.RequireAppliedDeletions(t.Context(), r.state.Root))
+	r.getBuffer(id).Delete(deletion)
+	r.flushDeferring()
+	err := r.store.RequireAppliedDeletions(t.Context(), r.state.Root)
+	require.True(t, series.HasCode(err, series.CodeDataLoss), "error: %v", err)
 }

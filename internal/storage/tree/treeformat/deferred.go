@@ -45,12 +45,17 @@ func ParseDeferredList(data []byte) (blobs []DeferredBlob, sizeBytes int, _ erro
 	return slices.Clip(blobs), CatalogExpansion * len(data), decoder.Finish()
 }
 
-// EncodeDeltas returns the content of a DeferredBlob or of UndoRecord.Deltas.
+// EncodeDeferredDeltas returns the content of a DeferredBlob. It replaces journal records, so it has their replaced tags.
+func EncodeDeferredDeltas(deltas []memtable.Delta) []byte {
+	return memtable.AppendDeltasWithReplacedTags([]byte{FormatVersion}, deltas)
+}
+
+// EncodeDeltas returns the content of UndoRecord.Deltas.
 func EncodeDeltas(deltas []memtable.Delta) []byte {
 	return memtable.AppendDeltas([]byte{FormatVersion}, deltas)
 }
 
-// ParseDeltas is the inverse of EncodeDeltas. The result aliases data.
+// ParseDeltas is the inverse of EncodeDeltas and of EncodeDeferredDeltas. The result aliases data.
 func ParseDeltas(data []byte) (deltas []memtable.Delta, sizeBytes int, _ error) {
 	decoder := wire.NewDecoder(data, FormatVersion)
 	return memtable.ReadDeltas(decoder), 2 * len(data), decoder.Finish()

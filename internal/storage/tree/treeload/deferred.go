@@ -46,3 +46,27 @@ func (l *Loader) LoadDeferredDeltas(blobs []treeformat.DeferredBlob) (map[series
 	}
 	return deltas, nil
 }
+
+// deferredIdentities is the cached content of a deferred blob after Delta.OmitPoints.
+type deferredIdentities []memtable.Delta
+
+func parseDeferredIdentities(data []byte) (_ deferredIdentities, sizeBytes int, _ error) {
+	deltas, _, err := treeformat.ParseDeltas(data)
+	for index := range deltas {
+		deltas[index] = deltas[index].OmitPoints()
+	}
+	return deltas, treeformat.CatalogExpansion * len(treeformat.EncodeDeferredDeltas(deltas)), err
+}
+
+// LoadDeferredIdentities is LoadDeferredDeltas followed by Delta.OmitPoints. It holds the points of one blob at a time.
+func (l *Loader) LoadDeferredIdentities(blobs []treeformat.DeferredBlob) (map[series.StreamID][]memtable.Delta, error) {
+	deltas := map[series.StreamID][]memtable.Delta{}
+	for _, blob := range blobs {
+		identities, err := LoadParsed(l, &blob.Pointer, parseDeferredIdentities)
+		if err != nil {
+			return nil, err
+		}
+		deltas[blob.Stream] = append(deltas[blob.Stream], identities...)
+	}
+	return deltas, nil
+}

@@ -19,7 +19,16 @@ func (s *StreamStore) PrependDeferredDeltas(
 	if !root.Deferred.IsStored() {
 		return later, nil
 	}
-	deferred, err := s.loadDeferred(ctx, root, func(blob treeformat.DeferredBlob) bool { return blob.Stream == id })
+	blobs, sizeBytes, err := s.selectDeferredBlobs(ctx, root, func(blob treeformat.DeferredBlob) bool { return blob.Stream == id })
+	if err != nil {
+		return nil, err
+	}
+	if sizeBytes > maxDeferredReadBytes {
+		return nil, series.Errorf(series.CodeDataLoss,
+			"range %d is damaged (see 'phasordb verify --range %[1]d'), and the query needs %d bytes of deferred writes, above the limit of %d",
+			root.RangeIndex, sizeBytes, maxDeferredReadBytes)
+	}
+	deferred, err := s.NewLoader(ctx).LoadDeferredDeltas(blobs)
 	return slices.Concat(deferred[id], later), err
 }
 
@@ -32,11 +41,20 @@ func (s *StreamStore) ResolveDeferredIdentities(ctx context.Context, state Range
 	}
 	// Of consecutive blobs with only points, just the first can create its stream.
 	followsPoints := map[series.StreamID]bool{}
-	deltas, err := s.loadDeferred(ctx, &root, func(blob treeformat.DeferredBlob) bool {
+	blobs, sizeBytes, err := s.selectDeferredBlobs(ctx, &root, func(blob treeformat.DeferredBlob) bool {
 		isRedundant := blob.HasOnlyPoints && followsPoints[blob.Stream]
 		followsPoints[blob.Stream] = blob.HasOnlyPoints
 		return !isRedundant
 	})
+	if err != nil {
+		return state, err
+	}
+	loader := s.NewLoader(ctx)
+	loadDeltas := loader.LoadDeferredDeltas
+	if sizeBytes > maxDeferredReadBytes { // A listing covers every range, so it must not fail on the volume of one stream.
+		loadDeltas = loader.LoadDeferredIdentities
+	}
+	deltas, err := loadDeltas(blobs)
 	if err != nil {
 		return state, err
 	}
@@ -47,25 +65,14 @@ func (s *StreamStore) ResolveDeferredIdentities(ctx context.Context, state Range
 	return RangeState{Root: root.Encode(), Deltas: deltas}, nil
 }
 
-func (s *StreamStore) loadDeferred(
+func (s *StreamStore) selectDeferredBlobs(
 	ctx context.Context, root *treeformat.RangeRoot, isSelected func(treeformat.DeferredBlob) bool,
-) (map[series.StreamID][]memtable.Delta, error) {
-	loader := s.NewLoader(ctx)
-	blobs, err := loader.LoadDeferredList(root)
-	if err != nil {
-		return nil, err
-	}
-	var selected []treeformat.DeferredBlob
-	var sizeBytes int64
+) (selected []treeformat.DeferredBlob, sizeBytes int64, _ error) {
+	blobs, err := s.NewLoader(ctx).LoadDeferredList(root)
 	for _, blob := range blobs {
 		if isSelected(blob) {
 			selected, sizeBytes = append(selected, blob), sizeBytes+int64(blob.Length)
 		}
 	}
-	if sizeBytes > maxDeferredReadBytes {
-		return nil, series.Errorf(series.CodeDataLoss,
-			"range %d is damaged (see 'phasordb verify --range %[1]d'), and the query needs %d bytes of deferred writes, above the limit of %d",
-			root.RangeIndex, sizeBytes, maxDeferredReadBytes)
-	}
-	return loader.LoadDeferredDeltas(selected)
+	return selected, sizeBytes, err
 }
