@@ -47,13 +47,16 @@ func (f *flush) updateUndoLog(update *RangeUpdate, root *treeformat.RangeRoot) (
 	}
 	// A damaged directory stays until its expiry or a repair, because an operator may still recover its object.
 	if slices.Equal(u.pages, storedPages) && (len(u.pages) > 0 || !u.isExpiring()) && !update.isDamaged[root.UndoLog.Directory] {
-		return treeformat.UndoLogRoot{Directory: root.UndoLog.Directory, OldestTime: u.oldestTime}, nil
+		return treeformat.UndoLogRoot{Directory: root.UndoLog.Directory, OldestTime: u.oldestTime, HasSecondCopies: root.UndoLog.HasSecondCopies}, nil
 	}
 	u.dropBlob(&root.UndoLog.Directory)
 	if len(u.pages) == 0 {
 		return treeformat.UndoLogRoot{}, nil
 	}
-	return treeformat.UndoLogRoot{Directory: u.writeTwoCopies(treeformat.EncodeUndoDirectory(u.pages)), OldestTime: u.oldestTime}, nil
+	return treeformat.UndoLogRoot{
+		Directory: u.writeTwoCopies(treeformat.EncodeUndoDirectory(u.pages)), OldestTime: u.oldestTime,
+		HasSecondCopies: update.PermitsVersion4 && (root.UndoLog.HasSecondCopies || len(storedPages) == 0),
+	}, nil
 }
 
 func (u *undoLogUpdate) isExpiring() bool {

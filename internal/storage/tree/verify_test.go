@@ -78,6 +78,23 @@ func TestOneDamagedByteOfAnUndoLogMakesNoDeletionPermanent(t *testing.T) {
 	r.checkContent()
 }
 
+func TestDamagedSecondCopyOfAnUndoLogIsReportedAndReplaced(t *testing.T) {
+	r, id := newTestRange(t, defaultShape), testIDs[0]
+	r.write(id, makeRamp(0, 10))
+	deletions := DeletionSet{{id, 1}: true, {id, 2}: true}
+	for _, deletionID := range []series.DeletionID{1, 2} {
+		r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: deletionID, Time: 1}, Interval: series.AllTime})
+		r.flushDeferring()
+	}
+	pages := r.deleteAndFlush(3)
+	r.damageBlob(*treeformat.LocateSecondCopy(new(r.parseRoot().UndoLog.Directory)))
+	r.damageBlob(*treeformat.LocateSecondCopy(&pages[0]))
+	require.Len(t, r.verify().Damages, 2)
+	r.repairDamage(treewalk.DamagedUndoCopy)
+	r.undo(deletions, 1<<20, func() {})
+	r.checkContent()
+}
+
 func TestVerificationOmitsOnlyWhatTheVerifiedRootShares(t *testing.T) {
 	r, id := newTestRange(t, tinyShape), testIDs[0]
 	r.write(id, makeRamp(0, 500))

@@ -32,6 +32,8 @@ const (
 	flagHasVersion  = 2
 	flagHasUndoLog  = 4
 	flagHasDeferred = 8
+	// flagHasUndoCopies is UndoLogRoot.HasSecondCopies, and has no field.
+	flagHasUndoCopies = 16
 )
 
 func (r *RangeRoot) Encode() []byte {
@@ -53,6 +55,9 @@ func (r *RangeRoot) Encode() []byte {
 		buffer = blobio.AppendPointer(buffer, &r.UndoLog.Directory, &r.Metadata)
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.UndoLog.OldestTime))
 	}
+	if r.UndoLog.HasSecondCopies {
+		buffer[flagsOffset] |= flagHasUndoCopies
+	}
 	if r.Deferred.IsStored() {
 		buffer[flagsOffset] |= flagHasDeferred
 		buffer = blobio.AppendPointer(buffer, &r.Deferred, new(Pointer))
@@ -66,7 +71,7 @@ func ParseRoot(data []byte) (RangeRoot, error) {
 	}
 	decoder := wire.NewCheckedDecoder(data, FormatVersion)
 	root := RangeRoot{RangeIndex: uint32(decoder.ReadBounded(math.MaxInt32)), Epoch: decoder.ReadUvarint(), Sequence: decoder.ReadUvarint()}
-	flags := decoder.ReadBounded(flagHasStreams | flagHasVersion | flagHasUndoLog | flagHasDeferred)
+	flags := decoder.ReadBounded(flagHasStreams | flagHasVersion | flagHasUndoLog | flagHasDeferred | flagHasUndoCopies)
 	if flags&flagHasStreams != 0 {
 		root.Catalog = blobio.ReadPointer(decoder, new(Pointer))
 		root.Metadata = blobio.ReadPointer(decoder, &root.Catalog)
@@ -76,6 +81,7 @@ func ParseRoot(data []byte) (RangeRoot, error) {
 	}
 	if flags&flagHasUndoLog != 0 {
 		root.UndoLog = UndoLogRoot{Directory: blobio.ReadPointer(decoder, &root.Metadata), OldestTime: int64(decoder.ReadUint64())}
+		root.UndoLog.HasSecondCopies = flags&flagHasUndoCopies != 0
 	}
 	if flags&flagHasDeferred != 0 {
 		root.Deferred = blobio.ReadPointer(decoder, new(Pointer))

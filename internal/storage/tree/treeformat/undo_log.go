@@ -16,6 +16,8 @@ type UndoLogRoot struct {
 	Directory Pointer // It lists the pages.
 	// No record expires before one with OldestTime does.
 	OldestTime int64
+	// HasSecondCopies reports that the directory and all pages are stored twice. It is false for a log that began before format version 4.
+	HasSecondCopies bool
 }
 
 // UndoRecord holds what is needed to undo the deletions from one stream in one flush.

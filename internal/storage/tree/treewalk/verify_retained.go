@@ -10,8 +10,12 @@ import (
 )
 
 // verifyUndoBlob returns the content of a directory or a page, or the zero value if no copy of it is intact.
-func verifyUndoBlob[Value any](v *verifier, blob *treeformat.Pointer, parse func([]byte) (Value, int, error)) (Value, error) {
+func verifyUndoBlob[Value any](v *verifier, blob *treeformat.Pointer, hasSecondCopy bool, parse func([]byte) (Value, int, error)) (Value, error) {
 	value, _, damage := treeload.ReadParsed(v.loader, blob, parse)
+	if damage == nil && hasSecondCopy {
+		_, _, err := treeload.ReadParsed(v.loader, treeformat.LocateSecondCopy(blob), parse)
+		return value, v.recordBlobDamage(DamagedUndoCopy, blob, err)
+	}
 	if !series.HasCode(damage, series.CodeDataLoss) {
 		return value, damage
 	}
@@ -26,10 +30,10 @@ func verifyUndoBlob[Value any](v *verifier, blob *treeformat.Pointer, parse func
 }
 
 func (v *verifier) verifyUndoLog(root *treeformat.RangeRoot) error {
-	pages, err := verifyUndoBlob(v, &root.UndoLog.Directory, treeformat.ParseUndoDirectory)
+	pages, err := verifyUndoBlob(v, &root.UndoLog.Directory, root.UndoLog.HasSecondCopies, treeformat.ParseUndoDirectory)
 	for pageIndex := 0; pageIndex < len(pages) && err == nil; pageIndex++ {
 		var page treeformat.UndoPage
-		page, err = verifyUndoBlob(v, &pages[pageIndex], treeformat.ParseUndoPage)
+		page, err = verifyUndoBlob(v, &pages[pageIndex], root.UndoLog.HasSecondCopies, treeformat.ParseUndoPage)
 		for index := 0; index < len(page) && err == nil; index++ {
 			err = v.verifyUndoRecord(&page[index])
 		}
