@@ -43,3 +43,17 @@ func TestScenarioCheckpointsContinueWhileTheOldestNodeCannotSaveThem(t *testing.
 		requireCheckpointAfter(c, func() {})
 	})
 }
+
+func TestScenarioCheckpointHasTheLastFlushesOfKilledNodes(t *testing.T) {
+	settings := MakeDefaultSettings()
+	settings.Node.FlushInterval = 7 * time.Second
+	runScript(t, settings, func(c *Cluster) {
+		waitForFlushes(c)
+		requireCheckpointAfter(c, func() {
+			c.Sleep(500 * time.Millisecond)
+			for _, node := range c.Nodes {
+				node.Host.LosePower(11 * time.Second)
+			}
+		})
+	})
+}

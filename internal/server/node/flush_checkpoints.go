@@ -5,13 +5,13 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
 const (
-	// flushCheckpointInterval is under half of the 10 s within which a copy of the object store has a flush.
-	flushCheckpointInterval = 4500 * time.Millisecond
-	flushCheckpointTimeout  = 30 * time.Second
+	flushCheckpointRetryDelay = time.Second
+	flushCheckpointTimeout    = 30 * time.Second
 	// lastCheckpointTimeout bounds what an unavailable store adds to a stop.
 	lastCheckpointTimeout = 2 * time.Second
 )
@@ -20,23 +20,32 @@ func (inc *incarnation) getFlushRevision() int64 {
 	return cmp.Or(inc.configStore.Snapshot().Journals[inc.journal.ID], inc.journal).FlushRevision
 }
 
-// runFlushCheckpoints saves a checkpoint if no other node has saved one soon after a flush of inc.
+// runFlushCheckpoints saves a checkpoint directly after each flush of inc, unless another node has saved one.
+// A delay would keep the flush from a copy of the object store for as long as all nodes are down.
 func (n *Node) runFlushCheckpoints(inc *incarnation) {
-	var dueRevision int64
-	n.scheduler.Repeat(inc.ctx, flushCheckpointInterval, func() {
-		nextRevision := inc.getFlushRevision()
-		n.saveFlushes(inc, dueRevision, flushCheckpointTimeout)
-		dueRevision = nextRevision
-	})
+	var savedRevision int64
+	isDue := func(*cluster.State) bool { return inc.getFlushRevision() > savedRevision }
+	for inc.ctx.Err() == nil && inc.storeGate.WaitUntilConfirmed(inc.ctx) == nil {
+		if _, err := n.configStore.WaitUntil(inc.ctx, isDue); err != nil {
+			return
+		}
+		if revision := inc.getFlushRevision(); n.saveFlushes(inc, revision, flushCheckpointTimeout) {
+			savedRevision = revision
+		} else {
+			n.scheduler.Sleep(inc.ctx, flushCheckpointRetryDelay)
+		}
+	}
 }
 
-func (n *Node) saveFlushes(inc *incarnation, revision int64, timeout time.Duration) {
+func (n *Node) saveFlushes(inc *incarnation, revision int64, timeout time.Duration) (isSaved bool) {
 	if !task.TryReceive(inc.storeGate.Confirmed()) {
-		return // It has stored no mutation.
+		return true // It has stored no mutation.
 	}
 	ctx, cancel := n.scheduler.WithTimeout(inc.ctx, timeout)
 	defer cancel()
-	if err := n.rootSaver.saveRevision(ctx, revision); err != nil && inc.ctx.Err() == nil {
+	err := n.rootSaver.saveRevision(ctx, revision)
+	if err != nil && inc.ctx.Err() == nil {
 		slog.Warn("no checkpoint has the last flush of this node", "error", err)
 	}
+	return err == nil
 }
