@@ -10,6 +10,7 @@ would need the same missing record to know when.
 
 **Cost.** Points that are written into a deleted interval can outlive the retention by the undo period.
 
-**Open.** A backup at version 2 has no undo logs, because a node of the second release would not copy their objects. `TestScenarioBackupAtVersion2CanUndoADeletion` shows it.
+**Backups.** A backup at version 2 had no undo logs, because a node of the second release does not copy their objects. The node that runs the backup now copies
+what the owners omit, which reads those ranges' new points back twice. A range whose owner runs that release still has no log. `TestScenarioBackupAtVersion2CanUndoADeletion` shows the fix.
 
 **Test.** `TestUndoAtFormatVersion2RestoresNoReplacedValue`.

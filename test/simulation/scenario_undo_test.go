@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -98,30 +99,39 @@ func findScriptViolation(settings Settings, script func(*Cluster)) error {
 }
 
 func TestScenarioBackupAtVersion2CanUndoADeletion(t *testing.T) {
-	t.Parallel()
 	settings := MakeDefaultSettings()
 	settings.StartsAtVersion2 = true
-	expectedfailure.RequireFailure(t, findScriptViolation(settings, undoDeletionInBackup), "deletions are unknown")
+	runScript(t, settings, undoDeletionInBackup)
 }
 
 func TestScenarioRetentionKeepsPointsAfterARestartWithFastClocks(t *testing.T) {
-	const retention = 24 * time.Hour
-	t.Parallel()
 	settings := MakeDefaultSettings()
 	settings.Node.FlushInterval = 200 * time.Millisecond
-	err := findScriptViolation(settings, func(c *Cluster) {
-		c.runUndoClient(func(u *undoClient, ctx context.Context) error {
-			u.waitForWrite(ctx, u.submitWrite(u.addPoints))
-			_, err := callUntilAnswered(ctx, u, (*nodeService).SetRetention, &pb.SetRetentionRequest{Retention: int64(retention)})
-			return cmp.Or(err, u.checkContent(ctx))
-		})
-		for _, host := range c.Hosts {
-			host.LosePower(time.Second)
-			host.StepClock(2 * retention)
-		}
-		c.Sleep(20 * time.Second)
+	runScript(t, settings, restartWithFastClocks)
+}
+
+func TestScenarioRetentionKeepsPointsWithFastClocksBeforeTheFinalization(t *testing.T) {
+	t.Parallel()
+	settings := MakeDefaultSettings()
+	settings.Node.FlushInterval, settings.StartsAtVersion2 = 200*time.Millisecond, true
+	expectedfailure.RequireFailure(t, findScriptViolation(settings, restartWithFastClocks), "a root holds exactly the mutations up to its position")
+}
+
+func restartWithFastClocks(c *Cluster) {
+	const retention = 24 * time.Hour
+	c.runUndoClient(func(u *undoClient, ctx context.Context) error {
+		u.waitForWrite(ctx, u.submitWrite(u.addPoints))
+		_, err := callUntilAnswered(ctx, u, (*nodeService).SetRetention, &pb.SetRetentionRequest{Retention: int64(retention)})
+		return cmp.Or(err, u.checkContent(ctx))
 	})
-	expectedfailure.RequireFailure(t, err, "a root holds exactly the mutations up to its position")
+	for _, host := range c.Hosts {
+		if strings.HasPrefix(host.Name, "client") { // The pending write of a killed client would never end.
+			continue
+		}
+		host.LosePower(time.Second)
+		host.StepClock(2 * retention)
+	}
+	c.Sleep(20 * time.Second)
 }
 
 func (u *undoClient) checkUndoInBackup(roots [][]byte) error {

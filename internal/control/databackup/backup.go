@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -225,16 +226,31 @@ func (r *run) copySnapshot(ctx context.Context, id series.SnapshotID, bases [][]
 			changed = append(changed, uint32(index))
 		}
 	}
-	return roots, r.CallOwners(ctx, changed, func(ctx context.Context, owner peer.Node, indexes []uint32) error {
+	makeRequest := func(indexes []uint32) *pb.CopyRangesRequest {
 		request := &pb.CopyRangesRequest{Destination: r.destinationURL, RunObject: formatRunName(r.next), Snapshot: uint64(id), Ranges: indexes}
 		for _, index := range indexes {
 			request.Bases = append(request.Bases, bases[index])
 		}
-		response, err := owner.CopyRanges(ctx, request)
-		r.copiedObjectCount.Add(response.GetCopiedObjectCount())
-		r.copiedBytes.Add(response.GetCopiedBytes())
-		return err
+		return request
+	}
+	err = r.CallOwners(ctx, slices.Clone(changed), func(ctx context.Context, owner peer.Node, indexes []uint32) error {
+		return r.countCopies(owner.CopyRanges(ctx, makeRequest(indexes)))
 	})
+	if err != nil || r.next.Permits(cluster.FormatVersion3) {
+		return roots, err
+	}
+	// An owner can still run the second release, which does not copy the objects of undo logs.
+	withUndoLogs := slices.DeleteFunc(changed, func(index uint32) bool { return !tree.HasDeletionsBefore(roots[index], series.EndOfTime) })
+	if len(withUndoLogs) == 0 {
+		return roots, nil
+	}
+	return roots, r.countCopies(r.CopyRanges(ctx, makeRequest(withUndoLogs)))
+}
+
+func (r *run) countCopies(response *pb.CopyRangesResponse, err error) error {
+	r.copiedObjectCount.Add(response.GetCopiedObjectCount())
+	r.copiedBytes.Add(response.GetCopiedBytes())
+	return err
 }
 
 // checkNoConcurrentRun fails if another backup has saved its checkpoint since this one began.

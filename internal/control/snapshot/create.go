@@ -95,7 +95,7 @@ func (s *Service) completeCreation(ctx context.Context, begun series.Snapshot, s
 ) (*cluster.Snapshot, error) {
 	id, state := begun.ID, s.ConfigStore.Snapshot()
 	c := &capture{id: id, selection: selection, roots: make(Roots, len(state.Ranges))}
-	c.keepsUndoLogs = series.IsBackupSnapshotName(begun.Name) && state.Permits(cluster.FormatVersion3)
+	c.keepsUndoLogs = series.IsBackupSnapshotName(begun.Name)
 	if err := s.CallOwners(ctx, c.listRanges(), c.captureRanges); err != nil {
 		return nil, err
 	}

@@ -228,3 +228,12 @@ func (unconfirmedNode) FindProbe(context.Context, *pb.FindProbeRequest) (*pb.Fin
 func (*fakeJournal) DialLoop(context.Context, string, string) (transport.Stream, error) {
 	return nil, io.ErrClosedPipe
 }
+
+// fakeReplica reports only its clock.
+type fakeReplica struct{ peer.Replica }
+
+func (j *fakeJournal) Replica(string) peer.Replica { return fakeReplica{} }
+
+func (fakeReplica) GetReplicaStatus(context.Context, *pb.GetReplicaStatusRequest) (*pb.ReplicaStatus, error) {
+	return &pb.ReplicaStatus{Time: time.Now().UnixNano()}, nil
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/phasordb/phasordb/internal/server/node/flush"
 	"github.com/phasordb/phasordb/internal/server/node/storegate"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	maxCollectionInterval  = 10 * time.Second
 	// minExpiriesPerRetention bounds the expired points of a retention that is near the flush interval.
 	minExpiriesPerRetention = 4
+	// maxSilentExpiryLag is the lag of the expiry clock above which a node logs a warning.
+	maxSilentExpiryLag = 24 * time.Hour
 )
 
 // runGarbageCollector runs the cluster's garbage collector once journal is
@@ -113,7 +116,7 @@ func (n *Node) applyDeferred(ctx context.Context) {
 
 func (n *Node) expirePoints(ctx context.Context, settings cluster.Settings, startTime time.Time) {
 	n.runMaintenance(ctx, func(journal *cluster.Journal) (flush.Maintenance, error) {
-		cutoff, err := n.computeCutoff(ctx, journal, settings.Retention, startTime)
+		cutoff, err := n.computeCutoff(ctx, journal, settings.Retention, startTime, true)
 		return flush.Maintenance{Maintenance: tree.Maintenance{ExpireBefore: &cutoff}, Settings: settings}, err
 	})
 }
@@ -132,7 +135,9 @@ func (n *Node) expireUndoRecords(ctx context.Context, state *cluster.State, star
 		if !slices.ContainsFunc(state.Ranges, isDue) {
 			return work, nil
 		}
-		cutoff, err := n.computeCutoff(ctx, journal, state.GetUndoPeriod(), startTime)
+		// Once the node has run for a whole period, each deletion from before its start has expired on any clock.
+		usesExpiryClock := n.scheduler.Since(startTime) < state.GetUndoPeriod()
+		cutoff, err := n.computeCutoff(ctx, journal, state.GetUndoPeriod(), startTime, usesExpiryClock)
 		if err != nil {
 			return work, err
 		}
@@ -156,15 +161,80 @@ func (n *Node) planUndoExpiry(ctx context.Context, journal cluster.JournalID, se
 	return flush.Maintenance{Maintenance: work, Settings: settings}, ctx.Err()
 }
 
-// computeCutoff returns the time before which data has exceeded maxAge, on the clocks of the node and of its journal group.
-func (n *Node) computeCutoff(ctx context.Context, journal *cluster.Journal, maxAge time.Duration, startTime time.Time) (int64, error) {
-	clocks, err := n.groups.ReadClocks(ctx, n.configStore.Snapshot(), journal.Group)
+// computeCutoff returns the time before which data has exceeded maxAge, on the clocks of
+// the node and of its journal group, and with usesExpiryClock on the expiry clock too.
+func (n *Node) computeCutoff(ctx context.Context, journal *cluster.Journal, maxAge time.Duration, startTime time.Time, usesExpiryClock bool) (int64, error) {
+	wallTime, err := n.readWallTime(ctx, journal)
+	expiryTime := wallTime
+	if err == nil && usesExpiryClock {
+		expiryTime, err = n.readExpiryTime(ctx, wallTime, false)
+	}
 	if err != nil {
 		return 0, err
 	}
 	// The monotonic clock keeps a forward step of all wall clocks from deleting points.
 	monotonicNow := startTime.Add(n.scheduler.Since(startTime))
-	return cluster.ComputeExpiryCutoff(maxAge, append(clocks, n.scheduler.Now().UnixNano(), monotonicNow.UnixNano())), nil
+	return cluster.ComputeExpiryCutoff(maxAge, []int64{wallTime, expiryTime, monotonicNow.UnixNano()}), nil
+}
+
+// readWallTime returns the earliest wall clock of the node and of a majority of its journal group.
+func (n *Node) readWallTime(ctx context.Context, journal *cluster.Journal) (int64, error) {
+	clocks, err := n.groups.ReadClocks(ctx, n.configStore.Snapshot(), journal.Group)
+	return slices.Min(append(clocks, n.scheduler.Now().UnixNano())), err
+}
+
+// readExpiryTime is expiryClock.readTime. It returns wallTime if the format version has no such clock.
+func (n *Node) readExpiryTime(ctx context.Context, wallTime int64, isConfirmed bool) (int64, error) {
+	if !n.configStore.Snapshot().Permits(cluster.FormatVersion4) {
+		return wallTime, nil
+	}
+	if _, err := n.waitUntilWritable(ctx); err != nil {
+		return 0, err
+	}
+	return n.expiryClock.readTime(ctx, wallTime, isConfirmed)
+}
+
+// updateExpiryClock returns the time by which the expiry clock is behind the wall clocks.
+func (n *Node) updateExpiryClock(ctx context.Context, journal *cluster.Journal, isConfirmed bool) (time.Duration, error) {
+	wallTime, err := n.readWallTime(ctx, journal)
+	if err != nil {
+		return 0, err
+	}
+	expiryTime, err := n.readExpiryTime(ctx, wallTime, isConfirmed)
+	return time.Duration(wallTime - expiryTime), err
+}
+
+// confirmTime advances the expiry clock to the wall clocks, on which an operator has chosen the retention.
+func (n *Node) confirmTime(ctx context.Context) error {
+	if !n.configStore.Snapshot().Permits(cluster.FormatVersion4) {
+		return nil
+	}
+	inc, err := n.getIncarnation()
+	if err == nil {
+		_, err = n.updateExpiryClock(ctx, inc.journal, true)
+	}
+	if err != nil {
+		return series.Errorf(series.CodeUnavailable, "the retention is set, but the expiry clock is not: %v", err)
+	}
+	return nil
+}
+
+// runExpiryClock keeps the stored time of the expiry clock current until inc ends.
+func (n *Node) runExpiryClock(inc *incarnation) {
+	if _, err := n.configStore.WaitUntil(inc.ctx, func(state *cluster.State) bool { return state.Permits(cluster.FormatVersion4) }); err != nil {
+		return
+	}
+	updateClock := func() {
+		lag, err := n.updateExpiryClock(inc.ctx, inc.journal, false)
+		if err != nil && inc.ctx.Err() == nil {
+			slog.Warn("cannot update the expiry clock; retrying", "error", err)
+		} else if err == nil && lag > maxSilentExpiryLag && n.configStore.Snapshot().Settings.Retention > 0 {
+			slog.Warn("points expire late, because the servers were stopped or their clocks have jumped; "+
+				"if the clocks are right, set the retention again", "lag", lag)
+		}
+	}
+	updateClock()
+	n.scheduler.Repeat(inc.ctx, expiryClockInterval, updateClock)
 }
 
 // runMaintenance does the work that plan returns, if the node has an open journal, and logs a failure.

@@ -138,6 +138,7 @@ type Node struct {
 	snapshots   *snapshot.Service
 	undoMutex   task.Mutex
 	rootSaver   *rootSaver
+	expiryClock *expiryClock
 	addresses   *addressRecorder
 	backups     *databackup.Service
 	diagnostics *diagnostics.Recorder
@@ -167,6 +168,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
 		NewPresenceCheck: dependencies.NewPresenceCheck,
 	}
+	n.expiryClock = newExpiryClock(n.scheduler, n.objects)
 	n.rootSaver, n.addresses = newRootSaver(n), &addressRecorder{node: n}
 	n.snapshots = snapshot.NewService(snapshot.Dependencies{
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,

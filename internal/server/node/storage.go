@@ -170,7 +170,11 @@ func (n *Node) SetRetention(ctx context.Context, request *pb.SetRetentionRequest
 	if retention != 0 && retention < cluster.MinRetention {
 		return nil, series.Errorf(series.CodeInvalid, "retention is %v, expected at least %v", retention, cluster.MinRetention)
 	}
-	return &pb.SetRetentionResponse{}, n.changeSetting(ctx, request.Ticket, "retention", retention, cluster.SetRetention(retention))
+	err := n.changeSetting(ctx, request.Ticket, "retention", retention, cluster.SetRetention(retention))
+	if err == nil && retention > 0 {
+		err = n.confirmTime(ctx)
+	}
+	return &pb.SetRetentionResponse{}, err
 }
 
 // changeSetting commits decide, which gives the setting called name a new value.

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/wire"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
+)
+
+const (
+	expiryClockObject  = "expiry-clock"
+	expiryClockVersion = 1
+	expiryClockBytes   = 1 + 8 + wire.ChecksumBytes
+	// expiryClockInterval is the age at which the stored time is replaced.
+	expiryClockInterval = time.Minute
+	expiryClockTimeout  = 30 * time.Second
+)
+
+// expiryClock is a time that the nodes share through the object store. It is safe for concurrent use.
+//
+// Invariant: it exceeds the last confirmed time by at most the time that has elapsed on monotonic
+// clocks. So it stops while no node runs, and a lost update of its object only makes it slower.
+type expiryClock struct {
+	scheduler task.Scheduler
+	objects   objectstore.Store
+
+	// reading has one token, which guards the fields below.
+	reading task.Semaphore
+	// The clock was at baseTime, in Unix nanoseconds, at baseInstant. A baseTime of 0 is unknown.
+	baseTime    int64
+	baseInstant time.Time
+}
+
+func newExpiryClock(scheduler task.Scheduler, objects objectstore.Store) *expiryClock {
+	return &expiryClock{scheduler: scheduler, objects: objects, reading: scheduler.NewSemaphore(1)}
+}
+
+// readTime returns the time of the clock, and keeps its object current. The clock advances
+// to wallTime if isConfirmed, or if it has no object yet.
+func (c *expiryClock) readTime(ctx context.Context, wallTime int64, isConfirmed bool) (int64, error) {
+	ctx, cancel := c.scheduler.WithTimeout(ctx, expiryClockTimeout)
+	defer cancel()
+	if !c.reading.AcquireUnlessDone(ctx) {
+		return 0, ctx.Err()
+	}
+	defer c.reading.Release()
+	storedTime, err := c.readStoredTime(ctx)
+	isMissing := errors.Is(err, objectstore.ErrNotFound)
+	if err != nil && !isMissing {
+		return 0, err
+	}
+	now := c.scheduler.Now()
+	if c.baseTime != 0 {
+		c.baseTime += int64(now.Sub(c.baseInstant))
+	}
+	c.baseTime, c.baseInstant = max(c.baseTime, storedTime), now
+	if isConfirmed || isMissing {
+		c.baseTime = max(c.baseTime, wallTime)
+	} else if c.baseTime-storedTime < int64(expiryClockInterval) {
+		return c.baseTime, nil
+	}
+	data := binary.LittleEndian.AppendUint64([]byte{expiryClockVersion}, uint64(c.baseTime))
+	return c.baseTime, c.objects.Put(ctx, expiryClockObject, wire.AppendChecksum(data, 0))
+}
+
+// readStoredTime returns 0 for a damaged object.
+func (c *expiryClock) readStoredTime(ctx context.Context) (int64, error) {
+	data, err := c.objects.ReadAt(ctx, expiryClockObject, 0, expiryClockBytes)
+	if err != nil && !errors.Is(err, objectstore.ErrOutOfRange) {
+		return 0, fmt.Errorf("read object %q: %w", expiryClockObject, err)
+	}
+	return int64(wire.NewCheckedDecoder(data, expiryClockVersion).ReadUint64()), nil
+}
