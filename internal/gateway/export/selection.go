@@ -87,9 +87,25 @@ func (r *Request) selectStreams(ctx context.Context, mustExist bool) ([]series.S
 	if mustExist {
 		return streams, r.loadMetadata(ctx, streams, true)
 	}
-	_, err = r.resolveNames(ctx, streams)
-	return streams, err
+	return streams, r.resolveIDs(ctx, streams)
 }
+
+// resolveIDs is resolveNames for a request that needs no metadata. If that is damaged,
+// a point at the ID of each of streams proves that no name belongs to another ID.
+func (r *Request) resolveIDs(ctx context.Context, streams []series.Stream) error {
+	_, err := r.resolveNames(ctx, streams)
+	if !series.HasCode(err, series.CodeDataLoss) {
+		return err
+	}
+	named := slices.DeleteFunc(slices.Clone(streams), isListedByID)
+	points, queryError := r.Client.Latest(ctx, series.ListIDs(named))
+	if slices.Contains(points, nil) {
+		return err
+	}
+	return queryError
+}
+
+func isListedByID(stream series.Stream) bool { return stream.ID != series.IDFromName(stream.Name) }
 
 // resolveNames gives each of streams that is listed by its name, but was written with an ID of its own, that ID.
 // It returns their stored metadata, which is nil for an unknown stream.
@@ -120,9 +136,9 @@ func (r *Request) resolveNames(ctx context.Context, streams []series.Stream) ([]
 // CheckDeletedNames refuses a deletion that names a stream with an ID of its own, which it would leave unchanged.
 // Without the scope read, it accepts all streams.
 func (r *Request) CheckDeletedNames(ctx context.Context, streams []series.Stream) error {
-	streams = slices.DeleteFunc(slices.Clone(streams), func(stream series.Stream) bool { return stream.ID != series.IDFromName(stream.Name) })
+	streams = slices.DeleteFunc(slices.Clone(streams), isListedByID)
 	resolved := slices.Clone(streams)
-	if _, err := r.resolveNames(ctx, resolved); err != nil && !series.HasCode(err, series.CodeForbidden) {
+	if err := r.resolveIDs(ctx, resolved); err != nil && !series.HasCode(err, series.CodeForbidden) {
 		return err
 	}
 	for index, stream := range resolved {
