@@ -45,8 +45,8 @@ func (c *Client) FindStreamsWithOwnIDs(ctx context.Context, filter series.Stream
 	return streams, err
 }
 
-// SearchDeletedStreams is SearchStreams for the streams that were deleted after the snapshot called since. Their tags
-// are unknown, so they match any filter.Tags. A node of a release up to 8e01133 returns its existing streams instead.
+// SearchDeletedStreams is SearchStreams for the streams that were deleted after the snapshot called since. They have no tags,
+// and match any filter.Tags that they may have had. A node of a release up to 8e01133 returns its existing streams instead.
 func (c *Client) SearchDeletedStreams(ctx context.Context, since, search string, filter series.StreamFilter, limit int,
 ) (streams []series.Stream, matchCount int, err error) {
 	origin, err := c.GetSnapshot(ctx, since)

@@ -10,7 +10,4 @@ no change, but the loss of the whole object still loses both. A list then fails 
 
 **Cost.** The copies need format version 4, and double the bytes of pages, but not of deleted points. A lost page blocks the lists and undos that cover its range until the repair.
 
-**Open.** `--drop-damaged` on a catalog still gives up the range's intact leaves, although it now prints each stream. The index of an object has neither the offsets of
-leaves nor which of them are overwritten or deleted, so a tree that was rebuilt from the objects could return wrong points. `TestRepairOfACatalogKeepsTheIntactLeaves` shows it.
-
 **Tests.** `TestOneDamagedByteOfAnUndoLogMakesNoDeletionPermanent`, `TestDamageOfAnUndoLogIsReportedAndDropped`.

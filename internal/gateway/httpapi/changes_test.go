@@ -3,13 +3,12 @@
 package httpapi
 
 import (
-	"fmt"
 	"net/http"
-	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestChangesCoverWritesAndDeletionsBeforeAndAfterAFlush(t *testing.T) {
@@ -57,9 +56,5 @@ func TestChangesByTagOmitADeletedStreamThatNeverHadTheTag(t *testing.T) {
 	s.requireStatus(t, "POST /v1/write", `{"streams":[{"name":"other","tags":{"site":"south"},"times":[5],"values":[1]}]}`, http.StatusOK)
 	s.requireStatus(t, "POST /v1/snapshots", `{"name":"whole"}`, http.StatusOK)
 	s.requireStatus(t, "DELETE /v1/streams?stream=other", "", http.StatusOK)
-	var err error
-	if reply := s.requireStatus(t, "GET /v1/changes?tag=site=north&since=whole", "", http.StatusOK); strings.Contains(reply, `"other"`) {
-		err = fmt.Errorf("reply=%s has a stream that never had the tag", reply)
-	}
-	expectedfailure.RequireFailure(t, err, "never had the tag")
+	require.NotContains(t, s.requireStatus(t, "GET /v1/changes?tag=site=north&since=whole", "", http.StatusOK), `"other"`)
 }

@@ -27,6 +27,11 @@ func findWorker(ctx context.Context) *worker {
 	return current
 }
 
+// WithoutTask returns a context that holds no slot, for work inside WaitForIO that calls WaitForIO itself.
+func WithoutTask(ctx context.Context) context.Context {
+	return context.WithValue(ctx, workerKey{}, nil)
+}
+
 // Yield returns ctx.Err(). In a task whose slot has expired, it first waits for another.
 func Yield(ctx context.Context) error {
 	if current := findWorker(ctx); current.needsSlot() {

@@ -24,6 +24,16 @@ func (d Delta) SelectInterval(interval series.Interval) Delta {
 	return selected
 }
 
+// SelectDeltas returns the non-empty results of SelectInterval for deltas.
+func SelectDeltas(deltas []Delta, interval series.Interval) (selected []Delta) {
+	for _, delta := range deltas {
+		if part := delta.SelectInterval(interval); !part.IsEmpty() {
+			selected = append(selected, part)
+		}
+	}
+	return selected
+}
+
 // SelectIdentity returns a small delta, of which only DeletesStream, Stream, KnownName, TagChanges, ReplacedTags and HasPoints
 // are valid. Unlike that of Buffer.SnapshotIdentity, it can be stored. d must have no tail.
 func (d Delta) SelectIdentity() Delta {

@@ -41,6 +41,9 @@ func (f *flush) recordChanges(update *RangeUpdate, stored treeformat.ChangeHisto
 	}
 	history.FormerTags = formerTags
 	history.ForgetFormerTags(cutoff)
+	if history.DeletedMetadata, err = f.recordDeletedMetadata(update, &stored, &history); err != nil {
+		return history, err
+	}
 	deleted, err := f.store.ListDeletedStreams(f.ctx, update.RangeState, update.version)
 	for _, stream := range deleted {
 		deletions := history.Deletions[stream.ID]

@@ -129,6 +129,10 @@ func (s *Store) OpenChanges(
 	if err := interval.Validate(); err != nil {
 		return nil, err
 	}
+	state, err := s.PageDeferredDeltas(ctx, state, id)
+	if err != nil {
+		return nil, err
+	}
 	deltas, interval, err := readDeltas(ctx, state, id, interval)
 	if err != nil {
 		return nil, err

@@ -37,6 +37,14 @@ func (r *testRange) damageBlob(blob treeformat.Pointer) (restore func()) {
 	}
 }
 
+func (r *testRange) damageAllCopies(blob treeformat.Pointer) (restore func()) {
+	restore = r.damageBlob(blob)
+	if blob.HasSecondCopy {
+		r.damageBlob(*treeformat.LocateSecondCopy(&blob))
+	}
+	return restore
+}
+
 func (r *testRange) parseRoot() treeformat.RangeRoot {
 	root, err := treeformat.ParseRoot(r.state.Root)
 	require.NoError(r, err)
@@ -129,7 +137,7 @@ func TestDeferredMutationsAreAppliedInOrderOverSeveralFlushes(t *testing.T) {
 		r.flushDeferring()
 	}
 	overwriteAndFlush()
-	restore := r.damageBlob(r.parseRoot().Catalog)
+	restore := r.damageAllCopies(r.parseRoot().Catalog)
 	for range 5 {
 		overwriteAndFlush()
 	}
@@ -207,8 +215,22 @@ func TestListingsSucceedWithAnyVolumeOfDeferredPoints(t *testing.T) {
 	deletions, err := r.store.ListDeletions(t.Context(), r.state)
 	require.NoError(t, err)
 	require.Len(t, deletions, 1)
-	_, err = r.store.OpenStream(t.Context(), r.state, id)
-	expectedfailure.RequireFailure(t, err, "bytes of deferred writes, above the limit")
+
+	overwritten := makeRun(5000, 1, 10, func(int) float64 { return -1 })
+	r.write(id, overwritten)
+	r.flushDeferring()
+	copy(points.Values[5000-100:], overwritten.Values)
+	checkRaw(t, r.openStream(id), series.Interval{Start: 100, End: 12100}, points.Slice(1, 12000))
+	last, err := r.openStream(id).Nearest(t.Context(), 5005, series.Backward)
+	require.NoError(t, err)
+	require.Equal(t, series.Point{Time: 5004, Value: -1}, last)
+	stream, err := r.openStream(id).Stream(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, streams[0], stream)
+	changes, err := r.store.OpenChanges(t.Context(), r.state, id, 1, series.AllTime)
+	require.NoError(t, err)
+	require.Equal(t, []series.Interval{{Start: 100, End: 101}}, changes.DeletedIntervals)
+	require.Less(t, changes.Interval.End, int64(12100), "the result is one section")
 }
 
 func TestOnlyADeferredDeletionPreventsTheExpiryOfAllDeletions(t *testing.T) {

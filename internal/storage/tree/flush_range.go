@@ -50,7 +50,8 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 		return nil, err
 	}
 	isChanged := len(update.Deltas) > 0 || update.losesCatalog
-	if !isChanged && !losesNames && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
+	restoresCopy := update.hasDamagedCopy(&root.Catalog) || update.hasDamagedCopy(&root.Metadata)
+	if !isChanged && !losesNames && !restoresCopy && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
 		return root.Encode(), nil
 	}
 	catalogBytes := min(treeformat.CatalogExpansion*(int64(root.Catalog.Length)+int64(root.Metadata.Length)), maxCatalogBytes/2)
@@ -218,7 +219,8 @@ func (f *flush) writeCatalog(
 	replaceBlob := func(kind lifetime, blob *treeformat.Pointer, data []byte) {
 		f.garbage.AddBlob(blob)
 		if *blob = (treeformat.Pointer{}); len(updated) > 0 || !next.History.IsEmpty() {
-			f.uploader.writeBlobs(kind, []newBlob{{data, treeformat.Extent{RangeIndex: update.Range, Height: treeformat.RootHeight}, blob}})
+			*blob = f.writeRedundantBlob(kind, update, data)
+			blob.HasSecondCopy = update.PermitsVersion4
 		}
 	}
 	hasSameIdentity := func(old, current treeformat.CatalogStream) bool {
@@ -228,7 +230,7 @@ func (f *flush) writeCatalog(
 	keepsIdentities := !losesNames && root.Metadata.IsStored() && slices.EqualFunc(stored, updated, hasSameIdentity)
 	if losesNames {
 		replaceBlob(longLived, &root.Metadata, treeformat.EncodeMetadata(updated.ForgetNames()))
-	} else if !keepsIdentities || update.Relocation.MovesBlob(&root.Metadata) {
+	} else if !keepsIdentities || update.Relocation.MovesBlob(&root.Metadata) || update.hasDamagedCopy(&root.Metadata) {
 		streams, err := f.store.ListStreams(ctx, update.RangeState, treeread.AcceptAllStreams)
 		if err != nil {
 			return err
@@ -239,7 +241,7 @@ func (f *flush) writeCatalog(
 		return slices.EqualFunc(old.Tops, current.Tops, func(a, b treeformat.Entry) bool { return a.Pointer == b.Pointer })
 	}
 	isSame := keepsIdentities && update.version == 0 && slices.EqualFunc(stored, updated, hasSameTree)
-	if !isSame || update.Relocation.MovesBlob(&root.Catalog) {
+	if !isSame || update.Relocation.MovesBlob(&root.Catalog) || update.hasDamagedCopy(&root.Catalog) {
 		replaceBlob(shortLived, &root.Catalog, next.Encode())
 	}
 	return nil

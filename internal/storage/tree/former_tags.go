@@ -33,6 +33,29 @@ func (s *Store) ListFormerTags(ctx context.Context, state treeread.RangeState, s
 	return tags, err
 }
 
+// FormerTagSet holds the result of ListFormerTags.
+type FormerTagSet map[treeformat.StreamTag]bool
+
+// FindFormerTags is ListFormerTags as a set.
+func (s *Store) FindFormerTags(ctx context.Context, state treeread.RangeState, since treeformat.Version) (FormerTagSet, error) {
+	tags, err := s.ListFormerTags(ctx, state, since)
+	isFormer := make(FormerTagSet, len(tags))
+	for _, tag := range tags {
+		isFormer[tag] = true
+	}
+	return isFormer, err
+}
+
+// MatchesFilter requires each tag of filter to be a present or a former one of stream.
+func (s FormerTagSet) MatchesFilter(stream series.Stream, filter series.StreamFilter) bool {
+	filter.Tags = maps.Clone(filter.Tags)
+	maps.DeleteFunc(filter.Tags, func(key, expected string) bool {
+		tag := StreamTag{ID: stream.ID, Tag: memtable.Tag{Key: key, Value: expected}}
+		return slices.ContainsFunc(tag.ListPatterns(), func(pattern StreamTag) bool { return s[pattern] })
+	})
+	return filter.Matches(stream)
+}
+
 func (s *Store) listUnflushedFormerTags(ctx context.Context, state treeread.RangeState) (tags []treeformat.StreamTag, _ error) {
 	var ids []series.StreamID
 	for id, deltas := range state.Deltas {

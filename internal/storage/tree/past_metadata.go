@@ -2,6 +2,7 @@ package tree
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
@@ -11,24 +12,52 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// PastMetadata has each name and tag that a stream has had after a version, also before its deletions.
-type PastMetadata struct {
-	Names []string
-	// Tags are in no order. They include wildcards, as a treeformat.StreamTag does.
-	Tags []memtable.Tag
+// pastMetadata has each name and tag that a stream has had after a version, also before its deletions.
+type pastMetadata struct {
+	names []string
+	// tags are in no order. They include wildcards, as a treeformat.StreamTag does.
+	tags []memtable.Tag
 }
 
-// FindPastMetadata omits those of ids whose past after since is not completely known.
+// OmitUnmatchedDeletions omits those of deleted that are known not to have matched filter after since.
+// Before format version 3, it misses the tags that a stream lost before its deletion.
+// state must have no pending mutations.
+func (s *Store) OmitUnmatchedDeletions(
+	ctx context.Context, state treeread.RangeState, since treeformat.Version, filter series.StreamFilter, deleted []series.Stream,
+) ([]series.Stream, error) {
+	pastByID, err := s.findPastMetadata(ctx, state, series.ListIDs(deleted), since)
+	if err != nil {
+		return nil, err
+	}
+	formerTags, err := s.FindFormerTags(ctx, state, since)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(deleted, func(stream series.Stream) bool {
+		past := pastByID[stream.ID]
+		if past == nil {
+			return false
+		}
+		for _, tag := range past.tags {
+			formerTags[StreamTag{ID: stream.ID, Tag: tag}] = true
+		}
+		return !slices.ContainsFunc(append(past.names, stream.Name), func(name string) bool {
+			return formerTags.MatchesFilter(series.Stream{ID: stream.ID, Name: name}, filter)
+		})
+	}), nil
+}
+
+// findPastMetadata omits those of ids whose past after since is not completely known.
 // The result need not have the tags that ListFormerTags returns. state must have no pending mutations.
-func (s *Store) FindPastMetadata(
+func (s *Store) findPastMetadata(
 	ctx context.Context, state treeread.RangeState, ids []series.StreamID, since treeformat.Version,
-) (map[series.StreamID]*PastMetadata, error) {
+) (map[series.StreamID]*pastMetadata, error) {
 	state, err := s.ResolveDeferredIdentities(ctx, state)
 	if err != nil {
 		return nil, err
 	}
 	root, stored, err := s.LoadRoot(ctx, state.Root)
-	if err != nil {
+	if err != nil || since < stored.History.Horizon {
 		return nil, err
 	}
 	metadata, err := s.NewLoader(ctx).LoadMetadata(&root)
@@ -36,18 +65,21 @@ func (s *Store) FindPastMetadata(
 		return nil, err
 	}
 	var records []treeformat.UndoRecord
-	isDeletionFlushed := func(id series.StreamID) bool { return stored.History.Deletions[id].StreamVersion > since }
-	if slices.ContainsFunc(ids, isDeletionFlushed) {
+	recorded := groupDeletedMetadata(&stored.History, since)
+	needsUndoLog := func(id series.StreamID) bool {
+		return stored.History.Deletions[id].StreamVersion > since && recorded[id] == nil
+	}
+	if slices.ContainsFunc(ids, needsUndoLog) {
 		if records, _, err = s.NewLoader(ctx).LoadUndoRecords(&root); err != nil {
 			return nil, err
 		}
 	}
-	byID, logs := map[series.StreamID]*PastMetadata{}, groupByStream(records)
+	byID, logs := map[series.StreamID]*pastMetadata{}, groupByStream(records)
 	for _, id := range ids {
-		past := new(PastMetadata)
+		past := new(pastMetadata)
 		past.addStream(treeread.FindMetadata(metadata, id))
-		isComplete := past.addDeltas(state.Deltas[id])
-		if isComplete && isDeletionFlushed(id) {
+		isComplete := past.addDeltas(state.Deltas[id]) && past.addDeletedMetadata(recorded[id])
+		if isComplete && needsUndoLog(id) {
 			isComplete, err = past.addUndoRecords(s.NewLoader(ctx), logs[id], since)
 			if err != nil && !series.HasCode(err, series.CodeDataLoss) {
 				return nil, err
@@ -61,7 +93,7 @@ func (s *Store) FindPastMetadata(
 }
 
 // addUndoRecords reads log backward, up to a record with a leaf that is as old as since. That leaf proves that no earlier deletion follows since.
-func (p *PastMetadata) addUndoRecords(loader *treeload.Loader, log streamLog, since treeformat.Version) (isComplete bool, _ error) {
+func (p *pastMetadata) addUndoRecords(loader *treeload.Loader, log streamLog, since treeformat.Version) (isComplete bool, _ error) {
 	for _, record := range slices.Backward(log) {
 		if !slices.ContainsFunc(record.Deletions, func(deletion treeformat.LoggedDeletion) bool { return deletion.DeletesStream }) {
 			continue
@@ -95,9 +127,10 @@ func findOldLeaf(loader *treeload.Loader, tops []treeformat.Entry, since treefor
 	return false, nil
 }
 
-func (p *PastMetadata) addDeltas(deltas []memtable.Delta) (isComplete bool) {
+func (p *pastMetadata) addDeltas(deltas []memtable.Delta) (isComplete bool) {
 	for _, delta := range deltas {
-		if delta.DeletesStream() && len(delta.Superseded()) == 0 {
+		// A deletion without a mark discards the earlier mutations. A later one with a mark can supersede it.
+		if superseded := delta.Superseded(); delta.DeletesStream() && (len(superseded) == 0 || superseded[0].DeletesStream()) {
 			return false
 		}
 		for _, superseded := range delta.Superseded() {
@@ -108,24 +141,24 @@ func (p *PastMetadata) addDeltas(deltas []memtable.Delta) (isComplete bool) {
 	return true
 }
 
-func (p *PastMetadata) addDelta(delta memtable.Delta) {
+func (p *pastMetadata) addDelta(delta memtable.Delta) {
 	p.addStream(delta.Stream())
 	// The stored form of a superseded delta omits its replaced tags, so each changed key may have had any value.
-	for key := range delta.TagChanges() {
-		p.Tags = append(p.Tags, memtable.Tag{Value: key})
+	for _, key := range slices.Sorted(maps.Keys(delta.TagChanges())) {
+		p.tags = append(p.tags, memtable.Tag{Value: key})
 	}
 }
 
 // addStream accepts nil.
-func (p *PastMetadata) addStream(stream *series.Stream) {
+func (p *pastMetadata) addStream(stream *series.Stream) {
 	if stream != nil {
-		p.Names = append(p.Names, stream.Name)
+		p.names = append(p.names, stream.Name)
 		p.addTags(stream.Tags)
 	}
 }
 
-func (p *PastMetadata) addTags(tags map[string]string) {
-	for key, value := range tags {
-		p.Tags = append(p.Tags, memtable.Tag{Key: key, Value: value})
+func (p *pastMetadata) addTags(tags map[string]string) {
+	for _, key := range slices.Sorted(maps.Keys(tags)) {
+		p.tags = append(p.tags, memtable.Tag{Key: key, Value: tags[key]})
 	}
 }

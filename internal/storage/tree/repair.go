@@ -36,6 +36,11 @@ func (f *flush) planRepair(update *RangeUpdate) (losesNames bool, _ error) {
 	return update.isDamaged[root.Metadata], f.dropSubtrees(update, &root, subtrees)
 }
 
+// hasDamagedCopy reports whether a repair must rewrite a catalog or a metadata list from its intact copy.
+func (u *RangeUpdate) hasDamagedCopy(blob *treeformat.Pointer) bool {
+	return blob.HasSecondCopy && u.isDamaged[*treeformat.LocateSecondCopy(blob)]
+}
+
 func (f *flush) dropDamagedDeferredBlobs(update *RangeUpdate, root *treeformat.RangeRoot) error {
 	if update.isDamaged[root.Deferred] {
 		f.replaceDeferredList(root, nil, nil)

@@ -3,7 +3,6 @@ package tree
 import (
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
@@ -149,12 +148,7 @@ func (u *undoLogUpdate) writeBlob(data []byte) treeformat.Pointer {
 
 // writeTwoCopies stores a directory or a page, whose loss would make all earlier deletions of the range permanent.
 func (u *undoLogUpdate) writeTwoCopies(data []byte) treeformat.Pointer {
-	if !u.update.PermitsVersion4 {
-		return u.writeBlob(data)
-	}
-	first := u.writeBlob(slices.Concat(data, data))
-	first.Length, first.Checksum = uint32(len(data)), wire.Checksum(data)
-	return first
+	return u.flush.writeRedundantBlob(untilUndoExpiry, u.update, data)
 }
 
 func (u *undoLogUpdate) dropBlob(blob *treeformat.Pointer) {

@@ -129,6 +129,17 @@ func (f *flush) writeRetainedBlob(rangeIndex uint32, data []byte) (written treef
 	return written
 }
 
+// writeRedundantBlob stores a blob of a whole range. From format version 4, a second copy directly follows it.
+func (f *flush) writeRedundantBlob(kind lifetime, update *RangeUpdate, data []byte) (written treeformat.Pointer) {
+	copies := data
+	if update.PermitsVersion4 {
+		copies = slices.Concat(data, data)
+	}
+	f.uploader.writeBlobs(kind, []newBlob{{copies, treeformat.Extent{RangeIndex: update.Range, Height: treeformat.RootHeight}, &written}})
+	written.Length, written.Checksum = uint32(len(data)), wire.Checksum(data)
+	return written
+}
+
 func (u *uploader) getBuffer(kind lifetime) []byte {
 	const minBufferBytes = 4096
 	if kind != longLived {

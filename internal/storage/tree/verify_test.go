@@ -136,7 +136,7 @@ func TestRepairDropsOnlyTheDamagedDeferredBlob(t *testing.T) {
 	points := makeRamp(0, 30)
 	r.write(id, points.Slice(0, 10))
 	r.flushDeferring()
-	restore := r.damageBlob(r.parseRoot().Catalog)
+	restore := r.damageAllCopies(r.parseRoot().Catalog)
 	for _, start := range []int{10, 20} {
 		r.write(id, points.Slice(start, start+10))
 		r.flushDeferring()
@@ -149,12 +149,12 @@ func TestRepairDropsOnlyTheDamagedDeferredBlob(t *testing.T) {
 	checkRaw(t, r.openStream(id), series.AllTime, points.Slice(0, 20))
 }
 
-func TestRepairOfACatalogKeepsTheIntactLeaves(t *testing.T) {
+func TestRepairOfBothCopiesOfACatalogKeepsTheIntactLeaves(t *testing.T) {
 	r, id, points := newTestRange(t, defaultShape), testIDs[0], makeRamp(0, 20)
 	r.describe(id, "name")
 	r.write(id, points.Slice(0, 10))
 	r.flushDeferring()
-	r.damageBlob(r.parseRoot().Catalog)
+	r.damageAllCopies(r.parseRoot().Catalog)
 	r.write(id, points.Slice(10, 20))
 	r.flushDeferring()
 	require.Equal(t, "name", r.verify().Damages[0].Stream.Name)
@@ -166,4 +166,31 @@ func TestRepairOfACatalogKeepsTheIntactLeaves(t *testing.T) {
 		err = fmt.Errorf("the repair gave up intact leaves: %d of 20 points remain", pointCount)
 	}
 	expectedfailure.RequireFailure(t, err, "gave up intact leaves")
+}
+
+func TestRepairOfACatalogKeepsTheIntactLeaves(t *testing.T) {
+	for index, name := range []string{"catalog", "copy of the catalog", "metadata", "copy of the metadata"} {
+		t.Run(name, func(t *testing.T) {
+			r, id, points := newTestRange(t, defaultShape), testIDs[0], makeRamp(0, 20)
+			r.describe(id, "name")
+			r.write(id, points)
+			r.flushDeferring()
+			root := r.parseRoot()
+			r.damageBlob(*[]*treeformat.Pointer{
+				&root.Catalog, treeformat.LocateSecondCopy(&root.Catalog), &root.Metadata, treeformat.LocateSecondCopy(&root.Metadata),
+			}[index])
+			checkContent := func() {
+				checkRaw(t, r.openStream(id), series.AllTime, points)
+				stream, err := r.openStream(id).Stream(t.Context())
+				require.NoError(t, err)
+				require.Equal(t, "name", stream.Name)
+				content, err := r.store.CountContent(t.Context(), [][]byte{r.state.Root})
+				require.NoError(t, err)
+				require.EqualValues(t, 20, content.PointCount)
+			}
+			checkContent()
+			r.repairDamage(treewalk.DamagedRootBlobCopy)
+			checkContent()
+		})
+	}
 }

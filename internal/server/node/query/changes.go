@@ -66,8 +66,12 @@ func (s *service) listDeletedStreams(
 		return nil, err
 	}
 	deleted, err := s.store.ListDeletedStreams(ctx, state, version)
-	return slices.DeleteFunc(deleted, func(stream series.Stream) bool {
+	deleted = slices.DeleteFunc(deleted, func(stream series.Stream) bool {
 		stream.Tags = request.Tags
 		return stream.Name == "" || !isMatch(stream)
-	}), err
+	})
+	if err != nil || len(deleted) == 0 || len(request.Tags) == 0 {
+		return deleted, err
+	}
+	return s.store.OmitUnmatchedDeletions(ctx, state, version, series.StreamFilter{Tags: request.Tags}, deleted)
 }

@@ -258,8 +258,14 @@ func TestUnflushedDeletionReachesOnlyTheSubscribersThatSelectedTheStream(t *test
 }
 
 func TestFlushedDeletionReachesOnlyTheSubscribersThatSelectedTheStream(t *testing.T) {
+	checkRecipientsOfFlushedDeletions(t, false)
+	checkRecipientsOfFlushedDeletions(t, true)
+}
+
+func checkRecipientsOfFlushedDeletions(t *testing.T, isVersion3 bool) {
 	for bay, isSelected := range map[string]bool{"1": true, "2": true, "other": false} {
 		runWithRange(t, func(t *testing.T, r *testRange) {
+			r.isVersion3 = isVersion3
 			for range 2 {
 				r.write(makeTaggedStream("a", "1"), int64(r.flushCount)*5000, int64(r.flushCount+1)*5000, 1)
 				r.beginFlush()()
@@ -292,5 +298,32 @@ func TestSubscriptionThatExceedsTheRequestLimitFails(t *testing.T) {
 		require.NoError(t, err)
 		_, err = s.WaitUntilStarted(ctx)
 		require.True(t, series.HasCode(err, series.CodeTooLarge), "err=%v", err)
+	})
+}
+
+func TestCatchUpByTagOmitsARecreatedStreamThatIsNewerThanTheCursor(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		m := r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": "1"}})
+		r.write(makeTaggedStream("a", "2"), 0, 1, 1)
+		r.deleteStreamWithMark(testStream)
+		r.write(makeTaggedStream("a", "2"), 0, 1, 2)
+		r.beginFlush()()
+		r.takeOver()
+		m.receiveAll()
+		require.NoError(t, m.checkPointCount(0))
+	})
+}
+
+func TestDeletionBeforeFormatVersion4ReachesItsSubscriberAfterALaterOne(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		m := r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": "1"}})
+		for _, bay := range []string{"1", "2"} {
+			r.isVersion3 = bay == "1"
+			r.write(makeTaggedStream("a", bay), 0, 1, 1)
+			r.deleteStreamWithMark(testStream)
+			r.beginFlush()()
+		}
+		r.takeOver()
+		require.True(t, m.receiveUntil(isDeletion))
 	})
 }

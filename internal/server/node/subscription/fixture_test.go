@@ -31,13 +31,13 @@ type testRange struct {
 	mutex sync.Mutex
 	log   *Log
 	// owner ends with the present owner.
-	owner      context.Context
-	endOwner   context.CancelFunc
-	position   cluster.Position
-	root       []byte
-	unflushed  testRecords
-	flushCount int
-	isVersion2 bool
+	owner                  context.Context
+	endOwner               context.CancelFunc
+	position               cluster.Position
+	root                   []byte
+	unflushed              testRecords
+	flushCount             int
+	isVersion2, isVersion3 bool
 	// A restore returns to savedRoot, which lacks the flushed records in unsaved.
 	savedRoot []byte
 	unsaved   testRecords
@@ -154,7 +154,7 @@ func (r *testRange) beginFlush() (commit func()) {
 	roots, err := r.trees.Flush(r.t.Context(), fmt.Sprint("0000000000000001/", r.flushCount), []tree.RangeUpdate{{
 		RangeState:      tree.RangeState{Root: r.root, Deltas: r.unflushed.groupByStream()},
 		Epoch:           r.unflushed.getLastEpoch(),
-		PermitsVersion2: true, PermitsVersion3: !r.isVersion2, Stamp: r.log.takeStamp(),
+		PermitsVersion2: true, PermitsVersion3: !r.isVersion2, PermitsVersion4: !r.isVersion2 && !r.isVersion3, Stamp: r.log.takeStamp(),
 	}})
 	require.NoError(r.t, err)
 	return func() {

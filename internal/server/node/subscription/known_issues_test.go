@@ -41,13 +41,12 @@ func TestShortConnectionsFinishACatchUpAtFormatVersion2(t *testing.T) {
 	})
 }
 
-func TestCatchUpByTagOmitsARecreatedStreamThatIsNewerThanTheCursor(t *testing.T) {
+func TestCatchUpByTagOmitsAPermanentDeletionOfAnotherStream(t *testing.T) {
 	runWithRange(t, func(t *testing.T, r *testRange) {
 		m := r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": "1"}})
 		r.write(makeTaggedStream("a", "2"), 0, 1, 1)
-		r.deleteStreamWithMark(testStream)
+		r.deleteStream(testStream)
 		r.write(makeTaggedStream("a", "2"), 0, 1, 2)
-		r.beginFlush()()
 		r.takeOver()
 		m.receiveAll()
 		expectedfailure.RequireFailure(t, m.checkPointCount(0), "has 1 points")

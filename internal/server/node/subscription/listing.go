@@ -74,54 +74,19 @@ func (s *session) listDeletedStreams(
 	if len(deleted) == 0 || len(s.selection.ids) > 0 || !s.PermitsVersion3() { // An earlier version records no former tags.
 		return deleted, nil
 	}
-	return s.omitUnmatchedDeletions(ctx, state, since, deleted)
-}
-
-// omitUnmatchedDeletions omits those of deleted that are known not to have matched after since.
-func (s *session) omitUnmatchedDeletions(
-	ctx context.Context, state tree.RangeState, since tree.Version, deleted []series.Stream,
-) ([]series.Stream, error) {
-	pastByID, err := s.Trees.FindPastMetadata(ctx, state, series.ListIDs(deleted), since)
-	if err != nil {
-		return nil, err
-	}
-	isFormer, err := s.findFormerTags(ctx, state, since)
-	if err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(deleted, func(stream series.Stream) bool {
-		past := pastByID[stream.ID]
-		if past == nil {
-			return false
-		}
-		for _, tag := range past.Tags {
-			isFormer[tree.StreamTag{ID: stream.ID, Tag: tag}] = true
-		}
-		return !slices.ContainsFunc(past.Names, func(name string) bool {
-			return s.selection.matchesWithFormerTags(series.Stream{ID: stream.ID, Name: name}, isFormer)
-		})
-	}), nil
-}
-
-func (s *session) findFormerTags(ctx context.Context, state tree.RangeState, since tree.Version) (map[tree.StreamTag]bool, error) {
-	formerTags, err := s.Trees.ListFormerTags(ctx, state, since)
-	isFormer := make(map[tree.StreamTag]bool, len(formerTags))
-	for _, tag := range formerTags {
-		isFormer[tag] = true
-	}
-	return isFormer, err
+	return s.Trees.OmitUnmatchedDeletions(ctx, state, since, s.selection.filter, deleted)
 }
 
 func (s *session) listSelectedStreams(ctx context.Context, state tree.RangeState, since tree.Version) ([]series.Stream, error) {
 	if !s.selection.dependsOnTags() {
 		return s.Trees.ListStreams(ctx, state, s.selection.matches)
 	}
-	isFormer, err := s.findFormerTags(ctx, state, since)
+	formerTags, err := s.Trees.FindFormerTags(ctx, state, since)
 	if err != nil {
 		return nil, err
 	}
 	return s.Trees.ListStreams(ctx, state, func(stream series.Stream) bool {
-		return s.selection.matchesWithFormerTags(stream, isFormer)
+		return formerTags.MatchesFilter(stream, s.selection.filter)
 	})
 }
 

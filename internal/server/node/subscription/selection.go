@@ -1,14 +1,9 @@
 package subscription
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/google/uuid"
 
 	"github.com/phasordb/phasordb/internal/pb"
-	"github.com/phasordb/phasordb/internal/storage/memtable"
-	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -48,17 +43,6 @@ func (s *selection) mayHaveMatched(deleted series.Stream) bool {
 }
 
 func (s *selection) dependsOnTags() bool { return len(s.ids) == 0 && len(s.filter.Tags) > 0 }
-
-// matchesWithFormerTags requires each tag of the filter to be a present or a former one of stream.
-func (s *selection) matchesWithFormerTags(stream series.Stream, isFormer map[tree.StreamTag]bool) bool {
-	remaining := s.filter
-	remaining.Tags = maps.Clone(s.filter.Tags)
-	maps.DeleteFunc(remaining.Tags, func(key, expected string) bool {
-		tag := tree.StreamTag{ID: stream.ID, Tag: memtable.Tag{Key: key, Value: expected}}
-		return slices.ContainsFunc(tag.ListPatterns(), func(pattern tree.StreamTag) bool { return isFormer[pattern] })
-	})
-	return remaining.Matches(stream)
-}
 
 // excludesTags reports whether no stream matches after changes are applied to its tags.
 func (s *selection) excludesTags(changes map[string]string) bool {

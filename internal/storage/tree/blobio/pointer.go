@@ -20,6 +20,16 @@ type Pointer struct {
 	Offset   uint32
 	Length   uint32
 	Checksum uint32
+	// HasSecondCopy reports that a copy of the blob directly follows it. AppendPointer does not encode it.
+	HasSecondCopy bool
+}
+
+// GetStoredBytes returns the size of all copies of the blob.
+func (p *Pointer) GetStoredBytes() int64 {
+	if p.HasSecondCopy {
+		return 2 * int64(p.Length)
+	}
+	return int64(p.Length)
 }
 
 // IsStored reports whether p points to a blob.

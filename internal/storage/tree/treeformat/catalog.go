@@ -34,6 +34,9 @@ const (
 	flagHasDeferred = 8
 	// flagHasUndoCopies is UndoLogRoot.HasSecondCopies, and has no field.
 	flagHasUndoCopies = 16
+	// These flags are Pointer.HasSecondCopy of the catalog and of the metadata list.
+	flagHasCatalogCopy  = 32
+	flagHasMetadataCopy = 64
 )
 
 func (r *RangeRoot) Encode() []byte {
@@ -45,6 +48,12 @@ func (r *RangeRoot) Encode() []byte {
 		buffer[flagsOffset] |= flagHasStreams
 		buffer = blobio.AppendPointer(buffer, &r.Catalog, new(Pointer))
 		buffer = blobio.AppendPointer(buffer, &r.Metadata, &r.Catalog)
+	}
+	if r.Catalog.HasSecondCopy {
+		buffer[flagsOffset] |= flagHasCatalogCopy
+	}
+	if r.Metadata.HasSecondCopy {
+		buffer[flagsOffset] |= flagHasMetadataCopy
 	}
 	if r.Version > 0 {
 		buffer[flagsOffset] |= flagHasVersion
@@ -71,10 +80,12 @@ func ParseRoot(data []byte) (RangeRoot, error) {
 	}
 	decoder := wire.NewCheckedDecoder(data, FormatVersion)
 	root := RangeRoot{RangeIndex: uint32(decoder.ReadBounded(math.MaxInt32)), Epoch: decoder.ReadUvarint(), Sequence: decoder.ReadUvarint()}
-	flags := decoder.ReadBounded(flagHasStreams | flagHasVersion | flagHasUndoLog | flagHasDeferred | flagHasUndoCopies)
+	flags := decoder.ReadBounded(flagHasStreams | flagHasVersion | flagHasUndoLog | flagHasDeferred | flagHasUndoCopies |
+		flagHasCatalogCopy | flagHasMetadataCopy)
 	if flags&flagHasStreams != 0 {
 		root.Catalog = blobio.ReadPointer(decoder, new(Pointer))
 		root.Metadata = blobio.ReadPointer(decoder, &root.Catalog)
+		root.Catalog.HasSecondCopy, root.Metadata.HasSecondCopy = flags&flagHasCatalogCopy != 0, flags&flagHasMetadataCopy != 0
 	}
 	if flags&flagHasVersion != 0 {
 		root.Version = Version(decoder.ReadUvarint())

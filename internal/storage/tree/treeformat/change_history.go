@@ -32,6 +32,9 @@ type ChangeHistory struct {
 	Horizon Version
 	// FormerTags are in the order of their versions.
 	FormerTags []FormerTag
+	// DeletedMetadata has the names, under NameKey, and the tags of the streams that each version deleted, in the
+	// order of the versions. It needs format version 4, and covers only streams that are in Deletions.
+	DeletedMetadata []FormerTag
 }
 
 // VersionMark says that no change up to version is later than stamp.
@@ -179,7 +182,14 @@ func (h *ChangeHistory) AppendBinary(buffer []byte) []byte {
 			buffer = binary.AppendUvarint(buffer, uint64(deleted.End-deleted.Start))
 		}
 	}
-	return appendFormerTags(buffer, h.FormerTags)
+	// An earlier format version has neither list, or only the first.
+	if len(h.FormerTags)+len(h.DeletedMetadata) > 0 {
+		buffer = appendFormerTags(buffer, h.FormerTags)
+	}
+	if len(h.DeletedMetadata) > 0 {
+		buffer = appendFormerTags(buffer, h.DeletedMetadata)
+	}
+	return buffer
 }
 
 func readChangeHistory(decoder *wire.Decoder) (history ChangeHistory, sizeBytes int) {
@@ -210,6 +220,7 @@ func readChangeHistory(decoder *wire.Decoder) (history ChangeHistory, sizeBytes 
 		sizeBytes += len(deletions.tombstones) * int(unsafe.Sizeof(tombstone{}))
 	}
 	formerTags, tagBytes := readFormerTags(decoder)
-	history.FormerTags = formerTags
-	return history, sizeBytes + tagBytes
+	deletedMetadata, metadataBytes := readFormerTags(decoder)
+	history.FormerTags, history.DeletedMetadata = formerTags, deletedMetadata
+	return history, sizeBytes + tagBytes + metadataBytes
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+// NameKey is the key of a StreamTag that holds the name of its stream. It is not valid UTF-8, so no tag has it.
+const NameKey = "\xff"
+
 // StreamTag is a tag of a stream. With an empty Key, it is a wildcard for
 // all tags whose key is Value, or for all tags if that is empty too.
 type StreamTag struct {
@@ -43,11 +46,7 @@ func (h *ChangeHistory) ForgetFormerTags(cutoff Version) {
 	}
 }
 
-// appendFormerTags appends nothing for an empty list, which is the form of format version 2.
 func appendFormerTags(buffer []byte, tags []FormerTag) []byte {
-	if len(tags) == 0 {
-		return buffer
-	}
 	buffer = binary.AppendUvarint(buffer, uint64(len(tags)))
 	for _, former := range tags {
 		buffer = append(buffer, former.ID[:]...)

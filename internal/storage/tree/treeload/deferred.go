@@ -2,6 +2,7 @@ package treeload
 
 import (
 	"bytes"
+	"unsafe"
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
@@ -69,4 +70,42 @@ func (l *Loader) LoadDeferredIdentities(blobs []treeformat.DeferredBlob) (map[se
 		deltas[blob.Stream] = append(deltas[blob.Stream], identities...)
 	}
 	return deltas, nil
+}
+
+// LoadDeferredInterval is memtable.SelectDeltas for a deferred blob. The result shares no memory with the blob.
+// It caches only the times that the blob affects, so that a call for other times needs no read.
+func (l *Loader) LoadDeferredInterval(blob *treeformat.Pointer, interval series.Interval) ([]memtable.Delta, error) {
+	if bounds, isCached := GetCached[series.Interval](l.Store, blob); isCached && (bounds.End <= interval.Start || bounds.Start >= interval.End) {
+		return nil, nil
+	}
+	deltas, _, err := ReadParsed(l, blob, treeformat.ParseDeltas)
+	if err != nil {
+		return nil, err
+	}
+	l.Store.PutCached(*blob, CacheItem{computeBounds(deltas), int(unsafe.Sizeof(interval))})
+	deltas = memtable.SelectDeltas(deltas, interval)
+	for _, delta := range deltas {
+		chunks := delta.Chunks()
+		for index := range chunks {
+			chunks[index].Block = bytes.Clone(chunks[index].Block)
+		}
+	}
+	return deltas, nil
+}
+
+// computeBounds returns an interval that covers each write and deletion of deltas.
+func computeBounds(deltas []memtable.Delta) series.Interval {
+	bounds := series.Interval{Start: series.EndOfTime, End: series.MinTime}
+	for _, delta := range deltas {
+		if delta.DeletesStream() {
+			return series.AllTime
+		}
+		for _, chunk := range delta.Chunks() {
+			bounds = series.Interval{Start: min(bounds.Start, chunk.First), End: max(bounds.End, chunk.Last+1)}
+		}
+		for _, deletion := range delta.Deletions() {
+			bounds = series.Interval{Start: min(bounds.Start, deletion.Start), End: max(bounds.End, deletion.End)}
+		}
+	}
+	return bounds
 }

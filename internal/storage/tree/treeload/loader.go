@@ -99,8 +99,17 @@ func (l *Loader) LoadChildren(node *treeformat.Entry) ([]treeformat.Entry, error
 	return contents[0].Children, nil
 }
 
-// ReadParsed returns the zero value for a pointer to nothing.
-func ReadParsed[Value any](l *Loader, blob *treeformat.Pointer, parse func([]byte) (Value, int, error)) (value Value, sizeBytes int, err error) {
+// ReadParsed returns the zero value for a pointer to nothing. It reads the second copy of a damaged blob that has one.
+func ReadParsed[Value any](l *Loader, blob *treeformat.Pointer, parse func([]byte) (Value, int, error)) (Value, int, error) {
+	value, sizeBytes, err := ReadFirstCopy(l, blob, parse)
+	if blob.HasSecondCopy && series.HasCode(err, series.CodeDataLoss) {
+		return ReadFirstCopy(l, treeformat.LocateSecondCopy(blob), parse)
+	}
+	return value, sizeBytes, err
+}
+
+// ReadFirstCopy is ReadParsed without the fallback.
+func ReadFirstCopy[Value any](l *Loader, blob *treeformat.Pointer, parse func([]byte) (Value, int, error)) (value Value, sizeBytes int, err error) {
 	if !blob.IsStored() {
 		return value, 0, nil
 	}

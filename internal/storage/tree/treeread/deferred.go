@@ -13,20 +13,16 @@ import (
 const maxDeferredReadBytes = 64 << 20
 
 // PrependDeferredDeltas returns the deferred mutations of the stream id in root, followed by later.
+// root must be from a result of PageDeferredDeltas, which bounds their size.
 func (s *StreamStore) PrependDeferredDeltas(
 	ctx context.Context, root *treeformat.RangeRoot, id series.StreamID, later []memtable.Delta,
 ) ([]memtable.Delta, error) {
 	if !root.Deferred.IsStored() {
 		return later, nil
 	}
-	blobs, sizeBytes, err := s.selectDeferredBlobs(ctx, root, func(blob treeformat.DeferredBlob) bool { return blob.Stream == id })
+	blobs, _, err := s.selectDeferredBlobs(ctx, root, func(blob treeformat.DeferredBlob) bool { return blob.Stream == id })
 	if err != nil {
 		return nil, err
-	}
-	if sizeBytes > maxDeferredReadBytes {
-		return nil, series.Errorf(series.CodeDataLoss,
-			"range %d is damaged (see 'phasordb verify --range %[1]d'), and the query needs %d bytes of deferred writes, above the limit of %d",
-			root.RangeIndex, sizeBytes, maxDeferredReadBytes)
 	}
 	deferred, err := s.NewLoader(ctx).LoadDeferredDeltas(blobs)
 	return slices.Concat(deferred[id], later), err

@@ -48,12 +48,15 @@ type Reader struct {
 // OpenStream returns a reader of the stream id in state, or an error with
 // series.CodeNotFound. With state.Pending, only Reader.Stream reports an unknown stream.
 func (s *StreamStore) OpenStream(ctx context.Context, state RangeState, id series.StreamID) (*Reader, error) {
-	if state.Pending != nil {
-		return s.openPendingStream(state, id, DefaultMaxSectionBytes), nil
-	}
 	root, err := treeformat.ParseRoot(state.Root)
+	if root.Deferred.IsStored() {
+		state, err = s.PageDeferredDeltas(ctx, state, id)
+	}
 	if err != nil {
 		return nil, err
+	}
+	if state.Pending != nil {
+		return s.openPendingStream(state, id, DefaultMaxSectionBytes), nil
 	}
 	deltas, err := s.PrependDeferredDeltas(ctx, &root, id, state.Deltas[id])
 	if err != nil {

@@ -16,6 +16,7 @@ const (
 	DamagedTree          DamageKind = "flushed points"
 	DamagedCatalog       DamageKind = "catalog"
 	DamagedMetadata      DamageKind = "metadata list"
+	DamagedRootBlobCopy  DamageKind = "one of two copies of the catalog or the metadata list"
 	DamagedDeferredBlob  DamageKind = "deferred writes"
 	DamagedUndoCopy      DamageKind = "one of two copies of the undo log"
 	DamagedUndoLog       DamageKind = "undo log"

@@ -36,7 +36,7 @@ func (s *Walker) CountContent(ctx context.Context, roots [][]byte) (content seri
 		return err
 	}
 	var damage error
-	if err := s.Blobs.Scan(ctx, catalogs, addCatalog, func(_ int, err error) { damage = err }); err != nil {
+	if err := s.scanCatalogs(ctx, catalogs, addCatalog, func(_ int, err error) { damage = err }); err != nil {
 		return content, err
 	}
 	return content, damage

@@ -94,10 +94,28 @@ func (t *treeSearch) visitRoots(getRoots func(rangeIndex uint32) [][]byte) error
 		return err
 	}
 	recordDamage := func(index int, err error) { recordRangeDamage(catalogTargets[index], err) }
-	if err := t.store.Blobs.Scan(t.ctx, catalogs, parse, recordDamage); err != nil {
+	if err := t.store.scanCatalogs(t.ctx, catalogs, parse, recordDamage); err != nil {
 		return err
 	}
 	return t.visitUnreadNodes()
+}
+
+// scanCatalogs is blobio.Source.Scan with a fallback to second copies.
+func (s *Walker) scanCatalogs(ctx context.Context, catalogs []*treeformat.Pointer, parse func(int, []byte) error, recordDamage func(int, error)) error {
+	var copies []*treeformat.Pointer
+	var indexes []int
+	err := s.Blobs.Scan(ctx, catalogs, parse, func(index int, err error) {
+		if catalogs[index].HasSecondCopy {
+			copies, indexes = append(copies, treeformat.LocateSecondCopy(catalogs[index])), append(indexes, index)
+		} else {
+			recordDamage(index, err)
+		}
+	})
+	if err != nil || len(copies) == 0 {
+		return err
+	}
+	parseCopy := func(position int, data []byte) error { return parse(indexes[position], data) }
+	return s.Blobs.Scan(ctx, copies, parseCopy, func(position int, err error) { recordDamage(indexes[position], err) })
 }
 
 func (t *treeSearch) visitCatalog(streams treeformat.Catalog, targets map[series.StreamID]targetList) {
@@ -188,7 +206,7 @@ func (l targetList) countBlob(blob *treeformat.Pointer, parent *searchNode) {
 		return
 	}
 	target := l[index]
-	target.usage.Reachable += int64(blob.Length)
+	target.usage.Reachable += blob.GetStoredBytes()
 	for ; parent != nil && !slices.Contains(parent.ancestorOf, target); parent = parent.parent {
 		parent.ancestorOf = append(parent.ancestorOf, target)
 		if parent.Object != target.object {

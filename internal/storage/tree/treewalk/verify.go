@@ -1,6 +1,7 @@
 package treewalk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -46,8 +47,12 @@ func (s *Walker) VerifyRange(ctx context.Context, rangeIndex uint32, encodedRoot
 	if err != nil {
 		return v.recordBlobDamage(DamagedCatalog, new(treeformat.Pointer), err)
 	}
-	v.addReference(&root.Catalog)
-	v.addReference(&root.Metadata)
+	for _, blob := range []*treeformat.Pointer{&root.Catalog, &root.Metadata} {
+		v.addReference(blob)
+		if err := v.verifyCopies(blob); err != nil {
+			return err
+		}
+	}
 	metadata, _, err := treeload.ReadParsed(v.loader, &root.Metadata, treeformat.ParseMetadata)
 	if err := v.recordBlobDamage(DamagedMetadata, &root.Metadata, err); err != nil {
 		return err
@@ -84,6 +89,21 @@ func describeStream(metadata []series.Stream, id series.StreamID) series.Stream 
 	return series.Stream{ID: id}
 }
 
+// verifyCopies reports a blob of which exactly one copy is damaged. The report has the pointer of the
+// second copy in either case, because a repair gives up a blob whose own pointer is reported.
+func (v *verifier) verifyCopies(blob *treeformat.Pointer) error {
+	if !blob.HasSecondCopy {
+		return nil
+	}
+	second := treeformat.LocateSecondCopy(blob)
+	_, firstError := v.loader.ReadBlobs([]*treeformat.Pointer{blob})
+	_, secondError := v.loader.ReadBlobs([]*treeformat.Pointer{second})
+	if firstError != nil && secondError != nil {
+		return cmp.Or(ignoreDamage(firstError), ignoreDamage(secondError))
+	}
+	return v.recordBlobDamage(DamagedRootBlobCopy, second, cmp.Or(firstError, secondError))
+}
+
 // verifyTrees takes nil for damaged metadata.
 func (v *verifier) verifyTrees(root *treeformat.RangeRoot, metadata []series.Stream) error {
 	streams, _, err := treeload.ReadParsed(v.loader, &root.Catalog, treeformat.ParseCatalog)
@@ -116,7 +136,7 @@ func (v *verifier) recordCatalogDamage(root *treeformat.RangeRoot, metadata []se
 
 func (v *verifier) addReference(blob *treeformat.Pointer) {
 	if blob.IsStored() {
-		v.ReachableBytes[blob.Object] += int64(blob.Length)
+		v.ReachableBytes[blob.Object] += blob.GetStoredBytes()
 	}
 }
 
