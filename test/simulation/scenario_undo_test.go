@@ -114,7 +114,8 @@ func TestScenarioRetentionKeepsPointsWithFastClocksBeforeTheFinalization(t *test
 	t.Parallel()
 	settings := MakeDefaultSettings()
 	settings.Node.FlushInterval, settings.StartsAtVersion2 = 200*time.Millisecond, true
-	expectedfailure.RequireFailure(t, findScriptViolation(settings, restartWithFastClocks), "a root holds exactly the mutations up to its position")
+	// The check of a root's mutations or that of the changed intervals is the first to miss the points.
+	expectedfailure.RequireFailure(t, findScriptViolation(settings, restartWithFastClocks), " mutation")
 }
 
 func restartWithFastClocks(c *Cluster) {

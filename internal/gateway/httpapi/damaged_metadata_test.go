@@ -17,10 +17,11 @@ import (
 func TestRequestsByNameNeedNoIntactMetadataList(t *testing.T) {
 	const name = "meter/voltage"
 	objectDirectory := t.TempDir()
-	s := startTestServer(t, localcluster.Config{NodeCount: 1, ObjectStoreURL: localcluster.FileURL(objectDirectory)})
+	s := startTestServer(t, localcluster.Config{NodeCount: 1, ObjectStoreURL: localcluster.FileURL(objectDirectory),
+		ExtraArgs: map[localcluster.Role][]string{localcluster.RoleNode: {"--cache-size=1"}}})
 	s.requireStatus(t, "POST /v1/write", `{"streams":[{"name":"`+name+`","times":[5],"values":[1.25]}]}`, http.StatusOK)
 	s.requireStatus(t, "POST /v1/snapshots", `{"name":"flushed"}`, http.StatusOK)
-	paths, err := filepath.Glob(filepath.Join(objectDirectory, "0*", "*"))
+	paths, err := filepath.Glob(filepath.Join(objectDirectory, "*", "*-0"))
 	require.NoError(t, err)
 	for _, path := range paths {
 		data, err := os.ReadFile(path)

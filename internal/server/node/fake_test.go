@@ -229,10 +229,15 @@ func (*fakeJournal) DialLoop(context.Context, string, string) (transport.Stream,
 	return nil, io.ErrClosedPipe
 }
 
-// fakeReplica reports only its clock.
+// fakeReplica adds a clock to the replica of a test, which may be nil.
 type fakeReplica struct{ peer.Replica }
 
-func (j *fakeJournal) Replica(string) peer.Replica { return fakeReplica{} }
+func (j *fakeJournal) Replica(address string) peer.Replica {
+	if j.Network == nil {
+		return fakeReplica{}
+	}
+	return fakeReplica{j.Network.Replica(address)}
+}
 
 func (fakeReplica) GetReplicaStatus(context.Context, *pb.GetReplicaStatusRequest) (*pb.ReplicaStatus, error) {
 	return &pb.ReplicaStatus{Time: time.Now().UnixNano()}, nil
