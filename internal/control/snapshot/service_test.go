@@ -109,8 +109,8 @@ func TestSnapshotsOfUsersAndOfBackupsCannotStopEachOther(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestOnlyABackupAtFormatVersion3CapturesTheUndoLogs(t *testing.T) {
-	for version, expected := range map[cluster.FormatVersion]bool{cluster.FormatVersion2: false, cluster.FormatVersion3: true} {
+func TestOnlyABackupCapturesTheUndoLogs(t *testing.T) {
+	for _, version := range []cluster.FormatVersion{cluster.FormatVersion2, cluster.FormatVersion3, cluster.FormatVersion4} {
 		c := newFakeCluster()
 		c.state.FormatVersion = version
 		var keepsUndoLogs atomic.Bool
@@ -122,7 +122,7 @@ func TestOnlyABackupAtFormatVersion3CapturesTheUndoLogs(t *testing.T) {
 		require.False(t, keepsUndoLogs.Load())
 		_, err := c.service.CreateBackupSnapshot(t.Context(), cluster.Ticket{Journal: journalA}, 1)
 		require.NoError(t, err)
-		require.Equal(t, expected, keepsUndoLogs.Load(), "version=%d", version)
+		require.True(t, keepsUndoLogs.Load(), "version=%d", version)
 	}
 }
 

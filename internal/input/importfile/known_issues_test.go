@@ -51,3 +51,17 @@ func TestPipeWithALateSecondDeviceYieldsNoRow(t *testing.T) {
 	batch, _ := reader.Read()
 	expectedfailure.RequireFailure(t, checkEqual("the row count", batch.RowCount, 0), "the row count is")
 }
+
+func TestVersionColumnDoesNotSelectTheDecimalMark(t *testing.T) {
+	_, err := importFiles(t, Options{}, "a.csv", "Time;Firmware;Frequency\n2024-01-31T12:00:00Z;2.1;49,950\n2024-01-31T12:00:01Z;2.1;49,951\n")
+	expectedfailure.RequireFailure(t, checkEqual("the refusal", err != nil, true), "the refusal is false")
+}
+
+func TestLabelOfAnAngleThatResemblesAUnitIsNoUnit(t *testing.T) {
+	for _, label := range []string{"VA", "Colorado", "Oregon"} {
+		name := "Angle (" + label + ")"
+		result, err := importFiles(t, Options{}, "a.csv", "Time,"+name+"\n2024-01-31T12:00:00Z,179.5\n2024-01-31T12:00:01Z,-179.5\n")
+		require.NoError(t, err)
+		expectedfailure.RequireFailure(t, checkEqual("the unit", result.runs[name].Tags["unit"], ""), "the unit is "+label)
+	}
+}
