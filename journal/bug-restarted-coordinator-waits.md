@@ -12,3 +12,7 @@
 
 A runs, B restarts, and C is down. In one history, B's disk is intact. In another, B and C committed an entry that A lacks, and B then got a copy of its disk from
 before that entry. A and B hold the same bytes in both, and a resumption loses the entry in the second. `TestConfigStoreCommitsWithOneCoordinatorDownAndAnotherRestarted` shows the wait.
+
+**Undone.** An independent tester (a model) lost a committed key with this fix, in 2 of 2 runs: a member resumed by `attest`, which left its digest with the witness,
+and an old copy of its disk later redeemed that digest and voted. The bug itself only stalls, so the fix and its tests were removed, and the bug is open.
+A correct fix must invalidate the digest before every vote, also after `attest` and under an earlier release.

@@ -20,8 +20,6 @@ type diskState struct {
 	IsVoter bool `json:"is_voter"`
 	// ClusterID is etcd's. It is zero on an empty or damaged disk, and in the answer of an earlier release.
 	ClusterID uint64 `json:"cluster_id"`
-	// voteTerm and votedFor are the last vote. Only the member itself needs them.
-	voteTerm, votedFor uint64
 }
 
 // peerState is the answer of a member. Either Disk or Members is set.

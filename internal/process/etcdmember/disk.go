@@ -62,7 +62,7 @@ func readDisk(dataDirectory string) (state diskState, err error) {
 		return diskState{}, err
 	}
 	defer log.Close()
-	encodedMetadata, hardState, entries, err := log.ReadAll()
+	encodedMetadata, _, entries, err := log.ReadAll()
 	if err != nil {
 		return diskState{}, err
 	}
@@ -75,7 +75,6 @@ func readDisk(dataDirectory string) (state diskState, err error) {
 	}
 	own, err := readDatabase(dataDirectory, types.ID(metadata.GetNodeID()))
 	state.IsVoter, state.ClusterID = own.isVoter(), metadata.GetClusterID()
-	state.voteTerm, state.votedFor = hardState.GetTerm(), hardState.GetVote()
 	return state, err
 }
 

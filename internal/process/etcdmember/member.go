@@ -4,8 +4,7 @@
 // cannot tell an intact disk from an old one, so if the other members have a
 // quorum, it discards its disk and joins them as a learner with a new ID. If
 // they have none, it waits for all of them, and only the majority with the
-// newest logs resumes from its disks. A member whose disk a stopWitness confirms
-// needs neither. journal/coordinator-rejoin.md has the proof.
+// newest logs resumes from its disks. journal/coordinator-rejoin.md has the proof.
 package etcdmember
 
 import (
@@ -87,8 +86,7 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	if config.waitForExit != nil {
 		monitor.waitForExit = config.waitForExit
 	}
-	witness := new(stopWitness)
-	settings.ServiceRegister = func(server *grpc.Server) { registerService(server, monitor, meter, witness) }
+	settings.ServiceRegister = func(server *grpc.Server) { registerService(server, monitor, meter) }
 	member, err := s.startEtcd(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd member %q in %s: %w", config.Name, config.DataDirectory, err)
@@ -108,9 +106,6 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 		cancel(nil)
 		closeEtcd(member)
 		s.stopPeerServer()
-		if err := s.recordStop(member.Server); err != nil {
-			slog.Info("the stop of the etcd member has no witness, so its next start needs a quorum or all members", "reason", err)
-		}
 	}
 	go enforceStreamTimeout(ctx, member.Server)
 	go meter.run(ctx, config.DataDirectory)
@@ -211,12 +206,6 @@ func closeEtcd(member *embed.Etcd) {
 	}()
 	select {
 	case <-closed:
-		return
 	case <-time.After(stopTimeout):
-	}
-	go member.Server.HardStop()
-	select {
-	case <-member.Server.StopNotify():
-	case <-time.After(requestTimeout):
 	}
 }

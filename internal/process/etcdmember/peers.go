@@ -20,8 +20,8 @@ const (
 	probeTimeout  = 500 * time.Millisecond
 )
 
-// serveDiskState occupies the peer address until stop is called. If inspect returns nil, the member counts as unreachable.
-func (s *starter) serveDiskState(inspect func() *diskState) (stop func(), err error) {
+// serveDiskState occupies the peer address until stop is called.
+func (s *starter) serveDiskState(inspect func() diskState) (stop func(), err error) {
 	listener, err := s.listenForPeers()
 	if err != nil {
 		return nil, err

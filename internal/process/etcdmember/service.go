@@ -9,37 +9,29 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
-// The members serve this gRPC service beside etcd's own. Each method takes and returns one number.
+// The members serve this gRPC service beside etcd's own. Each method returns one number.
 const (
 	serviceName = "phasordb.v1.EtcdMemberService"
 	// getSuspectMethod returns the ID of the leader that the member suspects, or zero.
 	getSuspectMethod = "GetSuspect"
 	// getDiskLatencyMethod returns nanoseconds, or zero if the latency is unknown.
 	getDiskLatencyMethod = "GetDiskLatency"
-	// recordStopMethod and redeemStopMethod call the stopWitness.
-	recordStopMethod = "RecordStop"
-	redeemStopMethod = "RedeemStop"
 )
 
-func registerService(server *grpc.Server, monitor *leaderMonitor, meter *diskMeter, witness *stopWitness) {
+func registerService(server *grpc.Server, monitor *leaderMonitor, meter *diskMeter) {
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: serviceName, Methods: []grpc.MethodDesc{
-		describeMethod(getSuspectMethod, func(uint64) uint64 { return monitor.getSuspect() }),
-		describeMethod(getDiskLatencyMethod, func(uint64) uint64 { return meter.reportLatency() }),
-		describeMethod(recordStopMethod, witness.recordDigest),
-		describeMethod(redeemStopMethod, witness.redeemDigest),
+		describeMethod(getSuspectMethod, monitor.getSuspect),
+		describeMethod(getDiskLatencyMethod, meter.reportLatency),
 	}}, nil)
 }
 
-func describeMethod(name string, computeResult func(argument uint64) uint64) grpc.MethodDesc {
-	handleCall := func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		var request wrapperspb.UInt64Value
-		if err := decode(&request); err != nil {
-			return nil, err
-		}
-		return wrapperspb.UInt64(computeResult(request.Value)), nil
+func describeMethod(name string, getValue func() uint64) grpc.MethodDesc {
+	handleCall := func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
+		return wrapperspb.UInt64(getValue()), nil
 	}
 	return grpc.MethodDesc{MethodName: name, Handler: handleCall}
 }
@@ -52,15 +44,10 @@ func dialMember(member *membership.Member, tlsConfig *tls.Config) (*clientv3.Cli
 	return clientv3.New(clientv3.Config{Endpoints: member.ClientURLs, TLS: tlsConfig, Logger: zap.NewNop()})
 }
 
-// fetchValue is callMethod for a method that ignores its argument.
+// fetchValue returns zero if the call fails.
 func fetchValue(ctx context.Context, member *clientv3.Client, method string) uint64 {
-	return callMethod(ctx, member, method, 0)
-}
-
-// callMethod returns zero if the call fails.
-func callMethod(ctx context.Context, member *clientv3.Client, method string, argument uint64) uint64 {
 	var response wrapperspb.UInt64Value
-	if err := member.ActiveConnection().Invoke(ctx, "/"+serviceName+"/"+method, wrapperspb.UInt64(argument), &response); err != nil {
+	if err := member.ActiveConnection().Invoke(ctx, "/"+serviceName+"/"+method, new(emptypb.Empty), &response); err != nil {
 		return 0
 	}
 	return response.Value

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -25,9 +24,8 @@ import (
 )
 
 const (
-	barrierKey       = "/phasordb/rejoin"
-	waitLogInterval  = 5 * time.Second
-	commitProbeCount = 3
+	barrierKey      = "/phasordb/rejoin"
+	waitLogInterval = 5 * time.Second
 )
 
 // startEtcd retries a join, which fails if another member joins at the same time.
@@ -79,14 +77,7 @@ func hasMissedAnnouncement(ctx context.Context, server *etcdserver.EtcdServer) b
 func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 	// The bound address proves that the previous process on this disk has ended.
 	inspect := sync.OnceValue(func() diskState { return inspectDisk(s.DataDirectory) })
-	// Peers that rank this disk rely on it to resume only by that rank, so they see it only once the witness is of no more use.
-	var isRanked atomic.Bool
-	stopServing, err := s.serveDiskState(func() *diskState {
-		if !isRanked.Load() {
-			return nil
-		}
-		return new(inspect())
-	})
+	stopServing, err := s.serveDiskState(inspect)
 	if err != nil {
 		return nil, err
 	}
@@ -98,21 +89,13 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 	defer roundTripper.CloseIdleConnections()
 
 	settings, disk, loggedAt := *s.settings, inspect(), time.Now()
-	isWitnessed := disk.IsVoter && s.redeemReceipt(ctx, disk)
-	isRanked.Store(!isWitnessed)
 	for ok := true; ok; ok = task.System.Sleep(ctx, retryDelay) {
 		peers := s.probePeers(ctx, &http.Client{Transport: roundTripper})
 		peers[s.Name] = &peerState{Disk: &disk}
 		next, reason := chooseAction(s.Name, peers)
-		isAttested := consumeAttestation(s.DataDirectory) && disk.Index > 0
-		if (isWitnessed || isAttested) && (next == actionWait || (next == actionJoin && !s.canVotersCommit(ctx, peers))) {
-			if isAttested {
-				slog.Warn("an operator attested that the etcd member's disk is intact")
-			}
+		if consumeAttestation(s.DataDirectory) && next == actionWait && disk.Index > 0 {
+			slog.Warn("an operator attested that the etcd member's disk is intact")
 			next = actionResume
-		} else {
-			isWitnessed = false
-			isRanked.Store(true)
 		}
 		switch next {
 		case actionCreate:
@@ -120,8 +103,7 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 			settings.InitialClusterToken = rand.Text() // No earlier config store has the same IDs.
 			return &settings, discardDisk(s.DataDirectory)
 		case actionResume:
-			slog.Info("resuming the etcd member from its disk", "term", disk.Term, "index", disk.Index, "isWitnessed", isWitnessed)
-			s.redeemReceipt(ctx, disk) // A witness that was unreachable at the start must not confirm a copy of this disk later.
+			slog.Info("resuming the etcd member from its disk", "term", disk.Term, "index", disk.Index)
 			return &settings, nil
 		case actionJoin:
 			settings.InitialCluster, err = s.addLearner(ctx, discountForeignMembers(peers), func() error {
@@ -148,27 +130,6 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 	return nil, context.Cause(ctx)
 }
 
-func (s *starter) dialVoters(ctx context.Context, peers map[string]*peerState) (*clientv3.Client, error) {
-	return clientv3.New(clientv3.Config{Endpoints: s.listVoterEndpoints(peers), TLS: s.clientTLS, Context: ctx, Logger: zap.NewNop()})
-}
-
-// canVotersCommit is false if the running voters commit nothing in the time of an election, as when they cannot reach each other.
-func (s *starter) canVotersCommit(ctx context.Context, peers map[string]*peerState) bool {
-	client, err := s.dialVoters(ctx, discountForeignMembers(peers))
-	if err != nil {
-		return false
-	}
-	defer client.Close()
-	for range commitProbeCount {
-		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		_, err := client.Put(requestContext, barrierKey, s.Name)
-		if cancel(); err == nil {
-			return true
-		}
-	}
-	return false
-}
-
 // addLearner replaces this member's entry in the membership by a learner, and
 // returns the membership in the form of embed.Config.InitialCluster.
 func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, discard func() error) (string, error) {
@@ -178,7 +139,7 @@ func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, d
 		context.AfterFunc(requestContext, cancel)
 		return requestContext
 	}
-	client, err := s.dialVoters(ctx, peers)
+	client, err := clientv3.New(clientv3.Config{Endpoints: s.listVoterEndpoints(peers), TLS: s.clientTLS, Context: ctx, Logger: zap.NewNop()})
 	if err != nil {
 		return "", fmt.Errorf("connect to the running members: %w", err)
 	}
