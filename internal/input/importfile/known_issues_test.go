@@ -62,6 +62,6 @@ func TestLabelOfAnAngleThatResemblesAUnitIsNoUnit(t *testing.T) {
 		name := "Angle (" + label + ")"
 		result, err := importFiles(t, Options{}, "a.csv", "Time,"+name+"\n2024-01-31T12:00:00Z,179.5\n2024-01-31T12:00:01Z,-179.5\n")
 		require.NoError(t, err)
-		expectedfailure.RequireFailure(t, checkEqual("the unit", result.runs[name].Tags["unit"], ""), "the unit is "+label)
+		expectedfailure.RequireFailure(t, checkEqual("the unit", result.runs[name].Unit, ""), "the unit is "+label)
 	}
 }
