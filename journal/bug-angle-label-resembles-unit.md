@@ -6,6 +6,6 @@
 
 **Cause.** `findUnit` accepts `VA`, and matches "rad" and "gon" inside words.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** An angular unit must be a whole word, and a name that ends with "angle" takes no other unit.
 
-**Test.** `TestLabelOfAnAngleThatResemblesAUnitIsNoUnit`, an expected failure.
+**Test.** `TestLabelInBracketsIsNoUnit`.

@@ -6,6 +6,6 @@
 
 **Cause.** The tag is not in `table.ValueTagKeys`.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** Exports keep the tag, and `import` adds its prefix to it. If that stream was not imported, an analysis fails and names it. COMTRADE has no field for the tag.
 
-**Test.** None yet.
+**Test.** `TestImportOfAnExportKeepsTheStatusStream`.

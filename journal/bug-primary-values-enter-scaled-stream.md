@@ -6,6 +6,8 @@
 
 **Cause.** `checkScale` compares nothing if the file states no scale.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** A table without the metadata of an export is refused for a stream with a calibration or with secondary values, unless `--tag` or `--skip-stream-check` states that they apply. A capture and a recorder's COMTRADE record have the values of their device, and are accepted.
 
-**Test.** None yet.
+**Test.** `TestTableWithoutAScaleDoesNotEnterAScaledStream` and `TestRunWithAnotherScaleThanItsStreamIsRejected`.
+
+**Cost.** Repeated imports of raw values into such a stream need the flag.

@@ -6,6 +6,8 @@
 
 **Cause.** `detectDecimalMark` applies the mark of the first unambiguous cell to all columns.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** A comma groups thousands only if its own column shows the decimal point. Otherwise the import asks for `--decimal-mark`.
 
-**Test.** `TestVersionColumnDoesNotSelectTheDecimalMark`, an expected failure.
+**Test.** `TestVersionColumnDoesNotSelectTheDecimalMark`.
+
+**Cost.** A column of only integers such as `1,234` needs the flag.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -123,6 +124,32 @@ func requireCopy(t *testing.T, connection *client.Client, expected client.Run, c
 		expectedValue := computePrimaryValue(float64(float32(value)), expected.Stream.Tags)
 		actualValue := computePrimaryValue(points.Values[index], streams[0].Tags)
 		require.Equal(t, fmt.Sprintf("%.10g", expectedValue), fmt.Sprintf("%.10g", actualValue), copied.Name)
+	}
+}
+
+func TestImportOfAnExportKeepsTheStatusStream(t *testing.T) {
+	runner := commandRunner{clustertest.Start(t, localcluster.Config{NodeCount: 1}), t.TempDir()}
+	connection, stream := runner.cluster.ConnectClient(t.Context()), series.Named("pmu/V")
+	stream.Tags = map[string]string{"status_stream": "pdc/flags"}
+	points := series.Points{Times: []int64{exportStartTime}, Values: []float64{0}}
+	writeRuns(t, connection, client.Run{Stream: stream, Points: points}, client.Run{Stream: series.Named("pdc/flags"), Points: points})
+	for _, extension := range []string{"csv", "parquet", "arrows"} {
+		runner.runCommand(t, "export", "pmu/V", "pdc/flags", "-o", "file."+extension)
+		runner.runCommand(t, "import", "file."+extension, "--prefix", extension)
+		streams, err := connection.Describe(t.Context(), []series.StreamID{series.IDFromName(extension + "/pmu/V")})
+		require.NoError(t, err)
+		require.Equal(t, extension+"/pdc/flags", streams[0].Tags["status_stream"])
+	}
+}
+
+func TestTableWithoutAScaleDoesNotEnterAScaledStream(t *testing.T) {
+	cluster, path := clustertest.Start(t, localcluster.Config{NodeCount: 1}), filepath.Join(t.TempDir(), "a.csv")
+	require.NoError(t, os.WriteFile(path, []byte("Time,V\n2024-01-31T12:00:00Z,72000.5\n"), 0o600))
+	for _, step := range [][]string{
+		{"stored 1 point", "--tag", "scale=600"}, {"has the tag scale=600"}, {"stored 1 point", "--skip-stream-check"},
+	} {
+		output, err := cluster.RunCommand(t.Context(), append([]string{"import", path, "--url", cluster.URL()}, step[1:]...)...)
+		require.Contains(t, fmt.Sprint(output, err), step[0])
 	}
 }
 

@@ -53,7 +53,7 @@ type channel struct {
 	unit               string
 	multiplier, offset float64
 	maxSample          float64
-	skewMicroseconds   float64 // The delay from the time of a sample to the measurement of this channel.
+	skew               time.Duration // The delay from the time of a sample to the measurement of this channel.
 	// primary and secondary are the ratio of the instrument transformer, on one side of which the values are.
 	primary, secondary float64
 	side               string // "P", "S", or empty in the revision of 1991.
@@ -171,14 +171,16 @@ func (p *configParser) readChannels(result *config) {
 	}
 	for ; analogCount > 0 && p.err == nil; analogCount-- {
 		p.readLine("an analog channel", 7)
-		// No value depends on a malformed skew or range.
-		skewMicroseconds, _ := strconv.ParseFloat(p.getField(7), 64)
-		maxSample, _ := strconv.ParseFloat(p.getField(9), 64)
+		skew := math.Round(p.parseNumber(7, "the skew", 0) * float64(time.Microsecond))
+		if !(math.Abs(skew) <= float64(time.Hour)) {
+			p.failf("the skew of %s µs exceeds one hour", p.getField(7))
+		}
+		maxSample, _ := strconv.ParseFloat(p.getField(9), 64) // No value depends on a malformed range.
 		result.analogs = append(result.analogs, channel{
 			id: p.parseName(1), phase: p.parseName(2), circuit: p.parseName(3), unit: p.parseName(4),
 			multiplier: p.parseNumber(5, "the multiplier", 1), offset: p.parseNumber(6, "the offset", 0), maxSample: maxSample,
 			primary: p.parseNumber(10, "the primary factor", 0), secondary: p.parseNumber(11, "the secondary factor", 0),
-			side: strings.ToUpper(p.getField(12)), skewMicroseconds: skewMicroseconds,
+			side: strings.ToUpper(p.getField(12)), skew: time.Duration(skew),
 		})
 		if p.getField(13) != "" {
 			p.failf("an analog channel has %d fields, expected at most 13; no name or number can contain a comma", len(p.fields))

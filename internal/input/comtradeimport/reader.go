@@ -141,7 +141,7 @@ func (r *Reader) appendSample() error {
 			r.missingCount++
 			continue
 		}
-		points.Times, points.Values = append(points.Times, timestamp), append(points.Values, stream.scaleValue(value))
+		points.Times, points.Values = append(points.Times, timestamp+int64(stream.skew)), append(points.Values, stream.scaleValue(value))
 	}
 	return nil
 }
@@ -188,18 +188,10 @@ func (r *Reader) ListMessages() (messages importer.Messages) {
 	return messages
 }
 
-// describeSkew names the channel with the largest skew. Adding skews to the times would prevent joins of the channels.
+// describeSkew names the tolerance with which the channels of a sample join.
 func (r *Reader) describeSkew(messages *importer.Messages) {
-	largest := slices.MaxFunc(r.streams, func(a, b stream) int {
-		return cmp.Compare(math.Abs(a.skewMicroseconds), math.Abs(b.skewMicroseconds))
-	})
-	if largest.skewMicroseconds == 0 {
-		return
+	compareSkews := func(a, b stream) int { return cmp.Compare(a.skew, b.skew) }
+	if spread := slices.MaxFunc(r.streams, compareSkews).skew - slices.MinFunc(r.streams, compareSkews).skew; spread > 0 {
+		messages.AddNote("the times include the skew of each channel, so joins and quantities of several channels need a tolerance of %v", spread)
 	}
-	skew := fmt.Sprintf("%v µs", largest.skewMicroseconds)
-	if frequency := r.config.lineFrequency; frequency > 0 {
-		skew += fmt.Sprintf(" (%.3g° at %v Hz)", 360*frequency*largest.skewMicroseconds/1e6, frequency)
-	}
-	messages.AddWarning("channel %q has a skew of %s, the largest of the record; the times exclude the skews, "+
-		"which are in the tag skew_us", r.config.analogs[largest.valueIndex].id, skew)
 }

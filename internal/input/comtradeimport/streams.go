@@ -18,7 +18,7 @@ import (
 type stream struct {
 	valueIndex         int // The index in sample.values.
 	multiplier, offset float64
-	skewMicroseconds   float64
+	skew               time.Duration
 }
 
 func (s stream) scaleValue(value float64) float64 {
@@ -50,8 +50,10 @@ func describeStreams(config *config, excludedIDs []string) (streams []stream, ru
 		if slices.Contains(excludedIDs, channel.id) {
 			continue
 		}
-		next := stream{index, channel.multiplier, channel.offset, channel.skewMicroseconds}
-		run := importer.Run{Name: config.formatStreamName(name), Tags: config.buildTags(channel), IsPrimary: channel.side == "P"}
+		next := stream{index, channel.multiplier, channel.offset, channel.skew}
+		run := importer.Run{
+			Name: config.formatStreamName(name), Tags: config.buildTags(channel), IsPrimary: channel.side == "P", HasSkewedTimes: channel.skew != 0,
+		}
 		// A tag can correct the calibration of a recorder, but an export has applied the tags of its streams.
 		if config.isExport() {
 			run.HasCalibration, run.TimeResolution = true, time.Duration(math.Round(config.tickNanoseconds))
@@ -85,9 +87,6 @@ func (c *config) buildTags(channel channel) map[string]string {
 	}
 	if c.lineFrequency > 0 {
 		tags["nominal_frequency"] = fmt.Sprint(c.lineFrequency)
-	}
-	if channel.skewMicroseconds != 0 {
-		tags["skew_us"] = fmt.Sprint(channel.skewMicroseconds)
 	}
 	if channel.side == "S" {
 		tags["side"] = "secondary"

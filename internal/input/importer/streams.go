@@ -35,7 +35,8 @@ type Destination struct {
 	DescribeStreams func(context.Context, []series.StreamID) ([]*series.Stream, error)
 	// ScanPoints has the contract of (*client.Client).ScanRaw.
 	ScanPoints func(context.Context, []series.StreamID, series.Interval) iter.Seq2[client.Part[series.Points], error]
-	// SkipStreamCheck accepts runs that state a scale even if DescribeStreams is forbidden.
+	// SkipStreamCheck accepts runs that state a scale even if DescribeStreams is forbidden, and runs that state none
+	// even if their streams have one.
 	SkipStreamCheck bool
 }
 
@@ -91,6 +92,9 @@ func (t *streamTable) buildStream(run Run) series.Stream {
 	stream := series.Named(t.Prefix + run.Name)
 	stream.Tags = map[string]string{}
 	maps.Copy(stream.Tags, run.Tags)
+	if name := run.Tags["status_stream"]; name != "" {
+		stream.Tags["status_stream"] = t.Prefix + name
+	}
 	if run.Unit != "" {
 		stream.Tags["unit"] = run.Unit
 	}
@@ -124,7 +128,7 @@ func (t *streamTable) addStreams(ctx context.Context, runs []Run) error {
 		stream := t.byRunName[run.Name]
 		if stored[index] != nil {
 			stream, t.isStored[run.Name] = *stored[index], true
-			if err := t.checkScale(run, stream); err != nil {
+			if err := cmp.Or(t.checkScale(run, stream), t.checkUnstatedScale(run, stream), checkSkew(run, stream)); err != nil {
 				return err
 			}
 		}
@@ -163,6 +167,31 @@ func (t *streamTable) checkScale(run Run, stored series.Stream) error {
 	}
 	return fmt.Errorf("the values do not fit the existing stream %q: %s; pass another --prefix, or correct the stream with 'phasordb tag'",
 		stored.Name, strings.Join(differences, ", "))
+}
+
+// checkUnstatedScale returns an error if quantities would convert values of run that may have been converted already.
+func (t *streamTable) checkUnstatedScale(run Run, stored series.Stream) error {
+	if !run.HasUnknownOrigin || t.SkipStreamCheck {
+		return nil
+	}
+	for _, key := range scaleTagKeys {
+		identity, isCalibration := identityCalibration[key]
+		value := cmp.Or(stored.Tags[key], identity)
+		if (isCalibration && value != identity || key == "side" && value == "secondary") && t.byRunName[run.Name].Tags[key] == "" {
+			return fmt.Errorf("the existing stream %q has the tag %s=%s, and the file does not state whether that applies to its values; "+
+				"if it does, pass --skip-stream-check, and otherwise another --prefix", stored.Name, key, value)
+		}
+	}
+	return nil
+}
+
+// checkSkew returns an error if run would duplicate points whose times omit the skew of their channel.
+func checkSkew(run Run, stored series.Stream) error {
+	if skew := stored.Tags["skew_us"]; run.HasSkewedTimes && skew != "" {
+		return fmt.Errorf("the times of the existing stream %q omit its skew of %s µs, which those of this import include; "+
+			"pass another --prefix", stored.Name, skew)
+	}
+	return nil
 }
 
 // checkRoundedTimes returns an error if a time of run is the rounded time of a stored point, which it would duplicate.

@@ -162,10 +162,19 @@ func TestTimestampsOverrideTheRateOnRequest(t *testing.T) {
 	require.Equal(t, recordPoints+"\n", describeOutcome(result, err))
 }
 
-func TestSkewBecomesATagAndAWarning(t *testing.T) {
-	result, err := importFiles(t, Options{}, "a.cff", combineRecord(editConfig("0.5,1,0", "0.5,1,800"), asciiSamples))
-	require.Contains(t, describeOutcome(result, err), recordPoints+"\n"+`channel "IA" has a skew of 800 µs (14.4° at 50 Hz)`)
-	require.Equal(t, "800", result.runs["north/relay/IA"].Tags["skew_us"])
+func TestTimesOfAChannelIncludeItsSkew(t *testing.T) {
+	result, err := importFiles(t, Options{}, "a.cff", combineRecord(editConfig("0.5,1,0", "0.5,1,800.5"), asciiSamples))
+	require.NoError(t, err)
+	run := result.runs["north/relay/IA"]
+	require.Equal(t, noon+800_500, run.Points.Times[0])
+	require.Equal(t, noon, result.First)
+	require.True(t, run.HasSkewedTimes)
+	require.NotContains(t, run.Tags, "skew_us")
+	require.Contains(t, strings.Join(result.Notes, "\n"), "a tolerance of 800.5µs")
+	for _, skew := range []string{"1e30", "NaN", "late"} {
+		_, err = importFiles(t, Options{}, "a.cff", combineRecord(editConfig("0.5,1,0", "0.5,1,"+skew), asciiSamples))
+		require.ErrorContains(t, err, "the skew")
+	}
 }
 
 func TestTimeZoneDoesNotReplaceATimeCode(t *testing.T) {

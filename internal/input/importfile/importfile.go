@@ -53,9 +53,11 @@ type Options struct {
 // File is an open file, or the two files of a COMTRADE record.
 type File struct {
 	importer.Source
-	Format    Format
-	closers   []io.Closer
-	canReopen bool
+	Format  Format
+	closers []io.Closer
+	// pipe is the input if that cannot be opened again.
+	pipe          *observedFile
+	temporaryPath string
 }
 
 // input is the content of a file.
@@ -66,14 +68,21 @@ type input struct {
 }
 
 // Open opens path, which is "-" for standard input. It can be either file of a COMTRADE record.
-// If later rows can disprove the layout of a regular file, Open reads all of them first.
+// If later rows can disprove the layout of a table, Open reads all of them first.
 func Open(ctx context.Context, path string, options Options) (*File, error) {
 	file, err := openFile(ctx, path, options)
 	if err != nil {
 		return nil, err
 	}
 	table, isTable := file.Source.(*tableimport.Reader)
-	if !isTable || !table.HasUnconfirmedLayout() || !file.canReopen {
+	needsTwoPasses := isTable && table.HasUnconfirmedLayout()
+	if pipe := file.pipe; pipe != nil && needsTwoPasses {
+		defer file.Close()
+		return openCopy(ctx, io.MultiReader(pipe.head, pipe.file), options)
+	} else if pipe != nil {
+		pipe.head = nil
+	}
+	if !needsTwoPasses {
 		return file, nil
 	}
 	for rows := importer.New(table, nil); err == nil; { // It enforces the limit of streams.
@@ -84,6 +93,25 @@ func Open(ctx context.Context, path string, options Options) (*File, error) {
 		return nil, err
 	}
 	return openFile(ctx, path, options)
+}
+
+// openCopy stores content in a temporary file, and opens that.
+func openCopy(ctx context.Context, content io.Reader, options Options) (file *File, err error) {
+	temporary, err := os.CreateTemp("", "phasordb-import-")
+	if err == nil {
+		defer func() {
+			if os.Remove(temporary.Name()) != nil && file != nil { // Windows removes no open file.
+				file.temporaryPath = temporary.Name()
+			}
+		}()
+		defer context.AfterFunc(ctx, func() { _ = temporary.Close() })()
+		_, err = io.Copy(temporary, content)
+		err = cmp.Or(ctx.Err(), errors.Join(err, temporary.Close()))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("copy the input to TMPDIR, which --wide or --key-column avoids: %w", err)
+	}
+	return Open(ctx, temporary.Name(), options)
 }
 
 func openFile(ctx context.Context, path string, options Options) (*File, error) {
@@ -100,6 +128,9 @@ func openFile(ctx context.Context, path string, options Options) (*File, error) 
 func (f *File) Close() {
 	for _, closer := range f.closers {
 		_ = closer.Close()
+	}
+	if f.temporaryPath != "" {
+		_ = os.Remove(f.temporaryPath)
 	}
 }
 
@@ -212,8 +243,11 @@ func (f *File) openInput(path string, options Options) (content input, err error
 		f.closers = append(f.closers, source.file)
 	}
 	if info, err := source.file.Stat(); err == nil && info.Size() > 0 && info.Mode().IsRegular() {
-		size, f.canReopen = info.Size(), path != "-"
+		size = info.Size()
 		content.section = io.NewSectionReader(source, 0, size)
+	}
+	if f.pipe == nil && (path == "-" || size < 0) {
+		f.pipe, source.head = source, &bytes.Buffer{}
 	}
 	if options.StartProgress != nil {
 		progress := options.StartProgress(size)
@@ -228,10 +262,15 @@ func (f *File) openInput(path string, options Options) (content input, err error
 type observedFile struct {
 	file     *os.File
 	progress io.Writer
+	// head, if not nil, also receives what Read returns.
+	head *bytes.Buffer
 }
 
 func (f *observedFile) Read(buffer []byte) (int, error) {
 	size, err := f.file.Read(buffer)
+	if f.head != nil {
+		f.head.Write(buffer[:size])
+	}
 	_, _ = f.progress.Write(buffer[:size])
 	return size, err
 }

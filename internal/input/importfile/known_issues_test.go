@@ -2,14 +2,12 @@ package importfile
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/formats/table"
-	"github.com/phasordb/phasordb/internal/input/tableimport"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
@@ -30,38 +28,10 @@ func TestGapBeyondThePeriodOfTimestampsIsRestored(t *testing.T) {
 	expectedfailure.RequireFailure(t, checkEqual("the gap", time.Duration(result.Last-result.First), gap), "the gap is 8m25")
 }
 
-func TestTimesOfAChannelIncludeItsSkew(t *testing.T) {
-	result, err := importFiles(t, Options{}, "a.cff", combineRecord(editConfig("0.5,1,0", "0.5,1,800"), asciiSamples))
-	require.NoError(t, err)
-	delay := time.Duration(result.runs["north/relay/IA"].Points.Times[0] - noon)
-	expectedfailure.RequireFailure(t, checkEqual("the delay", delay, 800*time.Microsecond), "the delay is 0s")
-}
-
 func TestCSVExportWithoutItsMetadataKeepsItsCalibration(t *testing.T) {
 	schema := table.Schema{IsJoin: true, Columns: []table.Column{{Name: "VA.magnitude", Tags: map[string]string{"scale": "600"}}}}
 	rows := series.Rows{Times: []int64{noon}, Columns: []series.Cells{{Values: []float64{120}}}}
 	result, err := importFiles(t, Options{}, "file", exportTable(t, "csv", schema, rows))
 	require.NoError(t, err)
 	expectedfailure.RequireFailure(t, checkEqual("the scale", result.runs["VA.magnitude"].Tags["scale"], "600"), "the scale is ,")
-}
-
-func TestPipeWithALateSecondDeviceYieldsNoRow(t *testing.T) {
-	reader, err := tableimport.NewCSVReader(strings.NewReader(formatLateDevice()), tableimport.Options{})
-	require.NoError(t, err)
-	batch, _ := reader.Read()
-	expectedfailure.RequireFailure(t, checkEqual("the row count", batch.RowCount, 0), "the row count is")
-}
-
-func TestVersionColumnDoesNotSelectTheDecimalMark(t *testing.T) {
-	_, err := importFiles(t, Options{}, "a.csv", "Time;Firmware;Frequency\n2024-01-31T12:00:00Z;2.1;49,950\n2024-01-31T12:00:01Z;2.1;49,951\n")
-	expectedfailure.RequireFailure(t, checkEqual("the refusal", err != nil, true), "the refusal is false")
-}
-
-func TestLabelOfAnAngleThatResemblesAUnitIsNoUnit(t *testing.T) {
-	for _, label := range []string{"VA", "Colorado", "Oregon"} {
-		name := "Angle (" + label + ")"
-		result, err := importFiles(t, Options{}, "a.csv", "Time,"+name+"\n2024-01-31T12:00:00Z,179.5\n2024-01-31T12:00:01Z,-179.5\n")
-		require.NoError(t, err)
-		expectedfailure.RequireFailure(t, checkEqual("the unit", result.runs[name].Unit, ""), "the unit is "+label)
-	}
 }

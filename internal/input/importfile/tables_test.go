@@ -3,6 +3,7 @@ package importfile
 import (
 	"fmt"
 	"math"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -207,6 +208,35 @@ func TestFileWithALateSecondDeviceYieldsNoRow(t *testing.T) {
 	result, err := importFiles(t, Options{}, "file", formatLateDevice())
 	require.ErrorContains(t, err, `column "DeviceID" changes`)
 	require.Empty(t, result.runs)
+}
+
+// importPipe imports text from standard input, and checks that no temporary file remains.
+func importPipe(t *testing.T, text string) (importResult, error) {
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	directory, standardInput := t.TempDir(), os.Stdin
+	t.Setenv("TMPDIR", directory)
+	os.Stdin = reader
+	defer func() { os.Stdin, _ = standardInput, reader.Close() }()
+	go func() {
+		_, _ = writer.WriteString(text)
+		_ = writer.Close()
+	}()
+	result, importError := importPath(t, "-", Options{})
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+	return result, importError
+}
+
+func TestPipeWithALateSecondDeviceYieldsNoRow(t *testing.T) {
+	result, err := importPipe(t, formatLateDevice())
+	require.ErrorContains(t, err, `column "DeviceID" changes`)
+	require.Empty(t, result.runs)
+
+	result, err = importPipe(t, strings.Replace(formatLateDevice(), ",5,", ",4,", 1))
+	require.NoError(t, err)
+	require.Len(t, result.runs["f"].Points.Times, 4000)
 }
 
 func TestIncompleteArrowExportAndConcatenatedParquetAreRefused(t *testing.T) {

@@ -65,7 +65,7 @@ func (c *chunk) parse(appendRows func(*chunk) error) {
 		c.batch.Runs = append(c.batch.Runs, importer.Run{
 			Name: run.Name, Unit: cmp.Or(run.rowUnit, run.Unit), Kind: run.kind, Key: run.key, Points: run.points,
 			Tags: c.layout.metadata[run.index].Tags, IsPrimary: c.layout.isExport && c.layout.metadata[run.index].Tags["side"] == "",
-			HasCalibration: c.layout.isExport,
+			HasCalibration: c.layout.isExport, HasUnknownOrigin: !c.layout.isExport,
 		})
 	}
 }
@@ -216,7 +216,7 @@ func (c *chunk) appendValues(row row, runs []streamRun) error {
 		}
 		value, ok, err := run.parseCell(cell, c.layout.decimalMark)
 		if err == nil {
-			err = c.layout.checkDecimalMark(cell)
+			err = run.checkDecimalMark(cell)
 		}
 		if ok {
 			run.appendPoint(c.times[run.parserIndex], value)

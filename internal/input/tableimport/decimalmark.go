@@ -1,6 +1,7 @@
 package tableimport
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strings"
@@ -9,31 +10,49 @@ import (
 // pointFractionPattern matches a time whose fraction follows a point.
 var pointFractionPattern = regexp.MustCompile(`:\d\d\.\d|^\d{4,}\.\d+$`)
 
-// detectDecimalMark selects the mark of the first cell that parses with only one of them. Without such a cell, it
-// selects the point, and sets the marks for which checkDecimalMark then checks every cell of the file.
+// findShownMark returns the only decimal mark with which cell parses, or "".
+func findShownMark(cell string) string {
+	_, withPoint := parseValue(cell, ".")
+	switch _, withComma := parseValue(cell, ","); {
+	case withPoint == withComma:
+		return ""
+	case withPoint:
+		return "."
+	default:
+		return ","
+	}
+}
+
+// detectDecimalMark selects the mark of the first cell that parses with only one of them, or else the point. It also
+// sets the marks for which checkDecimalMark checks every cell of a column. A point in another column, which can be
+// that of a version or an identifier, does not show that a comma groups thousands.
 func (l *layout) detectDecimalMark(separator rune) error {
-	l.decimalMark = "."
-	hasPointInTime := false
+	hasPointInTime, showsMark := false, make([]bool, len(l.values))
 	for _, row := range l.sample.data {
 		hasPointInTime = hasPointInTime || pointFractionPattern.MatchString(l.times[0].joinDateCells(row))
-		for _, column := range l.values {
-			_, withPoint := parseValue(row.cell(column.index), ".")
-			_, withComma := parseValue(row.cell(column.index), ",")
-			if withPoint != withComma && !column.isNumeric {
-				if withComma {
-					l.decimalMark = ","
-				}
-				return nil
+		for offset, column := range l.values {
+			if !showsMark[offset] && !column.isNumeric {
+				mark := findShownMark(row.cell(column.index))
+				l.decimalMark, showsMark[offset] = cmp.Or(l.decimalMark, mark), mark != "" && mark == cmp.Or(l.decimalMark, mark)
 			}
 		}
 	}
-	l.ambiguousMarks = ","
-	if separator == ';' && !hasPointInTime { // The separator of the locales in which a point groups thousands.
-		l.ambiguousMarks = ",."
+	if l.decimalMark == "," {
+		return nil
+	}
+	ambiguousMarks := ","
+	if l.decimalMark == "" && separator == ';' && !hasPointInTime { // The separator of the locales in which a point groups thousands.
+		ambiguousMarks = ",."
+	}
+	l.decimalMark = "."
+	for offset := range l.values {
+		if !showsMark[offset] {
+			l.values[offset].ambiguousMarks = ambiguousMarks
+		}
 	}
 	for _, row := range l.sample.data {
 		for _, column := range l.values {
-			if err := l.checkDecimalMark(row.cell(column.index)); err != nil {
+			if err := column.checkDecimalMark(row.cell(column.index)); err != nil {
 				return fmt.Errorf("line %d, column %q: %w", row.line, column.Name, err)
 			}
 		}
@@ -42,14 +61,14 @@ func (l *layout) detectDecimalMark(separator rune) error {
 }
 
 // checkDecimalMark returns an error if the value of cell depends on a decimal mark that the sample does not show.
-func (l *layout) checkDecimalMark(cell string) error {
-	if !strings.ContainsAny(cell, l.ambiguousMarks) {
+func (c *Column) checkDecimalMark(cell string) error {
+	if !strings.ContainsAny(cell, c.ambiguousMarks) {
 		return nil
 	}
 	pointValue, withPoint := parseValue(cell, ".")
 	switch commaValue, withComma := parseValue(cell, ","); {
 	case withComma && !withPoint:
-		return fmt.Errorf("%q has a decimal comma, which the first rows lack; pass --decimal-mark with ',' or '.'", cell)
+		return fmt.Errorf("%q has a decimal comma, unlike the first numbers of the file; pass --decimal-mark with ',' or '.'", cell)
 	case withComma && (commaValue < pointValue || commaValue > pointValue):
 		return fmt.Errorf("%q can mean %v or %v; pass --decimal-mark with ',' or '.'", cell, commaValue, pointValue)
 	default:

@@ -34,6 +34,8 @@ type Column struct {
 	isNumeric     bool   // The cells are numbers in a columnar file, and need no parsing.
 	hasUnitColumn bool   // The column at layout.unitIndex gives the unit of each cell.
 	kind          string // As in importer.Run.
+
+	ambiguousMarks string // The characters that can be a decimal mark or a thousands separator.
 }
 
 // layout is the structure of a file.
@@ -48,8 +50,7 @@ type layout struct {
 	unitIndex   int       // The column with the unit of each key, or -1.
 	guard       *keyGuard // May be nil.
 
-	ambiguousMarks string // The characters that can be a decimal mark or a thousands separator.
-	cellWidths     []int  // The result of measureCellWidths, or nil if short rows are allowed.
+	cellWidths []int // The result of measureCellWidths, or nil if short rows are allowed.
 
 	metadata map[int]csvw.Column // By the index of the column.
 	// resemblesExport is set if an export can have written the sample, and isExport if its metadata confirms that.

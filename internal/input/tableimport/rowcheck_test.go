@@ -46,6 +46,19 @@ func TestTruncatedInnerRowIsRefused(t *testing.T) {
 	checkPoints(t, "t,a,note|@0,1.25|@1,2,sag|@2,3", Options{}, "a 0:1.25 1000:2 2000:3")
 }
 
+func TestVersionColumnDoesNotSelectTheDecimalMark(t *testing.T) {
+	for _, text := range []string{
+		"t;Firmware;f|@0;2.1;49,950", "t\tFirmware\tf|@0\t2.1\t49,950", `t,Firmware,f|@0,2.1,"49,950"`, "t;f;Firmware|@0;49,950;2.1|@1;49,95;2.1",
+		"t;Firmware;f" + formatRows(sampleRowCount, "%d;2.1;50") + "|1706709999;2.1;49,950",
+	} {
+		checkError(t, text, Options{SkipInvalid: true}, "--decimal-mark")
+	}
+	checkPoints(t, "t;Firmware;f|@0;2.1;49,950", Options{Exclude: []string{"Firmware"}, DecimalMark: ","}, "f 0:49.95")
+	checkPoints(t, `t,a|@0,"1,250"|@1,2.5`, Options{}, "a 0:1250 1000:2.5")
+	checkPoints(t, "t;a;b|@0;2.5;49.950", Options{}, "a 0:2.5 b 0:49.95")
+	checkPoints(t, "t;a;b|@0;2,5;230.000", Options{}, "a 0:2.5 b 0:230000")
+}
+
 func TestDecimalMarkThatTheSampleLacksIsNotGuessed(t *testing.T) {
 	integers := "t;a" + formatRows(sampleRowCount, "%d;1")
 	for _, cell := range []string{"49,950", "49,95", "1.250"} {

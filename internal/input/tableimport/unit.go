@@ -16,7 +16,9 @@ var (
 	bracketsPattern  = regexp.MustCompile(`\[[^\[\]]+\]|\([^()]+\)`)
 	knownUnitPattern = regexp.MustCompile(`(?i)^(?:[gmkµμu]?(?:v|a|w|va|var|hz|ohm|Ω|s|volt|amp|watt|deg|degree|rad|radian)` +
 		`(?:s|h|rms|/s|/sec)?|p\.?u\.?|%|°[cf]?)$`)
-	angularUnitPattern = regexp.MustCompile(`(?i)deg|rad|°|gon|turn|cycle|^p\.?u\.?$`)
+	angularUnitPattern = regexp.MustCompile(`(?i)(?:^|\PL)(?:milli|micro|[mµμu])?(?:deg|degree|rad|radian|gon|turn|cycle)s?(?:\PL|$)|°|^p\.?u\.?$`)
+	// angleSuffixPattern matches a name whose word "Ang" cannot belong to the name of a station.
+	angleSuffixPattern = regexp.MustCompile(`(?i)ang(?:le)?\PL*$`)
 	// unitOrLabelPattern matches the units that also name a phase or a signal type, as VA does a voltage angle.
 	unitOrLabelPattern = regexp.MustCompile(`(?i)^(?:[asvw]|va)$`)
 	// labelPattern matches text such as "Bus 1", "Phase A" or "2".
@@ -29,14 +31,16 @@ func findUnit(name string) string {
 	if !strings.ContainsAny(name, ")]") {
 		return ""
 	}
-	isAngle := angle.InferFullTurn(series.Stream{Name: bracketsPattern.ReplaceAllString(name, " ")}) != 0
+	bareName := bracketsPattern.ReplaceAllString(name, " ")
+	isAngle := angle.InferFullTurn(series.Stream{Name: bareName}) != 0
 	for _, brackets := range slices.Backward(bracketsPattern.FindAllString(name, -1)) {
 		text := brackets[1 : len(brackets)-1]
 		label := labelPattern.FindStringSubmatch(text)
 		isLabel := label != nil && !strings.EqualFold(label[1], "per") && !knownUnitPattern.MatchString(label[1]) ||
 			angle.InferFullTurn(series.Stream{Name: text}) != 0
-		// A magnitude can have the word "Ang" in the name of its station. The letter A can be a phase.
-		fitsName := !isAngle || len(text) > 1 && knownUnitPattern.MatchString(text) || text == "V"
+		// A magnitude can have the word "Ang" in the name of its station. A and VA can be phases.
+		fitsName := !isAngle || !angleSuffixPattern.MatchString(bareName) &&
+			knownUnitPattern.MatchString(text) && (text == "V" || !unitOrLabelPattern.MatchString(text))
 		if !isLabel && (isAngle && angularUnitPattern.MatchString(text) || fitsName && strings.HasSuffix(name, brackets)) {
 			return text
 		}

@@ -11,6 +11,8 @@ func TestLabelInBracketsIsNoUnit(t *testing.T) {
 	for name, expected := range map[string]string{
 		"Voltage Angle (Bus 1)": "", "Angle (A)": "", "VA_ANG [North]": "", "VA (Angle)": "", "Voltage (Phase A)": "", "Voltage (2)": "",
 		"Angle [rad] (Bus 1)": "rad", "Angle (rad/s)": "rad/s", "I (A)": "A", "T (deg C)": "deg C", "P [mbar]": "mbar", "Ang Mo Kio [kV]": "kV",
+		"Angle (VA)": "", "Angle (Colorado)": "", "Angle (Oregon)": "", "Angle (Saturn)": "", "Angle Bus 1 (VA)": "", "VA Angle (kV)": "",
+		"V_ANG_1 [V]": "", "Ang Mo Kio [V]": "V", "Angle (Degrees)": "Degrees", "Angle [mrad]": "mrad", "Angle (gon)": "gon", "S (VA)": "VA",
 	} {
 		require.Equal(t, expected, findUnit(name), name)
 	}

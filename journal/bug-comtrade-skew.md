@@ -1,0 +1,13 @@
+# The times of a COMTRADE channel omitted its skew
+
+**Found by** an independent reviewer (a model).
+
+**Symptom.** A channel with a skew of 800 µs was stored 800 µs early, which is 14.4° at 50 Hz.
+
+**Cause.** The skew became only a tag and a warning, so that the channels would join.
+
+**Fix.** The times include the skew. A stream of an earlier import has the tag `skew_us`, and refuses such a channel, whose points it would otherwise hold twice.
+
+**Test.** `TestTimesOfAChannelIncludeItsSkew` and `TestRunWithAnotherScaleThanItsStreamIsRejected`.
+
+**Cost.** Channels with different skews join only with a tolerance, which `import` prints.
