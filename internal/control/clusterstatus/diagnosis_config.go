@@ -17,9 +17,13 @@ func (o *observation) listFailedMembers() (endpoints []string) {
 	return endpoints
 }
 
+func isMemberDown(member configstore.MemberReport) bool {
+	return member.ReadError != nil && member.UsedBytes == 0 // A member without a quorum still reports its size.
+}
+
 func (o *observation) listDownCoordinators() (addresses []string) {
 	for _, member := range o.members {
-		if member.ReadError != nil && member.UsedBytes == 0 { // A member without a quorum still reports its size.
+		if isMemberDown(member) {
 			addresses = append(addresses, member.Endpoint)
 		}
 	}

@@ -22,6 +22,8 @@ type service struct {
 	runningRound *probeRound
 	// lastCurrent is the last status that was not stale. Only the running round uses it.
 	lastCurrent series.ClusterStatus
+	// knownCoordinators have been listed since the last status in which none was down. Only the running round uses them.
+	knownCoordinators []series.CoordinatorStatus
 }
 
 // probeRound is one round of probes, which concurrent callers share.
@@ -58,7 +60,9 @@ func (s *service) joinRound(ctx context.Context) *probeRound {
 }
 
 func (s *service) runRound(ctx context.Context, round *probeRound) {
-	status := s.addLastKnown(ProbeCluster(ctx, s.dependencies))
+	observed := observeCurrentCluster(ctx, s.dependencies)
+	status := s.addLastKnown(observed.summarize())
+	s.addKnownCoordinators(ctx, observed, &status)
 	status.ReportedBy = s.nodeName
 	round.document, round.err = json.Marshal(status)
 	s.mutex.Lock()

@@ -57,7 +57,7 @@ func WriteText(output io.Writer, status *series.ClusterStatus) error {
 		printLine("\nCOORDINATOR\tVERSION\tLOCATION")
 	}
 	for _, coordinator := range status.Coordinators {
-		printLine("%s\t%s\t%s", cmp.Or(coordinator.Address, "-"), coordinator.Version, cmp.Or(coordinator.Location, "-"))
+		printLine("%s\t%s\t%s", cmp.Or(coordinator.Address, "-"), cmp.Or(coordinator.Version, "-"), cmp.Or(coordinator.Location, "-"))
 	}
 	for _, address := range status.DownCoordinators {
 		printLine("%s\tdown\t-", address)
