@@ -10,4 +10,4 @@
 
 **Test.** `TestRequestsAndRepliesAreComplete/WarningAfterALongResultIsInTheHeader`.
 
-**Cost.** Those two queries no longer stream results above 256 KiB, and are limited to 4 GiB.
+**Cost.** Those two queries no longer streamed their results, until [a later fix](bug-long-replies-were-spooled.md) limited the wait.

@@ -11,4 +11,4 @@ A separate join for each quantity was rejected for its memory, and a default tol
 
 **Tests.** `TestGeneratedQuantitiesEqualTheReference`, `TestQuantityRules/UnpairedPoints`.
 
-**Cost.** An HTTP reply with a quantity of several streams is held in temporary space until it is complete, because its headers carry the warning.
+**Cost.** An HTTP reply with a quantity of several streams is [held for a while](bug-long-replies-were-spooled.md), because its headers carry the warning.

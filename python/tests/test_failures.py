@@ -148,3 +148,20 @@ def test_arrow_reply_without_its_end_marker_is_retried(server: ScriptedServer) -
     server.replies = [truncated_reply, format_reply(403, format_error("forbidden", retryable=False))]
     with pytest.raises(phasordb.PhasorDBError, match="forbidden"):
         phasordb.Client(server.url).read_frame(stream="a")
+
+
+@pytest.mark.parametrize(
+    ("trailers", "expected"),
+    [
+        ("Phasordb-Warning: late\r\nPhasordb-Warning-Count: 1\r\n", ["1 of 1 warnings of the query: late"]),
+        ("Phasordb-Warning-Count: 0\r\n", []),
+        ("", ["1 of 1 warnings of the query: pending"]),  # A proxy has discarded the trailers.
+    ],
+)
+def test_trailers_replace_the_warnings_of_the_header(
+    server: ScriptedServer, recwarn: pytest.WarningsRecorder, trailers: str, expected: list[str]
+) -> None:
+    header = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\nPhasordb-Warning: pending\r\nPhasordb-Warning-Count: 1"
+    server.replies = [f"{header}\r\n\r\n1\r\n[\r\n2;name=value\r\n7]\r\n0\r\n{trailers}\r\n"]
+    assert phasordb.Client(server.url).query_json("raw") == [7]
+    assert [str(warning.message) for warning in recwarn] == expected

@@ -35,6 +35,12 @@ const (
 	parameterSizeFactor = 32
 	// Proxies limit the size of a reply's header to as little as 4 KiB.
 	maxWarningHeaders = 5
+	// An incomplete reply waits for its warnings until its scan has run for maxWarningDelay, or until it has maxDelayedBytes.
+	maxWarningDelay = 10 * time.Second
+	maxDelayedBytes = 16 << 20
+	// pendingWarningsMessage tells a client that ignores trailers that the result can omit more than the header reports.
+	pendingWarningsMessage = "the reply started before it was known whether it omits points, means or streams; " +
+		"its trailers have all warnings, as has the header of a smaller query"
 )
 
 var replyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, replyBufferBytes) }}
@@ -68,12 +74,9 @@ func (a *api) newQueryHandler(kind export.Kind) handlerFunc {
 		}()
 		// The wrapper keeps encoders from adopting the buffer and flushing it.
 		err = kind.Run(request.Context(), &export.Request{Client: a.client, Parameters: request.Form, Format: format,
-			Memory: memory, Output: struct{ io.Writer }{buffer}, ReportWarning: body.addWarning, ExpectLateWarnings: body.holdReply})
+			Memory: memory, Output: struct{ io.Writer }{buffer}, ReportWarning: body.addWarning, ExpectLateWarnings: body.holdForWarnings})
 		if err == nil {
-			err = buffer.Flush()
-		}
-		if err == nil && body.isHeld {
-			err = body.sendHeldReply()
+			err = body.finishReply(buffer)
 		}
 		if err != nil && body.isStarted {
 			body.abort(err)
@@ -125,27 +128,74 @@ type replyBody struct {
 	// isHeld says that the bytes enter spool, and that the header can still change.
 	isHeld bool
 	spool  table.SpoolWriter
+	// holdDeadline is not zero if the reply is held only for its warnings.
+	holdDeadline time.Time
+	// hasTrailers says that the reply has started before its warnings were known.
+	hasTrailers bool
+	// messages has the first maxWarningHeaders warnings.
+	messages []string
 }
 
-// holdReply delays the reply until sendHeldReply. It must precede the first write.
+// holdReply delays the reply until finishReply. It must precede the first write.
 func (b *replyBody) holdReply() { b.isHeld = true }
 
-func (b *replyBody) sendHeldReply() error {
+// holdForWarnings is holdReply with limits, beyond which the reply is streamed and has its warnings in trailers.
+func (b *replyBody) holdForWarnings() {
+	if !b.isHeld && !b.isStarted {
+		b.isHeld, b.holdDeadline = true, time.Now().Add(maxWarningDelay)
+	}
+}
+
+// startStreaming sends what is held of an incomplete reply.
+func (b *replyBody) startStreaming() error {
+	b.isHeld, b.hasTrailers = false, true
+	b.setWarningFields("", append([]string{pendingWarningsMessage}, b.messages...), b.warningCount+1)
+	return b.spool.CopyTo(b)
+}
+
+// finishReply sends the rest of a complete result, of which buffer has the last bytes.
+func (b *replyBody) finishReply(buffer *bufio.Writer) error {
+	b.holdDeadline = time.Time{} // All warnings are known.
+	if err := buffer.Flush(); err != nil {
+		return err
+	}
+	if b.hasTrailers {
+		b.setWarningFields(http.TrailerPrefix, b.messages, b.warningCount)
+	}
+	if !b.isHeld {
+		return nil
+	}
 	b.isHeld = false
 	b.response.Header().Set("Content-Length", strconv.FormatInt(b.spool.Size(), 10))
 	return b.spool.CopyTo(b)
 }
 
-// addWarning has no effect once the reply has started.
 func (b *replyBody) addWarning(warning series.Warning) {
 	b.warningCount++
-	b.response.Header().Set("Phasordb-Warning-Count", strconv.Itoa(b.warningCount))
 	if b.warningCount <= maxWarningHeaders {
-		b.response.Header().Add("Phasordb-Warning", fmt.Sprintf("%+.256q", warning.Message))
+		b.messages = append(b.messages, warning.Message)
+	}
+	if !b.isStarted {
+		b.setWarningFields("", b.messages, b.warningCount)
 	}
 }
 
+// setWarningFields replaces the headers, or with http.TrailerPrefix the trailers, that report warnings.
+func (b *replyBody) setWarningFields(prefix string, messages []string, count int) {
+	var values []string
+	for _, message := range messages[:min(len(messages), maxWarningHeaders)] {
+		values = append(values, fmt.Sprintf("%+.256q", message))
+	}
+	b.response.Header()[prefix+"Phasordb-Warning"] = values
+	b.response.Header().Set(prefix+"Phasordb-Warning-Count", strconv.Itoa(count))
+}
+
 func (b *replyBody) Write(data []byte) (int, error) {
+	if b.isHeld && !b.holdDeadline.IsZero() && (b.spool.Size() >= maxDelayedBytes || time.Now().After(b.holdDeadline)) {
+		if err := b.startStreaming(); err != nil {
+			return 0, err
+		}
+	}
 	if b.isHeld {
 		count, err := b.spool.Write(data)
 		if series.HasCode(err, series.CodeTooLarge) {

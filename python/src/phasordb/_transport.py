@@ -3,7 +3,7 @@
 import http.client
 import io
 import random
-import shutil
+import re
 import ssl
 import time
 import urllib.request
@@ -21,6 +21,8 @@ ARROW_TYPE = "application/vnd.apache.arrow.stream"
 ARROW_END_MARKER = b"\xff\xff\xff\xff\0\0\0\0"
 # The server appends this line, with an error document, to a reply that it aborts.
 ABORT_PREFIX = b"\nERROR: the result is incomplete: "
+CHUNK_SIZE_PATTERN = re.compile(rb"([0-9a-fA-F]+)[ \t]*(?:;.*)?\r?\n")
+MAX_READ_BYTES = 1 << 16
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 1.0
 # A write is repeated at once for this many outdated stamps in a row. The next one is a retryable error.
@@ -45,17 +47,38 @@ def read_body(reply: http.client.HTTPResponse) -> bytes:
 
 
 def receive_body(reply: http.client.HTTPResponse) -> bytes:
-    """Return the body of `reply`, or raise the error for which the server aborted it."""
+    """Return the body of `reply`, or raise the error for which the server aborted it.
+
+    Warnings in its trailers replace those in `reply.headers`.
+    """
     if not reply.chunked:
         return reply.read()
-    body = io.BytesIO()  # reply.read would hold every chunk, and then a copy of all.
+    body = io.BytesIO()
     try:
-        shutil.copyfileobj(reply, body)
+        copy_chunks(reply, body)
     except http.client.IncompleteRead as error:
-        body.write(error.partial)
         _, _, document = body.getvalue().rpartition(ABORT_PREFIX)
         raise parse_error(document) or error from None
+    trailers = http.client.parse_headers(reply.fp)
+    if "Phasordb-Warning-Count" in trailers:
+        for name in ("Phasordb-Warning", "Phasordb-Warning-Count"):
+            del reply.headers[name]
+            for value in trailers.get_all(name, []):
+                reply.headers[name] = value
     return body.getvalue()
+
+
+def copy_chunks(reply: http.client.HTTPResponse, body: io.BytesIO) -> None:
+    """Read a chunked body up to its trailers, which `reply.read` would discard."""
+    while match := CHUNK_SIZE_PATTERN.fullmatch(reply.fp.readline(MAX_READ_BYTES)):
+        remaining_bytes = int(match[1], 16)
+        if remaining_bytes == 0:
+            return
+        while part := reply.fp.read(min(remaining_bytes, MAX_READ_BYTES)):
+            remaining_bytes -= body.write(part)
+        if reply.fp.read(2) != b"\r\n":
+            break
+    raise http.client.IncompleteRead(b"")
 
 
 def report_warnings(reply: http.client.HTTPResponse) -> None:
@@ -175,7 +198,8 @@ class Transport:
 
         def read_reply(url: str) -> bytes:
             with self.open_reply(method, url + path, body, content_type) as reply:
+                content = read_body(reply)
                 report_warnings(reply)
-                return read_body(reply)
+                return content
 
         return self.run_with_retries(read_reply, is_idempotent)

@@ -1,0 +1,81 @@
+package httpapi
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
+)
+
+func TestLargeReplyIsStreamedAndHasItsLateWarningsInTrailers(t *testing.T) {
+	s := startTestServer(t, localcluster.Config{NodeCount: 1})
+	var points series.Points
+	for index := range int64(maxDelayedBytes / 32) {
+		points.Times, points.Values = append(points.Times, index), append(points.Values, 1.0/3)
+	}
+	ack, err := s.client.NewWriter(client.WriterOptions{}).Write(t.Context(),
+		client.Run{Stream: series.Named("a"), Points: points}, client.Run{Stream: series.Named("b"), Points: points.Slice(0, len(points.Times)-7)})
+	require.NoError(t, err)
+	require.NoError(t, ack.Wait(t.Context()))
+
+	response, err := http.PostForm(s.url+"/v1/raw", url.Values{"quantity": {`"a" + "b"`}, "format": {"csv"}})
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Contains(t, response.Header.Get("Phasordb-Warning"), "trailers", "the header must precede the end of the scan")
+	size, err := io.Copy(io.Discard, response.Body)
+	require.NoError(t, err)
+	require.Greater(t, size, int64(maxDelayedBytes))
+	require.Contains(t, response.Trailer.Get("Phasordb-Warning"), "omits 7 times")
+	require.Equal(t, "1", response.Trailer.Get("Phasordb-Warning-Count"))
+}
+
+func TestSlowReplyIsStreamedUnlessItIsComplete(t *testing.T) {
+	pool := budget.NewPool(task.System, writeMemory)
+	warningFields := http.Header{"Phasordb-Warning": {`"early"`, `"late"`}, "Phasordb-Warning-Count": {"2"}}
+	for _, usesHTTP2 := range []bool{false, true} {
+		for _, size := range []int{replyBufferBytes / 2, 2 * replyBufferBytes} {
+			isStreamed := size > replyBufferBytes
+			server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+				body := &replyBody{response: response, format: table.Formats["csv"], lease: pool.NewLease(nil)}
+				defer body.spool.Release()
+				buffer := bufio.NewWriterSize(body, replyBufferBytes)
+				body.holdForWarnings()
+				body.holdDeadline = time.Now().Add(-time.Second)
+				body.addWarning(series.Warning{Message: "early"})
+				_, err := buffer.Write(make([]byte, size))
+				assert.NoError(t, err)
+				assert.Equal(t, isStreamed, body.isStarted)
+				body.addWarning(series.Warning{Message: "late"})
+				assert.NoError(t, body.finishReply(buffer))
+			}))
+			server.EnableHTTP2 = usesHTTP2
+			server.StartTLS()
+			t.Cleanup(server.Close)
+			response, err := server.Client().Get(server.URL)
+			require.NoError(t, err)
+			actualSize, err := io.Copy(io.Discard, response.Body)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			assert.EqualValues(t, size, actualSize)
+			if isStreamed {
+				assert.Equal(t, []string{`"` + pendingWarningsMessage + `"`, `"early"`}, response.Header.Values("Phasordb-Warning"))
+				assert.Equal(t, warningFields, response.Trailer)
+			} else {
+				assert.Equal(t, warningFields["Phasordb-Warning"], response.Header.Values("Phasordb-Warning"))
+			}
+		}
+	}
+}
