@@ -20,9 +20,15 @@ type inputTable struct {
 }
 
 // columnKey gives a stream one column for each unit that expressions state for it, because that affects its resampling.
+// A column from which samples are excluded is also separate from one that keeps them.
 type columnKey struct {
-	id       series.StreamID
-	fullTurn float64
+	id         series.StreamID
+	fullTurn   float64
+	isFiltered bool
+}
+
+func (i *input) getColumnKey() columnKey {
+	return columnKey{i.stream.ID, i.fullTurn, i.hasStatus() && i.status.ID != i.stream.ID}
 }
 
 // alignment records how the points of the inputs of one quantity were paired.
@@ -37,7 +43,7 @@ func newInputTable(quantities []*Quantity) *inputTable {
 	t := &inputTable{quantities: quantities, indexes: map[columnKey]int{}, isStatus: map[series.StreamID]bool{}}
 	for _, q := range quantities {
 		for _, input := range q.inputs {
-			index := t.addColumn(columnKey{input.stream.ID, input.fullTurn})
+			index := t.addColumn(input.getColumnKey())
 			t.inputs[index] = input
 			if input.hasStatus() {
 				t.addColumn(columnKey{id: input.status.ID})
@@ -61,7 +67,7 @@ func (t *inputTable) addColumn(key columnKey) (index int) {
 // selectColumns returns the column of each input of a quantity.
 func (t *inputTable) selectColumns(rows series.Rows, quantityIndex int) (columns []series.Cells) {
 	for _, input := range t.quantities[quantityIndex].inputs {
-		columns = append(columns, rows.Columns[t.indexes[columnKey{input.stream.ID, input.fullTurn}]])
+		columns = append(columns, rows.Columns[t.indexes[input.getColumnKey()]])
 	}
 	return columns
 }

@@ -99,6 +99,9 @@ type pairedScan struct {
 func (r Reader) scanPairedRows(ctx context.Context, quantities []*Quantity, interval series.Interval) iter.Seq2[series.Rows, error] {
 	return func(yield func(series.Rows, error) bool) {
 		s := pairedScan{reader: r, table: newInputTable(quantities), results: newPairingQueue(len(quantities), r.Tolerance)}
+		if r.JoinsResultsExactly {
+			s.results = newPairingQueue(len(quantities), 0)
+		}
 		inputCount := 0
 		for _, q := range quantities {
 			s.inputs = append(s.inputs, newPairingQueue(len(q.inputs), r.Tolerance))

@@ -23,6 +23,8 @@ type Reader struct {
 	Source Source
 	// Tolerance pairs the inputs of each quantity, and then the results. It cannot be combined with Resampling.
 	Tolerance time.Duration
+	// JoinsResultsExactly limits Tolerance to the inputs of each quantity.
+	JoinsResultsExactly bool
 	// StatusMask excludes each sample whose status word has one of its bits.
 	StatusMask uint32
 	// Resampling is nil for the stored times.

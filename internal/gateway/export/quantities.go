@@ -78,7 +78,11 @@ func (r *Request) selectDataset(ctx context.Context, mustExist bool) (data datas
 		data.streams = append(data.streams, selected.Stream)
 	}
 	if data.reader.StatusMask != 0 {
-		if err := quantity.FindStatusStreams(ctx, r.Client, data.quantities, r.Parameters.Has("exclude_status")); err != nil {
+		filtered := data.quantities
+		if r.keepsStoredColumns() {
+			filtered = filtered[len(filtered)-len(r.Parameters["quantity"]):]
+		}
+		if err := quantity.FindStatusStreams(ctx, r.Client, filtered, r.Parameters.Has("exclude_status")); err != nil {
 			return data, err
 		}
 	}
@@ -132,9 +136,16 @@ func (r *Request) parseReader() (reader quantity.Reader, err error) {
 	if reader.StatusMask, err = r.parseStatusMask(); err != nil {
 		return reader, err
 	}
+	reader.JoinsResultsExactly = r.keepsStoredColumns()
+	if r.Parameters.Has("apply_to") && (!r.keepsStoredColumns() || !r.Parameters.Has("quantity") || r.Parameters.Has("rate")) {
+		return reader, invalidf("apply_to=%.32q, expected quantities, with the parameter quantity and without rate", r.Parameters.Get("apply_to"))
+	}
 	reader.Resampling, err = r.parseResampling()
 	return reader, err
 }
+
+// keepsStoredColumns reports whether tolerance and exclude_status apply only within each quantity.
+func (r *Request) keepsStoredColumns() bool { return r.Parameters.Get("apply_to") == "quantities" }
 
 // parseResampling returns nil without the parameter rate.
 func (r *Request) parseResampling() (_ *quantity.Resampling, err error) {

@@ -65,7 +65,7 @@ var repeatableParameters = []string{"stream", "id", "tag", "quantity", "deletion
 var Kinds = map[string]Kind{
 	"raw":           {[]string{oneStream, interval, computation, resampling}, true, (*Request).writeRaw},
 	"windows":       {[]string{oneStream, interval, windowWidth, computation, resampling}, true, (*Request).writeWindows},
-	"join":          {[]string{manyStreams, interval, computation, resampling, "trigger"}, true, (*Request).writeJoin},
+	"join":          {[]string{manyStreams, interval, computation, resampling, "trigger apply_to"}, true, (*Request).writeJoin},
 	"batch/raw":     {[]string{manyStreams, interval, computation, resampling}, false, (*Request).writeRawBatch},
 	"batch/windows": {[]string{manyStreams, interval, windowWidth, computation, resampling}, false, (*Request).writeWindowsBatch},
 	"earliest":      {[]string{manyStreams}, false, (*Request).writeEarliest},

@@ -111,6 +111,7 @@ paths:
         - $ref: '#/components/parameters/interpolation'
         - $ref: '#/components/parameters/max_gap'
         - $ref: '#/components/parameters/trigger'
+        - $ref: '#/components/parameters/apply_to'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -725,6 +726,11 @@ components:
       in: query
       schema: {type: string}
       description: The largest distance between the points in a row, in the forms of width. The default is 0.
+    apply_to:
+      name: apply_to
+      in: query
+      schema: {type: string, enum: [quantities]}
+      description: Limits tolerance and exclude_status to the quantities, so that the other columns have their stored points and times.
     trigger:
       name: trigger
       in: query

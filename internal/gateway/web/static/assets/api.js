@@ -41,6 +41,9 @@ export function encodeParameters(parameters) {
   return new URLSearchParams(Object.entries(parameters).flatMap(([name, values]) => [values].flat().map((value) => [name, String(value)])));
 }
 
+/** @param {Response} response */
+export const getWarning = (response) => response.headers.get("Phasordb-Warning") ?? "";
+
 /** @returns {never} */
 function throwNoReply() {
   throw new ApiError("unavailable", `No reply from ${location.host}. Every other node also serves this page.`, true);
@@ -71,14 +74,14 @@ export async function fetchResponse(path, parameters, signal) {
 }
 
 /**
- * Returns the body of a successful reply. A reply that breaks off is an error.
+ * Returns the body and the warnings of a successful reply. A reply that breaks off is an error.
  * @param {string} path
  * @param {Parameters} parameters
  * @param {AbortSignal} [signal]
  */
 export async function fetchBlob(path, parameters, signal) {
   const response = await fetchResponse(path, parameters, signal);
-  return response.blob().catch(throwNoReply);
+  return { blob: await response.blob().catch(throwNoReply), warning: getWarning(response) };
 }
 
 /**
@@ -94,5 +97,5 @@ export async function fetchJson(path, parameters, signal) {
   signal?.throwIfAborted();
   // The pattern cannot match inside a string, where every quote is escaped.
   const reply = JSON.parse(text.replace(/"(?:times?|width)":(?:\[[^\]]*\]|-?\d+)/g, (member) => member.replace(/-?\d+/g, '"$&"')));
-  return { ...reply, warning: response.headers.get("Phasordb-Warning") ?? "" };
+  return { ...reply, warning: getWarning(response) };
 }

@@ -29,6 +29,9 @@ const SPAN_AFTER_EVENT = 4n * SECOND;
 /** @param {Stream} stream */
 const getUnit = (stream) => stream.tags?.unit ?? "";
 
+/** Ends an action whose reply arrived after the user chose another view. */
+class SupersededError extends Error {}
+
 export class Explorer {
   /** @type {State} */
   #state = { streams: [], isSeparated: false, ...createLiveView() };
@@ -45,6 +48,8 @@ export class Explorer {
   #isLocationPending = true;
   /** The URL's fragment at the last update or load. It differs between a navigation and its hashchange event. */
   #knownFragment = "";
+  /** Increases whenever the user chooses a view, or starts a search for one. */
+  #viewGeneration = 0;
   /** The failure of the user's last action. */
   #actionError = "";
   #loadError = "";
@@ -64,7 +69,7 @@ export class Explorer {
       "separate": () => this.#update({ isSeparated: !this.#state.isSeparated }),
       "compare-angles": () => this.#addQuantity(listAngleDifferences(this.#state.streams)[0]),
       "copy-link": () => this.#copyLink(),
-      "export-button": () => exportView(this.#state, this.#countPoints()),
+      "export-button": () => exportView(this.#state, this.#isViewLoaded() ? this.#countPoints() : undefined),
     };
     for (const [id, action] of Object.entries(actions)) getElement(id).onclick = () => this.#runAction(action);
     getElement("presets").append(
@@ -87,13 +92,19 @@ export class Explorer {
   async openLocation() {
     const fragment = location.hash;
     this.#isLocationPending = true;
+    this.#viewGeneration++;
+    this.#request.abort();
+    getElement("explorer").ariaBusy = "true";
+    this.#render();
     try {
       const { hasView, unknownNames, ...state } = await decodeState(fragment, this.#state.streams);
       if (fragment !== location.hash) return;
       this.#update(state, true);
       if (unknownNames.length) this.#showActionError(`These streams do not exist: ${unknownNames.join(", ")}`);
-      else if (!hasView) await this.#revealData();
+      else if (!hasView) await this.#runAction(() => this.#revealData());
     } catch (error) {
+      if (fragment !== location.hash) return;
+      getElement("explorer").ariaBusy = "false";
       this.#showActionError(describeError(error));
       if (isRetryable(error)) setTimeout(() => fragment === location.hash && this.openLocation(), RETRY_DELAY_MS);
     }
@@ -105,8 +116,20 @@ export class Explorer {
     try {
       await action();
     } catch (error) {
-      this.#showActionError(describeError(error));
+      if (!(error instanceof SupersededError)) this.#showActionError(describeError(error));
     }
+  }
+
+  /**
+   * Returns the result of search, which determines the next view, unless the user has chosen another one meanwhile.
+   * @template T
+   * @param {Promise<T>} search
+   */
+  #awaitViewSearch(search) {
+    const generation = ++this.#viewGeneration;
+    return search.finally(() => {
+      if (generation !== this.#viewGeneration || getElement("explorer").hidden) throw new SupersededError();
+    });
   }
 
   /** @param {string} message */
@@ -123,7 +146,11 @@ export class Explorer {
     const describeLayout = () => [this.#state.isSeparated, ...listIds(this.#state.streams)].join();
     const previousLayout = describeLayout();
     this.#state = { ...this.#state, ...change };
-    if (change.view) this.#event = undefined;
+    if (change.view) {
+      this.#event = undefined;
+      this.#viewGeneration++;
+    }
+    setMessage("export-warning", "");
     this.#actionError = "";
     this.#isLocationPending = false;
     if (!replacesHistoryEntry && encodeState(this.#state) !== location.hash) history.pushState(null, "", encodeState(this.#state));
@@ -175,14 +202,14 @@ export class Explorer {
   async #revealData() {
     const { streams, view, isLive } = this.#state;
     if (!isLive || streams.length === 0) return;
-    const times = await fetchTimes("nearest", streams, { time: view.end, direction: "closest" });
+    const times = await this.#awaitViewSearch(fetchTimes("nearest", streams, { time: view.end, direction: "closest" }));
     const isNear = times.some((time) => time >= view.start && time < view.end + getSpan(view));
     if (times.length > 0 && !isNear && this.#state.isLive) await this.#showAll(streams, true);
   }
 
   /** @param {Stream[]} streams */
   async #showAll(streams, replacesHistoryEntry = false) {
-    const { start: first, end } = await fetchExtent(streams);
+    const { start: first, end } = await this.#awaitViewSearch(fetchExtent(streams));
     const last = end - 1n;
     const margin = first === last ? SECOND : (last - first) / 100n + 1n;
     this.#update({ view: createInterval(first - margin, last + margin), isLive: false }, replacesHistoryEntry);
@@ -195,7 +222,8 @@ export class Explorer {
   async #showNextEvent(stream) {
     const previous = this.#event;
     const start = previous?.streamId === stream.id ? previous.time + MIN_EVENT_DISTANCE : this.#state.view.start;
-    const event = await findNextEvent(stream, start);
+    const event = await this.#awaitViewSearch(findNextEvent(stream, start));
+    if (!listIds(this.#state.streams).includes(stream.id)) return;
     this.#update({ view: createInterval(event.time - SPAN_BEFORE_EVENT, event.time + SPAN_AFTER_EVENT), isLive: false });
     this.#event = { ...event, streamId: stream.id };
     this.#render();
@@ -205,7 +233,8 @@ export class Explorer {
   async #showNearestPoint(direction) {
     const { streams, view } = this.#state;
     const isForward = direction === "forward";
-    const time = (await fetchTimes("nearest", streams, { time: isForward ? view.end : view.start, direction })).at(isForward ? 0 : -1);
+    const times = await this.#awaitViewSearch(fetchTimes("nearest", streams, { time: isForward ? view.end : view.start, direction }));
+    const time = times.at(isForward ? 0 : -1);
     if (time === undefined) throw new Error(`There is no ${isForward ? "later" : "earlier"} point.`);
     const start = time - getSpan(view) / 2n;
     this.#update({ view: createInterval(start, start + getSpan(view)), isLive: false });
@@ -213,7 +242,7 @@ export class Explorer {
 
   /** Copies a link to the current interval, even of a live view. */
   async #copyLink() {
-    const link = new URL(encodeState({ ...this.#state, isLive: false }), location.href).href;
+    const link = this.#isLocationPending ? location.href : new URL(encodeState({ ...this.#state, isLive: false }), location.href).href;
     if (!window.isSecureContext) return prompt("The link to this view:", link);
     await navigator.clipboard.writeText(link);
     getElement("copy-link").textContent = "Copied";
@@ -233,7 +262,6 @@ export class Explorer {
     });
     getElement("compare-angles").hidden = listAngleDifferences(streams).length === 0;
     getElement("quantities").replaceChildren(...listSuggestions(streams).map((value) => createElement("option", { value })));
-    getElement("welcome").hidden = streams.length > 0;
     for (const panel of this.#panels) panel.destroy();
     const groups = Map.groupBy(lines, ({ stream }) => (isSeparated ? stream.id : getUnit(stream)));
     this.#panels = Array.from(groups.values(), (lines) =>
@@ -282,7 +310,6 @@ export class Explorer {
       delayMs = isRetryable(error) ? RETRY_DELAY_MS : 0;
     }
     element.ariaBusy = "false";
-    getElement("no-points").hidden = this.#traces.size === 0 || this.#countPoints() > 0;
     this.#render();
     if (delayMs) this.#timer = setTimeout(() => this.#load(), delayMs);
   }
@@ -293,6 +320,12 @@ export class Explorer {
       const trace = this.#traces.get(stream.id);
       if (trace) trace.minimumTime = await findMinimumTime(stream, trace, signal);
     }));
+  }
+
+  /** Reports whether each stream has a trace of the current view. */
+  #isViewLoaded() {
+    const { streams, view } = this.#state;
+    return !this.#isLocationPending && streams.every(({ id }) => this.#traces.get(id)?.view === view);
   }
 
   #countPoints() {
@@ -306,7 +339,10 @@ export class Explorer {
     setMessage("event-description", this.#event?.description ?? "");
     getElement("live").ariaPressed = String(isLive);
     getElement("separate").ariaPressed = String(isSeparated);
-    getElement("export-button").toggleAttribute("disabled", streams.length === 0);
+    getElement("export-button").toggleAttribute("disabled", streams.length === 0 || this.#isLocationPending);
+    getElement("welcome").hidden = streams.length > 0 || this.#isLocationPending;
+    getElement("panels").classList.toggle("superseded", this.#isLocationPending);
+    getElement("no-points").hidden = streams.length === 0 || !this.#isViewLoaded() || this.#countPoints() > 0;
     for (const [id, time] of Object.entries(view)) {
       // An unchanged bound keeps the text that the user is typing.
       if (getInput(id).defaultValue !== formatTime(time)) getInput(id).value = getInput(id).defaultValue = formatTime(time);

@@ -2,10 +2,10 @@
 
 /** @import {Parameters} from "./api.js" */
 /** @import {State} from "./permalink.js" */
-import { describeError, encodeParameters, fetchBlob, fetchResponse, getToken } from "./api.js";
-import { createElement, getDialog, getElement } from "./dom.js";
+import { describeError, encodeParameters, fetchBlob, fetchResponse, getToken, getWarning } from "./api.js";
+import { createElement, getDialog, getElement, setMessage } from "./dom.js";
 import { formatCount, formatInteger } from "./format.js";
-import { createPointQuery } from "./quantities.js";
+import { createPointQuery, isQuantity } from "./quantities.js";
 import { formatTime } from "./time.js";
 
 // The page buffers a file up to this size, and so sees every failure. A larger one needs a link, which cannot carry a token.
@@ -14,13 +14,15 @@ const MAX_BUFFERED_POINT_COUNT = 20_000_000;
 /**
  * Asks for a format, and downloads the streams joined on time.
  * @param {State} state
- * @param {number} pointCount
+ * @param {number | undefined} loadedCount The number of points in the view, unless that is still loading.
  */
-export async function exportView({ streams, view }, pointCount) {
+export async function exportView({ streams, view }, loadedCount) {
+  const pointCount = loadedCount ?? 0;
   if (getToken() && pointCount > MAX_BUFFERED_POINT_COUNT) {
     throw new Error(`The view has ${formatInteger(pointCount)} points, and the page exports at most ${formatInteger(MAX_BUFFERED_POINT_COUNT)}. Zoom in, or use phasordb export.`);
   }
-  getElement("export-summary").textContent = `About ${formatCount(pointCount, "point")} of ${formatCount(streams.length, "stream")}, ` +
+  const subject = loadedCount === undefined ? "The points" : `About ${formatCount(pointCount, "point")}`;
+  getElement("export-summary").textContent = `${subject} of ${formatCount(streams.length, "stream")}, ` +
     `at full resolution and joined on time, from ${formatTime(view.start)} to ${formatTime(view.end)} UTC.`;
   const dialog = getDialog("export-dialog");
   dialog.returnValue = "";
@@ -28,9 +30,10 @@ export async function exportView({ streams, view }, pointCount) {
   const format = await new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue)));
   if (!format) return;
 
-  const parameters = { ...createPointQuery(streams, view), format };
+  const parameters = { ...createPointQuery(streams, view), apply_to: streams.some(isQuantity) ? "quantities" : [], format };
   try {
-    const href = await prepareDownload(parameters, pointCount);
+    const { href, warning } = await prepareDownload(parameters, pointCount);
+    setMessage("export-warning", warning && `Warnings about the exported quantities: ${warning}`);
     createElement("a", { href, download: `phasordb.${format === "comtrade" ? "cff" : format}` }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60_000);
   } catch (error) {
@@ -39,7 +42,7 @@ export async function exportView({ streams, view }, pointCount) {
 }
 
 /**
- * Returns the URL of the file.
+ * Returns the URL of the file, and the warnings of its query.
  * @param {Parameters} parameters
  * @param {number} pointCount
  */
@@ -47,11 +50,14 @@ async function prepareDownload(parameters, pointCount) {
   const button = getElement("export-button");
   button.textContent = "Exporting…";
   try {
-    if (pointCount <= MAX_BUFFERED_POINT_COUNT) return URL.createObjectURL(await fetchBlob("join", parameters));
+    if (pointCount <= MAX_BUFFERED_POINT_COUNT) {
+      const { blob, warning } = await fetchBlob("join", parameters);
+      return { href: URL.createObjectURL(blob), warning };
+    }
     // This request detects a refusal. The browser's list of downloads reports a later failure.
     const response = await fetchResponse("join", parameters);
     await response.body?.cancel();
-    return `v1/join?${encodeParameters(parameters)}`;
+    return { href: `v1/join?${encodeParameters(parameters)}`, warning: getWarning(response) };
   } finally {
     button.textContent = "Export";
   }

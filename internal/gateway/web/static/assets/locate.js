@@ -6,7 +6,7 @@
 /** @import {Sample, Trace} from "./trace.js" */
 import { fetchJson } from "./api.js";
 import { formatCount, formatValue } from "./format.js";
-import { createPointQuery } from "./quantities.js";
+import { createPointQuery, isQuantity } from "./quantities.js";
 import { fetchExtent } from "./queries.js";
 import { formatTime, getSpan, intersectIntervals } from "./time.js";
 import { createPointTrace, parseWindows, selectSamples } from "./trace.js";
@@ -59,14 +59,16 @@ async function countFlaggedSamples(stream, interval) {
 async function fetchSamples(stream, { start, end, count = Infinity }, signal) {
   if (start >= end) return [];
   const parameters = createPointQuery([stream], { start, end });
-  const filter = { exclude_status: stream.omitsFlagged ? "bad" : "none" };
+  // By default, a quantity omits the flagged samples of those of its streams that have a status stream.
+  const needsFilter = stream.omitsFlagged && !isQuantity(stream);
+  const filter = { exclude_status: needsFilter ? "bad" : [] };
   if (count <= MAX_RAW_POINT_COUNT) {
     return createPointTrace(await fetchJson("raw", { ...parameters, ...filter }, signal), { start, end }).samples.filter(hasValue);
   }
   const width = (end - start) / BigInt(WINDOW_COUNT) + 1n;
   const windowQuery = { ...parameters, width, mean: "arithmetic" };
   let windows = parseWindows(await fetchJson("windows", windowQuery, signal), width);
-  if (stream.omitsFlagged && countPoints(windows) <= MAX_FILTERED_POINT_COUNT && await countFlaggedSamples(stream, { start, end }) > 0) {
+  if (needsFilter && countPoints(windows) <= MAX_FILTERED_POINT_COUNT && await countFlaggedSamples(stream, { start, end }) > 0) {
     windows = parseWindows(await fetchJson("windows", { ...windowQuery, ...filter }, signal), width);
   }
   return windows.filter(hasValue).map((sample) => (sample.end > end ? { ...sample, end } : sample));
