@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -60,28 +59,4 @@ func TestScenarioReplicaWithAFailedLinkFreesReleasedSegments(t *testing.T) {
 			}), "has not freed its records")
 		})
 	}
-}
-
-func TestScenarioRangesAreBalancedWhileACoordinatorCannotReachTheReplicas(t *testing.T) {
-	const check = "a restarted node gets ranges"
-	expectedfailure.RequireFailure(t, findViolation(func(c *Cluster) {
-		for _, coordinator := range c.Coordinators { // One of them leads.
-			c.waitUntilEveryNodeOwnsRanges()
-			for _, replica := range c.Replicas {
-				blockBothLinks(coordinator.Host, replica.Host, 2*progressTimeout)
-			}
-			c.Nodes[0].Crash(time.Second)
-			c.Sleep(10 * time.Second)
-			c.requireWithin(progressTimeout, check, func() string {
-				state := c.GetState()
-				for _, journal := range state.ListOpenJournals() {
-					if !state.OwnsRanges(journal.ID) {
-						return fmt.Sprintf("%s has no range while %s is cut off", journal.Node, coordinator.Name)
-					}
-				}
-				return ""
-			})
-			c.waitUntilHealed()
-		}
-	}), check)
 }

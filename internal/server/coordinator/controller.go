@@ -33,6 +33,8 @@ type Controller struct {
 	store    *configstore.Store
 	detector *detector
 	isLeader atomic.Bool
+	// isCutOff is the result of detectCutOff in the monitor's last round.
+	isCutOff atomic.Bool
 }
 
 // startController starts tasks that end with ctx.
@@ -65,6 +67,7 @@ func startController(ctx context.Context, dependencies Dependencies, store *conf
 		measurements: measurements,
 		balancer:     balancer,
 		isLeader:     controller.IsLeader,
+		setCutOff:    controller.isCutOff.Store,
 	}
 	recorder := &eventRecorder{scheduler: scheduler, store: store, observed: store.Snapshot()}
 	scheduler.Go(func() { detector.run(ctx) })
@@ -80,6 +83,12 @@ func startController(ctx context.Context, dependencies Dependencies, store *conf
 func (c *Controller) runElection(ctx context.Context, scheduler task.Scheduler, config Config) {
 	candidate := &pb.CandidateRecord{Address: config.Address, Location: string(config.Location), Program: buildinfo.Describe()}
 	c.store.Lead(ctx, configstore.ControllerElection, candidate, func(ctx context.Context) {
+		ctx, resign := context.WithCancel(ctx)
+		defer resign()
+		scheduler.Go(func() {
+			c.waitUntilCutOff(ctx, scheduler)
+			resign()
+		})
 		c.isLeader.Store(true)
 		defer c.isLeader.Store(false)
 		scheduler.Repeat(ctx, keyCompactionInterval, func() {

@@ -128,3 +128,20 @@ func (d *detector) countHealthyMembers(state *cluster.State, group string) (memb
 	}
 	return memberCount
 }
+
+// listUnreachableGroups returns the journal groups of which no majority reports.
+func (d *detector) listUnreachableGroups(state *cluster.State) map[string]bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	reportCounts := map[string]int{}
+	for id, report := range d.reports {
+		if report != nil {
+			reportCounts[id.Group]++
+		}
+	}
+	isUnreachable := map[string]bool{}
+	for id, replica := range state.Replicas {
+		isUnreachable[id.Group] = reportCounts[id.Group] < cluster.Majority(replica.GroupSize)
+	}
+	return isUnreachable
+}

@@ -36,6 +36,7 @@ type monitor struct {
 	measurements *measurements
 	balancer     *balancer
 	isLeader     func() bool
+	setCutOff    func(bool)
 
 	health placement.HealthMonitor
 	joins  joinTracker
@@ -54,6 +55,7 @@ func (m *monitor) run(ctx context.Context) {
 func (m *monitor) runRound(ctx context.Context) {
 	state := m.store.Snapshot()
 	statuses := m.pollNodes(ctx, state)
+	m.setCutOff(detectCutOff(state, statuses, m.detector.listUnreachableGroups(state)))
 	if !m.isLeader() {
 		// Only the leader's lease shows that the config store works, and so that a blocked node is at fault.
 		for _, status := range statuses {
