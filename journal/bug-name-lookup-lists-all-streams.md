@@ -10,5 +10,4 @@
 
 **Test.** `TestQuantityRules/OwnIDs`.
 
-**Still open.** The lookup needs every range, because no index maps names to such IDs. A timeout was rejected: it could miss a status stream.
-`TestAnalysisWithoutAStatusStreamNeedsNoOtherRange` is an expected failure.
+The lookup still [needs every range](bug-name-lookup-needs-every-range.md).

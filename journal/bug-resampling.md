@@ -10,7 +10,7 @@ A fall from 4,800 to 50 Hz split one sag into five. The new tests also showed an
 **Fix.** Each point waits for its neighbors, which give the period and apply the gap rule of stored streams. Lost frames get a band-limited estimate, clamped next to a step.
 Linear interpolation was rejected: by calculation it leaves an error of 20% at the edge of the passband. A held sample with a rounded time belongs to its row.
 The filter has a Kaiser window, because the Hamming window left 0.67% in the stopband at close rates, and its overshoot is limited to 8.9%.
-Frequencies above the passband cannot be restored for a lost frame.
+Frequencies above the passband needed [another fix](bug-lost-frame-leaks-stopband.md).
 
 **Tests.** Those of `lost_frames_test.go`, and `TestGeneratedQuantitiesEqualTheReference`.
 

@@ -123,6 +123,16 @@ func (a *alignment) hasOverlap(q *Quantity) bool {
 	})
 }
 
+// recordOmittedRows ends a scan with resampling. queues has one element for each column.
+func (t *inputTable) recordOmittedRows(queues []*sampleQueue) {
+	for _, q := range t.quantities {
+		q.uncertainCount = 0
+		for _, input := range q.inputs {
+			q.uncertainCount += queues[t.indexes[input.getColumnKey()]].omittedCount
+		}
+	}
+}
+
 // HasSeveralStreams reports whether a scan of q can leave points unpaired.
 func (q *Quantity) HasSeveralStreams() bool {
 	return slices.ContainsFunc(q.inputs, func(other *input) bool { return other.stream.ID != q.inputs[0].stream.ID })
@@ -130,6 +140,11 @@ func (q *Quantity) HasSeveralStreams() bool {
 
 // ListWarnings reports the points that the last complete scan of q could not use.
 func (q *Quantity) ListWarnings() []series.Warning {
+	if q.uncertainCount > 0 {
+		message := fmt.Sprintf("%.64q omits %d resampled values near lost or flagged frames that cannot be estimated; "+
+			"interpolation=previous or a query without rate has no filter", q.Stream.Name, q.uncertainCount)
+		return []series.Warning{{Code: series.WarningLostFrames, Name: q.Stream.Name, Count: q.uncertainCount, Message: message}}
+	}
 	if q.unpairedCount == 0 {
 		return nil
 	}

@@ -17,9 +17,13 @@ const (
 	// The regularization of an estimate grows from minRegularization until the absolute weights sum to at most maxEstimateGain.
 	minRegularization = 1e-4
 	maxEstimateGain   = 8
-	// Values contain a step if one change is minStepFraction of all changes, or their net change is minTrendFraction.
+	// Values contain a step if one change is minStepFraction of all changes, and a trend if their net change is minTrendFraction.
 	minStepFraction  = 0.25
 	minTrendFraction = 0.8
+	// A prediction replaces the estimate of the passband if they differ by minStandardErrors.
+	minStandardErrors = 3
+	// maxLeakage is the share of an oscillation that an uncertain estimate may add to a row.
+	maxLeakage = 0.003
 )
 
 // measurePeriod returns the sample period around the point, and whether it is certainly below limit despite rounded times.
@@ -68,7 +72,7 @@ func (n *neighborhood) estimateLostFrames(count int, rate Rate) []series.Point {
 	startTime, startValue, end := n.Times[n.index-1], n.Values[n.index-1], n.getPoint()
 	distance := float64(end.Time - startTime)
 	period, slope := distance/float64(count+1), (end.Value-startValue)/distance
-	hasStep := n.hasStep(period)
+	hasStep, hasTrend := n.classifyChanges(period)
 	frames, distances := make([]series.Point, count), make([]float64, len(n.Times))
 	for frame := range frames {
 		offset := math.Round(float64(frame+1) * period)
@@ -79,7 +83,7 @@ func (n *neighborhood) estimateLostFrames(count int, rate Rate) []series.Point {
 		for index, weight := range computeEstimateWeights(distances) {
 			value += weight * (n.Values[index] - startValue - slope*float64(n.Times[index]-startTime))
 		}
-		if hasStep {
+		if hasStep || hasTrend {
 			value = min(max(value, min(startValue, end.Value)), max(startValue, end.Value))
 		}
 		frames[frame] = series.Point{Time: startTime + int64(offset), Value: value}
@@ -87,14 +91,64 @@ func (n *neighborhood) estimateLostFrames(count int, rate Rate) []series.Point {
 	return frames
 }
 
-func (n *neighborhood) hasStep(period float64) bool {
+// predictLostFrames corrects frames, the result of estimateLostFrames, by the frequencies above the passband.
+// history has the samples before the point. It returns false if the samples follow no predictor.
+func (n *neighborhood) predictLostFrames(frames []series.Point, history series.Points, period, fullTurn float64) bool {
+	samples := series.Points{Times: slices.Concat(history.Times, n.Times[n.index:]), Values: slices.Concat(history.Values, n.Values[n.index:])}
+	angles := newUnwrapper(fullTurn)
+	for index, value := range samples.Values {
+		samples.Values[index] = angles.unwrapAngle(value)
+	}
+	grid, positions := newFrameGrid(samples, period)
+	end := positions[len(history.Times)]
+	fitted := grid.fitPredictor()
+	if fitted == nil {
+		return false
+	}
+	standardError, isConfirmed := fitted.estimateLostValues(grid, end-len(frames))
+	if hasStep, _ := n.classifyChanges(period); hasStep || !isConfirmed {
+		return false
+	}
+	for index, value := range grid.values[end-len(frames) : end] {
+		value += n.getPoint().Value - grid.values[end]
+		if math.Abs(value-frames[index].Value) > minStandardErrors*standardError {
+			frames[index].Value = value
+		}
+	}
+	return true
+}
+
+// measureOscillation returns the typical distance of a sample from the line through its neighbors, as a fraction of the
+// amplitude around the trend. It is 0 for a step or a pulse, which changes few samples.
+func (n *neighborhood) measureOscillation() float64 {
+	computeDistance := func(first, index, last int) float64 {
+		fraction := float64(n.Times[index]-n.Times[first]) / float64(n.Times[last]-n.Times[first])
+		return n.Values[index] - n.Values[first] - fraction*(n.Values[last]-n.Values[first])
+	}
+	var distances []float64
+	var lowest, highest float64
+	last := len(n.Times) - 1
+	for index := 1; index < last; index++ {
+		distances = append(distances, math.Abs(computeDistance(index-1, index, index+1)))
+		lowest, highest = min(lowest, computeDistance(0, index, last)), max(highest, computeDistance(0, index, last))
+	}
+	// Rounded times move the samples of a ramp.
+	timeError := 2 * float64(maxTimeError) * math.Abs(n.Values[last]-n.Values[0]) / float64(n.Times[last]-n.Times[0])
+	slices.Sort(distances)
+	if len(distances) == 0 || distances[len(distances)/2] <= timeError {
+		return 0
+	}
+	return 2 * distances[len(distances)/2] / (highest - lowest)
+}
+
+func (n *neighborhood) classifyChanges(period float64) (hasStep, hasTrend bool) {
 	var total, largest float64
 	for index := 1; index < len(n.Values); index++ {
 		change := math.Abs(n.Values[index] - n.Values[index-1])
 		total += change
 		largest = max(largest, change*min(period/float64(n.Times[index]-n.Times[index-1]), 1))
 	}
-	return largest >= minStepFraction*total || math.Abs(n.Values[len(n.Values)-1]-n.Values[0]) >= minTrendFraction*total
+	return largest >= minStepFraction*total, math.Abs(n.Values[len(n.Values)-1]-n.Values[0]) >= minTrendFraction*total
 }
 
 // computeEstimateWeights returns the weights of the least-squares estimate of a band-limited signal from its samples at distances.

@@ -54,6 +54,15 @@ func getFilterWeight(distance float64) float64 {
 	return filterWeights[index] + (position-float64(index))*(filterWeights[index+1]-filterWeights[index])
 }
 
+// findFilterReach returns the distance beyond which no weight exceeds maxWeight.
+func findFilterReach(maxWeight float64) float64 {
+	index := len(filterWeights)
+	for index > 0 && math.Abs(filterWeights[index-1]) <= maxWeight {
+		index--
+	}
+	return float64(index) / filterStepsInPeriod
+}
+
 // moments are weighted sums over samples. A distance is signed.
 type moments struct{ weight, distance, value float64 }
 

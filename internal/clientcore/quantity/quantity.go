@@ -35,6 +35,8 @@ type Quantity struct {
 	choices []formChoice
 	// unpairedCount is the number of rows of the last complete scan that had only some of the inputs.
 	unpairedCount uint64
+	// uncertainCount is the number of values of the inputs that the last complete scan with resampling omitted.
+	uncertainCount uint64
 }
 
 // input is a stored stream that a quantity reads.
@@ -50,6 +52,8 @@ type input struct {
 	calibration Calibration
 	// status is the stream of the status words, without tags. It is set by FindStatusStreams.
 	status series.Stream
+	// isStatusUnknown says that status is unset, but that not every range was searched for it.
+	isStatusUnknown bool
 }
 
 func (i *input) hasStatus() bool { return i.status.Name != "" }

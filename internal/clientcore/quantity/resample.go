@@ -77,6 +77,7 @@ func (r *Resampling) resampleRows(ctx context.Context, batches iter.Seq2[series.
 ) iter.Seq2[series.Rows, error] {
 	return func(yield func(series.Rows, error) bool) {
 		s := r.newResampler(table, interval.Start)
+		defer table.recordOmittedRows(s.queues)
 		yieldRowsBefore := func(end int64) bool {
 			for end = min(end, interval.End); s.nextTime < end; {
 				err := admission.Run(ctx, 1, func(context.Context, int) error {

@@ -17,7 +17,7 @@ const (
 	// A distance of more than this many sample periods contains a lost frame.
 	maxRegularPeriods = 1.5
 	// Lost frames within this fraction of the result's period have too little weight to need an estimate.
-	minEstimatedPeriods = 0.1
+	minEstimatedPeriods = 0.002
 	// maxTimeError is the largest error of a time that a device has rounded.
 	maxTimeError = int64(time.Millisecond / 2)
 )
@@ -25,6 +25,8 @@ const (
 type sample struct {
 	series.Point
 	followsGap bool
+	// isOmitted marks a row that depends on a lost frame without a reliable estimate.
+	isOmitted bool
 }
 
 // sampleQueue holds the samples of one stream, from the last one that is not after the next row. It replaces
@@ -49,6 +51,11 @@ type sampleQueue struct {
 	skipped []series.Point
 	// nonFinite are the intervals between two samples of the run that have a non-finite point. Their rows are NaN.
 	nonFinite []series.Interval
+	// history has the latest samples of the run.
+	history series.Points
+	// uncertain are the intervals whose rows are omitted, and omittedCount counts those of the result.
+	uncertain    []series.Interval
+	omittedCount uint64
 }
 
 // addCells adds the points of a batch, and removes the samples that no row from nextRowTime needs.
@@ -92,13 +99,13 @@ func (q *sampleQueue) addPoint(next *neighborhood) {
 	canFilter := !followsGap && summary.IsFinite(q.last.Value) && q.canContinueRun(point.Time)
 	switch isFinite := summary.IsFinite(point.Value); {
 	case q.holdsPrevious:
-		q.appendSample(sample{series.Point{Time: q.restoreRoundedTime(next), Value: point.Value}, followsGap})
+		q.appendSample(sample{Point: series.Point{Time: q.restoreRoundedTime(next), Value: point.Value}, followsGap: followsGap})
 	case canFilter && !isFinite && q.filter != nil && len(q.skipped) < gaprule.NeighborCount:
 		q.skipped = append(q.skipped, point)
 		return
 	case !canFilter || !isFinite || !q.filterPoint(next):
 		q.endRun()
-		q.appendSample(sample{point, followsGap})
+		q.appendSample(sample{Point: point, followsGap: followsGap})
 	}
 	q.last = point
 }
@@ -121,6 +128,7 @@ func (q *sampleQueue) filterPoint(next *neighborhood) bool {
 	}
 	if q.filter == nil {
 		q.filter = newLowPassFilter(q.rate, q.fullTurn, q.last, q.appendResult)
+		q.history = series.Points{Times: append(q.history.Times[:0], q.last.Time), Values: append(q.history.Values[:0], q.last.Value)}
 	}
 	if len(q.skipped) > 0 && q.rate.findNextTime(q.last.Time+1) < point.Time {
 		q.nonFinite = append(q.nonFinite, series.Interval{Start: q.last.Time + 1, End: point.Time})
@@ -128,11 +136,36 @@ func (q *sampleQueue) filterPoint(next *neighborhood) bool {
 	q.skipped = q.skipped[:0]
 	if lostCount > 0 && distance > minEstimatedPeriods*rowPeriod {
 		if evidence := next.selectEvidence(q.period, q.fullTurn); evidence.index > 0 {
-			q.filter.addEstimates(evidence.estimateLostFrames(lostCount, q.rate), evidence.Values[evidence.index-1])
+			q.addLostFrames(evidence, lostCount)
 		}
 	}
 	q.filter.addSample(point)
+	if len(q.history.Times) == 2*maxHistoryCount {
+		q.history.Times, q.history.Values = slices.Delete(q.history.Times, 0, maxHistoryCount), slices.Delete(q.history.Values, 0, maxHistoryCount)
+	}
+	q.history.Times, q.history.Values = append(q.history.Times, point.Time), append(q.history.Values, point.Value)
 	return true
+}
+
+// addLostFrames adds estimates of the count frames before the point of evidence. If the samples
+// oscillate unpredictably, it omits the rows in which the error of those estimates would matter.
+func (q *sampleQueue) addLostFrames(evidence neighborhood, count int) {
+	frames, rowPeriod := evidence.estimateLostFrames(count, q.rate), q.rate.getPeriod()
+	start := max(len(q.history.Times)-maxHistoryCount, 0)
+	for float64(q.last.Time-q.history.Times[start]) > maxHistoryPeriods*rowPeriod {
+		start++
+	}
+	if !evidence.predictLostFrames(frames, q.history.Slice(start, len(q.history.Times)), q.period, q.fullTurn) {
+		leakage := evidence.measureOscillation() * float64(count) * 2 * filterCutoff * q.period / rowPeriod
+		if leakage > maxLeakage {
+			reach := int64(findFilterReach(maxLeakage/leakage) * rowPeriod)
+			q.uncertain = append(q.uncertain, series.Interval{
+				Start: max(frames[0].Time, series.MinTime+reach) - reach,
+				End:   min(frames[count-1].Time, series.EndOfTime-reach) + reach,
+			})
+		}
+	}
+	q.filter.addEstimates(frames, evidence.Values[evidence.index-1])
 }
 
 func (q *sampleQueue) appendResult(result series.Point) {
@@ -142,7 +175,9 @@ func (q *sampleQueue) appendResult(result series.Point) {
 	if len(q.nonFinite) > 0 && q.nonFinite[0].Start <= result.Time {
 		result.Value = math.NaN()
 	}
-	q.appendSample(sample{Point: result})
+	q.uncertain = slices.DeleteFunc(q.uncertain, func(interval series.Interval) bool { return interval.End <= result.Time })
+	isOmitted := slices.ContainsFunc(q.uncertain, func(interval series.Interval) bool { return interval.Start <= result.Time })
+	q.appendSample(sample{Point: result, isOmitted: isOmitted})
 }
 
 // restoreRoundedTime returns the time of the row to which a device has given the rounded time of next, or else that time.
@@ -172,7 +207,7 @@ func (q *sampleQueue) endRun() {
 		return
 	}
 	q.filter.endRun()
-	q.filter = nil
+	q.filter, q.uncertain = nil, nil
 	if q.getNewestTime() < q.last.Time {
 		q.appendSample(sample{Point: q.last})
 	}
@@ -204,6 +239,9 @@ func (q *sampleQueue) interpolateValue(rowTime int64) (value float64, isPresent 
 	q.advanceHead(rowTime)
 	samples := q.samples[q.head:]
 	switch {
+	case len(samples) > 0 && samples[0].Time == rowTime && samples[0].isOmitted:
+		q.omittedCount++
+		return math.NaN(), false, rowTime + 1
 	case len(samples) > 0 && samples[0].Time == rowTime:
 		return samples[0].Value, true, rowTime + 1
 	case len(samples) > 0 && samples[0].Time > rowTime:

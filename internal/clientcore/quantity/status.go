@@ -2,17 +2,22 @@ package quantity
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/phasordb/phasordb/series"
 )
 
 // BadStatusMask has the bits of the IEEE C37.118 STAT word for a data error (15 and 14) and an unsynchronized clock (13).
 const BadStatusMask = 0xE000
+
+// optionalSearchTimeout exceeds the duration of a takeover.
+const optionalSearchTimeout = 5 * time.Second
 
 // quotientPattern matches the parts of a name in which a slash is no separator: brackets, "df/dt" and "Hz/s".
 var quotientPattern = regexp.MustCompile(`(?i)\[[^\[\]]*\]|\([^()]*\)|(d[fvipq]/dt|hz/s(ec)?)([^a-z/]|$)`)
@@ -63,12 +68,15 @@ func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantit
 	}
 	exists := func(name string) bool { return found[name].ID != series.StreamID{} }
 	var missingNames []string
+	needsAllRanges := isRequired
 	for _, input := range inputs {
 		if names := listStatusNames(input.stream); !slices.ContainsFunc(names, exists) {
 			missingNames = append(missingNames, names...)
+			hasOwnID := input.stream.ID != series.IDFromName(input.stream.Name)
+			needsAllRanges = needsAllRanges || hasOwnID || input.stream.Tags["status_stream"] != ""
 		}
 	}
-	listed, err := FindNamedStreams(ctx, source, missingNames)
+	listed, isComplete, err := searchStatusStreams(ctx, source, missingNames, needsAllRanges)
 	if err != nil {
 		return series.AsError(err).WithPrefix("find the status streams, which exclude_status=none omits")
 	}
@@ -80,9 +88,46 @@ func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantit
 		} else if isRequired || input.stream.Tags["status_stream"] != "" {
 			return series.Errorf(series.CodeNotFound, "stream %q has no status stream: none of %q exists; set its tag status_stream, or pass exclude_status=none",
 				input.stream.Name, names)
+		} else {
+			input.isStatusUnknown = !isComplete
 		}
 	}
 	return nil
+}
+
+// searchStatusStreams is FindNamedStreams. Without needsAllRanges, it omits the ranges that are unavailable or damaged.
+func searchStatusStreams(ctx context.Context, source Source, names []string, needsAllRanges bool,
+) (found map[string]series.Stream, isComplete bool, err error) {
+	if needsAllRanges {
+		found, err = FindNamedStreams(ctx, source, names)
+		return found, err == nil, err
+	}
+	searchContext, cancel := context.WithTimeout(ctx, optionalSearchTimeout)
+	defer cancel()
+	found, err = FindNamedStreams(searchContext, source, names)
+	if err != nil && ctx.Err() == nil && (series.AsError(err).Retryable() || series.HasCode(err, series.CodeDataLoss)) {
+		return found, false, nil
+	}
+	return found, err == nil, err
+}
+
+// listUnknownStatusWarnings returns a warning if the search for the status streams of quantities was incomplete.
+func listUnknownStatusWarnings(quantities []*Quantity) []series.Warning {
+	names := map[string]bool{}
+	for _, q := range quantities {
+		for _, input := range q.inputs {
+			if input.isStatusUnknown {
+				names[input.stream.Name] = true
+			}
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	name := slices.Min(slices.Collect(maps.Keys(names)))
+	message := fmt.Sprintf("kept all samples of %d streams, such as %.64q, for which no status stream was found; "+
+		"a range that did not answer could have one with an ID of its own", len(names), name)
+	return []series.Warning{{Code: series.WarningStatusUnknown, Name: name, Count: uint64(len(names)), Message: message}}
 }
 
 // listStatusStreams returns the distinct status streams of quantities.

@@ -46,7 +46,8 @@ func (r *Request) beginScan(ctx context.Context, data *dataset) (context.Context
 		}
 		r.addWarning(series.Warning{Code: series.WarningPartialSnapshot, Message: series.AsError(err).Message})
 	}
-	if slices.ContainsFunc(data.quantities, (*quantity.Quantity).HasSeveralStreams) {
+	isFiltered := data.reader.Resampling != nil && !data.reader.Resampling.HoldsPrevious
+	if isFiltered || slices.ContainsFunc(data.quantities, (*quantity.Quantity).HasSeveralStreams) {
 		r.expectLateWarnings()
 	}
 	ctx, err := r.reserveScan(ctx, data.streams)
