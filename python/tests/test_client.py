@@ -73,6 +73,23 @@ def test_decimal_becomes_the_nearest_float(client: phasordb.Client, name: str) -
     assert client.query_json("raw", stream=name)["values"] == [float(number) for number in numbers]
 
 
+@pytest.mark.parametrize("number", [2**53 + 1, -(2**53) - 1])
+def test_decimal_beyond_the_exact_integers_is_refused(client: phasordb.Client, name: str, number: int) -> None:
+    values = pa.array([None, 1, number], pa.decimal128(20, 0))
+    with pytest.raises(ValueError, match=r"beyond 2\^53"):
+        client.write_table(pa.table({"time": [1, 2, 3], name: values}))
+
+
+def test_unit_other_than_that_of_the_stream_is_refused(client: phasordb.Client, name: str) -> None:
+    for time in (1, 2):
+        client.write_table(pa.table({"time": [time], name: [7200]}), tags={name: {"unit": "V"}})
+    new_name = name + "/new"
+    table = pa.table({"time": [1], new_name: [1], name: [7.2]})
+    with pytest.raises(ValueError, match="the unit 'kV', but its stream has 'V'"):
+        client.write_table(table, tags={new_name: {"unit": "A"}, name: {"unit": "kV"}})
+    assert client.query_json("raw", stream=name)["values"] == [7200, 7200]
+
+
 def test_index_of_arrow_timestamps_is_accepted(client: phasordb.Client, name: str) -> None:
     times = pa.chunked_array([[1], [2]], pa.timestamp("s", "UTC"))
     client.write_frame(pa.table({"time": times, name: [3, 4]}).to_pandas(types_mapper=pd.ArrowDtype).set_index("time"))

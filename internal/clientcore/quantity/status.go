@@ -5,11 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
+	"github.com/phasordb/phasordb/internal/platform/statusname"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -19,23 +18,12 @@ const BadStatusMask = 0xE000
 // optionalSearchTimeout exceeds the duration of a takeover.
 const optionalSearchTimeout = 5 * time.Second
 
-// quotientPattern matches the parts of a name in which a slash is no separator: brackets, "df/dt" and "Hz/s".
-var quotientPattern = regexp.MustCompile(`(?i)\[[^\[\]]*\]|\([^()]*\)|(d[fvipq]/dt|hz/s(ec)?)([^a-z/]|$)`)
-
-// findDevicePrefix returns the name of stream up to its last slash that is not part of a quotient or of its unit.
-func findDevicePrefix(stream series.Stream) string {
-	name := strings.TrimSuffix(stream.Name, stream.Tags["unit"])
-	name = quotientPattern.ReplaceAllStringFunc(name, func(text string) string { return strings.ReplaceAll(text, "/", " ") })
-	return stream.Name[:strings.LastIndex(name, "/")+1]
-}
-
 // listStatusNames returns the possible names of the status stream of stream, in the order of preference.
 func listStatusNames(stream series.Stream) []string {
 	if name := stream.Tags["status_stream"]; name != "" {
 		return []string{name}
 	}
-	prefix := findDevicePrefix(stream)
-	return []string{prefix + "status", prefix + "Status", prefix + "STATUS", prefix + "stat", prefix + "STAT"}
+	return statusname.ListCandidates(stream.Name, stream.Tags["unit"])
 }
 
 // FindStatusStreams finds the status stream of each input of quantities. It must precede a scan with a StatusMask.

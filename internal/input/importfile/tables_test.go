@@ -263,3 +263,23 @@ func TestCSVExportWithoutItsMetadataIsRestoredOrRefused(t *testing.T) {
 		require.Contains(t, describeOutcome(importFiles(t, Options{}, "file", exportTable(t, "csv", schema, rows))), expected)
 	}
 }
+
+func TestColumnWithASlashNamesTheStatusStreamOfItsRow(t *testing.T) {
+	for file, expected := range map[string]map[string]string{
+		"Time,V A/B,ROCOF [Hz/s],b/V,b/status,Status\n2024-01-31T12:00:00Z,1,2,3,0,0\n": {"V A/B": "Status"},
+		"Time,Station,V A/B,STAT\n2024-01-31T12:00:00Z,north,1,0\n2024-01-31T12:00:00Z,south,1,0\n": {
+			"north/V A/B": "north/STAT", "south/V A/B": "south/STAT",
+		},
+		"Time,V A/B\n2024-01-31T12:00:00Z,1\n": {},
+	} {
+		result, err := importFiles(t, Options{}, "file.csv", file)
+		require.NoError(t, err)
+		actual := map[string]string{}
+		for name, run := range result.runs {
+			if status := run.Tags["status_stream"]; status != "" {
+				actual[name] = status
+			}
+		}
+		require.Equal(t, expected, actual, file)
+	}
+}

@@ -68,6 +68,9 @@ func (c *chunk) parse(appendRows func(*chunk) error) {
 			HasCalibration: c.layout.isExport, HasUnknownOrigin: !c.layout.isExport,
 		})
 	}
+	for runs := range slices.Chunk(c.batch.Runs, len(c.layout.values)) {
+		c.layout.tagStatusStreams(runs)
+	}
 }
 
 func (c *chunk) appendTextRows(separator rune) error {

@@ -143,8 +143,10 @@ class Client:
 
         The first column has the times. Each other one is a stream, in which a null is an absent value.
         A new stream gets the metadata of its field, and `tags[name]`, as its tags.
+        A unit other than that of an existing stream raises ValueError, and nothing is stored.
         """
         table = _write.cast_table(table, tags or {})
+        self._check_units(_write.list_stated_units(table))
         parts = list(_write.split_table(table))
         # The later of two equal times must win, so parts that may share a time are sent in order.
         thread_count = _write.CONCURRENT_REQUEST_COUNT if _write.has_increasing_times(table) else 1
@@ -154,6 +156,30 @@ class Client:
         except PhasorDBError as error:
             error.may_be_stored |= len(parts) > 1
             raise
+
+    def _check_units(self, units_by_id: Mapping[str, str]) -> None:
+        ids = list(units_by_id)
+        for start in range(0, len(ids), STREAMS_PER_PAGE):
+            for stream in self._describe_streams(ids[start : start + STREAMS_PER_PAGE]):
+                stated_unit, stored_unit = units_by_id[stream["id"]], stream["tags"].get("unit")
+                if stored_unit and stored_unit != stated_unit:
+                    raise ValueError(
+                        f"the column {stream['name']!r} has the unit {stated_unit!r}, but its stream has "
+                        f"{stored_unit!r}; convert the values, or correct the stream with 'phasordb tag'"
+                    )
+
+    def _describe_streams(self, ids: Sequence[str]) -> list[Stream]:
+        """Return those of `ids` that have a point. Without the scope read, return none."""
+        try:
+            # The query streams fails for an unknown ID. Unlike a name, an ID needs only its own range.
+            points = self.query_json("latest", id=ids)["streams"]
+            existing_ids = [key for key, point in zip(ids, points, strict=True) if point["time"] is not None]
+            return self.query_json("streams", id=existing_ids)["streams"] if existing_ids else []
+        except PhasorDBError as error:
+            error.may_be_stored = False
+            if error.code != "forbidden":
+                raise
+            return []
 
     def _write_part(self, part: pa.Table) -> int:
         body = _write.encode_table(part)

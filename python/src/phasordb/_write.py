@@ -1,6 +1,7 @@
 """The conversion of tables to the bodies of Arrow writes."""
 
 import io
+import uuid
 from collections.abc import Iterator, Mapping
 
 import numpy as np
@@ -13,6 +14,9 @@ POINTS_PER_REQUEST = 1 << 19
 CONCURRENT_REQUEST_COUNT = 4
 # This many streams are within the limits of a write even if each has the largest possible tags.
 STREAMS_PER_REQUEST = 512
+# The ID of a stream is the UUIDv5 of its name in this namespace.
+NAME_NAMESPACE = uuid.UUID("6f1d5c0e-8a47-4b52-9c3e-70686173726f")
+MAX_EXACT_INTEGER = 1 << 53
 
 
 def replace_nan_by_null(column: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
@@ -27,7 +31,12 @@ def decode_dictionary(column: pa.Array | pa.ChunkedArray) -> pa.Array | pa.Chunk
 def convert_decimals(column: pa.ChunkedArray) -> pa.ChunkedArray:
     """Return the nearest float64 of each decimal, which Arrow's direct cast misses. Other values are unchanged."""
     column = decode_dictionary(column)
-    return column.cast(pa.string()).cast(pa.float64()) if pa.types.is_decimal(column.type) else column
+    if not pa.types.is_decimal(column.type):
+        return column
+    for extreme in pc.min_max(column).as_py().values():
+        if extreme is not None and not -MAX_EXACT_INTEGER <= extreme <= MAX_EXACT_INTEGER:
+            raise ValueError(f"the decimal {extreme} is beyond 2^53, so its integer part could be rounded")
+    return column.cast(pa.string()).cast(pa.float64())
 
 
 def convert_frame(frame: pd.DataFrame, keep_nan: bool) -> pa.Table:
@@ -77,6 +86,12 @@ def convert_field(field: pa.Field, tags: Mapping[str, Mapping[str, str]]) -> pa.
     metadata.update(tags.get(field.name, {}))
     value_type = field.type if field.type == pa.float32() else pa.float64()
     return pa.field(field.name, value_type, metadata=metadata)
+
+
+def list_stated_units(table: pa.Table) -> dict[str, str]:
+    """Return the units of a result of cast_table, by the ID of their streams."""
+    units = {field.name: (field.metadata or {}).get(b"unit") for field in list(table.schema)[1:]}
+    return {str(uuid.uuid5(NAME_NAMESPACE, name)): unit.decode() for name, unit in units.items() if unit}
 
 
 def has_increasing_times(table: pa.Table) -> bool:

@@ -1,0 +1,52 @@
+//go:build e2e
+
+package httpapi
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
+)
+
+func TestSampledSizeOfASnapshotIncludesOneLargeStream(t *testing.T) {
+	const streamCount, listLength = 2000, 26
+	s, ctx := startTestServer(t, localcluster.Config{NodeCount: 1, RangeCount: 16}), t.Context()
+	writer := s.client.NewWriter(client.WriterOptions{})
+	defer writer.Close()
+	var snapshots []series.Snapshot
+	for version := range 2 {
+		runs := make([]client.Run, streamCount)
+		for index := range runs {
+			runs[index] = client.Run{Stream: series.Named(fmt.Sprint(index)), Points: series.Points{Times: []int64{0}, Values: []float64{float64(version)}}}
+		}
+		large := &runs[0].Points
+		for index := int64(1); index < 200_000; index++ {
+			large.Times, large.Values = append(large.Times, index), append(large.Values, math.Sin(float64(index+int64(version))))
+		}
+		_, err := writer.Write(ctx, runs...)
+		require.NoError(t, err)
+		require.NoError(t, writer.Flush(ctx))
+		name := fmt.Sprint("version-", version)
+		_, err = s.client.CreateSnapshot(ctx, name, series.SnapshotSelection{})
+		require.NoError(t, err)
+		snapshot, err := s.client.GetSnapshot(ctx, name)
+		require.NoError(t, err)
+		snapshots = append(snapshots, snapshot)
+	}
+	expected, err := s.client.MeasureSnapshot(ctx, snapshots[0])
+	require.NoError(t, err)
+	listed, err := s.client.MeasureSnapshots(ctx, slices.Repeat(snapshots[:1], listLength))
+	require.NoError(t, err)
+	if actual := listed[0].Cost.SizeBytes; math.Abs(float64(actual)/float64(expected.SizeBytes)-1) > 0.25 {
+		err = fmt.Errorf("the sampled size is %d, expected %d", actual, expected.SizeBytes)
+	}
+	expectedfailure.RequireFailure(t, err, "the sampled size")
+}

@@ -1,0 +1,33 @@
+package tableimport
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/phasordb/phasordb/internal/input/importer"
+	"github.com/phasordb/phasordb/internal/platform/statusname"
+)
+
+// tagStatusStreams takes the runs of one key, one for each element of l.values. A query would take the slash in
+// a name such as "V A/B" for the end of a device's prefix, so such a column gets the tag status_stream.
+func (l *layout) tagStatusStreams(runs []importer.Run) {
+	for index, column := range l.values {
+		if l.isExport || !strings.Contains(column.Name, "/") || runs[index].Tags["status_stream"] != "" {
+			continue
+		}
+		siblingNames := statusname.ListCandidates(column.Name, column.Unit)
+		if slices.ContainsFunc(siblingNames, l.hasValueColumn) {
+			continue
+		}
+		for _, name := range statusname.ListCandidates("", "") {
+			statusIndex := slices.IndexFunc(l.values, func(other Column) bool { return other.Name == name })
+			if statusIndex >= 0 && len(runs[statusIndex].Points.Times) > 0 {
+				tags := map[string]string{"status_stream": runs[statusIndex].Name}
+				maps.Copy(tags, runs[index].Tags)
+				runs[index].Tags = tags
+				break
+			}
+		}
+	}
+}
