@@ -23,15 +23,18 @@ const (
 	routeSourceCount = 3
 	// No takeover waits for the replacement of a silent source, so heartbeats are rare enough for a thousand clients.
 	routeHeartbeatInterval = 500 * time.Millisecond
-	routeSilenceTimeout    = 2 * routeHeartbeatInterval
-	maxRouteTimeout        = 5 * time.Second
-	minRouteSourceAge      = 500 * time.Millisecond
+	// An overload delays the heartbeats of all clients, and their new connections would sustain it. A stalled call replaces sources earlier.
+	routeSilenceTimeout = 5 * time.Second
 	// Each attempt asks another node, and many can fail together, so the backoff counts rounds of attempts.
 	routeAttemptsPerRound = 7
 	maxSeparatedAttempts  = 3
 )
 
-var routeBackoff = retry.Backoff{Initial: 5 * time.Millisecond, Max: 200 * time.Millisecond}
+var (
+	routeBackoff = retry.Backoff{Initial: 5 * time.Millisecond, Max: 200 * time.Millisecond}
+	// replacementBackoff separates the connections that a lasting delay causes, whether by suspicions or by timeouts.
+	replacementBackoff = retry.Backoff{Initial: 500 * time.Millisecond, Max: 4 * time.Second}
+)
 
 // routeTable is an immutable map from range to owner.
 type routeTable struct {
@@ -87,9 +90,10 @@ type routeWatcher struct {
 	mutex   sync.Mutex
 	sources [routeSourceCount]pathselect.Node // The node that each follower has chosen last.
 	// endWatches has the function that ends the watch of each follower, or nil.
-	endWatches     [routeSourceCount]context.CancelFunc
-	suspectedAt    time.Time
-	suspicionCount int
+	endWatches [routeSourceCount]context.CancelFunc
+	replacedAt time.Time
+	// replacementCount counts the suspicions that have ended a watch, and recentCount those since the last interval without any.
+	replacementCount, recentCount int
 }
 
 func newRouteWatcher(dialer *transport.Dialer, seeds []string) *routeWatcher {
@@ -111,12 +115,17 @@ func (w *routeWatcher) getTable() *routeTable { return w.current.Load() }
 func (w *routeWatcher) suspect() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if time.Since(w.suspectedAt) < minRouteSourceAge {
+	age := time.Since(w.replacedAt)
+	if age < replacementBackoff.ComputeLimit(max(w.recentCount-routeSourceCount+1, 1)) {
 		return
 	}
-	w.suspectedAt = time.Now()
-	w.suspicionCount++
-	if endWatch := w.endWatches[w.suspicionCount%routeSourceCount]; endWatch != nil {
+	if age > 2*replacementBackoff.Max {
+		w.recentCount = 0
+	}
+	w.replacedAt = time.Now()
+	w.replacementCount++
+	w.recentCount++
+	if endWatch := w.endWatches[w.replacementCount%routeSourceCount]; endWatch != nil {
 		endWatch()
 	}
 }
@@ -124,7 +133,7 @@ func (w *routeWatcher) suspect() {
 // start loads the table from a seed, and then follows it until lifetime ends.
 func (w *routeWatcher) start(ctx, lifetime context.Context) (err error) {
 	for _, seed := range w.seeds {
-		if err = w.watch(ctx, seed, maxRouteTimeout, func() bool { return false }); err == nil {
+		if err = w.watch(ctx, seed, func() bool { return false }); err == nil {
 			for follower := range w.sources {
 				go w.follow(lifetime, follower)
 			}
@@ -178,17 +187,19 @@ func (w *routeWatcher) follow(ctx context.Context, follower int) {
 		w.mutex.Lock()
 		w.endWatches[follower] = endWatch
 		w.mutex.Unlock()
-		// The whole table may need longer on a slow network.
-		timeout := min(routeSilenceTimeout*time.Duration(1+failureCount/4), maxRouteTimeout)
-		table := w.getTable()
+		table, startedAt := w.getTable(), time.Now()
 		wasOwner := table.routes.HasOwner(source)
-		_ = w.watch(watchContext, source, timeout, func() bool {
+		_ = w.watch(watchContext, source, func() bool {
 			failureCount = 0
 			previous := table
 			table = w.getTable()
 			// A node that has lost its ranges is degraded or stopping.
 			return !wasOwner || table == previous || table.routes.HasOwner(source)
 		})
+		// A refused connection costs little. An attempt that has timed out may have added to an overload.
+		if time.Since(startedAt) >= replacementBackoff.Initial {
+			replacementBackoff.Wait(watchContext, task.System, failureCount)
+		}
 		endWatch()
 		roundCount := (failureCount + routeAttemptsPerRound - 1) / routeAttemptsPerRound
 		if !routeBackoff.Wait(ctx, task.System, roundCount) {
@@ -212,13 +223,13 @@ func (w *routeWatcher) apply(update *pb.RouteUpdate) error {
 }
 
 // watch applies the updates of one node for as long as shouldContinue says so.
-func (w *routeWatcher) watch(ctx context.Context, address string, idleTimeout time.Duration, shouldContinue func() bool) error {
+func (w *routeWatcher) watch(ctx context.Context, address string, shouldContinue func() bool) error {
 	service := transport.NewClient(w.dialer, address, pbconnect.NewRoutingServiceClient)
 	request := &pb.WatchRoutesRequest{HeartbeatIntervalMs: uint32(routeHeartbeatInterval.Milliseconds())}
 	if table := w.getTable(); table != nil {
 		request.KnownDigest = pb.ComputeRoutesDigest(table.routes.CountRanges(), func(index int) uint64 { return table.routes.GetRoute(uint32(index)).Epoch })
 	}
-	err := transport.ReceiveStream(ctx, idleTimeout, service.WatchRoutes, request, func(update *pb.RouteUpdate) error {
+	err := transport.ReceiveStream(ctx, routeSilenceTimeout, service.WatchRoutes, request, func(update *pb.RouteUpdate) error {
 		if err := w.apply(update); err != nil {
 			return err
 		}

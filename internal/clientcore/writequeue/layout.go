@@ -49,6 +49,11 @@ func NewLayout(streams []series.Stream, rangeCount int) *Layout {
 // GetColumnCount returns the number of streams.
 func (l *Layout) GetColumnCount() int { return len(l.columns) }
 
+// GetStreamID returns the ID of the stream of a column.
+func (l *Layout) GetStreamID(column int) series.StreamID {
+	return series.StreamID(l.columns[column].stream.Id)
+}
+
 // HasMetadata reports whether a column has the name and the tags of stream.
 func (l *Layout) HasMetadata(column int, stream series.Stream) bool {
 	known := l.columns[column].stream

@@ -124,8 +124,16 @@ func (q *Queue) TakeActions() []Action {
 	return actions
 }
 
-// Submit queues write after all earlier ones. Exactly one CompleteWrite follows.
-func (q *Queue) Submit(now time.Time, write *Write) {
+// Submit queues writes after all earlier ones, for the same round. Exactly one CompleteWrite follows for each.
+func (q *Queue) Submit(now time.Time, writes ...*Write) {
+	for _, write := range writes {
+		q.submitWrite(now, write)
+	}
+	q.startRoundIfDue(now)
+	q.moveLeadWindow(now)
+}
+
+func (q *Queue) submitWrite(now time.Time, write *Write) {
 	if q.lastSequence == 0 {
 		q.startTrial(now, write)
 	}
@@ -148,8 +156,6 @@ func (q *Queue) Submit(now time.Time, write *Write) {
 		q.releasePart(p)
 	}
 	q.releaseWrite(write)
-	q.startRoundIfDue(now)
-	q.moveLeadWindow(now)
 }
 
 func (q *Queue) submitPart(now time.Time, p *part) {

@@ -1,0 +1,17 @@
+# A thousand collectors never recovered from the failure of one host
+
+**Found by** the project's lead (a model), with `phasorbench`: 1,000 collectors with TLS on one saturated machine, and a host of four nodes killed for 2 s.
+
+**Symptom.** Writes stalled for 169 s, until the load ended. The servers logged 45,823 aborted handshakes, and the generator reached 71 GiB. Nothing was lost.
+
+**Causes.** A profile and counters in the client showed two.
+
+- A `Writer` gathered the calls of only one `StreamSet` for its next round. Each collector alternated between two, as one with several devices does, so every call was divided among all owners.
+  A backlog then held about 300 bytes for every one or two points, and the collection of that garbage took the processors that would have sent it.
+- A route watch reconnected after a heartbeat that was 0.5 s late, and a stalled call replaced one every 0.5 s. In a collapse, those were three quarters of all connection attempts.
+
+**Fix.** A `Writer` gathers up to 64 sets that share no stream. A watch tolerates 5 s of silence, and both its replacements and its attempts that time out back off to 4 s.
+
+**Cost.** A client that has lost all three of its sources during a long stall can need 4 s more for each further attempt.
+
+**Tests.** `TestAlternatingStreamSetsQueueOneWriteInEachRound`, `TestAlternatingStreamSetsKeepTheOrderOfASharedStream`, and `client/route_reconnection_test.go`.
