@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // maxAlignedWidth is the largest power of two that is a time.Duration.
@@ -53,6 +54,9 @@ func (f *StreamFilter) Matches(stream Stream) bool {
 		if actual, ok := stream.Tags[key]; !ok || actual != expected {
 			return false
 		}
+	}
+	if len(f.Contains) > utf8.UTFMax*len(stream.Name) { // It has more characters, and converting it for each stream could take minutes.
+		return false
 	}
 	return f.Contains == "" || strings.Contains(strings.ToLower(stream.Name), strings.ToLower(f.Contains))
 }

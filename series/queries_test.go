@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -36,5 +37,15 @@ func TestAlignWindows(t *testing.T) {
 		if actual, width := example.interval.AlignWindows(example.maxCount); actual != example.expected || width != example.expectedWidth {
 			t.Errorf("%+v: actual %v with the width %d", example, actual, width)
 		}
+	}
+}
+
+func TestLongSubstringIsNotConvertedForEachStream(t *testing.T) {
+	filter, stream := StreamFilter{Contains: strings.Repeat("A", 1<<20)}, Named("a")
+	if actual := testing.AllocsPerRun(1, func() { filter.Matches(stream) }); actual > 0 {
+		t.Errorf("Matches made %v allocations, expected none", actual)
+	}
+	if kelvin := (StreamFilter{Contains: "\u212a"}); !kelvin.Matches(Named("k")) {
+		t.Error("a substring with more bytes than the name does not match, although its lower case does")
 	}
 }

@@ -38,6 +38,10 @@ var (
 	queryMemory = budget.Config{
 		Purpose: "queries", LimitBytes: 320 << 20, SmallBytes: 16 << 20, StallTimeout: 5 * time.Second, QueueTimeout: queueTimeout,
 	}
+	documentMemory = budget.Config{
+		Purpose: "deletions, updates of tags and administration", LimitBytes: 256 << 20, SmallBytes: 4 << 20,
+		StallTimeout: 5 * time.Second, QueueTimeout: queueTimeout,
+	}
 	readAheadMemory = budget.Config{LimitBytes: 160 << 20, SmallBytes: 160 << 20}
 )
 
@@ -58,7 +62,7 @@ type api struct {
 	newestStamp atomic.Pointer[pb.OwnershipStamp]
 
 	writePool, queryPool, readAheadPool *budget.Pool
-	subscriptionPool                    *budget.Pool
+	subscriptionPool, documentPool      *budget.Pool
 	subscriptionCount                   atomic.Int64
 }
 
@@ -71,6 +75,7 @@ func Register(mux *http.ServeMux, c *client.Client) {
 		requestWriters: semaphore.NewWeighted(maxRequestWriters),
 		writePool:      budget.NewPool(task.System, writeMemory), queryPool: budget.NewPool(task.System, queryMemory),
 		readAheadPool: budget.NewPool(task.System, readAheadMemory), subscriptionPool: budget.NewPool(task.System, subscriptionMemory),
+		documentPool: budget.NewPool(task.System, documentMemory),
 	}
 	for pattern, handler := range a.listRoutes() {
 		mux.Handle(pattern, handler)
@@ -80,9 +85,9 @@ func Register(mux *http.ServeMux, c *client.Client) {
 func (a *api) listRoutes() map[string]handlerFunc {
 	routes := map[string]handlerFunc{
 		"POST /v1/write":       a.fenceAttempts(a.handleWrite),
-		"DELETE /v1/points":    a.fenceAttempts(a.limitWriters(a.handleDeletePoints)),
-		"DELETE /v1/streams":   a.fenceAttempts(a.limitWriters(a.handleDeleteStreams)),
-		"PATCH /v1/streams":    a.fenceAttempts(a.limitWriters(a.handleUpdateTags)),
+		"DELETE /v1/points":    a.fenceAttempts(a.bufferBody(a.limitWriters(a.handleDeletePoints))),
+		"DELETE /v1/streams":   a.fenceAttempts(a.bufferBody(a.limitWriters(a.handleDeleteStreams))),
+		"PATCH /v1/streams":    a.fenceAttempts(a.bufferBody(a.limitWriters(a.handleUpdateTags))),
 		"GET /v1/audit":        a.handleReadAuditLog,
 		"GET /v1/subscribe":    a.handleSubscribe,
 		"POST /v1/subscribe":   a.handleSubscribe,
@@ -92,14 +97,14 @@ func (a *api) listRoutes() map[string]handlerFunc {
 		"POST /write":          a.handleLineProtocol,
 		"GET /ping":            handlePing,
 
-		"POST /v1/snapshots":          a.handleCreateSnapshot,
+		"POST /v1/snapshots":          a.bufferBody(a.handleCreateSnapshot),
 		"GET /v1/snapshots":           a.handleListSnapshots,
 		"GET /v1/snapshots/{name}":    a.handleGetSnapshot,
 		"DELETE /v1/snapshots/{name}": a.handleDeleteSnapshot,
-		"GET /v1/deletions":           a.newDeletionsHandler(export.ListDeletions),
-		"POST /v1/deletions/undo":     a.newDeletionsHandler(export.UndoDeletions),
-		"PUT /v1/deletions/period":    a.handleSetUndoPeriod,
-		"POST /v1/backups":            a.handleBackup,
+		"GET /v1/deletions":           a.bufferBody(a.newDeletionsHandler(export.ListDeletions)),
+		"POST /v1/deletions/undo":     a.bufferBody(a.newDeletionsHandler(export.UndoDeletions)),
+		"PUT /v1/deletions/period":    a.bufferBody(a.handleSetUndoPeriod),
+		"POST /v1/backups":            a.bufferBody(a.handleBackup),
 	}
 	for path, kind := range export.Kinds {
 		routes["GET /v1/"+path], routes["POST /v1/"+path] = a.newQueryHandler(kind), a.newQueryHandler(kind)

@@ -10,7 +10,7 @@ func (a *api) handleBackup(response http.ResponseWriter, request *http.Request) 
 	var body struct {
 		Destination string `json:"destination"`
 	}
-	if err := readDocument(response, request, &body); err != nil {
+	if err := readDocument(request, &body); err != nil {
 		return err
 	}
 	backup, err := a.client.BackUpData(request.Context(), body.Destination)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -19,7 +20,7 @@ const (
 	maxBodyBytes = 64 << 20
 	// The buffer of a body of unknown size grows by bodyGrowthFactor.
 	bodyGrowthFactor = 4
-	receiveTimeout   = time.Minute
+	receiveTimeout   = transport.BodyTimeout
 )
 
 func newBodySizeError() error {

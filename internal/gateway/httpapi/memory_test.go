@@ -62,6 +62,18 @@ func TestRequestsSucceedDuringAShortageOfMemory(t *testing.T) {
 			s.expectReply(t, "POST /v1/write", body, `{"point_count":1}`)
 		}
 	})
+	t.Run("a document names every stream of a fleet", func(t *testing.T) {
+		names := formatList(`"`+strings.Repeat("n", 60)+`%d"`, 40_000)
+		status, reply := s.send(t, "POST /v1/snapshots", `{"name":"fleet","start":"invalid","streams":[`+names+`]}`)
+		require.Equal(t, http.StatusBadRequest, status, reply)
+		require.Contains(t, reply, "start")
+	})
+	t.Run("an update of tags has a limit for all streams together", func(t *testing.T) {
+		s.expectReply(t, "POST /v1/write", `{"streams":[`+formatList(`{"name":"t/%d","times":[1],"values":[2]}`, 2100)+"]}", `{"point_count":2100}`)
+		tags := formatList(`"%d":"`+strings.Repeat("v", 1024)+`"`, series.MaxTagCount)
+		status, reply := s.send(t, "PATCH /v1/streams?prefix=t/", `{"tags":{`+tags+`}}`)
+		require.Equal(t, http.StatusRequestEntityTooLarge, status, reply)
+	})
 	t.Run("small batches give the same results", func(t *testing.T) {
 		numbers := formatList("%d", 40_000)
 		long := formatList(`{"name":"s/long/%d","times":[`+numbers+`],"values":[`+numbers+`]}`, 4)

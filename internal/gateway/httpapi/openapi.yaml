@@ -646,7 +646,7 @@ components:
       name: search
       in: query
       schema: {type: string}
-      description: Selects the streams that have each of these words in their name or in a tag value, in any letter case.
+      description: Selects the streams that have each of these words in their name or in a tag value, in any letter case. At most 64 distinct words.
     contains:
       name: contains
       in: query

@@ -26,9 +26,8 @@ import (
 const (
 	// A failure within the first replyBufferBytes of a reply gets an error status.
 	replyBufferBytes = 256 << 10
-	// sendTimeout ends a reply whose receiver has stopped reading.
-	sendTimeout   = time.Minute
-	minQueryBytes = 1 << 20
+	sendTimeout      = httpreply.SendTimeout
+	minQueryBytes    = 1 << 20
 	// maxFormBytes is the limit of http.Request.ParseForm.
 	maxFormBytes = 10 << 20
 	// A stream parameter of 10 bytes leads to a cursor, a page and a record.

@@ -2,13 +2,11 @@ package httpapi
 
 import (
 	"cmp"
-	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/phasordb/phasordb/internal/gateway/export"
@@ -16,9 +14,6 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/series"
 )
-
-// maxDocumentBytes limits a JSON body that has no points.
-const maxDocumentBytes = 2 << 20
 
 // snapshotRequest is the body of POST /v1/snapshots.
 type snapshotRequest struct {
@@ -53,27 +48,6 @@ func newSnapshotDocument(snapshot series.Snapshot, isMeasured bool) snapshotDocu
 	return document
 }
 
-// readDocument decodes the JSON body of request, and rejects unknown members.
-func readDocument(response http.ResponseWriter, request *http.Request, document any) error {
-	if parameters, err := parseURLParameters(request); err != nil || len(parameters) > 0 {
-		return series.Errorf(series.CodeInvalid, "this request takes a JSON body, and no parameters in its URL")
-	}
-	return decodeDocument(response, request, document)
-}
-
-// decodeDocument is readDocument for a request that also has parameters.
-func decodeDocument(response http.ResponseWriter, request *http.Request, document any) error {
-	body := http.MaxBytesReader(response, request.Body, maxDocumentBytes)
-	err := json.UnmarshalRead(body, document, json.RejectUnknownMembers(true))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return series.Errorf(series.CodeTooLarge, "the body exceeds the limit of %d bytes", maxDocumentBytes)
-	}
-	if err != nil {
-		return series.Errorf(series.CodeInvalid, "parse the body: %v", err)
-	}
-	return nil
-}
-
 // buildParameters returns the selection as the parameters of a query.
 func (r *snapshotRequest) buildParameters() url.Values {
 	parameters := url.Values{}
@@ -104,10 +78,10 @@ func formatTime(value jsontext.Value) string {
 
 func (a *api) handleCreateSnapshot(response http.ResponseWriter, request *http.Request) error {
 	var body snapshotRequest
-	if err := readDocument(response, request, &body); err != nil {
+	if err := readDocument(request, &body); err != nil {
 		return err
 	}
-	selection := export.Request{Client: a.client, Parameters: body.buildParameters()}
+	selection := export.Request{Client: a.client, Parameters: body.buildParameters(), Memory: getDocumentMemory(request)}
 	// The reply to a selection tells which streams exist, and how many points they have.
 	if len(selection.Parameters) > 0 {
 		if err := security.RequireScope(request.Context(), security.ScopeRead); err != nil {

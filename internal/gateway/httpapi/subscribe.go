@@ -18,16 +18,16 @@ const (
 )
 
 func (a *api) handleSubscribe(response http.ResponseWriter, request *http.Request) error {
-	defer a.subscriptionCount.Add(-1)
-	subscriptionCount := a.subscriptionCount.Add(1)
-	if subscriptionCount > maxSubscriptions {
-		return series.Errorf(series.CodeOverloaded, "this server has reached its limit of %d HTTP subscriptions", maxSubscriptions)
-	}
 	lease := a.queryPool.NewLease(func() { interruptConnection(response) })
 	err := parseParameters(response, request, lease)
 	lease.Release()
 	if err != nil {
 		return err
+	}
+	defer a.subscriptionCount.Add(-1)
+	subscriptionCount := a.subscriptionCount.Add(1)
+	if subscriptionCount > maxSubscriptions {
+		return series.Errorf(series.CodeOverloaded, "this server has reached its limit of %d HTTP subscriptions", maxSubscriptions)
 	}
 	// A browser repeats its first URL when it reconnects, so the header is the newer cursor.
 	if cursor := request.Header.Get("Last-Event-ID"); cursor != "" {

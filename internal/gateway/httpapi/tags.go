@@ -16,10 +16,10 @@ func (a *api) handleUpdateTags(response http.ResponseWriter, request *http.Reque
 	var body struct {
 		Tags map[string]string `json:"tags"`
 	}
-	if err := decodeDocument(response, request, &body); err != nil {
+	if err := decodeDocument(request, &body); err != nil {
 		return err
 	}
-	selection := export.Request{Client: a.client, Parameters: parameters}
+	selection := export.Request{Client: a.client, Parameters: parameters, Memory: getDocumentMemory(request)}
 	streamCount, err := selection.UpdateTags(request.Context(), body.Tags)
 	if err == nil {
 		httpreply.WriteJSON(response, http.StatusOK, map[string]int{"stream_count": streamCount})

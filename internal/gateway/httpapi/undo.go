@@ -11,6 +11,9 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+// deletionBytes is the memory of a listed deletion and its document, apart from the name of its stream.
+const deletionBytes = 320
+
 type deletionDocument struct {
 	Deletion      string `json:"deletion"`
 	Time          int64  `json:"time"`
@@ -24,13 +27,16 @@ type deletionDocument struct {
 // newDeletionsHandler replies with the deletions that run returns.
 func (a *api) newDeletionsHandler(run func(context.Context, *client.Client, url.Values) ([]series.Deletion, error)) handlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) error {
-		request.Body = http.MaxBytesReader(response, request.Body, maxDocumentBytes)
 		if err := request.ParseForm(); err != nil {
 			return series.Errorf(series.CodeInvalid, "parse the parameters: %v", err)
 		}
 		deletions, err := run(request.Context(), a.client, request.Form)
 		if err != nil {
 			return err
+		}
+		lease := getDocumentMemory(request).Required
+		if err := lease.Grow(request.Context(), measureDeletions(deletions)); err != nil && request.Method != http.MethodPost {
+			return err // An undo has taken effect, so it must have its reply.
 		}
 		documents := make([]deletionDocument, len(deletions))
 		for index, deletion := range deletions {
@@ -39,16 +45,23 @@ func (a *api) newDeletionsHandler(run func(context.Context, *client.Client, url.
 				Start: deletion.Interval.Start, End: deletion.Interval.End, DeletesStream: deletion.DeletesStream,
 			}
 		}
-		httpreply.WriteJSON(response, http.StatusOK, map[string]any{"deletions": documents})
+		httpreply.WriteJSON(&leasedResponse{response, lease}, http.StatusOK, map[string]any{"deletions": documents})
 		return nil
 	}
+}
+
+func measureDeletions(deletions []series.Deletion) (sizeBytes int64) {
+	for _, deletion := range deletions {
+		sizeBytes += deletionBytes + int64(len(deletion.Stream.Name))
+	}
+	return sizeBytes
 }
 
 func (a *api) handleSetUndoPeriod(response http.ResponseWriter, request *http.Request) error {
 	var body struct {
 		Period string `json:"period"`
 	}
-	if err := readDocument(response, request, &body); err != nil {
+	if err := readDocument(request, &body); err != nil {
 		return err
 	}
 	period, err := textformat.ParseDuration(body.Period)

@@ -5,11 +5,15 @@ import (
 	"cmp"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/phasordb/phasordb/series"
 )
+
+// SendTimeout ends a reply whose receiver has stopped reading.
+const SendTimeout = time.Minute
 
 var statusCodes = map[series.Code]int{
 	series.CodeInvalid:      http.StatusBadRequest,
@@ -62,6 +66,14 @@ func (d ErrorDocument) setRetryHeader(response http.ResponseWriter) {
 func WriteJSON(response http.ResponseWriter, status int, document any) {
 	response.Header().Set("Content-Type", "application/json")
 	response.WriteHeader(status)
-	_ = json.MarshalWrite(response, document, json.Deterministic(true)) // It fails only if the caller is gone.
+	_ = json.MarshalWrite(timedWriter{response}, document, json.Deterministic(true)) // It fails only if the caller is gone.
 	_, _ = response.Write([]byte("\n"))
+}
+
+// timedWriter applies SendTimeout to each write. The server clears the deadline at the end of the request.
+type timedWriter struct{ response http.ResponseWriter }
+
+func (w timedWriter) Write(data []byte) (int, error) {
+	_ = http.NewResponseController(w.response).SetWriteDeadline(time.Now().Add(SendTimeout)) // It fails only without a connection.
+	return w.response.Write(data)
 }

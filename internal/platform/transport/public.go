@@ -37,7 +37,10 @@ func NewCallLimiter() func(pattern string, service http.Handler) (string, http.H
 			lease := pool.NewLease(func() { _ = controller.SetReadDeadline(time.Now()) })
 			defer lease.Release()
 			limited := *request
-			limited.Body = &meteredBody{ReadCloser: request.Body, ctx: request.Context(), lease: lease}
+			if request.URL.Path == pbconnect.RoutingServiceWatchRoutesProcedure { // It has no end, so it must need no lease.
+				limited.Body = http.MaxBytesReader(response, request.Body, budget.MinBufferBytes)
+			}
+			limited.Body = &meteredBody{ReadCloser: limited.Body, ctx: request.Context(), lease: lease}
 			timed := &timedResponse{ResponseWriter: response, controller: controller}
 			if request.URL.Path == pbconnect.SubscriptionServiceSubscribeProcedure {
 				timed.startLease = lease

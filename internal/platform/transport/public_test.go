@@ -26,6 +26,15 @@ func TestOnlyLargeCallsAreRefusedWithoutMemory(t *testing.T) {
 	}
 }
 
+func TestWatchOfRoutesCannotHoldTheMemoryOfCalls(t *testing.T) {
+	_, handler := NewCallLimiter()("", http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, err := io.ReadAll(request.Body)
+		require.ErrorAs(t, err, new(*http.MaxBytesError))
+	}))
+	body := bytes.NewReader(make([]byte, budget.MinBufferBytes+1))
+	handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, pbconnect.RoutingServiceWatchRoutesProcedure, body))
+}
+
 func TestOpenSubscriptionsDoNotExcludeFurtherOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		readErrors := make(chan error)

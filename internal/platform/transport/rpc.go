@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"connectrpc.com/connect"
 
@@ -57,9 +56,9 @@ func NewMultiplexedClient[T any](dialer *Dialer, address string, construct func(
 // HandlerOptions returns the options of every RPC handler. A *series.Error that
 // a handler returns reaches the caller through FromRPCError.
 func HandlerOptions() connect.HandlerOption {
-	// Most gRPC clients accept gzip by default, which would cost more than the query.
-	neverCompress := connect.WithCompressMinBytes(math.MaxInt)
-	return connect.WithHandlerOptions(connect.WithCodec(generatedCodec{}), neverCompress,
+	// A compressed response would cost more than its query, and a compressed request can be 1,000 times what NewCallLimiter counts.
+	refuseCompression := connect.WithCompression("gzip", nil, nil)
+	return connect.WithHandlerOptions(connect.WithCodec(generatedCodec{}), refuseCompression,
 		connect.WithReadMaxBytes(maxRPCRequestBytes), connect.WithInterceptors(errorInterceptor{}))
 }
 

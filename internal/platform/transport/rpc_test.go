@@ -49,3 +49,11 @@ func TestOversizedRequestIsNotRetryable(t *testing.T) {
 		t.Fatalf("ListStreams returned %v, expected %s", actual, series.CodeTooLarge)
 	}
 }
+
+func TestCompressedRequestIsRefusedBeforeItsDecompression(t *testing.T) {
+	service := pbconnect.NewQueryServiceClient(http.DefaultClient, "http://"+startBlockingService(t), connect.WithSendGzip())
+	_, err := service.ListStreams(t.Context(), &pb.ListStreamsRequest{Prefix: strings.Repeat("x", maxPublicRequestBytes/2)})
+	if connect.CodeOf(err) != connect.CodeUnimplemented || !strings.Contains(err.Error(), "gzip") {
+		t.Fatalf("ListStreams returned %v, expected unimplemented with the name of the compression", err)
+	}
+}

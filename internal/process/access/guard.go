@@ -11,10 +11,12 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/httpreply"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -22,7 +24,11 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-const rpcPathPrefix = "/phasordb.v1."
+const (
+	rpcPathPrefix = "/phasordb.v1."
+	// interruptDelay is the time in which a handler can still send its error after the revocation of its token.
+	interruptDelay = 500 * time.Millisecond
+)
 
 var (
 	originProtection = http.NewCrossOriginProtection()
@@ -40,6 +46,10 @@ func IgnoreRefusal(security.Caller, string, error) {}
 func (p Policy) Guard(next http.Handler, recordRefusal RefusalRecorder, addresses ...string) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		caller, err := p.authorizeRequest(request, addresses)
+		// Only a server sends a body that can need longer: the tail of a journal.
+		if caller.Token != nil || request.URL.Path != pbconnect.JournalServiceStoreTailProcedure {
+			transport.LimitBodyTime(writer, request)
+		}
 		if caller.Actor != security.Anonymous {
 			transport.MarkAuthenticated(request)
 		} else if p.Identity != nil || err != nil {
@@ -57,7 +67,7 @@ func (p Policy) Guard(next http.Handler, recordRefusal RefusalRecorder, addresse
 		if caller.Token != nil {
 			ctx = security.WithRefusalRecorder(ctx, recordCause)
 			var stop func()
-			ctx, stop = p.watchToken(ctx, getSecret(request), caller.Token.Scopes)
+			ctx, stop = p.watchToken(ctx, getSecret(request), caller.Token.Scopes, func() { transport.InterruptRequest(writer, request) })
 			defer stop()
 		}
 		next.ServeHTTP(writer, request.WithContext(ctx))
@@ -91,20 +101,27 @@ func (p Policy) authorizeRequest(request *http.Request, addresses []string) (sec
 }
 
 // watchToken returns a context that ends when the token is revoked or its scopes change, because a stream can stay open for months.
-func (p Policy) watchToken(ctx context.Context, secret string, scopes []security.Scope) (_ context.Context, stop func()) {
+// A context ends no read of a body and no write of a reply, so it then calls interrupt, unless stop is called first.
+func (p Policy) watchToken(ctx context.Context, secret string, scopes []security.Scope, interrupt func()) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	isUnchanged := func() bool {
 		token, _ := p.Tokens.Lookup(secret)
 		return slices.Equal(token.Scopes, scopes)
 	}
+	var interruption sync.Once
 	timer := time.AfterFunc(security.ReloadInterval, func() {
-		for isUnchanged() && task.System.Sleep(ctx, security.ReloadInterval) {
+		for isUnchanged() {
+			if !task.System.Sleep(ctx, security.ReloadInterval) {
+				return
+			}
 		}
 		cancel()
+		time.AfterFunc(interruptDelay, func() { interruption.Do(interrupt) })
 	})
 	return ctx, func() {
 		timer.Stop()
 		cancel()
+		interruption.Do(func() {})
 	}
 }
 

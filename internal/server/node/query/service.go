@@ -177,6 +177,10 @@ func (s *service) buildStreamList(ctx context.Context, source Source, request *p
 	if len(slices.Compact(slices.Sorted(slices.Values(request.Ranges)))) < len(request.Ranges) {
 		return nil, series.Errorf(series.CodeInvalid, "ranges=%v has a duplicate", request.Ranges)
 	}
+	words := series.ParseSearch(request.Search)
+	if err := words.Validate(); err != nil {
+		return nil, err
+	}
 	if !s.pendingCalls.TryAcquire(1) {
 		return nil, errOverloaded
 	}
@@ -192,7 +196,6 @@ func (s *service) buildStreamList(ctx context.Context, source Source, request *p
 	response := &pb.ListStreamsResponse{SupportsSearch: true}
 	defer releaseAfterSend(ctx, response, s.lists, 1)
 	filter := series.StreamFilter{Prefix: request.Prefix, Contains: request.Contains, Tags: request.Tags, After: request.After.ToSeries()}
-	words := series.ParseSearch(request.Search)
 	isMatch := func(stream series.Stream) bool {
 		return filter.Matches(stream) && words.Matches(stream) && (!request.OnlyOwnIds || stream.ID != series.IDFromName(stream.Name))
 	}

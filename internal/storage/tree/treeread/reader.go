@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
@@ -98,11 +99,17 @@ func (s *StreamStore) ListStreams(ctx context.Context, state RangeState, accept 
 		return nil, err
 	}
 	for index := range stored {
+		if err := admission.Yield(ctx); err != nil {
+			return nil, err
+		}
 		if accept(stored[index]) && state.Deltas[stored[index].ID] == nil {
 			streams = append(streams, stored[index])
 		}
 	}
 	for id, deltas := range state.Deltas {
+		if err := admission.Yield(ctx); err != nil {
+			return nil, err
+		}
 		change, _ := ResolveIdentity(deltas)
 		if stream, exists := change.ApplyToMetadata(id, FindMetadata(stored, id)); deltas != nil && exists && accept(stream) {
 			streams = append(streams, stream)
