@@ -21,8 +21,6 @@ import (
 	"regexp"
 	"slices"
 	"time"
-
-	renameio "github.com/google/renameio/v2/maybe"
 )
 
 // The files of a TLS directory. The names are those of a Kubernetes TLS secret.
@@ -142,5 +140,5 @@ func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, content, mode)
+	return writeFileAtomically(path, content, mode)
 }

@@ -134,9 +134,9 @@ func RevokeToken(path, name string) error {
 }
 
 // lockTokens excludes other changes of the tokens file at path until the returned file
-// is closed. That is a separate file, because each change replaces the tokens file.
+// is closed. That is not the tokens file, because each change replaces it.
 func lockTokens(path string) (*os.File, error) {
-	lock, err := os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, 0o660)
+	lock, err := openLockFile(path)
 	if err == nil {
 		if err = lockFile(lock); err == nil {
 			return lock, nil
