@@ -13,6 +13,8 @@ import (
 const (
 	MaxSnapshots      = 4096
 	MaxWholeSnapshots = 128
+	// The last 1/adminSnapshotDivisor of each limit needs the scope admin, because no other scope can delete a snapshot.
+	adminSnapshotDivisor = 8
 )
 
 // Snapshot is the record of a named snapshot. Its roots are in the object store.
@@ -60,7 +62,7 @@ func (s *State) FindSnapshot(id series.SnapshotID) *Snapshot {
 
 // BeginSnapshot stores an incomplete snapshot. That replaces an incomplete one
 // of the same request, or one whose creator has failed.
-func BeginSnapshot(begun Snapshot) Decision {
+func BeginSnapshot(begun Snapshot, lacksAdminScope bool) Decision {
 	return func(state *State) ([]Step, error) {
 		current := state.Snapshots[begun.Name]
 		switch {
@@ -68,7 +70,7 @@ func BeginSnapshot(begun Snapshot) Decision {
 			return nil, ErrFenced
 		case current == nil:
 			begun.Revision = 0
-			if err := state.checkSnapshotLimits(&begun); err != nil {
+			if err := state.checkSnapshotLimits(&begun, lacksAdminScope); err != nil {
 				return nil, err
 			}
 		case current.ID == begun.ID, current.IsComplete():
@@ -83,7 +85,7 @@ func BeginSnapshot(begun Snapshot) Decision {
 }
 
 // checkSnapshotLimits counts the snapshots of data backups separately, so that the others cannot stop a backup.
-func (s *State) checkSnapshotLimits(added *Snapshot) error {
+func (s *State) checkSnapshotLimits(added *Snapshot, lacksAdminScope bool) error {
 	totalCount, wholeCount := 0, 0
 	for _, snapshot := range s.Snapshots {
 		if series.IsBackupSnapshotName(snapshot.Name) != series.IsBackupSnapshotName(added.Name) {
@@ -94,9 +96,15 @@ func (s *State) checkSnapshotLimits(added *Snapshot) error {
 			wholeCount++
 		}
 	}
-	if totalCount >= MaxSnapshots || (!added.IsPartial && wholeCount >= MaxWholeSnapshots) {
-		return series.Errorf(series.CodeTooLarge, "the cluster has %d snapshots, of which %d are whole; the limits are %d and %d",
-			totalCount, wholeCount, MaxSnapshots, MaxWholeSnapshots)
+	totalLimit, wholeLimit, condition := MaxSnapshots, MaxWholeSnapshots, ""
+	if lacksAdminScope {
+		totalLimit -= totalLimit / adminSnapshotDivisor
+		wholeLimit -= wholeLimit / adminSnapshotDivisor
+		condition = " without the scope admin"
+	}
+	if totalCount >= totalLimit || (!added.IsPartial && wholeCount >= wholeLimit) {
+		return series.Errorf(series.CodeTooLarge, "the cluster has %d snapshots, of which %d are whole; the limits%s are %d and %d",
+			totalCount, wholeCount, condition, totalLimit, wholeLimit)
 	}
 	return nil
 }

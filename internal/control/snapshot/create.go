@@ -7,6 +7,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/delegation"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -80,7 +81,7 @@ func (s *Service) beginCreation(ctx context.Context, ticket cluster.Ticket, begu
 	if begun.Creator, err = s.WaitUntilWritable(ctx); err != nil {
 		return nil, err
 	}
-	state, err := s.ConfigStore.Update(ctx, cluster.RequireTicket(ticket, cluster.BeginSnapshot(begun)))
+	state, err := s.ConfigStore.Update(ctx, cluster.RequireTicket(ticket, cluster.BeginSnapshot(begun, delegation.GetOrigin(ctx).LacksAdminScope)))
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -14,6 +16,8 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/delegation"
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -107,6 +111,30 @@ func TestSnapshotsOfUsersAndOfBackupsCannotStopEachOther(t *testing.T) {
 	requireCode(t, series.CodeTooLarge, err)
 	_, err = c.service.CreateBackupSnapshot(t.Context(), cluster.Ticket{Journal: journalA}, 2)
 	require.NoError(t, err)
+}
+
+func TestWriteTokenLeavesSnapshotsToAdministrators(t *testing.T) {
+	newContext := func(scope security.Scope) context.Context {
+		return security.WithCaller(t.Context(), security.Caller{Actor: "token:a", Token: &security.Token{Scopes: []security.Scope{scope}}})
+	}
+	// The HTTP API calls the service as a server, on behalf of the token.
+	delegateContext := func(ctx context.Context) context.Context {
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil)
+		delegation.SetHeader(request)
+		return security.WithCaller(t.Context(), security.Caller{Actor: "certificate:node"}.ResolveDelegation(request.Header))
+	}
+	c, writer, administrator := newFakeCluster(), newContext(security.ScopeWrite), newContext(security.ScopeAdmin)
+	createSnapshot := func(ctx context.Context, name string) error {
+		_, err := c.service.CreateSnapshot(ctx, &pb.CreateSnapshotRequest{Name: name})
+		return err
+	}
+	for index := range 112 {
+		require.NoError(t, createSnapshot(writer, fmt.Sprint(index)))
+	}
+	requireCode(t, series.CodeTooLarge, createSnapshot(writer, "excess"))
+	requireCode(t, series.CodeTooLarge, createSnapshot(delegateContext(writer), "excess"))
+	require.NoError(t, createSnapshot(administrator, "direct"))
+	require.NoError(t, createSnapshot(delegateContext(administrator), "delegated"))
 }
 
 func TestOnlyABackupCapturesTheUndoLogs(t *testing.T) {

@@ -1,5 +1,5 @@
 // Package delegation tells a server on whose behalf another server makes a request.
-// That affects only the audit log, and grants no permission.
+// That affects the audit log and the limits of snapshots, and grants no permission.
 package delegation
 
 import (
@@ -11,7 +11,10 @@ import (
 const headerName = "Phasordb-On-Behalf-Of"
 
 // Origin identifies the caller of the original request.
-type Origin struct{ Actor, Address string }
+type Origin struct {
+	Actor, Address  string
+	LacksAdminScope bool
+}
 
 type originKey struct{}
 
@@ -20,16 +23,26 @@ func WithOrigin(ctx context.Context, origin Origin) context.Context {
 	return context.WithValue(ctx, originKey{}, origin)
 }
 
+// GetOrigin returns the zero Origin unless ctx descends from a result of WithOrigin.
+func GetOrigin(ctx context.Context) Origin {
+	origin, _ := ctx.Value(originKey{}).(Origin)
+	return origin
+}
+
 // SetHeader adds the origin of its context, if it has one, to an outgoing request.
 func SetHeader(request *http.Request) {
-	if origin, _ := request.Context().Value(originKey{}).(Origin); origin.Actor != "" {
-		request.Header.Set(headerName, url.Values{"actor": {origin.Actor}, "address": {origin.Address}}.Encode())
+	if origin := GetOrigin(request.Context()); origin.Actor != "" {
+		values := url.Values{"actor": {origin.Actor}, "address": {origin.Address}}
+		if origin.LacksAdminScope {
+			values.Set("admin", "false")
+		}
+		request.Header.Set(headerName, values.Encode())
 	}
 }
 
 // ParseHeader returns the origin that an incoming request claims.
 func ParseHeader(header http.Header) (_ Origin, isDelegated bool) {
 	values, _ := url.ParseQuery(header.Get(headerName))
-	origin := Origin{Actor: values.Get("actor"), Address: values.Get("address")}
+	origin := Origin{Actor: values.Get("actor"), Address: values.Get("address"), LacksAdminScope: values.Get("admin") == "false"}
 	return origin, origin.Actor != ""
 }

@@ -18,13 +18,16 @@ type Caller struct {
 	Actor, Address, Via string
 	// Token is nil for a caller that needs none, which has every scope.
 	Token *Token
+	// originLacksAdminScope is set if a server makes the request on behalf of such a token.
+	originLacksAdminScope bool
 }
 
 type callerKey struct{}
 
 // WithCaller returns a context of a request of caller. Requests that are made with it are on behalf of caller.
 func WithCaller(ctx context.Context, caller Caller) context.Context {
-	ctx = delegation.WithOrigin(ctx, delegation.Origin{Actor: caller.Actor, Address: caller.Address})
+	lacksAdminScope := caller.originLacksAdminScope || (caller.Token != nil && !slices.Contains(caller.Token.Scopes, ScopeAdmin))
+	ctx = delegation.WithOrigin(ctx, delegation.Origin{Actor: caller.Actor, Address: caller.Address, LacksAdminScope: lacksAdminScope})
 	return context.WithValue(ctx, callerKey{}, caller)
 }
 
@@ -65,5 +68,5 @@ func (c Caller) ResolveDelegation(header http.Header) Caller {
 	if c.Token != nil || !isDelegated {
 		return c
 	}
-	return Caller{Actor: origin.Actor, Address: origin.Address, Via: c.Actor + " at " + c.Address}
+	return Caller{Actor: origin.Actor, Address: origin.Address, Via: c.Actor + " at " + c.Address, originLacksAdminScope: origin.LacksAdminScope}
 }
