@@ -55,6 +55,7 @@ type route struct {
 	producer                      *producer
 	owner                         *owner
 	producerChannel, ownerChannel uint64
+	isPing                        bool
 	// isAwaited means that the owner has not responded to the last unansweredBytes, or to the opening.
 	isAwaited       bool
 	unansweredBytes int
@@ -146,6 +147,11 @@ func (a *Aggregator) closeRoute(r *route) {
 	}
 	delete(r.producer.routes, r.producerChannel)
 	delete(r.owner.routes, r.ownerChannel)
+	if counts := r.producer.sessionCounts; !r.isPing {
+		if counts[r.owner]--; counts[r.owner] == 0 {
+			delete(counts, r.owner)
+		}
+	}
 	r.owner.sender.AddClose(r.ownerChannel)
 	a.addToRound(r.owner)
 	r.producer.sender.AddClose(r.producerChannel)

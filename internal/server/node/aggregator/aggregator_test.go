@@ -161,3 +161,18 @@ func TestChannelToAnAddressOutsideTheClusterIsClosed(t *testing.T) {
 	p.waitUntilClosed(1)
 	require.Empty(t, f.ownerConns)
 }
+
+func TestProducerHasFewSessionsInEachOwner(t *testing.T) {
+	f := startFixture(t)
+	p := f.connectProducer("leaking")
+	for channel := range uint64(maxSessionsPerOwner + 1) {
+		p.openChannel(channel+1, f.address)
+	}
+	p.waitUntilClosed(maxSessionsPerOwner + 1)
+	require.Len(t, p.closedChannels, 1)
+
+	p.conn.Send(&pb.ChannelBatch{ClosedChannels: []uint64{1}})
+	p.openChannel(100, f.address)
+	p.sendFrame(100, "a")
+	p.requireResponses("leaking:a")
+}

@@ -10,6 +10,8 @@ import (
 const (
 	// A producer needs one channel for each owner, and one for each ping.
 	maxProducerChannels = 4096
+	// Each channel but a ping is a session in its owner. The opening of one can precede the closing of the last.
+	maxSessionsPerOwner = 16
 	// maxUnreadResponseBytes bounds the responses that a producer's socket has not accepted.
 	maxUnreadResponseBytes = 1 << 20
 )
@@ -20,11 +22,14 @@ type producer struct {
 	sender       *multiplex.Sender
 	routes       map[uint64]*route
 	awaitedCount int
+	// sessionCounts counts the routes that are no pings.
+	sessionCounts map[*owner]int
 }
 
 // Serve relays the channels of a producer until stream fails. The owners grant them the permissions of caller.
 func (a *Aggregator) Serve(stream transport.Stream, caller *pb.ChannelCaller) {
-	p := &producer{caller: caller, sender: multiplex.NewSender(a.dependencies.Scheduler, stream), routes: map[uint64]*route{}}
+	p := &producer{caller: caller, sender: multiplex.NewSender(a.dependencies.Scheduler, stream), routes: map[uint64]*route{},
+		sessionCounts: map[*owner]int{}}
 	a.mutex.Lock()
 	a.producerCount++
 	a.mutex.Unlock()
@@ -69,13 +74,16 @@ func (a *Aggregator) openRoute(p *producer, open *pb.ChannelOpen) {
 		return
 	}
 	o := a.getOwner(open.Address)
-	if o == nil || a.isBacklogFull(o) {
+	if o == nil || a.isBacklogFull(o) || (!open.IsPing && p.sessionCounts[o] == maxSessionsPerOwner) {
 		p.sender.AddClose(open.Channel)
 		a.dueSenders = append(a.dueSenders, p.sender)
 		return
 	}
 	o.lastChannel++
-	r := &route{producer: p, owner: o, producerChannel: open.Channel, ownerChannel: o.lastChannel}
+	r := &route{producer: p, owner: o, producerChannel: open.Channel, ownerChannel: o.lastChannel, isPing: open.IsPing}
+	if !r.isPing {
+		p.sessionCounts[o]++
+	}
 	p.routes[r.producerChannel], o.routes[r.ownerChannel] = r, r
 	o.sender.AddOpen(&pb.ChannelOpen{Channel: r.ownerChannel, IsPing: open.IsPing, Caller: p.caller})
 	r.awaitResponse()

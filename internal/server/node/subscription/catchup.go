@@ -89,7 +89,7 @@ func (s *session) readPage(ctx context.Context, streams []*streamScan) error {
 	for index, stream := range streams {
 		ids[index] = stream.id
 	}
-	return readSnapshot(ctx, s.Server, s.Source.SnapshotStreams, ids, func(ctx context.Context, index int, state tree.RangeState) error {
+	return readSnapshot(ctx, s.Server, s.Log.catchUpSnapshots, s.Source.SnapshotStreams, ids, func(ctx context.Context, index int, state tree.RangeState) error {
 		maxPoints := s.Limits.PagePoints
 		if index > 0 {
 			maxPoints = max(maxPoints/s.Limits.PageStreams, 1)

@@ -48,7 +48,7 @@ func (s *session) catchUpInBatches(ctx context.Context, starts []rangeStart) err
 func (s *session) joinLiveRanges(ctx context.Context, starts []rangeStart) (behind []rangeStart, _ error) {
 	live, behind := s.Log.separateLiveRanges(starts)
 	for batch := range slices.Chunk(live, liveBatchRanges) {
-		listings, err := s.listRanges(ctx, batch)
+		listings, err := s.listRanges(ctx, s.Log.joinSnapshots, batch)
 		if err != nil {
 			return nil, err
 		}
@@ -69,7 +69,7 @@ func (s *session) finishInterruptedCatchUps(ctx context.Context, starts []rangeS
 		if start.interrupted == nil {
 			continue
 		}
-		listings, err := s.listRanges(ctx, []rangeStart{start})
+		listings, err := s.listRanges(ctx, s.Log.catchUpSnapshots, []rangeStart{start})
 		if err != nil {
 			return err
 		}
@@ -89,7 +89,7 @@ func (s *session) catchUp(ctx context.Context, starts []rangeStart) error {
 	if err != nil {
 		return err
 	}
-	listings, err := s.listRanges(ctx, starts)
+	listings, err := s.listRanges(ctx, s.Log.catchUpSnapshots, starts)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
@@ -21,13 +22,13 @@ type rangeListing struct {
 	recreated []series.Stream
 }
 
-func (s *session) listRanges(ctx context.Context, starts []rangeStart) ([]*rangeListing, error) {
+func (s *session) listRanges(ctx context.Context, permits task.Semaphore, starts []rangeStart) ([]*rangeListing, error) {
 	indexes := make([]uint32, len(starts))
 	for position, start := range starts {
 		indexes[position] = start.Range
 	}
 	listings := make([]*rangeListing, len(starts))
-	err := readSnapshot(ctx, s.Server, s.Source.SnapshotRanges, indexes, func(ctx context.Context, index int, state tree.RangeState) (err error) {
+	err := readSnapshot(ctx, s.Server, permits, s.Source.SnapshotRanges, indexes, func(ctx context.Context, index int, state tree.RangeState) (err error) {
 		listings[index], err = s.listRange(ctx, starts[index], state)
 		return err
 	})
@@ -93,7 +94,7 @@ func (s *session) listSelectedStreams(ctx context.Context, state tree.RangeState
 // loadStoredMetadata replaces each of streams that exists by its stored metadata.
 func (s *session) loadStoredMetadata(ctx context.Context, streams []series.Stream) error {
 	ids := series.ListIDs(streams)
-	return readSnapshot(ctx, s.Server, s.Source.SnapshotStreams, ids, func(ctx context.Context, index int, state tree.RangeState) error {
+	return readSnapshot(ctx, s.Server, s.Log.senderSnapshots, s.Source.SnapshotStreams, ids, func(ctx context.Context, index int, state tree.RangeState) error {
 		var stored series.Stream
 		reader, err := s.Trees.OpenStream(ctx, state, ids[index])
 		if err == nil {

@@ -25,6 +25,8 @@ import (
 
 const (
 	maxSessions = 512
+	// maxSelectedStreams applies to all sessions together, in each of which a stream takes about 300 bytes.
+	maxSelectedStreams = 1 << 22
 	// Each wake-up costs a message. Beyond maxImmediateSessions, a Log causes one in each wakeUpInterval
 	// on average, so that their cost does not grow with the product of the sessions and the commits.
 	maxImmediateSessions = 8
@@ -47,8 +49,11 @@ type Log struct {
 	isRecording atomic.Bool
 	// wakeUpDue makes Run wake the sessions, so that a commit takes the same time with any number of them.
 	wakeUpDue task.Signal
-	// openSnapshots is the semaphore of readSnapshot.
-	openSnapshots task.Semaphore
+	// The semaphores of readSnapshot: for senders, for ranges that join without a catch-up, and
+	// for catch-ups. They are separate, because a catch-up can wait for the object store for a long time.
+	senderSnapshots, joinSnapshots, catchUpSnapshots task.Semaphore
+	// selectedCount is the number of streams that all sessions keep in memory.
+	selectedCount atomic.Int64
 
 	mutex  sync.Mutex
 	clock  stamp.Stamp
@@ -88,8 +93,10 @@ type rangeStatus struct {
 // NewLog returns the log of a journal that owns no range yet.
 func NewLog(scheduler task.Scheduler, journalID cluster.JournalID, rangeCount int, limitBytes int64) *Log {
 	return &Log{
-		scheduler: scheduler, journalID: journalID, limitBytes: limitBytes, openSnapshots: scheduler.NewSemaphore(maxOpenSnapshots),
-		wakeUpDue: task.NewSignal(), ranges: make([]rangeStatus, rangeCount), rangesVersion: 1,
+		scheduler: scheduler, journalID: journalID, limitBytes: limitBytes,
+		senderSnapshots: scheduler.NewSemaphore(maxOpenSnapshots), joinSnapshots: scheduler.NewSemaphore(maxOpenSnapshots),
+		catchUpSnapshots: scheduler.NewSemaphore(maxOpenSnapshots),
+		wakeUpDue:        task.NewSignal(), ranges: make([]rangeStatus, rangeCount), rangesVersion: 1,
 	}
 }
 
@@ -240,6 +247,15 @@ func (l *Log) addSession() error {
 	l.sessionCount++
 	if !l.isRecording.Swap(true) {
 		l.start, l.layoutUses, l.tagUpdates = l.advanceClock(), map[*writebuffer.Columns]int{}, tagIndex{}
+	}
+	return nil
+}
+
+// addSelectedStreams counts streams that a session has added, or removed if addedCount is negative. After
+// an error, the session must end and remove all of them. Only a session that grows fails.
+func (l *Log) addSelectedStreams(addedCount int) error {
+	if l.selectedCount.Add(int64(addedCount)) > maxSelectedStreams && addedCount > 0 {
+		return series.Errorf(series.CodeOverloaded, "the node has reached its limit of %d streams in all subscriptions", maxSelectedStreams)
 	}
 	return nil
 }

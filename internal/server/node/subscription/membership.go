@@ -87,7 +87,7 @@ func (s *session) findFormerMatches(
 	if len(starts) == 0 {
 		return nil, nil
 	}
-	listings, err := s.listRanges(ctx, starts)
+	listings, err := s.listRanges(ctx, s.Log.senderSnapshots, starts)
 	if err != nil {
 		return nil, err
 	}

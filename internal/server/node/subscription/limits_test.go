@@ -1,0 +1,76 @@
+package subscription
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/series"
+)
+
+// hangingSource stands for reads of points from an object store that does not answer.
+type hangingSource struct{ *testRange }
+
+func (hangingSource) SnapshotStreams(ctx context.Context, _ []series.StreamID) ([]tree.RangeState, func(), error) {
+	<-ctx.Done()
+	return nil, nil, ctx.Err()
+}
+
+func TestHangingCatchUpsDelayNoLiveSubscriber(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		behind := r.newMirror(series.StreamFilter{})
+		r.write(testStream, 0, 20, 1)
+		r.forceCatchUps()
+		var oldRequest *pb.SubscribeRequest
+		behind.onRequest = func(request *pb.SubscribeRequest) { oldRequest = request }
+		behind.receiveAll()
+		hanging := &Server{Scheduler: task.System, Log: r.log, Source: hangingSource{r}, Trees: r.trees, Limits: r.limits,
+			PermitsVersion3: func() bool { return true }, GetClosedSequence: r.getClosedSequence, SaveRoot: r.saveRoot}
+		for range 2 * maxOpenSnapshots {
+			go hanging.Serve(t.Context(), oldRequest, func(*pb.SubscribeResponse) error { return nil }) //nolint:errcheck // It ends with the test.
+		}
+		time.Sleep(time.Second)
+
+		var mutationCount atomic.Int64
+		r.startSession(t.Context(), func(response *pb.SubscribeResponse) {
+			mutationCount.Add(int64(len(response.GetChanges().GetMutations())))
+		})
+		r.write(series.Named("new"), 0, 1, 1)
+		time.Sleep(time.Second)
+		require.EqualValues(t, 1, mutationCount.Load())
+	})
+}
+
+func TestSessionsShareALimitOfSelectedStreams(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		const streamCount = 3
+		for index := range streamCount {
+			r.write(series.Named(fmt.Sprint(index)), 0, 1, 1)
+		}
+		var request *pb.SubscribeRequest
+		m := r.newMirror(series.StreamFilter{})
+		m.onRequest = func(sent *pb.SubscribeRequest) { request = sent }
+		m.receiveAll()
+		const otherCount = maxSelectedStreams - streamCount
+		require.NoError(t, r.log.addSelectedStreams(otherCount))
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		results := make(chan error, 2)
+		for range 2 {
+			go func() { results <- r.serve(ctx, request, func(*pb.SubscribeResponse) error { return nil }) }()
+			synctest.Wait()
+		}
+		require.ErrorContains(t, <-results, "streams in all subscriptions")
+		require.ErrorIs(t, <-results, context.DeadlineExceeded)
+		require.EqualValues(t, otherCount, r.log.selectedCount.Load())
+	})
+}
