@@ -78,10 +78,10 @@ func (a *api) selectWriter(memoryBytes int64) *client.Writer {
 }
 
 // confineWork calls work, which processes sizeBytes. Above maxUnconfinedBytes, it
-// shares the processors of queries, so that the node still answers its journal group.
+// takes slots of the admission controller, so that the node still answers its journal group.
 func confineWork(ctx context.Context, sizeBytes int, work func(context.Context) error) error {
 	if sizeBytes <= maxUnconfinedBytes {
 		return work(ctx)
 	}
-	return admission.Run(ctx, 1, func(ctx context.Context, _ int) error { return work(ctx) })
+	return admission.RunParse(ctx, work)
 }

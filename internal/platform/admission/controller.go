@@ -22,7 +22,7 @@ import (
 // Class is a kind of work.
 type Class int
 
-// The classes, in the order of their priority. While several wait, each gets twice the time of the next.
+// The classes. While several wait, costFactors divides the time among them.
 const (
 	// Write is the compression of committed writes. Its slots are the other half of the processors, so it waits
 	// only under congestion. That slows the heaviest producers, whose reservations then fill the buffers.
@@ -35,8 +35,27 @@ const (
 	Query
 	// Bulk is the rest of queries, subscriptions and administration.
 	Bulk
+	// Parse is the first quantum of each step that decodes a large HTTP write. Queries do not queue with it.
+	Parse
+	// BulkParse is the rest of those steps.
+	BulkParse
 	classCount
 )
+
+// costFactors are the inverse weights of the classes.
+var costFactors = [classCount]time.Duration{Write: 1, Flush: 2, Maintenance: 4, Query: 8, Bulk: 16, Parse: 4, BulkParse: 8}
+
+// getDemotedClass returns the class in which a task of c continues after its first quantum.
+func (c Class) getDemotedClass() Class {
+	switch c {
+	case Query:
+		return Bulk
+	case Parse:
+		return BulkParse
+	default:
+		return c
+	}
+}
 
 const (
 	// quantum is the time for which a slot is valid. It is that after which the Go scheduler preempts a goroutine.
@@ -86,6 +105,8 @@ func NewController(scheduler task.Scheduler, processorCount int) *Controller {
 	c.classes[Maintenance].freeSlotCount = c.backgroundSlotCount
 	c.classes[Query].freeSlotCount = slotCount
 	c.classes[Bulk].freeSlotCount = max(slotCount*3/4, 1) // A short query then finds a free slot beside any scans.
+	c.classes[Parse].freeSlotCount = c.classes[Query].freeSlotCount
+	c.classes[BulkParse].freeSlotCount = c.classes[Bulk].freeSlotCount
 	return c
 }
 
@@ -184,7 +205,7 @@ func (c *Controller) releaseSlot(held *lease, extraCost time.Duration) bool {
 	}
 	cost := min(max(c.scheduler.Since(held.grantedAt), 0), quantum) + extraCost
 	queue := &c.classes[held.class]
-	queue.virtualTime += cost << held.class
+	queue.virtualTime += cost * costFactors[held.class]
 	if held.class != Write {
 		c.freeSlotCount++
 	}

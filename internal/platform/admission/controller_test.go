@@ -67,13 +67,13 @@ func TestClassesShareHalfOfTheProcessors(t *testing.T) {
 		model    processModel
 		expected [classCount]float64
 	}{
-		"by priority":                {processModel{2, all, 0, false}, [...]float64{1, 8.0 / 15, 4.0 / 15, 2.0 / 15, 1.0 / 15}},
-		"one class alone":            {processModel{2, []Class{Bulk}, 0, false}, [...]float64{Bulk: 1}},
-		"minimum shares":             {processModel{2, all, time.Hour, false}, [...]float64{minShare, minShare, minShare, minShare, minShare}},
+		"by priority":                {processModel{2, all, 0, false}, [classCount]float64{1, 8.0 / 15, 4.0 / 15, 2.0 / 15, 1.0 / 15}},
+		"one class alone":            {processModel{2, []Class{Bulk}, 0, false}, [classCount]float64{Bulk: 1}},
+		"minimum shares":             {processModel{2, all, time.Hour, false}, [classCount]float64{minShare, minShare, minShare, minShare, minShare}},
 		"minimum shares of 4 slots":  {processModel{8, []Class{Write, Query}, time.Hour, false}, [classCount]float64{Write: minShare, Query: 4 * minShare}},
-		"after a congestion":         {processModel{2, []Class{Bulk}, time.Second / 2, false}, [...]float64{Bulk: 1}},
-		"charges without congestion": {processModel{2, []Class{Bulk}, 0, true}, [...]float64{Bulk: 8}},
-		"charges under congestion":   {processModel{2, []Class{Bulk}, time.Hour, true}, [...]float64{Bulk: minShare}},
+		"after a congestion":         {processModel{2, []Class{Bulk}, time.Second / 2, false}, [classCount]float64{Bulk: 1}},
+		"charges without congestion": {processModel{2, []Class{Bulk}, 0, true}, [classCount]float64{Bulk: 8}},
+		"charges under congestion":   {processModel{2, []Class{Bulk}, time.Hour, true}, [classCount]float64{Bulk: minShare}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			actual := test.model.measureProcessors(t)

@@ -18,7 +18,7 @@ const (
 type Task func(ctx context.Context, index int) error
 
 // Run calls body with each index below taskCount, in parallel and in the class Query, and returns the
-// first error. A task that can outlast a quantum calls Yield with its context, from its own goroutine.
+// first error. A task that can outlast a quantum calls Yield with its context.
 func Run(ctx context.Context, taskCount int, body Task) error {
 	return runNested(ctx, Query, taskCount, body)
 }
@@ -26,6 +26,11 @@ func Run(ctx context.Context, taskCount int, body Task) error {
 // RunBulk is Run for one of the many steps of a long job.
 func RunBulk(ctx context.Context, taskCount int, body Task) error {
 	return runNested(ctx, Bulk, taskCount, body)
+}
+
+// RunParse is Run for one task in the class Parse.
+func RunParse(ctx context.Context, work func(context.Context) error) error {
+	return runNested(ctx, Parse, 1, func(ctx context.Context, _ int) error { return work(ctx) })
 }
 
 // RunInClass runs work as one task of class. Concurrent calls may share ctx. Outside of a server,
@@ -41,8 +46,8 @@ func RunInClass(ctx context.Context, class Class, work func(context.Context) err
 // runNested gives up the slot of the calling task, if there is one.
 func runNested(ctx context.Context, class Class, taskCount int, body Task) error {
 	if parent := findWorker(ctx); parent != nil {
-		if parent.class != Query {
-			class = parent.class
+		if parentClass := parent.getClass(); parentClass != Query {
+			class = parentClass
 		}
 		Release(ctx)
 	}
@@ -95,7 +100,7 @@ func (j *job) addWorker() {
 }
 
 func (j *job) runWorker() {
-	err := j.runTasks(context.WithValue(j.ctx, workerKey{}, &worker{job: j, class: j.class}))
+	err := j.runTasks(context.WithValue(j.ctx, workerKey{}, &worker{job: j}))
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if err != nil && j.err == nil {

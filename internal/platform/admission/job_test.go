@@ -86,3 +86,20 @@ func TestSlowWaitsOfManyTasksOverlap(t *testing.T) {
 		}
 	})
 }
+
+func TestGoroutinesOfATaskShareOneSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := NewController(task.System, 16)
+		_ = Run(WithController(t.Context(), shared), 1, func(ctx context.Context, _ int) error {
+			var reads sync.WaitGroup
+			for index := range 4 {
+				reads.Go(func() { WaitForIO(ctx, func() { time.Sleep(time.Duration(2+index) * slowWait) }) })
+			}
+			reads.Wait()
+			return nil
+		})
+		if shared.freeSlotCount != 8 {
+			t.Errorf("%d of 8 slots are free after the task", shared.freeSlotCount)
+		}
+	})
+}

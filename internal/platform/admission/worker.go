@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -15,10 +16,34 @@ type workerKey struct{}
 // worker runs the tasks of a job, one at a time. Its slot expires after one quantum, whether
 // it computes or waits, and it queues again at its next call of Yield.
 type worker struct {
-	job    *job
-	class  Class
-	lease  *lease // Nil after a release that preceded the expiry.
-	expiry task.Timer
+	job       *job
+	isDemoted atomic.Bool
+	// isClaimed guards the next fields. The goroutines of a task share its context, and
+	// so its one slot. While one of them uses the worker, the calls of the others have no effect.
+	isClaimed atomic.Bool
+	lease     *lease // Nil after a release that preceded the expiry.
+	expiry    task.Timer
+}
+
+// claimWorker returns nil outside of a task, or if its worker is claimed. Otherwise, the caller must call endClaim.
+func claimWorker(ctx context.Context) *worker {
+	if current := findWorker(ctx); current != nil && current.isClaimed.CompareAndSwap(false, true) {
+		return current
+	}
+	return nil
+}
+
+func (w *worker) endClaim() {
+	if w != nil {
+		w.isClaimed.Store(false)
+	}
+}
+
+func (w *worker) getClass() Class {
+	if w.isDemoted.Load() {
+		return w.job.class.getDemotedClass()
+	}
+	return w.job.class
 }
 
 // findWorker returns nil outside of a task.
@@ -34,20 +59,27 @@ func WithoutTask(ctx context.Context) context.Context {
 
 // Yield returns ctx.Err(). In a task whose slot has expired, it first waits for another.
 func Yield(ctx context.Context) error {
-	if current := findWorker(ctx); current.needsSlot() {
+	current := claimWorker(ctx)
+	defer current.endClaim()
+	if current.needsSlot() {
 		current.acquireSlot(ctx)
 	}
 	return ctx.Err()
 }
 
 // IsYieldDue reports whether Yield would acquire a slot.
-func IsYieldDue(ctx context.Context) bool { return findWorker(ctx).needsSlot() }
+func IsYieldDue(ctx context.Context) bool {
+	current := claimWorker(ctx)
+	defer current.endClaim()
+	return current.needsSlot()
+}
 
 func (w *worker) needsSlot() bool { return w != nil && (w.lease == nil || w.lease.isReleased.Load()) }
 
 // Release gives up the slot of a task before a long wait. The next Yield acquires one.
 func Release(ctx context.Context) {
-	current := findWorker(ctx)
+	current := claimWorker(ctx)
+	defer current.endClaim()
 	if current == nil || current.lease == nil {
 		return
 	}
@@ -61,7 +93,8 @@ func Release(ctx context.Context) {
 // WaitForIO calls wait. In a task, a slow wait gives up its slot and lets
 // another task of the job start, so that the round trips of many tasks overlap.
 func WaitForIO(ctx context.Context, wait func()) {
-	current := findWorker(ctx)
+	current := claimWorker(ctx)
+	defer current.endClaim()
 	if current == nil || current.lease == nil {
 		wait()
 		return
@@ -81,11 +114,11 @@ func WaitForIO(ctx context.Context, wait func()) {
 
 // acquireSlot fails only if ctx has ended.
 func (w *worker) acquireSlot(ctx context.Context) {
-	if w.class == Query && w.lease != nil {
-		w.class = Bulk
+	if w.lease != nil {
+		w.isDemoted.Store(true)
 	}
 	controller := w.job.controller
-	if acquired := controller.acquireSlot(ctx, w.class); acquired != nil {
+	if acquired := controller.acquireSlot(ctx, w.getClass()); acquired != nil {
 		w.lease = acquired
 		w.expiry = controller.scheduler.AfterFunc(quantum, func() { controller.releaseSlot(acquired, 0) })
 	}

@@ -35,6 +35,8 @@ type Set struct {
 	activeBytes atomic.Int64
 	frozenBytes atomic.Int64
 	isApplyDue  task.Signal
+	// urgentCallCount counts the running calls of ApplyQueued.
+	urgentCallCount atomic.Int64
 
 	// queueMutex guards the next fields. It is the only lock that the write path takes.
 	queueMutex sync.Mutex

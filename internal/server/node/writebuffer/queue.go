@@ -81,19 +81,29 @@ func estimateBufferBytes(mutations []Mutation) (size int64) {
 // Run applies the queue whenever it is large enough, until ctx ends. The controller of ctx admits that work.
 func (b *Set) Run(ctx context.Context) {
 	for b.scheduler.Wait(ctx, b.isApplyDue) {
-		pacing, stopPacing := context.WithCancel(ctx)
-		b.queueMutex.Lock()
-		b.stopPacing = stopPacing
-		applyBytes := b.applyBytes
-		b.queueMutex.Unlock()
-		b.applyQueue(application{pacing, applyBytes}) // Only a backlog is worth waking further threads.
+		mode, stopPacing := b.startPacing(ctx)
+		b.applyQueue(mode)
 		stopPacing()
 	}
+}
+
+// startPacing returns the next application of Run. That can overtake a waiting call of ApplyQueued, so it is then not paced.
+func (b *Set) startPacing(ctx context.Context) (_ application, stopPacing context.CancelFunc) {
+	pacing, stopPacing := context.WithCancel(ctx)
+	b.queueMutex.Lock()
+	defer b.queueMutex.Unlock()
+	b.stopPacing = stopPacing
+	if b.urgentCallCount.Load() > 0 {
+		stopPacing()
+	}
+	return application{pacing, b.applyBytes}, stopPacing // Only a backlog is worth waking further threads.
 }
 
 // ApplyQueued returns when the buffers show every change that was queued before the
 // call. That can take seconds, so it must not be called from the event loop.
 func (b *Set) ApplyQueued() {
+	b.urgentCallCount.Add(1)
+	defer b.urgentCallCount.Add(-1)
 	b.queueMutex.Lock()
 	stopPacing := b.stopPacing
 	b.queueMutex.Unlock()
