@@ -17,7 +17,13 @@ import (
 // maxExactInteger is the magnitude up to which float64 holds every integer.
 const maxExactInteger = 1 << 53
 
-var errStringField = errors.New("a string cannot be stored; use a tag, or drop the field")
+// dropsPerYield applies because a dropped line or field reserves no memory, at which the parser would yield.
+const dropsPerYield = 256
+
+var (
+	errStringField = errors.New("a string cannot be stored; use a tag, or drop the field")
+	errLongName    = fmt.Errorf("the stream name has more than %d bytes", series.MaxNameBytes)
+)
 
 // lineParser converts InfluxDB line protocol to runs. It drops a malformed line
 // as a whole, and a field that cannot be stored alone.
@@ -86,6 +92,9 @@ func (p *lineParser) parseSections(sections []lineSection) ([]client.Run, error)
 
 func (p *lineParser) recordDrop(reason error) {
 	p.droppedCount++
+	if p.droppedCount%dropsPerYield == 0 {
+		p.meter.yieldSlot()
+	}
 	if p.droppedCount > 1 {
 		return
 	}
@@ -173,7 +182,7 @@ func (p *lineParser) parseTime(decoder *lineprotocol.Decoder) (int64, error) {
 func (p *lineParser) parseSeries(decoder *lineprotocol.Decoder) (*lineSeries, error) {
 	measurement, err := decoder.Measurement()
 	p.key = append(p.key[:0], measurement...)
-	for err == nil {
+	for err == nil && len(p.key) <= series.MaxNameBytes {
 		var key, value []byte
 		if key, value, err = decoder.NextTag(); key == nil {
 			break
@@ -182,6 +191,10 @@ func (p *lineParser) parseSeries(decoder *lineprotocol.Decoder) (*lineSeries, er
 	}
 	if known := p.series[string(p.key)]; known != nil || err != nil {
 		return known, err
+	}
+	// A name has all of these. Formatting a long one would take memory and time for each line.
+	if bucket := p.section.bucket; max(len(p.key), len(bucket.database), len(bucket.policy)) > series.MaxNameBytes {
+		return nil, errLongName
 	}
 	parts := strings.Split(string(p.key), "\x00")
 	created := &lineSeries{tags: map[string]string{}, runIndexes: map[string]int{}}
@@ -193,7 +206,7 @@ func (p *lineParser) parseSeries(decoder *lineprotocol.Decoder) (*lineSeries, er
 	}
 	created.prefix = p.section.bucket.formatSeriesPrefix(parts[0], created.tags)
 	if len(created.prefix) > series.MaxNameBytes {
-		return nil, fmt.Errorf("the stream name has more than %d bytes", series.MaxNameBytes)
+		return nil, errLongName
 	}
 	p.series[string(p.key)] = created
 	p.meter.addStream(&p.seriesMetadata, created.prefix, created.tags)

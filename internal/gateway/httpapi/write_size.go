@@ -48,6 +48,13 @@ func (m *writeMeter) addBytes(sizeBytes int64) {
 	m.failure = m.lease.Grow(m.ctx, extraBytes)
 }
 
+// yieldSlot sets failure if the request has ended.
+func (m *writeMeter) yieldSlot() {
+	if m.failure == nil && m.ctx != nil {
+		m.failure = admission.Yield(m.ctx)
+	}
+}
+
 func (m *writeMeter) addStream(count *metadataCount, name string, tags map[string]string) {
 	count.streamCount++
 	count.tagCount += len(tags)

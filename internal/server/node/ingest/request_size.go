@@ -5,11 +5,15 @@ import (
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/multiplex"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
 )
 
 // maxDecodedRequestBytes bounds the memory of a request besides its frame. Two bytes can encode a message.
 const maxDecodedRequestBytes = 128 << 20
+
+// maxDescribedStreams is the most mutations that a request can have, so it limits only those of layouts with several columns.
+const maxDescribedStreams = maxDecodedRequestBytes / 256
 
 // messageCost is the memory that the write path needs for a message, apart from its strings and bytes.
 type messageCost struct {
@@ -104,4 +108,24 @@ func measureLayout(layout *pb.Layout) int64 {
 		}
 	}
 	return sizeBytes
+}
+
+// checkMetadataCost precedes the validation of mutations. A few bytes of one stand for all metadata of its layout.
+func (s *session) checkMetadataCost(mutations []*pb.Mutation, mayBlock bool) error {
+	streamCount := 0
+	for _, mutation := range mutations {
+		if mutation.Kind != pb.Mutation_KIND_DESCRIBE && mutation.Kind != pb.Mutation_KIND_UPDATE_TAGS {
+			continue
+		}
+		if !mayBlock {
+			return transport.ErrWouldBlock
+		}
+		if layout := s.layouts[mutation.Layout]; layout != nil {
+			streamCount += len(layout.ids)
+		}
+	}
+	if streamCount > maxDescribedStreams {
+		return series.Errorf(series.CodeTooLarge, "the request creates or updates %d streams, limit is %d; split it", streamCount, maxDescribedStreams)
+	}
+	return nil
 }

@@ -165,6 +165,9 @@ func (s *session) addPending(ctx context.Context, request *pb.WriteRequest, mayB
 	if err := s.defineLayouts(ctx, request); err != nil {
 		return err
 	}
+	if err := s.checkMetadataCost(request.Mutations, mayBlock); err != nil {
+		return err
+	}
 	mutations, err := s.validateMutations(request.Mutations)
 	if err == nil {
 		err = assignAttempts(mutations, request.Attempts)

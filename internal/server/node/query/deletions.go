@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
@@ -11,7 +12,7 @@ import (
 )
 
 func (s *service) ListDeletions(ctx context.Context, request *pb.ListDeletionsRequest) (*pb.ListDeletionsResponse, error) {
-	if err := validateTargetCount(len(request.Ranges)); err != nil {
+	if err := validateRanges(request.Ranges); err != nil {
 		return nil, err
 	}
 	if !s.pendingCalls.TryAcquire(1) {
@@ -29,22 +30,22 @@ func (s *service) ListDeletions(ctx context.Context, request *pb.ListDeletionsRe
 	response := new(pb.ListDeletionsResponse)
 	defer releaseAfterSend(ctx, response, s.lists, 1)
 	isOmitted, byRange := newDeletionFilter(request), make([][]series.Deletion, len(states))
+	var matchCount atomic.Int64
 	err = admission.Run(ctx, len(states), func(ctx context.Context, index int) error {
 		if states[index].Pending != nil {
 			return series.Errorf(series.CodeUnavailable, "range %d is still being replayed", request.Ranges[index])
 		}
 		deletions, err := s.store.ListDeletions(ctx, states[index])
-		byRange[index] = slices.DeleteFunc(deletions, isOmitted)
+		byRange[index] = slices.Clone(slices.DeleteFunc(deletions, isOmitted)) // The copy frees the omitted ones.
+		if matchCount.Add(int64(len(byRange[index]))) > pb.MaxListedDeletions {
+			return pb.ErrTooManyDeletions
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	matches := slices.Concat(byRange...)
-	if len(matches) > pb.MaxListedDeletions {
-		return nil, pb.ErrTooManyDeletions
-	}
-	for _, deletion := range matches {
+	for _, deletion := range slices.Concat(byRange...) {
 		response.Deletions = append(response.Deletions, pb.NewDeletion(deletion))
 	}
 	return response, nil

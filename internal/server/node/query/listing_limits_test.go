@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/server/node/query"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -47,5 +49,16 @@ func TestListingEndsWithItsContext(t *testing.T) {
 		cancel()
 		require.ErrorIs(t, err, context.Canceled)
 		require.Equal(t, 1, comparisonCount)
+	}
+}
+
+func TestRepeatedRangeIsRefused(t *testing.T) {
+	f, ranges := newFixture(t), []uint32{0, 0}
+	service := query.NewService(&fixtureNode{fixture: f}, nil, f.store, f.openSearcher)
+	_, streamsError := service.ListStreams(t.Context(), &pb.ListStreamsRequest{Ranges: ranges})
+	_, deletionsError := service.ListDeletions(t.Context(), &pb.ListDeletionsRequest{Ranges: ranges})
+	_, measurementError := service.MeasureSnapshot(t.Context(), &pb.MeasureSnapshotRequest{Ranges: ranges})
+	for _, err := range []error{streamsError, deletionsError, measurementError} {
+		require.ErrorContains(t, err, "has a duplicate")
 	}
 }

@@ -62,7 +62,7 @@ func readSource[Request, Response any](ctx context.Context, s *service, id serie
 }
 
 func (s *service) MeasureSnapshot(ctx context.Context, request *pb.MeasureSnapshotRequest) (*pb.SnapshotCost, error) {
-	if err := validateTargetCount(len(request.Ranges)); err != nil {
+	if err := validateRanges(request.Ranges); err != nil {
 		return nil, err
 	}
 	if !s.pendingCalls.TryAcquire(1) {

@@ -159,6 +159,17 @@ func validateQuery(request *pb.QueryRequest) ([]series.StreamID, error) {
 	return ids, nil
 }
 
+// validateRanges refuses a repeated range, which would multiply the work and the memory of a call.
+func validateRanges(ranges []uint32) error {
+	if err := validateTargetCount(len(ranges)); err != nil {
+		return err
+	}
+	if len(slices.Compact(slices.Sorted(slices.Values(ranges)))) < len(ranges) {
+		return series.Errorf(series.CodeInvalid, "ranges=%v has a duplicate", ranges)
+	}
+	return nil
+}
+
 func validateTargetCount(count int) error {
 	if count == 0 || count > pb.MaxQueryTargets {
 		return series.Errorf(series.CodeInvalid, "request has %d targets, expected 1 to %d", count, pb.MaxQueryTargets)
@@ -171,11 +182,8 @@ func (s *service) ListStreams(ctx context.Context, request *pb.ListStreamsReques
 }
 
 func (s *service) buildStreamList(ctx context.Context, source Source, request *pb.ListStreamsRequest) (*pb.ListStreamsResponse, error) {
-	if err := validateTargetCount(len(request.Ranges)); err != nil {
+	if err := validateRanges(request.Ranges); err != nil {
 		return nil, err
-	}
-	if len(slices.Compact(slices.Sorted(slices.Values(request.Ranges)))) < len(request.Ranges) {
-		return nil, series.Errorf(series.CodeInvalid, "ranges=%v has a duplicate", request.Ranges)
 	}
 	words := series.ParseSearch(request.Search)
 	if err := words.Validate(); err != nil {
