@@ -35,12 +35,12 @@ type channelRegistry struct {
 	// isImport leaves a conflict with the unit or the calibration of a stored stream for the importer to report.
 	// Unlike a collector, an import need not have the type of configuration frame that wrote a stream.
 	isImport bool
-	// definitions maps the name of each channel, which is that of its streams without a suffix such as ".angle", to its definition.
+	// definitions maps the name of the first stream of each channel to its definition.
 	definitions map[string]string
 	needsSave   bool
 	// collectedDevices is true for each device that an earlier process collected with this spool directory.
 	collectedDevices map[string]bool
-	// alternateNames holds the names that this process has given to channels with separate streams.
+	// alternateNames holds the first stream of each channel to which this process has given separate streams.
 	alternateNames []string
 }
 
@@ -60,8 +60,9 @@ func (r *channelRegistry) saveDefinitions() error {
 
 // channel is the two streams of a phasor, or the stream of an analog value or a digital word.
 type channel struct {
-	name, definition string
-	streams          []series.Stream
+	// name lacks a suffix such as ".angle", so a phasor can share it with another channel. key is the name of the first stream.
+	name, key, definition string
+	streams               []series.Stream
 	// keys holds the tags of which definition is the hash.
 	keys []string
 }
@@ -86,7 +87,7 @@ func listChannels(streams []series.Stream) (channels []channel) {
 		for _, key := range keys {
 			declared = append(append(declared, stream.Tags[key]...), 0)
 		}
-		channels = append(channels, channel{stream.Name, fmt.Sprintf("%08x", uint32(xxhash.Sum64(declared))), streams[index:end], keys})
+		channels = append(channels, channel{stream.Name, streams[index].Name, fmt.Sprintf("%08x", uint32(xxhash.Sum64(declared))), streams[index:end], keys})
 	}
 	return channels
 }
@@ -141,7 +142,7 @@ func (c channel) conflictsWithStored(stored []*series.Stream, configType c37118.
 func (r *channelRegistry) assignStreams(ctx context.Context, streams []series.Stream, configType c37118.FrameType) error {
 	channels := listChannels(streams)
 	unknown := slices.DeleteFunc(slices.Clone(channels), func(c channel) bool {
-		return r.definitions[c.name] == c.definition || slices.Contains(r.alternateNames, c.formatAlternateName(c.name))
+		return r.definitions[c.key] == c.definition || slices.Contains(r.alternateNames, c.formatAlternateName(c.key))
 	})
 	stored, err := r.describeChannels(ctx, unknown)
 	if err != nil {
@@ -151,18 +152,18 @@ func (r *channelRegistry) assignStreams(ctx context.Context, streams []series.St
 		own, alternate := stored[:len(c.streams)], stored[len(c.streams)]
 		stored = stored[len(c.streams)+1:]
 		ownsName := own[0] != nil && own[0].Tags[definitionTag] == c.definition
-		hasAlternate := alternate != nil || r.definitions[c.formatAlternateName(c.name)] != ""
+		hasAlternate := alternate != nil || r.definitions[c.formatAlternateName(c.key)] != ""
 		r.needsSave = r.needsSave || own[0] != nil && own[0].Tags[definitionTag] == ""
 		if hasAlternate && !ownsName || r.isNameInUse(c, own, configType) {
 			r.logger.Warn(separateStreamsMessage, "channel", c.name, "streams", c.formatAlternateName(c.name), definitionTag, c.definition)
-			c.name = c.formatAlternateName(c.name)
-			r.alternateNames = append(r.alternateNames, c.name)
+			c.key = c.formatAlternateName(c.key)
+			r.alternateNames = append(r.alternateNames, c.key)
 		}
-		r.definitions[c.name] = c.definition
+		r.definitions[c.key] = c.definition
 	}
 	for _, c := range channels {
 		for index, stream := range c.streams {
-			if r.definitions[c.name] != c.definition {
+			if r.definitions[c.key] != c.definition {
 				stream.Name = c.formatAlternateName(stream.Name)
 			}
 			c.streams[index] = newStream(stream.Name, mergeTags(stream.Tags, definitionTag, c.definition))
@@ -173,7 +174,7 @@ func (r *channelRegistry) assignStreams(ctx context.Context, streams []series.St
 
 // isNameInUse reports whether the name of c belongs to another definition.
 func (r *channelRegistry) isNameInUse(c channel, stored []*series.Stream, configType c37118.FrameType) bool {
-	isRecorded := r.definitions[c.name] != ""
+	isRecorded := r.definitions[c.key] != ""
 	switch {
 	case stored[0] == nil && isRecorded: // The stream cannot be read, or its first write is outstanding.
 		return true
@@ -197,7 +198,7 @@ func (r *channelRegistry) describeChannels(ctx context.Context, channels []chann
 		for _, stream := range c.streams {
 			ids = append(ids, stream.ID)
 		}
-		ids = append(ids, series.IDFromName(c.formatAlternateName(c.streams[0].Name)))
+		ids = append(ids, series.IDFromName(c.formatAlternateName(c.key)))
 	}
 	if len(ids) == 0 {
 		return nil, nil

@@ -76,6 +76,26 @@ func TestChannelWhoseScaleChangesGetsOtherStreams(t *testing.T) {
 	require.Equal(t, map[int64]float64{getFrameTime(0): 2, getFrameTime(2 * testRate): 2}, readCapture(t, slices.Concat(parts...)))
 }
 
+func TestChannelsOfDifferentKindsKeepACommonName(t *testing.T) {
+	config := buildConfig(1, "VA", "digital1")
+	config.Stations[0].Analogs = []c37118.Analog{{Name: "VA", Scale: c37118.Scale{Multiplier: 1}}}
+	config.Stations[0].Digitals = slices.Grow(config.Stations[0].Digitals, 1)[:1]
+	for _, isWriteOnly := range []bool{false, true} {
+		disk, destination := memfs.New(), newFakeDestination()
+		destination.isWriteOnly = isWriteOnly
+		for index := range 3 {
+			collectStreams(t, disk, destination, 2, 1,
+				encodeConfigFrames(c37118.TypeConfig2, testIDCode, config), encodeDataFrames(testIDCode, config, 0, index, index+1))
+			for _, stream := range destination.streams {
+				delete(stream.Tags, definitionTag) // The streams of an earlier release lack it.
+			}
+		}
+		for _, name := range []string{"VA.magnitude", "VA.angle", "VA", "digital1.magnitude", "digital1"} {
+			require.Len(t, destination.getPoints("site/PMU/"+name), 3, "%s with isWriteOnly=%t", name, isWriteOnly)
+		}
+	}
+}
+
 func TestCorrectedTagsKeepAChannelInItsStreams(t *testing.T) {
 	destination := newFakeDestination()
 	collectStreams(t, memfs.New(), destination, 3, 1, encodeScaledPhasors(0, 2))
