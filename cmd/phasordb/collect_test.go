@@ -17,12 +17,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/internal/formats/c37118/c37118test"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
+	"github.com/phasordb/phasordb/test/clustertest/testport"
 )
 
 const (
@@ -41,6 +44,8 @@ type deviceFleet struct {
 	conns      []net.Conn
 	frameCount int
 	process    *exec.Cmd
+
+	metricsAddress string
 }
 
 func (f *deviceFleet) requireNoError(err error) {
@@ -52,6 +57,7 @@ func (f *deviceFleet) requireNoError(err error) {
 
 func newDeviceFleet(t testing.TB, cluster *clustertest.Cluster, deviceCount int) *deviceFleet {
 	f := &deviceFleet{t: t, cluster: cluster, deviceFile: filepath.Join(t.TempDir(), "devices.toml")}
+	f.metricsAddress = testport.ReserveAddress(t)
 	var text []byte
 	for index := range deviceCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -68,7 +74,8 @@ func newDeviceFleet(t testing.TB, cluster *clustertest.Cluster, deviceCount int)
 // startCollector returns once every device has sent its configuration.
 func (f *deviceFleet) startCollector() {
 	var log bytes.Buffer
-	process := exec.Command(clustertest.Binary(f.t), "collect", f.deviceFile, "--url", f.cluster.URL(), "--silence-timeout", "10m")
+	process := exec.Command(clustertest.Binary(f.t), "collect", f.deviceFile, "--url", f.cluster.URL(), "--silence-timeout", "10m",
+		"--metrics-listen", f.metricsAddress)
 	process.Stderr = &log
 	f.requireNoError(process.Start())
 	f.t.Cleanup(func() {
@@ -199,7 +206,12 @@ func TestCollectLosesNothingThroughNodeCrashOutageAndRestart(t *testing.T) {
 
 	f.applyToNodes(f.cluster.Kill)
 	f.sendFrames(1500 * time.Millisecond)
-	time.Sleep(time.Second) // Frames that are still in the socket at SIGTERM are not received.
+	for device := range f.conns { // Frames that are still in the socket at SIGTERM are not received.
+		metric := fmt.Sprintf(`phasordb_collect_received_frames_total{device="fleet/%d"}`, device)
+		require.Eventually(t, func() bool {
+			return clustertest.GetMetric("http://"+f.metricsAddress, metric) == float64(f.frameCount)
+		}, 30*time.Second, 20*time.Millisecond, metric)
+	}
 	f.stopCollector()
 	f.startCollector()
 	f.sendFrames(500 * time.Millisecond)

@@ -133,7 +133,11 @@ func (r *run) reportTakeovers(takeovers []monitor.Takeover) {
 func (r *run) reportEpisodes(results load.Results) {
 	sortByDueTime(results.Reads)
 	report := &r.report
-	report.ScheduleReport = newScheduleReport(r.options.Schedule, results, report.Takeovers)
+	var clockSkewMs float64
+	if r.local == nil {
+		clockSkewMs = maxClockSkewMs
+	}
+	report.ScheduleReport = newScheduleReport(r.options.Schedule, results, report.Takeovers, clockSkewMs)
 	for index, count := range r.ownerCounts {
 		report.Episodes[index].OwnerCount = count
 	}

@@ -12,7 +12,7 @@ import (
 
 const (
 	worstEpisodeCount = 5
-	// maxClockSkewMs is how early a machine may start an episode, by the clock of the load.
+	// maxClockSkewMs is how early another machine may start an episode, by the clock of the load.
 	maxClockSkewMs = 500
 )
 
@@ -42,12 +42,12 @@ type ScheduleReport struct {
 	Episodes               []EpisodeReport `json:"episodes"`
 }
 
-func newScheduleReport(schedule *faultplan.Schedule, results load.Results, takeovers []TakeoverReport) *ScheduleReport {
+func newScheduleReport(schedule *faultplan.Schedule, results load.Results, takeovers []TakeoverReport, clockSkewMs float64) *ScheduleReport {
 	// A call that spans the start of an episode counts once, on the side on which it spent more time.
 	getMidpointMs := func(call load.Sample) float64 { return float64(call.DueMs) + float64(call.LatencyMs)/2 }
-	controlWrites, writes := groupByEpisode(schedule, results.Writes, getMidpointMs)
-	_, reads := groupByEpisode(schedule, results.Reads, getMidpointMs)
-	_, seals := groupByEpisode(schedule, takeovers, func(takeover TakeoverReport) float64 { return takeover.AtMs })
+	controlWrites, writes := groupByEpisode(schedule, results.Writes, clockSkewMs, getMidpointMs)
+	_, reads := groupByEpisode(schedule, results.Reads, clockSkewMs, getMidpointMs)
+	_, seals := groupByEpisode(schedule, takeovers, clockSkewMs, func(takeover TakeoverReport) float64 { return takeover.AtMs })
 
 	report := &ScheduleReport{}
 	report.ControlMaxWriteStallMs, _ = findLongestCall(controlWrites)
@@ -72,11 +72,11 @@ func newScheduleReport(schedule *faultplan.Schedule, results load.Results, takeo
 
 // groupByEpisode puts each of events in the control time, or in the latest episode that started before it.
 func groupByEpisode[Event any](
-	schedule *faultplan.Schedule, events []Event, getTimeMs func(Event) float64,
+	schedule *faultplan.Schedule, events []Event, clockSkewMs float64, getTimeMs func(Event) float64,
 ) (control []Event, episodes [][]Event) {
 	var startsMs []float64
 	for index := range schedule.Episodes {
-		startsMs = append(startsMs, toMilliseconds(schedule.GetEpisodeStart(index))-maxClockSkewMs)
+		startsMs = append(startsMs, toMilliseconds(schedule.GetEpisodeStart(index))-clockSkewMs)
 	}
 	groups := make([][]Event, 1+len(startsMs))
 	for _, event := range events {

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -133,4 +134,15 @@ func GetPage(url string) string {
 		return ""
 	}
 	return string(body)
+}
+
+// GetMetric returns the value of a Prometheus series, or -1 if the server at url does not export it.
+func GetMetric(url, series string) float64 {
+	_, after, _ := strings.Cut(GetPage(url+"/metrics"), "\n"+series+" ")
+	text, _, _ := strings.Cut(after, "\n")
+	value, err := strconv.ParseFloat(text, 64)
+	if err != nil {
+		return -1
+	}
+	return value
 }

@@ -5,10 +5,12 @@ package faulttest
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,36 +28,68 @@ func isUploadOf(request *http.Request, writer cluster.JournalID) bool {
 	return request.Method == http.MethodPut && strings.Contains(request.URL.Path, writer.String())
 }
 
-// findReplayingUploader returns the journal of the node that uploads if it replays source, and otherwise zero.
-func (s *scenario) findReplayingUploader(request *http.Request, source cluster.JournalID) cluster.JournalID {
-	state, err := s.config.ReadState(request.Context())
-	if err != nil || state.IsOpen(source) {
-		return 0
-	}
+// listReplayers returns the journals of the nodes that replay source.
+func listReplayers(state *cluster.State, source cluster.JournalID) (replayers []cluster.JournalID) {
 	isOfSource := func(slice cluster.Slice) bool { return slice.Journal == source }
 	for _, r := range state.Ranges {
-		if isUploadOf(request, r.Owner) && slices.ContainsFunc(r.Pending, isOfSource) {
-			return r.Owner
+		if slices.ContainsFunc(r.Pending, isOfSource) && !slices.Contains(replayers, r.Owner) {
+			replayers = append(replayers, r.Owner)
 		}
 	}
-	return 0
+	return replayers
+}
+
+// waitForRebalancing returns when each node owns too few ranges to be left out of a takeover.
+func (s *scenario) waitForRebalancing() {
+	survivorCount := len(s.cluster.ListNames(localcluster.RoleNode)) - 1
+	s.waitForState(func(state *cluster.State) bool {
+		ownedCounts := map[cluster.JournalID]int{}
+		for _, r := range state.Ranges {
+			ownedCounts[r.Owner]++
+		}
+		return slices.Max(slices.Collect(maps.Values(ownedCounts))) < len(state.Ranges)/survivorCount
+	})
 }
 
 // No flush is due, so the controller must find out by itself that the other nodes can reach the store.
-func testSurvivorWithoutObjectStore(t *testing.T, storeURL string) {
+// Placement gives a late survivor nothing, so the fault selects the first, or the last, that uploads during its replay.
+func testSurvivorWithoutObjectStore(t *testing.T, storeURL string, selectsLast bool) {
 	config := makeConfig(noFlushes)
 	var storeProxy *proxy.S3
-	storeProxy, config.ObjectStoreURL = proxy.StartS3(t, storeURL, "one-survivor")
+	storeProxy, config.ObjectStoreURL = proxy.StartS3(t, storeURL, fmt.Sprint("one-survivor-", selectsLast))
 	s := startScenario(t, config)
+	s.waitForRebalancing()
 	victim := s.getJournal(node0)
-	// Placement may give any one survivor nothing, so the fault selects the first that uploads during its replay.
 	var faultySurvivor atomic.Uint64
+	var uploaders sync.Map
+	selectSurvivor := func(request *http.Request) {
+		state, err := s.config.ReadState(request.Context())
+		if err != nil || state.IsOpen(victim) {
+			return
+		}
+		replayers := listReplayers(state, victim)
+		index := slices.IndexFunc(replayers, func(id cluster.JournalID) bool { return isUploadOf(request, id) })
+		if index < 0 {
+			return
+		}
+		uploaders.Store(replayers[index], true)
+		isOutstanding := func(id cluster.JournalID) bool { _, hasUploaded := uploaders.Load(id); return !hasUploaded }
+		if !selectsLast || !slices.ContainsFunc(replayers, isOutstanding) {
+			faultySurvivor.CompareAndSwap(0, uint64(replayers[index]))
+		}
+	}
+	waitForOtherReplays := sync.OnceFunc(func() {
+		ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+		defer cancel()
+		_, _ = s.config.WaitUntil(ctx, func(state *cluster.State) bool { return len(listReplayers(state, victim)) <= 1 })
+	})
 	storeProxy.SetFault(func(server http.Handler, response http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut && faultySurvivor.Load() == 0 {
-			faultySurvivor.CompareAndSwap(0, uint64(s.findReplayingUploader(request, victim)))
+			selectSurvivor(request)
 		}
 		if survivor := cluster.JournalID(faultySurvivor.Load()); survivor != 0 && isUploadOf(request, survivor) {
-			time.Sleep(2 * time.Second) // The other survivors finish their replay before the first failure.
+			time.Sleep(2 * time.Second)
+			waitForOtherReplays()
 			response.WriteHeader(http.StatusForbidden)
 			return
 		}
@@ -78,7 +112,8 @@ func testSurvivorWithoutObjectStore(t *testing.T, storeURL string) {
 
 func TestTakeoverLosesNothingWhileTheObjectStoreFails(t *testing.T) {
 	storeURL := s3test.StartServer(t)
-	t.Run("down-for-one-survivor", func(t *testing.T) { testSurvivorWithoutObjectStore(t, storeURL) })
+	t.Run("down-for-first-survivor", func(t *testing.T) { testSurvivorWithoutObjectStore(t, storeURL, false) })
+	t.Run("down-for-last-survivor", func(t *testing.T) { testSurvivorWithoutObjectStore(t, storeURL, true) })
 	for name, fault := range map[string]proxy.RequestFault{
 		"down": func(http.Handler, http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
 		"slow": func(server http.Handler, response http.ResponseWriter, request *http.Request) {

@@ -9,14 +9,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 )
 
 // findEtcdLeader returns the name of the coordinator that leads, or the empty string.
-func (c *testCluster) findEtcdLeader(candidates []string) string {
-	etcd := c.DialEtcd()
-	defer etcd.Close()
+func (c *testCluster) findEtcdLeader(etcd *clientv3.Client, candidates []string) string {
 	for _, name := range candidates {
 		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
 		status, err := etcd.Status(ctx, c.EtcdEndpoints()[slices.Index(coordinators, name)])
@@ -49,11 +48,15 @@ func requireEarlyElection(t *testing.T, config localcluster.Config, injectFault 
 	arguments := map[localcluster.Role][]string{localcluster.RoleCoordinator: {"--election-timeout=" + electionTimeout.String()}}
 	config.NodeCount, config.ExtraArgs = 1, arguments
 	c := startCluster(t, config)
-	leader := c.findEtcdLeader(coordinators)
+	etcd, leader := c.DialEtcd(), ""
+	waitUntil(t, "a member leads", func() bool {
+		leader = c.findEtcdLeader(etcd, coordinators)
+		return leader != ""
+	})
 	survivors := slices.DeleteFunc(slices.Clone(coordinators), func(name string) bool { return name == leader })
 	faultTime := time.Now()
 	require.NoError(t, injectFault(c, leader))
-	waitUntil(t, "another member leads", func() bool { return c.findEtcdLeader(survivors) != "" })
+	waitUntil(t, "another member leads", func() bool { return c.findEtcdLeader(etcd, survivors) != "" })
 	require.Less(t, time.Since(faultTime), earliestElectionByTimeout)
 	waitUntil(t, "a survivor logs its campaign", func() bool {
 		return c.CountLogEntries(survivors[0], entry)+c.CountLogEntries(survivors[1], entry) > 0

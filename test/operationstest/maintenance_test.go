@@ -38,7 +38,16 @@ func (c *testCluster) waitUntilNoProblems() {
 }
 
 func postPoint(url string, body io.Reader) error {
-	response, err := http.Post(url+"/v1/write", "application/json", body)
+	request, err := http.NewRequest(http.MethodPost, url+"/v1/write", body)
+	if err != nil {
+		return err
+	}
+	return sendWrite(http.DefaultClient, request)
+}
+
+func sendWrite(httpClient *http.Client, request *http.Request) error {
+	request.Header.Set("Content-Type", "application/json")
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return err
 	}
@@ -102,9 +111,12 @@ func TestTerminatedNodeFinishesHTTPWriteInFlight(t *testing.T) {
 	name, body := localcluster.NodeName(0), formatPoint(1)
 	reader, writer := io.Pipe()
 	results := make(chan error, 2)
-	go func() { results <- postPoint(c.GetProcess(name).HTTPURL, reader) }()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.GetProcess(name).HTTPURL+"/v1/write", reader)
+	require.NoError(t, err)
+	request.Header.Set("Expect", "100-continue") // The client reads the body only once the handler does.
+	httpClient := &http.Client{Transport: &http.Transport{ExpectContinueTimeout: time.Hour, DisableKeepAlives: true}}
+	go func() { results <- sendWrite(httpClient, request) }()
 	_, _ = io.WriteString(writer, body[:10])
-	time.Sleep(200 * time.Millisecond) // The server must have the header.
 	go func() { results <- c.Terminate(name) }()
 	c.waitForLogEntry(name, "drained")
 	time.Sleep(200 * time.Millisecond)

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -20,13 +19,7 @@ import (
 
 // getMetric returns -1 if the process does not export the series.
 func (c *testCluster) getMetric(name, series string) float64 {
-	_, after, _ := strings.Cut(clustertest.GetPage(c.GetProcess(name).HTTPURL+"/metrics"), "\n"+series+" ")
-	text, _, _ := strings.Cut(after, "\n")
-	value, err := strconv.ParseFloat(text, 64)
-	if err != nil {
-		return -1
-	}
-	return value
+	return clustertest.GetMetric(c.GetProcess(name).HTTPURL, series)
 }
 
 func (c *testCluster) waitForMetric(name, series string, isExpected func(float64) bool) {

@@ -201,26 +201,32 @@ func (w *workload) completeWrite(write *clientWrite) {
 // runReader asks the owner of a stream, a former owner, or any node.
 func (w *workload) runReader(ctx context.Context, endpoint *network.Endpoint) {
 	c := w.cluster
+	endpoint.Process.Go(func() { w.runOwnerReader(ctx, endpoint) })
 	for endpoint.Process.Sleep(ctx, c.loop.DrawDuration(0, c.Settings.WriteInterval)) {
 		target := choose(c.random, w.streams...)
 		address := choose(c.random, c.Nodes...).Name
 		if owners := c.checker.ranges[target.rangeIndex].ownerAddresses; len(owners) > 0 && c.loop.DrawChance(0.9) {
 			address = choose(c.random, owners[max(len(owners)-2, 0):]...)
 		}
-		if w.pendingQueryCounts[address] < maxPendingQueries {
-			endpoint.Process.Go(func() { w.runQuery(ctx, endpoint, address, target) })
+		w.startQuery(ctx, endpoint, address, target)
+	}
+}
+
+// runOwnerReader asks the owner of each stream once in ownerQueryPeriod, whatever the outcome of other queries.
+// A stream would otherwise count as stalled if runReader does not draw its owner for a long time.
+func (w *workload) runOwnerReader(ctx context.Context, endpoint *network.Endpoint) {
+	const ownerQueryPeriod = 3 * time.Second
+	for index := 0; endpoint.Process.Sleep(ctx, ownerQueryPeriod/time.Duration(len(w.streams))); index++ {
+		target := w.streams[index%len(w.streams)]
+		if owners := w.cluster.checker.ranges[target.rangeIndex].ownerAddresses; len(owners) > 0 {
+			w.startQuery(ctx, endpoint, owners[len(owners)-1], target)
 		}
 	}
 }
 
-// repeatOnOwner follows a failed query. A stream would otherwise count as stalled if its owner is not drawn for a long time.
-func (w *workload) repeatOnOwner(ctx context.Context, endpoint *network.Endpoint, failedAddress string, target *stream) {
-	owners := w.cluster.checker.ranges[target.rangeIndex].ownerAddresses
-	if len(owners) == 0 || ctx.Err() != nil {
-		return
-	}
-	if owner := owners[len(owners)-1]; owner != failedAddress && w.pendingQueryCounts[owner] < maxPendingQueries {
-		w.runQuery(ctx, endpoint, owner, target)
+func (w *workload) startQuery(ctx context.Context, endpoint *network.Endpoint, address string, target *stream) {
+	if w.pendingQueryCounts[address] < maxPendingQueries {
+		endpoint.Process.Go(func() { w.runQuery(ctx, endpoint, address, target) })
 	}
 }
 
@@ -237,7 +243,6 @@ func (w *workload) runQuery(ctx context.Context, endpoint *network.Endpoint, add
 		if !series.AsError(err).Retryable() {
 			c.Fail(checkQueryResult, "the query of stream %d on %s failed: %v", target.index, address, err)
 		}
-		w.repeatOnOwner(ctx, endpoint, address, target)
 		return
 	}
 	c.count("checked queries")

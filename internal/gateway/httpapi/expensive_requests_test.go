@@ -1,6 +1,4 @@
-// The race detector makes these requests ten times as slow, so their durations would say nothing.
-
-//go:build e2e && !race
+//go:build e2e
 
 package httpapi
 
@@ -18,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/cluster/buildinfo"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
@@ -168,6 +167,8 @@ func TestExpensiveRequestsToEveryEndpointDoNotStarveLiveWrites(t *testing.T) {
 		}
 		maxDuration := takeMaxDuration()
 		t.Logf("%s took %v, and the longest live write %v", request.route, time.Since(start), maxDuration)
-		require.Less(t, maxDuration, maxLiveWriteDuration, request.route)
+		if !buildinfo.HasRaceDetector() { // It makes these requests ten times as slow.
+			require.Less(t, maxDuration, maxLiveWriteDuration, request.route)
+		}
 	}
 }

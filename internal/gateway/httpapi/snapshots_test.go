@@ -19,6 +19,7 @@ import (
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/gateway/export"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/clustertest"
 )
 
 func (s *testServer) requireStatus(t *testing.T, line, body string, expected int) string {
@@ -52,6 +53,26 @@ func (s *testServer) writeNoise(t *testing.T, name string, pointCount int) {
 	_, err := writer.Write(t.Context(), run)
 	require.NoError(t, err)
 	require.NoError(t, writer.Flush(t.Context()))
+}
+
+// waitForCollections causes flushes until the garbage collector has deleted objects in several cycles.
+func (s *testServer) waitForCollections(t *testing.T) {
+	const cycleCount = 5
+	getDeletedBytes := func() (total float64) {
+		for _, node := range s.cluster.Processes(localcluster.RoleNode) {
+			total += clustertest.GetMetric(node.HTTPURL, "phasordb_gc_deleted_bytes_total")
+		}
+		return total
+	}
+	for range cycleCount {
+		deadline := time.Now().Add(time.Minute)
+		for initial := getDeletedBytes(); getDeletedBytes() <= initial; time.Sleep(50 * time.Millisecond) {
+			require.False(t, time.Now().After(deadline), "the garbage collector deletes no object")
+			for index := range 8 {
+				s.writeNoise(t, fmt.Sprint("garbage/", index), 1)
+			}
+		}
+	}
 }
 
 func startServerWithFrequentFlushes(t *testing.T) (_ *testServer, directory string) {
@@ -105,7 +126,7 @@ func TestSnapshots(t *testing.T) {
 		require.Eventually(t, func() bool {
 			return s.requireStatus(t, "GET /v1/raw?stream=a", "", http.StatusOK) == `{"times":[],"values":[]}`
 		}, time.Minute, 50*time.Millisecond)
-		time.Sleep(time.Second) // Several cycles of the garbage collector.
+		s.waitForCollections(t)
 		for line, expected := range replies {
 			s.expectReply(t, line+"&snapshot=report", "", expected)
 		}

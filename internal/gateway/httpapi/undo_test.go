@@ -49,7 +49,7 @@ func TestDeletedPointsHoldTheirSpaceOnlyForTheUndoPeriod(t *testing.T) {
 	expected := s.requireStatus(t, "GET /v1/raw?stream=a", "", http.StatusOK)
 	require.Eventually(t, func() bool { return measureFlushedBytes(directory) > noiseBytes }, time.Minute, 50*time.Millisecond)
 	s.requireStatus(t, "DELETE /v1/streams?stream=a", "", http.StatusOK)
-	time.Sleep(1500 * time.Millisecond) // Several flushes, and cycles of the garbage collector.
+	s.waitForCollections(t)
 	s.requireStatus(t, "POST /v1/deletions/undo?stream=a", "", http.StatusOK)
 	require.True(t, expected == s.requireStatus(t, "GET /v1/raw?stream=a", "", http.StatusOK))
 

@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"time"
 )
 
 // PortCount is the number of ports in a block, without its base port.
@@ -21,6 +22,9 @@ const (
 	firstPort  = 10240
 	blockSize  = 32
 	blockCount = 680
+
+	retainAttemptCount = 5
+	retainRetryDelay   = 20 * time.Millisecond
 
 	ephemeralRangePath = "/proc/sys/net/ipv4/ip_local_port_range"
 )
@@ -73,13 +77,21 @@ func (b Block) Reserve() (reservation io.Closer, _ error) {
 }
 
 // Retain makes ReserveFree skip b until retention is closed, so that its owner can release
-// it and call Reserve again. It binds the base port for UDP.
-func (b Block) Retain() (retention io.Closer, _ error) {
-	return net.ListenPacket("udp", FormatAddress(int(b)))
+// it and call Reserve again. It binds the base port for UDP, and outlasts the probe of another process.
+func (b Block) Retain() (retention io.Closer, err error) {
+	for range retainAttemptCount {
+		if retention, err = b.listenUDP(); err == nil {
+			break
+		}
+		time.Sleep(retainRetryDelay)
+	}
+	return retention, err
 }
 
+func (b Block) listenUDP() (io.Closer, error) { return net.ListenPacket("udp", FormatAddress(int(b))) }
+
 func (b Block) isRetained() bool {
-	retention, err := b.Retain()
+	retention, err := b.listenUDP()
 	if err == nil {
 		retention.Close()
 	}
