@@ -26,11 +26,12 @@ type discardingStore struct{ objectstore.Store }
 func (discardingStore) Put(context.Context, string, []byte) error { return nil }
 
 // heapSampler measures the live heap in every 512th call of Value. A cursor calls
-// that before it decodes a chunk, so the samples do not depend on timing.
+// that before it decodes a chunk, so the samples do not depend on timing. Other callers
+// wait for a sample, which would otherwise count the garbage that they allocate meanwhile.
 type heapSampler struct {
 	context.Context
 	callCount atomic.Int64
-	mutex     sync.Mutex
+	mutex     sync.RWMutex
 	peakBytes int
 }
 
@@ -39,6 +40,8 @@ func (s *heapSampler) Value(key any) any {
 	if callCount%512 == 0 {
 		s.takeSample()
 	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	return s.Context.Value(key)
 }
 

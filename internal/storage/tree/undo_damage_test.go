@@ -87,8 +87,71 @@ func TestRetentionKeepsAnUndoLogWhoseDirectoryIsDamaged(t *testing.T) {
 	r.deleteAndFlush(1, id)
 	root, err := treeformat.ParseRoot(r.state.Root)
 	require.NoError(t, err)
-	r.store = NewStore(damagedBlobStore{r.objects, root.UndoLog.Directory}, 0)
-	r.flush(Maintenance{ExpireBefore: new(int64(-1))})
+	restore := r.damageBlob(root.UndoLog.Directory)
+	r.requireRefusedFlush(Maintenance{ExpireBefore: new(int64(-1))})
+	restore()
+	r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
+	r.checkContent()
+}
+
+func (r *testRange) requireRefusedFlush(maintenance Maintenance) {
+	r.Helper()
+	update := RangeUpdate{RangeState: r.getSnapshot(), Range: 7, Maintenance: maintenance, PermitsVersion2: true, PermitsVersion3: true}
+	_, err := r.store.Flush(r.Context(), "journal/refused", []RangeUpdate{update})
+	require.True(r, series.HasCode(err, series.CodeDataLoss), "error: %v", err)
+}
+
+func TestExpiryKeepsTheLaterDeletionsOfAnUnreadableUndoLog(t *testing.T) {
+	for _, part := range []string{"directory", "page"} {
+		r, id := newTestRange(t, defaultShape), testIDs[0]
+		r.write(id, makeRamp(0, 10))
+		r.deleteAndFlush(1, testIDs[1])
+		pages := r.deleteAndFlush(5, id)
+		restore := r.damageBlob(map[string]treeformat.Pointer{"directory": r.parseRoot().UndoLog.Directory, "page": pages[0]}[part])
+		r.requireRefusedFlush(Maintenance{ForgetDeletionsBefore: 2})
+		restore()
+		r.flush(Maintenance{ForgetDeletionsBefore: 2})
+		r.undo(DeletionSet{{id, 5}: true}, 1<<20, func() {})
+		checkRaw(t, r.openStream(id), series.AllTime, makeRamp(0, 10))
+	}
+}
+
+func TestDeletionWaitsBesideAnUnreadableUndoLog(t *testing.T) {
+	r, points := newTestRange(t, defaultShape), makeRamp(0, 10)
+	r.write(testIDs[0], points)
+	r.write(testIDs[1], points)
+	r.deleteAndFlush(1, testIDs[0])
+	restore := r.damageBlob(r.parseRoot().UndoLog.Directory)
+	r.getBuffer(testIDs[1]).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 2, Time: 2}, Interval: series.AllTime})
+	r.write(series.IDFromName("other"), points)
+	r.requireRefusedFlush(Maintenance{})
+	r.flushDeferring()
+	root := r.parseRoot()
+	deferred, err := r.store.NewLoader(t.Context()).LoadDeferredList(&root)
+	require.NoError(t, err)
+	require.Len(t, deferred, 1, "the other stream's write is applied")
+	checkRaw(t, r.openStream(testIDs[1]), series.AllTime, series.Points{})
+
+	restore()
+	r.flushDeferring()
+	r.undo(DeletionSet{{testIDs[0], 1}: true, {testIDs[1], 2}: true}, 1<<20, func() {})
+	r.checkContent()
+}
+
+func TestCollectorKeepsDeletedPointsBelowAnUnreadableNode(t *testing.T) {
+	r, id := newTestRange(t, defaultShape), testIDs[0]
+	for index := range int64(4) {
+		r.write(id, makeRamp(index*50_000, 50_000))
+		r.flush(Maintenance{})
+	}
+	tops := r.openStream(id).Tops
+	r.deleteAndFlush(1, id)
+	intact := r.objects
+	for _, top := range tops {
+		r.damageBlob(top.Pointer)
+	}
+	r.collectGarbage()
+	r.objects = intact
 	r.restart()
 	r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
 	r.checkContent()

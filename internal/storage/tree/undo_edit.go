@@ -26,7 +26,12 @@ func (u *undoLogUpdate) editRecords() error {
 		return err
 	}
 	e := undoLogEdit{undoLogUpdate: u, isChanged: map[*treeformat.UndoRecord]bool{}, isRemoved: map[*treeformat.UndoRecord]bool{}}
-	for _, page := range loaded {
+	for index, page := range loaded {
+		if len(page) == 0 && (u.isExpiring() || u.isErasing()) {
+			if err := u.requireRepair(u.pages[index], nil); err != nil {
+				return err
+			}
+		}
 		e.records = append(e.records, slices.Clone(page))
 	}
 	e.streams = groupByStream(e.records...)
@@ -119,8 +124,8 @@ func (e *undoLogEdit) markExpired() {
 func (e *undoLogEdit) rewritePages() {
 	var updated []treeformat.Pointer
 	for pageIndex, page := range e.records {
-		// A damaged page stays while it follows a record, so that loadUndoRecords finds the gap.
-		isReplaced := len(page) == 0 && len(updated) == 0 && e.isExpiring() || e.update.isDamaged[e.pages[pageIndex]]
+		// A damaged page stays until its repair, so that loadUndoRecords finds the gap.
+		isReplaced := e.update.isDamaged[e.pages[pageIndex]]
 		var kept []treeformat.UndoRecord
 		for index := range page {
 			record := &page[index]

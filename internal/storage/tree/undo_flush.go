@@ -35,6 +35,9 @@ func (f *flush) updateUndoLog(update *RangeUpdate, root *treeformat.RangeRoot) (
 	}
 	storedPages, err := treeload.LoadUndoBlob(u.loader, &root.UndoLog.Directory, treeformat.ParseUndoDirectory)
 	u.pages, u.oldestTime = storedPages, root.UndoLog.OldestTime
+	if err == nil && len(storedPages) == 0 && root.UndoLog.Directory.IsStored() {
+		err = u.requireRepair(root.UndoLog.Directory, added)
+	}
 	if err == nil && needsEdit {
 		err = u.editRecords()
 	}
@@ -44,8 +47,7 @@ func (f *flush) updateUndoLog(update *RangeUpdate, root *treeformat.RangeRoot) (
 	if err != nil {
 		return treeformat.UndoLogRoot{}, err
 	}
-	// A damaged directory stays until its expiry or a repair, because an operator may still recover its object.
-	if slices.Equal(u.pages, storedPages) && (len(u.pages) > 0 || !u.isExpiring()) && !update.isDamaged[root.UndoLog.Directory] {
+	if slices.Equal(u.pages, storedPages) && !update.isDamaged[root.UndoLog.Directory] {
 		return treeformat.UndoLogRoot{Directory: root.UndoLog.Directory, OldestTime: u.oldestTime, HasSecondCopies: root.UndoLog.HasSecondCopies}, nil
 	}
 	u.dropBlob(&root.UndoLog.Directory)
@@ -56,6 +58,20 @@ func (f *flush) updateUndoLog(update *RangeUpdate, root *treeformat.RangeRoot) (
 		Directory: u.writeTwoCopies(treeformat.EncodeUndoDirectory(u.pages)), OldestTime: u.oldestTime,
 		HasSecondCopies: update.PermitsVersion4 && (root.UndoLog.HasSecondCopies || len(storedPages) == 0),
 	}, nil
+}
+
+// requireRepair returns an error for the streams of records, unless the update gives up blob, which is
+// unreadable. Only an operator decides that, because its object may still be recovered.
+func (u *undoLogUpdate) requireRepair(blob treeformat.Pointer, records []treeformat.UndoRecord) error {
+	if u.update.isDamaged[blob] {
+		return nil
+	}
+	damaged := &damagedStreamsError{error: series.Errorf(series.CodeDataLoss,
+		"the undo log of range %d is damaged in object %q; see 'phasordb verify --range %[1]d'", u.update.Range, blob.Object)}
+	for index := range records {
+		damaged.ids = append(damaged.ids, records[index].Stream.ID)
+	}
+	return damaged
 }
 
 func (u *undoLogUpdate) isExpiring() bool {

@@ -28,15 +28,12 @@ func (s *Walker) searchUndoLogs(ctx context.Context, indexes []*ObjectIndex, usa
 	if err := search.visitDeferredLists(getRoots); err != nil {
 		return err
 	}
-	// A missing directory, list or page proves nothing: a flush may have moved its records, and another collector deleted it.
-	for position := range usages {
-		usages[position].Damage = cmp.Or(usages[position].Damage, found[position].Damage)
-	}
-	// The nodes of a record never move, and no undo can read what is below a damaged one.
 	if err := search.visitUnreadNodes(); err != nil {
 		return err
 	}
+	// An unreadable blob proves nothing: an operator may restore it, or a flush may have moved its records.
 	for position := range usages {
+		usages[position].Damage = cmp.Or(usages[position].Damage, found[position].Damage)
 		usages[position].IsRetained = found[position].Reachable > 0
 	}
 	return nil
