@@ -39,7 +39,7 @@ func (c *Client) SearchStreams(ctx context.Context, search string, filter series
 }
 
 // FindStreamsWithOwnIDs is FindStreams for the streams whose IDs are not derived from their names.
-// A node of a release up to 8e01133 also returns its other streams. With an error, it returns those of the nodes that answered.
+// A node of a release up to 8e01133 also returns its other streams.
 func (c *Client) FindStreamsWithOwnIDs(ctx context.Context, filter series.StreamFilter, limit int) ([]series.Stream, error) {
 	streams, _, err := c.listStreams(ctx, "", filter, limit, listOptions{onlyOwnIDs: true})
 	return streams, err
@@ -88,10 +88,10 @@ func (c *Client) listStreams(ctx context.Context, search string, filter series.S
 		}
 		return nil
 	})
-	if err != nil && !options.onlyOwnIDs {
+	if err != nil {
 		return nil, 0, err
 	}
-	return series.SortStreams(streams, limit), matchCount, err
+	return series.SortStreams(streams, limit), matchCount, nil
 }
 
 // callAllRanges is a routedCall with one item for each range.

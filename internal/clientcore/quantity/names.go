@@ -12,7 +12,6 @@ const namePageSize = 10_000
 
 // FindNamedStreams returns the streams that have one of names, whatever their IDs are. A name that several streams
 // have is an error. It asks every range, so callers first try the ID that is derived from the name.
-// If a range fails, it returns the error and the streams that it has found.
 func FindNamedStreams(ctx context.Context, source Source, names []string) (map[string]series.Stream, error) {
 	found := map[string]series.Stream{}
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
@@ -24,6 +23,9 @@ func FindNamedStreams(ctx context.Context, source Source, names []string) (map[s
 			filter.After = series.Named(preceding) // No requested name is before it.
 		}
 		page, err := source.FindStreamsWithOwnIDs(ctx, filter, namePageSize)
+		if err != nil {
+			return nil, series.AsError(err).WithPrefix("search all ranges for a stream %q with an ID of its own", names[0])
+		}
 		for _, after = range page {
 			if _, isRequested := slices.BinarySearch(names, after.Name); !isRequested {
 				continue
@@ -32,9 +34,6 @@ func FindNamedStreams(ctx context.Context, source Source, names []string) (map[s
 				return nil, invalidf("the streams %s and %s both have the name %q; select one by its id", other.ID, after.ID, after.Name)
 			}
 			found[after.Name] = after
-		}
-		if err != nil {
-			return found, series.AsError(err).WithPrefix("search all ranges for a stream %q with an ID of its own", names[0])
 		}
 		if len(page) < namePageSize {
 			break

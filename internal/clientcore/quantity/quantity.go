@@ -52,8 +52,6 @@ type input struct {
 	calibration Calibration
 	// status is the stream of the status words, without tags. It is set by FindStatusStreams.
 	status series.Stream
-	// isStatusUnknown says that status is unset, but that not every range was searched for it.
-	isStatusUnknown bool
 }
 
 func (i *input) hasStatus() bool { return i.status.Name != "" }

@@ -2,11 +2,9 @@ package quantity
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/phasordb/phasordb/internal/platform/statusname"
 	"github.com/phasordb/phasordb/series"
@@ -14,9 +12,6 @@ import (
 
 // BadStatusMask has the bits of the IEEE C37.118 STAT word for a data error (15 and 14) and an unsynchronized clock (13).
 const BadStatusMask = 0xE000
-
-// optionalSearchTimeout exceeds the duration of a takeover.
-const optionalSearchTimeout = 5 * time.Second
 
 // listStatusNames returns the possible names of the status stream of stream, in the order of preference.
 func listStatusNames(stream series.Stream) []string {
@@ -56,15 +51,12 @@ func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantit
 	}
 	exists := func(name string) bool { return found[name].ID != series.StreamID{} }
 	var missingNames []string
-	needsAllRanges := isRequired
 	for _, input := range inputs {
 		if names := listStatusNames(input.stream); !slices.ContainsFunc(names, exists) {
 			missingNames = append(missingNames, names...)
-			hasOwnID := input.stream.ID != series.IDFromName(input.stream.Name)
-			needsAllRanges = needsAllRanges || hasOwnID || input.stream.Tags["status_stream"] != ""
 		}
 	}
-	listed, isComplete, err := searchStatusStreams(ctx, source, missingNames, needsAllRanges)
+	listed, err := FindNamedStreams(ctx, source, missingNames)
 	if err != nil {
 		return series.AsError(err).WithPrefix("find the status streams, which exclude_status=none omits")
 	}
@@ -76,46 +68,9 @@ func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantit
 		} else if isRequired || input.stream.Tags["status_stream"] != "" {
 			return series.Errorf(series.CodeNotFound, "stream %q has no status stream: none of %q exists; set its tag status_stream, or pass exclude_status=none",
 				input.stream.Name, names)
-		} else {
-			input.isStatusUnknown = !isComplete
 		}
 	}
 	return nil
-}
-
-// searchStatusStreams is FindNamedStreams. Without needsAllRanges, it omits the ranges that are unavailable or damaged.
-func searchStatusStreams(ctx context.Context, source Source, names []string, needsAllRanges bool,
-) (found map[string]series.Stream, isComplete bool, err error) {
-	if needsAllRanges {
-		found, err = FindNamedStreams(ctx, source, names)
-		return found, err == nil, err
-	}
-	searchContext, cancel := context.WithTimeout(ctx, optionalSearchTimeout)
-	defer cancel()
-	found, err = FindNamedStreams(searchContext, source, names)
-	if err != nil && ctx.Err() == nil && (series.AsError(err).Retryable() || series.HasCode(err, series.CodeDataLoss)) {
-		return found, false, nil
-	}
-	return found, err == nil, err
-}
-
-// listUnknownStatusWarnings returns a warning if the search for the status streams of quantities was incomplete.
-func listUnknownStatusWarnings(quantities []*Quantity) []series.Warning {
-	names := map[string]bool{}
-	for _, q := range quantities {
-		for _, input := range q.inputs {
-			if input.isStatusUnknown {
-				names[input.stream.Name] = true
-			}
-		}
-	}
-	if len(names) == 0 {
-		return nil
-	}
-	name := slices.Min(slices.Collect(maps.Keys(names)))
-	message := fmt.Sprintf("kept all samples of %d streams, such as %.64q, for which no status stream was found; "+
-		"a range that did not answer could have one with an ID of its own", len(names), name)
-	return []series.Warning{{Code: series.WarningStatusUnknown, Name: name, Count: uint64(len(names)), Message: message}}
 }
 
 // listStatusStreams returns the distinct status streams of quantities.

@@ -32,7 +32,7 @@ func (c ExcludedCounts) getUpperBound(q *Quantity) (count uint64) {
 	return count
 }
 
-// ListWarnings returns a warning for each status stream that excludes samples of quantities, and one for those that are unknown.
+// ListWarnings returns a warning for each status stream that excludes samples of quantities.
 func (c ExcludedCounts) ListWarnings(quantities ...*Quantity) (warnings []series.Warning) {
 	for _, status := range listStatusStreams(quantities...) {
 		if count := c[status.ID]; count > 0 {
@@ -40,7 +40,7 @@ func (c ExcludedCounts) ListWarnings(quantities ...*Quantity) (warnings []series
 			warnings = append(warnings, series.Warning{Code: series.WarningBadStatus, Name: status.Name, Count: count, Message: message})
 		}
 	}
-	return append(warnings, listUnknownStatusWarnings(quantities)...)
+	return warnings
 }
 
 // CountExcluded counts the words in interval that match the StatusMask, for each status stream of quantities.

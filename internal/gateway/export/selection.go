@@ -124,16 +124,13 @@ func (r *Request) resolveNames(ctx context.Context, streams []series.Stream) ([]
 		}
 	}
 	listed, err := quantity.FindNamedStreams(ctx, r.Client, names)
-	if err != nil {
-		return nil, err
-	}
 	for index := range streams {
 		if found, exists := listed[streams[index].Name]; exists && isUnresolved(index) {
 			streams[index].ID, stored[index] = found.ID, &found
 		}
 		r.hasListedAngle = r.hasListedAngle || stored[index] != nil && quantity.IsAngle(*stored[index])
 	}
-	return stored, nil
+	return stored, err
 }
 
 // CheckDeletedNames refuses a deletion that names a stream with an ID of its own, which it would leave unchanged.

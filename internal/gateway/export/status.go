@@ -5,7 +5,6 @@ import (
 	"strconv"
 
 	"github.com/phasordb/phasordb/internal/clientcore/quantity"
-	"github.com/phasordb/phasordb/series"
 )
 
 // parseStatusMask returns the bits that exclude a sample. By default, an analysis omits bad samples, and a read omits none.
@@ -28,9 +27,7 @@ func (r *Request) parseStatusMask() (uint32, error) {
 func (r *Request) countExcluded(ctx context.Context, data *dataset) (err error) {
 	data.excluded, err = data.reader.CountExcluded(ctx, data.quantities, data.interval)
 	for _, warning := range data.excluded.ListWarnings(data.quantities...) {
-		if warning.Code == series.WarningBadStatus {
-			warning.Message += "; exclude_status=none keeps them"
-		}
+		warning.Message += "; exclude_status=none keeps them"
 		r.addWarning(warning)
 	}
 	return err
