@@ -12,7 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/control/configstore"
+	"github.com/phasordb/phasordb/internal/control/configstore/etcdclient"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
@@ -105,4 +108,106 @@ func TestBackupOverwritesNoObjectThatThePreviousOneNeeds(t *testing.T) {
 	require.ErrorContains(t, backUpData(), "delete that object in the destination")
 	require.NoError(t, os.Remove(copyPath))
 	require.NoError(t, backUpData())
+}
+
+// writeNoise stores the times from start to start+count-1 in the stream name, and flushes them.
+func (c *testCluster) writeNoise(connection *client.Client, name string, start, count int64) {
+	run := client.Run{Stream: series.Named(name)}
+	for timestamp := start; timestamp < start+count; timestamp++ {
+		run.Points.Times, run.Points.Values = append(run.Points.Times, timestamp), append(run.Points.Values, 1/float64(timestamp+1))
+	}
+	ack, err := connection.NewWriter(client.WriterOptions{}).Write(c.t.Context(), run)
+	require.NoError(c.t, err)
+	require.NoError(c.t, ack.Wait(c.t.Context()))
+	c.flushNodes()
+}
+
+// openBackup replaces the cluster by one that is opened from destination.
+func (c *testCluster) openBackup(destination string) *client.Client {
+	require.NoError(c.t, c.KillAll())
+	config := localcluster.Config{NodeCount: 1, ObjectStoreURL: localcluster.FileURL(destination), OpensBackup: true}
+	return clustertest.Start(c.t, config).ConnectClient(c.t.Context())
+}
+
+func requirePointCount(t *testing.T, connection *client.Client, name string, expected int) {
+	t.Helper()
+	points, err := connection.Raw(t.Context(), series.IDFromName(name), series.AllTime)
+	require.NoError(t, err)
+	require.Len(t, points.Times, expected)
+}
+
+func TestDamageThatOnlyThePreviousBackupHasBlocksNoBackup(t *testing.T) {
+	const pointCount = 50_000
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	connection, destination := c.ConnectClient(t.Context()), t.TempDir()
+	c.writeNoise(connection, "a", 0, pointCount)
+	_, err := connection.BackUpData(t.Context(), localcluster.FileURL(destination))
+	require.NoError(t, err)
+	paths, err := filepath.Glob(filepath.Join(destination, clustertest.JournalDirectoryPattern, "*-[1-9]"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1, "one object has the catalog and the right edge, which the next flush replaces")
+	require.NoError(t, os.Remove(paths[0]))
+
+	c.writeNoise(connection, "a", pointCount, pointCount)
+	_, err = connection.BackUpData(t.Context(), localcluster.FileURL(destination))
+	require.NoError(t, err)
+	requirePointCount(t, c.openBackup(destination), "a", 2*pointCount)
+}
+
+func (c *testCluster) deleteAndFlush(connection *client.Client, name string) {
+	ack, err := connection.NewWriter(client.WriterOptions{}).DeleteStream(c.t.Context(), series.Named(name))
+	require.NoError(c.t, err)
+	require.NoError(c.t, ack.Wait(c.t.Context()))
+	c.flushNodes()
+}
+
+// hideUndoLog deletes the stream name, and removes the objects of that flush which only the undo needs until restore is called.
+func (c *testCluster) hideUndoLog(connection *client.Client, name string) (restore func()) {
+	c.deleteAndFlush(connection, name)
+	store, err := configstore.Open(task.System, etcdclient.NewConnector(c.EtcdEndpoints(), nil))
+	require.NoError(c.t, err)
+	defer store.Close()
+	state, err := store.ReadState(c.t.Context())
+	require.NoError(c.t, err)
+	root, err := treeformat.ParseRoot(state.Ranges[series.RangeOf(series.IDFromName(name), len(state.Ranges))].Root)
+	require.NoError(c.t, err)
+	paths, hiddenPath := c.listObjects(root.UndoLog.Directory.Object), filepath.Join(c.t.TempDir(), "object")
+	require.Len(c.t, paths, 1)
+	require.NoError(c.t, os.Rename(paths[0], hiddenPath))
+	return func() { require.NoError(c.t, os.Rename(hiddenPath, paths[0])) }
+}
+
+func undoAllDeletions(t *testing.T, connection *client.Client) {
+	t.Helper()
+	deletions, err := connection.ListDeletions(t.Context(), series.DeletionFilter{})
+	require.NoError(t, err)
+	require.NoError(t, connection.UndoDeletions(t.Context(), deletions))
+}
+
+func TestBackupGainsAnUndoLogThatThePreviousOneOmitted(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	connection, destination := c.ConnectClient(t.Context()), t.TempDir()
+	c.writeNoise(connection, "a", 0, 1000)
+	restore := c.hideUndoLog(connection, "a")
+	_, err := connection.BackUpData(t.Context(), localcluster.FileURL(destination))
+	require.NoError(t, err)
+	restore()
+	_, err = connection.BackUpData(t.Context(), localcluster.FileURL(destination))
+	require.NoError(t, err)
+	opened := c.openBackup(destination)
+	undoAllDeletions(t, opened)
+	requirePointCount(t, opened, "a", 1000)
+}
+
+func TestDeletionsCanBeUndoneAsSoonAsTheirLogIsRestored(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1, RangeCount: 1})
+	connection := c.ConnectClient(t.Context())
+	c.writeNoise(connection, "a", 0, 1000)
+	c.writeNoise(connection, "b", 0, 1000)
+	restore := c.hideUndoLog(connection, "a")
+	c.deleteAndFlush(connection, "b")
+	restore()
+	undoAllDeletions(t, connection)
+	requirePointCount(t, connection, "a", 1000)
+	requirePointCount(t, connection, "b", 1000)
 }

@@ -221,7 +221,10 @@ func (r *run) copySnapshot(ctx context.Context, id series.SnapshotID, bases [][]
 		return nil, err
 	}
 	var changed []uint32
+	bases = slices.Clone(bases)
 	for index, root := range roots {
+		// The copy of a base can lack objects of its undo log, which the source may have regained since.
+		bases[index], _ = tree.RemoveUndoLog(bases[index]) // A damaged base is empty.
 		if len(root) > 0 && !bytes.Equal(root, bases[index]) {
 			changed = append(changed, uint32(index))
 		}

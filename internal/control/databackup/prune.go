@@ -2,6 +2,7 @@ package databackup
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"strings"
 
@@ -21,14 +22,19 @@ func (r *run) recordReplacedObjects(ctx context.Context) error {
 			continue
 		}
 		roots, err := snapshot.ReadManifest(ctx, r.destination, record.ID)
-		if err != nil {
+		if err == nil {
+			replaced = append(replaced, roots)
+		} else if !series.HasCode(err, series.CodeDataLoss) {
 			return err
 		}
-		replaced = append(replaced, roots)
 		names = append(names, snapshot.FormatManifestName(record.ID))
 	}
 	for _, roots := range replaced {
 		unshared, err := r.NewTreeStore(r.destination).ListUnsharedObjects(ctx, roots, r.next.ListRoots(), r.destination)
+		if series.HasCode(err, series.CodeDataLoss) {
+			slog.Warn("the previous backup is damaged, so some of its unneeded objects may remain", "error", err)
+			err = r.replaceSharedObjects(ctx, roots)
+		}
 		if err != nil {
 			return series.AsError(err).WithPrefix("read the previous backup")
 		}

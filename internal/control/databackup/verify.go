@@ -13,7 +13,7 @@ import (
 // verifyCopy fails unless destination has an intact copy of each blob that roots[i] reaches and bases[i] does not.
 // It copies a damaged object once more, because that can remain from a failed backup, whose source was repaired since.
 func (s *Service) verifyCopy(ctx context.Context, destination objectstore.Store, roots [][]byte, request *pb.CopyRangesRequest) error {
-	sourceTrees, copiedTrees := s.NewTreeStore(s.Objects), s.NewTreeStore(destination)
+	copiedTrees := s.NewTreeStore(destination)
 	isCopiedAgain := map[string]bool{}
 	for {
 		damages, err := copiedTrees.FindDamagedObjects(ctx, roots, request.Bases)
@@ -25,18 +25,39 @@ func (s *Service) verifyCopy(ctx context.Context, destination objectstore.Store,
 				return series.AsError(damages[name]).WithPrefix("the backup was not replaced, because its copy is damaged; run 'phasordb verify'")
 			}
 			isCopiedAgain[name] = true
-			data, err := sourceTrees.ReadObject(ctx, name)
-			if err != nil {
-				return err
-			}
-			if err := s.checkReplaceable(ctx, destination, request.Destination, name); err != nil {
-				return err
-			}
-			if err := destination.Put(ctx, name, data); err != nil {
+			if err := s.replaceObject(ctx, destination, request.Destination, name); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// replaceSharedObjects copies those objects again in which previousRoots have damage, and from which r.next may need other blobs.
+func (r *run) replaceSharedObjects(ctx context.Context, previousRoots [][]byte) error {
+	damages, err := r.NewTreeStore(r.destination).FindDamagedObjects(ctx, previousRoots, r.next.ListRoots())
+	if err != nil {
+		return err
+	}
+	names := slices.Sorted(maps.Keys(damages))
+	unreachable, err := r.selectUnreachable(ctx, r.destination, r.next, r.Objects, names)
+	for index := 0; index < len(names) && err == nil; index++ {
+		var isInSource bool // The snapshot of the run keeps each object that r.next needs.
+		if isInSource, err = hasObject(ctx, r.Objects, names[index]); isInSource && !slices.Contains(unreachable, names[index]) {
+			err = r.replaceObject(ctx, r.destination, r.destinationURL, names[index])
+		}
+	}
+	return err
+}
+
+func (s *Service) replaceObject(ctx context.Context, destination objectstore.Store, destinationURL, name string) error {
+	data, err := s.NewTreeStore(s.Objects).ReadObject(ctx, name)
+	if err != nil {
+		return err
+	}
+	if err := s.checkReplaceable(ctx, destination, destinationURL, name); err != nil {
+		return err
+	}
+	return destination.Put(ctx, name, data)
 }
 
 // checkReplaceable fails if the previous backup may need the object name, whose copy in the source can have damage in other blobs.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -72,6 +73,12 @@ func (n *Node) countContent(ctx context.Context, roots [][]byte) *pb.SnapshotCos
 // flushRanges is readFlushedRanges, but fails unless the trees hold all mutations.
 func (inc *incarnation) flushRanges(ctx context.Context, indexes []uint32, pinRange func(uint32) *cluster.State,
 ) ([]*cluster.Range, error) {
+	ranges := inc.configStore.Snapshot().Ranges
+	if slices.ContainsFunc(indexes, func(index uint32) bool {
+		return int(index) < len(ranges) && tree.RequireApplied(ranges[index].Root) != nil
+	}) {
+		_ = inc.flusher.ApplyDeferred(inc.ctx) // An object may have been restored. Damage that remains is reported below.
+	}
 	records, err := inc.readFlushedRanges(ctx, indexes, pinRange)
 	for position := 0; position < len(records) && err == nil; position++ {
 		err = tree.RequireApplied(records[position].Root)

@@ -1,6 +1,7 @@
 package treewalk
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -23,18 +24,21 @@ type UnsharedObjects struct {
 func (u UnsharedObjects) ListAll() []string { return slices.Concat(u.Trees, u.UndoLogs) }
 
 // ListUnsharedObjects returns the objects in which roots[i] reaches a blob that bases[i] does not. It reads the bases from baseObjects.
+// With an error for damage, it returns the objects of the other ranges too.
 func (s *Walker) ListUnsharedObjects(ctx context.Context, roots, bases [][]byte, baseObjects objectstore.Store) (UnsharedObjects, error) {
 	baseStore := *s
 	baseStore.Blobs.Objects, baseStore.Cache = baseObjects, nil
 	var trees, undoLogs GarbageHints
 	treeWalk := NewDifferenceWalk(ctx, s, &baseStore, trees.AddObjectOf)
 	undoWalk := NewDifferenceWalk(ctx, s, &baseStore, undoLogs.AddObjectOf)
+	treeErrors := make([]error, len(roots))
 	err := s.Executor.ForEach(len(roots), treeload.MaxConcurrentRanges, func(index int) error {
-		if _, err := treeWalk.visitRoot(roots[index], bases[index]); err != nil {
-			return err
+		if _, treeErrors[index] = treeWalk.visitRoot(roots[index], bases[index]); treeErrors[index] != nil {
+			return ignoreDamage(treeErrors[index])
 		}
 		return undoWalk.visitUndoLog(roots[index], bases[index])
 	})
+	err = cmp.Or(err, cmp.Or(treeErrors...))
 	for name := range trees.objects {
 		delete(undoLogs.objects, name)
 	}
