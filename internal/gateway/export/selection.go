@@ -136,6 +136,10 @@ func (r *Request) resolveNames(ctx context.Context, streams []series.Stream) ([]
 // CheckDeletedNames refuses a deletion that names a stream with an ID of its own, which it would leave unchanged.
 // Without the scope read, it accepts all streams.
 func (r *Request) CheckDeletedNames(ctx context.Context, streams []series.Stream) error {
+	return r.requireDerivedIDs(ctx, streams, "delete from it")
+}
+
+func (r *Request) requireDerivedIDs(ctx context.Context, streams []series.Stream, purpose string) error {
 	streams = slices.DeleteFunc(slices.Clone(streams), isListedByID)
 	resolved := slices.Clone(streams)
 	if err := r.resolveIDs(ctx, resolved); err != nil && !series.HasCode(err, series.CodeForbidden) {
@@ -143,7 +147,7 @@ func (r *Request) CheckDeletedNames(ctx context.Context, streams []series.Stream
 	}
 	for index, stream := range resolved {
 		if stream.ID != streams[index].ID {
-			return invalidf("stream %q was written with an ID of its own; pass id=%s to delete from it", stream.Name, stream.ID)
+			return invalidf("stream %q was written with an ID of its own; pass id=%s to %s", stream.Name, stream.ID, purpose)
 		}
 	}
 	return nil

@@ -25,8 +25,9 @@ func Subscribe(ctx context.Context, connection *client.Client, parameters url.Va
 	if err != nil {
 		return err
 	}
+	// After the deletion of a stream with an ID of its own, a resumed subscription could not resolve its name.
 	if parameters.Has("stream") {
-		if _, err := (&Request{Client: connection}).resolveNames(ctx, listed); err != nil {
+		if err := (&Request{Client: connection}).requireDerivedIDs(ctx, listed, "subscribe to it"); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/google/uuid"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestQuantityRules(t *testing.T) {
@@ -132,6 +134,23 @@ func testOwnIDs(t *testing.T, s *testServer) {
 	status, reply := s.send(t, "DELETE /v1/streams?stream=o/V", "")
 	assert.Equal(t, http.StatusBadRequest, status)
 	assert.Contains(t, reply, "pass id=")
+	s.expectRefusals(t, map[string]string{"subscribe?stream=o/V": "to subscribe to it"})
+
+	s.requireStatus(t, "POST /v1/snapshots", `{"name":"own-ids"}`, http.StatusOK)
+	s.requireStatus(t, "DELETE /v1/streams?id="+listed[0].ID.String(), "", http.StatusOK)
+	assert.Contains(t, s.requireStatus(t, "GET /v1/changes?since=own-ids&stream=o/V", "", http.StatusOK), `"o/V"`)
+}
+
+func TestNameFollowsAStreamWithAnIDOfItsOwn(t *testing.T) {
+	s := startTestServer(t, localcluster.Config{NodeCount: 1})
+	s.requireStatus(t, "POST /v1/write", fmt.Sprintf(`{"streams":[{"name":"a","id":%q,"times":[1,2],"values":[1,2]}]}`, uuid.New()), http.StatusOK)
+	var err error
+	if status, _ := s.send(t, "POST /v1/write", `{"streams":[{"name":"a","times":[2],"values":[3]}]}`); status == http.StatusOK {
+		if status, reply := s.send(t, "GET /v1/raw?stream=a", ""); status == http.StatusOK && !strings.Contains(reply, `"times":[1,2]`) {
+			err = fmt.Errorf("a second stream hides the first: %s", reply)
+		}
+	}
+	expectedfailure.RequireFailure(t, err, "a second stream hides the first")
 }
 
 func testSlashInName(t *testing.T, s *testServer) {
