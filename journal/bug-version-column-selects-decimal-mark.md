@@ -6,8 +6,8 @@
 
 **Cause.** `detectDecimalMark` applies the mark of the first unambiguous cell to all columns.
 
-**Fix.** A comma groups thousands only if its own column shows the decimal point. Otherwise the import asks for `--decimal-mark`.
+**Fix.** A comma groups thousands only if its own column shows the decimal point. Otherwise the import asks for `--decimal-mark`. That alone refused an ordinary US spreadsheet, so in a file with commas between its cells, another column counts too if its numbers vary.
 
 **Test.** `TestVersionColumnDoesNotSelectTheDecimalMark`.
 
-**Cost.** A column of only integers such as `1,234` needs the flag.
+**Cost.** In other files, a column of only integers such as `1,234` needs the flag.

@@ -188,10 +188,21 @@ func (r *Reader) ListMessages() (messages importer.Messages) {
 	return messages
 }
 
-// describeSkew names the tolerance with which the channels of a sample join.
+// describeSkew names the channel with the largest skew, and the tolerance with which the channels of a sample join.
 func (r *Reader) describeSkew(messages *importer.Messages) {
 	compareSkews := func(a, b stream) int { return cmp.Compare(a.skew, b.skew) }
-	if spread := slices.MaxFunc(r.streams, compareSkews).skew - slices.MinFunc(r.streams, compareSkews).skew; spread > 0 {
-		messages.AddNote("the times include the skew of each channel, so joins and quantities of several channels need a tolerance of %v", spread)
+	earliest, latest := slices.MinFunc(r.streams, compareSkews), slices.MaxFunc(r.streams, compareSkews)
+	largest := latest
+	if earliest.skew.Abs() > latest.skew.Abs() {
+		largest = earliest
 	}
+	if largest.skew == 0 {
+		return
+	}
+	skew := fmt.Sprintf("%v µs", float64(largest.skew)/float64(time.Microsecond))
+	if frequency := r.config.lineFrequency; frequency > 0 {
+		skew += fmt.Sprintf(" (%.3g° at %v Hz)", 360*frequency*largest.skew.Seconds(), frequency)
+	}
+	messages.AddWarning("channel %q has a skew of %s, the largest of the record; the times include the skews, "+
+		"so joins and quantities of several channels need a tolerance of %v", r.config.analogs[largest.valueIndex].id, skew, latest.skew-earliest.skew)
 }

@@ -170,7 +170,7 @@ func TestTimesOfAChannelIncludeItsSkew(t *testing.T) {
 	require.Equal(t, noon, result.First)
 	require.True(t, run.HasSkewedTimes)
 	require.NotContains(t, run.Tags, "skew_us")
-	require.Contains(t, strings.Join(result.Notes, "\n"), "a tolerance of 800.5µs")
+	require.Regexp(t, `channel "IA" has a skew of 800.5 µs \(14.4° at 50 Hz\).* a tolerance of 800.5µs`, describeOutcome(result, err))
 	for _, skew := range []string{"1e30", "NaN", "late"} {
 		_, err = importFiles(t, Options{}, "a.cff", combineRecord(editConfig("0.5,1,0", "0.5,1,"+skew), asciiSamples))
 		require.ErrorContains(t, err, "the skew")

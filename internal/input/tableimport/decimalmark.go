@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -24,8 +25,8 @@ func findShownMark(cell string) string {
 }
 
 // detectDecimalMark selects the mark of the first cell that parses with only one of them, or else the point. It also
-// sets the marks for which checkDecimalMark checks every cell of a column. A point in another column, which can be
-// that of a version or an identifier, does not show that a comma groups thousands.
+// sets the marks for which checkDecimalMark checks every cell of a column. A point in another column can be that of
+// a version, so it shows that a comma groups thousands only if commas also separate the cells, and its numbers vary.
 func (l *layout) detectDecimalMark(separator rune) error {
 	hasPointInTime, showsMark := false, make([]bool, len(l.values))
 	for _, row := range l.sample.data {
@@ -37,7 +38,7 @@ func (l *layout) detectDecimalMark(separator rune) error {
 			}
 		}
 	}
-	if l.decimalMark == "," {
+	if l.decimalMark == "," || separator == ',' && slices.ContainsFunc(l.values, l.hasVaryingPointNumbers) {
 		return nil
 	}
 	ambiguousMarks := ","
@@ -58,6 +59,18 @@ func (l *layout) detectDecimalMark(separator rune) error {
 		}
 	}
 	return nil
+}
+
+func (l *layout) hasVaryingPointNumbers(column Column) bool {
+	first := ""
+	return slices.ContainsFunc(l.sample.data, func(row row) bool {
+		cell := row.cell(column.index)
+		if column.isNumeric || findShownMark(cell) != "." {
+			return false
+		}
+		first = cmp.Or(first, cell)
+		return cell != first
+	})
 }
 
 // checkDecimalMark returns an error if the value of cell depends on a decimal mark that the sample does not show.

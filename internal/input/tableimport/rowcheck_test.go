@@ -55,6 +55,7 @@ func TestVersionColumnDoesNotSelectTheDecimalMark(t *testing.T) {
 	}
 	checkPoints(t, "t;Firmware;f|@0;2.1;49,950", Options{Exclude: []string{"Firmware"}, DecimalMark: ","}, "f 0:49.95")
 	checkPoints(t, `t,a|@0,"1,250"|@1,2.5`, Options{}, "a 0:1250 1000:2.5")
+	checkPoints(t, `t,f,P|@0,49.9,"1,210"|@1,50.1,"1,211"`, Options{}, "f 0:49.9 1000:50.1 P 0:1210 1000:1211")
 	checkPoints(t, "t;a;b|@0;2.5;49.950", Options{}, "a 0:2.5 b 0:49.95")
 	checkPoints(t, "t;a;b|@0;2,5;230.000", Options{}, "a 0:2.5 b 0:230000")
 }
