@@ -126,4 +126,4 @@ Random faults alone therefore do not justify the further rules. Shared faults do
 - A link with fair queueing delays no small probe, so a saturated path that only clients use can look healthy. The tests use FIFO queues.
 - Under 50 to 75% loss between nodes, most loops still pass by luck, and an aggregated write can wait for 1 s.
 - A trial costs little CPU time, so a host that lacks processors is readmitted, and sealed again.
-- Saturated hosts still cause [repeated seals](independent-check.md).
+- Saturated hosts still get a minority of the nodes sealed. The [budget](bug-seal-storms.md) has returned, with a renewal that lets real takeovers pass.

@@ -100,9 +100,11 @@ func (c *Cluster) pauseOwners(duration time.Duration) {
 func TestScenarioSealsEndWhileEveryOwnerIsLate(t *testing.T) {
 	runFleetScript(t, func(c *Cluster) {
 		c.waitUntilEveryNodeOwnsRanges()
-		c.pauseOwners(40 * time.Second)
-		if sealCount, limit := c.counts["sealed journals"], 3*len(c.Nodes); sealCount > limit {
-			c.Fail("the seals of an overload end", "%d seals, expected at most %d", sealCount, limit)
+		c.pauseOwners(20 * time.Second)
+		earlyCount := c.counts["sealed journals"]
+		c.pauseOwners(20 * time.Second)
+		if sealCount, limit := c.counts["sealed journals"], len(c.Nodes)/2; sealCount > min(limit, earlyCount) {
+			c.Fail("the seals of an overload end", "%d seals, %d of them in the first 20 s, expected at most %d and none later", sealCount, earlyCount, limit)
 		}
 	})
 }

@@ -38,6 +38,7 @@ type Detector struct {
 	unusable      map[cluster.JournalID]bool
 	// reconnectGrace is the time that remains for the nodes to reconnect after all of them were silent.
 	reconnectGrace time.Duration
+	budget         sealBudget
 }
 
 // Observe updates the measurements. The other methods answer for the last observation.
@@ -79,6 +80,7 @@ func (d *Detector) Observe(observation Observation) {
 		g.measureOwners(elapsed)
 		d.compareGroup(g, clusterLags, elapsed, surcharge)
 	}
+	d.updateSealBudget(elapsed)
 	d.updateReconnectGrace(elapsed)
 }
 
@@ -148,11 +150,15 @@ func (d *Detector) ReachesPeers(id cluster.JournalID) bool {
 // ListFailures returns the journals to seal. reported has the reason for each further suspect that the caller has found.
 func (d *Detector) ListFailures(reported map[cluster.JournalID]string) (failures []cluster.Failure) {
 	reasons := d.findSuspects()
-	maps.Copy(reasons, reported)
 	// A suspect still serves writes, so it keeps its journal unless another node can take over.
 	maySealSuspects := slices.ContainsFunc(d.nodes, func(n *node) bool {
-		return d.statuses[n.journal.ID] != protocol.Failed && !n.journal.Draining && !n.isLate() && reasons[n.journal.ID] == ""
+		id := n.journal.ID
+		return d.statuses[id] != protocol.Failed && !n.journal.Draining && !n.isLate() && reasons[id] == "" && reported[id] == ""
 	})
+	if maySealSuspects {
+		d.applySealBudget(reasons)
+	}
+	maps.Copy(reasons, reported) // The caller has watched these fail for seconds, so the budget does not delay them.
 	for _, n := range d.nodes {
 		id := n.journal.ID
 		switch {

@@ -54,6 +54,7 @@ type node struct {
 	sharedPeerLag time.Duration
 
 	verdict
+	budgetUsage
 }
 
 // applyReports sets the lags of all paths but peerPath.

@@ -7,8 +7,7 @@ import (
 
 const (
 	// A takeover delays its successors, which must not cause the next one. Each node that was suspected within
-	// surchargeLifetime therefore raises all tolerances by its share of maxSurcharge. A limit
-	// on the count would instead leave a real failure without its takeover.
+	// surchargeLifetime therefore raises all tolerances by its share of maxSurcharge.
 	maxSurcharge      = 2 * takeoverCost
 	surchargeLifetime = 10 * time.Second
 	// The lower quartile of the lags is about half of their median.
