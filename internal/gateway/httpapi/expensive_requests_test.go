@@ -23,7 +23,6 @@ import (
 )
 
 const (
-	wideStreamCount = 100_000 // The most that a filter selects.
 	// maxLiveWriteDuration only detects starvation, because the machine may be loaded. The test logs the durations.
 	maxLiveWriteDuration = 5 * time.Second
 	subscriptionDuration = 3 * time.Second
@@ -37,14 +36,19 @@ type expensiveRequest struct {
 
 // listExpensiveRequests returns requests for every route, in an order in which each has data to work on.
 func listExpensiveRequests(backupURL string) []expensiveRequest {
-	const wide, tallPointCount = "prefix=wide/", 6_000_000
+	const wide = "prefix=wide/"
+	wideStreamCount, tallPointCount, subscriberCount := 100_000, 6_000_000, maxSubscriptions // A filter selects at most 100,000.
+	// With the race detector, the full sizes exceed the servers' timeouts.
+	if buildinfo.HasRaceDetector() {
+		wideStreamCount, tallPointCount, subscriberCount = wideStreamCount/25, tallPointCount/25, subscriberCount/25
+	}
 	tallBody := `{"streams":[{"name":"tall","times":[` + formatList("%d", tallPointCount) +
 		`],"values":[` + strings.Repeat("1,7,", tallPointCount/2-1) + `1,7]}]}`
 	wideBody := `{"streams":[` + formatList(`{"name":"wide/%05d","tags":{"unit":"V"},"times":[1,2],"values":[1,7]}`, wideStreamCount) + `]}`
 	lines := strings.ReplaceAll(formatList("line value=1 %d", tallPointCount/2), ",", "\n")
 	listed := strings.ReplaceAll(formatList("stream=wide/%05d", 3000), ",", "&")
 	return []expensiveRequest{
-		{"GET /v1/subscribe", "prefix=live/", "", maxSubscriptions},
+		{"GET /v1/subscribe", "prefix=live/", "", subscriberCount},
 		{"POST /v1/snapshots", "", `{"name":"empty"}`, 1},
 		{"POST /v1/write", "", tallBody, 1},
 		{"POST /v1/write", "", wideBody, 1},

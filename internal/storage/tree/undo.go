@@ -250,7 +250,12 @@ type pointCopier struct {
 	source, current *treeread.Reader
 	buffer          memtable.Buffer
 	isFull          func(bufferBytes int) bool
+	// uncompared holds points of source that are compared with current in one read.
+	uncompared series.Points
 }
+
+// undoBatchPoints lets a repeated undo pass the points that it has restored without one round trip for each leaf.
+const undoBatchPoints = 1 << 18
 
 // copyMissing returns the time up to which it has copied, which is series.EndOfTime unless the buffer is full.
 func (c *pointCopier) copyMissing(ctx context.Context, interval series.Interval) (end int64, _ error) {
@@ -259,14 +264,19 @@ func (c *pointCopier) copyMissing(ctx context.Context, interval series.Interval)
 	freeEnd := interval.Start // current has no point from the last piece up to freeEnd.
 	err := scan.VisitPieces(interval.End, func(next *treeread.Piece) (err error) {
 		first, last := next.GetSpan()
-		if freeEnd <= first {
+		isComparing := len(c.uncompared.Times) > 0
+		if !isComparing && freeEnd <= first {
 			if freeEnd, err = c.findPresentTime(ctx, series.Interval{Start: first, End: interval.End}); err != nil {
 				return err
 			}
 		}
-		if next.Entry != nil && last < freeEnd {
+		if !isComparing && next.Entry != nil && last < freeEnd {
 			c.buffer.AppendChunk(memtable.Chunk{Summary: next.Summary, Block: slices.Clone(next.Block)})
-		} else if err := c.copyPoints(ctx, next); err != nil {
+		} else if err := c.addUncompared(next); err != nil {
+			return err
+		} else if count := len(c.uncompared.Times); last >= freeEnd && count < undoBatchPoints && !c.isFull(c.buffer.SizeBytes()+count) {
+			return nil
+		} else if err := c.copyPoints(ctx); err != nil {
 			return err
 		}
 		if end = last + 1; c.isFull(c.buffer.SizeBytes()) {
@@ -276,6 +286,9 @@ func (c *pointCopier) copyMissing(ctx context.Context, interval series.Interval)
 	})
 	if errors.Is(err, treeread.ErrStopped) {
 		return end, nil
+	}
+	if err == nil && len(c.uncompared.Times) > 0 {
+		err = c.copyPoints(ctx)
 	}
 	return series.EndOfTime, err
 }
@@ -289,15 +302,22 @@ func (c *pointCopier) findPresentTime(ctx context.Context, interval series.Inter
 	return time, nil
 }
 
-func (c *pointCopier) copyPoints(ctx context.Context, next *treeread.Piece) (err error) {
+func (c *pointCopier) addUncompared(next *treeread.Piece) (err error) {
 	points := next.Points
 	if next.Entry != nil {
 		if points, err = next.Decode(series.Points{}); err != nil {
 			return err
 		}
 	}
-	first, last := next.GetSpan()
-	err = c.current.Raw(ctx, series.Interval{Start: first, End: last + 1}, func(present series.Points) error {
+	treeread.AppendPoints(&c.uncompared, points)
+	return nil
+}
+
+// copyPoints empties c.uncompared.
+func (c *pointCopier) copyPoints(ctx context.Context) error {
+	points := c.uncompared
+	c.uncompared = series.Points{}
+	err := c.current.Raw(ctx, series.Interval{Start: points.Times[0], End: points.Times[len(points.Times)-1] + 1}, func(present series.Points) error {
 		for _, time := range present.Times {
 			count, isReplaced := slices.BinarySearch(points.Times, time)
 			c.buffer.Append(points.Times[:count], points.Values[:count])
