@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"log/slog"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/store"
@@ -11,6 +12,7 @@ import (
 //
 // A replay reads a freed span as empty, and only the checkpoint shows that the config store still has the flush that
 // released it. A disk without that checkpoint therefore counts as lost, and learns its freed spans again from its peers.
+// So does one with an unreadable log file, which is therefore given up only while a majority of other disks is complete.
 func (r *Replica) registerWithCheckpoint(ctx context.Context, registration cluster.Registration, saved *cluster.State) (*cluster.State, error) {
 	if saved == nil {
 		if err := r.removeFile(refusalName); err != nil { // It refers to the lost checkpoint.
@@ -27,7 +29,15 @@ func (r *Replica) registerWithCheckpoint(ctx context.Context, registration clust
 	isOfThisGeneration := freed.FreedBy.GetClusterId() == loaded.ClusterID && freeingState.Generation >= loaded.Generation
 	hasUnverifiedSpans := isOfThisGeneration && (saved == nil || cluster.CompareVersions(freeingState, saved) > 0)
 	registration.IsUnverified = registration.StoredDiskID != 0 && (saved == nil || hasUnverifiedSpans || r.isOutdatedCopy(saved, loaded))
-	state, err := r.commitRegistration(ctx, registration)
+	var readError error
+	if r.recovery != nil { // checkHistory has read every disk that has a checkpoint.
+		readError = r.recovery.GetReadError()
+	}
+	if readError != nil {
+		slog.Warn("this disk is rebuilt from its peers, because a log file is unreadable", "error", readError)
+		registration.IsUnverified = registration.StoredDiskID != 0
+	}
+	state, err := r.commitRegistration(ctx, registration, readError)
 	if err != nil || !hasUnverifiedSpans {
 		return state, err
 	}

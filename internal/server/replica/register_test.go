@@ -3,6 +3,7 @@ package replica
 import (
 	"io"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -98,4 +99,39 @@ func TestStartScansTheLogOnce(t *testing.T) {
 func TestStartRefusesAConfigStoreThatLacksTheEpochOfALoggedRecord(t *testing.T) {
 	g, disk := startWithLoggedRecord(t, cluster.NewState(1, 1))
 	require.ErrorContains(t, g.openDisk(disk), "this replica has writes of epoch 1")
+}
+
+func failLogReads(operation memfs.Operation) error {
+	if operation.Method == "ReadAt" && operation.Name == "log-0" {
+		return syscall.EIO
+	}
+	return nil
+}
+
+func TestDiskWithAnUnreadableLogFileIsRebuiltOnlyFromACompleteMajority(t *testing.T) {
+	for _, isPeerRebuilding := range []bool{false, true} {
+		state := cluster.NewState(1, 1)
+		state.Ranges[0] = state.Ranges[0].Transfer(journalID, 0)
+		for _, id := range []cluster.ReplicaID{{Group: "a", Member: 1}, {Group: "a", Member: 2}} {
+			state.Replicas[id] = &cluster.Replica{ID: id, GroupSize: 3, Rebuilding: isPeerRebuilding && id.Member == 1}
+		}
+		g, disk := startWithLoggedRecord(t, state)
+		disk.InjectErrors(failLogReads)
+		if err := g.openDisk(disk); isPeerRebuilding {
+			require.ErrorIs(t, err, syscall.EIO)
+		} else {
+			require.NoError(t, err)
+		}
+		require.Equal(t, !isPeerRebuilding, g.Snapshot().Replicas[firstMember.ID].Rebuilding)
+	}
+}
+
+func TestInspectionOfADiskWithAnUnreadableLogFileFails(t *testing.T) {
+	g, disk := startWithLoggedRecord(t, cluster.NewState(1, 1))
+	disk.InjectErrors(failLogReads)
+	directory, err := disk.Open()
+	require.NoError(t, err)
+	r := New(Dependencies{Scheduler: task.System, Network: g, ConfigStore: g, Directory: directory}, firstMember)
+	_, err = r.InspectDisk(t.Context(), &pb.InspectDiskRequest{})
+	require.ErrorIs(t, err, syscall.EIO)
 }

@@ -148,9 +148,13 @@ func (r *Replica) recoverDisk() (_ *store.Recovery, err error) {
 	return r.recovery, err
 }
 
+// listStoredJournals fails if a log file is unreadable, so an empty result shows that the disk has no journal.
 func (r *Replica) listStoredJournals() ([]*pb.JournalInventory, error) {
 	recovery, err := r.recoverDisk()
 	if err != nil {
+		return nil, err
+	}
+	if err := recovery.GetReadError(); err != nil {
 		return nil, err
 	}
 	return recovery.ListJournals()
