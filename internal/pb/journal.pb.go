@@ -795,6 +795,7 @@ type ReplicationEntry struct {
 	SegmentFile   []byte                 `protobuf:"bytes,4,opt,name=segment_file,json=segmentFile,proto3" json:"segment_file,omitempty"` // Never in the log.
 	Revision      int64                  `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`                         // A config store revision at which `freed` was released.
 	SegmentPart   *FilePart              `protobuf:"bytes,6,opt,name=segment_part,json=segmentPart,proto3" json:"segment_part,omitempty"` // Replaces a large `segment_file`.
+	Checkpoint    []byte                 `protobuf:"bytes,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`                      // Never in the log.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,6 +868,13 @@ func (x *ReplicationEntry) GetRevision() int64 {
 func (x *ReplicationEntry) GetSegmentPart() *FilePart {
 	if x != nil {
 		return x.SegmentPart
+	}
+	return nil
+}
+
+func (x *ReplicationEntry) GetCheckpoint() []byte {
+	if x != nil {
+		return x.Checkpoint
 	}
 	return nil
 }
@@ -1512,13 +1520,15 @@ func (x *ReadSliceResponse) GetBlockEnds() []uint64 {
 }
 
 type FetchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Journal       uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
-	Target        *ReplicaTarget         `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
-	AcceptsParts  bool                   `protobuf:"varint,4,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"` // Allows `segment_part` in the entries.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Journal      uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
+	Spans        []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	Target       *ReplicaTarget         `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	AcceptsParts bool                   `protobuf:"varint,4,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"` // Allows `segment_part` in the entries.
+	// If positive, the only entry is the replica's checkpoint, provided that it has a higher revision.
+	CheckpointAfterRevision int64 `protobuf:"varint,5,opt,name=checkpoint_after_revision,json=checkpointAfterRevision,proto3" json:"checkpoint_after_revision,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *FetchRequest) Reset() {
@@ -1577,6 +1587,13 @@ func (x *FetchRequest) GetAcceptsParts() bool {
 		return x.AcceptsParts
 	}
 	return false
+}
+
+func (x *FetchRequest) GetCheckpointAfterRevision() int64 {
+	if x != nil {
+		return x.CheckpointAfterRevision
+	}
+	return 0
 }
 
 type WatchWritersRequest struct {
@@ -2331,14 +2348,17 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x11directory_percent\x18\x05 \x01(\x03R\x10directoryPercent\"0\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xfb\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x9b\x02\n" +
 	"\x10ReplicationEntry\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12+\n" +
 	"\x06record\x18\x02 \x01(\v2\x13.phasordb.v1.RecordR\x06record\x12'\n" +
 	"\x05freed\x18\x03 \x03(\v2\x11.phasordb.v1.SpanR\x05freed\x12!\n" +
 	"\fsegment_file\x18\x04 \x01(\fR\vsegmentFile\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x03R\brevision\x128\n" +
-	"\fsegment_part\x18\x06 \x01(\v2\x15.phasordb.v1.FilePartR\vsegmentPart\"O\n" +
+	"\fsegment_part\x18\x06 \x01(\v2\x15.phasordb.v1.FilePartR\vsegmentPart\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\a \x01(\fR\n" +
+	"checkpoint\"O\n" +
 	"\bFilePart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
@@ -2393,12 +2413,13 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"blockBytes\x12>\n" +
 	"\rfilter_result\x18\x05 \x01(\v2\x19.phasordb.v1.FilterResultR\ffilterResult\x12\x1d\n" +
 	"\n" +
-	"block_ends\x18\x06 \x03(\x04R\tblockEnds\"\xaa\x01\n" +
+	"block_ends\x18\x06 \x03(\x04R\tblockEnds\"\xe6\x01\n" +
 	"\fFetchRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.phasordb.v1.SpanR\x05spans\x122\n" +
 	"\x06target\x18\x03 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\x12#\n" +
-	"\raccepts_parts\x18\x04 \x01(\bR\facceptsParts\"I\n" +
+	"\raccepts_parts\x18\x04 \x01(\bR\facceptsParts\x12:\n" +
+	"\x19checkpoint_after_revision\x18\x05 \x01(\x03R\x17checkpointAfterRevision\"I\n" +
 	"\x13WatchWritersRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\xa3\x01\n" +
 	"\x14WatchWritersResponse\x12\x14\n" +

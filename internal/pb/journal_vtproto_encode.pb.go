@@ -730,6 +730,13 @@ func (m *ReplicationEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Checkpoint) > 0 {
+		i -= len(m.Checkpoint)
+		copy(dAtA[i:], m.Checkpoint)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Checkpoint)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.SegmentPart != nil {
 		size, err := m.SegmentPart.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1427,6 +1434,10 @@ func (m *ReplicationEntry) SizeVT() (n int) {
 	}
 	if m.SegmentPart != nil {
 		l = m.SegmentPart.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Checkpoint)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)

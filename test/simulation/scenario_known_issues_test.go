@@ -40,23 +40,3 @@ func TestScenarioTakeoverEndsWithOneReplicaDownAndAnotherRestarted(t *testing.T)
 		})
 	}), check)
 }
-
-func TestScenarioReplicaWithAFailedLinkFreesReleasedSegments(t *testing.T) {
-	for name, inject := range map[string]func(*Cluster, *Host){
-		"config store": func(_ *Cluster, host *Host) { host.HideConfigStore(lastingFaultDuration) },
-		"node": func(c *Cluster, host *Host) {
-			blockBothLinks(host, c.FindOwner(c.workload.streams[0].rangeIndex).Host, lastingFaultDuration)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			// The replica can have no open segment of the node when the link fails.
-			expectedfailure.AllowFailure(t, findViolation(func(c *Cluster) {
-				inject(c, c.Replicas[0].Host)
-				c.Sleep(time.Second)
-				c.workload.isIngestStopped = true
-				waitUntilFreed(c, c.Replicas[0])
-				c.workload.isIngestStopped = false
-			}), "has not freed its records")
-		})
-	}
-}

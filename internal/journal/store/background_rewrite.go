@@ -148,5 +148,5 @@ func (s *Store) rewriteUnlessReleased(ctx context.Context, stored *storedSegment
 func (s *Store) isReleased(stored *storedSegment) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.state.SkipReleased(stored.unreleased, stored.last)) == 0
+	return len(s.releaseState.SkipReleased(stored.unreleased, stored.last)) == 0
 }

@@ -58,7 +58,7 @@ func (s *Store) collectFacts(request *pb.FetchRequest,
 		return slices.ContainsFunc(request.Spans, func(message *pb.Span) bool { return span.FromMessage(message).Overlaps(held) })
 	}
 	if len(j.freed) > 0 {
-		freed = &pb.ReplicationEntry{Journal: request.Journal, Freed: j.freed.ToMessages(), Revision: s.state.Revision}
+		freed = &pb.ReplicationEntry{Journal: request.Journal, Freed: j.freed.ToMessages(), Revision: s.releaseState.Revision}
 	}
 	for _, stored := range j.segments {
 		if !isRequested(stored.getSpan()) {

@@ -131,7 +131,7 @@ func (r *filteredRead) listSegments() (segments []*storedSegment, _ error) {
 	}
 	for sequence := r.requested.First; sequence <= r.requested.Last; {
 		if freed, isFreed := j.freed.Find(sequence); isFreed {
-			// s.state is at least as new as the one that justified the free. So if the
+			// s.releaseState is at least as new as the one that justified the free. So if the
 			// range has not flushed these records, their segments did not cover it.
 			if r.hasFlushed(sequence) {
 				return nil, errReleased
@@ -151,7 +151,7 @@ func (r *filteredRead) listSegments() (segments []*storedSegment, _ error) {
 
 // hasFlushed requires the mutex of the store.
 func (r *filteredRead) hasFlushed(sequence uint64) bool {
-	return len(r.store.state.SkipReleased([]cluster.RangeEpoch{r.key}, sequence)) == 0
+	return len(r.store.releaseState.SkipReleased([]cluster.RangeEpoch{r.key}, sequence)) == 0
 }
 
 func (r *filteredRead) readSegments(ctx context.Context, segments []*storedSegment, workerCount int) error {

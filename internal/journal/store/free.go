@@ -53,7 +53,7 @@ func (s *Store) deleteFreedSegments() error {
 	freed, removed, version := s.freeReleased()
 	if s.config.BeforeDelete != nil && freed != nil {
 		s.mutex.Lock()
-		state := s.state
+		state := s.releaseState
 		s.mutex.Unlock()
 		if err := s.config.BeforeDelete(state); err != nil {
 			return err
@@ -125,13 +125,13 @@ func (s *Store) freeReleased() (freed *pb.FreedSpans, removed []*storedSegment, 
 			if stored.outline == nil {
 				continue
 			}
-			if stored.unreleased = s.state.SkipReleased(stored.unreleased, stored.last); len(stored.unreleased) == 0 {
+			if stored.unreleased = s.releaseState.SkipReleased(stored.unreleased, stored.last); len(stored.unreleased) == 0 {
 				s.addFreed(j, stored.getSpan())
 			}
 		}
 		spans.Journals = append(spans.Journals, &pb.ReplicationEntry{Journal: uint64(j.id), Freed: j.freed.ToMessages()})
 	}
-	spans.FreedBy = &pb.StateVersion{ClusterId: s.state.ClusterID, Generation: s.state.Generation, Revision: s.state.Revision}
+	spans.FreedBy = &pb.StateVersion{ClusterId: s.releaseState.ClusterID, Generation: s.releaseState.Generation, Revision: s.releaseState.Revision}
 	if s.freedVersion != s.durableFreedVersion || len(s.removed) > 0 {
 		freed = &spans
 	}

@@ -125,7 +125,7 @@ func (r *Repair) ApplyEntries(entries []*pb.ReplicationEntry) error {
 func (r *Repair) applyFreed(j *journal, entry *pb.ReplicationEntry) {
 	r.store.mutex.Lock()
 	defer r.store.mutex.Unlock()
-	if entry.Revision > r.store.state.Revision {
+	if entry.Revision > r.store.releaseState.Revision {
 		return // Config.BeforeDelete needs a state that shows the release.
 	}
 	for _, message := range entry.Freed {

@@ -93,6 +93,8 @@ type Store struct {
 
 	mutex sync.Mutex
 	state *cluster.State
+	// releaseState justifies every free. It is state, or a newer argument of ApplyCheckpoint.
+	releaseState *cluster.State
 	journalIndex
 	queue []queuedRecord
 	// durableFreedVersion is the freedVersion that the disk has.
@@ -126,6 +128,9 @@ func (s *Store) ApplyState(state *cluster.State) {
 		return
 	}
 	s.state, s.writerCount = state, 0
+	if s.releaseState == nil || state.Revision >= s.releaseState.Revision {
+		s.releaseState = state
+	}
 	for _, j := range s.listJournals() {
 		// A journal is deleted once no range refers to it.
 		if record := state.Journals[j.id]; j.revision <= state.Revision && (record == nil || record.CreateRevision != j.revision) {

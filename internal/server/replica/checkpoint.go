@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"sync/atomic"
@@ -28,17 +29,36 @@ type checkpointWriter struct {
 	mutex     task.Mutex
 	// saved is readable without mutex, so that no seal waits for the fsync of a checkpoint.
 	saved atomic.Pointer[cluster.State]
+	// isFromPeer is set while saved is a peer's checkpoint. The mirror has not verified that history.
+	isFromPeer atomic.Bool
 }
 
-func (w *checkpointWriter) save(state *cluster.State) error {
+// errOtherHistory means that a peer's checkpoint and a state of the mirror do not follow one another.
+var errOtherHistory = errors.New("a peer's checkpoint is from another history of the config store")
+
+func (w *checkpointWriter) save(state *cluster.State) error { return w.publishState(state, false) }
+
+// saveFromPeer requires an earlier save.
+func (w *checkpointWriter) saveFromPeer(checkpoint *cluster.State) error {
+	return w.publishState(checkpoint, true)
+}
+
+func (w *checkpointWriter) publishState(state *cluster.State, isFromPeer bool) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if saved := w.saved.Load(); saved != nil && state.Revision <= saved.Revision {
+	saved := w.saved.Load()
+	if (isFromPeer || w.isFromPeer.Load()) && state.Revision >= saved.Revision {
+		if err := state.CheckSucceeds(saved); err != nil {
+			return fmt.Errorf("%w: %w", errOtherHistory, err)
+		}
+	}
+	if saved != nil && state.Revision <= saved.Revision {
 		return nil
 	}
 	if err := vfs.PublishDurably(w.directory, checkpointName, configstore.EncodeCheckpoint(state)); err != nil {
 		return err
 	}
+	w.isFromPeer.Store(isFromPeer)
 	w.saved.Store(state)
 	return nil
 }
@@ -46,14 +66,14 @@ func (w *checkpointWriter) save(state *cluster.State) error {
 // saveIfUrgent saves state at once if it has another disk of a replica, or another format version.
 // A restore that reaches only replaced disks then learns of their successors, and every restore
 // learns the version that this disk's records need. The end of a rebuild is urgent too, because a
-// restore would count that disk as lost again. It requires an earlier save.
+// restore would count that disk as lost again. So is the first state after a peer's checkpoint, which it must succeed. It requires an earlier save.
 func (w *checkpointWriter) saveIfUrgent(state *cluster.State) error {
 	saved := w.saved.Load()
 	hasSameDisk := func(a, b *cluster.Replica) bool { return a.DiskID == b.DiskID && a.Rebuilding == b.Rebuilding }
 	hasSameDisks := maps.EqualFunc(saved.Replicas, state.Replicas, hasSameDisk)
 	// With the checkpoint of an unused cluster, the disk would give up its ID when the coordinators are lost.
 	isFirstUse := !saved.IsUsed() && state.IsUsed()
-	if saved.FormatVersion == state.FormatVersion && hasSameDisks && !isFirstUse {
+	if saved.FormatVersion == state.FormatVersion && hasSameDisks && !isFirstUse && !w.isFromPeer.Load() {
 		return nil
 	}
 	return w.save(state)

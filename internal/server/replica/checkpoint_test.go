@@ -21,7 +21,7 @@ func TestFormatVersionIsSavedAtOnceAndALaterOneIsNotTakenForDamage(t *testing.T)
 		finalized := g.Snapshot().Clone()
 		finalized.Revision++
 		finalized.FormatVersion = cluster.NewestFormatVersion + 1
-		replicas[0].applyState(finalized)
+		require.NoError(t, replicas[0].applyState(finalized))
 		_, err := replicas[0].checkHistory(g.Snapshot())
 		require.ErrorIs(t, err, configstore.ErrUnsupportedVersion)
 	})

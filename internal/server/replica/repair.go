@@ -31,7 +31,7 @@ func (r *Replica) IsCaughtUp() bool { return task.TryReceive(r.ready) && r.store
 func (r *Replica) repair(ctx context.Context) {
 	state := r.configStore.Snapshot()
 	for _, peer := range r.repairFromQuickPeers(ctx, state) {
-		if err := r.fetchMissing(ctx, state, peer, repairIdleTimeout); err != nil {
+		if err := r.fetchMissing(ctx, state, peer, r.store.ListRepairs(), repairIdleTimeout); err != nil {
 			slog.Debug("repair failed", "peer", peer.ID, "error", err)
 		}
 	}
@@ -62,8 +62,7 @@ func (r *Replica) repairFromQuickPeers(ctx context.Context, state *cluster.State
 	if len(r.store.ListRepairs()) == 0 {
 		return nil
 	}
-	isSelf := func(member *cluster.Replica) bool { return member.ID == r.config.ID }
-	peers := slices.DeleteFunc(state.ListMembers(r.config.ID.Group), isSelf)
+	peers := r.listPeers(state)
 	groups := group.Client{Scheduler: r.scheduler, Network: r.network}
 	probes := task.StartCalls(r.scheduler, len(peers), func(index int) error {
 		ctx, cancel := r.scheduler.WithTimeout(ctx, quickRepairTimeout)
@@ -74,7 +73,7 @@ func (r *Replica) repairFromQuickPeers(ctx context.Context, state *cluster.State
 	for range peers {
 		index, err := probes.Next()
 		if err == nil {
-			err = r.fetchMissing(ctx, state, peers[index], quickRepairTimeout)
+			err = r.fetchMissing(ctx, state, peers[index], r.store.ListRepairs(), quickRepairTimeout)
 		}
 		if err != nil {
 			failedPeers = append(failedPeers, peers[index])
@@ -86,10 +85,14 @@ func (r *Replica) repairFromQuickPeers(ctx context.Context, state *cluster.State
 	return failedPeers
 }
 
+func (r *Replica) listPeers(state *cluster.State) []*cluster.Replica {
+	return slices.DeleteFunc(state.ListMembers(r.config.ID.Group), func(member *cluster.Replica) bool { return member.ID == r.config.ID })
+}
+
 func (r *Replica) fetchMissing(
-	ctx context.Context, state *cluster.State, peer *cluster.Replica, idleTimeout time.Duration,
+	ctx context.Context, state *cluster.State, peer *cluster.Replica, requests []*pb.FetchRequest, idleTimeout time.Duration,
 ) error {
-	for _, request := range r.store.ListRepairs() {
+	for _, request := range requests {
 		request.Target = protocol.MakeTarget(state, peer.ID)
 		if err := r.fetch(ctx, peer, request, idleTimeout); err != nil {
 			return err

@@ -187,7 +187,7 @@ func (r *Replica) startTasks(ctx context.Context) {
 	repeat := func(interval time.Duration, step func()) {
 		r.scheduler.Go(func() { r.scheduler.Repeat(ctx, interval, step) })
 	}
-	r.scheduler.Go(func() { r.configStore.Follow(ctx, r.applyState) })
+	r.scheduler.Go(func() { r.configStore.Follow(ctx, func(state *cluster.State) { _ = r.applyState(state) }) })
 	r.scheduler.Go(func() { r.recordLocation(ctx) })
 	r.scheduler.Go(func() { r.runSync(ctx) })
 	r.scheduler.Go(func() { r.runScrub(ctx) })
@@ -197,6 +197,8 @@ func (r *Replica) startTasks(ctx context.Context) {
 	repeat(maintainInterval, r.store.EvictRecords)
 	repeat(maintainInterval, func() { r.rewriteSegments(ctx) })
 	repeat(repairInterval, func() { r.repair(ctx) })
+	repeat(peerReleaseInterval, func() { r.applyPeerCheckpoints(ctx) })
+	repeat(peerReleaseInterval, func() { r.fetchFreedSpans(ctx) })
 	repeat(commitSampleInterval, r.store.SampleCommits)
 	repeat(checkpointInterval, r.saveCheckpoint)
 }
@@ -206,17 +208,24 @@ func (r *Replica) saveCheckpoint() {
 	r.logFailure("save a checkpoint", store.WrapWriteError(err))
 }
 
-func (r *Replica) applyState(state *cluster.State) {
-	if err := r.checkpoints.saveIfUrgent(state); err != nil {
+// applyState stops the replica if it fails.
+func (r *Replica) applyState(state *cluster.State) error {
+	err := r.checkpoints.saveIfUrgent(state)
+	if errors.Is(err, errOtherHistory) {
+		r.stop(err)
+		return err
+	}
+	if err != nil {
 		r.logFailure("save a checkpoint", store.WrapDiskError(err))
-		return
+		return err
 	}
 	id := r.config.ID
 	if err := cmp.Or(state.CheckDisk(id, r.diskID), cluster.CheckStartToken(id, r.startToken, state.Replicas[id].StartToken)); err != nil {
 		r.stop(err)
-		return
+		return err
 	}
 	r.store.ApplyState(state)
+	return nil
 }
 
 // checkDisk stops the replica if err, an error of the store, is a disk failure.

@@ -51,16 +51,21 @@ func (r *Replica) ReadSlice(ctx context.Context, request *pb.ReadSliceRequest, s
 	if err := r.checkRequest("", request.Target); err != nil {
 		return err
 	}
-	// The store needs the journal's end to close its last segment.
-	state, err := r.configStore.WaitUntil(ctx, func(state *cluster.State) bool { return state.Revision >= request.Revision })
+	// The store needs the journal's end to close its last segment. Spans that a peer's checkpoint has freed count as empty only in its history.
+	state, err := r.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
+		return state.Revision >= max(request.Revision, r.checkpoints.saved.Load().Revision)
+	})
 	if err != nil {
 		return err
 	}
 	if !r.readerStateMutex.LockUnlessDone(ctx) {
 		return ctx.Err()
 	}
-	r.applyState(state)
+	err = r.applyState(state)
 	r.readerStateMutex.Unlock()
+	if err != nil {
+		return series.Errorf(series.CodeUnavailable, "replica %v is stopping: %v", r.config.ID, err)
+	}
 	return r.checkDisk(r.store.ReadSlice(ctx, request, send))
 }
 
@@ -68,6 +73,9 @@ func (r *Replica) ReadSlice(ctx context.Context, request *pb.ReadSliceRequest, s
 func (r *Replica) Fetch(_ context.Context, request *pb.FetchRequest, send func(*pb.ReplicationEntry) error) error {
 	if err := r.checkRequest("", request.Target); err != nil {
 		return err
+	}
+	if request.CheckpointAfterRevision > 0 {
+		return r.sendCheckpoint(request.CheckpointAfterRevision, send)
 	}
 	return r.store.Fetch(request, send)
 }
