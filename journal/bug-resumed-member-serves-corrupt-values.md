@@ -10,9 +10,12 @@
 the same sum from its database. A difference makes the disk count as damaged, so the member rejoins the others. A checksum inside each value was rejected, because it changes
 every record and every comparison of values. etcd's own check at the start compares two members, and cannot tell which is wrong.
 
-**Limits.** The sum omits the writes of the last 2 s. Damage that the running member has already read back from its disk enters the next sum, and goes unnoticed.
+The sum omits the writes of the last 2 s. Each of those values must instead occur in a put of the log, which has checksums. That check is skipped unless the log
+has every entry from the sum up to the database's last one, because a false alarm could discard the newest disk.
+
+**Limits.** The last 2 s are unchecked if etcd took or received a snapshot in them. Damage that the running member has already read back from its disk enters the next sum, and goes unnoticed.
 A key that was once lost in a test is a separate matter, whose probable cause is in [coordinator-rejoin.md](coordinator-rejoin.md).
 
 **Cost.** One local read of all keys every 2 s on each coordinator. Earlier releases ignore the file, which stays valid or is skipped after they have run.
 
-**Test.** `TestDiskWithAnAlteredValueIsDamaged`. `TestAlteredValueThatNoChecksumCoversYetIsDetected` is expected to fail.
+**Test.** `TestDiskWithAnAlteredValueIsDamaged`, `TestAlteredValueThatNoChecksumCoversYetIsDetected`.

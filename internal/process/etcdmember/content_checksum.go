@@ -26,6 +26,8 @@ type contentChecksum struct {
 	Revision int64
 	// Sum is the sum of hashEntry over the keys.
 	Sum uint64
+	// AppliedIndex precedes the log entry of every later revision.
+	AppliedIndex uint64
 }
 
 // getChecksumPath is inside etcd's own directory, so that the file is discarded with the database.
@@ -59,11 +61,12 @@ func maintainChecksum(server *etcdserver.EtcdServer, dataDirectory string) {
 
 // storeChecksum does not sync the file. An outdated or missing checksum is never taken for damage.
 func storeChecksum(server *etcdserver.EtcdServer, dataDirectory string) error {
+	appliedIndex := server.AppliedIndex()
 	listing, err := server.KV().Range(context.Background(), []byte{0}, []byte{}, mvcc.RangeOptions{})
 	if err != nil {
 		return err
 	}
-	checksum := contentChecksum{Revision: listing.Rev}
+	checksum := contentChecksum{Revision: listing.Rev, AppliedIndex: appliedIndex}
 	for _, entry := range listing.KVs {
 		checksum.Sum += hashEntry(entry)
 	}
@@ -74,11 +77,14 @@ func storeChecksum(server *etcdserver.EtcdServer, dataDirectory string) error {
 	return os.WriteFile(getChecksumPath(dataDirectory), binary.LittleEndian.AppendUint64(content, xxhash.Sum64(content)), 0o600)
 }
 
-// readChecksum returns false if the file is missing, incomplete or damaged.
+// readChecksum returns zero and false if the file is missing, incomplete or damaged.
 func readChecksum(dataDirectory string) (checksum contentChecksum, isValid bool) {
 	content, _ := os.ReadFile(getChecksumPath(dataDirectory)) // It is too short after an error.
 	length, err := binary.Decode(content, binary.LittleEndian, &checksum)
-	return checksum, err == nil && len(content) == length+8 && binary.LittleEndian.Uint64(content[length:]) == xxhash.Sum64(content[:length])
+	if err != nil || len(content) != length+8 || binary.LittleEndian.Uint64(content[length:]) != xxhash.Sum64(content[:length]) {
+		return contentChecksum{}, false
+	}
+	return checksum, true
 }
 
 // verifyContent compares a database with expected, unless it lacks that revision or has compacted it.

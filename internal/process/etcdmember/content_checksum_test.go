@@ -13,7 +13,6 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/phasordb/phasordb/internal/process/access"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // makeAlteredDisk returns the data directory of a stopped member, in whose database one value has changed.
@@ -42,12 +41,22 @@ func makeAlteredDisk(t *testing.T) string {
 	stop()
 	// The database is locked until the member has stopped.
 	require.Eventually(t, func() bool { return !inspectDisk(config.DataDirectory).IsDamaged }, time.Minute, retryDelay)
+	require.NoError(t, verifyWithoutChecksum(config.DataDirectory))
 
 	path := datadir.ToBackendFileName(config.DataDirectory)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte("original value"), []byte("original walue")), 0o600))
 	return config.DataDirectory
+}
+
+func verifyWithoutChecksum(dataDirectory string) error {
+	path := getChecksumPath(dataDirectory)
+	if err := os.Rename(path, path+".hidden"); err != nil {
+		return err
+	}
+	_, err := readDisk(dataDirectory)
+	return errors.Join(err, os.Rename(path+".hidden", path))
 }
 
 func TestDiskWithAnAlteredValueIsDamaged(t *testing.T) {
@@ -58,11 +67,5 @@ func TestDiskWithAnAlteredValueIsDamaged(t *testing.T) {
 
 func TestAlteredValueThatNoChecksumCoversYetIsDetected(t *testing.T) {
 	t.Parallel()
-	directory := makeAlteredDisk(t)
-	require.NoError(t, os.Remove(getChecksumPath(directory)))
-	var checkError error
-	if !inspectDisk(directory).IsDamaged {
-		checkError = errors.New("the disk counts as intact")
-	}
-	expectedfailure.RequireFailure(t, checkError, "counts as intact")
+	require.ErrorContains(t, verifyWithoutChecksum(makeAlteredDisk(t)), "in no entry of the log")
 }

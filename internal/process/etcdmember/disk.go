@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 )
@@ -73,13 +74,13 @@ func readDisk(dataDirectory string) (state diskState, err error) {
 	if err := proto.Unmarshal(encodedMetadata, &metadata); err != nil {
 		return diskState{}, fmt.Errorf("decode the metadata of the log in %s: %w", logDirectory, err)
 	}
-	own, err := readDatabase(dataDirectory, types.ID(metadata.GetNodeID()))
+	own, err := readDatabase(dataDirectory, types.ID(metadata.GetNodeID()), entries)
 	state.IsVoter, state.ClusterID = own.isVoter(), metadata.GetClusterID()
 	return state, err
 }
 
-// readDatabase visits every key, and returns the record of memberID, which is zero if there is none.
-func readDatabase(dataDirectory string, memberID types.ID) (record memberRecord, err error) {
+// readDatabase visits every key, and returns the record of memberID, which is zero if there is none. entries are those of the log.
+func readDatabase(dataDirectory string, memberID types.ID, entries []*raftpb.Entry) (record memberRecord, err error) {
 	path := datadir.ToBackendFileName(dataDirectory)
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
@@ -87,10 +88,14 @@ func readDatabase(dataDirectory string, memberID types.ID) (record memberRecord,
 	}
 	defer database.Close()
 	err = database.View(func(transaction *bbolt.Tx) error {
-		if expected, isValid := readChecksum(dataDirectory); isValid {
-			if err := verifyContent(transaction, expected); err != nil {
+		checksum, isValid := readChecksum(dataDirectory)
+		if isValid {
+			if err := verifyContent(transaction, checksum); err != nil {
 				return err
 			}
+		}
+		if err := verifyLoggedValues(transaction, checksum, entries); err != nil {
+			return err
 		}
 		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
 			return bucket.ForEach(func(key, value []byte) error {
