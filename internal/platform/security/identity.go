@@ -3,6 +3,7 @@ package security
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -72,6 +73,20 @@ func (i *Identity) Verify(host string) error {
 
 // Leaf returns the current certificate.
 func (i *Identity) Leaf() *x509.Certificate { return i.certificate.get().Leaf }
+
+// EncodeKeyPair returns the current certificate, its chain and its private key as PEM.
+func (i *Identity) EncodeKeyPair() ([]byte, error) {
+	pair := i.certificate.get()
+	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	if err != nil {
+		return nil, fmt.Errorf("encode the key in TLS directory %s: %w", i.Directory, err)
+	}
+	var content []byte
+	for _, certificate := range pair.Certificate {
+		content = append(content, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
+	}
+	return append(content, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), nil
+}
 
 // NewServerConfig returns the configuration of a listener that verifies a
 // client's certificate if it presents one.

@@ -74,7 +74,15 @@ type starter struct {
 
 // Start returns when the member is a voter. It calls fail if the member later stops by itself.
 func Start(ctx context.Context, config Config, policy access.Policy, fail func(error)) (stop func(), err error) {
-	settings, err := newSettings(config, policy)
+	// etcd opens connections until it has stopped, which can be after the end of ctx.
+	settingsContext, releaseSettings := context.WithCancel(context.WithoutCancel(ctx))
+	var member *embed.Etcd
+	defer func() {
+		if member == nil {
+			releaseSettings()
+		}
+	}()
+	settings, err := newSettings(settingsContext, config, policy)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +95,7 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 		monitor.waitForExit = config.waitForExit
 	}
 	settings.ServiceRegister = func(server *grpc.Server) { registerService(server, monitor, meter) }
-	member, err := s.startEtcd(ctx)
+	member, err = s.startEtcd(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("start etcd member %q in %s: %w", config.Name, config.DataDirectory, err)
 	}
@@ -101,6 +109,8 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 		}
 		cancel(err)
 		fail(err)
+		<-member.Server.StopNotify()
+		releaseSettings()
 	}()
 	stop = func() {
 		cancel(nil)
@@ -129,7 +139,7 @@ func toURLs(address string) []url.URL { return []url.URL{{Scheme: peerScheme, Ho
 
 func toPeerURL(address string) string { return toURLs(address)[0].String() }
 
-func newSettings(config Config, policy access.Policy) (*embed.Config, error) {
+func newSettings(ctx context.Context, config Config, policy access.Policy) (*embed.Config, error) {
 	peerHost, _, err := net.SplitHostPort(config.Peers[config.Name])
 	if err != nil {
 		return nil, fmt.Errorf("--peers has no HOST:PORT for this coordinator's name %q", config.Name)
@@ -167,7 +177,7 @@ func newSettings(config Config, policy access.Policy) (*embed.Config, error) {
 		return nil, fmt.Errorf("create etcd's logger: %w", err)
 	}
 	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
-	if err := errors.Join(secureEtcd(settings, policy), settings.Validate()); err != nil {
+	if err := errors.Join(secureEtcd(ctx, settings, policy), settings.Validate()); err != nil {
 		return nil, err
 	}
 	return settings, settings.PeerSelfCert()

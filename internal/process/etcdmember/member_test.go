@@ -9,7 +9,7 @@ import (
 )
 
 func TestSettingsBindToResolvedAddressesAndAdvertiseHostNames(t *testing.T) {
-	settings, err := newSettings(Config{Name: "a", DataDirectory: t.TempDir(), ClientListen: "localhost:8379", PeerListen: "localhost:8380",
+	settings, err := newSettings(t.Context(), Config{Name: "a", DataDirectory: t.TempDir(), ClientListen: "localhost:8379", PeerListen: "localhost:8380",
 		Peers: map[string]string{"a": "localhost:8380"}, ElectionTimeout: time.Second}, access.Policy{})
 	if err != nil {
 		t.Fatal(err)

@@ -1,7 +1,9 @@
 package etcdmember
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -18,8 +20,8 @@ import (
 // rebinding to send Raft messages.
 const peerScheme = "https"
 
-// secureEtcd applies policy to the listeners in settings.
-func secureEtcd(settings *embed.Config, policy access.Policy) error {
+// secureEtcd applies policy to the listeners in settings. They are valid until ctx ends.
+func secureEtcd(ctx context.Context, settings *embed.Config, policy access.Policy) error {
 	if err := errors.Join(policy.CheckListenAddress("--etcd-listen", settings.ListenClientUrls[0].Host),
 		policy.CheckListenAddress("--peer-listen", settings.ListenPeerUrls[0].Host)); err != nil {
 		return err
@@ -31,8 +33,14 @@ func secureEtcd(settings *embed.Config, policy access.Policy) error {
 		return os.RemoveAll(filepath.Join(settings.Dir, "fixtures"))
 	}
 	directory := policy.Identity.Directory
+	publishedPath, err := publishCertificate(ctx, policy.Identity)
+	certificatePath, keyPath := publishedPath, publishedPath
+	if err != nil {
+		slog.Warn("etcd opens no connection while the certificate and the key in the TLS directory do not match", "reason", err)
+		certificatePath, keyPath = filepath.Join(directory, security.CertificateFileName), filepath.Join(directory, security.KeyFileName)
+	}
 	settings.ClientTLSInfo = transport.TLSInfo{
-		CertFile: filepath.Join(directory, security.CertificateFileName), KeyFile: filepath.Join(directory, security.KeyFileName),
+		CertFile: certificatePath, KeyFile: keyPath,
 		TrustedCAFile: filepath.Join(directory, security.AuthorityFileName), ClientCertAuth: true,
 		SkipClientSANVerify: true, // As for the other roles, the certificate identifies a member, whatever its source address.
 	}
