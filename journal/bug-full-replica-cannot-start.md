@@ -12,5 +12,14 @@
   `TestScenarioDisksWithoutFreeSpaceRestartSealReplayAndFree`, `TestScenarioNodesFlushForTheSmallestDiskOfTheirGroup`.
 - **Cost:** 4 MiB on each replica that holds records. One small disk makes the nodes of its group flush up to every 10 s. No format changes:
   earlier releases delete `reserve.tmp` at their start.
-- **Limit:** a disk with no free block and no reserve, as an earlier release leaves it, needs room for one checkpoint before the replica starts.
-  A replica without records has no reserve either, unless it has seen its disk become almost full.
+
+## Without a reserve
+
+An earlier release leaves no reserve, and a replica that has held no record for 10 s has none.
+
+- **Fix of the start:** a checkpoint that does not fit is deferred. The replica seals and serves reads, and writes no record before that checkpoint.
+  The same holds for a running replica, which exited if the checkpoint after another member's replacement did not fit. A disk that needs a new ID, or follows a restore, must still have room.
+- **Tests:** `TestScenarioReplicaStartsOnAFullDiskWithoutASpaceReserve`, `TestReplicaThatStartsWithoutSpaceForItsCheckpointSealsAndStoresNoRecord`.
+- **Still open:** such a replica frees nothing until its disk has room for `checkpoint` and `freed`. `TestScenarioFullDisksWithoutASpaceReserveAreFreed` is an expected failure.
+  With no free block, something must be destroyed before anything is recorded. If that is a segment, a restore from the old checkpoint lacks its records, and a crash leaves a gap that
+  no replica can explain. If it is the old checkpoint, a crash makes the disk count as lost, on all members at once. Both exchange a refusal of writes for a possible loss.

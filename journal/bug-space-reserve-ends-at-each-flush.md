@@ -7,4 +7,4 @@
 - **Rejected:** a permanent reserve. The fault tests require that the directory of an idle replica shrinks to 4 KiB and its checkpoint.
 - **Test:** `TestScenarioReplicaStartsOnADiskThatFillsJustAfterItsLastRecordIsFreed`.
 - **Cost:** 4 MiB return 10 s later, for which each fault test waits at its end.
-- **Limit:** a replica that has held no record for 10 s still has no reserve.
+- **Limit:** a replica that has held no record for 10 s still has no reserve. It [starts without one](bug-full-replica-cannot-start.md#without-a-reserve).

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 	"github.com/phasordb/phasordb/test/expectedfailure"
@@ -169,8 +171,11 @@ func TestScenarioReplicaStartsOnAFullDiskWithoutASpaceReserve(t *testing.T) {
 	err := runWithoutSpaceReserve(func(c *Cluster) {
 		c.Replicas[0].Crash(0)
 		c.Sleep(5 * time.Second)
+		if !c.Replicas[0].isCompleteMember() {
+			c.Fail("the replica starts", "%s is not ready", c.Replicas[0].Name)
+		}
 	})
-	expectedfailure.RequireFailure(t, err, "the disk is full")
+	require.NoError(t, err)
 }
 
 func TestScenarioFullDisksWithoutASpaceReserveAreFreed(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/protocol"
 	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/series"
@@ -209,7 +210,10 @@ func (s *Store) syncRecords(queue []queuedRecord) (acknowledge func(), err error
 	for position, queued := range queue {
 		messages[position] = &pb.ReplicationEntry{Journal: uint64(queued.journal.id), Record: queued.record}
 	}
-	entries, err := s.log.Append(messages)
+	var entries []sharedlog.Entry
+	if err = s.prepareWrite(); err == nil {
+		entries, err = s.log.Append(messages)
+	}
 	if errors.Is(err, vfs.ErrDiskFull) {
 		s.dropRecords(queue)
 		return nil, WrapWriteError(err)

@@ -184,7 +184,11 @@ func (s *Store) hasSpaceFor(stored *storedSegment, fileBytes int64) bool {
 // publishSegment requires stored.fileMutex, which makes Maintain wait with the
 // deletion of a segment that is freed meanwhile.
 func (s *Store) publishSegment(stored *storedSegment, index *segment.Index, publish func(name string) error) error {
-	if err := publish(stored.getFileName()); err != nil {
+	err := s.prepareWrite()
+	if err == nil {
+		err = publish(stored.getFileName())
+	}
+	if err != nil {
 		return WrapWriteError(fmt.Errorf("write %s: %w", stored.getFileName(), err))
 	}
 	s.mutex.Lock()

@@ -46,6 +46,15 @@ type Config struct {
 	// BeforeDelete, if set, receives a state that justifies the frees and deletions
 	// that Maintain is about to make durable. Its error is a disk failure.
 	BeforeDelete func(*cluster.State) error
+	// BeforeWrite, if set, precedes each append to the log and each new segment file. Its error counts as one of that write.
+	BeforeWrite func() error
+}
+
+func (s *Store) prepareWrite() error {
+	if s.config.BeforeWrite == nil {
+		return nil
+	}
+	return s.config.BeforeWrite()
 }
 
 // DiskError is a failed change of the disk. The process must stop after it,

@@ -24,6 +24,7 @@ const (
 //
 // Invariant: the copy is at least as new as every state by which the replica has
 // deleted data, so a restore from the newest copy finds all that it has not released.
+// No record is written while the copy lacks a state of saveOrDefer.
 type checkpointWriter struct {
 	directory vfs.FS
 	mutex     task.Mutex
@@ -31,12 +32,37 @@ type checkpointWriter struct {
 	saved atomic.Pointer[cluster.State]
 	// isFromPeer is set while saved is a peer's checkpoint. The mirror has not verified that history.
 	isFromPeer atomic.Bool
+	// deferred is the newest state of saveOrDefer that did not fit on the disk, or nil.
+	deferred atomic.Pointer[cluster.State]
 }
 
 // errOtherHistory means that a peer's checkpoint and a state of the mirror do not follow one another.
 var errOtherHistory = errors.New("a peer's checkpoint is from another history of the config store")
 
 func (w *checkpointWriter) save(state *cluster.State) error { return w.publishState(state, false) }
+
+// saveOrDefer leaves state to saveDeferred if the disk is full, and has an earlier state of that generation.
+// Until then the disk gains no record, so a restore finds what a stopped replica would have left. Seals and reads continue.
+func (w *checkpointWriter) saveOrDefer(state *cluster.State) error {
+	err := w.save(state)
+	if !errors.Is(err, vfs.ErrDiskFull) || w.saved.Load() == nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if deferred := w.deferred.Load(); deferred == nil || state.Revision > deferred.Revision {
+		w.deferred.Store(state)
+	}
+	return nil
+}
+
+// saveDeferred must succeed before each write of records.
+func (w *checkpointWriter) saveDeferred() error {
+	if deferred := w.deferred.Load(); deferred != nil && deferred.Revision > w.saved.Load().Revision {
+		return w.save(deferred)
+	}
+	return nil
+}
 
 // saveFromPeer requires an earlier save.
 func (w *checkpointWriter) saveFromPeer(checkpoint *cluster.State) error {
@@ -76,7 +102,7 @@ func (w *checkpointWriter) saveIfUrgent(state *cluster.State) error {
 	if saved.FormatVersion == state.FormatVersion && hasSameDisks && !isFirstUse && !w.isFromPeer.Load() {
 		return nil
 	}
-	return w.save(state)
+	return w.saveOrDefer(state)
 }
 
 func readCheckpoint(directory vfs.FS) ([]byte, error) {

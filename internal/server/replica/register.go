@@ -60,16 +60,26 @@ func (r *Replica) registerDisk(ctx context.Context) (*cluster.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The checkpoint comes first. Only by it can a later start give up the ID of a cluster that was never used.
-	if err := r.checkpoints.save(state); err != nil {
+	diskID := state.Replicas[r.config.ID].DiskID
+	if saved != nil && diskID == registration.StoredDiskID {
+		// announceStart saves the next checkpoint. If saved is of an earlier generation, it is already replaced.
+		r.checkpoints.saved.CompareAndSwap(nil, saved)
+	} else if err := r.saveIdentity(state, registration.StoredDiskID); err != nil {
 		return nil, err
 	}
-	if diskID := state.Replicas[r.config.ID].DiskID; diskID != registration.StoredDiskID {
-		if err := diskid.Write(r.directory, r.config.ID, state.ClusterID, diskID); err != nil {
-			return nil, err
-		}
-	}
 	return state, errors.Join(r.removeFile(lossConfirmationName), diskid.RemoveCandidate(r.directory))
+}
+
+// saveIdentity stores the checkpoint state, and the disk's ID in it unless that is storedDiskID.
+func (r *Replica) saveIdentity(state *cluster.State, storedDiskID uint64) error {
+	// The checkpoint comes first. Only by it can a later start give up the ID of a cluster that was never used.
+	if err := r.checkpoints.save(state); err != nil {
+		return err
+	}
+	if diskID := state.Replicas[r.config.ID].DiskID; diskID != storedDiskID {
+		return diskid.Write(r.directory, r.config.ID, state.ClusterID, diskID)
+	}
+	return nil
 }
 
 // applyCandidateID lets the first disk of a member continue its registration after a crash that
@@ -185,7 +195,7 @@ func (r *Replica) announceStart(ctx context.Context, loaded *cluster.State) (*cl
 		return nil, err
 	}
 	// No other history has that transaction, so a restore learns from it in which one this disk has served.
-	return state, r.checkpoints.save(state)
+	return state, r.checkpoints.saveOrDefer(state)
 }
 
 func (r *Replica) recordLocation(ctx context.Context) {

@@ -137,7 +137,7 @@ func (r *Replica) Run(ctx context.Context) error {
 func (r *Replica) makeStoreConfig() store.Config {
 	return store.Config{ID: r.config.ID, QuotaBytes: r.config.QuotaBytes, LogFileBytes: cmp.Or(r.config.LogFileBytes, logFileBytes),
 		MemoryLimitBytes: store.GetRecordMemoryLimit(r.config.MemoryLimitBytes),
-		Random:           r.scheduler.Random(), Scheduler: r.scheduler, BeforeDelete: r.checkpoints.save}
+		Random:           r.scheduler.Random(), Scheduler: r.scheduler, BeforeDelete: r.checkpoints.save, BeforeWrite: r.checkpoints.saveDeferred}
 }
 
 // recoverDisk reads the disk at its first call, which must follow loadConfigStore.
