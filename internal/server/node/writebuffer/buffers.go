@@ -49,6 +49,8 @@ type Set struct {
 	stopPacing context.CancelFunc
 	// applyBytes is the size of the queue at which Run applies it. It follows the number of streams.
 	applyBytes int64
+	// takeCount counts the calls of takeQueue, so applyMutex also permits reading it.
+	takeCount uint64
 
 	// applyMutex keeps the queue's batches in order, and guards the remaining
 	// fields. It precedes queueMutex and the mutex of a Range.

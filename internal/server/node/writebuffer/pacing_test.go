@@ -28,3 +28,25 @@ func TestApplicationThatOvertakesAReaderIsNotPaced(t *testing.T) {
 	defer stopPacing()
 	require.NoError(t, later.pacing.Err())
 }
+
+func TestWaitingReaderAppliesNoChangeThatFollowsItsCall(t *testing.T) {
+	set := NewSet(task.System, 1<<20, 1)
+	isWaiting, isApplied := make(chan struct{}), make(chan struct{})
+	set.stopPacing = func() { close(isWaiting) }
+	set.applyMutex.Lock()
+	go func() {
+		set.ApplyQueued()
+		close(isApplied)
+	}()
+	<-isWaiting
+	set.applyQueue(application{t.Context(), urgentBytesPerWorker}) // That of an earlier reader.
+	later := new(Range)
+	set.queue.addedRanges = append(set.queue.addedRanges, later)
+	set.applyMutex.Unlock()
+	<-isApplied
+	require.False(t, set.ranges[later])
+
+	set.stopPacing = func() {}
+	set.ApplyQueued()
+	require.True(t, set.ranges[later])
+}

@@ -82,7 +82,9 @@ func estimateBufferBytes(mutations []Mutation) (size int64) {
 func (b *Set) Run(ctx context.Context) {
 	for b.scheduler.Wait(ctx, b.isApplyDue) {
 		mode, stopPacing := b.startPacing(ctx)
+		b.applyMutex.Lock()
 		b.applyQueue(mode)
+		b.applyMutex.Unlock()
 		stopPacing()
 	}
 }
@@ -105,10 +107,15 @@ func (b *Set) ApplyQueued() {
 	b.urgentCallCount.Add(1)
 	defer b.urgentCallCount.Add(-1)
 	b.queueMutex.Lock()
-	stopPacing := b.stopPacing
+	stopPacing, takeCount := b.stopPacing, b.takeCount
 	b.queueMutex.Unlock()
 	stopPacing()
-	b.applyQueue(application{context.Background(), urgentBytesPerWorker})
+	b.applyMutex.Lock()
+	defer b.applyMutex.Unlock()
+	// An application that began after the call has covered it. Otherwise, each waiting reader would apply newer writes in turn.
+	if b.takeCount == takeCount {
+		b.applyQueue(application{context.Background(), urgentBytesPerWorker})
+	}
 }
 
 // application describes how to apply the queue.
@@ -118,9 +125,8 @@ type application struct {
 	bytesPerWorker int64
 }
 
+// applyQueue requires applyMutex.
 func (b *Set) applyQueue(mode application) {
-	b.applyMutex.Lock()
-	defer b.applyMutex.Unlock()
 	taken := b.takeQueue()
 	for _, added := range taken.addedRanges {
 		b.ranges[added] = true
@@ -145,6 +151,7 @@ func (b *Set) takeQueue() queue {
 	b.queueMutex.Lock()
 	defer b.queueMutex.Unlock()
 	taken := b.queue
+	b.takeCount++
 	b.queue = queue{mutations: b.spareMutations}
 	return taken
 }
