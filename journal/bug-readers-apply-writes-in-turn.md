@@ -5,6 +5,4 @@
 - **Cause:** each reader took the mutex in turn, and applied all that was queued by then. Under steady writes, the wait was the number of readers times the duration of an application.
 - **Fix:** a reader applies nothing if an application has begun since its call.
 - **Test:** `TestWaitingReaderAppliesNoChangeThatFollowsItsCall`.
-- **Result:** at most 40 reads waited for that mutex in four profiles. The deletion still took over 30 s, now in the admission queue of short queries:
-  the node had one slot on a saturated host, and over 600 workers of requests for up to 900,000 names waited before it. That queue is
-  first come, first served. Each kind of request alone delayed the deletion by at most 2.4 s. The node's peak was 1.7 GiB.
+- **Result:** at most 40 reads waited for that mutex in four profiles. The deletion still took over 30 s, for [another cause](bug-wide-requests-delay-short-queries.md).
