@@ -7,4 +7,4 @@
   stored points when they are not later than the device's last one. A read before every write was rejected for its cost, and so was a synced record before every write.
   A new collector whose token may not read has no way to learn of stored points, and still overwrites them.
 - **Test.** `history_test.go` of package `acquisition`. `TestNewCollectorWithoutReadAccessOverwritesNothing` shows the remaining case.
-- **Cost.** One more query at a start, and when a device's frames become 2 s later. Delivery for all devices waits for that query.
+- **Cost.** One more query at a start. A [later fix](bug-collector-overwrites-redundant-collector.md) added others.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -219,8 +220,10 @@ func TestCollectLosesNothingThroughNodeCrashOutageAndRestart(t *testing.T) {
 	f.requireNoError(f.cluster.WaitUntilReady(t.Context()))
 	f.checkValues(f.connect())
 	f.stopCollector()
-	if entries, err := os.ReadDir(f.deviceFile + ".spool"); err != nil || len(entries) != 1 || entries[0].Name() != "times.json" {
-		t.Errorf("the spool contains %v with error %v, expected only times.json", entries, err)
+	if entries, err := os.ReadDir(f.deviceFile + ".spool"); err != nil || slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		return !slices.Contains([]string{"recent.json", "resolutions.json", "times.json"}, entry.Name())
+	}) {
+		t.Errorf("the spool contains %v with error %v, expected only its state files", entries, err)
 	}
 }
 

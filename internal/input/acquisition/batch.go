@@ -53,9 +53,14 @@ func (b *batch) countMemoryBytes() int64 {
 	return int64(cap(b.frames) + batchOverheadBytes)
 }
 
-// getLastTime requires a batch with frames.
-func (b *batch) getLastTime() int64 {
-	return int64(binary.LittleEndian.Uint64(b.frames[len(b.frames)-len(b.frames)/b.frameCount:]))
+// getInterval returns the shortest interval that has the times of all frames.
+func (b *batch) getInterval() series.Interval {
+	interval := series.Interval{Start: series.EndOfTime, End: minFrameTime}
+	for index := range b.frameCount {
+		frameTime := int64(binary.LittleEndian.Uint64(b.frames[index*(len(b.frames)/b.frameCount):]))
+		interval = series.Interval{Start: min(interval.Start, frameTime), End: max(interval.End, frameTime+1)}
+	}
+	return interval
 }
 
 func (b *batch) appendFrame(time int64, frame c37118.Frame) {

@@ -42,19 +42,28 @@ type channelRegistry struct {
 	collectedDevices map[string]bool
 	// alternateNames holds the first stream of each channel to which this process has given separate streams.
 	alternateNames []string
+	// resolutions holds the last resolution of each device by its name.
+	resolutions           map[string]resolution
+	hasUnsavedResolutions bool
 }
 
 func newChannelRegistry(catalog Catalog, directory vfs.FS, logger *slog.Logger) *channelRegistry {
-	return &channelRegistry{catalog: catalog, directory: directory, logger: logger, definitions: map[string]string{}, collectedDevices: map[string]bool{}}
+	return &channelRegistry{
+		catalog: catalog, directory: directory, logger: logger,
+		definitions: map[string]string{}, collectedDevices: map[string]bool{}, resolutions: map[string]resolution{},
+	}
 }
 
-// saveDefinitions makes the definitions durable that the catalog cannot be asked for.
-func (r *channelRegistry) saveDefinitions() error {
-	if !r.needsSave {
-		return nil
+// saveDefinitions makes the resolutions durable, and the definitions that the catalog cannot be asked for.
+func (r *channelRegistry) saveDefinitions() (err error) {
+	if r.needsSave {
+		err = writeStateFile(r.directory, channelFileName, r.definitions)
+		r.needsSave = err != nil
 	}
-	err := writeStateFile(r.directory, channelFileName, r.definitions)
-	r.needsSave = err != nil
+	if r.hasUnsavedResolutions && err == nil && r.directory != nil {
+		err = writeStateFile(r.directory, resolutionFileName, r.resolutions)
+		r.hasUnsavedResolutions = err != nil
+	}
 	return err
 }
 
@@ -138,15 +147,14 @@ func (c channel) conflictsWithStored(stored []*series.Stream, configType c37118.
 	return c.differsInTags(stored, "quantity", "user_factor") || configType == c37118.TypeConfig3 && c.differsInTags(stored, calibrationTags...)
 }
 
-// assignStreams adds definitionTag to a result of describeStreams, and renames the streams whose names belong to another definition.
-func (r *channelRegistry) assignStreams(ctx context.Context, streams []series.Stream, configType c37118.FrameType) error {
-	channels := listChannels(streams)
+// listAlternates returns the indexes of the channels whose names belong to another definition.
+func (r *channelRegistry) listAlternates(ctx context.Context, channels []channel, configType c37118.FrameType) (indexes []int, _ error) {
 	unknown := slices.DeleteFunc(slices.Clone(channels), func(c channel) bool {
 		return r.definitions[c.key] == c.definition || slices.Contains(r.alternateNames, c.formatAlternateName(c.key))
 	})
 	stored, err := r.describeChannels(ctx, unknown)
 	if err != nil {
-		return fmt.Errorf("look up %d channels: %w", len(unknown), err)
+		return nil, fmt.Errorf("look up %d channels: %w", len(unknown), err)
 	}
 	for _, c := range unknown {
 		own, alternate := stored[:len(c.streams)], stored[len(c.streams)]
@@ -161,15 +169,12 @@ func (r *channelRegistry) assignStreams(ctx context.Context, streams []series.St
 		}
 		r.definitions[c.key] = c.definition
 	}
-	for _, c := range channels {
-		for index, stream := range c.streams {
-			if r.definitions[c.key] != c.definition {
-				stream.Name = c.formatAlternateName(stream.Name)
-			}
-			c.streams[index] = newStream(stream.Name, mergeTags(stream.Tags, definitionTag, c.definition))
+	for index, c := range channels {
+		if r.definitions[c.key] != c.definition {
+			indexes = append(indexes, index)
 		}
 	}
-	return nil
+	return indexes, nil
 }
 
 // isNameInUse reports whether the name of c belongs to another definition.
@@ -204,7 +209,7 @@ func (r *channelRegistry) describeChannels(ctx context.Context, channels []chann
 		return nil, nil
 	}
 	stored, err := r.catalog.DescribeStreams(ctx, ids)
-	if isPermanentLookupFailure(err) {
+	if series.HasCode(err, series.CodeForbidden) {
 		r.needsSave = true
 		return make([]*series.Stream, len(ids)), nil
 	}

@@ -69,6 +69,9 @@ func New(options Options) (*Collector, error) {
 	if err := readStateFile(options.Spool, channelFileName, &c.channels.definitions); err != nil {
 		return nil, fmt.Errorf("recover spool: %w", err)
 	}
+	if err := readStateFile(options.Spool, resolutionFileName, &c.channels.resolutions); err != nil {
+		return nil, fmt.Errorf("recover spool: %w", err)
+	}
 	if lastUpdate, exists, err := readMarker(options.Spool); err != nil {
 		return nil, fmt.Errorf("recover spool: %w", err)
 	} else if exists {
@@ -116,7 +119,10 @@ func (c *Collector) Run(ctx context.Context) error {
 	deliveryCtx, stopDelivery := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopDelivery()
 	var delivery, sessions, listeners sync.WaitGroup
-	delivery.Go(func() { c.newSender().sendEntries(deliveryCtx) })
+	d := c.newDispatcher()
+	s := &sender{queue: c.queue, submit: d.submitBatches, logger: logger}
+	delivery.Go(func() { s.sendEntries(deliveryCtx) })
+	delivery.Go(func() { d.writeDeferredBatches(deliveryCtx) })
 	delivery.Go(func() { c.removeAcknowledged(deliveryCtx) })
 	delivery.Go(func() { c.spoolBacklog(deliveryCtx) })
 	delivery.Go(func() { c.saveUsedTimes(deliveryCtx) })
@@ -150,6 +156,9 @@ func (c *Collector) Run(ctx context.Context) error {
 	}
 	stopDelivery()
 	delivery.Wait()
+	if err := c.writeRecentFrames(); err != nil {
+		logger.Warn("cannot save the fingerprints of the last frames: after a restart, a duplicate could enter the overlap streams", "error", err)
+	}
 	err := errors.Join(c.queue.spoolEntries(time.Now()), c.saveHeldFrames(), m.close(), c.options.Spool.SyncDirectory())
 	c.logCounters(0)
 	usage := c.queue.getUsage()
@@ -160,16 +169,19 @@ func (c *Collector) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *Collector) newSender() *sender {
-	s := &sender{
-		queue: c.queue, destination: c.options.Destination, stations: c.stations, channels: c.channels, logger: c.options.Logger,
-		detector: &overwriteDetector{history: c.options.Destination, devices: map[string]deviceHistory{}},
-		sources:  map[string]openSource{}, counters: map[string]*deviceCounters{},
+func (c *Collector) newDispatcher() *dispatcher {
+	writer := &frameWriter{
+		destination: c.options.Destination, stations: c.stations, channels: c.channels, logger: c.options.Logger,
+		detector: &overwriteDetector{history: c.options.Destination, devices: map[string]deviceHistory{}, initialHistories: map[string]deviceHistory{}},
+		sources:  newSourceCache(), receivers: map[string]*receiver{},
 	}
 	for _, r := range c.receivers {
-		s.counters[r.device.Name] = r.counters
+		writer.receivers[r.device.Name] = r
 	}
-	return s
+	return &dispatcher{
+		writer: writer, waiting: newRound(), running: newRound(), verificationDelay: 2 * c.options.SpoolDelay,
+		silences: silenceTracker{tolerance: maxJitter + c.options.BatchInterval, devices: map[string]*deviceSilences{}},
+	}
 }
 
 // computeDelayUntilBatch returns the time until the next instant that precedes a batch by lead.

@@ -59,6 +59,78 @@ func TestNewSpoolDirectoryKeepsAnEarlierReleasesChannelWithCorrectedTags(t *test
 	expectedfailure.RequireFailure(t, err, "has left its streams")
 }
 
+func TestDamagedMetadataMixesNoDefinitions(t *testing.T) {
+	disk, destination := memfs.New(), newFakeDestination()
+	// The frames are in the future, because damage takes frames of past times out of their streams.
+	second := int(time.Now().Add(time.Hour).Unix()) - firstSecond
+	collectStreams(t, disk, destination, 3, 2, encodeScaledPhasors(second, 2), encodeScaledPhasors(second+1, 3))
+	destination.isDamaged = true
+	collectStreams(t, disk, destination, 3, 1, encodeScaledPhasors(second+2, 3))
+	require.Len(t, destination.getPoints("site/time_quality"), 3, "the last configuration needs no lookup")
+
+	server, device := listenTCP(t)
+	device.ConfigFrame = 3
+	h := startCollector(t, disk, func(options *Options) { options.Destination = destination }, device)
+	server.accept()
+	server.send(encodeScaledPhasors(second+3, 4))
+	waitUntil(t, "the frame is received", func() bool { return h.getCount(receivedFrames) == 1 })
+	require.NoError(t, h.stop())
+
+	destination.isDamaged = false
+	collectStreams(t, disk, destination, 3, 1, encodeScaledPhasors(second+4, 3))
+	require.Len(t, destination.getPoints("site/time_quality"), 5)
+	streamCount, err := destination.checkMagnitudesEqualTag("scale")
+	require.NoError(t, err)
+	require.Equal(t, 3, streamCount)
+}
+
+func TestLateDatagramAfterAKillDivertsNoOtherFrame(t *testing.T) {
+	for _, lateIndex := range []int{90, 95} {
+		tracker := overlapTracker{downtime: 200 * time.Millisecond}
+		tracker.usedTimes[0] = timeSet{getFrameTime(0), getFrameTime(95), getFrameTime(96), getFrameTime(100)}
+		tracker.assignNumber(getFrameTime(lateIndex), nil, time.Second/testRate)
+		for index := 110; index < 400; index++ {
+			actual, _ := tracker.assignNumber(getFrameTime(index), nil, time.Second/testRate)
+			require.Zero(t, actual, "frame %d after frame %d", index, lateIndex)
+		}
+		actual, _ := tracker.assignNumber(getFrameTime(lateIndex), []byte("other"), time.Second/testRate)
+		require.Positive(t, actual, "the late frame's time is used")
+	}
+}
+
+// assignDuplicateAfterRestart returns the overlap number of a datagram that the previous collector has also received.
+func assignDuplicateAfterRestart(t *testing.T, isCleanStop bool) (overlapNumber int) {
+	options := newIdleCollector(t, 1<<20, 1<<20).options
+	options.Devices[0].Address = "udp://device.invalid:1"
+	for _, firstIndex := range []int{0, 999} {
+		c, err := New(options)
+		require.NoError(t, err)
+		for index := firstIndex; index < 1000; index++ {
+			overlapNumber, _ = c.receivers[0].overlaps.assignNumber(getFrameTime(index), nil, time.Second/testRate)
+		}
+		require.NoError(t, c.writeUsedTimes())
+		if isCleanStop {
+			c.options.SpoolDelay = time.Second
+			ctx, cancel := context.WithCancel(t.Context())
+			cancel()
+			require.NoError(t, c.Run(ctx))
+		}
+	}
+	return overlapNumber
+}
+
+func TestDatagramThatIsDuplicatedAcrossARestartIsStoredOnce(t *testing.T) {
+	require.Zero(t, assignDuplicateAfterRestart(t, true))
+}
+
+func TestDatagramThatIsDuplicatedAcrossAKillIsStoredOnce(t *testing.T) {
+	var err error
+	if assignDuplicateAfterRestart(t, false) > 0 {
+		err = errors.New("the duplicate is in the overlap streams")
+	}
+	expectedfailure.RequireFailure(t, err, "in the overlap streams")
+}
+
 func TestKillWhileFramesWaitDivertsNoFrameOfACorrectClock(t *testing.T) {
 	disk, destination := memfs.New(), newFakeDestination()
 	collectRecording(t, disk, destination, 1, 0, 100)
@@ -105,30 +177,6 @@ func TestDeviceThatSendsItsConfigurationOnlyToANewConnectionIsReconnected(t *tes
 	h.destination.requireFrames(t, testStream, 0, 30, 1)
 	require.NoError(t, h.stop())
 	require.Contains(t, h.log.String(), "have waited for a configuration frame")
-}
-
-// unavailableHistory is a cluster that accepts writes, but cannot read its object store.
-type unavailableHistory struct{ History }
-
-func (unavailableHistory) FindNearest(context.Context, []series.StreamID, int64, series.Direction) ([]*series.Point, error) {
-	return nil, errors.New("the range waits for its replay")
-}
-
-func TestFailedLookupOfOneDeviceDelaysNoOtherDevice(t *testing.T) {
-	s, config, start := newIdleCollector(t, 1<<20, 1<<20).newSender(), buildConfig(1, "VA"), time.Now()
-	submitFrames := func(elapsed time.Duration, indexes map[string]int) error {
-		var batches []batch
-		for name, index := range indexes {
-			frames := batch{source: encodeSource(Device{Name: name}, c37118.TypeConfig2, c37118test.EncodeConfig(c37118.TypeConfig2, config))}
-			frames.appendFrame(getFrameTime(index), c37118.Frame{Body: make([]byte, config.DataBytes())})
-			batches = append(batches, frames)
-		}
-		_, err := s.submitEntry(t.Context(), &entry{batches: batches, addedAt: start.Add(elapsed)})
-		return err
-	}
-	require.NoError(t, submitFrames(0, map[string]int{"site": 0, "delayed": 0}))
-	s.detector.history = unavailableHistory{s.detector.history}
-	expectedfailure.RequireFailure(t, submitFrames(3*time.Second, map[string]int{"site": 3 * testRate, "delayed": 1}), "waits for its replay")
 }
 
 func TestWrongTimestampsKeepATimeSetWithinItsLimit(t *testing.T) {

@@ -74,6 +74,7 @@ type fakeDestination struct {
 	points      map[string]map[int64]float64
 	isPaused    bool
 	isWriteOnly bool
+	isDamaged   bool
 	readCount   int
 	pending     []*fakeAck
 }
@@ -96,6 +97,9 @@ func (d *fakeDestination) DescribeStreams(_ context.Context, ids []series.Stream
 	defer d.mutex.Unlock()
 	if d.isWriteOnly {
 		return nil, series.Errorf(series.CodeForbidden, "the token lacks the scope read")
+	}
+	if d.isDamaged {
+		return nil, series.Errorf(series.CodeDataLoss, "the metadata is missing")
 	}
 	for _, id := range ids {
 		streams = append(streams, d.streams[id])
@@ -128,15 +132,20 @@ func (d *fakeDestination) ReadPoints(ctx context.Context, ids []series.StreamID,
 }
 
 func (d *fakeDestination) FindNearest(ctx context.Context, ids []series.StreamID, timestamp int64, direction series.Direction) ([]*series.Point, error) {
-	interval, selectTime := series.Interval{Start: timestamp, End: series.AllTime.End}, slices.Min[[]int64]
-	if direction == series.Backward {
-		interval, selectTime = series.Interval{Start: series.AllTime.Start, End: timestamp}, slices.Max[[]int64]
-	}
-	results, err := d.ReadPoints(ctx, ids, interval)
-	nearest := make([]*series.Point, len(ids))
-	for index, points := range results {
-		if len(points.Times) > 0 {
-			nearest[index] = &series.Point{Time: selectTime(points.Times)}
+	streams, err := d.DescribeStreams(ctx, ids)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.readCount++
+	nearest, isForward := make([]*series.Point, len(ids)), direction == series.Forward
+	for index, stream := range streams {
+		if stream == nil {
+			continue
+		}
+		var found series.Point
+		for pointTime := range d.points[stream.Name] {
+			if pointTime >= timestamp == isForward && (nearest[index] == nil || pointTime < found.Time == isForward) {
+				found.Time, nearest[index] = pointTime, &found
+			}
 		}
 	}
 	return nearest, err
@@ -246,6 +255,13 @@ func startCollector(t testing.TB, disk *memfs.Disk, adjust func(*Options), devic
 	})
 	t.Cleanup(func() { _ = h.stop() })
 	return h
+}
+
+// startDispatcher returns a dispatcher of c, whose task runs until the test ends.
+func startDispatcher(t *testing.T, c *Collector) *dispatcher {
+	d := c.newDispatcher()
+	go d.writeDeferredBatches(t.Context())
+	return d
 }
 
 func (h *harness) getCount(kind counter) int { return int(h.receivers[0].counters.totals[kind].Load()) }

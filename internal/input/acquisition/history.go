@@ -4,16 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/phasordb/phasordb/series"
 )
-
-// maxLagIncrease is the largest increase in the age of a device's newest frame that is not taken for a step back of its clock.
-const maxLagIncrease = 2 * time.Second
 
 // History reads stored points.
 type History interface {
@@ -24,58 +22,71 @@ type History interface {
 }
 
 // overwriteDetector finds the frames that would overwrite different points of which overlapTracker cannot know:
-// those of another collector, or of a lost spool directory. It reads nothing while a device's clock advances normally.
+// those of another collector, or of a lost spool directory. Only canHavePoints and isForbidden are safe for concurrent use.
 type overwriteDetector struct {
 	history History
+	// devices holds the result of the last lookup of each device.
 	devices map[string]deviceHistory
 	// isForbidden is set if the token may not read.
-	isForbidden bool
+	isForbidden atomic.Bool
+
+	mutex sync.Mutex
+	// initialHistories omits the points that were added since each device's first lookup, which a redundant collector does continuously.
+	initialHistories map[string]deviceHistory
 }
 
+// deviceHistory states that a device has no points from storedEnd on, and none in unused.
 type deviceHistory struct {
-	// At the last lookup, the device had no points from storedEnd on, and none in unused.
 	storedEnd int64
 	unused    series.Interval
-	// isFresh is set from the lookup until the next frames.
-	isFresh bool
-	// lastTime is that of the last frame, and lastAddedAt that of its entry, which is zero for an earlier process.
-	lastTime    int64
-	lastAddedAt time.Time
 }
 
-// hasClockFallenBehind reports whether frames up to lastTime can have times that another collector has used since the lookup.
-func (h deviceHistory) hasClockFallenBehind(lastTime int64, addedAt time.Time) bool {
-	if addedAt.IsZero() != h.lastAddedAt.IsZero() {
-		return true
+func (h deviceHistory) canHavePoints(interval series.Interval) bool {
+	end := min(interval.End, h.storedEnd)
+	return interval.Start < end && (interval.Start < h.unused.Start || end > h.unused.End)
+}
+
+// canHavePoints reports whether a device can have had points in interval at its first lookup.
+func (d *overwriteDetector) canHavePoints(deviceName string, interval series.Interval) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	state, isKnown := d.initialHistories[deviceName]
+	return !isKnown || state.canHavePoints(interval)
+}
+
+func (d *overwriteDetector) setHistory(deviceName string, state deviceHistory) {
+	d.devices[deviceName] = state
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if initial, isKnown := d.initialHistories[deviceName]; isKnown {
+		state = deviceHistory{min(state.storedEnd, initial.storedEnd), cmp.Or(state.unused, initial.unused)}
 	}
-	return addedAt.Sub(h.lastAddedAt)-time.Duration(lastTime-h.lastTime) > maxLagIncrease
+	d.initialHistories[deviceName] = state
 }
 
-// needsLookup reports whether frames of source up to lastTime must be preceded by loadHistories.
-func (d *overwriteDetector) needsLookup(source openSource, lastTime int64, addedAt time.Time) bool {
-	state, isKnown := d.devices[source.deviceName]
-	return !d.isForbidden && (!isKnown || !state.isFresh && state.hasClockFallenBehind(lastTime, addedAt))
-}
-
-// loadHistories looks up the last stored frame of the device of each of sources.
-func (d *overwriteDetector) loadHistories(ctx context.Context, addedAt time.Time, sources ...openSource) error {
-	ids := make([]series.StreamID, len(sources))
-	for index, source := range sources {
-		ids[index] = source.streamIDs[0]
+// loadHistories looks up the last stored frame of each of deviceNames.
+func (d *overwriteDetector) loadHistories(ctx context.Context, addedAt time.Time, deviceNames ...string) error {
+	if d.isForbidden.Load() {
+		return nil
+	}
+	ids := make([]series.StreamID, len(deviceNames))
+	for index, name := range deviceNames {
+		ids[index] = series.IDFromName(name + timeQualitySuffix)
 	}
 	latest, err := d.history.FindNearest(ctx, ids, series.EndOfTime, series.Backward)
-	if d.isForbidden = series.HasCode(err, series.CodeForbidden); d.isForbidden {
+	if series.HasCode(err, series.CodeForbidden) {
+		d.isForbidden.Store(true)
 		return nil
 	}
 	isDamaged := series.HasCode(err, series.CodeDataLoss)
 	if err != nil && !isDamaged {
-		return fmt.Errorf("look up the last frames of %d devices, such as %q: %w", len(sources), sources[0].deviceName, err)
+		return fmt.Errorf("look up the last frames of %d devices, such as %q: %w", len(deviceNames), deviceNames[0], err)
 	}
-	for index, source := range sources {
-		state := deviceHistory{storedEnd: minFrameTime, isFresh: true}
+	for index, name := range deviceNames {
+		state := deviceHistory{storedEnd: minFrameTime}
 		switch {
-		case isDamaged && len(sources) > 1:
-			if err := d.loadHistories(ctx, addedAt, source); err != nil {
+		case isDamaged && len(deviceNames) > 1:
+			if err := d.loadHistories(ctx, addedAt, name); err != nil {
 				return err
 			}
 			continue
@@ -84,35 +95,21 @@ func (d *overwriteDetector) loadHistories(ctx context.Context, addedAt time.Time
 		case latest[index] != nil:
 			state.storedEnd = latest[index].Time + 1
 		}
-		d.devices[source.deviceName] = state
+		d.setHistory(name, state)
 	}
 	return nil
 }
 
-// prepareBatches makes the lookups that batches need in one query. sources holds the source of each.
-func (d *overwriteDetector) prepareBatches(ctx context.Context, batches []batch, sources []openSource, addedAt time.Time) error {
-	outdated := map[string]openSource{}
-	for index, source := range sources {
-		if batches[index].frameCount > 0 && d.needsLookup(source, batches[index].getLastTime(), addedAt) {
-			outdated[source.deviceName] = source
-		}
-	}
-	if len(outdated) == 0 {
-		return nil
-	}
-	return d.loadHistories(ctx, addedAt, slices.Collect(maps.Values(outdated))...)
-}
-
 // listConflicts returns the indexes of the frames that differ from stored points at their times.
 func (d *overwriteDetector) listConflicts(ctx context.Context, source openSource, times []int64, values []float64, addedAt time.Time) (conflicts []int, err error) {
-	if len(times) > 0 && d.needsLookup(source, times[len(times)-1], addedAt) {
-		err = d.loadHistories(ctx, addedAt, source)
+	_, overlapNumber := parseOverlapName(source.deviceName)
+	if _, isKnown := d.devices[source.deviceName]; !isKnown {
+		err = d.loadHistories(ctx, addedAt, source.deviceName)
 	}
-	if err != nil || d.isForbidden || len(times) == 0 {
+	if err != nil || d.isForbidden.Load() {
 		return nil, err
 	}
 	state := d.devices[source.deviceName]
-	_, overlapNumber := parseOverlapName(source.deviceName)
 	// A wrong timestamp starts another run, so that no read spans the device's history.
 	for start, end := 0, 1; start < len(times); start, end = end, end+1 {
 		for end < len(times) && time.Duration(times[end]-times[end-1]).Abs() <= time.Second {
@@ -130,14 +127,13 @@ func (d *overwriteDetector) listConflicts(ctx context.Context, source openSource
 			}
 		}
 	}
-	state.isFresh, state.lastTime, state.lastAddedAt = false, times[len(times)-1], addedAt
-	d.devices[source.deviceName] = state
+	d.setHistory(source.deviceName, state)
 	return conflicts, nil
 }
 
 // readStoredPoints returns nil if the first of ids, in which each frame has a point, has none in interval.
 func (d *overwriteDetector) readStoredPoints(ctx context.Context, ids []series.StreamID, interval series.Interval, state *deviceHistory) ([]series.Points, error) {
-	if interval.Start >= interval.End || state.unused.Start <= interval.Start && interval.End <= state.unused.End {
+	if !state.canHavePoints(interval) {
 		return nil, nil
 	}
 	switch next, err := d.history.FindNearest(ctx, ids[:1], interval.Start, series.Forward); {

@@ -53,25 +53,6 @@ func TestNewCollectorOverwritesNothingAfterTheClockWentBack(t *testing.T) {
 	require.Equal(t, map[float64]int{3: 10}, destination.countValues("site/overlap2/PMU/status"))
 }
 
-func TestRunningCollectorKeepsTheFramesThatOnlyAnotherOneReceived(t *testing.T) {
-	c, config, start := newIdleCollector(t, 1<<20, 1<<20), buildConfig(1, "VA"), time.Now()
-	r, s, destination := c.receivers[0], c.newSender(), c.options.Destination.(*fakeDestination)
-	r.receiveBytes(new(c37118.Splitter), encodeConfigFrames(c37118.TypeConfig2, testIDCode, config), start)
-	sendSecond := func(status uint16, deviceSecond int, elapsed time.Duration) {
-		now := start.Add(elapsed)
-		r.receiveBytes(new(c37118.Splitter), encodeDataFrames(testIDCode, config, status, deviceSecond*testRate, (deviceSecond+1)*testRate), now)
-		_, err := s.submitEntry(t.Context(), &entry{batches: r.takeBatches(now, false), addedAt: now})
-		require.NoError(t, err)
-	}
-	sendSecond(1, 0, 0)
-	sendSecond(1, 1, time.Second)
-	require.Equal(t, 1, destination.readCount, "a clock that advances needs one lookup")
-	collectRecording(t, memfs.New(), destination, 1, 2*testRate, 5*testRate)
-	sendSecond(2, 2, 5*time.Second)
-	require.Equal(t, map[float64]int{1: 5 * testRate}, destination.countValues("site/PMU/status"))
-	require.Equal(t, map[float64]int{2: testRate}, destination.countValues("site/overlap1/PMU/status"))
-}
-
 func TestKilledCollectorWithoutReadAccessKeepsItsUnsavedTimes(t *testing.T) {
 	disk, destination := memfs.New(), newFakeDestination()
 	destination.isWriteOnly = true

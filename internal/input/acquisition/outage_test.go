@@ -53,7 +53,9 @@ func TestOutageLargerThanMemoryLosesNothingAcrossRestart(t *testing.T) {
 	require.NoError(t, restarted.stop())
 	spool, err := disk.Open()
 	require.NoError(t, err)
-	require.NoError(t, spool.Remove(timesFileName)) // The only file that a clean stop leaves.
+	for _, name := range []string{timesFileName, resolutionFileName} { // The only files that a clean stop leaves.
+		require.NoError(t, spool.Remove(name))
+	}
 	require.NoError(t, spool.SyncDirectory())
 	if disk.UsedBytes() != 0 || restarted.uncleanStopCount != 0 {
 		t.Fatalf("the spool has %d bytes and uncleanStopCount=%d, expected 0 and 0", disk.UsedBytes(), restarted.uncleanStopCount)
@@ -136,8 +138,16 @@ func TestQueueKeepsOrderUnderRandomInterleavingAndFaults(t *testing.T) {
 		require.NoError(t, err)
 		q, err := openQueue(spool, 1<<20, 1<<20)
 		require.NoError(t, err)
-		s := &sender{queue: q, destination: destination, logger: slog.New(slog.DiscardHandler), sources: map[string]openSource{}}
-		s.stations, s.channels = newTestRegistry(destination), newChannelRegistry(destination, nil, s.logger)
+		w := &frameWriter{destination: destination, logger: slog.New(slog.DiscardHandler), sources: newSourceCache()}
+		w.stations, w.channels = newTestRegistry(destination), newChannelRegistry(destination, nil, w.logger)
+		s := &sender{queue: q, submit: func(ctx context.Context, batches []batch, _ time.Time) (*submission, error) {
+			var uncompared []timedBatch
+			for _, next := range batches {
+				uncompared = append(uncompared, timedBatch{batch: next})
+			}
+			acks, err := w.writeBatches(ctx, uncompared)
+			return &submission{acks: acks}, err
+		}}
 		m := &mirror{queue: q}
 		destination.setPaused(true, nil)
 		injectError := func(operation memfs.Operation) error {

@@ -25,10 +25,13 @@ const (
 // overlap number at which the frame's time is unused. The number 0 stands for the device's own streams.
 type overlapTracker struct {
 	usedTimes [maxOverlapNumber + 1]timeSet
+	// lastTimes holds the time of the last frame of each overlap number.
+	lastTimes [maxOverlapNumber + 1]int64
 	// If historyEnd is not 0, the device may have stored points up to that time, or up to its next frame if that is earlier.
 	historyEnd int64
 	// If downtime is not 0, a collector that was killed so long ago saved usedTimes.
 	downtime time.Duration
+	recovery killRecovery
 	// arrivalTime is the collector's own time at the current frame.
 	arrivalTime int64
 
@@ -36,9 +39,33 @@ type overlapTracker struct {
 	frameCount   uint
 }
 
-type recentFrame struct {
-	fingerprint   uint64
+// killRecovery is the state of the first second after a kill.
+type killRecovery struct {
+	// savedTimes is usedTimes before frames, of which the first arrived at firstArrival.
+	savedTimes   [maxOverlapNumber + 1]timeSet
+	frames       []assignedTime
+	firstArrival int64
+}
+
+type assignedTime struct {
+	frameTime     int64
 	overlapNumber int
+}
+
+type recentFrame struct {
+	Fingerprint   uint64 `json:"fingerprint,string"`
+	OverlapNumber uint8  `json:"overlap_number"`
+}
+
+func (t *overlapTracker) addRecentFrame(frame recentFrame) {
+	t.recentFrames[t.frameCount%recentFrameCount] = frame
+	t.frameCount++
+}
+
+// listRecentFrames returns the oldest frame first.
+func (t *overlapTracker) listRecentFrames() []recentFrame {
+	next := t.frameCount % recentFrameCount
+	return slices.Concat(t.recentFrames[next:min(t.frameCount, recentFrameCount)], t.recentFrames[:next])
 }
 
 // formatOverlapName returns the name of the device whose streams have the frames with overlapNumber.
@@ -63,51 +90,88 @@ func describeOverlap(frameTime int64, deviceName string, overlapNumber int) stri
 	return fmt.Sprintf("the frame at %s is in the streams %s/*", formatTime(frameTime), formatOverlapName(deviceName, overlapNumber))
 }
 
+// recoverFromKill calls addUnsavedTimes for the first frame, and again for one that shows that the earlier ones were delayed.
+func (t *overlapTracker) recoverFromKill(frameTime, maxGap int64) {
+	switch recovery := &t.recovery; {
+	case len(recovery.frames) == 0:
+		recovery.savedTimes, recovery.firstArrival = t.usedTimes, t.arrivalTime
+		t.addUnsavedTimes(frameTime, t.downtime)
+	case time.Duration(t.arrivalTime-recovery.firstArrival) > udpReorderWindow || len(recovery.frames) == recentFrameCount:
+		t.downtime, t.recovery = 0, killRecovery{}
+	case !slices.ContainsFunc(recovery.frames, func(earlier assignedTime) bool { return frameTime-earlier.frameTime <= maxGap }):
+		t.addUnsavedTimes(frameTime, t.downtime+time.Duration(t.arrivalTime-recovery.firstArrival))
+		for _, earlier := range recovery.frames {
+			if times := &t.usedTimes[earlier.overlapNumber]; !times.containsTime(earlier.frameTime) {
+				*times = times.addTime(earlier.frameTime, maxGap)
+			}
+		}
+	}
+}
+
 // addUnsavedTimes adds the times that a killed collector can have used after it last saved them. firstTime is that of the next frame.
-func (t *overlapTracker) addUnsavedTimes(firstTime int64) {
-	for number, times := range t.usedTimes {
+func (t *overlapTracker) addUnsavedTimes(firstTime int64, downtime time.Duration) {
+	for number, times := range t.recovery.savedTimes {
 		t.usedTimes[number] = times.extendIntervals(func(end int64) int64 {
 			// If the clock has advanced by the downtime, the times from this frame on, and of those it has overtaken, are unused.
-			if time.Duration(firstTime-end) >= max(0, t.downtime-udpReorderWindow/2) {
-				return min(end+int64(maxUnsavedDuration), firstTime-int64(min(t.downtime, udpReorderWindow)))
+			if time.Duration(firstTime-end) >= max(0, downtime-udpReorderWindow/2) {
+				return min(end+int64(maxUnsavedDuration), firstTime-int64(min(downtime, udpReorderWindow)))
 			}
 			return end + int64(maxUnsavedDuration)
 		})
 	}
 }
 
+// addMissedTime marks frameTime as used if it continues a repetition across a gap in the lower overlap numbers.
+// The device has sent frames in that gap, and another collector can have received them.
+func (t *overlapTracker) addMissedTime(frameTime, maxGap int64) {
+	nearestNumber := 0
+	getDistance := func(number int) time.Duration { return time.Duration(frameTime - t.lastTimes[number]).Abs() }
+	for number := range t.lastTimes {
+		if getDistance(number) < min(getDistance(nearestNumber), maxClockStep+time.Duration(maxGap)) {
+			nearestNumber = number
+		}
+	}
+	for number, times := range t.usedTimes[:nearestNumber] {
+		if times.hasPastGapAt(frameTime, t.arrivalTime) {
+			t.usedTimes[number] = times.addTime(frameTime, maxGap)
+		}
+	}
+}
+
 // assignNumber returns the overlap number of a frame, and whether the frame would overwrite another because every
 // number is in use. period is 0 if the rate is unknown.
 func (t *overlapTracker) assignNumber(frameTime int64, body []byte, period time.Duration) (overlapNumber int, isExhausted bool) {
-	if t.downtime != 0 {
-		t.addUnsavedTimes(frameTime)
-		t.downtime = 0
-	}
+	maxGap := int64(cmp.Or(period, time.Second) * 3 / 2)
 	if t.historyEnd != 0 {
 		// The margin admits frames that the first one has overtaken.
 		t.usedTimes[0] = t.usedTimes[0].addTimesBefore(min(t.historyEnd, frameTime) - int64(maxClockStep))
 		t.historyEnd = 0
 	}
+	if t.downtime != 0 {
+		t.recoverFromKill(frameTime, maxGap)
+	}
 	fingerprint := xxhash.Sum64(body) ^ uint64(frameTime)
+	t.addMissedTime(frameTime, maxGap)
 	overlapNumber = slices.IndexFunc(t.usedTimes[:], func(times timeSet) bool { return !times.containsTime(frameTime) })
 	if overlapNumber != 0 {
 		for _, recent := range &t.recentFrames {
-			if recent.fingerprint == fingerprint {
-				return recent.overlapNumber, false
+			if recent.Fingerprint == fingerprint {
+				return int(recent.OverlapNumber), false
 			}
 		}
 	}
 	if isExhausted = overlapNumber < 0; isExhausted {
 		overlapNumber = maxOverlapNumber
 	} else {
-		maxGap := cmp.Or(period, time.Second) * 3 / 2
-		times := t.usedTimes[overlapNumber].addTime(frameTime, int64(maxGap))
+		times := t.usedTimes[overlapNumber].addTime(frameTime, maxGap)
 		if len(times) > len(t.usedTimes[overlapNumber]) {
 			times = times.fillPastGaps(frameTime, t.arrivalTime)
 		}
-		t.usedTimes[overlapNumber] = times
+		t.usedTimes[overlapNumber], t.lastTimes[overlapNumber] = times, frameTime
 	}
-	t.recentFrames[t.frameCount%recentFrameCount] = recentFrame{fingerprint, overlapNumber}
-	t.frameCount++
+	if t.downtime != 0 && !isExhausted {
+		t.recovery.frames = append(t.recovery.frames, assignedTime{frameTime, overlapNumber})
+	}
+	t.addRecentFrame(recentFrame{fingerprint, uint8(overlapNumber)})
 	return overlapNumber, isExhausted
 }

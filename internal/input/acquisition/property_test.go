@@ -138,7 +138,8 @@ func (s *collectorSimulation) startCollector(now time.Time) {
 	require.NoError(s.t, err)
 	c.loadHeldFrames()
 	c.receivers[0].startSession(now)
-	s.collector, s.sender, s.archive = c, c.newSender(), &undecodedArchive{queue: c.queue, lastFiles: map[*receiver]undecodedFile{}}
+	s.sender = &sender{queue: c.queue, submit: startDispatcher(s.t, c).submitBatches}
+	s.collector, s.archive = c, &undecodedArchive{queue: c.queue, lastFiles: map[*receiver]undecodedFile{}}
 }
 
 func (s *collectorSimulation) enqueueBatches(now time.Time, isFinal bool) {
@@ -158,11 +159,14 @@ func (s *collectorSimulation) stopCollector(now time.Time) {
 
 func (s *collectorSimulation) sendBacklog() {
 	q := s.collector.queue
+	var acks []Ack
 	for next := q.peekUnsent(); next != nil; next = q.peekUnsent() {
 		writes, err := s.sender.submitEntry(s.t.Context(), next)
 		require.NoError(s.t, err)
 		q.markSubmitted(next, writes)
+		acks = append(acks, writes.acks...)
 	}
+	require.NoError(s.t, waitForAcks(s.t.Context(), acks...))
 	require.NoError(s.t, q.removeAcknowledged())
 }
 

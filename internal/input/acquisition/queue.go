@@ -286,11 +286,11 @@ func (q *queue) removeDetached(e *entry, pointCount int64) error {
 	return nil
 }
 
-// removeAcknowledged removes the acknowledged entries at the head. If a write
+// removeAcknowledged removes the acknowledged entries that only spooled ones precede. If a write
 // has failed, it returns the error and rewinds, so that all entries are sent again.
 func (q *queue) removeAcknowledged() error {
 	for {
-		fileName, isRemoved, err := q.removeHead()
+		fileName, isRemoved, err := q.removeFirstAcknowledged()
 		if fileName != "" {
 			err = removeIfExists(q.directory, fileName)
 		}
@@ -300,34 +300,44 @@ func (q *queue) removeAcknowledged() error {
 	}
 }
 
-func (q *queue) removeHead() (fileName string, isRemoved bool, err error) {
+// checkAcks reports whether all writes are acknowledged, or else the error of a failed one.
+func (s *submission) checkAcks() (isAcknowledged bool, err error) {
+	for ; len(s.acks) > 0; s.acks = s.acks[1:] {
+		if !task.TryReceive(s.acks[0].Done()) {
+			return false, nil
+		}
+		if err := s.acks[0].Err(); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (q *queue) removeFirstAcknowledged() (fileName string, isRemoved bool, err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.submittedCount == 0 {
-		return "", false, nil
-	}
-	head := q.entries[0]
-	for ; len(head.submission.acks) > 0; head.submission.acks = head.submission.acks[1:] {
-		select {
-		case <-head.submission.acks[0].Done():
-		default:
-			return "", false, nil
-		}
-		if err := head.submission.acks[0].Err(); err != nil {
+	for index, e := range q.entries[:q.submittedCount] {
+		switch isAcknowledged, err := e.submission.checkAcks(); {
+		case err != nil:
 			q.submittedCount = 0
 			q.hasUnsent.Notify()
 			return "", false, err
+		case isAcknowledged:
+			copy(q.entries[1:], q.entries[:index])
+			q.entries[0] = nil
+			q.entries, q.submittedCount = q.entries[1:], q.submittedCount-1
+			q.usage.acknowledgedPoints += e.submission.pointCount
+			if e.fileName == "" {
+				q.usage.memoryBytes -= e.size
+			} else {
+				q.usage.spoolBytes -= e.size
+			}
+			return e.fileName, true, nil
+		case e.fileName == "": // The mirror needs consecutive entries in memory.
+			return "", false, nil
 		}
 	}
-	q.entries[0] = nil
-	q.entries, q.submittedCount = q.entries[1:], q.submittedCount-1
-	q.usage.acknowledgedPoints += head.submission.pointCount
-	if head.fileName == "" {
-		q.usage.memoryBytes -= head.size
-	} else {
-		q.usage.spoolBytes -= head.size
-	}
-	return head.fileName, true, nil
+	return "", false, nil
 }
 
 // spoolEntries moves entries from memory to spool files, for as long as the

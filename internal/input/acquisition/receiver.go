@@ -11,6 +11,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
 )
 
 const (
@@ -348,6 +349,13 @@ func (r *receiver) copyUsedTimes() (usedTimes []timeSet) {
 		usedTimes = append(usedTimes, slices.Clone(times))
 	}
 	return usedTimes
+}
+
+// hasUsedTimes reports whether frames with overlapNumber have times in interval.
+func (r *receiver) hasUsedTimes(overlapNumber int, interval series.Interval) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return overlapNumber <= maxOverlapNumber && r.overlaps.usedTimes[overlapNumber].intersects(interval)
 }
 
 // takeBatches returns the frames that were accepted since the last call. isFinal

@@ -21,6 +21,8 @@ const (
 	timesSaveInterval = time.Second
 	// savedAtKey, which is no device's name, holds the time at which that file was written.
 	savedAtKey = ""
+	// recentFileName holds the last frames of each UDP device at a clean stop, whose duplicates can follow the next start.
+	recentFileName = "recent.json"
 )
 
 // readStateFile leaves state unchanged if the file does not exist.
@@ -50,6 +52,10 @@ func (c *Collector) loadUsedTimes() error {
 	if err := readStateFile(c.options.Spool, timesFileName, &timesByDevice); err != nil {
 		return err
 	}
+	var recentByDevice map[string][]recentFrame
+	if err := readStateFile(c.options.Spool, recentFileName, &recentByDevice); err != nil {
+		return err
+	}
 	// The marker can be much older than the kill, because it includes the frames that waited for a configuration.
 	savedAt := c.killedAt
 	if bounds := slices.Concat(timesByDevice[savedAtKey]...); len(bounds) > 0 {
@@ -61,6 +67,11 @@ func (c *Collector) loadUsedTimes() error {
 			return fmt.Errorf("read %s: the times of device %q are not increasing pairs", timesFileName, r.device.Name)
 		}
 		copy(r.overlaps.usedTimes[:], usedTimes)
+		for _, recent := range recentByDevice[r.device.Name] {
+			if recent.OverlapNumber <= maxOverlapNumber {
+				r.overlaps.addRecentFrame(recent)
+			}
+		}
 		c.channels.collectedDevices[r.device.Name] = len(usedTimes) > 0
 		r.overlaps.historyEnd = c.createdAt.UnixNano()
 		if c.uncleanStopCount > 0 {
@@ -77,6 +88,20 @@ func (c *Collector) writeUsedTimes() error {
 		timesByDevice[r.device.Name] = r.copyUsedTimes()
 	}
 	return writeStateFile(c.options.Spool, timesFileName, timesByDevice)
+}
+
+// writeRecentFrames must follow the last frame.
+func (c *Collector) writeRecentFrames() error {
+	recentByDevice := map[string][]recentFrame{}
+	for _, r := range c.receivers {
+		if r.matcher.reorderWindow > 0 {
+			recentByDevice[r.device.Name] = r.overlaps.listRecentFrames()
+		}
+	}
+	if len(recentByDevice) == 0 {
+		return nil
+	}
+	return writeStateFile(c.options.Spool, recentFileName, recentByDevice)
 }
 
 // saveUsedTimes saves periodically until ctx ends, and then once more.

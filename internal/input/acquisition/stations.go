@@ -168,19 +168,14 @@ func (r *stationRegistry) listCandidates(ctx context.Context, device string, sta
 	return candidates, nil
 }
 
-// isPermanentLookupFailure reports whether err is a failure that must not stop the collection.
-func isPermanentLookupFailure(err error) bool {
-	return series.HasCode(err, series.CodeForbidden) || series.HasCode(err, series.CodeDataLoss)
-}
-
 func (r *stationRegistry) loadOwners(ctx context.Context, paths []string) error {
 	ids := make([]series.StreamID, len(paths))
 	for index, path := range paths {
 		ids[index] = series.IDFromName(path + "/status")
 	}
 	streams, err := r.catalog.DescribeStreams(ctx, ids)
-	if isPermanentLookupFailure(err) {
-		r.needsSave, r.isForbidden = true, series.HasCode(err, series.CodeForbidden)
+	if series.HasCode(err, series.CodeForbidden) {
+		r.needsSave, r.isForbidden = true, true
 		return nil
 	}
 	for index, stream := range streams {

@@ -14,6 +14,9 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+// timeQualitySuffix ends the name of the stream in which each frame of a device has a point.
+const timeQualitySuffix = "/time_quality"
+
 // resolveStreams returns the device and the configuration of a batch.source, and the streams that its frames belong in.
 func resolveStreams(
 	ctx context.Context, source string, stations *stationRegistry, channels *channelRegistry,
@@ -25,19 +28,18 @@ func resolveStreams(
 	if err != nil {
 		return "", nil, nil, err
 	}
-	stationNames, err := stations.assignNames(ctx, device.Name, config.Stations)
+	names, err := lookUpNames(ctx, device, config, configType, stations, channels)
 	if err != nil {
 		return "", nil, nil, err
 	}
-	streams = describeStreams(device, config, stationNames)
-	return device.Name, config, streams, channels.assignStreams(ctx, streams, configType)
+	return device.Name, config, names.describeStreams(device, config), nil
 }
 
 // describeStreams returns a stream for the time quality, and then one for each
 // value of config.AppendValues. Their names and tags extend those of device.
 func describeStreams(device series.Stream, config *c37118.Config, stationNames []string) []series.Stream {
 	deviceTags := mergeTags(device.Tags, "device", device.Name, "rate", formatRate(config.DataRate))
-	streams := []series.Stream{newStream(device.Name+"/time_quality", mergeTags(deviceTags, "kind", "time_quality"))}
+	streams := []series.Stream{newStream(device.Name+timeQualitySuffix, mergeTags(deviceTags, "kind", "time_quality"))}
 	for index, name := range stationNames {
 		station := &config.Stations[index]
 		tags := mergeTags(deviceTags, "station", name, "id_code", fmt.Sprint(station.IDCode), "nominal_frequency", fmt.Sprint(station.NominalFrequency),

@@ -1,6 +1,10 @@
 package acquisition
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/phasordb/phasordb/series"
+)
 
 const (
 	// Above targetTimeSetBounds, past gaps are filled. Only wrong timestamps take a timeSet to maxTimeSetBounds, at which any gap is.
@@ -22,6 +26,21 @@ func (s timeSet) countBounds(timestamp int64) int {
 }
 
 func (s timeSet) containsTime(timestamp int64) bool { return s.countBounds(timestamp)%2 == 1 }
+
+func (s timeSet) intersects(interval series.Interval) bool {
+	return s.containsTime(interval.Start) || s.countBounds(interval.Start) < s.countBounds(interval.End-1)
+}
+
+// isPastGap reports whether the clock has passed the gap [start, end). Only a wrong timestamp can end a long one after arrivalTime.
+func isPastGap(start, end, arrivalTime int64) bool {
+	return end < arrivalTime || end-start < int64(maxClockStep)
+}
+
+// hasPastGapAt reports whether timestamp is in a gap that satisfies isPastGap.
+func (s timeSet) hasPastGapAt(timestamp, arrivalTime int64) bool {
+	index := s.countBounds(timestamp)
+	return index%2 == 0 && index > 0 && index < len(s) && isPastGap(s[index-1], s[index], arrivalTime)
+}
 
 // addTime adds a timestamp that s does not contain, and the gaps of up to maxGap nanoseconds beside it.
 func (s timeSet) addTime(timestamp, maxGap int64) timeSet {
@@ -59,11 +78,10 @@ func (s timeSet) fillSmallestGaps(boundCount int, canFill func(start, end int64)
 	return s
 }
 
-// fillPastGaps keeps the gaps of frames that can be in transit at frameTime, and the long gaps that end after
-// arrivalTime, which only a wrong timestamp can have ended.
+// fillPastGaps keeps the gaps of frames that can be in transit at frameTime, and those that are not past.
 func (s timeSet) fillPastGaps(frameTime, arrivalTime int64) timeSet {
 	return s.fillSmallestGaps(targetTimeSetBounds, func(start, end int64) bool {
-		return end < frameTime-int64(maxClockStep) && (end < arrivalTime || end-start < int64(maxClockStep))
+		return end < frameTime-int64(maxClockStep) && isPastGap(start, end, arrivalTime)
 	})
 }
 

@@ -1,0 +1,220 @@
+package acquisition
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/formats/c37118/c37118test"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
+	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
+)
+
+// steppedCollector is a collector on a simulated clock, which is in the future so that no entry is late.
+type steppedCollector struct {
+	*Collector
+	t          *testing.T
+	dispatcher *dispatcher
+	start      time.Time
+}
+
+func newSteppedCollector(t *testing.T, destination Destination) *steppedCollector {
+	options := newIdleCollector(t, 1<<20, 1<<20).options
+	options.Destination = destination
+	collector, err := New(options)
+	require.NoError(t, err)
+	c := &steppedCollector{collector, t, startDispatcher(t, collector), time.Now().Add(time.Hour)}
+	c.receivers[0].receiveBytes(new(c37118.Splitter), encodeConfigFrames(c37118.TypeConfig2, testIDCode, buildConfig(1, "VA")), c.start)
+	c.receivers[0].checksGaps = false
+	// This frame ends the silence before the start.
+	const firstIndex = -2 * int(maxInitialSilence/time.Second) * testRate
+	c.sendFrames(0, firstIndex, firstIndex+1, 0)
+	return c
+}
+
+// receiveFrames returns the batches of the frames [start, end), which arrive at the frame period with the number step.
+func (c *steppedCollector) receiveFrames(status uint16, start, end, step int) ([]batch, time.Time) {
+	now := c.start.Add(time.Duration(step) * time.Second / testRate)
+	c.receivers[0].receiveBytes(new(c37118.Splitter), encodeDataFrames(testIDCode, buildConfig(1, "VA"), status, start, end), now)
+	return c.receivers[0].takeBatches(now, false), now
+}
+
+func (c *steppedCollector) submitBatches(batches []batch, addedAt time.Time) *submission {
+	writes, err := c.dispatcher.submitBatches(c.t.Context(), batches, addedAt)
+	require.NoError(c.t, err)
+	return writes
+}
+
+func (c *steppedCollector) waitForWrites(writes *submission) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), testDeadline)
+	defer cancel()
+	require.NoError(c.t, waitForAcks(ctx, writes.acks...))
+}
+
+// sendFrames stores the frames [start, end), which arrive one by one from firstStep on.
+func (c *steppedCollector) sendFrames(status uint16, start, end, firstStep int) {
+	for index := start; index < end; index++ {
+		c.waitForWrites(c.submitBatches(c.receiveFrames(status, index, index+1, firstStep+index-start)))
+	}
+}
+
+// countStatuses returns the number of times at which the device or an overlap number has each status.
+func (d *fakeDestination) countStatuses() map[float64]int {
+	counts, isCounted := map[float64]int{}, map[string]bool{}
+	for number := range maxOverlapNumber {
+		for frameTime, status := range d.getPoints(formatOverlapName("site", number) + "/PMU/status") {
+			if key := fmt.Sprint(frameTime, status); frameTime >= getFrameTime(0) && !isCounted[key] {
+				counts[status], isCounted[key] = counts[status]+1, true
+			}
+		}
+	}
+	return counts
+}
+
+func TestRunningCollectorKeepsTheFramesThatOnlyAnotherOneReceived(t *testing.T) {
+	for _, missedCount := range []int{testRate / 2, 3 * testRate} {
+		destination := newFakeDestination()
+		c := newSteppedCollector(t, destination)
+		c.sendFrames(1, 0, 1, 0)
+		readCount := destination.readCount
+		c.sendFrames(1, 1, 100, 1)
+		require.Equal(t, readCount, destination.readCount, "a clock that advances needs no lookup")
+		collectRecording(t, memfs.New(), destination, 1, 100, 100+missedCount)
+		c.sendFrames(2, 100, 100+missedCount, 100+missedCount)
+		require.Equal(t, map[float64]int{1: 100 + missedCount, 2: missedCount}, destination.countStatuses())
+		require.Equal(t, map[float64]int{2: missedCount}, destination.countValues("site/overlap1/PMU/status"))
+	}
+}
+
+func TestStepThatAShortGapHidesOverwritesNothing(t *testing.T) {
+	destination := newFakeDestination()
+	c := newSteppedCollector(t, destination)
+	c.sendFrames(1, 0, 100, 0)
+	collectRecording(t, memfs.New(), destination, 1, 100, 105)
+	c.sendFrames(2, 100, 105, 105)
+	var err error
+	if count := 105 - destination.countStatuses()[1]; count > 0 {
+		err = fmt.Errorf("%d frames are overwritten", count)
+	}
+	expectedfailure.RequireFailure(t, err, "frames are overwritten")
+}
+
+func TestStepIntoAGapBeforeTheStartOverwritesNothing(t *testing.T) {
+	destination := newFakeDestination()
+	c := newSteppedCollector(t, destination)
+	c.sendFrames(1, 100, 200, 0)
+	collectRecording(t, memfs.New(), destination, 1, 0, 100)
+	c.sendFrames(2, 50, 200, 100)
+	require.Equal(t, map[float64]int{1: 200, 2: 150}, destination.countStatuses())
+}
+
+func TestRepetitionKeepsItsOverlapNumberAcrossMissedFrames(t *testing.T) {
+	destination := newFakeDestination()
+	destination.isWriteOnly = true
+	c := newSteppedCollector(t, destination)
+	collectRecording(t, memfs.New(), destination, 1, 0, 100)
+	c.sendFrames(1, 0, 65, 0)
+	c.sendFrames(1, 85, 100, 85)
+	c.sendFrames(2, 50, 110, 100)
+	require.Equal(t, map[float64]int{1: 100, 2: 60}, destination.countStatuses())
+	require.Equal(t, map[float64]int{2: 50}, destination.countValues("site/overlap1/PMU/status"))
+}
+
+func TestBacklogAndRepetitionOfAnotherCollectorBothSurvive(t *testing.T) {
+	destination := newFakeDestination()
+	late, timely := newSteppedCollector(t, destination), newSteppedCollector(t, destination)
+	late.sendFrames(1, 0, 100, 0)
+	timely.sendFrames(1, 0, 100, 0)
+	backlog, _ := late.receiveFrames(1, 100, 300, 300)
+	timely.sendFrames(2, 100, 125, 300)
+	late.waitForWrites(late.submitBatches(backlog, time.Now().Add(-time.Minute)))
+	timely.sendFrames(2, 125, 300, 325)
+	require.Equal(t, map[float64]int{1: 300, 2: 200}, destination.countStatuses())
+}
+
+func TestBacklogThatAConcurrentWriteReplacesIsStoredAgain(t *testing.T) {
+	destination := newFakeDestination()
+	late, timely := newSteppedCollector(t, destination), newSteppedCollector(t, destination)
+	late.sendFrames(1, 0, 100, 0)
+	timely.sendFrames(1, 0, 100, 0)
+	backlog, _ := late.receiveFrames(1, 100, 300, 300)
+	late.receiveFrames(2, 100, 300, 500)
+	destination.setPaused(true, nil)
+	waitForPending := func(count int) {
+		waitUntil(t, "the write is outstanding", func() bool {
+			destination.mutex.Lock()
+			defer destination.mutex.Unlock()
+			return len(destination.pending) == count
+		})
+	}
+	writes := late.submitBatches(backlog, time.Now().Add(-time.Minute))
+	waitForPending(1)
+	timely.submitBatches(timely.receiveFrames(2, 100, 300, 500))
+	waitForPending(2)
+	destination.setPaused(false, nil)
+	late.waitForWrites(writes)
+	require.Equal(t, map[float64]int{1: 300, 2: 200}, destination.countStatuses())
+}
+
+// stalledHistory is a cluster that accepts writes. While isStalled is set, its lookups wait for hasRecovered.
+type stalledHistory struct {
+	*fakeDestination
+	isStalled    atomic.Bool
+	hasRecovered chan struct{}
+}
+
+func (h *stalledHistory) FindNearest(ctx context.Context, ids []series.StreamID, timestamp int64, direction series.Direction) ([]*series.Point, error) {
+	if h.isStalled.Load() && !task.System.Wait(ctx, h.hasRecovered) {
+		return nil, ctx.Err()
+	}
+	return h.fakeDestination.FindNearest(ctx, ids, timestamp, direction)
+}
+
+func buildDeviceBatch(deviceName string, config *c37118.Config, index int) batch {
+	frames := batch{source: encodeSource(Device{Name: deviceName}, c37118.TypeConfig3, c37118test.EncodeConfig(c37118.TypeConfig3, config))}
+	frames.appendFrame(getFrameTime(index), c37118.Frame{Body: make([]byte, config.DataBytes())})
+	return frames
+}
+
+func TestFailedLookupOfOneDeviceDelaysNoOtherDevice(t *testing.T) {
+	destination := &stalledHistory{fakeDestination: newFakeDestination(), hasRecovered: make(chan struct{})}
+	c, config := newSteppedCollector(t, destination), buildConfig(1, "VA")
+	c.sendFrames(1, 0, 1, 0)
+	destination.isStalled.Store(true)
+	addEntry := func(batches []batch, addedAt time.Time) *submission {
+		require.True(t, c.queue.add(batches, addedAt))
+		writes := c.submitBatches(batches, addedAt)
+		c.queue.markSubmitted(c.queue.peekUnsent(), writes)
+		return writes
+	}
+	batches, addedAt := c.receiveFrames(1, 1, 2, 1)
+	delayed := addEntry(append(batches, buildDeviceBatch("delayed", config, 0)), addedAt)
+	require.NoError(t, c.queue.spoolEntries(addedAt))
+	c.waitForWrites(addEntry(c.receiveFrames(1, 2, 3, 2)))
+	require.Equal(t, map[float64]int{1: 3}, destination.countStatuses())
+	require.NoError(t, c.queue.removeAcknowledged())
+	require.Zero(t, c.queue.getUsage().memoryBytes, "acknowledged frames are not spooled")
+	require.Positive(t, c.queue.getUsage().spoolBytes)
+
+	close(destination.hasRecovered)
+	c.waitForWrites(delayed)
+	require.Len(t, destination.getPoints("delayed/time_quality"), 1)
+}
+
+func TestChangingLocationKeepsFewSourcesOpen(t *testing.T) {
+	destination := newFakeDestination()
+	c, config := newSteppedCollector(t, destination), buildConfig(1, "VA")
+	for index := range 10 * maxSourcesPerDevice {
+		config.Stations[0].Latitude += 1e-5
+		c.waitForWrites(c.submitBatches([]batch{buildDeviceBatch("mobile", config, index)}, c.start))
+	}
+	require.Len(t, destination.getPoints("mobile/time_quality"), 10*maxSourcesPerDevice)
+	require.LessOrEqual(t, len(c.dispatcher.writer.sources.sources), maxSourcesPerDevice+1)
+}

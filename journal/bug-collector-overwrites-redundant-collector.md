@@ -1,0 +1,10 @@
+# After a clock step, a collector overwrote the points of a redundant one
+
+- **Found by** an independent tester (a model).
+- **Symptom.** One of two collectors missed some frames, and the device's clock then went back. Its repeated frames replaced 20 to 256 frames that the other had stored.
+- **Cause.** It took the missed times for unused. It made no lookup for a step of up to 2 s, and only one for a larger step, although the other collector's backlog arrived later.
+- **Fix.** A repetition keeps its overlap number across gaps. Frames in a silence, late frames and overlap frames are compared at each write. A late write of repeated times is compared again after 2 s.
+  Sending every frame of a silence to the overlap streams needs no query, but was rejected: a concentrator whose latency rises looks the same. Without a conditional write, a gap below 0.3 s
+  can still hide a step, and a write that stalls after its comparison can still replace a frame.
+- **Test.** `dispatcher_test.go` of package `acquisition`. `TestStepThatAShortGapHidesOverwritesNothing` shows a remaining case.
+- **Cost.** A backlog needs working queries, and is read if another collector has stored its times. Unacknowledged frames stay in memory as well as in the client.
