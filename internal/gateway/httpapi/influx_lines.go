@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,6 +41,8 @@ type lineParser struct {
 
 	section     lineSection
 	entryNumber int
+	// hasSpannedLines is set once firstDropReason names a string that spans lines.
+	hasSpannedLines bool
 	// series holds the series of section by their measurement and tags, separated
 	// by zero bytes. Two orders of the same tags share their runs through runIndexes.
 	series map[string]*lineSeries
@@ -86,8 +89,21 @@ func (p *lineParser) parseSections(sections []lineSection) ([]client.Run, error)
 				return nil, p.meter.failure
 			}
 		}
+		p.recordSpannedLines(section)
 	}
 	return slices.DeleteFunc(p.runs, func(run client.Run) bool { return len(run.Points.Times) == 0 }), nil
+}
+
+// recordSpannedLines reports the lines within strings, because two stray quotes around valid lines look the same.
+func (p *lineParser) recordSpannedLines(section lineSection) {
+	if section.spannedLineCount == 0 {
+		return
+	}
+	if p.droppedCount += section.spannedLineCount; !p.hasSpannedLines {
+		lastLine := section.lineOffset + int64(bytes.Count(bytes.TrimSuffix(section.lines, []byte("\n")), []byte("\n"))) + 1
+		p.firstDropReason += fmt.Sprintf("; a string spans lines %d to %d, so check them for stray quotes", lastLine-int64(section.spannedLineCount), lastLine)
+		p.hasSpannedLines = true
+	}
 }
 
 func (p *lineParser) recordDrop(reason error) {
@@ -111,13 +127,22 @@ func (p *lineParser) parseLine(decoder *lineprotocol.Decoder) error {
 		return err
 	}
 	for p.fields = p.fields[:0]; p.meter.failure == nil; {
-		field, value, err := decoder.NextField()
+		field, kind, text, err := decoder.NextFieldBytes()
 		if err != nil {
 			return err
 		} else if field == nil {
 			break
 		}
-		if err := p.addField(current, field, value); err != nil {
+		value, err := lineprotocol.NewValueFromBytes(kind, text)
+		switch {
+		case kind == lineprotocol.String:
+			err = errStringField
+		case err == nil:
+			err = p.addField(current, field, value)
+		case !errors.Is(err, lineprotocol.ErrValueOutOfRange):
+			return fmt.Errorf("cannot parse value for field key %.64q: %w", field, err)
+		}
+		if err != nil {
 			p.recordDrop(fmt.Errorf("field %.64q: %w", field, err))
 		}
 	}
@@ -225,8 +250,6 @@ func toFloat(value lineprotocol.Value) (float64, error) {
 		return 1, nil
 	case kind == lineprotocol.Bool:
 		return 0, nil
-	case kind == lineprotocol.String:
-		return 0, errStringField
 	default:
 		return 0, fmt.Errorf("the integer %v is beyond 2^53, so a float64 may not hold it exactly", value)
 	}

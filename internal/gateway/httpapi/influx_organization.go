@@ -26,10 +26,14 @@ var organizationIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
 type organizationGuard struct {
 	describeStreams func(context.Context, []series.StreamID) ([]*series.Stream, error)
 	createStreams   func(context.Context, []series.Stream) error
+	updateTags      func(context.Context, []series.StreamID, map[string]string) error
 	recentOwners    *ownerCache
 	// organization is the parameter org, or else organizationID, which is the parameter orgID.
 	organization, organizationID string
-	// unclaimed holds the streams that only the write itself can create, because their node has an earlier release.
+	// isBucketShared is set if another organization has recently sent a write for one of the buckets to this server.
+	isBucketShared bool
+	// unclaimed holds the streams that a concurrent request can still claim: those that had no organization,
+	// and those that only the write itself can create, because their node has an earlier release.
 	unclaimed []series.Stream
 }
 
@@ -45,8 +49,9 @@ func (g *organizationGuard) claimStreams(ctx context.Context, runs []client.Run,
 		}
 		streams[index] = run.Stream
 	}
+	g.isBucketShared = g.recentOwners.recordBuckets(streams, g.organization, g.conflictsWith)
 	isRefused := map[series.StreamID]bool{}
-	admission.WaitForIO(ctx, func() { err = g.createMissingStreams(ctx, streams, isRefused) })
+	admission.WaitForIO(ctx, func() { err = g.claimUnownedStreams(ctx, streams, isRefused) })
 	if err != nil {
 		return nil, err
 	}
@@ -64,27 +69,36 @@ func (g *organizationGuard) newConflictError(stream series.Stream) *series.Error
 		getSeriesPrefix(stream), g.organization, organizationTag)
 }
 
-// createMissingStreams reads the owners again after the creation, because only the first creation of a stream takes effect.
-func (g *organizationGuard) createMissingStreams(ctx context.Context, streams []series.Stream, isRefused map[series.StreamID]bool) error {
-	missing, err := g.checkOwners(ctx, streams, isRefused)
-	if err != nil || len(missing) == 0 {
+// claimUnownedStreams reads the owners again after its claims, because only the first creation of a stream takes effect, and the last update of a tag.
+func (g *organizationGuard) claimUnownedStreams(ctx context.Context, streams []series.Stream, isRefused map[series.StreamID]bool) error {
+	missing, untagged, err := g.checkOwners(ctx, streams, isRefused)
+	if err != nil || len(missing)+len(untagged) == 0 {
 		return err
 	}
-	// A node of an earlier release refuses the creation as invalid.
-	if err := g.createStreams(ctx, missing); err != nil && !series.HasCode(err, series.CodeInvalid) {
-		return err
+	if len(missing) > 0 {
+		// A node of an earlier release refuses the creation as invalid.
+		if err := g.createStreams(ctx, missing); err != nil && !series.HasCode(err, series.CodeInvalid) {
+			return err
+		}
 	}
-	g.unclaimed, err = g.checkOwners(ctx, missing, isRefused)
+	if len(untagged) > 0 {
+		if err := g.updateTags(ctx, series.ListIDs(untagged), map[string]string{organizationTag: g.organization}); err != nil {
+			// A stream can have been deleted or tagged meanwhile, and a client discards a batch after such an error.
+			return series.Errorf(series.CodeUnavailable, "set the tag %s: %v", organizationTag, err)
+		}
+	}
+	g.unclaimed, _, err = g.checkOwners(ctx, slices.Concat(missing, untagged), isRefused)
+	g.unclaimed = append(g.unclaimed, slices.DeleteFunc(untagged, func(stream series.Stream) bool { return isRefused[stream.ID] })...)
 	return err
 }
 
-// confirmNewStreams follows the write. It fails if a concurrent request of another organization created one of g.unclaimed first.
+// confirmNewStreams follows the write. It fails if a concurrent request of another organization has claimed one of g.unclaimed.
 func (g *organizationGuard) confirmNewStreams(ctx context.Context) error {
 	if len(g.unclaimed) == 0 {
 		return nil
 	}
 	isRefused := map[series.StreamID]bool{}
-	_, err := g.checkOwners(ctx, g.unclaimed, isRefused)
+	_, _, err := g.checkOwners(ctx, g.unclaimed, isRefused)
 	if index := slices.IndexFunc(g.unclaimed, func(stream series.Stream) bool { return isRefused[stream.ID] }); index >= 0 {
 		err = g.newConflictError(g.unclaimed[index])
 	}
@@ -96,25 +110,26 @@ func (g *organizationGuard) confirmNewStreams(ctx context.Context) error {
 	return nil
 }
 
-// checkOwners sets isRefused for the streams of other organizations, and for new fields of their series. It returns the other new streams.
+// checkOwners sets isRefused for the streams of other organizations, and for new fields of their series. It returns the other
+// new streams, and the stored ones that have no organization and space for its tag.
 func (g *organizationGuard) checkOwners(
 	ctx context.Context, streams []series.Stream, isRefused map[series.StreamID]bool,
-) (missing []series.Stream, _ error) {
+) (missing, untagged []series.Stream, _ error) {
 	ids, timeout := series.ListIDs(streams), writeTimeout
-	if g.recentOwners.ownsAll(g.organization, ids) {
+	if g.canWriteUnchecked(streams) {
 		timeout = ownerReadTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	stored, err := g.describeStreams(ctx, ids)
 	if err != nil {
-		if !g.recentOwners.ownsAll(g.organization, ids) {
-			return nil, series.AsError(err).WithPrefix("read the tag %s", organizationTag)
+		if !g.canWriteUnchecked(streams) {
+			return nil, nil, series.AsError(err).WithPrefix("read the tag %s", organizationTag)
 		}
 		for _, id := range ids {
 			g.recentOwners.recordOwner(id, g.organization, true)
 		}
-		return nil, nil
+		return nil, nil, nil
 	}
 	isForeignSeries := map[string]bool{}
 	for index, stream := range streams {
@@ -122,13 +137,21 @@ func (g *organizationGuard) checkOwners(
 			missing = append(missing, stream)
 		} else if g.conflictsWith(stored[index].Tags[organizationTag]) {
 			isRefused[stream.ID], isForeignSeries[getSeriesPrefix(stream)] = true, true
+		} else if tags := stored[index].Tags; tags[organizationTag] == "" && len(tags) < series.MaxTagCount {
+			untagged = append(untagged, stream)
 		}
 		g.recentOwners.recordOwner(stream.ID, g.organization, stored[index] != nil && !isRefused[stream.ID])
 	}
-	return slices.DeleteFunc(missing, func(stream series.Stream) bool {
+	refuseForeignSeries := func(stream series.Stream) bool {
 		isRefused[stream.ID] = isForeignSeries[getSeriesPrefix(stream)]
 		return isRefused[stream.ID]
-	}), nil
+	}
+	return slices.DeleteFunc(missing, refuseForeignSeries), slices.DeleteFunc(untagged, refuseForeignSeries), nil
+}
+
+// canWriteUnchecked reports whether the organization has recently written all of streams, and is the only one that is known to use their buckets.
+func (g *organizationGuard) canWriteUnchecked(streams []series.Stream) bool {
+	return !g.isBucketShared && g.recentOwners.ownsAll(g.organization, series.ListIDs(streams))
 }
 
 // conflictsWith compares a name only with a name, and an ID only with an ID, because one organization has both.

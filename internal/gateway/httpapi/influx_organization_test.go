@@ -2,7 +2,7 @@ package httpapi
 
 import (
 	"context"
-	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,7 +11,6 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // fakeOwners is the tags of a cluster, which take readDelay to read.
@@ -40,9 +39,24 @@ func (f *fakeOwners) describeStreams(ctx context.Context, ids []series.StreamID)
 	return stored, nil
 }
 
+func (f *fakeOwners) updateTags(_ context.Context, ids []series.StreamID, changes map[string]string) error {
+	for name := range f.byName {
+		if slices.Contains(ids, series.IDFromName(name)) {
+			f.byName[name] = changes[organizationTag]
+		}
+	}
+	return nil
+}
+
 // claimForSouth returns those of names that the organization "south" may write.
-func (f *fakeOwners) claimForSouth(ctx context.Context, names ...string) (accepted []string, _ error) {
-	f.lastGuard = &organizationGuard{describeStreams: f.describeStreams, createStreams: f.createStreams, recentOwners: &f.cache, organization: "south"}
+func (f *fakeOwners) claimForSouth(ctx context.Context, names ...string) ([]string, error) {
+	return f.claimStreams(ctx, "south", names...)
+}
+
+func (f *fakeOwners) claimStreams(ctx context.Context, organization string, names ...string) (accepted []string, _ error) {
+	f.lastGuard = &organizationGuard{
+		describeStreams: f.describeStreams, createStreams: f.createStreams, updateTags: f.updateTags, recentOwners: &f.cache, organization: organization,
+	}
 	runs := make([]client.Run, len(names))
 	for index, name := range names {
 		runs[index].Stream = series.Stream{ID: series.IDFromName(name), Name: name, Tags: map[string]string{}}
@@ -113,12 +127,23 @@ func TestOnlyTheLastKnownOwnerWritesWhileTagsAreUnreadable(t *testing.T) {
 	})
 }
 
+func TestFormerOwnerInASharedBucketWaitsWhileTagsAreUnreadable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		owners := &fakeOwners{byName: map[string]string{"m/f": "south", "m/g": "north"}}
+		_, err := owners.claimStreams(t.Context(), "north", "m/g")
+		require.NoError(t, err)
+		owners.requireAccepted(t, []string{"m/f"}, "m/f")
+		owners.readDelay, owners.byName["m/f"] = time.Hour, "north"
+		_, err = owners.claimForSouth(t.Context(), "m/f")
+		require.True(t, series.HasCode(err, series.CodeUnavailable), "err=%v", err)
+	})
+}
+
 func TestStreamWithoutAnOrganizationIsClaimedOrRefused(t *testing.T) {
-	owners := &fakeOwners{byName: map[string]string{"m/f": ""}}
-	accepted, err := owners.claimForSouth(t.Context(), "m/f")
-	require.NoError(t, err)
-	if len(accepted) > 0 && owners.byName["m/f"] == "" {
-		err = errors.New("the write is accepted, and the stream still has no owner")
-	}
-	expectedfailure.RequireFailure(t, err, "still has no owner")
+	owners := &fakeOwners{byName: map[string]string{"m/f": "", "foreign/f": "", "foreign/g": "north"}}
+	owners.requireAccepted(t, []string{"m/f", "foreign/f", "foreign/g"}, "m/f")
+	require.Equal(t, map[string]string{"m/f": "south", "foreign/f": "", "foreign/g": "north"}, owners.byName)
+	require.NoError(t, owners.lastGuard.confirmNewStreams(t.Context()))
+	owners.byName["m/f"] = "north"
+	require.ErrorContains(t, owners.lastGuard.confirmNewStreams(t.Context()), "another organization")
 }

@@ -4,20 +4,22 @@ import (
 	"bytes"
 	"iter"
 	"regexp"
+	"unicode/utf8"
 )
 
 // afterStringField matches what can follow the closing quote of a field: any unquoted fields, and then
 // the start of another string, or the optional time and the end of the line.
 var afterStringField = regexp.MustCompile(`^(,(\\.|[^\\=, \n])+=[^, "\n]*)*(,(\\.|[^\\=, \n])+="|( +-?\d*)? *\r?(\n|$))`)
 
-// splitAtOpenQuotes ends a section after each line with a string that is not closed.
+// splitAtOpenQuotes ends a section after each line with a string that is not closed, and after each entry of several lines.
 // A string can span lines, so one decoder would take the later lines for its content.
 func splitAtOpenQuotes(sections []lineSection) iter.Seq[lineSection] {
 	return func(yield func(lineSection) bool) {
 		for _, remainder := range sections {
 			for len(remainder.lines) > 0 {
 				part := remainder
-				part.lines = part.lines[:findOpenQuoteLineEnd(part.lines)]
+				end, spannedLineCount := findOpenQuoteLineEnd(part.lines)
+				part.lines, part.spannedLineCount = part.lines[:end], spannedLineCount
 				if !yield(part) {
 					return
 				}
@@ -28,8 +30,9 @@ func splitAtOpenQuotes(sections []lineSection) iter.Seq[lineSection] {
 	}
 }
 
-// findOpenQuoteLineEnd returns the offset after the first line with a string that is not closed, or len(lines).
-func findOpenQuoteLineEnd(lines []byte) int {
+// findOpenQuoteLineEnd returns the offset after the first entry with a string that its line does not close, or len(lines).
+// spannedLineCount is the number of lines after the first of that entry.
+func findOpenQuoteLineEnd(lines []byte) (end, spannedLineCount int) {
 	for offset := 0; offset < len(lines); {
 		quoteDistance := bytes.IndexByte(lines[offset:], '"')
 		if quoteDistance < 0 {
@@ -37,14 +40,16 @@ func findOpenQuoteLineEnd(lines []byte) int {
 		}
 		offset += bytes.LastIndexByte(lines[offset:offset+quoteDistance], '\n') + 1
 		entryBytes, isClosed := measureEntry(lines[offset:])
-		if offset += entryBytes; !isClosed {
-			return offset
+		spannedLineCount = bytes.Count(lines[offset:offset+entryBytes-1], []byte("\n"))
+		if offset += entryBytes; !isClosed || spannedLineCount > 0 {
+			return offset, spannedLineCount
 		}
 	}
-	return len(lines)
+	return len(lines), 0
 }
 
 // measureEntry returns the size of the first entry of lines, up to the line that opens a string if that is not closed.
+// It applies maskNonASCII to the closed strings.
 func measureEntry(lines []byte) (entryBytes int, isClosed bool) {
 	lineEnd := findLineEnd(lines, 0)
 	offset := len(lines) - len(bytes.TrimLeft(lines, " "))
@@ -59,11 +64,22 @@ func measureEntry(lines []byte) (entryBytes int, isClosed bool) {
 		if lines[offset] != '"' {
 			continue
 		}
+		start := offset
 		if offset = findUnescapedByte(lines, offset+1, '"') + 1; offset > lineEnd {
 			if offset > len(lines) || !afterStringField.Match(lines[offset:findLineEnd(lines, offset)]) {
 				return lineEnd, false
 			}
 			lineEnd = findLineEnd(lines, offset)
+		}
+		maskNonASCII(lines[start:offset])
+	}
+}
+
+// maskNonASCII overwrites a string, which is never stored, because the decoder refuses a whole line for its invalid UTF-8.
+func maskNonASCII(text []byte) {
+	for index, character := range text {
+		if character >= utf8.RuneSelf {
+			text[index] = '?'
 		}
 	}
 }

@@ -63,6 +63,11 @@ func testInfluxOrganizations(t *testing.T, s *testServer) {
 	s.writeLines(t, path+"south", "m f=3 3", http.StatusNoContent)
 	s.expectPoints(t, "shared/", "shared/m/f,1,1", "shared/m/f,2,2", "shared/m/f,3,3")
 
+	s.writeLines(t, "/write?db=untagged", "m f=1 1", http.StatusNoContent)
+	s.writeLines(t, "/api/v2/write?bucket=untagged&org=north", "m f=2 2", http.StatusNoContent)
+	require.Contains(t, s.writeLines(t, "/api/v2/write?bucket=untagged&org=south", "m f=9 2", http.StatusBadRequest), "another organization")
+	s.expectPoints(t, "untagged/", "untagged/m/f,1,1", "untagged/m/f,2,2")
+
 	for round := range 20 {
 		var statuses [2]int
 		var requests sync.WaitGroup
@@ -97,7 +102,7 @@ func testInfluxPartialWrites(t *testing.T, s *testServer) {
 	for database, path := range map[string]string{"partial1": "/write?db=", "partial2": "/api/v2/write?bucket="} {
 		reply := s.writeLines(t, path+database, strings.Join(lines, "\n"), http.StatusBadRequest)
 		require.NoError(t, json.Unmarshal([]byte(reply), &actual))
-		require.Regexp(t, `^partial write: .*entry 1: field "note": a string .* dropped=8$`, actual.Error)
+		require.Regexp(t, `^partial write: .*entry 1: field "note": a string .* dropped=9$`, actual.Error)
 		require.True(t, actual.MayBeStored)
 		a, b := database+"/m/a", database+"/m/b"
 		s.expectPoints(t, database, a+",1,1", a+",2,3", a+",5,4", b+",1,2", b+",6,5")

@@ -35,7 +35,7 @@ func (a *api) handleLineProtocol(response http.ResponseWriter, request *http.Req
 	}
 	now := time.Now()
 	guard := organizationGuard{
-		describeStreams: a.client.Describe, createStreams: a.createStreams, recentOwners: &a.recentOwners,
+		describeStreams: a.client.Describe, createStreams: a.createStreams, updateTags: a.client.UpdateTags, recentOwners: &a.recentOwners,
 		organization: cmp.Or(parameters.Get("org"), parameters.Get("orgID")), organizationID: parameters.Get("orgID"),
 	}
 	var drops dropReport
@@ -76,6 +76,8 @@ type lineSection struct {
 	lines  []byte
 	// lineOffset is the number of lines before the section.
 	lineOffset int64
+	// spannedLineCount is the number of lines after the first of the last entry, whose strings span them.
+	spannedLineCount int
 }
 
 // splitSections divides a file of "influx_inspect export" at the comments that
