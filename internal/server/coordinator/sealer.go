@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// A decision to seal is dropped if the config store does not take it in this
-	// time, because the node may have recovered.
+	// A decision to seal is dropped unless the config store takes it, or the detector repeats it,
+	// in this time, because the node may have recovered.
 	beginSealTimeout = 2 * time.Second
+	// quorumTimeout leaves slow disks the time for a read of the config store, which can wait for several syncs.
+	quorumTimeout = 30 * time.Second
 	// A journal is marked if its replicas take directSealTimeout, so that the other coordinators seal it too.
 	directSealTimeout    = 250 * time.Millisecond
 	sealRetryDelay       = 50 * time.Millisecond
@@ -32,7 +34,7 @@ type sealer struct {
 	groups       group.Client
 	proposals    *endProposals
 	onDirectSeal func(cluster.JournalID) // It may be nil.
-	// directSeals has the ID of each journal for which sealDirectly runs.
+	// directSeals maps the ID of each journal for which sealDirectly runs to the time.Time of the last decision to seal it.
 	directSeals sync.Map
 }
 
@@ -44,7 +46,7 @@ func (s *sealer) beginSeals(ctx context.Context, failures []cluster.Failure) {
 		if !state.IsOpen(failure.Journal) {
 			continue
 		}
-		_, isRunning := s.directSeals.LoadOrStore(failure.Journal, true)
+		_, isRunning := s.directSeals.Swap(failure.Journal, s.scheduler.Now())
 		if isRunning {
 			continue
 		}
@@ -70,12 +72,11 @@ func (s *sealer) sealDirectly(ctx context.Context, state *cluster.State, failure
 			s.onDirectSeal(failure.Journal)
 		}
 	}
-	waitContext, cancel := s.scheduler.WithTimeout(ctx, beginSealTimeout)
-	defer cancel()
-	// Without a config store, no other node could take the ranges of one that recovers.
-	if err := s.store.WaitForQuorum(waitContext); err != nil {
+	if failures = s.waitForQuorum(ctx, failures); len(failures) == 0 {
 		return
 	}
+	waitContext, cancel := s.scheduler.WithTimeout(ctx, beginSealTimeout)
+	defer cancel()
 	for _, failure := range failures {
 		s.scheduler.Go(func() { s.proposeDirectSeal(ctx, state, failure) })
 	}
@@ -86,6 +87,20 @@ func (s *sealer) sealDirectly(ctx context.Context, state *cluster.State, failure
 		})
 	})
 	s.markJournals(ctx, failures...)
+}
+
+// waitForQuorum returns the failures that still hold once the config store answers.
+// Without a config store, no other node could take the ranges of one that recovers.
+func (s *sealer) waitForQuorum(ctx context.Context, failures []cluster.Failure) []cluster.Failure {
+	ctx, cancel := s.scheduler.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	if err := s.store.WaitForQuorum(ctx); err != nil {
+		return nil
+	}
+	return slices.DeleteFunc(failures, func(failure cluster.Failure) bool {
+		decidedAt, _ := s.directSeals.Load(failure.Journal)
+		return s.scheduler.Since(decidedAt.(time.Time)) >= beginSealTimeout
+	})
 }
 
 func (s *sealer) proposeDirectSeal(ctx context.Context, state *cluster.State, failure cluster.Failure) {
