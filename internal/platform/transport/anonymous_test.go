@@ -71,7 +71,7 @@ func TestLargestFirstRecordNeedsNoPermit(t *testing.T) {
 }
 
 func TestAnonymousConnectionsEvictNoAuthenticatedRequest(t *testing.T) {
-	listener, limiter := NewGuardedListener(&pipeAcceptor{}, &tls.Config{}), newConnectionLimiter(16)
+	listener, limiter := NewGuardedListener(&pipeAcceptor{}, &tls.Config{}), newConnectionLimiter(2*16)
 	var authenticated []net.Conn
 	for index := range 100 {
 		conn, _ := listener.Accept()

@@ -2,6 +2,8 @@ package transport
 
 import (
 	"container/list"
+	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -13,9 +15,11 @@ const maxHTTPConnections = 16384
 // connectionLimiter closes a connection whenever a server has accepted one too many.
 // It never refuses the new one, which may be that of a writer.
 type connectionLimiter struct {
-	maxCount int
+	descriptorLimit int
 
-	mutex       sync.Mutex
+	mutex sync.Mutex
+	// streamCount is the number of descriptors that the framed streams and the tunnels of clients hold.
+	streamCount int
 	connections map[net.Conn]trackedConnection
 	// Each list has the connections of one http.ConnState, in the order in which they entered it.
 	opening, active, idle list.List
@@ -26,11 +30,57 @@ type trackedConnection struct {
 	element *list.Element
 }
 
-// getConnectionLimit leaves half of the descriptors to framed streams, files and outgoing connections.
-func getConnectionLimit() int { return int(min(getDescriptorLimit()/2, maxHTTPConnections)) }
+type limiterKey struct{}
 
-func newConnectionLimiter(maxCount int) *connectionLimiter {
-	return &connectionLimiter{maxCount: maxCount, connections: map[net.Conn]trackedConnection{}}
+func newConnectionLimiter(descriptorLimit uint64) *connectionLimiter {
+	return &connectionLimiter{descriptorLimit: int(min(descriptorLimit, math.MaxInt32)), connections: map[net.Conn]trackedConnection{}}
+}
+
+// getMaxCount leaves an eighth of the descriptors to files and to the connections between servers. It requires the mutex.
+func (l *connectionLimiter) getMaxCount() int {
+	return min(l.descriptorLimit/2, maxHTTPConnections, l.descriptorLimit-l.descriptorLimit/8-l.streamCount)
+}
+
+// addStream gives the streams of clients up to three quarters of the descriptors, and closes the HTTP connections that they displace.
+func (l *connectionLimiter) addStream(descriptorCount int) (isAdded bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.streamCount+descriptorCount > l.descriptorLimit-l.descriptorLimit/4 {
+		return false
+	}
+	l.streamCount += descriptorCount
+	for len(l.connections) > l.getMaxCount() {
+		l.removeConnection(l.closeLeastValuable())
+	}
+	return true
+}
+
+func (l *connectionLimiter) removeStream(descriptorCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.streamCount -= descriptorCount
+}
+
+// LimitClientStreams refuses a stream of handler if Serve has no descriptor for it.
+// A server without any could neither flush nor answer the coordinators.
+func LimitClientStreams(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		runWithDescriptors(writer, request, 1, func() { handler.ServeHTTP(writer, request) })
+	})
+}
+
+// runWithDescriptors calls serve while descriptorCount descriptors are reserved for it, or refuses request.
+func runWithDescriptors(writer http.ResponseWriter, request *http.Request, descriptorCount int, serve func()) {
+	if limiter, isLimited := request.Context().Value(limiterKey{}).(*connectionLimiter); isLimited {
+		if !limiter.addStream(descriptorCount) {
+			writer.Header().Set("Connection", "close")
+			message := fmt.Sprintf("the streams of clients use three quarters of the node's limit of %d file descriptors", limiter.descriptorLimit)
+			http.Error(writer, message, http.StatusServiceUnavailable)
+			return
+		}
+		defer limiter.removeStream(descriptorCount)
+	}
+	serve()
 }
 
 // recordState is an http.Server.ConnState.
@@ -40,7 +90,7 @@ func (l *connectionLimiter) recordState(conn net.Conn, state http.ConnState) {
 	wasTracked := l.removeConnection(conn)
 	switch {
 	case state == http.StateNew:
-		if len(l.connections) >= l.maxCount {
+		if len(l.connections) >= l.getMaxCount() {
 			l.removeConnection(l.evictConnection(conn))
 		}
 		l.addConnection(conn, &l.opening)
@@ -57,12 +107,16 @@ func (l *connectionLimiter) evictConnection(accepted net.Conn) net.Conn {
 	if peer := findPeer(accepted); peer != nil {
 		retainedCount := 1
 		if l.idle.Len() > 0 {
-			retainedCount += l.maxCount / 8
+			retainedCount += l.getMaxCount() / 8
 		}
 		if evicted := peer.pool.closeOldest(retainedCount); evicted != nil {
 			return evicted
 		}
 	}
+	return l.closeLeastValuable()
+}
+
+func (l *connectionLimiter) closeLeastValuable() net.Conn {
 	evicted := l.selectEviction().Value.(net.Conn)
 	_ = closeWithoutBlocking(evicted)
 	return evicted

@@ -28,7 +28,7 @@ func TestConnectionBeyondTheLimitReplacesTheLeastValuableOne(t *testing.T) {
 		"newest request": {[]http.ConnState{http.StateNew, http.StateActive, http.StateActive}, 2},
 		"framed stream":  {[]http.ConnState{http.StateHijacked, http.StateIdle, http.StateIdle}, -1},
 	} {
-		limiter := newConnectionLimiter(len(test.states))
+		limiter := newConnectionLimiter(uint64(2 * len(test.states)))
 		connections := make([]closableConn, len(test.states)+1)
 		for index := range connections {
 			limiter.recordState(&connections[index], http.StateNew)
@@ -40,4 +40,21 @@ func TestConnectionBeyondTheLimitReplacesTheLeastValuableOne(t *testing.T) {
 			require.Equal(t, index == test.closedIndex, conn.isClosed, "%s: index=%d", name, index)
 		}
 	}
+}
+
+func TestStreamsDisplaceHTTPConnectionsDownToAnEighthOfTheDescriptors(t *testing.T) {
+	limiter := newConnectionLimiter(16)
+	connections := make([]closableConn, 8)
+	for index := range connections {
+		limiter.recordState(&connections[index], http.StateNew)
+	}
+	for range 6 {
+		require.True(t, limiter.addStream(2))
+	}
+	require.False(t, limiter.addStream(1))
+	for index, conn := range connections {
+		require.Equal(t, index < 6, conn.isClosed, "index=%d", index)
+	}
+	limiter.removeStream(2)
+	require.True(t, limiter.addStream(1))
 }

@@ -110,14 +110,18 @@ func (f *Forwarder) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		http.Error(writer, fmt.Sprintf("the node is at its limit of %d tunnels", maxTunnels), http.StatusServiceUnavailable)
 		return
 	}
-	if !request.URL.Query().Has(loopParameter) {
-		f.clientTunnelCount.Add(1)
-		defer f.clientTunnelCount.Add(-1)
+	serveTunnel := func() {
+		if source, buffered, isAccepted := acceptUpgrade(writer, request); isAccepted {
+			runTunnel(request.Context(), source, buffered, address)
+		}
 	}
-	source, buffered, isAccepted := acceptUpgrade(writer, request)
-	if isAccepted {
-		runTunnel(request.Context(), source, buffered, address)
+	if request.URL.Query().Has(loopParameter) {
+		serveTunnel()
+		return
 	}
+	f.clientTunnelCount.Add(1)
+	defer f.clientTunnelCount.Add(-1)
+	runWithDescriptors(writer, request, 2, serveTunnel)
 }
 
 // runTunnel copies in both directions until either ends, and closes source. input reads from source.
@@ -134,7 +138,7 @@ func runTunnel(ctx context.Context, source net.Conn, input io.Reader, address st
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	copyBytes := func(to io.Writer, from io.Reader) {
-		_, _ = io.Copy(to, from)
+		_, _ = io.Copy(struct{ io.Writer }{to}, struct{ io.Reader }{from}) // A splice would hold two further descriptors.
 		cancel()
 	}
 	go copyBytes(target, input)

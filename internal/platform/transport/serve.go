@@ -19,17 +19,18 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler) err
 
 // ServeWithErrorLog is Serve with an http.Server.ErrorLog.
 func ServeWithErrorLog(ctx context.Context, listener net.Listener, handler http.Handler, errorLog *log.Logger) error {
+	limiter := newConnectionLimiter(getDescriptorLimit())
 	server := &http.Server{
 		ErrorLog:          errorLog,
 		Handler:           handler,
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
+		BaseContext:       func(net.Listener) context.Context { return context.WithValue(ctx, limiterKey{}, limiter) },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(newConnectionContext(ctx, conn), peerKey{}, findPeer(conn))
 		},
 		HTTP2:     &http.HTTP2Config{MaxReadFrameSize: maxServerFrameBytes},
-		ConnState: newConnectionLimiter(getConnectionLimit()).recordState,
+		ConnState: limiter.recordState,
 		Protocols: new(http.Protocols),
 	}
 	server.Protocols.SetHTTP1(true)

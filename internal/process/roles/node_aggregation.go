@@ -30,12 +30,12 @@ func serveAggregation(env *server.Environment, pool *budget.Pool) {
 		},
 	})
 	limit := &transport.InputLimit{Pool: pool, MeasureFrame: ingest.MeasureBatch}
-	env.Mux.Handle(transport.AggregatePath, transport.FramedHandler(func(ctx context.Context, conn *transport.Conn) {
+	env.Mux.Handle(transport.AggregatePath, transport.LimitClientStreams(transport.FramedHandler(func(ctx context.Context, conn *transport.Conn) {
 		release := conn.LimitInput(ctx, limit)
 		defer release()
 		conn.MoveToRelayLoop()
 		relay.Serve(conn, encodeCaller(security.GetCaller(ctx)))
-	}))
+	})))
 	env.ExportMetrics(func(samples server.Samples) {
 		samples.AddGauge("node_aggregated_producers", "Producers that use this node as their aggregator or its standby.",
 			float64(relay.CountProducers()))

@@ -36,9 +36,9 @@ func serveWrites(env *server.Environment, component *node.Node) {
 		defer release()
 		component.ServeWrites(ctx, stream, &audit.WriteAuthorizer{Log: env.Audit, Caller: caller})
 	}
-	env.Mux.Handle(transport.WritePath, transport.FramedHandler(func(ctx context.Context, conn *transport.Conn) {
+	env.Mux.Handle(transport.WritePath, transport.LimitClientStreams(transport.FramedHandler(func(ctx context.Context, conn *transport.Conn) {
 		serveStream(ctx, conn, security.GetCaller(ctx))
-	}))
+	})))
 	env.Mux.Handle(transport.ChannelsPath, transport.FramedHandler(func(ctx context.Context, conn *transport.Conn) {
 		component.ServeChannels(conn, func(channel *multiplex.Channel, caller *pb.ChannelCaller) {
 			serveStream(ctx, channel, decodeCaller(caller, security.GetCaller(ctx)))

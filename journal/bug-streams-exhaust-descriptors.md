@@ -1,0 +1,13 @@
+# The write streams of clients could take all descriptors of a node
+
+**Found by** a reviewer (a model), by reading, after [long runs](replica-bounds.md) had exhausted the descriptors of replicas.
+
+**Symptom.** With a limit of 512 descriptors and 520 write streams, a node accepted no connection, so its health check and a requested flush timed out.
+
+**Cause.** The limit on connections stopped counting one when it became a framed stream or a tunnel. A tunnel without TLS also held the pipes of two splices.
+
+**Fix.** Those of clients get three quarters of the descriptors, and HTTP connections yield to them down to an eighth. The same node now accepts 383 streams, and flushes.
+
+**Cost.** A producer beyond that limit retries until another disconnects. Its error names the limit. Tunnels copy through a buffer.
+
+**Tests.** `TestNodeAnswersWhileClientsOpenMoreStreamsThanItHasDescriptors`, `TestStreamsDisplaceHTTPConnectionsDownToAnEighthOfTheDescriptors`.

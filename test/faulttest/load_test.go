@@ -1,0 +1,100 @@
+//go:build e2e
+
+package faulttest
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/clustertest"
+	"github.com/phasordb/phasordb/test/expectedfailure"
+)
+
+func TestNodeAnswersWhileClientsOpenMoreStreamsThanItHasDescriptors(t *testing.T) {
+	const descriptorLimit = 512
+	t.Parallel()
+	clustertest.ReserveCPUs(t, clustertest.LightLoadCPUCount)
+	prefix := []string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptorLimit), "sh"}
+	limited := clustertest.Start(t, localcluster.Config{NodeCount: 2, CommandPrefix: prefix})
+	address := strings.TrimPrefix(limited.GetProcess("node-0").HTTPURL, "http://")
+	tunnelPath := transport.ForwardPath + "?address=" + strings.TrimPrefix(limited.GetProcess("node-1").HTTPURL, "http://")
+	for _, path := range []string{transport.WritePath, transport.AggregatePath, tunnelPath} {
+		ctx, closeStreams := context.WithTimeout(t.Context(), recoveryTimeout)
+		dialer := transport.NewDialer(nil, "")
+		require.Eventually(t, func() bool { // The streams of the previous path have ended.
+			_, err := dialer.DialFramed(ctx, address, path)
+			return err == nil
+		}, recoveryTimeout, pollInterval)
+		var err error
+		for count := 0; err == nil && count < descriptorLimit; count++ {
+			_, err = dialer.DialFramed(ctx, address, path)
+		}
+		require.ErrorContains(t, err, "limit of 512 file descriptors", path)
+		require.True(t, series.AsError(err).Retryable())
+		require.NoError(t, dialer.CheckHealth(ctx, address), path)
+		closeStreams()
+		dialer.Close()
+	}
+}
+
+// throttledConn is one flow of a saturated link with fair queueing, which delays no new flow.
+type throttledConn struct {
+	net.Conn
+	limiter *rate.Limiter
+}
+
+func (c throttledConn) Write(data []byte) (writtenBytes int, _ error) {
+	for packet := range slices.Chunk(data, c.limiter.Burst()) {
+		_ = c.limiter.WaitN(context.Background(), len(packet)) // It fails only beyond the burst.
+		count, err := c.Conn.Write(packet)
+		if writtenBytes += count; err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
+}
+
+func TestWriteLeavesASaturatedPathThatDelaysNoProbe(t *testing.T) {
+	const bytesPerSecond, burstBytes, runCount, runPoints = 256 << 10, 32 << 10, 128, 1 << 14
+	t.Parallel()
+	clustertest.ReserveCPUs(t, clustertest.LightLoadCPUCount)
+	started := clustertest.Start(t, localcluster.Config{NodeCount: 2})
+	stream, observer := series.Named("saturated"), started.ConnectClient(t.Context())
+	require.Eventually(t, func() bool { return len(observer.Owners()) == 2 }, recoveryTimeout, pollInterval)
+	owner := observer.OwnerOf(stream.ID).Address
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil || address != owner {
+			return conn, err
+		}
+		return throttledConn{conn, rate.NewLimiter(bytesPerSecond, burstBytes)}, nil
+	}
+	producer, err := client.Connect(t.Context(), started.URL(), client.Options{DialContext: dial})
+	require.NoError(t, err)
+	defer producer.Close()
+
+	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+	defer cancel()
+	writer, random := producer.NewWriter(client.WriterOptions{}), makeRandom(t, 0)
+	for run := range int64(runCount) {
+		var points series.Points
+		for index := range int64(runPoints) {
+			points.Times, points.Values = append(points.Times, run*runPoints+index), append(points.Values, random.Float64())
+		}
+		_, err = writer.Write(ctx, client.Run{Stream: stream, Points: points})
+		require.NoError(t, err)
+	}
+	// A forwarder can win a race by chance.
+	expectedfailure.AllowFailure(t, writer.Flush(ctx), "deadline exceeded")
+}
