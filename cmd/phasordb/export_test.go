@@ -140,6 +140,13 @@ func TestImportOfAnExportKeepsTheStatusStream(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, extension+"/pdc/flags", streams[0].Tags["status_stream"])
 	}
+
+	// The status has been applied to a quantity, and is not in its file.
+	runner.runCommand(t, "export", "--quantity", `"pmu/V" * 2`, "-o", "quantity.parquet")
+	runner.runCommand(t, "import", "quantity.parquet", "--prefix", "computed")
+	streams, err := connection.Describe(t.Context(), []series.StreamID{series.IDFromName(`computed/"pmu/V" * 2`)})
+	require.NoError(t, err)
+	require.NotContains(t, streams[0].Tags, "status_stream")
 }
 
 func TestTableWithoutAScaleDoesNotEnterAScaledStream(t *testing.T) {

@@ -64,6 +64,17 @@ def test_write_is_repeated_on_the_next_node(server: ScriptedServer) -> None:
     assert server.request_bodies == server.request_bodies[:1] * 4
 
 
+def test_unit_that_was_written_needs_no_further_query(server: ScriptedServer) -> None:
+    success = format_reply(200, '{"point_count": 1}')
+    query_failure = format_reply(500, format_error("data_loss", retryable=False))
+    server.replies = [format_reply(200, '{"streams": [{"time": null}]}'), success, success, query_failure]
+    client = phasordb.Client(server.url)
+    for _ in range(2):
+        assert client.write_table(TABLE, tags={"a": {"unit": "V"}}) == 1
+    with pytest.raises(phasordb.PhasorDBError, match="data_loss"):
+        client.write_table(TABLE, tags={"a": {"unit": "kV"}})
+
+
 @pytest.mark.parametrize("lost_reply_count", [0, 1])
 def test_write_may_be_stored_after_any_lost_reply(server: ScriptedServer, lost_reply_count: int) -> None:
     server.replies = [""] * lost_reply_count + [format_reply(403, format_error("forbidden", retryable=False))]

@@ -95,6 +95,8 @@ class Client:
             timeout_seconds,
             retry_seconds,
         )
+        # By stream ID. These need no further check, whose queries can fail in an outage that writes survive.
+        self._written_units: dict[str, str] = {}
 
     def query_json(self, query: str, /, **parameters: object) -> Any:
         """Return the decoded reply of any query, such as "latest" or "completeness"."""
@@ -146,16 +148,19 @@ class Client:
         A unit other than that of an existing stream raises ValueError, and nothing is stored.
         """
         table = _write.cast_table(table, tags or {})
-        self._check_units(_write.list_stated_units(table))
+        stated_units = _write.list_stated_units(table)
+        self._check_units({key: unit for key, unit in stated_units.items() if self._written_units.get(key) != unit})
         parts = list(_write.split_table(table))
         # The later of two equal times must win, so parts that may share a time are sent in order.
         thread_count = _write.CONCURRENT_REQUEST_COUNT if _write.has_increasing_times(table) else 1
         try:
             with ThreadPoolExecutor(thread_count) as executor:
-                return sum(executor.map(self._write_part, parts))
+                point_count = sum(executor.map(self._write_part, parts))
         except PhasorDBError as error:
             error.may_be_stored |= len(parts) > 1
             raise
+        self._written_units.update(stated_units)
+        return point_count
 
     def _check_units(self, units_by_id: Mapping[str, str]) -> None:
         ids = list(units_by_id)

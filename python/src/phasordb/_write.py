@@ -89,8 +89,10 @@ def convert_field(field: pa.Field, tags: Mapping[str, Mapping[str, str]]) -> pa.
 
 
 def list_stated_units(table: pa.Table) -> dict[str, str]:
-    """Return the units of a result of cast_table, by the ID of their streams."""
-    units = {field.name: (field.metadata or {}).get(b"unit") for field in list(table.schema)[1:]}
+    """Return the units of those columns of a result of cast_table that have points, by the ID of their streams."""
+    columns = list(zip(table.schema, table.columns, strict=True))[1:]
+    fields = [field for field, column in columns if column.null_count < len(column)]
+    units = {field.name: (field.metadata or {}).get(b"unit") for field in fields}
     return {str(uuid.uuid5(NAME_NAMESPACE, name)): unit.decode() for name, unit in units.items() if unit}
 
 
