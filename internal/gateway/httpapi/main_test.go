@@ -11,6 +11,8 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/test/clustertest"
@@ -88,4 +90,11 @@ func (s *testServer) expectReply(t *testing.T, line, body, expected string) {
 	if status, actual := s.send(t, line, body); status != http.StatusOK || actual != expected {
 		t.Errorf("%s returned %d %s, expected 200 %s", line, status, actual, expected)
 	}
+}
+
+func (s *testServer) requireStatus(t *testing.T, line, body string, expected int) string {
+	t.Helper()
+	actual, reply := s.send(t, line, body)
+	require.Equal(t, expected, actual, "%s %s returned %s", line, body, reply)
+	return reply
 }

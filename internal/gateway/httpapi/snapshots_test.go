@@ -22,13 +22,6 @@ import (
 	"github.com/phasordb/phasordb/test/clustertest"
 )
 
-func (s *testServer) requireStatus(t *testing.T, line, body string, expected int) string {
-	t.Helper()
-	actual, reply := s.send(t, line, body)
-	require.Equal(t, expected, actual, "%s %s returned %s", line, body, reply)
-	return reply
-}
-
 // measureFlushedBytes returns the size of the objects of flushes in a cluster's data directory.
 func measureFlushedBytes(directory string) (sizeBytes int64) {
 	root := filepath.Join(directory, localcluster.ObjectDirectoryName)
