@@ -32,6 +32,12 @@ func AnnounceProcess(id ReplicaID, diskID uint64, loaded *State, nonce uint32) D
 	}
 }
 
+// OutdateCopies returns r after a change to its disk that no start has preceded. An earlier copy of the disk lacks that change.
+func (r Replica) OutdateCopies() *Replica {
+	r.StartToken += 1 << startNonceBits
+	return &r
+}
+
 // CheckStartToken returns ErrCloned if knownToken belongs to a later start of the member id than ownToken.
 func CheckStartToken(id ReplicaID, ownToken, knownToken uint64) error {
 	if knownToken > ownToken {

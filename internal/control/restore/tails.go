@@ -16,12 +16,19 @@ const tailBatchBytes = 64 << 20
 // single disk, and the loss of that disk would block the replay of its journal for ever.
 func (r *restorer) copyTails(ctx context.Context, answers []answer, restoreID uint64) error {
 	disks, replicas := chooseDisks(r.result.Base, answers), r.result.State.ListReplicas()
+	missing := make([][]*pb.ReplicationEntry, len(replicas))
+	for index, target := range replicas {
+		if disks[target.ID] == nil || target.Rebuilding {
+			continue // It counts as a lost disk until it has every record.
+		}
+		missing[index] = listMissingTails(r.result.State, disks, target.ID)
+		if len(missing[index]) > 0 && r.result.State.Permits(cluster.FormatVersion4) {
+			r.result.State.Replicas[target.ID] = target.OutdateCopies()
+		}
+	}
 	return r.scheduler.ForEach(ctx, len(replicas), len(replicas), func(ctx context.Context, index int) error {
 		target := replicas[index]
-		if disks[target.ID] == nil || target.Rebuilding {
-			return nil // It counts as a lost disk until it has every record.
-		}
-		for _, batch := range batchEntries(listMissingTails(r.result.State, disks, target.ID)) {
+		for _, batch := range batchEntries(missing[index]) {
 			request := &pb.InspectDiskRequest{RestoreId: restoreID, DiskId: disks[target.ID].id, Tails: batch}
 			if err := r.sendTails(ctx, target, request); err != nil {
 				return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -43,8 +44,11 @@ func TestTailsAboveTheLimitOfARequestAreCopiedInBatches(t *testing.T) {
 	}
 	answers, receiver := makeAnswers(disks), new(tailReceiver)
 	state, _ := planState(base, answers, 1, placeholder)
+	state.FormatVersion = cluster.FormatVersion4
 	r := &restorer{scheduler: task.System, network: tailNetwork{receiver: receiver},
 		config: Config{ReplicaTimeout: time.Minute}, result: Result{Base: base, State: state}}
 	require.NoError(t, r.copyTails(t.Context(), answers, 1))
 	require.Equal(t, []int{64, 64, 64, 64, 44}, receiver.recordCounts)
+	require.Equal(t, base.Replicas[getReplicaID(0)].StartToken, state.Replicas[getReplicaID(0)].StartToken)
+	require.Greater(t, state.Replicas[getReplicaID(2)].StartToken, base.Replicas[getReplicaID(2)].StartToken, "a copy of that disk lacks the tails")
 }
