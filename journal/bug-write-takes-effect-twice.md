@@ -1,12 +1,27 @@
-# A write that is resent after a takeover takes effect twice (open)
+# A write that was resent after a takeover took effect twice
 
 **Found by** an independent tester (a model).
 
-**Symptom.** A write of 1.0 is visible, but its acknowledgement is delayed. Another client writes 2.0. The owner is killed, and the point has 1.0 again.
+**Symptom.** A write of 1.0 was visible, but its acknowledgement was delayed. Another client wrote 2.0. The owner was killed, and the point had 1.0 again.
 
-**Cause.** After a change of epoch, `writequeue` sends every unacknowledged mutation to the new owner. Only the memory of the previous owner had the producer's count of accepted mutations.
+**Cause.** After a change of epoch, `writequeue` sent every unacknowledged mutation to the new owner. Only the memory of the previous owner had the producer's count of accepted mutations.
 
-**Status.** Not fixed. A fix must journal each producer's count, keep it beyond the flush of that journal, and delay a resent mutation until the inherited slices
-are read. Today a range accepts writes before its replay, so that also lengthens every takeover. No code was written for it.
+**Fix.** Mutations have numbers. The journal and the record of each range keep the highest one of each producer, and the next owner skips a resent mutation that
+the range has ([protocol](../docs/internals/protocol.md#resent-mutations)). The record is bounded, so an owner that cannot tell fails the write instead of guessing.
 
-**Test.** `TestWriteWhoseAcknowledgementIsLostInATakeoverTakesEffectOnce` in `test/operationstest` is expected to fail.
+A first version failed 18 tests of the simulation with "acknowledged, but is in no record". That was the checker, which looked for a record of the last transmission only. It now accepts an
+earlier one that no slice's end omits. That version also read the marks before each replay, which doubled its round trips and exceeded the 200 ms of
+`TestScenarioTakeoverDoesNotWaitForOneDegradedReplica`. They now travel with the blocks.
+
+**Tests.** `TestWriteWhoseAcknowledgementIsLostInATakeoverTakesEffectOnce`, `TestNextOwnerFindsTheOutcomeOfAFlushedMutationOrRefusesIt`, and `internal/journal/marks`.
+The simulation rejects a second record of a numbered mutation, and the history checker a second effect.
+
+**Cost.** After a move, a resent mutation waits for one read from a replica, and so does the rest of its connection. While no replica can serve that slice, that producer cannot write to the range.
+The record of a range grows by about 14 bytes for each of its last 16 producers. A `Writer` without a retry timeout can now fail a write with `may_be_stored`.
+
+## What stays open
+
+- Before `finalize`, and with a client of an earlier release, nothing is journaled, so the write still takes effect twice.
+- A client that repeats an HTTP request, as the Python client does after a lost reply, sends a new write through another producer. Marks do not fit that: requests are concurrent,
+  so each needs its own entry, and a busy range would evict it within one flush. Nearly every retry after a crash of a node would then fail. The rest of a fix is a set of request IDs
+  in tree storage, with a rule for their expiry. `TestRepeatedHTTPRequestTakesEffectOnce` is an expected failure.

@@ -130,6 +130,8 @@ type Flush struct {
 	Base     *Range
 	Root     []byte
 	Sequence uint64
+	// Marks replaces those of the range, unless it is nil.
+	Marks []byte
 }
 
 // CommitFlushes commits the roots of a flush or a replay step, which releases
@@ -144,7 +146,11 @@ func CommitFlushes(owner JournalID, flushes []Flush) Decision {
 		for _, flush := range flushes {
 			current := state.Ranges[flush.Base.Index]
 			if current.Owner == owner && current.GetLastRevision() == flush.Base.GetLastRevision() {
-				steps = append(steps, Step{Guards: guards, Range: current.Advance(flush.Root, flush.Sequence)})
+				next := current.Advance(flush.Root, flush.Sequence)
+				if flush.Marks != nil {
+					next.Marks = flush.Marks
+				}
+				steps = append(steps, Step{Guards: guards, Range: next})
 			}
 		}
 		return steps, nil

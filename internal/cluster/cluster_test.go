@@ -99,7 +99,7 @@ func TestFencedNodeCommitsNothing(t *testing.T) {
 
 func TestFlushSkipsARangeThatChangedSinceItsBase(t *testing.T) {
 	state := newTestState()
-	decide := CommitFlushes(1, []Flush{{state.Ranges[0], []byte("a"), 4}, {state.Ranges[1], []byte("b"), 4}})
+	decide := CommitFlushes(1, []Flush{{Base: state.Ranges[0], Root: []byte("a"), Sequence: 4}, {Base: state.Ranges[1], Root: []byte("b"), Sequence: 4}})
 	state.Ranges[0] = state.Ranges[0].Advance(nil, 6) // The same epoch and root.
 	state.Ranges[0].Revision++
 	step := requireSteps(t, state, decide, 1)[0]

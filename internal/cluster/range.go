@@ -49,6 +49,8 @@ type Range struct {
 	Root    []byte
 	Flushed Position
 	Pending []Slice
+	// Marks is an encoded marks.Table that covers the mutations in Root.
+	Marks   []byte
 	Unknown UnknownFields
 }
 

@@ -210,6 +210,7 @@ type RangeRecord struct {
 	FlushedEpoch    uint64                 `protobuf:"varint,4,opt,name=flushed_epoch,json=flushedEpoch,proto3" json:"flushed_epoch,omitempty"`
 	FlushedSequence uint64                 `protobuf:"varint,5,opt,name=flushed_sequence,json=flushedSequence,proto3" json:"flushed_sequence,omitempty"`
 	Pending         []*Slice               `protobuf:"bytes,6,rep,name=pending,proto3" json:"pending,omitempty"`
+	Marks           []byte                 `protobuf:"bytes,7,opt,name=marks,proto3" json:"marks,omitempty"` // Format version 4. An encoded MarkTable, which changes with the root.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -286,6 +287,100 @@ func (x *RangeRecord) GetPending() []*Slice {
 	return nil
 }
 
+func (x *RangeRecord) GetMarks() []byte {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+// The highest mutation numbers of the most recent producers of a range. The lists have equal lengths.
+type MarkTable struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Producers []uint64               `protobuf:"fixed64,1,rep,packed,name=producers,proto3" json:"producers,omitempty"`
+	Numbers   []uint64               `protobuf:"varint,2,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	// A position that is not before that mutation.
+	Epochs    []uint64 `protobuf:"varint,3,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	Sequences []uint64 `protobuf:"varint,4,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	// The highest position of the marks that the table has evicted.
+	EvictedEpoch    uint64 `protobuf:"varint,5,opt,name=evicted_epoch,json=evictedEpoch,proto3" json:"evicted_epoch,omitempty"`
+	EvictedSequence uint64 `protobuf:"varint,6,opt,name=evicted_sequence,json=evictedSequence,proto3" json:"evicted_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *MarkTable) Reset() {
+	*x = MarkTable{}
+	mi := &file_phasordb_v1_config_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkTable) ProtoMessage() {}
+
+func (x *MarkTable) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_config_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkTable.ProtoReflect.Descriptor instead.
+func (*MarkTable) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MarkTable) GetProducers() []uint64 {
+	if x != nil {
+		return x.Producers
+	}
+	return nil
+}
+
+func (x *MarkTable) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *MarkTable) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+func (x *MarkTable) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
+func (x *MarkTable) GetEvictedEpoch() uint64 {
+	if x != nil {
+		return x.EvictedEpoch
+	}
+	return 0
+}
+
+func (x *MarkTable) GetEvictedSequence() uint64 {
+	if x != nil {
+		return x.EvictedSequence
+	}
+	return 0
+}
+
 // The mutations of one range and epoch in one journal.
 type Slice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -298,7 +393,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[3]
+	mi := &file_phasordb_v1_config_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +405,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[3]
+	mi := &file_phasordb_v1_config_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +418,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{3}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Slice) GetJournal() uint64 {
@@ -363,7 +458,7 @@ type JournalRecord struct {
 
 func (x *JournalRecord) Reset() {
 	*x = JournalRecord{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[4]
+	mi := &file_phasordb_v1_config_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +470,7 @@ func (x *JournalRecord) String() string {
 func (*JournalRecord) ProtoMessage() {}
 
 func (x *JournalRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[4]
+	mi := &file_phasordb_v1_config_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +483,7 @@ func (x *JournalRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalRecord.ProtoReflect.Descriptor instead.
 func (*JournalRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{4}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JournalRecord) GetNode() string {
@@ -463,7 +558,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[5]
+	mi := &file_phasordb_v1_config_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +570,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[5]
+	mi := &file_phasordb_v1_config_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +583,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{5}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaRecord) GetGroup() string {
@@ -573,7 +668,7 @@ type CandidateRecord struct {
 
 func (x *CandidateRecord) Reset() {
 	*x = CandidateRecord{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[6]
+	mi := &file_phasordb_v1_config_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +680,7 @@ func (x *CandidateRecord) String() string {
 func (*CandidateRecord) ProtoMessage() {}
 
 func (x *CandidateRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[6]
+	mi := &file_phasordb_v1_config_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +693,7 @@ func (x *CandidateRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidateRecord.ProtoReflect.Descriptor instead.
 func (*CandidateRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{6}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CandidateRecord) GetAddress() string {
@@ -637,7 +732,7 @@ type QuarantineRecord struct {
 
 func (x *QuarantineRecord) Reset() {
 	*x = QuarantineRecord{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[7]
+	mi := &file_phasordb_v1_config_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +744,7 @@ func (x *QuarantineRecord) String() string {
 func (*QuarantineRecord) ProtoMessage() {}
 
 func (x *QuarantineRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[7]
+	mi := &file_phasordb_v1_config_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +757,7 @@ func (x *QuarantineRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantineRecord.ProtoReflect.Descriptor instead.
 func (*QuarantineRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *QuarantineRecord) GetHost() string {
@@ -719,7 +814,7 @@ type SnapshotRecord struct {
 
 func (x *SnapshotRecord) Reset() {
 	*x = SnapshotRecord{}
-	mi := &file_phasordb_v1_config_proto_msgTypes[8]
+	mi := &file_phasordb_v1_config_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +826,7 @@ func (x *SnapshotRecord) String() string {
 func (*SnapshotRecord) ProtoMessage() {}
 
 func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_config_proto_msgTypes[8]
+	mi := &file_phasordb_v1_config_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +839,7 @@ func (x *SnapshotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRecord.ProtoReflect.Descriptor instead.
 func (*SnapshotRecord) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_config_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotRecord) GetSnapshot() *Snapshot {
@@ -786,14 +881,22 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\x0eSettingsRecord\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vundo_period\x18\x02 \x01(\x03R\n" +
-	"undoPeriod\"\xcb\x01\n" +
+	"undoPeriod\"\xe1\x01\n" +
 	"\vRangeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12#\n" +
 	"\rflushed_epoch\x18\x04 \x01(\x04R\fflushedEpoch\x12)\n" +
 	"\x10flushed_sequence\x18\x05 \x01(\x04R\x0fflushedSequence\x12,\n" +
-	"\apending\x18\x06 \x03(\v2\x12.phasordb.v1.SliceR\apending\"I\n" +
+	"\apending\x18\x06 \x03(\v2\x12.phasordb.v1.SliceR\apending\x12\x14\n" +
+	"\x05marks\x18\a \x01(\fR\x05marks\"\xc9\x01\n" +
+	"\tMarkTable\x12\x1c\n" +
+	"\tproducers\x18\x01 \x03(\x06R\tproducers\x12\x18\n" +
+	"\anumbers\x18\x02 \x03(\x04R\anumbers\x12\x16\n" +
+	"\x06epochs\x18\x03 \x03(\x04R\x06epochs\x12\x1c\n" +
+	"\tsequences\x18\x04 \x03(\x04R\tsequences\x12#\n" +
+	"\revicted_epoch\x18\x05 \x01(\x04R\fevictedEpoch\x12)\n" +
+	"\x10evicted_sequence\x18\x06 \x01(\x04R\x0fevictedSequence\"I\n" +
 	"\x05Slice\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -855,26 +958,27 @@ func file_phasordb_v1_config_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_config_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_phasordb_v1_config_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_phasordb_v1_config_proto_goTypes = []any{
 	(JournalState)(0),        // 0: phasordb.v1.JournalState
 	(*ClusterConfig)(nil),    // 1: phasordb.v1.ClusterConfig
 	(*SettingsRecord)(nil),   // 2: phasordb.v1.SettingsRecord
 	(*RangeRecord)(nil),      // 3: phasordb.v1.RangeRecord
-	(*Slice)(nil),            // 4: phasordb.v1.Slice
-	(*JournalRecord)(nil),    // 5: phasordb.v1.JournalRecord
-	(*ReplicaRecord)(nil),    // 6: phasordb.v1.ReplicaRecord
-	(*CandidateRecord)(nil),  // 7: phasordb.v1.CandidateRecord
-	(*QuarantineRecord)(nil), // 8: phasordb.v1.QuarantineRecord
-	(*SnapshotRecord)(nil),   // 9: phasordb.v1.SnapshotRecord
-	(*ProgramVersion)(nil),   // 10: phasordb.v1.ProgramVersion
-	(*Snapshot)(nil),         // 11: phasordb.v1.Snapshot
+	(*MarkTable)(nil),        // 4: phasordb.v1.MarkTable
+	(*Slice)(nil),            // 5: phasordb.v1.Slice
+	(*JournalRecord)(nil),    // 6: phasordb.v1.JournalRecord
+	(*ReplicaRecord)(nil),    // 7: phasordb.v1.ReplicaRecord
+	(*CandidateRecord)(nil),  // 8: phasordb.v1.CandidateRecord
+	(*QuarantineRecord)(nil), // 9: phasordb.v1.QuarantineRecord
+	(*SnapshotRecord)(nil),   // 10: phasordb.v1.SnapshotRecord
+	(*ProgramVersion)(nil),   // 11: phasordb.v1.ProgramVersion
+	(*Snapshot)(nil),         // 12: phasordb.v1.Snapshot
 }
 var file_phasordb_v1_config_proto_depIdxs = []int32{
-	4,  // 0: phasordb.v1.RangeRecord.pending:type_name -> phasordb.v1.Slice
+	5,  // 0: phasordb.v1.RangeRecord.pending:type_name -> phasordb.v1.Slice
 	0,  // 1: phasordb.v1.JournalRecord.state:type_name -> phasordb.v1.JournalState
-	10, // 2: phasordb.v1.CandidateRecord.program:type_name -> phasordb.v1.ProgramVersion
-	11, // 3: phasordb.v1.SnapshotRecord.snapshot:type_name -> phasordb.v1.Snapshot
+	11, // 2: phasordb.v1.CandidateRecord.program:type_name -> phasordb.v1.ProgramVersion
+	12, // 3: phasordb.v1.SnapshotRecord.snapshot:type_name -> phasordb.v1.Snapshot
 	4,  // [4:4] is the sub-list for method output_type
 	4,  // [4:4] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
@@ -895,7 +999,7 @@ func file_phasordb_v1_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_config_proto_rawDesc), len(file_phasordb_v1_config_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1388,7 +1388,9 @@ type SliceFilter struct {
 	// The replica lowers the end of the interval until the result has about this size.
 	MaxBytes int64 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// The replica raises the start of the interval instead.
-	IsBackward    bool `protobuf:"varint,4,opt,name=is_backward,json=isBackward,proto3" json:"is_backward,omitempty"`
+	IsBackward bool `protobuf:"varint,4,opt,name=is_backward,json=isBackward,proto3" json:"is_backward,omitempty"`
+	// From format version 4. Selects no mutation, but one block in the form of SegmentIndex.marks.
+	SelectsMarks  bool `protobuf:"varint,5,opt,name=selects_marks,json=selectsMarks,proto3" json:"selects_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1447,6 +1449,13 @@ func (x *SliceFilter) GetMaxBytes() int64 {
 func (x *SliceFilter) GetIsBackward() bool {
 	if x != nil {
 		return x.IsBackward
+	}
+	return false
+}
+
+func (x *SliceFilter) GetSelectsMarks() bool {
+	if x != nil {
+		return x.SelectsMarks
 	}
 	return false
 }
@@ -1513,6 +1522,7 @@ type ReadSliceResponse struct {
 	BlockBytes    int64         `protobuf:"varint,4,opt,name=block_bytes,json=blockBytes,proto3" json:"block_bytes,omitempty"`      // With a part, the size of the whole block.
 	FilterResult  *FilterResult `protobuf:"bytes,5,opt,name=filter_result,json=filterResult,proto3" json:"filter_result,omitempty"` // Set if the replica applied a filter.
 	BlockEnds     []uint64      `protobuf:"varint,6,rep,packed,name=block_ends,json=blockEnds,proto3" json:"block_ends,omitempty"`  // Without a filter, the last record of each block. The second release omits them.
+	Marks         []byte        `protobuf:"bytes,7,opt,name=marks,proto3" json:"marks,omitempty"`                                   // Without a filter, the concatenated SegmentIndex.marks of the blocks.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1585,6 +1595,13 @@ func (x *ReadSliceResponse) GetFilterResult() *FilterResult {
 func (x *ReadSliceResponse) GetBlockEnds() []uint64 {
 	if x != nil {
 		return x.BlockEnds
+	}
+	return nil
+}
+
+func (x *ReadSliceResponse) GetMarks() []byte {
+	if x != nil {
+		return x.Marks
 	}
 	return nil
 }
@@ -2469,20 +2486,21 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\x12#\n" +
 	"\raccepts_parts\x18\a \x01(\bR\facceptsParts\x120\n" +
 	"\x06filter\x18\b \x01(\v2\x18.phasordb.v1.SliceFilterR\x06filter\x12\x1b\n" +
-	"\tmax_bytes\x18\t \x01(\x03R\bmaxBytes\"\x96\x01\n" +
+	"\tmax_bytes\x18\t \x01(\x03R\bmaxBytes\"\xbb\x01\n" +
 	"\vSliceFilter\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x121\n" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\x12\x1f\n" +
 	"\vis_backward\x18\x04 \x01(\bR\n" +
-	"isBackward\"\xc5\x01\n" +
+	"isBackward\x12#\n" +
+	"\rselects_marks\x18\x05 \x01(\bR\fselectsMarks\"\xc5\x01\n" +
 	"\fFilterResult\x128\n" +
 	"\x06status\x18\x01 \x01(\x0e2 .phasordb.v1.FilterResult.StatusR\x06status\x121\n" +
 	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\"H\n" +
 	"\x06Status\x12\x13\n" +
 	"\x0fSTATUS_COMPLETE\x10\x00\x12\x13\n" +
 	"\x0fSTATUS_RELEASED\x10\x01\x12\x14\n" +
-	"\x10STATUS_TOO_LARGE\x10\x02\"\xf1\x01\n" +
+	"\x10STATUS_TOO_LARGE\x10\x02\"\x87\x02\n" +
 	"\x11ReadSliceResponse\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12\x16\n" +
 	"\x06blocks\x18\x02 \x03(\fR\x06blocks\x12\x1d\n" +
@@ -2492,7 +2510,8 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"blockBytes\x12>\n" +
 	"\rfilter_result\x18\x05 \x01(\v2\x19.phasordb.v1.FilterResultR\ffilterResult\x12\x1d\n" +
 	"\n" +
-	"block_ends\x18\x06 \x03(\x04R\tblockEnds\"\xe6\x01\n" +
+	"block_ends\x18\x06 \x03(\x04R\tblockEnds\x12\x14\n" +
+	"\x05marks\x18\a \x01(\fR\x05marks\"\xe6\x01\n" +
 	"\fFetchRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.phasordb.v1.SpanR\x05spans\x122\n" +

@@ -229,8 +229,11 @@ type SegmentIndex struct {
 	EndTimes   []int64 `protobuf:"fixed64,8,rep,packed,name=end_times,json=endTimes,proto3" json:"end_times,omitempty"`
 	// Format version 2. Blocks with the same nonzero digest have the same streams, and delete none.
 	IdentityDigests []uint64 `protobuf:"fixed64,9,rep,packed,name=identity_digests,json=identityDigests,proto3" json:"identity_digests,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Format version 4. For each block, its producers and their highest mutation numbers, as
+	// pairs of little-endian uint64. It is absent if the segment has no numbered mutation.
+	Marks         [][]byte `protobuf:"bytes,10,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentIndex) Reset() {
@@ -326,6 +329,13 @@ func (x *SegmentIndex) GetIdentityDigests() []uint64 {
 	return nil
 }
 
+func (x *SegmentIndex) GetMarks() [][]byte {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // The mutations of one range and epoch in one segment.
 type RangeBlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -402,7 +412,7 @@ const file_phasordb_v1_journal_files_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"\xb2\x02\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\xc8\x02\n" +
 	"\fSegmentIndex\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.phasordb.v1.SpanR\x04span\x12\x16\n" +
@@ -414,7 +424,9 @@ const file_phasordb_v1_journal_files_proto_rawDesc = "" +
 	"\vstart_times\x18\a \x03(\x10R\n" +
 	"startTimes\x12\x1b\n" +
 	"\tend_times\x18\b \x03(\x10R\bendTimes\x12)\n" +
-	"\x10identity_digests\x18\t \x03(\x06R\x0fidentityDigests\"C\n" +
+	"\x10identity_digests\x18\t \x03(\x06R\x0fidentityDigests\x12\x14\n" +
+	"\x05marks\x18\n" +
+	" \x03(\fR\x05marks\"C\n" +
 	"\n" +
 	"RangeBlock\x12\x1d\n" +
 	"\n" +

@@ -47,6 +47,15 @@ func (m *SegmentIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Marks) > 0 {
+		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Marks[iNdEx])
+			copy(dAtA[i:], m.Marks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Marks[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if len(m.IdentityDigests) > 0 {
 		for iNdEx := len(m.IdentityDigests) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -258,6 +267,12 @@ func (m *SegmentIndex) SizeVT() (n int) {
 	}
 	if len(m.IdentityDigests) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.IdentityDigests)*8)) + len(m.IdentityDigests)*8
+	}
+	if len(m.Marks) > 0 {
+		for _, b := range m.Marks {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n

@@ -90,8 +90,10 @@ type WriteHello struct {
 	// continue, or `generation` to begin a new count. With zero, the node sends
 	// no `accepted_count`.
 	FirstGeneration uint64 `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The client numbers its mutations if the first response has `committed_sequence`.
+	NumbersMutations bool `protobuf:"varint,4,opt,name=numbers_mutations,json=numbersMutations,proto3" json:"numbers_mutations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WriteHello) Reset() {
@@ -143,6 +145,13 @@ func (x *WriteHello) GetFirstGeneration() uint64 {
 		return x.FirstGeneration
 	}
 	return 0
+}
+
+func (x *WriteHello) GetNumbersMutations() bool {
+	if x != nil {
+		return x.NumbersMutations
+	}
+	return false
 }
 
 type WriteRequest struct {
@@ -491,9 +500,11 @@ func (x *AttemptRefusal) GetStamp() *OwnershipStamp {
 // A Layout names an ordered list of streams once, so that mutations carry only
 // timestamps and values. Its scope is one connection, or one journal segment.
 type Layout struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Columns       []*Column              `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Columns []*Column              `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
+	// Only in a journal record, from format version 4: the producer of the layout's numbered mutations.
+	Producer      uint64 `protobuf:"fixed64,3,opt,name=producer,proto3" json:"producer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +551,13 @@ func (x *Layout) GetColumns() []*Column {
 		return x.Columns
 	}
 	return nil
+}
+
+func (x *Layout) GetProducer() uint64 {
+	if x != nil {
+		return x.Producer
+	}
+	return 0
 }
 
 type Column struct {
@@ -613,6 +631,11 @@ type Mutation struct {
 	Interval *Interval `protobuf:"bytes,4,opt,name=interval,proto3" json:"interval,omitempty"`
 	// KIND_DESCRIBE and KIND_UPDATE_TAGS: one element for each column. Only nodes set it.
 	Streams []*Stream `protobuf:"bytes,5,rep,name=streams,proto3" json:"streams,omitempty"`
+	// Increases in the order in which the producer sends the mutations of a range. A mutation that is
+	// sent again keeps it, also if it is divided. A journal record has it from format version 4.
+	Number uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
+	// Set if an earlier transmission may be stored. If it is, the node only acknowledges this one.
+	Resend *Resend `protobuf:"bytes,7,opt,name=resend,proto3" json:"resend,omitempty"`
 	// Both kinds of deletion: a random number, which a retry repeats. The node chooses one if it is 0.
 	DeletionId uint64 `protobuf:"fixed64,14,opt,name=deletion_id,json=deletionId,proto3" json:"deletion_id,omitempty"`
 	// Set by the node from format version 2, in Unix nanoseconds. A deletion without it cannot be undone.
@@ -686,6 +709,20 @@ func (x *Mutation) GetStreams() []*Stream {
 	return nil
 }
 
+func (x *Mutation) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Mutation) GetResend() *Resend {
+	if x != nil {
+		return x.Resend
+	}
+	return nil
+}
+
 func (x *Mutation) GetDeletionId() uint64 {
 	if x != nil {
 		return x.DeletionId
@@ -696,6 +733,59 @@ func (x *Mutation) GetDeletionId() uint64 {
 func (x *Mutation) GetDeletionTime() int64 {
 	if x != nil {
 		return x.DeletionTime
+	}
+	return 0
+}
+
+// Resend is a lower bound on the positions of the earlier transmissions, in the range of the first column.
+type Resend struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Epoch             uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	CommittedSequence uint64                 `protobuf:"varint,2,opt,name=committed_sequence,json=committedSequence,proto3" json:"committed_sequence,omitempty"` // From a WriteResponse that preceded them.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Resend) Reset() {
+	*x = Resend{}
+	mi := &file_phasordb_v1_write_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resend) ProtoMessage() {}
+
+func (x *Resend) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_write_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resend.ProtoReflect.Descriptor instead.
+func (*Resend) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Resend) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Resend) GetCommittedSequence() uint64 {
+	if x != nil {
+		return x.CommittedSequence
 	}
 	return 0
 }
@@ -719,13 +809,17 @@ type WriteResponse struct {
 	RequestIntervalMs uint32 `protobuf:"varint,5,opt,name=request_interval_ms,json=requestIntervalMs,proto3" json:"request_interval_ms,omitempty"`
 	// For the code "not_owner", if the refused mutation belongs to an attempt.
 	AttemptRefusal *AttemptRefusal `protobuf:"bytes,6,opt,name=attempt_refusal,json=attemptRefusal,proto3" json:"attempt_refusal,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The mutations that the client sends after this response follow this record of the node's journal.
+	CommittedSequence *uint64 `protobuf:"varint,7,opt,name=committed_sequence,json=committedSequence,proto3,oneof" json:"committed_sequence,omitempty"`
+	// In a refusal with `accepted_count`: the client fails the mutations with this number, whose outcome is unknown.
+	FailedNumber  uint64 `protobuf:"varint,8,opt,name=failed_number,json=failedNumber,proto3" json:"failed_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[9]
+	mi := &file_phasordb_v1_write_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +831,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[9]
+	mi := &file_phasordb_v1_write_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +844,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteResponse) GetDurableCount() uint64 {
@@ -795,6 +889,20 @@ func (x *WriteResponse) GetAttemptRefusal() *AttemptRefusal {
 	return nil
 }
 
+func (x *WriteResponse) GetCommittedSequence() uint64 {
+	if x != nil && x.CommittedSequence != nil {
+		return *x.CommittedSequence
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetFailedNumber() uint64 {
+	if x != nil {
+		return x.FailedNumber
+	}
+	return 0
+}
+
 // The fields of a ChannelBatch take effect in their order. Only the side that has
 // dialed opens channels, and it never reuses an ID. Frames of an unknown channel are discarded.
 type ChannelBatch struct {
@@ -810,7 +918,7 @@ type ChannelBatch struct {
 
 func (x *ChannelBatch) Reset() {
 	*x = ChannelBatch{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[10]
+	mi := &file_phasordb_v1_write_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +930,7 @@ func (x *ChannelBatch) String() string {
 func (*ChannelBatch) ProtoMessage() {}
 
 func (x *ChannelBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[10]
+	mi := &file_phasordb_v1_write_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +943,7 @@ func (x *ChannelBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelBatch.ProtoReflect.Descriptor instead.
 func (*ChannelBatch) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{10}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChannelBatch) GetOpens() []*ChannelOpen {
@@ -881,7 +989,7 @@ type ChannelOpen struct {
 
 func (x *ChannelOpen) Reset() {
 	*x = ChannelOpen{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[11]
+	mi := &file_phasordb_v1_write_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1001,7 @@ func (x *ChannelOpen) String() string {
 func (*ChannelOpen) ProtoMessage() {}
 
 func (x *ChannelOpen) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[11]
+	mi := &file_phasordb_v1_write_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1014,7 @@ func (x *ChannelOpen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelOpen.ProtoReflect.Descriptor instead.
 func (*ChannelOpen) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{11}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChannelOpen) GetChannel() uint64 {
@@ -953,7 +1061,7 @@ type ChannelCaller struct {
 
 func (x *ChannelCaller) Reset() {
 	*x = ChannelCaller{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[12]
+	mi := &file_phasordb_v1_write_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1073,7 @@ func (x *ChannelCaller) String() string {
 func (*ChannelCaller) ProtoMessage() {}
 
 func (x *ChannelCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[12]
+	mi := &file_phasordb_v1_write_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1086,7 @@ func (x *ChannelCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelCaller.ProtoReflect.Descriptor instead.
 func (*ChannelCaller) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{12}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChannelCaller) GetActor() string {
@@ -1027,14 +1135,15 @@ var File_phasordb_v1_write_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/write.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"s\n" +
+	"\x17phasordb/v1/write.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\"\xa0\x01\n" +
 	"\n" +
 	"WriteHello\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12)\n" +
-	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\"\xf6\x01\n" +
+	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\x12+\n" +
+	"\x11numbers_mutations\x18\x04 \x01(\bR\x10numbersMutations\"\xf6\x01\n" +
 	"\fWriteRequest\x12#\n" +
 	"\rreset_layouts\x18\x01 \x01(\bR\fresetLayouts\x12-\n" +
 	"\alayouts\x18\x02 \x03(\v2\x13.phasordb.v1.LayoutR\alayouts\x123\n" +
@@ -1062,20 +1171,23 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\fstale_ranges\x18\x02 \x03(\rR\vstaleRanges\x12\x1d\n" +
 	"\n" +
 	"min_number\x18\x03 \x01(\x04R\tminNumber\x121\n" +
-	"\x05stamp\x18\x04 \x01(\v2\x1b.phasordb.v1.OwnershipStampR\x05stamp\"G\n" +
+	"\x05stamp\x18\x04 \x01(\v2\x1b.phasordb.v1.OwnershipStampR\x05stamp\"c\n" +
 	"\x06Layout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
-	"\acolumns\x18\x02 \x03(\v2\x13.phasordb.v1.ColumnR\acolumns\"a\n" +
+	"\acolumns\x18\x02 \x03(\v2\x13.phasordb.v1.ColumnR\acolumns\x12\x1a\n" +
+	"\bproducer\x18\x03 \x01(\x06R\bproducer\"a\n" +
 	"\x06Column\x12+\n" +
 	"\x06stream\x18\x01 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\rR\x05range\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x86\x03\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xcb\x03\n" +
 	"\bMutation\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.phasordb.v1.Mutation.KindR\x04kind\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x16\n" +
 	"\x06points\x18\x03 \x01(\fR\x06points\x121\n" +
 	"\binterval\x18\x04 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12-\n" +
-	"\astreams\x18\x05 \x03(\v2\x13.phasordb.v1.StreamR\astreams\x12\x1f\n" +
+	"\astreams\x18\x05 \x03(\v2\x13.phasordb.v1.StreamR\astreams\x12\x16\n" +
+	"\x06number\x18\x06 \x01(\x04R\x06number\x12+\n" +
+	"\x06resend\x18\a \x01(\v2\x13.phasordb.v1.ResendR\x06resend\x12\x1f\n" +
 	"\vdeletion_id\x18\x0e \x01(\x06R\n" +
 	"deletionId\x12#\n" +
 	"\rdeletion_time\x18\x0f \x01(\x10R\fdeletionTime\"r\n" +
@@ -1084,15 +1196,21 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x14KIND_DELETE_INTERVAL\x10\x01\x12\x16\n" +
 	"\x12KIND_DELETE_STREAM\x10\x02\x12\x11\n" +
 	"\rKIND_DESCRIBE\x10\x03\x12\x14\n" +
-	"\x10KIND_UPDATE_TAGS\x10\x04\"\xbe\x02\n" +
+	"\x10KIND_UPDATE_TAGS\x10\x04\"M\n" +
+	"\x06Resend\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
+	"\x12committed_sequence\x18\x02 \x01(\x04R\x11committedSequence\"\xae\x03\n" +
 	"\rWriteResponse\x12#\n" +
 	"\rdurable_count\x18\x01 \x01(\x04R\fdurableCount\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.phasordb.v1.ErrorR\arefusal\x12%\n" +
 	"\x0erefused_ranges\x18\x03 \x03(\rR\rrefusedRanges\x12*\n" +
 	"\x0eaccepted_count\x18\x04 \x01(\x04H\x00R\racceptedCount\x88\x01\x01\x12.\n" +
 	"\x13request_interval_ms\x18\x05 \x01(\rR\x11requestIntervalMs\x12D\n" +
-	"\x0fattempt_refusal\x18\x06 \x01(\v2\x1b.phasordb.v1.AttemptRefusalR\x0eattemptRefusalB\x11\n" +
-	"\x0f_accepted_count\"\x9b\x01\n" +
+	"\x0fattempt_refusal\x18\x06 \x01(\v2\x1b.phasordb.v1.AttemptRefusalR\x0eattemptRefusal\x122\n" +
+	"\x12committed_sequence\x18\a \x01(\x04H\x01R\x11committedSequence\x88\x01\x01\x12#\n" +
+	"\rfailed_number\x18\b \x01(\x04R\ffailedNumberB\x11\n" +
+	"\x0f_accepted_countB\x15\n" +
+	"\x13_committed_sequence\"\x9b\x01\n" +
 	"\fChannelBatch\x12.\n" +
 	"\x05opens\x18\x01 \x03(\v2\x18.phasordb.v1.ChannelOpenR\x05opens\x12\x1a\n" +
 	"\bchannels\x18\x02 \x03(\x04R\bchannels\x12\x16\n" +
@@ -1125,7 +1243,7 @@ func file_phasordb_v1_write_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_phasordb_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_phasordb_v1_write_proto_goTypes = []any{
 	(Mutation_Kind)(0),     // 0: phasordb.v1.Mutation.Kind
 	(*WriteHello)(nil),     // 1: phasordb.v1.WriteHello
@@ -1137,13 +1255,14 @@ var file_phasordb_v1_write_proto_goTypes = []any{
 	(*Layout)(nil),         // 7: phasordb.v1.Layout
 	(*Column)(nil),         // 8: phasordb.v1.Column
 	(*Mutation)(nil),       // 9: phasordb.v1.Mutation
-	(*WriteResponse)(nil),  // 10: phasordb.v1.WriteResponse
-	(*ChannelBatch)(nil),   // 11: phasordb.v1.ChannelBatch
-	(*ChannelOpen)(nil),    // 12: phasordb.v1.ChannelOpen
-	(*ChannelCaller)(nil),  // 13: phasordb.v1.ChannelCaller
-	(*Stream)(nil),         // 14: phasordb.v1.Stream
-	(*Interval)(nil),       // 15: phasordb.v1.Interval
-	(*Error)(nil),          // 16: phasordb.v1.Error
+	(*Resend)(nil),         // 10: phasordb.v1.Resend
+	(*WriteResponse)(nil),  // 11: phasordb.v1.WriteResponse
+	(*ChannelBatch)(nil),   // 12: phasordb.v1.ChannelBatch
+	(*ChannelOpen)(nil),    // 13: phasordb.v1.ChannelOpen
+	(*ChannelCaller)(nil),  // 14: phasordb.v1.ChannelCaller
+	(*Stream)(nil),         // 15: phasordb.v1.Stream
+	(*Interval)(nil),       // 16: phasordb.v1.Interval
+	(*Error)(nil),          // 17: phasordb.v1.Error
 }
 var file_phasordb_v1_write_proto_depIdxs = []int32{
 	7,  // 0: phasordb.v1.WriteRequest.layouts:type_name -> phasordb.v1.Layout
@@ -1154,19 +1273,20 @@ var file_phasordb_v1_write_proto_depIdxs = []int32{
 	4,  // 5: phasordb.v1.AttemptRefusal.attempt:type_name -> phasordb.v1.WriteAttempt
 	5,  // 6: phasordb.v1.AttemptRefusal.stamp:type_name -> phasordb.v1.OwnershipStamp
 	8,  // 7: phasordb.v1.Layout.columns:type_name -> phasordb.v1.Column
-	14, // 8: phasordb.v1.Column.stream:type_name -> phasordb.v1.Stream
+	15, // 8: phasordb.v1.Column.stream:type_name -> phasordb.v1.Stream
 	0,  // 9: phasordb.v1.Mutation.kind:type_name -> phasordb.v1.Mutation.Kind
-	15, // 10: phasordb.v1.Mutation.interval:type_name -> phasordb.v1.Interval
-	14, // 11: phasordb.v1.Mutation.streams:type_name -> phasordb.v1.Stream
-	16, // 12: phasordb.v1.WriteResponse.refusal:type_name -> phasordb.v1.Error
-	6,  // 13: phasordb.v1.WriteResponse.attempt_refusal:type_name -> phasordb.v1.AttemptRefusal
-	12, // 14: phasordb.v1.ChannelBatch.opens:type_name -> phasordb.v1.ChannelOpen
-	13, // 15: phasordb.v1.ChannelOpen.caller:type_name -> phasordb.v1.ChannelCaller
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 10: phasordb.v1.Mutation.interval:type_name -> phasordb.v1.Interval
+	15, // 11: phasordb.v1.Mutation.streams:type_name -> phasordb.v1.Stream
+	10, // 12: phasordb.v1.Mutation.resend:type_name -> phasordb.v1.Resend
+	17, // 13: phasordb.v1.WriteResponse.refusal:type_name -> phasordb.v1.Error
+	6,  // 14: phasordb.v1.WriteResponse.attempt_refusal:type_name -> phasordb.v1.AttemptRefusal
+	13, // 15: phasordb.v1.ChannelBatch.opens:type_name -> phasordb.v1.ChannelOpen
+	14, // 16: phasordb.v1.ChannelOpen.caller:type_name -> phasordb.v1.ChannelCaller
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_write_proto_init() }
@@ -1175,14 +1295,14 @@ func file_phasordb_v1_write_proto_init() {
 		return
 	}
 	file_phasordb_v1_common_proto_init()
-	file_phasordb_v1_write_proto_msgTypes[9].OneofWrappers = []any{}
+	file_phasordb_v1_write_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_write_proto_rawDesc), len(file_phasordb_v1_write_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -380,6 +380,12 @@ func (m *Layout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Producer != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Producer))
+		i--
+		dAtA[i] = 0x19
+	}
 	if len(m.Columns) > 0 {
 		for iNdEx := len(m.Columns) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Columns[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -495,6 +501,21 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x71
 	}
+	if m.Resend != nil {
+		size, err := m.Resend.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.Number != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Streams) > 0 {
 		for iNdEx := len(m.Streams) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Streams[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -537,6 +558,49 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Resend) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Resend) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Resend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommittedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedSequence))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *WriteResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -566,6 +630,16 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailedNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedNumber))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.CommittedSequence != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CommittedSequence))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.AttemptRefusal != nil {
 		size, err := m.AttemptRefusal.MarshalToSizedBufferVT(dAtA[:i])
@@ -1003,6 +1077,9 @@ func (m *Layout) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Producer != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1053,11 +1130,34 @@ func (m *Mutation) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Number != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
+	}
+	if m.Resend != nil {
+		l = m.Resend.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.DeletionId != 0 {
 		n += 9
 	}
 	if m.DeletionTime != 0 {
 		n += 9
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Resend) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.CommittedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1092,6 +1192,12 @@ func (m *WriteResponse) SizeVT() (n int) {
 	if m.AttemptRefusal != nil {
 		l = m.AttemptRefusal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CommittedSequence != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.CommittedSequence))
+	}
+	if m.FailedNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedNumber))
 	}
 	n += len(m.unknownFields)
 	return n

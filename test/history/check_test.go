@@ -57,6 +57,11 @@ func setFailure(write *Write, failure *series.Error) *Write {
 	return write
 }
 
+func setSingleEffect(write *Write) *Write {
+	write.TakesEffectOnce = true
+	return write
+}
+
 func setEpoch(write *Write, epoch uint64) *Write {
 	write.Epoch = epoch
 	return write
@@ -97,6 +102,16 @@ func TestCheckAcceptsOnlyHistoriesThatKeepTheGuarantees(t *testing.T) {
 		"pipelined overwrites are reordered": {[]any{makeWrite("a", 0, 3, 1, 7), makeWrite("a", 1, 2, 1, 8), makeRead(4, 5, 1, 7)}, KindOrder},
 		"retry follows another producer": {[]any{makeWrite("a", 0, 9, 1, 7), makeRead(1, 2, 1, 7), makeWrite("b", 3, 4, 1, 8),
 			makeRead(5, 6, 1, 8), makeRead(10, 11, 1, 7)}, ""},
+		"numbered write takes effect twice": {[]any{setSingleEffect(makeWrite("a", 0, 9, 1, 7)), makeRead(1, 2, 1, 7), makeWrite("b", 3, 4, 1, 8),
+			makeRead(10, 11, 1, 7)}, KindOrder},
+		"numbered write takes effect late": {[]any{setSingleEffect(makeWrite("a", 0, 9, 1, 7)), makeWrite("b", 3, 4, 1, 8),
+			makeRead(5, 6, 1, 8), makeRead(10, 11, 1, 7)}, ""},
+		"numbered deletion takes effect twice": {[]any{makeWrite("b", 0, 1, 1, 7), setSingleEffect(makeDelete("a", 2, 9)), makeRead(3, 4),
+			makeWrite("b", 5, 6, 1, 8), makeRead(10, 11)}, KindOrder},
+		"failed numbered write takes effect twice": {[]any{setSingleEffect(setFailure(makeWrite("a", 0, 1, 1, 7), errIndeterminate)),
+			makeRead(1, 2, 1, 7), makeWrite("b", 3, 4, 1, 8), makeRead(5, 6, 1, 7)}, KindOrder},
+		"failed numbered write takes effect late": {[]any{setSingleEffect(setFailure(makeWrite("a", 0, 1, 1, 7), errIndeterminate)),
+			makeWrite("b", 3, 4, 1, 8), makeRead(5, 6, 1, 7), makeRead(7, 8, 1, 7)}, ""},
 		"readers disagree after both returns": {[]any{makeWrite("a", 0, 2, 1, 7), makeWrite("b", 1, 2, 1, 8), makeRead(3, 4, 1, 7), makeRead(5, 6, 1, 8)}, KindOrder},
 		"old value follows a pending one": {[]any{makeWrite("a", 0, 1, 1, 7), makeWrite("b", 2, 9, 1, 8), makeRead(3, 4, 1, 8),
 			makeRead(5, 6, 1, 7), makeRead(10, 11, 1, 8)}, KindOrder},

@@ -22,11 +22,15 @@ const (
 //     its return. Those effects are in the order of its producer.
 //   - Any write may also take effect after its call, until it or a later write
 //     of its producer has taken effect for the last time.
+//   - A write with TakesEffectOnce has no other effect if it is acknowledged, and
+//     at most one if it has failed. Failed deletions are exempt, because no read identifies them.
 //   - A write that is known not to be stored never takes effect.
 type registerState struct {
 	cell cell
 	// committed has, for each producer, the number of its last committed write.
 	committed []int
+	// applied has the failed writes with TakesEffectOnce that a read has returned.
+	applied []*registerWrite
 }
 
 // registerWrite is a mutation, numbered from 1 within its producer.
@@ -51,24 +55,40 @@ func stepRegister(stateValue, input, _ any) (bool, any) {
 		}
 		committed := slices.Clone(state.committed)
 		committed[write.producer] = write.number
-		return true, registerState{write.cell, committed}
+		return true, registerState{write.cell, committed, state.applied}
 	}
 	read := input.(*registerRead)
-	return state.cell == read.cell || slices.ContainsFunc(read.origins, func(origin *registerWrite) bool {
-		return origin.write.Call <= read.read.Return && origin.number > state.committed[origin.producer]
-	}), registerState{read.cell, state.committed}
+	next := registerState{read.cell, state.committed, state.applied}
+	if state.cell == read.cell {
+		return true, next
+	}
+	var single *registerWrite
+	for _, origin := range read.origins {
+		switch {
+		case origin.write.Call > read.read.Return || origin.number <= state.committed[origin.producer]:
+		case origin.write.TakesEffectOnce && origin.write.isAcknowledged():
+		case !origin.write.TakesEffectOnce || !origin.cell.isPresent:
+			return true, next
+		case !slices.Contains(state.applied, origin):
+			single = origin
+		}
+	}
+	next.applied = append(slices.Clip(state.applied), single)
+	return single != nil, next
+}
+
+func (s registerState) isEqual(other registerState) bool {
+	return s.cell == other.cell && slices.Equal(s.committed, other.committed) && len(s.applied) == len(other.applied) &&
+		!slices.ContainsFunc(s.applied, func(write *registerWrite) bool { return !slices.Contains(other.applied, write) })
 }
 
 // checkOverwrites searches for a linearization of the operations on k.
 func (c *streamChecker) checkOverwrites(k *key) {
 	operations, producerCount := listOperations(k)
 	model := porcupine.Model{
-		Init: func() any { return registerState{committed: make([]int, producerCount)} },
-		Step: stepRegister,
-		Equal: func(a, b any) bool {
-			first, second := a.(registerState), b.(registerState)
-			return first.cell == second.cell && slices.Equal(first.committed, second.committed)
-		},
+		Init:  func() any { return registerState{committed: make([]int, producerCount)} },
+		Step:  stepRegister,
+		Equal: func(a, b any) bool { return a.(registerState).isEqual(b.(registerState)) },
 	}
 	switch porcupine.CheckOperationsTimeout(model, operations, searchTimeout) {
 	case porcupine.Illegal:

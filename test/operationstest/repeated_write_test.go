@@ -4,7 +4,6 @@ package operationstest
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // lossyConn fails instead of returning what arrives while dropsResponses is set.
@@ -66,10 +64,5 @@ func TestWriteWhoseAcknowledgementIsLostInATakeoverTakesEffectOnce(t *testing.T)
 	c.Apply(c.Kill, direct.OwnerOf(stream.ID).Node)
 	dropsResponses.Store(false)
 	require.NoError(t, unacknowledged.Wait(ctx))
-
-	var checkError error
-	if actual := readValues(); !slices.Equal(actual, []float64{2}) {
-		checkError = fmt.Errorf("the stream has the values %v, expected [2]", actual)
-	}
-	expectedfailure.RequireFailure(t, checkError, "the stream has the values [1]")
+	require.Equal(t, []float64{2}, readValues())
 }

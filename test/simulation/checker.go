@@ -26,11 +26,14 @@ const (
 	checkSettings     = "a restore keeps the acknowledged settings"
 	checkQueryResult  = "a query returns every acknowledged write, and each timestamp once"
 	checkSnapshot     = "an answer holds exactly the mutations up to one position"
+	checkSingleEffect = "a numbered mutation takes effect once"
 	checkProgress     = "writes and queries resume after the faults"
 	checkReclamation  = "released space is reclaimed"
 	checkNoError      = "only injected errors occur"
 	checkNoPanic      = "no code panics or spins"
 )
+
+const countOmittedResends = "resent mutations that were not journaled again"
 
 // checker knows what really happened, which no server does. It observes the transactions
 // of the config store, the records that nodes send, and the responses that clients receive.
@@ -61,7 +64,13 @@ type journaledWrite struct {
 	journal        *journalHistory
 	position       cluster.Position
 	sentAt         time.Duration
+	deletionID     uint64
+	isNumbered     bool
 	isAcknowledged bool
+}
+
+func (w *journaledWrite) isAttemptOf(part streamMutation) bool {
+	return w.mutation == part.mutation && w.deletionID == part.deletionID
 }
 
 type journalHistory struct {
@@ -134,9 +143,25 @@ func (k *checker) addRecord(journal *journalHistory, record *pb.Record) error {
 		}
 		for _, part := range parts {
 			position := cluster.Position{Epoch: part.epoch, Sequence: record.Sequence}
-			write := &journaledWrite{mutation: part.mutation, journal: journal, position: position, sentAt: k.cluster.Now()}
+			write := &journaledWrite{
+				mutation: part.mutation, journal: journal, position: position, sentAt: k.cluster.Now(),
+				deletionID: part.deletionID, isNumbered: mutation.Number != 0,
+			}
+			if earlier := k.findKeptAttempt(part); earlier != nil && earlier.isNumbered && k.isReplayed(part.stream, write) {
+				k.cluster.Fail(checkSingleEffect, "mutation %+v of stream %d is at %v and at %v", part.mutation, part.stream.index, earlier.position, position)
+			}
 			// A fenced node can journal after its successor.
 			part.stream.writes = slices.Insert(part.stream.writes, part.stream.countWritesUpTo(position), write)
+		}
+	}
+	return nil
+}
+
+// findKeptAttempt returns the last attempt of part, up to its epoch, that no end of a slice omits. It returns nil without one.
+func (k *checker) findKeptAttempt(part streamMutation) *journaledWrite {
+	for _, write := range slices.Backward(part.stream.writes) {
+		if write.isAttemptOf(part) && write.position.Epoch <= part.epoch && k.isReplayed(part.stream, write) {
+			return write
 		}
 	}
 	return nil
@@ -180,11 +205,17 @@ func (k *checker) checkAcknowledgement(sent sentMutation) {
 		index := slices.IndexFunc(target.writes, func(write *journaledWrite) bool {
 			return write.sentAt >= sent.sentAt && write.position.Epoch == part.epoch && write.mutation == part.mutation
 		})
-		if index < 0 {
+		var write *journaledWrite
+		if index >= 0 {
+			write = target.writes[index]
+		} else if sent.isResent {
+			write = k.findKeptAttempt(part)
+			c.count(countOmittedResends)
+		}
+		if write == nil {
 			c.Fail(checkDurability, "mutation %+v of stream %d is acknowledged, but is in no record", part.mutation, target.index)
 			return
 		}
-		write := target.writes[index]
 		write.isAcknowledged = true
 		write.journal.lastAcknowledged = max(write.journal.lastAcknowledged, write.position.Sequence)
 		target.advanceVisiblePosition(write.position)

@@ -79,6 +79,8 @@ type streamMutation struct {
 	stream   *stream
 	epoch    uint64
 	mutation model.Mutation
+	// deletionID distinguishes equal deletions. Writes of points have distinct values.
+	deletionID uint64
 }
 
 // mutationDecoder decodes the mutations of one write session, or of one journal.
@@ -122,7 +124,7 @@ func (d mutationDecoder) decodeMutation(encoded *pb.Mutation) (decoded []streamM
 			mutations = separateWrites(block.AppendColumn(nil, nil, index))
 		}
 		for _, mutation := range mutations {
-			decoded = append(decoded, streamMutation{d.findStream(column), column.Epoch, mutation})
+			decoded = append(decoded, streamMutation{d.findStream(column), column.Epoch, mutation, encoded.DeletionId})
 		}
 	}
 	return decoded, nil

@@ -46,8 +46,9 @@ type countedMutations struct {
 }
 
 type sentMutation struct {
-	parts  []streamMutation
-	sentAt time.Duration
+	parts    []streamMutation
+	sentAt   time.Duration
+	isResent bool
 }
 
 func newProducer(w *workload, index int, endpoint *network.Endpoint) *producer {
@@ -188,6 +189,6 @@ func (p *producer) recordRequest(connection *writeConnection, message *pb.WriteR
 	for _, mutation := range message.Mutations {
 		parts, err := connection.decoder.decodeMutation(mutation)
 		p.cluster.requireNoError(err)
-		connection.counted.sent = append(connection.counted.sent, sentMutation{parts, p.cluster.Now()})
+		connection.counted.sent = append(connection.counted.sent, sentMutation{parts, p.cluster.Now(), mutation.Resend != nil})
 	}
 }

@@ -28,11 +28,17 @@ type part struct {
 	// sent. It then stays in its link only until the session counts it or ends.
 	write *Write
 	// sequence orders the parts of a stream. A route change preserves it.
-	sequence  uint64
-	isSent    bool // The node may acknowledge it.
-	isJoined  bool // It was sent in the same mutation as the previous part.
-	isExpired bool
-	isIndexed bool // In the rangeIndex of its link, if that has one.
+	sequence uint64
+	// firstShard is the shard of the first transmission with an unknown outcome, or nil.
+	firstShard *shard
+	// minCommittedSequence precedes the records of all such transmissions at the epochs of firstShard.
+	minCommittedSequence uint64
+	committedSequence    uint64 // That of the session at its last transmission.
+	isNumbered           bool   // Its last transmission had sequence as its number.
+	isSent               bool   // The node may acknowledge it.
+	isJoined             bool   // It was sent in the same mutation as the previous part.
+	isExpired            bool
+	isIndexed            bool // In the rangeIndex of its link, if that has one.
 	// sentPoints is its charge against maxChannelPoints while it is sent.
 	sentPoints int32
 
@@ -68,7 +74,10 @@ func (q *Queue) derivePart(parent *part, subset *shard) *part {
 	parent.write.pendingCount++
 	parent.payload.referenceCount++
 	q.bufferedBytes += partOverheadBytes
-	return &part{payload: parent.payload, shard: subset, write: parent.write, sequence: parent.sequence}
+	return &part{
+		payload: parent.payload, shard: subset, write: parent.write, sequence: parent.sequence,
+		firstShard: parent.firstShard, minCommittedSequence: parent.minCommittedSequence,
+	}
 }
 
 // releasePart removes the accounting of a part that is in no list.

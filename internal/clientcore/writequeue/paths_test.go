@@ -43,7 +43,7 @@ func TestSilentSessionContinuesThroughAForwarderAndReturns(t *testing.T) {
 	f.answerProbes(120*time.Millisecond, "b")
 	forwarded := f.completeHandshake("a")
 	require.Equal(t, "b", forwarded.session.Forwarder)
-	require.Equal(t, &pb.WriteHello{Producer: 7, Generation: 2, FirstGeneration: 1}, forwarded.session.Hello)
+	require.Equal(t, &pb.WriteHello{Producer: 7, Generation: 2, FirstGeneration: 1, NumbersMutations: true}, forwarded.session.Hello)
 	f.submitFrame(f.newLayout(0), 20)
 	f.requirePoints(forwarded, point{0, 1, 10}, point{0, 1, 20})
 	f.deliverResponse(forwarded, &pb.WriteResponse{DurableCount: 2})

@@ -59,6 +59,8 @@ type requestEntry struct {
 	layoutID uint64
 	isJoined bool // It belongs to the mutation of the previous entry.
 	attempt  *fencing.Attempt
+	number   uint64
+	resend   *pb.Resend
 }
 
 // TakeRequest fills the empty request with the next unsent mutations of s, which
@@ -97,7 +99,7 @@ func (q *Queue) TakeRequest(s *Session, request *Request) bool {
 	request.mutationCount = len(q.joiner.mutations)
 	q.joiner.reset()
 	for p := first; p != l.firstUnsent; p = p.next {
-		request.entries = append(request.entries, requestEntry{p.payload, p.shard, p.shard.layoutID, p.isJoined, p.write.Attempt})
+		request.entries = append(request.entries, p.makeEntry())
 	}
 	s.recordRequest()
 	q.scheduleRequest(s)
@@ -108,6 +110,7 @@ func (q *Queue) TakeRequest(s *Session, request *Request) bool {
 func (q *Queue) takePart(l *link) *part {
 	p := l.firstUnsent
 	l.firstUnsent = p.next
+	p.isNumbered, p.committedSequence = l.session.acceptsNumbers, l.session.committedSequence
 	predecessor := q.joiner.addPart(p)
 	p.isSent, p.isJoined = true, predecessor != nil
 	p.sentPoints = int32(p.countPoints()) + partOverheadPoints
@@ -133,6 +136,7 @@ func (r *Request) BuildMessage() *pb.WriteRequest {
 		mutation := &r.mutations[len(r.message.Mutations)]
 		mutation.Kind = entry.payload.kind
 		mutation.Layout = entry.layoutID
+		mutation.Number, mutation.Resend = r.entries[end-1].number, entry.resend
 		mutation.Interval = entry.payload.interval
 		mutation.DeletionId = entry.payload.deletionID
 		mutation.Points = buildBlock(r.entries[start:end])

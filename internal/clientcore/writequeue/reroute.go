@@ -164,6 +164,7 @@ func (q *Queue) extractMovedColumns(l *link, group *partGroup) (moved []*part) {
 		}
 		if p.isSent {
 			p.markMayBeStored()
+			p.markOutcomeUnknown()
 		}
 		for _, destination := range destinations {
 			moved = append(moved, q.derivePart(p, destination))

@@ -35,6 +35,9 @@ type Session struct {
 	followsRefusal      bool  // The next request ends the node's discarding of requests.
 	windowBytes         int64 // What the session may still send.
 	dictionary          dictionary
+	// acceptsNumbers is set once a response has had a committedSequence.
+	acceptsNumbers    bool
+	committedSequence uint64
 	// requestEnds has the durable counts that acknowledge the last requests, oldest first.
 	requestEnds [maxSmallRequests]uint64
 	// fullAt is the time of the last refusal for lack of space, or zero if an acknowledgement has followed.
@@ -94,9 +97,11 @@ func (q *Queue) openSession(now time.Time, l *link) {
 		l.firstGeneration, l.durableCount = q.lastGeneration, 0
 	}
 	s := &Session{
-		Address:     l.address,
-		Forwarder:   q.paths.GetForwarder(l.address),
-		Hello:       &pb.WriteHello{Producer: q.config.Producer, Generation: q.lastGeneration, FirstGeneration: l.firstGeneration},
+		Address:   l.address,
+		Forwarder: q.paths.GetForwarder(l.address),
+		Hello: &pb.WriteHello{
+			Producer: q.config.Producer, Generation: q.lastGeneration, FirstGeneration: l.firstGeneration, NumbersMutations: true,
+		},
 		StartAt:     now,
 		link:        l,
 		aggregator:  l.aggregator,
@@ -123,7 +128,7 @@ func (q *Queue) endSession(now time.Time, l *link) {
 	}
 	l.markSentParts(l.sentCount)
 	if l.hasDetachedPart() {
-		q.resetSentParts(l, 0) // Such parts would fill the buffer while the node is unreachable.
+		q.resetUnresolvedParts(l) // Such parts would fill the buffer while the node is unreachable.
 	}
 	if l.session.aggregator != nil {
 		q.closeChannel(l.session)
@@ -166,15 +171,18 @@ func (q *Queue) HandleResponse(now time.Time, s *Session, response *pb.WriteResp
 		return
 	}
 	if !s.isHandshakeComplete && response.AcceptedCount == nil {
-		q.resetSentParts(l, 0)
+		q.resetUnresolvedParts(l)
 		l.firstGeneration, l.durableCount = s.Hello.Generation, 0
 	}
 	isHandshakeResponse := !s.isHandshakeComplete
 	s.isHandshakeComplete = true
+	if response.CommittedSequence != nil {
+		s.acceptsNumbers, s.committedSequence = true, max(s.committedSequence, *response.CommittedSequence)
+	}
 	q.pacer.recordInterval(now, time.Duration(response.RequestIntervalMs)*time.Millisecond)
 	if failure := l.checkCounts(response); failure != nil {
 		l.markSentParts(l.sentCount)
-		q.resetSentParts(l, 0)
+		q.resetUnresolvedParts(l)
 		q.HandleDisconnect(now, s, failure)
 		return
 	}
@@ -221,7 +229,9 @@ func (q *Queue) handleRefusal(now time.Time, l *link, response *pb.WriteResponse
 		s.followsRefusal, s.dictionary = true, dictionary{} // The node discards definitions too.
 		clear(s.requestEnds[:])
 		s.windowBytes = max(s.windowBytes, initialWindowBytes)
-		if refusal.Code != series.CodeNotOwner {
+		if response.FailedNumber != 0 {
+			q.failRefusedParts(l, response, refusal)
+		} else if refusal.Code != series.CodeNotOwner {
 			s.windowBytes, s.fullAt, l.lastFailure = initialWindowBytes, now, refusal
 		}
 		if response.AttemptRefusal != nil {

@@ -33,7 +33,7 @@ func encodeTransfer(r *cluster.Range) string {
 }
 
 func encodeRoot(r *cluster.Range) string {
-	return encodeRange(&cluster.Range{Root: r.Root, Flushed: r.Flushed})
+	return encodeRange(&cluster.Range{Root: r.Root, Flushed: r.Flushed, Marks: r.Marks})
 }
 
 // subtractEpochs converts the epochs of pending to distances below epoch, or back.
@@ -112,7 +112,7 @@ func adoptRoot(state *cluster.State, index uint32, source *cluster.Range) {
 		return
 	}
 	next := *state.Ranges[index]
-	next.FlushRevision, next.Root, next.Flushed = source.FlushRevision, source.Root, source.Flushed
+	next.FlushRevision, next.Root, next.Flushed, next.Marks = source.FlushRevision, source.Root, source.Flushed, source.Marks
 	state.Ranges[index] = reconcileSlices(next)
 }
 

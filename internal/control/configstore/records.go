@@ -60,7 +60,7 @@ func encodeClusterConfig(state *cluster.State) string {
 func encodeRange(r *cluster.Range) string { return string(appendRange(nil, r)) }
 
 func appendRange(buffer []byte, r *cluster.Range) []byte {
-	record := pb.RangeRecord{Epoch: r.Epoch, Owner: uint64(r.Owner), Root: r.Root,
+	record := pb.RangeRecord{Epoch: r.Epoch, Owner: uint64(r.Owner), Root: r.Root, Marks: r.Marks,
 		FlushedEpoch: r.Flushed.Epoch, FlushedSequence: r.Flushed.Sequence}
 	for _, slice := range r.Pending {
 		message := &pb.Slice{Journal: uint64(slice.Journal), Epoch: slice.Epoch, End: slice.End}
@@ -248,7 +248,8 @@ func decodeRange(value []byte) (*cluster.Range, error) {
 		return nil, err
 	}
 	r := &cluster.Range{Epoch: record.Epoch, Owner: cluster.JournalID(record.Owner),
-		Root: record.Root, Flushed: cluster.Position{Epoch: record.FlushedEpoch, Sequence: record.FlushedSequence},
+		Marks: record.Marks,
+		Root:  record.Root, Flushed: cluster.Position{Epoch: record.FlushedEpoch, Sequence: record.FlushedSequence},
 		Unknown: record.GetUnknownFields()}
 	for _, slice := range record.Pending {
 		r.Pending = append(r.Pending, cluster.Slice{Journal: cluster.JournalID(slice.Journal), Epoch: slice.Epoch, End: slice.End,

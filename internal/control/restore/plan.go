@@ -68,7 +68,7 @@ func planState(base *cluster.State, answers []answer, generation uint64, placeho
 	}
 	for index, before := range base.Ranges {
 		r := &cluster.Range{Index: before.Index, Epoch: cluster.GetFirstEpoch(generation), Owner: placeholder,
-			Root: before.Root, Flushed: before.Flushed, Unknown: before.Unknown}
+			Root: before.Root, Flushed: before.Flushed, Marks: before.Marks, Unknown: before.Unknown}
 		for _, slice := range before.Pending {
 			slice.End = min(slice.End, p.sealJournal(slice.Journal, slice.End))
 			r.Pending = append(r.Pending, slice)

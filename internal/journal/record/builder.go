@@ -13,9 +13,13 @@ import (
 
 // Layout is a list of (stream ID, range, epoch) that one Builder can journal.
 type Layout struct {
-	columns []*pb.Column
-	segment uint64 // The layout has the ID id in this segment.
-	id      uint64
+	// Producer is journaled with the layout if a mutation has a number.
+	Producer uint64
+
+	columns     []*pb.Column
+	segment     uint64 // The layout has the ID id in this segment.
+	id          uint64
+	hasProducer bool // In the definition of id.
 }
 
 // NewLayout returns the layout of columns, without their names and tags.
@@ -43,10 +47,13 @@ type Builder struct {
 // Add appends mutation to the next record, and overwrites its Layout field.
 func (b *Builder) Add(layout *Layout, mutation *pb.Mutation) {
 	size := MeasureMutation(mutation, len(layout.columns))
-	if segment := b.lastClosed + 1; layout.segment != segment {
+	if segment := b.lastClosed + 1; layout.segment != segment || (mutation.Number != 0 && !layout.hasProducer) {
 		b.layoutCount++
 		layout.segment, layout.id = segment, b.layoutCount
 		definition := &pb.Layout{Id: layout.id, Columns: layout.columns}
+		if layout.hasProducer = mutation.Number != 0; layout.hasProducer {
+			definition.Producer = layout.Producer
+		}
 		b.layouts = append(b.layouts, definition)
 		b.bodyBytes += definition.SizeVT()
 		size.Add(measureLayout(len(layout.columns)))

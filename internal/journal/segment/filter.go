@@ -44,6 +44,9 @@ type Filter interface {
 
 // NewFilter returns an empty Filter.
 func NewFilter(request *pb.SliceFilter) (Filter, error) {
+	if request.SelectsMarks {
+		return markFilter{}, nil
+	}
 	if len(request.Stream) == 0 {
 		return new(identityFilter), nil
 	}

@@ -31,6 +31,8 @@ type BlockSummary struct {
 	// IdentityDigest is a hash of the streams, and of whether each gets points and metadata.
 	// It is zero if a stream may be deleted.
 	IdentityDigest uint64
+	// Marks has the highest mutation number of each producer, for VisitMarks.
+	Marks string
 }
 
 // emptyInterval is the identity element of unite.
@@ -80,6 +82,8 @@ type layoutOutline struct {
 	columns  []streamKey
 	interval series.Interval
 	effects  byte
+	// number is the highest one of the mutations, which all have one producer.
+	producer, number uint64
 	// streamDeletionCount is that of the builder at the last points of the layout.
 	streamDeletionCount int
 }
@@ -115,16 +119,18 @@ func (b *OutlineBuilder) AddRecord(record *pb.Record) error {
 
 // BuildOutline requires that all records of the segment were added.
 func (b *OutlineBuilder) BuildOutline() *Outline {
-	summaries := b.summarizeBlocks()
+	summaries, numbers := b.summarizeBlocks(), b.collectNumbers()
 	outline := &Outline{Coverage: slices.SortedFunc(maps.Keys(summaries), CompareCoverage), recordIntervals: b.recordIntervals}
 	for _, key := range outline.Coverage {
-		outline.summaries = append(outline.summaries, summaries[key])
+		summary := summaries[key]
+		summary.Marks = string(encodeMarks(numbers[key]))
+		outline.summaries = append(outline.summaries, summary)
 	}
 	return outline
 }
 
 func (b *OutlineBuilder) addLayout(layout *pb.Layout) {
-	added := &layoutOutline{columns: make([]streamKey, len(layout.Columns)), interval: emptyInterval}
+	added := &layoutOutline{columns: make([]streamKey, len(layout.Columns)), interval: emptyInterval, producer: layout.Producer}
 	for index, column := range layout.Columns {
 		added.columns[index] = makeStreamKey(column)
 	}
@@ -140,6 +146,9 @@ func (b *OutlineBuilder) addLayout(layout *pb.Layout) {
 // It does so for an update of tags too, which a query must not omit as a repetition.
 func (b *OutlineBuilder) addMutation(mutation *pb.Mutation) series.Interval {
 	layout := b.layoutsByID[mutation.Layout]
+	if layout != nil {
+		layout.number = max(layout.number, mutation.Number)
+	}
 	switch {
 	case layout == nil || len(layout.columns) == 0:
 	case mutation.Kind == pb.Mutation_KIND_POINTS && b.block.ParseTimes(mutation.Points, len(layout.columns)) == nil:
@@ -192,9 +201,31 @@ func (b *OutlineBuilder) summarizeBlocks() map[cluster.RangeEpoch]BlockSummary {
 	return summaries
 }
 
+// collectNumbers returns the highest mutation number of each producer in each block.
+func (b *OutlineBuilder) collectNumbers() map[cluster.RangeEpoch]map[uint64]uint64 {
+	numbers := map[cluster.RangeEpoch]map[uint64]uint64{}
+	for _, layout := range b.layouts {
+		if layout.number == 0 {
+			continue
+		}
+		for _, column := range layout.columns {
+			key := column.RangeEpoch
+			if numbers[key] == nil {
+				numbers[key] = map[uint64]uint64{}
+			}
+			numbers[key][layout.producer] = max(numbers[key][layout.producer], layout.number)
+		}
+	}
+	return numbers
+}
+
 // encodeSummaries adds the summaries to the header of the segment's file.
 func (o *Outline) encodeSummaries(header *pb.SegmentIndex) {
+	hasMarks := slices.ContainsFunc(o.summaries, func(summary BlockSummary) bool { return summary.Marks != "" })
 	for _, summary := range o.summaries {
+		if hasMarks {
+			header.Marks = append(header.Marks, []byte(summary.Marks))
+		}
 		header.StartTimes = append(header.StartTimes, summary.Interval.Start)
 		header.EndTimes = append(header.EndTimes, summary.Interval.End)
 		header.IdentityDigests = append(header.IdentityDigests, summary.IdentityDigest)
@@ -211,6 +242,9 @@ func decodeSummaries(header *pb.SegmentIndex) []BlockSummary {
 	for position := range summaries {
 		interval := series.Interval{Start: header.StartTimes[position], End: header.EndTimes[position]}
 		summaries[position] = BlockSummary{Interval: interval, IdentityDigest: header.IdentityDigests[position]}
+		if len(header.Marks) == count {
+			summaries[position].Marks = string(header.Marks[position])
+		}
 	}
 	return summaries
 }

@@ -33,12 +33,12 @@ func (s *Store) ReadSlice(ctx context.Context, request *pb.ReadSliceRequest, sen
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		block, last, didDecode, failure := s.readNext(ctx, cluster.JournalID(request.Journal), key, remaining, sender)
+		block, marks, last, didDecode, failure := s.readNext(ctx, cluster.JournalID(request.Journal), key, remaining, sender)
 		if failure != nil {
 			_ = sender.flush() // The reader continues on another replica, from what it has received.
 			return failure
 		}
-		sender.add(block, span.Span{First: remaining.First, Last: last})
+		sender.add(block, marks, span.Span{First: remaining.First, Last: last})
 		remaining.First = last + 1
 		if didDecode || sender.blockBytes >= targetResponseBytes {
 			if err := sender.flush(); err != nil {
@@ -67,15 +67,15 @@ func (s *Store) sendFilteredSlice(ctx context.Context, request *pb.ReadSliceRequ
 }
 
 // readNext returns the block of key in the segment that contains
-// remaining.First, or nil, and the last sequence number that this accounts for.
+// remaining.First, or nil, its marks, and the last sequence number that this accounts for.
 // If sender accepts parts, it receives the start of a large block.
 func (s *Store) readNext(ctx context.Context, id cluster.JournalID, key cluster.RangeEpoch, remaining span.Span, sender *sliceSender,
-) (block []byte, last uint64, didDecode bool, err error) {
+) (block []byte, marks string, last uint64, didDecode bool, err error) {
 	s.mutex.Lock()
 	j, err := s.findSliceJournal(id, remaining)
 	if err != nil {
 		s.mutex.Unlock()
-		return nil, 0, false, err
+		return nil, "", 0, false, err
 	}
 	freed, isFreed := j.freed.Find(remaining.First)
 	stored := j.findSegment(remaining.First)
@@ -89,29 +89,36 @@ func (s *Store) readNext(ctx context.Context, id cluster.JournalID, key cluster.
 
 	switch {
 	case isFreed:
-		return nil, min(freed.Last, remaining.Last), false, nil
+		return nil, "", min(freed.Last, remaining.Last), false, nil
 	case stored == nil:
-		return nil, 0, false, s.newMissingSegmentError(id, remaining.First)
+		return nil, "", 0, false, s.newMissingSegmentError(id, remaining.First)
 	case index == nil && isOversized:
+		outline, err := s.loadOutline(ctx, stored)
+		if err != nil {
+			return nil, "", 0, false, err
+		}
+		if outline.Covers(key) {
+			marks = outline.GetSummary(key).Marks
+		}
 		if err := sender.reserveBlock(ctx, segment.MaxPartBytes); err != nil {
-			return nil, 0, false, err
+			return nil, "", 0, false, err
 		}
 		block, last, err = s.extractBlock(ctx, stored, records, key, remaining)
-		return block, last, true, err
+		return block, marks, last, true, err
 	case index == nil:
 		if err := s.rewriteForRead(ctx, stored, remaining.Last); err != nil {
-			return nil, 0, false, err
+			return nil, "", 0, false, err
 		}
-		block, last, _, err = s.readNext(ctx, id, key, remaining, sender)
-		return block, last, true, err
+		block, marks, last, _, err = s.readNext(ctx, id, key, remaining, sender)
+		return block, marks, last, true, err
 	case !index.Covers(key):
-		return nil, min(index.Span.Last, remaining.Last), false, nil
+		return nil, "", min(index.Span.Last, remaining.Last), false, nil
 	}
 	if err := sender.reserveBlock(ctx, index.BlockSize(key)); err != nil {
-		return nil, 0, false, err
+		return nil, "", 0, false, err
 	}
 	block, err = s.readBlock(stored, index, key, sender.makePartWriter(index.BlockSize(key)))
-	return block, min(index.Span.Last, remaining.Last), false, err
+	return block, index.GetSummary(key).Marks, min(index.Span.Last, remaining.Last), false, err
 }
 
 // findSliceJournal returns the journal of a pending slice, whose span is committed. It requires the mutex.

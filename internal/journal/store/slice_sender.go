@@ -55,7 +55,7 @@ func (s *sliceSender) reserveBlock(ctx context.Context, blockBytes int64) error 
 }
 
 // add adds the block of the records in read. It is nil if they lack the range.
-func (s *sliceSender) add(block []byte, read span.Span) {
+func (s *sliceSender) add(block []byte, marks string, read span.Span) {
 	if s.response == nil {
 		s.response = &pb.ReadSliceResponse{Span: read.ToMessage()}
 	}
@@ -63,6 +63,7 @@ func (s *sliceSender) add(block []byte, read span.Span) {
 	if block != nil {
 		s.response.Blocks = append(s.response.Blocks, block)
 		s.response.BlockEnds = append(s.response.BlockEnds, read.Last)
+		s.response.Marks = append(s.response.Marks, marks...)
 		s.blockBytes += len(block)
 		s.totalBytes += int64(len(block))
 	}

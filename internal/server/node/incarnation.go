@@ -84,24 +84,26 @@ func (n *Node) connectComponents(inc *incarnation) {
 	inc.buffers.OnEnqueued = inc.changeLog.Append
 	inc.sequencer = ingest.NewSequencer(ingest.SequencerConfig{
 		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, JournalClosed: inc.ctx.Done(),
-		Buffers: inc.buffers, GetState: getState, NodeName: n.config.Name, Admission: n.admission,
+		Buffers: inc.buffers, GetState: getState, NodeName: n.config.Name, Admission: n.admission, Slices: group.NewSliceReader(n.groups),
 		UsesWholeQuota: float64(n.config.FlushQuotaPercent) > 100*admission.RefusalWatermark,
 	})
 	inc.storeGate = storegate.New(n.identity, id, inc.ctx.Done())
 	inc.flushHealth = flush.NewHealth(n.scheduler)
 	inc.committer = flush.NewCommitter(flush.CommitterConfig{
 		Scheduler: n.scheduler, JournalID: id, Trees: n.trees, StoreGate: inc.storeGate, Pins: n.pins,
-		Health: inc.flushHealth, UpdateState: n.configStore.Update,
+		Health: inc.flushHealth, UpdateState: n.configStore.Update, EncodeMarks: inc.sequencer.EncodeMarks,
 		TakeStamp: func() stamp.Stamp { return inc.changeLog.TakeFlushStamp(getState()) },
 	})
 	inc.flusher = flush.NewFlusher(flush.FlusherConfig{
 		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, Buffers: inc.buffers, Committer: inc.committer,
 		Network: n.network, GetState: getState, OnEvicted: inc.sequencer.ForgetStreams,
+		OnFrozen: func(last uint64) { inc.ingest.FreezeMarks(last) },
 		Interval: n.config.FlushInterval, QuotaPercent: n.config.FlushQuotaPercent, HasFillingMember: inc.writer.HasFillingMember,
 	})
 	inc.replayer = replay.New(replay.Config{
 		Scheduler: n.scheduler, JournalID: id, Slices: n.sliceReader, Committer: inc.committer,
 		GetState: getState, StepBytes: n.config.ReplayStepBytes, OnRead: inc.changeLog.RecordReplay,
+		AddMarks: inc.sequencer.AddReplayedMarks,
 	})
 	inc.views = &readview.Source{
 		Scheduler: n.scheduler, ConfigStore: n.configStore, Journal: inc.journal, Pins: n.pins, Writer: inc.writer, Sequencer: inc.sequencer,

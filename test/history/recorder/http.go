@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/history"
 )
@@ -54,6 +55,9 @@ func (r *Recorder) startHTTPWriter(name string, makeRuns func(*rand.Rand) []clie
 	r.startLoop(50*time.Millisecond, func(random *rand.Rand) {
 		// A request that failed is not ordered with later ones, so those are of another producer.
 		body, writes := encodeRuns(fmt.Sprintf("%s-%d", name, failureCount), makeRuns(random)...)
+		for _, write := range writes {
+			write.TakesEffectOnce = r.formatVersion >= cluster.FormatVersion4
+		}
 		complete := r.beginWrites(writes...)
 		err := r.sendRequest(r.lifetime, requestTimeout, http.MethodPost, r.dialer.URL(r.pickAddress(random))+"/v1/write", body, &struct{}{})
 		if complete(err); err != nil {

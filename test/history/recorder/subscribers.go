@@ -36,9 +36,8 @@ type subscriber struct {
 // startSubscribers returns when one subscriber with the Go client, and one with HTTP, have their first cursors.
 // A cluster of format version 1 gets none.
 func (r *Recorder) startSubscribers(ctx context.Context) error {
-	status, err := r.connection.Status(ctx)
-	if err != nil || status.FormatVersion < 2 {
-		return err
+	if r.formatVersion < 2 {
+		return nil
 	}
 	random := rand.New(rand.NewPCG(r.random.Uint64(), 0))
 	r.startSubscriber("client subscription", func(ctx context.Context, cursor string) (eventclient.Source, error) {

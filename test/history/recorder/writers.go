@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/history"
 )
@@ -42,7 +43,7 @@ func (r *Recorder) newProducer(name string, maxOutstanding int, options client.W
 func (p *producer) submit(send func() (*client.Ack, error), writes ...*history.Write) {
 	p.outstanding <- struct{}{}
 	for _, write := range writes {
-		write.Producer = p.name
+		write.Producer, write.TakesEffectOnce = p.name, p.formatVersion >= cluster.FormatVersion4
 	}
 	complete := p.beginWrites(writes...)
 	ack, err := send()

@@ -45,6 +45,8 @@ type CommitterConfig struct {
 	Health    *Health
 	// TakeStamp returns a stamp that follows every mutation so far.
 	TakeStamp func() stamp.Stamp
+	// EncodeMarks, unless nil, returns cluster.Flush.Marks.
+	EncodeMarks func(base *cluster.Range) []byte
 	// UpdateState is the config store's Update.
 	UpdateState func(context.Context, cluster.Decision) (*cluster.State, error)
 }
@@ -162,7 +164,11 @@ func (c *Committer) commitRoots(ctx context.Context, updates []writebuffer.Updat
 	for position, root := range roots {
 		update := updates[position]
 		if root != nil && (work.isEmpty() || !bytes.Equal(root, update.Base.Root)) {
-			flushes = append(flushes, cluster.Flush{Base: update.Base, Root: root, Sequence: update.Sequence})
+			flush := cluster.Flush{Base: update.Base, Root: root, Sequence: update.Sequence}
+			if c.config.EncodeMarks != nil && update.Sequence > update.Base.Flushed.Sequence {
+				flush.Marks = c.config.EncodeMarks(update.Base)
+			}
+			flushes = append(flushes, flush)
 		}
 	}
 	decide := cluster.CommitFlushes(c.config.JournalID, flushes)

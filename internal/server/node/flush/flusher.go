@@ -63,6 +63,8 @@ type FlusherConfig struct {
 	Buffers   *writebuffer.Set
 	Committer *Committer
 	GetState  func() *cluster.State
+	// OnFrozen, unless nil, receives the last record of a flush before any later one is visible. It must not block.
+	OnFrozen func(last uint64)
 	// OnEvicted receives the idle streams whose buffers a flush has removed. It must not block.
 	OnEvicted func(rangeIndex uint32, ids []series.StreamID)
 	// Interval is the age of the oldest unflushed write at which a flush is due.
@@ -236,6 +238,9 @@ func (f *Flusher) freezeBuffers(ctx context.Context) (frozen *writebuffer.Frozen
 	err = CloseSegment(ctx, f.scheduler, f.config.Journal, func(last uint64) {
 		pending = f.config.Buffers.EnqueueFreeze(f.config.GetState(), last)
 		unflushedBytes = f.GetUnflushedBytes()
+		if f.config.OnFrozen != nil {
+			f.config.OnFrozen(last)
+		}
 	})
 	if err != nil {
 		return nil, 0, err

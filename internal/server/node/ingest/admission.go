@@ -31,6 +31,7 @@ type portion struct {
 }
 
 // selectPortion returns the longest prefix of mutations within maxCostBytes, or else the first mutation.
+// It ends before a mutation that may be stored already.
 func selectPortion(mutations []pendingMutation, maxCostBytes int64) (selected portion) {
 	var decoded record.DecodedSize
 	followsStreamDeletion := false
@@ -46,7 +47,7 @@ func selectPortion(mutations []pendingMutation, maxCostBytes int64) (selected po
 		}
 		sizeBytes := selected.sizeBytes + pending.sizeBytes
 		costBytes := max(sizeBytes, decoded.PointCount, decoded.MemoryBytes)
-		if index > 0 && costBytes > maxCostBytes {
+		if index > 0 && (costBytes > maxCostBytes || pending.mayBeStored()) {
 			break
 		}
 		selected = portion{mutations[:index+1], sizeBytes, costBytes, writebuffer.GetMaxCostBytes(decoded)}
@@ -56,6 +57,9 @@ func selectPortion(mutations []pendingMutation, maxCostBytes int64) (selected po
 
 // admitPending journals the pending mutations, and waits for space if mayBlock.
 func (s *session) admitPending(ctx context.Context, mayBlock bool) error {
+	if err := s.resolveResends(ctx, mayBlock); err != nil {
+		return err
+	}
 	if err := s.waitForAudit(ctx, mayBlock); err != nil {
 		return err
 	}
@@ -68,6 +72,9 @@ func (s *session) admitPending(ctx context.Context, mayBlock bool) error {
 }
 
 func (s *session) admitPortion(ctx context.Context, mayBlock bool) error {
+	if s.pending[0].mayBeStored() {
+		return s.skipDuplicates(ctx)
+	}
 	_, err := s.tryAppend()
 	if !isShortage(err) {
 		return err
@@ -129,6 +136,7 @@ func (s *session) tryAppend() (progressed <-chan struct{}, err error) {
 		return func() {
 			s.sequencer.window.Release(granted)
 			s.acknowledge(journaled, sizeBytes, acceptedCount)
+			s.sequencer.marks.recordCommit(next.mutations)
 			s.sequencer.recordQueueTime(s.scheduler.Now().Sub(receivedAt))
 		}
 	})

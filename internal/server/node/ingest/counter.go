@@ -25,11 +25,11 @@ type mutationCounter struct {
 }
 
 // attachStream sends the first response of a session.
-func (c *mutationCounter) attachStream(stream transport.Stream, generation uint64, intervalMs uint32) {
+func (c *mutationCounter) attachStream(stream transport.Stream, generation uint64, intervalMs uint32, committedSequence *uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.stream = stream
-	handshakeResponse := &pb.WriteResponse{DurableCount: c.durableCount, RequestIntervalMs: intervalMs}
+	handshakeResponse := &pb.WriteResponse{DurableCount: c.durableCount, RequestIntervalMs: intervalMs, CommittedSequence: committedSequence}
 	if generation != c.firstGeneration {
 		handshakeResponse.AcceptedCount = new(c.acceptedCount)
 	}
@@ -56,7 +56,7 @@ func (c *mutationCounter) acceptMutations(addedCount int) (acceptedCount uint64)
 // sendAcknowledgement reports a result of acceptMutations as durable.
 func (c *mutationCounter) sendAcknowledgement(durableCount uint64, intervalMs uint32) {
 	c.mutex.Lock()
-	c.durableCount = durableCount
+	c.durableCount = max(c.durableCount, durableCount)
 	stream := c.stream
 	c.mutex.Unlock()
 	if stream != nil {
@@ -64,7 +64,7 @@ func (c *mutationCounter) sendAcknowledgement(durableCount uint64, intervalMs ui
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.reportedCount = durableCount
+	c.reportedCount = max(c.reportedCount, durableCount)
 	c.hasAdvanced.Notify()
 }
 

@@ -17,6 +17,7 @@ type ownedRange struct {
 	acquiredRevision int64
 	// buffer stops being served only with the Sequencer's mutex held.
 	buffer *writebuffer.Range
+	marks  rangeMarks
 
 	// The Sequencer's mutex guards these fields.
 	isDescribed map[series.StreamID]bool
@@ -39,6 +40,7 @@ func (s *Sequencer) ApplyChanges(changed []*cluster.Range, revision int64) {
 			buffer := s.config.Buffers.Add(key)
 			s.ranges[record.Index] = &ownedRange{
 				RangeEpoch: key, acquiredRevision: record.Revision, buffer: buffer, isDescribed: map[series.StreamID]bool{},
+				marks: s.makeRangeMarks(record),
 			}
 		}
 	}

@@ -51,6 +51,9 @@ func (s *session) recordRefusal(cause error) *pb.WriteResponse {
 	if refused, ok := errors.AsType[*attemptError](cause); ok {
 		response.AttemptRefusal = refused.refusal
 	}
+	if unknown, ok := errors.AsType[*unknownOutcomeError](cause); ok {
+		response.FailedNumber = unknown.number
+	}
 	refusedWrites.WithLabelValues(response.Refusal.Code).Inc()
 	s.onRefused(cause)
 	return response

@@ -15,6 +15,7 @@ import (
 )
 
 var (
+	errSuperseded      = series.Errorf(series.CodeNotOwner, "the producer has a newer connection")
 	errWindowFull      = series.Errorf(series.CodeUnavailable, "the node's journal group has not committed its earlier writes")
 	errBuffersReserved = series.Errorf(series.CodeUnavailable, "the node's free buffer space is reserved for its earlier writes")
 )
@@ -29,6 +30,7 @@ type SequencerConfig struct {
 	// JournalClosed is closed when no call of ApplyChanges can be expected any more.
 	JournalClosed <-chan struct{}
 	Buffers       *writebuffer.Set
+	Slices        MarkReader
 	// UsesWholeQuota means that flushes start above admission.RefusalWatermark, so no write may wait for one there.
 	UsesWholeQuota bool
 	// GetState returns the latest state, which can be ahead of ApplyChanges.
@@ -40,6 +42,7 @@ type SequencerConfig struct {
 type Sequencer struct {
 	config SequencerConfig
 	window *admission.Window
+	marks  markTracker
 	// maxQueueTime is the highest argument of recordQueueTime.
 	maxQueueTime atomic.Int64
 
@@ -57,12 +60,15 @@ type Sequencer struct {
 	recentRate    rateMeter
 	volumes       volumeTable
 	attempts      attemptTable
+	portionCount  uint64 // Of all that were appended.
 }
 
 // source is the Sequencer's view of a session.
 type source struct {
 	producer uint64
 	flow     *admission.Flow // Set by addSource.
+	// portionCount is that of the Sequencer after the last portion of the producer, or higher. Only the session accesses it.
+	portionCount uint64
 
 	// The Sequencer's mutex guards these fields.
 	volume       *producerVolume
@@ -83,7 +89,7 @@ func NewSequencer(config SequencerConfig) *Sequencer {
 func (s *Sequencer) addSource(added *source) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	added.flow = admission.NewFlow()
+	added.flow, added.portionCount = admission.NewFlow(), s.portionCount
 	added.volume = s.volumes.addSession(added.producer)
 }
 
@@ -110,7 +116,7 @@ func (s *Sequencer) appendPortion(
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if from.isSuperseded {
-		return nil, series.Errorf(series.CodeNotOwner, "the producer has a newer connection")
+		return nil, errSuperseded
 	}
 	for _, pending := range next.mutations {
 		if err := s.checkServed(pending.layout); err != nil {
@@ -134,6 +140,8 @@ func (s *Sequencer) appendPortion(
 		return from.flow.MayProceed, errWindowFull
 	}
 	from.volume.sizeBytes += next.costBytes
+	s.portionCount++
+	from.portionCount = s.portionCount
 	entries, journaled := s.makeEntries(next.mutations)
 	s.config.Buffers.Reserve(journaled)
 	s.config.Journal.Append(entries, makeCompletion(journaled, granted))
@@ -192,7 +200,12 @@ func (s *Sequencer) makeEntries(mutations []pendingMutation) ([]protocol.Entry, 
 		entries = append(entries, protocol.Entry{Layout: layout.journaled, Mutation: mutation})
 		bound = append(bound, writebuffer.Mutation{Mutation: mutation, Columns: layout.buffers})
 	}
+	journalsNumbers := s.config.GetState().Permits(cluster.FormatVersion4)
 	for _, pending := range mutations {
+		pending.mutation.Number, pending.mutation.Resend = 0, nil
+		if journalsNumbers {
+			pending.mutation.Number = pending.number
+		}
 		switch pending.mutation.Kind {
 		case pb.Mutation_KIND_POINTS:
 			description := pending.layout.describe(s.version)

@@ -3,6 +3,7 @@
 //
 //  1. layout.go binds its new layouts to the owned ranges.
 //  2. session.go validates its mutations, and authorization.go has them audited.
+//     resend.go omits those that their range already has, according to marks.go.
 //  3. admission.go divides them into portions, and waits until each has space. An admission.Window
 //     shares the journal among the producers, and reserve.go keeps space for light producers.
 //  4. sequencer.go checks a portion's ownership, and gives it its position in the journal.
@@ -15,6 +16,7 @@ package ingest
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,6 +66,8 @@ type Server struct {
 	dependencies Dependencies
 	layoutMemory *layoutMemory
 	activity     activityMeter
+	// frozenSequence is the last argument of FreezeMarks.
+	frozenSequence atomic.Uint64
 
 	mutex sync.Mutex
 	// sessions holds the running session of each producer.
@@ -108,7 +112,11 @@ func (s *Server) registerSession(hello *pb.WriteHello, added *session) (isNewest
 	}
 	s.sessions[hello.Producer] = added
 	s.activity.recordActivity(s.dependencies.Scheduler.Now(), &added.activity)
-	added.counter.attachStream(added.stream, added.generation, s.activity.intervalMs.Load())
+	var committedSequence *uint64
+	if hello.NumbersMutations {
+		committedSequence = new(s.frozenSequence.Load())
+	}
+	added.counter.attachStream(added.stream, added.generation, s.activity.intervalMs.Load(), committedSequence)
 	return true
 }
 

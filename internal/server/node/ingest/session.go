@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/marks"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -43,6 +44,8 @@ type session struct {
 	counter    *mutationCounter
 	// canResume means that the producer continues on this connection after a refusal of ranges or for lack of space.
 	canResume bool
+	// numbersMutations means that it also understands committed_sequence and failed_number.
+	numbersMutations bool
 	// isDiscarding is set from such a refusal until the producer has read it.
 	isDiscarding bool
 
@@ -73,6 +76,10 @@ type pendingMutation struct {
 	sizeBytes  int64
 	decoded    record.DecodedSize
 	attempt    *pb.WriteAttempt // It may be nil.
+	number     uint64
+	// resend is nil once outcome says whether an earlier transmission is stored.
+	resend  *pb.Resend
+	outcome marks.Outcome
 }
 
 // isSlow reports whether journaling the mutation can take too long for the event loop.
@@ -88,6 +95,7 @@ func (s *Server) newSession(stream transport.Stream, hello *pb.WriteHello, autho
 		stream: stream, generation: hello.Generation, source: &source{producer: hello.Producer},
 		canResume: hello.FirstGeneration != 0, layouts: map[uint64]*boundLayout{}, authorizer: authorizer,
 		layoutMemory: s.layoutMemory, layoutAccount: layoutAccount{endSession: stream.Close}, activityMeter: &s.activity,
+		numbersMutations: hello.NumbersMutations,
 	}
 }
 
@@ -126,9 +134,10 @@ func (s *session) receiveRequest(ctx context.Context, request *pb.WriteRequest, 
 		return err
 	}
 	_, isAttemptRefused := errors.AsType[*attemptError](err)
+	_, isUnknown := errors.AsType[*unknownOutcomeError](err)
 	if _, isFull := errors.AsType[*noSpaceError](err); isFull {
 		s.waitForAcknowledgements(ctx) // The producer may fail all that is unacknowledged.
-	} else if _, isNotOwner := errors.AsType[*notOwnerError](err); !isNotOwner && !isAttemptRefused {
+	} else if _, isNotOwner := errors.AsType[*notOwnerError](err); !isNotOwner && !isAttemptRefused && !isUnknown {
 		return err
 	}
 	s.sendResumableRefusal(err)
@@ -214,7 +223,7 @@ func (s *session) defineLayouts(ctx context.Context, request *pb.WriteRequest) e
 			refused = append(refused, missing...)
 			continue
 		}
-		layout.memoryBytes = memoryBytes
+		layout.memoryBytes, layout.journaled.Producer = memoryBytes, s.source.producer
 		s.layouts[message.Id] = layout
 	}
 	if refused != nil {
@@ -250,6 +259,10 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 		return pendingMutation{}, series.Errorf(series.CodeInvalid,
 			"mutation of kind %v uses the undefined layout %d or carries metadata", received.Kind, received.Layout)
 	}
+	number, resend := received.Number, received.Resend
+	if number == 0 && resend != nil {
+		return pendingMutation{}, series.Errorf(series.CodeInvalid, "a resent mutation has no number")
+	}
 	if received.Kind == pb.Mutation_KIND_UPDATE_TAGS || received.Kind == pb.Mutation_KIND_DESCRIBE {
 		// A request can be validated twice, so it is not modified.
 		received = &pb.Mutation{Kind: received.Kind, Streams: layout.streams}
@@ -267,7 +280,7 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 			"mutation has %d bytes, limit is %d", sizeBytes, maxLayoutBytes)
 	}
 	decoded := record.MeasureMutation(received, len(layout.ids))
-	return pendingMutation{received, layout, pointCount, int64(sizeBytes), decoded, nil}, nil
+	return pendingMutation{received, layout, pointCount, int64(sizeBytes), decoded, nil, number, resend, marks.NotStored}, nil
 }
 
 // acknowledge makes committed mutations visible, and then reports them. It can run on the event loop.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/marks"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -50,6 +51,8 @@ type Config struct {
 	GetState  func() *cluster.State
 	// StepBytes is about the most that a step reads before it flushes. The default is 32 MiB.
 	StepBytes int64
+	// AddMarks receives the marks of the blocks that a step is about to commit, if they have any. An error prevents that commit.
+	AddMarks func(ctx context.Context, base *cluster.Range, replayed []marks.Mark) error
 	// OnRead, if not nil, receives all blocks of the first pending slice of base that a step is about to commit.
 	OnRead func(base *cluster.Range, blocks []Block)
 }
@@ -219,14 +222,20 @@ func (r *Replayer) readRange(
 	ctx context.Context, state *cluster.State, record *cluster.Range, read *rangeRead, maxBytes int64,
 ) (writebuffer.Update, error) {
 	var cost time.Duration
+	var replayedMarks []marks.Mark
 	last, err := r.config.Slices.Read(ctx, state, record.Index, maxBytes, func(response *pb.ReadSliceResponse) bool {
 		sizeBytes := response.SizeVT()
 		r.replayedBytes.Add(int64(sizeBytes))
 		cost += admission.MessageCost + time.Duration(sizeBytes)*admission.EncodedByteCost
+		position := cluster.Position{Epoch: record.Flushed.Epoch, Sequence: response.Span.GetLast()}
+		replayedMarks = marks.AppendEncoded(replayedMarks, response.Marks, position)
 		return read.addResponse(response)
 	})
 	// A wait during the read would look like a slow replica.
 	err = errors.Join(err, read.err, admission.Charge(ctx, admission.Flush, cost))
+	if err == nil && replayedMarks != nil {
+		err = r.config.AddMarks(ctx, record, replayedMarks)
+	}
 	if err != nil {
 		return writebuffer.Update{}, err
 	}

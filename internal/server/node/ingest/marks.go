@@ -1,0 +1,228 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/group"
+	"github.com/phasordb/phasordb/internal/journal/marks"
+	"github.com/phasordb/phasordb/internal/platform/task"
+)
+
+const (
+	// maxCachedMarks is the number of marks that an owner keeps for a range, besides those of its last flush and its inherited ones.
+	maxCachedMarks = 64
+	// maxMarkedLayoutBytes bounds the layouts that a markTracker retains.
+	maxMarkedLayoutBytes = 32 << 20
+	// stateUpdateDelay is the wait for the state that a replica has already seen.
+	stateUpdateDelay = 5 * time.Millisecond
+)
+
+// MarkReader is *group.SliceReader.
+type MarkReader interface {
+	ReadMarks(ctx context.Context, state *cluster.State, base *cluster.Range) ([]marks.Mark, error)
+}
+
+// rangeMarks has the marks of an ownedRange.
+type rangeMarks struct {
+	// loadMutex is held while inherited marks are read, and guards isSliceLoaded.
+	loadMutex     task.Mutex
+	isSliceLoaded map[uint64]bool // By epoch.
+
+	// The mutex of the markTracker guards these fields.
+	table     marks.Table
+	unflushed map[uint64]uint64 // The highest number of each producer since the last flush began.
+	// inheritedCount is the number of marks with the epoch of a previous owner after the last addition of some.
+	inheritedCount int
+}
+
+// markTracker follows the committed mutations of a journal. The zero value is ready.
+type markTracker struct {
+	mutex sync.Mutex
+	// numbers has what is not yet in the ranges, so that the cost of a commit does not depend on its columns.
+	numbers               map[*boundLayout]uint64
+	layoutBytes           int64
+	unflushedRanges       []*ownedRange
+	committedPortionCount uint64
+	hasCommitted          task.Broadcast
+}
+
+// recordCommit receives each portion in journal order.
+func (t *markTracker) recordCommit(committed []pendingMutation) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.numbers == nil {
+		t.numbers = map[*boundLayout]uint64{}
+	}
+	for _, pending := range committed {
+		if previous := t.numbers[pending.layout]; pending.number > previous {
+			t.numbers[pending.layout] = pending.number
+			if previous == 0 {
+				t.layoutBytes += pending.layout.memoryBytes
+			}
+		}
+	}
+	if t.layoutBytes > maxMarkedLayoutBytes {
+		t.distributeNumbers()
+	}
+	t.committedPortionCount++
+	t.hasCommitted.Notify()
+}
+
+// distributeNumbers requires the mutex.
+func (t *markTracker) distributeNumbers() {
+	for layout, number := range t.numbers {
+		producer := layout.journaled.Producer
+		for _, owned := range layout.ranges {
+			if owned.marks.unflushed == nil {
+				owned.marks.unflushed = map[uint64]uint64{}
+				t.unflushedRanges = append(t.unflushedRanges, owned)
+			}
+			owned.marks.unflushed[producer] = max(owned.marks.unflushed[producer], number)
+		}
+	}
+	clear(t.numbers)
+	t.layoutBytes = 0
+}
+
+// freezeMarks reports whether a changed range has more marks than its record can hold.
+func (t *markTracker) freezeMarks(last uint64) (causesEviction bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.distributeNumbers()
+	for _, owned := range t.unflushedRanges {
+		var added marks.Table
+		position := cluster.Position{Epoch: owned.Epoch, Sequence: last}
+		for producer, number := range owned.marks.unflushed {
+			added.Marks = append(added.Marks, marks.Mark{Producer: producer, Number: number, Position: position})
+		}
+		maxCount := maxCachedMarks + len(added.Marks) + owned.marks.inheritedCount
+		owned.marks.table, owned.marks.unflushed = owned.marks.table.Merge(added, maxCount), nil
+		causesEviction = causesEviction || len(owned.marks.table.Marks) > marks.MaxStoredCount
+	}
+	t.unflushedRanges = nil
+	return causesEviction
+}
+
+func (t *markTracker) addInherited(owned *ownedRange, inherited []marks.Mark) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	owned.marks.table, owned.marks.inheritedCount = owned.marks.table.Merge(marks.Table{Marks: inherited}, math.MaxInt), 0
+	for _, mark := range owned.marks.table.Marks {
+		if mark.Position.Epoch < owned.Epoch {
+			owned.marks.inheritedCount++
+		}
+	}
+}
+
+func (t *markTracker) findOutcome(owned *ownedRange, producer, number uint64, sentAfter cluster.Position) marks.Outcome {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.distributeNumbers()
+	switch highest, isKnown := owned.marks.unflushed[producer]; {
+	case !isKnown:
+		return owned.marks.table.FindOutcome(producer, number, sentAfter)
+	case highest >= number:
+		return marks.Stored
+	default:
+		return marks.NotStored
+	}
+}
+
+// watchCommits returns nil if portionCount portions are committed, and otherwise a channel that the next commit closes.
+func (t *markTracker) watchCommits(portionCount uint64) <-chan struct{} {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.committedPortionCount >= portionCount {
+		return nil
+	}
+	return t.hasCommitted.Next()
+}
+
+// FreezeMarks begins a flush. Call it when exactly the records up to last are committed. It does not block.
+func (s *Server) FreezeMarks(last uint64) {
+	s.frozenSequence.Store(last)
+	if s.dependencies.Sequencer.marks.freezeMarks(last) {
+		s.dependencies.Scheduler.Go(func() { s.announceSequence(last) })
+	}
+}
+
+// EncodeMarks returns the marks for the record that a flush or a replay of base commits.
+func (s *Sequencer) EncodeMarks(base *cluster.Range) []byte {
+	owned := s.findOwnedRange(base)
+	if owned == nil || !s.config.GetState().Permits(cluster.FormatVersion4) {
+		return base.Marks
+	}
+	s.marks.mutex.Lock()
+	table := owned.marks.table
+	s.marks.mutex.Unlock()
+	return table.Merge(marks.Table{}, marks.MaxStoredCount).Encode()
+}
+
+// AddReplayedMarks receives marks of the first pending slice of base, before a replay releases their records.
+func (s *Sequencer) AddReplayedMarks(ctx context.Context, base *cluster.Range, replayed []marks.Mark) error {
+	s.WaitForRevision(ctx, base.Revision)
+	owned := s.findOwnedRange(base)
+	if owned == nil {
+		return &notOwnerError{ranges: []uint32{base.Index}}
+	}
+	s.marks.addInherited(owned, replayed)
+	return nil
+}
+
+func (s *Sequencer) findOwnedRange(record *cluster.Range) *ownedRange {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.findRange(cluster.RangeEpoch{Range: record.Index, Epoch: record.Epoch})
+}
+
+// loadMarks reads the marks of the pending slices from firstEpoch. The replay has added those of the released records.
+func (s *Sequencer) loadMarks(ctx context.Context, owned *ownedRange, firstEpoch uint64) error {
+	if !owned.marks.loadMutex.LockUnlessDone(ctx) {
+		return ctx.Err()
+	}
+	defer owned.marks.loadMutex.Unlock()
+	for {
+		err := s.readPendingMarks(ctx, owned, firstEpoch)
+		if !errors.Is(err, group.ErrReleased) || !s.config.Scheduler.Sleep(ctx, stateUpdateDelay) {
+			return err
+		}
+	}
+}
+
+// readPendingMarks requires the loadMutex of owned.
+func (s *Sequencer) readPendingMarks(ctx context.Context, owned *ownedRange, firstEpoch uint64) error {
+	state := s.config.GetState()
+	base := state.Ranges[owned.Range]
+	if base.Epoch != owned.Epoch { // The next owner may have released slices.
+		return &notOwnerError{ranges: []uint32{owned.Range}}
+	}
+	for ; len(base.Pending) > 0 && state.Permits(cluster.FormatVersion4); base = base.Advance(nil, base.Pending[0].End) {
+		epoch := base.Pending[0].Epoch
+		if epoch < firstEpoch || owned.marks.isSliceLoaded[epoch] {
+			continue
+		}
+		inherited, err := s.config.Slices.ReadMarks(ctx, state, base)
+		if err != nil {
+			return err
+		}
+		s.marks.addInherited(owned, inherited)
+		owned.marks.isSliceLoaded[epoch] = true
+	}
+	return nil
+}
+
+// makeRangeMarks returns the marks of a range that the node has just acquired.
+func (s *Sequencer) makeRangeMarks(record *cluster.Range) rangeMarks {
+	table, err := marks.Decode(record.Marks)
+	if err != nil {
+		slog.Error("the outcome of earlier mutations is unknown", "range", record.Index, "error", err)
+		table.Evicted = record.Flushed
+	}
+	return rangeMarks{loadMutex: s.config.Scheduler.NewMutex(), isSliceLoaded: map[uint64]bool{}, table: table}
+}

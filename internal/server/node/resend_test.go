@@ -1,0 +1,47 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/journaltest"
+	"github.com/phasordb/phasordb/internal/journal/marks"
+	"github.com/phasordb/phasordb/internal/pb"
+)
+
+// writeNumberedPoint returns the last response to a new connection that writes one point.
+func (f *fixture) writeNumberedPoint(producerID, number uint64, resend *pb.Resend, timestamp int64) *pb.WriteResponse {
+	generation := uint64(timestamp)
+	hello := &pb.WriteHello{Producer: producerID, Generation: generation, FirstGeneration: generation, NumbersMutations: true}
+	p := f.connectWithHello(hello, f.getRange().Epoch)
+	mutation := journaltest.MakeConstantPoints([]int64{timestamp}, 1)
+	mutation.Layout, mutation.Number, mutation.Resend = 1, number, resend
+	p.input <- &pb.WriteRequest{Mutations: []*pb.Mutation{mutation}}
+	synctest.Wait()
+	return p.lastResponse.Load()
+}
+
+func TestNextOwnerFindsTheOutcomeOfAFlushedMutationOrRefusesIt(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		const evictedProducer, keptProducer = 100, 1
+		f.writeNumberedPoint(evictedProducer, 5, nil, 1)
+		require.NoError(t, <-f.startFlush())
+		for producerID := range uint64(marks.MaxStoredCount) {
+			f.writeNumberedPoint(keptProducer+producerID, 5, nil, 1)
+		}
+		require.NoError(t, <-f.startFlush())
+		flushed := f.getRange()
+		f.commitStep(cluster.Step{Range: flushed.Transfer(f.journalID, flushed.Flushed.Sequence)})
+
+		early, late := &pb.Resend{Epoch: 1}, &pb.Resend{Epoch: 1, CommittedSequence: flushed.Flushed.Sequence}
+		require.EqualValues(t, 1, f.writeNumberedPoint(keptProducer, 5, early, 2).DurableCount)
+		require.EqualValues(t, 1, f.writeNumberedPoint(keptProducer, 6, early, 3).DurableCount)
+		require.EqualValues(t, 1, f.writeNumberedPoint(keptProducer, 6, early, 4).DurableCount)
+		require.EqualValues(t, 5, f.writeNumberedPoint(evictedProducer, 5, early, 5).FailedNumber)
+		require.EqualValues(t, 1, f.writeNumberedPoint(evictedProducer, 6, late, 6).DurableCount)
+		f.requireTimes(1, 3, 6)
+	})
+}
