@@ -25,3 +25,8 @@ func (x *AuditEntries) ToSeries() []series.AuditEntry {
 	}
 	return entries
 }
+
+// IsAudited reports whether a mutation of kind k needs an entry in the audit log.
+func (k Mutation_Kind) IsAudited() bool {
+	return k != Mutation_KIND_POINTS && k != Mutation_KIND_DESCRIBE
+}

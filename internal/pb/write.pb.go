@@ -91,6 +91,7 @@ type WriteHello struct {
 	// no `accepted_count`.
 	FirstGeneration uint64 `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
 	// The client numbers its mutations if the first response has `committed_sequence`.
+	// It also understands `failed_number` and `fails_audited_mutations`.
 	NumbersMutations bool `protobuf:"varint,4,opt,name=numbers_mutations,json=numbersMutations,proto3" json:"numbers_mutations,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -812,9 +813,11 @@ type WriteResponse struct {
 	// The mutations that the client sends after this response follow this record of the node's journal.
 	CommittedSequence *uint64 `protobuf:"varint,7,opt,name=committed_sequence,json=committedSequence,proto3,oneof" json:"committed_sequence,omitempty"`
 	// In a refusal with `accepted_count`: the client fails the mutations with this number, whose outcome is unknown.
-	FailedNumber  uint64 `protobuf:"varint,8,opt,name=failed_number,json=failedNumber,proto3" json:"failed_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FailedNumber uint64 `protobuf:"varint,8,opt,name=failed_number,json=failedNumber,proto3" json:"failed_number,omitempty"`
+	// In a refusal with `accepted_count`: the client fails its deletions and updates of tags that the node has not accepted.
+	FailsAuditedMutations bool `protobuf:"varint,9,opt,name=fails_audited_mutations,json=failsAuditedMutations,proto3" json:"fails_audited_mutations,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -901,6 +904,13 @@ func (x *WriteResponse) GetFailedNumber() uint64 {
 		return x.FailedNumber
 	}
 	return 0
+}
+
+func (x *WriteResponse) GetFailsAuditedMutations() bool {
+	if x != nil {
+		return x.FailsAuditedMutations
+	}
+	return false
 }
 
 // The fields of a ChannelBatch take effect in their order. Only the side that has
@@ -1199,7 +1209,7 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x10KIND_UPDATE_TAGS\x10\x04\"M\n" +
 	"\x06Resend\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
-	"\x12committed_sequence\x18\x02 \x01(\x04R\x11committedSequence\"\xae\x03\n" +
+	"\x12committed_sequence\x18\x02 \x01(\x04R\x11committedSequence\"\xe6\x03\n" +
 	"\rWriteResponse\x12#\n" +
 	"\rdurable_count\x18\x01 \x01(\x04R\fdurableCount\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.phasordb.v1.ErrorR\arefusal\x12%\n" +
@@ -1208,7 +1218,8 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x13request_interval_ms\x18\x05 \x01(\rR\x11requestIntervalMs\x12D\n" +
 	"\x0fattempt_refusal\x18\x06 \x01(\v2\x1b.phasordb.v1.AttemptRefusalR\x0eattemptRefusal\x122\n" +
 	"\x12committed_sequence\x18\a \x01(\x04H\x01R\x11committedSequence\x88\x01\x01\x12#\n" +
-	"\rfailed_number\x18\b \x01(\x04R\ffailedNumberB\x11\n" +
+	"\rfailed_number\x18\b \x01(\x04R\ffailedNumber\x126\n" +
+	"\x17fails_audited_mutations\x18\t \x01(\bR\x15failsAuditedMutationsB\x11\n" +
 	"\x0f_accepted_countB\x15\n" +
 	"\x13_committed_sequence\"\x9b\x01\n" +
 	"\fChannelBatch\x12.\n" +

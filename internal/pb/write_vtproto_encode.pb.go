@@ -631,6 +631,16 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailsAuditedMutations {
+		i--
+		if m.FailsAuditedMutations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.FailedNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedNumber))
 		i--
@@ -1198,6 +1208,9 @@ func (m *WriteResponse) SizeVT() (n int) {
 	}
 	if m.FailedNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedNumber))
+	}
+	if m.FailsAuditedMutations {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

@@ -46,7 +46,7 @@ func (q *Queue) failRefusedParts(l *link, response *pb.WriteResponse, failure *s
 	for next := l.firstUnsent; next != nil; {
 		p := next
 		next = p.next
-		if p.sequence == response.FailedNumber {
+		if p.sequence == response.FailedNumber || (response.FailsAuditedMutations && p.payload.kind.IsAudited()) {
 			p.write.failure = failure
 			q.discardPart(l, p)
 		}

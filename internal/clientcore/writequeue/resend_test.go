@@ -36,3 +36,20 @@ func TestResentMutationKeepsItsNumberAndFailsIfItsOutcomeIsUnknown(t *testing.T)
 	require.True(t, series.AsError(resent.Err()).MayBeStored)
 	f.requirePoints(second, point{0, 2, 20})
 }
+
+func TestAuditRefusalFailsOnlyTheDeletions(t *testing.T) {
+	f := newFixture(t, Config{}, 1)
+	layout := f.newLayout(0)
+	deletion := MakeWrite(f.queue.GetRouting(), nil)
+	deletion.AddDeletion(layout, pb.Mutation_KIND_DELETE_STREAM, nil, 1)
+	f.submitWrite(&deletion)
+	f.submitFrame(layout, 10)
+	c := f.completeHandshake("a")
+	require.Len(t, f.takeMessage(c).Mutations, 2)
+
+	refusal := pb.NewError(series.Errorf(series.CodeUnavailable, "no audit entry"))
+	f.deliverResponse(c, &pb.WriteResponse{Refusal: refusal, AcceptedCount: new(uint64(0)), FailsAuditedMutations: true})
+	require.True(t, f.isComplete[&deletion])
+	require.Equal(t, refusal.ToSeries(), deletion.Err())
+	f.requirePoints(c, point{0, 1, 10})
+}

@@ -54,10 +54,13 @@ func TestEntriesOfAnOutageAreStoredOnce(t *testing.T) {
 		startedAt := time.Now()
 		for _, name := range []string{"a", "b", "c"} {
 			require.NoError(t, authorizer.RecordMutation(t.Context(), streamDeletion, makeStreams(name)))
-			authorizer.WaitUntilRecorded(t.Context())
+		}
+		for range 3 {
+			require.Error(t, authorizer.WaitUntilRecorded(t.Context()))
 		}
 		require.Equal(t, maxStoreWait, time.Since(startedAt), "only the first deletion of an outage waits")
 		time.Sleep(time.Minute)
+		require.NoError(t, authorizer.WaitUntilRecorded(t.Context()))
 		entries, err := readEntries(makeBubbleContext(t), objects, series.AuditFilter{})
 		require.NoError(t, err)
 		require.Len(t, entries, 3)
@@ -70,7 +73,8 @@ func TestFullQueueRefusesMutations(t *testing.T) {
 		authorizer := startAuthorizer(t, func(context.Context, []series.AuditEntry) error { return errors.New("outage") })
 		large := details{"text": strings.Repeat("a", maxQueueBytes)}
 		require.NoError(t, authorizer.Log.addEntries(t.Context(), series.AuditEntry{}, large))
-		require.True(t, series.HasCode(authorizer.RecordMutation(t.Context(), streamDeletion, makeStreams("a")), series.CodeOverloaded))
+		require.True(t, series.HasCode(authorizer.RecordMutation(t.Context(), streamDeletion, makeStreams("a")), series.CodeUnavailable))
+		require.Equal(t, 1, authorizer.Log.CountQueuedEntries())
 	})
 }
 

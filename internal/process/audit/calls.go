@@ -18,7 +18,11 @@ import (
 // NewHandlerOption returns an option with which an RPC handler records each audited call before it begins.
 // A call that fails gets a second entry.
 func (l *Log) NewHandlerOption(getState func() *cluster.State) connect.HandlerOption {
-	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+	return connect.WithInterceptors(l.newInterceptor(getState))
+}
+
+func (l *Log) newInterceptor(getState func() *cluster.State) connect.UnaryInterceptorFunc {
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			caller := security.GetCaller(ctx)
 			// The node that delegates this call has recorded it.
@@ -27,20 +31,28 @@ func (l *Log) NewHandlerOption(getState func() *cluster.State) connect.HandlerOp
 			if action == "" || isRecorded {
 				return next(ctx, request)
 			}
+			// An attestation repairs a cluster in which no node may be able to store its entry.
+			needsStoredEntry := action != series.AuditAttest
+			if err := l.checkProgress(); err != nil && needsStoredEntry {
+				return nil, err
+			}
 			entry := newEntry(caller, action)
 			if err := l.addEntries(ctx, entry, subjects...); err != nil {
 				return nil, err
 			}
-			l.waitUntilStored(ctx)
-			response, err := next(ctx, request)
+			var response connect.AnyResponse
+			err := l.waitUntilStored(ctx)
+			if err == nil || !needsStoredEntry {
+				response, err = next(ctx, request)
+			}
 			if err != nil {
 				entry.Error = limitText(err.Error())
 				_ = l.addEntries(ctx, entry, subjects...) // A full queue must not replace the error of the call.
-				l.waitUntilStored(ctx)
+				_ = l.waitUntilStored(ctx)
 			}
 			return response, err
 		}
-	}))
+	}
 }
 
 // describeCall returns the details of each entry of a request, or an empty action if that is not audited.

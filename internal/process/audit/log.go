@@ -1,10 +1,11 @@
 // Package audit records who changed what, and whose credentials were refused.
 //
-// Invariant: an operation begins only after its entry is in the queue of a Log, and
-// an entry leaves that queue only when the object store has it.
+// Invariant: an entry leaves the queue of a Log only when the object store has it, and
+// an operation begins only after that. An attestation needs only the queued entry.
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -28,7 +29,7 @@ const (
 	// maxTextLength limits the fields whose text a caller can choose, in characters.
 	maxTextLength = 256
 
-	// Operations do not wait for the sink once an entry has been queued for maxStoreWait.
+	// Operations are refused once the sink has stored none of the queued entries for maxStoreWait.
 	maxStoreWait = 3 * time.Second
 	storeTimeout = 10 * time.Second
 	retryDelay   = time.Second
@@ -43,11 +44,13 @@ type Log struct {
 	sink    atomic.Pointer[Sink]
 	hasWork task.Signal
 
-	mutex       sync.Mutex
-	queue       []series.AuditEntry
-	queueBytes  int
-	lastTime    int64
-	isFailing   bool
+	mutex      sync.Mutex
+	queue      []series.AuditEntry
+	queueBytes int
+	lastTime   int64
+	isFailing  bool
+	// progressAt is the time at which a batch was last stored, or the queue ceased to be empty.
+	progressAt  time.Time
 	hasProgress task.Broadcast
 
 	refusals refusalWindow
@@ -92,7 +95,10 @@ func (l *Log) addEntries(ctx context.Context, entry series.AuditEntry, subjects 
 		if l.addEntry(entry) == nil {
 			continue
 		}
-		l.waitUntilStored(ctx) // One request can have more entries than the queue holds.
+		// One request can have more entries than the queue holds.
+		if err := l.waitUntilStored(ctx); err != nil {
+			return err
+		}
 		if err := l.addEntry(entry); err != nil {
 			return err
 		}
@@ -119,34 +125,51 @@ func (l *Log) enqueueEntry(entry series.AuditEntry) error {
 	}
 	l.lastTime = max(time.Now().UnixNano(), l.lastTime+1)
 	entry.Time, entry.Server = l.lastTime, l.server
+	if len(l.queue) == 0 {
+		l.progressAt = time.Now()
+	}
 	l.queue = append(l.queue, entry)
 	l.queueBytes += measureEntry(entry)
 	return nil
 }
 
-// waitUntilStored returns when the earlier entries are stored, or the sink fails
-// or is slow. An outage of the object store thus blocks no operation.
-func (l *Log) waitUntilStored(ctx context.Context) {
+// checkProgress fails while the sink is stalled. Operations that are refused by it do not fill the queue.
+func (l *Log) checkProgress() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for lastTime := l.lastTime; len(l.queue) > 0 && l.queue[0].Time <= lastTime && !l.isFailing; {
-		age := max(time.Since(time.Unix(0, l.queue[0].Time)), 0)
+	return l.checkProgressLocked()
+}
+
+func (l *Log) checkProgressLocked() error {
+	if len(l.queue) == 0 || time.Since(l.progressAt) < maxStoreWait {
+		return nil
+	}
+	return series.Errorf(series.CodeUnavailable,
+		"the operation needs an audit entry, but server %s has stored none in the object store for over %v", l.server, maxStoreWait)
+}
+
+// waitUntilStored returns nil when the earlier entries are stored. It fails if the sink stalls.
+func (l *Log) waitUntilStored(ctx context.Context) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for lastTime := l.lastTime; len(l.queue) > 0 && l.queue[0].Time <= lastTime; {
+		if err := cmp.Or(l.checkProgressLocked(), ctx.Err()); err != nil {
+			return series.AsError(err)
+		}
+		waitContext, cancel := context.WithDeadline(ctx, l.progressAt.Add(maxStoreWait))
 		hasProgress := l.hasProgress.Next()
 		l.mutex.Unlock()
-		waitContext, cancel := context.WithTimeout(ctx, maxStoreWait-age)
-		isNotified := task.System.Wait(waitContext, hasProgress)
+		task.System.Wait(waitContext, hasProgress)
 		cancel()
 		l.mutex.Lock()
-		if !isNotified {
-			return
-		}
 	}
+	return nil
 }
 
 // Flush precedes the exit of the server.
 func (l *Log) Flush() {
 	l.closeRefusalWindow()
-	l.waitUntilStored(context.Background())
+	_ = l.waitUntilStored(context.Background()) // No operation but an attestation has begun without its entry.
 }
 
 // Run stores the queued entries until ctx ends. Those that arrive during one call of the sink share the next.
@@ -188,7 +211,7 @@ func (l *Log) storeBatch(ctx context.Context, batch []series.AuditEntry) (isStor
 		for _, entry := range batch {
 			l.queueBytes -= measureEntry(entry)
 		}
-		l.queue = slices.Delete(l.queue, 0, len(batch))
+		l.queue, l.progressAt = slices.Delete(l.queue, 0, len(batch)), time.Now()
 	} else if !l.isFailing {
 		slog.Warn("cannot store the audit log; retrying", "error", err)
 	}

@@ -39,6 +39,9 @@ func (a *WriteAuthorizer) CheckPermission(kind pb.Mutation_Kind) error {
 
 // RecordMutation queues an entry for each of streams.
 func (a *WriteAuthorizer) RecordMutation(ctx context.Context, mutation *pb.Mutation, streams []*pb.Stream) error {
+	if err := a.Log.checkProgress(); err != nil {
+		return err
+	}
 	subjects := make([]details, len(streams))
 	for index, stream := range streams {
 		subjects[index] = describeMutation(mutation, stream.ToSeries())
@@ -46,8 +49,10 @@ func (a *WriteAuthorizer) RecordMutation(ctx context.Context, mutation *pb.Mutat
 	return a.Log.addEntries(ctx, newEntry(a.Caller, mutationActions[mutation.Kind]), subjects...)
 }
 
-// WaitUntilRecorded waits for the queued entries, unless the object store fails or is slow.
-func (a *WriteAuthorizer) WaitUntilRecorded(ctx context.Context) { a.Log.waitUntilStored(ctx) }
+// WaitUntilRecorded waits for the queued entries. It fails if the object store fails or is slow.
+func (a *WriteAuthorizer) WaitUntilRecorded(ctx context.Context) error {
+	return a.Log.waitUntilStored(ctx)
+}
 
 func describeStream(stream series.Stream) details {
 	subject := details{"stream_id": stream.ID.String()}

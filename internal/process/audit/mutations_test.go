@@ -1,27 +1,43 @@
 package audit
 
 import (
-	"errors"
+	"context"
 	"testing"
 	"testing/synctest"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/security"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestDeletionWithoutAStoredEntryIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		authorizer := startAuthorizer(t, NewForwardingSink(nil, func() []string { return nil }))
-		refusal := authorizer.RecordMutation(t.Context(), streamDeletion, makeStreams("a"))
-		authorizer.WaitUntilRecorded(t.Context())
-		var checkError error
-		if refusal == nil && authorizer.Log.CountQueuedEntries() > 0 {
-			checkError = errors.New("the deletion proceeds without a stored entry")
+		require.NoError(t, authorizer.RecordMutation(t.Context(), streamDeletion, makeStreams("a")))
+		require.ErrorContains(t, authorizer.WaitUntilRecorded(t.Context()), "needs an audit entry")
+		require.ErrorContains(t, authorizer.RecordMutation(t.Context(), streamDeletion, makeStreams("b")), "needs an audit entry")
+		require.Equal(t, 1, authorizer.Log.CountQueuedEntries())
+	})
+}
+
+func TestOnlyAnAttestationBeginsWithoutAStoredEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := startAuthorizer(t, NewForwardingSink(nil, func() []string { return nil })).Log
+		var callCount int
+		call := log.newInterceptor(nil)(func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {
+			callCount++
+			return connect.NewResponse(new(pb.AttestResponse)), nil
+		})
+		for range 2 {
+			_, err := call(t.Context(), connect.NewRequest(&pb.SetRetentionRequest{Retention: 1}))
+			require.ErrorContains(t, err, "needs an audit entry")
 		}
-		expectedfailure.RequireFailure(t, checkError, "without a stored entry")
+		require.Zero(t, callCount)
+		_, err := call(t.Context(), connect.NewRequest(new(pb.AttestRequest)))
+		require.NoError(t, err)
+		require.Equal(t, 1, callCount)
 	})
 }
 

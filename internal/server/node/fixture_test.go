@@ -30,6 +30,7 @@ type fixture struct {
 	journalID   cluster.JournalID // The node's first journal.
 	journal     *fakeJournal
 	configStore *fakeConfigStore
+	authorizer  ingest.Authorizer
 	// stop ends the context of Run.
 	stop context.CancelFunc
 }
@@ -39,7 +40,7 @@ func runWithNode(t *testing.T, test func(*testing.T, *fixture)) {
 		state := cluster.NewState(1, 1)
 		replicaID := cluster.ReplicaID{Group: "a"}
 		state.Replicas[replicaID] = &cluster.Replica{ID: replicaID, GroupSize: 1}
-		f := &fixture{t: t, journal: new(fakeJournal), configStore: &fakeConfigStore{state: state}}
+		f := &fixture{t: t, journal: new(fakeJournal), configStore: &fakeConfigStore{state: state}, authorizer: ingest.Unrestricted}
 		f.startNode()
 		f.journalID = f.configStore.Snapshot().ListJournals()[0].ID
 		f.commitStep(cluster.Step{Range: f.getRange().Transfer(f.journalID, 0)})
@@ -142,7 +143,7 @@ func (f *fixture) connectWithHello(hello *pb.WriteHello, epoch uint64) *producer
 	p.consume = func(encoded []byte) { p.lastResponse.Store(decodeMessage(encoded, new(pb.WriteResponse))) }
 	go func() {
 		defer p.Close()
-		f.node.ServeWrites(f.t.Context(), p.fakeStream, ingest.Unrestricted)
+		f.node.ServeWrites(f.t.Context(), p.fakeStream, f.authorizer)
 	}()
 	p.input <- hello
 	column := &pb.Column{Stream: pb.NewStream(testStream), Epoch: epoch}

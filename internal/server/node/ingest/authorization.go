@@ -13,8 +13,8 @@ type Authorizer interface {
 	CheckPermission(pb.Mutation_Kind) error
 	// RecordMutation receives each valid mutation that is not a write of points. An error refuses it.
 	RecordMutation(_ context.Context, _ *pb.Mutation, streams []*pb.Stream) error
-	// WaitUntilRecorded is called before such mutations are journaled.
-	WaitUntilRecorded(context.Context)
+	// WaitUntilRecorded is called before such mutations are journaled. An error refuses them.
+	WaitUntilRecorded(context.Context) error
 }
 
 // Unrestricted is an Authorizer that permits everything, and records nothing.
@@ -26,17 +26,22 @@ func (unrestricted) CheckPermission(pb.Mutation_Kind) error { return nil }
 
 func (unrestricted) RecordMutation(context.Context, *pb.Mutation, []*pb.Stream) error { return nil }
 
-func (unrestricted) WaitUntilRecorded(context.Context) {}
+func (unrestricted) WaitUntilRecorded(context.Context) error { return nil }
+
+// auditError refuses the audited mutations of a session, whose entries cannot be stored.
+type auditError struct{ error }
+
+func (e *auditError) Unwrap() error { return e.error }
 
 func (s *session) recordMutations(ctx context.Context, mutations []pendingMutation) error {
 	for _, pending := range mutations {
-		if kind := pending.mutation.Kind; kind == pb.Mutation_KIND_POINTS || kind == pb.Mutation_KIND_DESCRIBE {
+		if !pending.mutation.Kind.IsAudited() {
 			continue
 		}
-		s.isAwaitingAudit = true
 		if err := s.authorizer.RecordMutation(ctx, pending.mutation, pending.layout.streams); err != nil {
-			return err
+			return &auditError{err}
 		}
+		s.isAwaitingAudit = true
 	}
 	return nil
 }
@@ -49,7 +54,9 @@ func (s *session) waitForAudit(ctx context.Context, mayBlock bool) error {
 	if !mayBlock {
 		return transport.ErrWouldBlock
 	}
-	s.authorizer.WaitUntilRecorded(ctx)
+	if err := s.authorizer.WaitUntilRecorded(ctx); err != nil {
+		return &auditError{err}
+	}
 	// The wait says nothing about the load of the node, so it is not part of the queue time.
 	s.isAwaitingAudit, s.receivedAt = false, s.scheduler.Now()
 	return nil

@@ -24,7 +24,7 @@ func (e *noSpaceError) Unwrap() error { return e.error }
 // sendResumableRefusal discards the mutations that are not yet accepted, and keeps the session. The producer
 // sends them again without any refused ranges, so its other ranges lose only one round trip.
 func (s *session) sendResumableRefusal(cause error) {
-	s.pending, s.isDiscarding = nil, true
+	s.pending, s.isAwaitingAudit, s.isDiscarding = nil, false, true
 	acceptedCount, _ := s.counter.getCounts()
 	response := s.recordRefusal(cause)
 	response.AcceptedCount = &acceptedCount
@@ -54,6 +54,7 @@ func (s *session) recordRefusal(cause error) *pb.WriteResponse {
 	if unknown, ok := errors.AsType[*unknownOutcomeError](cause); ok {
 		response.FailedNumber = unknown.number
 	}
+	_, response.FailsAuditedMutations = errors.AsType[*auditError](cause)
 	refusedWrites.WithLabelValues(response.Refusal.Code).Inc()
 	s.onRefused(cause)
 	return response

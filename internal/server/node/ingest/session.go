@@ -44,7 +44,7 @@ type session struct {
 	counter    *mutationCounter
 	// canResume means that the producer continues on this connection after a refusal of ranges or for lack of space.
 	canResume bool
-	// numbersMutations means that it also understands committed_sequence and failed_number.
+	// numbersMutations means that it also understands committed_sequence, failed_number and fails_audited_mutations.
 	numbersMutations bool
 	// isDiscarding is set from such a refusal until the producer has read it.
 	isDiscarding bool
@@ -137,6 +137,10 @@ func (s *session) receiveRequest(ctx context.Context, request *pb.WriteRequest, 
 	_, isUnknown := errors.AsType[*unknownOutcomeError](err)
 	if _, isFull := errors.AsType[*noSpaceError](err); isFull {
 		s.waitForAcknowledgements(ctx) // The producer may fail all that is unacknowledged.
+	} else if _, isUnaudited := errors.AsType[*auditError](err); isUnaudited {
+		if !s.numbersMutations {
+			s.scheduler.Sleep(ctx, admissionTimeout) // The producer resends the refused mutation at once.
+		}
 	} else if _, isNotOwner := errors.AsType[*notOwnerError](err); !isNotOwner && !isAttemptRefused && !isUnknown {
 		return err
 	}
