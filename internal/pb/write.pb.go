@@ -91,7 +91,7 @@ type WriteHello struct {
 	// no `accepted_count`.
 	FirstGeneration uint64 `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
 	// The client numbers its mutations if the first response has `committed_sequence`.
-	// It also understands `failed_number` and `fails_audited_mutations`.
+	// It also understands `failed_number`, `fails_audited_mutations` and `is_receiving`.
 	NumbersMutations bool `protobuf:"varint,4,opt,name=numbers_mutations,json=numbersMutations,proto3" json:"numbers_mutations,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -816,8 +816,10 @@ type WriteResponse struct {
 	FailedNumber uint64 `protobuf:"varint,8,opt,name=failed_number,json=failedNumber,proto3" json:"failed_number,omitempty"`
 	// In a refusal with `accepted_count`: the client fails its deletions and updates of tags that the node has not accepted.
 	FailsAuditedMutations bool `protobuf:"varint,9,opt,name=fails_audited_mutations,json=failsAuditedMutations,proto3" json:"fails_audited_mutations,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The node has received further bytes of a request that arrives slowly.
+	IsReceiving   bool `protobuf:"varint,10,opt,name=is_receiving,json=isReceiving,proto3" json:"is_receiving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -909,6 +911,13 @@ func (x *WriteResponse) GetFailedNumber() uint64 {
 func (x *WriteResponse) GetFailsAuditedMutations() bool {
 	if x != nil {
 		return x.FailsAuditedMutations
+	}
+	return false
+}
+
+func (x *WriteResponse) GetIsReceiving() bool {
+	if x != nil {
+		return x.IsReceiving
 	}
 	return false
 }
@@ -1209,7 +1218,7 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x10KIND_UPDATE_TAGS\x10\x04\"M\n" +
 	"\x06Resend\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
-	"\x12committed_sequence\x18\x02 \x01(\x04R\x11committedSequence\"\xe6\x03\n" +
+	"\x12committed_sequence\x18\x02 \x01(\x04R\x11committedSequence\"\x89\x04\n" +
 	"\rWriteResponse\x12#\n" +
 	"\rdurable_count\x18\x01 \x01(\x04R\fdurableCount\x12,\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.phasordb.v1.ErrorR\arefusal\x12%\n" +
@@ -1219,7 +1228,9 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x0fattempt_refusal\x18\x06 \x01(\v2\x1b.phasordb.v1.AttemptRefusalR\x0eattemptRefusal\x122\n" +
 	"\x12committed_sequence\x18\a \x01(\x04H\x01R\x11committedSequence\x88\x01\x01\x12#\n" +
 	"\rfailed_number\x18\b \x01(\x04R\ffailedNumber\x126\n" +
-	"\x17fails_audited_mutations\x18\t \x01(\bR\x15failsAuditedMutationsB\x11\n" +
+	"\x17fails_audited_mutations\x18\t \x01(\bR\x15failsAuditedMutations\x12!\n" +
+	"\fis_receiving\x18\n" +
+	" \x01(\bR\visReceivingB\x11\n" +
 	"\x0f_accepted_countB\x15\n" +
 	"\x13_committed_sequence\"\x9b\x01\n" +
 	"\fChannelBatch\x12.\n" +

@@ -631,6 +631,16 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsReceiving {
+		i--
+		if m.IsReceiving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.FailsAuditedMutations {
 		i--
 		if m.FailsAuditedMutations {
@@ -1210,6 +1220,9 @@ func (m *WriteResponse) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedNumber))
 	}
 	if m.FailsAuditedMutations {
+		n += 2
+	}
+	if m.IsReceiving {
 		n += 2
 	}
 	n += len(m.unknownFields)

@@ -77,6 +77,9 @@ func (q *Queue) applyPathEvents(now time.Time) {
 		case pathselect.StartProbe:
 			q.addAction(Action{Kind: StartProbe, Probe: event.Probe})
 		case pathselect.PathChanged:
+			if l.awaitsLargeTransfer() {
+				continue
+			}
 			if now.Sub(l.timedSince) <= q.paths.GetLateLatency() && !l.isStalled(now) {
 				l.hasHadSession = false // The owner keeps up, so a small window would only delay writes.
 			}
@@ -85,7 +88,7 @@ func (q *Queue) applyPathEvents(now time.Time) {
 			if !event.WasOvertaken {
 				q.toleratedWait = min(max(q.toleratedWait, l.reportedWait*3/2), maxToleratedWait)
 			}
-			if q.isConnectionStuck(now, l, event.Probe) {
+			if !l.awaitsLargeTransfer() && q.isConnectionStuck(now, l, event.Probe) {
 				q.replaceSession(now, l)
 			}
 		}

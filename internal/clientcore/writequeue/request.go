@@ -101,6 +101,7 @@ func (q *Queue) TakeRequest(s *Session, request *Request) bool {
 	for p := first; p != l.firstUnsent; p = p.next {
 		request.entries = append(request.entries, p.makeEntry())
 	}
+	s.maxRequestBytes = max(s.maxRequestBytes, request.sizeBytes)
 	s.recordRequest()
 	q.scheduleRequest(s)
 	return true

@@ -34,6 +34,7 @@ type Session struct {
 	isSendScheduled     bool  // A SendRequest awaits its call of TakeRequest.
 	followsRefusal      bool  // The next request ends the node's discarding of requests.
 	windowBytes         int64 // What the session may still send.
+	maxRequestBytes     int64 // Of the requests so far.
 	dictionary          dictionary
 	// acceptsNumbers is set once a response has had a committedSequence.
 	acceptsNumbers    bool
@@ -42,6 +43,8 @@ type Session struct {
 	requestEnds [maxSmallRequests]uint64
 	// fullAt is the time of the last refusal for lack of space, or zero if an acknowledgement has followed.
 	fullAt time.Time
+	// receivingAt is the time at which the node last reported a part of a request, or zero.
+	receivingAt time.Time
 }
 
 // CountQueuedParts returns the number of unacknowledged mutations for the node.
@@ -178,6 +181,9 @@ func (q *Queue) HandleResponse(now time.Time, s *Session, response *pb.WriteResp
 	s.isHandshakeComplete = true
 	if response.CommittedSequence != nil {
 		s.acceptsNumbers, s.committedSequence = true, max(s.committedSequence, *response.CommittedSequence)
+	}
+	if response.IsReceiving {
+		s.receivingAt = now
 	}
 	q.pacer.recordInterval(now, time.Duration(response.RequestIntervalMs)*time.Millisecond)
 	if failure := l.checkCounts(response); failure != nil {

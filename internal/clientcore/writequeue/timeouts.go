@@ -19,6 +19,9 @@ const (
 	// doubles, so that a node which is only slow can acknowledge in the end.
 	sessionTimeout      = 5 * time.Second
 	maxTimeoutDoublings = 2
+	// Probes replace at most maxTransferRestarts sessions in a row that have a request of largeRequestBytes.
+	maxTransferRestarts = 3
+	largeRequestBytes   = 32 << 10
 	// A node without space refuses once in each second, which shows that its path works.
 	refusalLifetime = 2 * time.Second
 )
@@ -78,7 +81,13 @@ func (l *link) isSessionTimedOut(now time.Time) bool {
 		age = now.Sub(fullAt)
 	}
 	timeout := sessionTimeout << min(l.timeoutCount, maxTimeoutDoublings)
-	return l.sentCount > 0 && age > timeout && now.Sub(l.progressAt) > timeout
+	return l.sentCount > 0 && age > timeout && now.Sub(l.progressAt) > timeout && now.Sub(l.session.receivingAt) > timeout
+}
+
+// awaitsLargeTransfer reports whether only its timeout may end the session of l. On a saturated link, probes win by chance,
+// and each new session would send a large request from its first byte.
+func (l *link) awaitsLargeTransfer() bool {
+	return l.session != nil && l.sentCount > 0 && l.session.maxRequestBytes >= largeRequestBytes && l.endedSessionCount >= maxTransferRestarts
 }
 
 func (q *Queue) isExpired(now, submittedAt time.Time) bool {

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"encoding/binary"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/platform/budget"
 	"github.com/phasordb/phasordb/series"
@@ -16,6 +17,29 @@ type frameInput struct {
 	hasPrefix  bool
 	frameBytes int
 	received   []byte
+
+	onProgress func() // It may be nil.
+	// progressAt is the time of the first incomplete read of the frame, or of the last call of onProgress for it.
+	progressAt time.Time
+}
+
+const progressInterval = 500 * time.Millisecond
+
+// ObserveSlowFrames makes the receiver of stream call onProgress about once in each progressInterval while bytes of one frame arrive.
+// Only the receiver may call it. onProgress must not block. A stream that receives whole frames never calls it.
+func ObserveSlowFrames(stream Stream, onProgress func()) {
+	if conn, ok := stream.(*Conn); ok {
+		conn.input.onProgress = onProgress
+	}
+}
+
+func (i *frameInput) reportProgress() {
+	if now := time.Now(); i.progressAt.IsZero() {
+		i.progressAt = now
+	} else if now.Sub(i.progressAt) >= progressInterval {
+		i.progressAt = now
+		i.onProgress()
+	}
 }
 
 // LimitInput applies limit until ctx ends. The receiver must call release after its last read.
@@ -42,7 +66,7 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		return nil, err
 	}
 	frame := input.received
-	input.hasPrefix, input.received = false, nil
+	input.hasPrefix, input.received, input.progressAt = false, nil, time.Time{}
 	return frame, nil
 }
 
@@ -74,6 +98,9 @@ func (c *Conn) readPart() error {
 	}
 	if len(input.received) == input.frameBytes {
 		return nil
+	}
+	if count > 0 && input.onProgress != nil {
+		input.reportProgress()
 	}
 	return err
 }

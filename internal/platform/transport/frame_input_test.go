@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"bufio"
 	"encoding/binary"
 	"io"
+	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -109,4 +112,26 @@ func TestSmallMutationDoesNotRetainALargeFrame(t *testing.T) {
 	require.NoError(t, decodeFrame(frame, &request))
 	clear(frame)
 	require.Equal(t, []byte{7}, request.Mutations[0].Points)
+}
+
+func TestSlowFrameIsReportedWhileItArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frameBytes = 10
+		sender, receiver := net.Pipe()
+		defer sender.Close()
+		conn, err := newConn(receiver, bufio.NewReader(receiver))
+		require.NoError(t, err)
+		reportCount := 0
+		ObserveSlowFrames(conn, func() { reportCount++ })
+		go func() {
+			_, _ = sender.Write([]byte{frameBytes, 0, 0, 0})
+			for range frameBytes {
+				time.Sleep(progressInterval / 2)
+				_, _ = sender.Write([]byte{1})
+			}
+		}()
+		_, err = conn.ReadFrame()
+		require.NoError(t, err)
+		require.Equal(t, 4, reportCount)
+	})
 }

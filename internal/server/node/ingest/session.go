@@ -44,7 +44,7 @@ type session struct {
 	counter    *mutationCounter
 	// canResume means that the producer continues on this connection after a refusal of ranges or for lack of space.
 	canResume bool
-	// numbersMutations means that it also understands committed_sequence, failed_number and fails_audited_mutations.
+	// numbersMutations means that it also understands the responses that WriteHello lists.
 	numbersMutations bool
 	// isDiscarding is set from such a refusal until the producer has read it.
 	isDiscarding bool
@@ -102,6 +102,9 @@ func (s *Server) newSession(stream transport.Stream, hello *pb.WriteHello, autho
 // run handles the requests of the producer.
 func (s *session) run(ctx context.Context) {
 	s.sequencer.addSource(s.source)
+	if s.numbersMutations {
+		transport.ObserveSlowFrames(s.stream, s.reportReceiving)
+	}
 	err := transport.ReceiveEach(s.stream, func(request *pb.WriteRequest, mayBlock bool) error {
 		return s.receiveRequest(ctx, request, mayBlock)
 	})
@@ -113,6 +116,13 @@ func (s *session) run(ctx context.Context) {
 	s.resetLayouts()
 	if _, isRefusal := errors.AsType[*series.Error](err); isRefusal {
 		s.sendFinalRefusal(ctx, err)
+	}
+}
+
+// reportReceiving keeps the producer from replacing a connection that is only slow.
+func (s *session) reportReceiving() {
+	if s.stream.BacklogBytes() == 0 {
+		s.stream.Send(&pb.WriteResponse{IsReceiving: true, RequestIntervalMs: s.activityMeter.intervalMs.Load()})
 	}
 }
 
