@@ -13,7 +13,7 @@ const updateTagsTimeout = 30 * time.Second
 // Other tags remain. It returns when that is durable, and no later write of points undoes it.
 //
 // The update is atomic for each stream. Nothing changes if a stream does not exist,
-// or would get too many tags. It needs the scopes read and write.
+// or would get too many tags. If a concurrent call causes that, other streams may be updated. It needs the scopes read and write.
 func (c *Client) UpdateTags(ctx context.Context, ids []series.StreamID, changes map[string]string) error {
 	if len(changes) == 0 {
 		return series.Errorf(series.CodeInvalid, "no tag is set or removed")
@@ -65,11 +65,8 @@ func (c *Client) planTagUpdates(ctx context.Context, ids []series.StreamID, chan
 }
 
 func planTagUpdate(stored series.Stream, changes map[string]string) (series.Stream, error) {
-	// Concurrent updates can exceed the limit together. The tags of such a stream can still be changed and removed.
-	tagCount := len(series.ApplyTagChanges(stored.Tags, changes))
-	if tagCount > max(series.MaxTagCount, len(stored.Tags)) {
-		return series.Stream{}, series.Errorf(series.CodeInvalid,
-			"after the update: stream %q has %d tags, limit is %d", stored.Name, tagCount, series.MaxTagCount)
+	if _, err := stored.UpdateTags(changes); err != nil {
+		return series.Stream{}, err
 	}
 	update := series.Stream{ID: stored.ID, Name: stored.Name, Tags: changes}
 	return update, update.Validate()

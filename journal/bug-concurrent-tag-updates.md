@@ -1,13 +1,9 @@
-# Concurrent tag updates exceed the limit, or recreate a deleted stream
+# Concurrent updates of tags exceeded the limit, or recreated a deleted stream
 
-**Found by** a review of the code by a model. The test reproduces both.
-
-**Symptom.** Two concurrent updates left 128 tags. An update beside a deletion left the stream with those tags and no points.
-
-**Cause.** The client checks both conditions before it sends the update.
-
-**Fix.** None. The owner merges updates into a delta that does not know the stored tags, and a replay must give the same result wherever the flushes fall, as [the design](tag-updates.md) explains.
-A check before the journal append needs a read of the stored metadata that is ordered with all pending writes of the range. That was not built.
-A second check in the client cannot tell such a stream from one that a writer has just created again, and deleting that one would lose points.
-
-**Test.** `TestConcurrentTagUpdatesKeepTheLimitAndDeletions` is an expected failure.
+- **Found by** a reviewer (a model), who read the code.
+- **Symptom.** Two updates that each respected the limit gave a stream over 64 tags. An update that raced with a deletion left an empty stream with only its own tags.
+- **Cause.** Only the client checked the stream, before it sent the update. A journaled update creates its stream, so that the result does not depend on where a flush divides the mutations.
+- **Fix.** The owner checks too. It waits for the earlier mutations, reads the streams, and journals the update unless another producer has updated or deleted one of them meanwhile.
+  In that case it checks again. A deletion never waits for a check. Dropping the excess when the update is applied was rejected, because its client would be told of a success.
+- **Cost.** One more read of each stream's metadata. An update that loses a race fails, possibly after some of its other streams were updated.
+- **Tests.** `TestConcurrentTagUpdatesKeepTheLimitAndDeletions`, `TestConcurrentUpdatesOfTagsStayWithinTheLimit` and `TestUpdateOfTagsDoesNotRecreateAConcurrentlyDeletedStream`.

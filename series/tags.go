@@ -22,3 +22,14 @@ func ApplyTagChanges(tags, changes map[string]string) map[string]string {
 	}
 	return updated
 }
+
+// UpdateTags returns s after ApplyTagChanges. It fails if that raises the number of tags above MaxTagCount.
+// A stream of an earlier release can have more already, and its tags can still be changed and removed.
+func (s Stream) UpdateTags(changes map[string]string) (Stream, error) {
+	tags := ApplyTagChanges(s.Tags, changes)
+	if len(tags) > max(MaxTagCount, len(s.Tags)) {
+		return s, Errorf(CodeInvalid, "after the update: stream %q has %d tags, limit is %d", s.Name, len(tags), MaxTagCount)
+	}
+	s.Tags = tags
+	return s, nil
+}

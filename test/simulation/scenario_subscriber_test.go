@@ -65,6 +65,7 @@ func runWithRepeatedDeletion(t *testing.T, prepare func(*Cluster), interrupt fun
 		c.requireNoError(c.runCommand("backfill", time.Second, func(ctx context.Context, endpoint *network.Endpoint) error {
 			writer := startSoleWriter(ctx, c, endpoint, writequeue.NewLayout([]series.Stream{bulkStream}, 1))
 			writer.waitForWrite(ctx, writer.submitWrite(func(write *writequeue.Write) {
+				write.AddDescription(writer.layout)
 				for range evictingWriteCount {
 					write.AddTagUpdate(writer.layout)
 				}

@@ -12,13 +12,11 @@ import (
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestConcurrentTagUpdatesKeepTheLimitAndDeletions(t *testing.T) {
 	s := startTestServer(t, localcluster.Config{NodeCount: 1})
 	const streamCount = 20
-	var limitError, deletionError error
 	for index := range streamCount {
 		names := []string{fmt.Sprint("tagged/", index), fmt.Sprint("deleted/", index)}
 		ids := []series.StreamID{series.IDFromName(names[0]), series.IDFromName(names[1])}
@@ -46,13 +44,7 @@ func TestConcurrentTagUpdatesKeepTheLimitAndDeletions(t *testing.T) {
 
 		streams, err := s.client.Describe(t.Context(), ids)
 		require.NoError(t, err)
-		if tagCount := len(streams[0].Tags); tagCount > series.MaxTagCount {
-			limitError = fmt.Errorf("the stream has %d tags, above the limit", tagCount)
-		}
-		if streams[1] != nil {
-			deletionError = fmt.Errorf("the deleted stream %q exists", names[1])
-		}
+		require.Len(t, streams[0].Tags, series.MaxTagCount)
+		require.Nil(t, streams[1])
 	}
-	expectedfailure.AllowFailure(t, limitError, "above the limit")
-	expectedfailure.AllowFailure(t, deletionError, "the deleted stream")
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,8 +22,7 @@ func TestRefusedDeletionIsNotJournaledAndBlocksNoWrite(t *testing.T) {
 		f.authorizer = stalledAuthorizer{ingest.Unrestricted}
 		p := f.connectWithHello(&pb.WriteHello{Producer: 1, Generation: 1, FirstGeneration: 1, NumbersMutations: true}, 1)
 		p.writePoint(1)
-		p.input <- &pb.WriteRequest{Mutations: []*pb.Mutation{{Kind: pb.Mutation_KIND_DELETE_STREAM, Layout: 1}}}
-		synctest.Wait()
+		p.deleteStream()
 		require.True(t, p.lastResponse.Load().FailsAuditedMutations)
 		p.input <- &pb.WriteRequest{FollowsRefusal: true}
 		p.writePoint(2)

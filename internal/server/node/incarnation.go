@@ -111,7 +111,7 @@ func (n *Node) connectComponents(inc *incarnation) {
 	}
 	inc.ingest = ingest.NewServer(ingest.Dependencies{
 		Scheduler: n.scheduler, Journal: inc.writer, Buffers: inc.buffers, Sequencer: inc.sequencer,
-		OnCommitted: inc.flusher.CountWrite, OnRefused: n.diagnostics.RecordRefusal,
+		OnCommitted: inc.flusher.CountWrite, OnRefused: n.diagnostics.RecordRefusal, DescribeStreams: n.describeStreams,
 	})
 }
 

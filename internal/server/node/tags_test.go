@@ -21,10 +21,53 @@ func makeTags(keyPrefix string, tagCount int) map[string]string {
 	return tags
 }
 
-// Concurrent updates, of which each respects series.MaxTagCount, can exceed it together.
+func (p *producer) updateTags(epoch uint64, changes map[string]string) {
+	update := pb.NewStream(series.Stream{ID: testStream.ID, Name: testStream.Name, Tags: changes})
+	p.input <- &pb.WriteRequest{
+		Layouts:   []*pb.Layout{{Id: 2, Columns: []*pb.Column{{Stream: update, Epoch: epoch}}}},
+		Mutations: []*pb.Mutation{{Layout: 2, Kind: pb.Mutation_KIND_UPDATE_TAGS}},
+	}
+	synctest.Wait()
+}
+
+func (p *producer) deleteStream() {
+	p.input <- &pb.WriteRequest{Mutations: []*pb.Mutation{{Layout: 1, Kind: pb.Mutation_KIND_DELETE_STREAM}}}
+	synctest.Wait()
+}
+
+func TestConcurrentUpdatesOfTagsStayWithinTheLimit(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		first, second := f.connectTwoProducers()
+		first.writePoint(1)
+		f.journal.setBehavior(journalBehavior{isSilent: true}) // Both checks read the same tags.
+		first.updateTags(1, makeTags("first", 40))
+		second.updateTags(1, makeTags("second", 40))
+		f.journal.setBehavior(journalBehavior{})
+		require.ElementsMatch(t, []series.Code{"", series.CodeInvalid}, []series.Code{first.getRefusalCode(), second.getRefusalCode()})
+		streams, err := f.node.describeStreams(t.Context(), []series.StreamID{testStream.ID})
+		require.NoError(t, err)
+		require.Len(t, streams[0].Tags, 40)
+	})
+}
+
+func TestUpdateOfTagsDoesNotRecreateAConcurrentlyDeletedStream(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		updater, deleter := f.connectTwoProducers()
+		updater.writePoint(1)
+		f.journal.setBehavior(journalBehavior{isSilent: true})
+		updater.updateTags(1, makeTags("key", 1))
+		deleter.deleteStream()
+		f.journal.setBehavior(journalBehavior{})
+		require.Equal(t, series.CodeNotFound, updater.getRefusalCode())
+		_, err := f.queryTimes()
+		requireCode(t, series.CodeNotFound, err)
+	})
+}
+
+// Concurrent updates of an earlier release, of which each respects series.MaxTagCount, can exceed it together.
 func TestStreamAboveTheTagLimitIsReplayedFlushedAndRead(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
-		inherited, added := makeTags("inherited", 2*series.MaxTagCount), makeTags("added", series.MaxTagCount)
+		inherited, changed := makeTags("inherited", 2*series.MaxTagCount), map[string]string{"inherited0": "changed"}
 		requireTags := func(state tree.RangeState, expected map[string]string) {
 			streams, err := f.node.GetTreeStore().(*tree.Store).ListStreams(t.Context(), state, new(series.StreamFilter).Matches)
 			require.NoError(t, err)
@@ -38,15 +81,10 @@ func TestStreamAboveTheTagLimitIsReplayedFlushedAndRead(t *testing.T) {
 		requireTags(tree.RangeState{Root: f.getRange().Root}, inherited)
 
 		writer := f.connectProducer(1, 2)
-		update := pb.NewStream(series.Stream{ID: testStream.ID, Name: testStream.Name, Tags: added})
-		writer.input <- &pb.WriteRequest{
-			Layouts:   []*pb.Layout{{Id: 2, Columns: []*pb.Column{{Stream: update, Epoch: 2}}}},
-			Mutations: []*pb.Mutation{{Layout: 2, Kind: pb.Mutation_KIND_UPDATE_TAGS}},
-		}
-		synctest.Wait()
+		writer.updateTags(2, changed)
 		writer.writePoint(1)
 		require.NoError(t, <-f.startFlush())
-		requireTags(tree.RangeState{Root: f.getRange().Root}, series.ApplyTagChanges(inherited, added))
+		requireTags(tree.RangeState{Root: f.getRange().Root}, series.ApplyTagChanges(inherited, changed))
 		f.requireTimes(1, inheritedTime)
 	})
 }

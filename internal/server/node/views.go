@@ -20,6 +20,29 @@ func (n *Node) SnapshotStreams(ctx context.Context, ids []series.StreamID) ([]tr
 	return n.openViews(ctx, indexes, selection)
 }
 
+// describeStreams is an ingest.DescribeFunc.
+func (n *Node) describeStreams(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
+	const maxConcurrentReads = 32
+	states, release, err := n.SnapshotStreams(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	streams := make([]*series.Stream, len(ids))
+	return streams, n.scheduler.ForEach(ctx, len(ids), maxConcurrentReads, func(ctx context.Context, index int) error {
+		var stream series.Stream
+		reader, err := n.trees.OpenStream(ctx, states[index], ids[index])
+		if err == nil {
+			stream, err = reader.Stream(ctx)
+		}
+		if series.HasCode(err, series.CodeNotFound) {
+			return nil
+		}
+		streams[index] = &stream
+		return err
+	})
+}
+
 // SnapshotRanges implements query.Source.
 func (n *Node) SnapshotRanges(ctx context.Context, indexes []uint32) ([]tree.RangeState, func(), error) {
 	if rangeCount := len(n.configStore.Snapshot().Ranges); int(slices.Max(indexes)) >= rangeCount {

@@ -31,7 +31,7 @@ type portion struct {
 }
 
 // selectPortion returns the longest prefix of mutations within maxCostBytes, or else the first mutation.
-// It ends before a mutation that may be stored already.
+// It ends before a mutation that may be stored already, or needs a check of its tags.
 func selectPortion(mutations []pendingMutation, maxCostBytes int64) (selected portion) {
 	var decoded record.DecodedSize
 	followsStreamDeletion := false
@@ -47,7 +47,7 @@ func selectPortion(mutations []pendingMutation, maxCostBytes int64) (selected po
 		}
 		sizeBytes := selected.sizeBytes + pending.sizeBytes
 		costBytes := max(sizeBytes, decoded.PointCount, decoded.MemoryBytes)
-		if index > 0 && (costBytes > maxCostBytes || pending.mayBeStored()) {
+		if index > 0 && (costBytes > maxCostBytes || pending.mayBeStored() || pending.needsTagCheck()) {
 			break
 		}
 		selected = portion{mutations[:index+1], sizeBytes, costBytes, writebuffer.GetMaxCostBytes(decoded)}
@@ -74,6 +74,12 @@ func (s *session) admitPending(ctx context.Context, mayBlock bool) error {
 func (s *session) admitPortion(ctx context.Context, mayBlock bool) error {
 	if s.pending[0].mayBeStored() {
 		return s.skipDuplicates(ctx)
+	}
+	if s.pending[0].needsTagCheck() {
+		if !mayBlock {
+			return transport.ErrWouldBlock
+		}
+		return s.admitTagUpdates(ctx)
 	}
 	_, err := s.tryAppend()
 	if !isShortage(err) {

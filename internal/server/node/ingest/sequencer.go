@@ -61,6 +61,8 @@ type Sequencer struct {
 	volumes       volumeTable
 	attempts      attemptTable
 	portionCount  uint64 // Of all that were appended.
+	// tagChecks has the streams whose tags each source is checking, until that check is outdated.
+	tagChecks map[*source]map[series.StreamID]bool
 }
 
 // source is the Sequencer's view of a session.
@@ -78,6 +80,7 @@ type source struct {
 // NewSequencer returns a sequencer without ranges.
 func NewSequencer(config SequencerConfig) *Sequencer {
 	s := &Sequencer{config: config, ranges: map[uint32]*ownedRange{}, version: 1, attempts: attemptTable{}}
+	s.tagChecks = map[*source]map[series.StreamID]bool{}
 	s.recentRate.addSample(config.Scheduler.Now(), 0)
 	s.window = config.Admission.NewWindow(admission.WindowConfig{
 		MaxBytes:       protocol.MaxWindowBytes,
@@ -122,6 +125,9 @@ func (s *Sequencer) appendPortion(
 		if err := s.checkServed(pending.layout); err != nil {
 			return nil, err
 		}
+		if pending.isChecked && s.tagChecks[from] == nil {
+			return nil, errTagCheckOutdated
+		}
 		if err := s.admitAttempt(pending); err != nil {
 			return nil, err
 		}
@@ -142,6 +148,9 @@ func (s *Sequencer) appendPortion(
 	from.volume.sizeBytes += next.costBytes
 	s.portionCount++
 	from.portionCount = s.portionCount
+	for _, pending := range next.mutations {
+		s.outdateTagChecks(from, pending)
+	}
 	entries, journaled := s.makeEntries(next.mutations)
 	s.config.Buffers.Reserve(journaled)
 	s.config.Journal.Append(entries, makeCompletion(journaled, granted))

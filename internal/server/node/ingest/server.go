@@ -3,7 +3,7 @@
 //
 //  1. layout.go binds its new layouts to the owned ranges.
 //  2. session.go validates its mutations, and authorization.go has them audited.
-//     resend.go omits those that their range already has, according to marks.go.
+//     resend.go omits those that their range already has, according to marks.go. tags.go checks updates of tags.
 //  3. admission.go divides them into portions, and waits until each has space. An admission.Window
 //     shares the journal among the producers, and reserve.go keeps space for light producers.
 //  4. sequencer.go checks a portion's ownership, and gives it its position in the journal.
@@ -49,7 +49,7 @@ type Journal interface {
 	GetUsage() *pb.JournalUsage
 }
 
-// Dependencies connect a Server to the other components of its node. The functions must not block.
+// Dependencies connect a Server to the other components of its node. Only DescribeStreams may block.
 type Dependencies struct {
 	Scheduler task.Scheduler
 	Journal   Journal
@@ -58,7 +58,8 @@ type Dependencies struct {
 	// OnCommitted receives the encoded size of each committed portion.
 	OnCommitted func(journalBytes int64)
 	// OnRefused receives the cause of each refusal.
-	OnRefused func(cause error)
+	OnRefused       func(cause error)
+	DescribeStreams DescribeFunc
 }
 
 // Server serves the write streams of one journal. It is safe for concurrent use.

@@ -31,12 +31,13 @@ const (
 // session is one connection of a producer. It accepts mutations in order, and none that
 // was sent between a refused one and its retry, so that a retry cannot be overtaken.
 type session struct {
-	scheduler   task.Scheduler
-	journal     Journal
-	buffers     *writebuffer.Set
-	sequencer   *Sequencer
-	onCommitted func(journalBytes int64)
-	onRefused   func(cause error)
+	scheduler       task.Scheduler
+	journal         Journal
+	buffers         *writebuffer.Set
+	sequencer       *Sequencer
+	onCommitted     func(journalBytes int64)
+	onRefused       func(cause error)
+	describeStreams DescribeFunc
 
 	stream     transport.Stream
 	generation uint64
@@ -78,8 +79,9 @@ type pendingMutation struct {
 	attempt    *pb.WriteAttempt // It may be nil.
 	number     uint64
 	// resend is nil once outcome says whether an earlier transmission is stored.
-	resend  *pb.Resend
-	outcome marks.Outcome
+	resend    *pb.Resend
+	outcome   marks.Outcome
+	isChecked bool // See admitTagUpdates.
 }
 
 // isSlow reports whether journaling the mutation can take too long for the event loop.
@@ -95,7 +97,7 @@ func (s *Server) newSession(stream transport.Stream, hello *pb.WriteHello, autho
 		stream: stream, generation: hello.Generation, source: &source{producer: hello.Producer},
 		canResume: hello.FirstGeneration != 0, layouts: map[uint64]*boundLayout{}, authorizer: authorizer,
 		layoutMemory: s.layoutMemory, layoutAccount: layoutAccount{endSession: stream.Close}, activityMeter: &s.activity,
-		numbersMutations: hello.NumbersMutations,
+		numbersMutations: hello.NumbersMutations, describeStreams: dependencies.DescribeStreams,
 	}
 }
 
@@ -294,7 +296,7 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 			"mutation has %d bytes, limit is %d", sizeBytes, maxLayoutBytes)
 	}
 	decoded := record.MeasureMutation(received, len(layout.ids))
-	return pendingMutation{received, layout, pointCount, int64(sizeBytes), decoded, nil, number, resend, marks.NotStored}, nil
+	return pendingMutation{received, layout, pointCount, int64(sizeBytes), decoded, nil, number, resend, marks.NotStored, false}, nil
 }
 
 // acknowledge makes committed mutations visible, and then reports them. It can run on the event loop.
