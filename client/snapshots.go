@@ -54,8 +54,13 @@ func (c *Client) DeleteSnapshot(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	request := &pb.DeleteSnapshotRequest{Id: uint64(snapshot.ID)}
-	_, err = callSnapshotService(ctx, c, pbconnect.SnapshotServiceClient.DeleteSnapshot, request)
+	return c.DeleteSnapshotByID(ctx, snapshot.ID)
+}
+
+// DeleteSnapshotByID is DeleteSnapshot for a known snapshot. It never deletes a later one of the same name.
+func (c *Client) DeleteSnapshotByID(ctx context.Context, id series.SnapshotID) error {
+	request := &pb.DeleteSnapshotRequest{Id: uint64(id)}
+	_, err := callSnapshotService(ctx, c, pbconnect.SnapshotServiceClient.DeleteSnapshot, request)
 	return err
 }
 

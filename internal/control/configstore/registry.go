@@ -56,11 +56,20 @@ func (s *Store) Register(ctx context.Context, registration Registration) error {
 }
 
 // Deregister deletes registration, unless a server at another address has taken over its name.
+// A delayed attempt does not delete a later registration.
 func (s *Store) Deregister(ctx context.Context, registration Registration) error {
 	key := registration.formatKey()
+	var response *etcd.GetResponse
+	err := s.pool.retryAdvisory(ctx, "read the registration of a server", func(ctx context.Context, member etcd.Member) (err error) {
+		response, err = member.Get(ctx, etcd.GetRequest{Key: key})
+		return err
+	})
+	if err != nil || !hasValue(response, registration.Address) {
+		return err
+	}
 	return s.pool.retryAdvisory(ctx, "deregister a server", func(ctx context.Context, member etcd.Member) error {
 		_, err := member.Commit(ctx, etcd.Transaction{
-			If:   []etcd.Comparison{{Kind: etcd.ValueEquals, Key: key, Value: registration.Address}},
+			If:   []etcd.Comparison{{Kind: etcd.ModRevisionEquals, Key: key, Revision: response.Entries[0].ModRevision}},
 			Then: []etcd.Operation{{Kind: etcd.Delete, Key: key}},
 		})
 		return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcd"
+	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
 func (s testStore) readRegistry() *Registry {
@@ -29,6 +30,34 @@ func TestStoppedServerDoesNotDeregisterItsReplacement(t *testing.T) {
 	require.Equal(t, []Registration{replacement}, s.readRegistry().Nodes)
 	require.NoError(t, s.Deregister(t.Context(), replacement))
 	require.Empty(t, s.readRegistry().Nodes)
+}
+
+// recordingMember keeps the last transaction.
+type recordingMember struct {
+	etcd.Member
+	last etcd.Transaction
+}
+
+func (m *recordingMember) Commit(ctx context.Context, transaction etcd.Transaction) (*etcd.TransactionResponse, error) {
+	m.last = transaction
+	return m.Member.Commit(ctx, transaction)
+}
+
+func TestDelayedDeregistrationKeepsTheRegistrationOfAReturnedServer(t *testing.T) {
+	s := startTestStore(t, 1)
+	members, err := s.connect()
+	require.NoError(t, err)
+	recorder := &recordingMember{Member: members[0]}
+	operator, err := Open(task.System, func() ([]etcd.Member, error) { return []etcd.Member{recorder}, nil })
+	require.NoError(t, err)
+	defer operator.Close()
+	registration := Registration{RoleNode, "a", "host:1"}
+	require.NoError(t, s.Register(t.Context(), registration))
+	require.NoError(t, operator.Deregister(t.Context(), registration))
+	require.NoError(t, s.Register(t.Context(), registration))
+	_, err = recorder.Commit(t.Context(), recorder.last)
+	require.NoError(t, err)
+	require.Equal(t, []Registration{registration}, s.readRegistry().Nodes)
 }
 
 func TestMembershipRevisionIsOneThatTheMirrorReaches(t *testing.T) {

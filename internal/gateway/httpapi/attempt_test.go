@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // fencedRequest is the client's side of the attempts of the request "METHOD PATH".
@@ -85,6 +87,8 @@ func TestAbandonedRequests(t *testing.T) {
 	t.Run("InvalidHeader", func(t *testing.T) { testInvalidAttemptHeaderIsRefused(t, server) })
 	t.Run("EndedRequest", func(t *testing.T) { testWriteOfAnEndedRequestIsNotSent(t, server) })
 	t.Run("ClosedConnection", func(t *testing.T) { testPausedNodeIgnoresTheRequestsOfClosedConnections(t, server) })
+	t.Run("LateRequestWithoutAnAttempt", func(t *testing.T) { testLateRequestWithoutAnAttemptReplacesNothing(t, server) })
+	t.Run("RepeatedRequest", func(t *testing.T) { testRepeatedRequestTakesEffectOnce(t, server) })
 	t.Run("LateAttempts", func(t *testing.T) { testLateAttemptsAreRefusedAlsoByTheNextOwner(t, server) })
 }
 
@@ -119,6 +123,48 @@ func testLateAttemptsAreRefusedAlsoByTheNextOwner(t *testing.T, s *testServer) {
 
 	s.newFencedRequest(6, stamp, "POST /v1/write", formatPointWrite("late", 3)).sendUntilStored(t)
 	s.expectReply(t, "GET /v1/raw?stream=late", "", `{"times":[1],"values":[3]}`)
+}
+
+// checkValue fails unless the only point of the stream called name has the value expected.
+func (s *testServer) checkValue(t *testing.T, name string, expected float64) error {
+	points, err := s.client.Raw(t.Context(), series.IDFromName(name), series.AllTime)
+	require.NoError(t, err)
+	require.Len(t, points.Values, 1)
+	if actual := points.Values[0]; actual != expected {
+		return fmt.Errorf("the point has the value %v, expected %v", actual, expected)
+	}
+	return nil
+}
+
+func testLateRequestWithoutAnAttemptReplacesNothing(t *testing.T, s *testServer) {
+	ctx, abandon := context.WithCancel(t.Context())
+	defer abandon()
+	held := make(chan string, 1)
+	proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		held <- string(body)
+		abandon()
+		<-request.Context().Done()
+	}))
+	defer proxy.Close()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, proxy.URL+"/v1/write", strings.NewReader(formatPointWrite("unnumbered", 1)))
+	require.NoError(t, err)
+	_, err = http.DefaultClient.Do(request) //nolint:bodyclose // There is no response.
+	require.ErrorIs(t, err, context.Canceled)
+
+	for _, body := range []string{formatPointWrite("unnumbered", 1), formatPointWrite("unnumbered", 2), <-held} {
+		s.expectReply(t, "POST /v1/write", body, `{"point_count":1}`)
+	}
+	expectedfailure.RequireFailure(t, s.checkValue(t, "unnumbered", 2), "has the value 1")
+}
+
+func testRepeatedRequestTakesEffectOnce(t *testing.T, s *testServer) {
+	request := s.newFencedRequest(200, "", "POST /v1/write", formatPointWrite("repeated", 1))
+	request.sendUntilStored(t) // Its reply is lost.
+	request.abandonAttempt()
+	s.expectReply(t, "POST /v1/write", formatPointWrite("repeated", 2), `{"point_count":1}`)
+	request.sendUntilStored(t)
+	expectedfailure.RequireFailure(t, s.checkValue(t, "repeated", 2), "has the value 1")
 }
 
 func testRequestsThatShareATableEntrySucceed(t *testing.T, s *testServer) {

@@ -495,6 +495,11 @@ paths:
     delete:
       operationId: deleteSnapshot
       summary: Permanently delete a snapshot
+      parameters:
+        - name: created
+          in: query
+          description: Deletes the snapshot only if it has this creation time, so that a delayed request deletes no later one.
+          schema: {type: integer, format: int64}
       responses:
         '200':
           description: The deletion is durable.

@@ -135,8 +135,22 @@ func (a *api) handleGetSnapshot(response http.ResponseWriter, request *http.Requ
 }
 
 func (a *api) handleDeleteSnapshot(response http.ResponseWriter, request *http.Request) error {
+	parameters, err := parseURLParameters(request)
+	if err != nil {
+		return err
+	}
+	if err := export.CheckParameters(parameters, []string{"created"}); err != nil {
+		return err
+	}
 	name := request.PathValue("name")
-	err := a.client.DeleteSnapshot(request.Context(), name)
+	snapshot, err := a.client.GetSnapshot(request.Context(), name)
+	if err != nil {
+		return err
+	}
+	if created := parameters.Get("created"); parameters.Has("created") && created != strconv.FormatInt(snapshot.CreationTime, 10) {
+		return series.Errorf(series.CodeNotFound, "snapshot %q has created=%d, expected %.32q", name, snapshot.CreationTime, created)
+	}
+	err = a.client.DeleteSnapshotByID(request.Context(), snapshot.ID)
 	if err == nil {
 		httpreply.WriteJSON(response, http.StatusOK, map[string]string{"name": name})
 	}

@@ -128,6 +128,7 @@ func TestSnapshots(t *testing.T) {
 		require.Greater(t, measureFlushedBytes(directory), int64(noiseBytes))
 	})
 	t.Run("PartialSnapshotPinsNoOtherData", func(t *testing.T) {
+		s.requireStatus(t, "DELETE /v1/snapshots/report?created=1", "", http.StatusNotFound)
 		s.requireStatus(t, "DELETE /v1/snapshots/report", "", http.StatusOK)
 		s.requireStatus(t, "GET /v1/raw?stream=a&snapshot=report", "", http.StatusNotFound)
 		require.Eventually(t, func() bool { return measureFlushedBytes(directory) < noiseBytes/50 }, time.Minute, 50*time.Millisecond)

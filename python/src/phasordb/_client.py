@@ -204,7 +204,9 @@ class Client:
 
     def delete_snapshot(self, name: str) -> None:
         """Delete a snapshot. After a retryable error, it may be deleted."""
-        path = "/v1/snapshots/" + urllib.parse.quote(name, safe="")
+        created = next((snapshot["created"] for snapshot in self.list_snapshots() if snapshot["name"] == name), 0)
+        # If the request arrives late, it must not delete a later snapshot of that name.
+        path = f"/v1/snapshots/{urllib.parse.quote(name, safe='')}?created={created}"
         self._transport.send_request("DELETE", path, is_idempotent=False)
 
     def list_changes(self, since: str, **parameters: Unpack[Query]) -> list[ChangedInterval]:
