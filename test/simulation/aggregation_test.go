@@ -65,6 +65,14 @@ func TestScenarioWritesLeaveAFaultyAggregator(t *testing.T) {
 
 func TestScenarioSlowJournalMovesNoAggregatedSession(t *testing.T) {
 	runAggregationScript(t, func(c *Cluster, _ aggregatedPath) {
+		// A link on another aggregator returns to the primary on a timer, whatever the journal does.
+		usesOneAggregator := func() bool {
+			getAggregator := func(s *stream) *Node { return findForwarder(c, c.FindOwner(s.rangeIndex)) }
+			return !slices.ContainsFunc(c.workload.streams, func(s *stream) bool { return getAggregator(s) != getAggregator(c.workload.streams[0]) })
+		}
+		for deadline := c.Now() + progressTimeout; !usesOneAggregator() && c.Now() < deadline; {
+			c.Sleep(100 * time.Millisecond)
+		}
 		countSessions := func() int { return c.counts[countAggregatedSessions] + c.counts["sessions"] }
 		expected := countSessions()
 		for _, replica := range c.Replicas {
