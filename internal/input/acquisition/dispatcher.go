@@ -192,12 +192,17 @@ func (d *dispatcher) deferBatches(ctx context.Context, batches []timedBatch) []A
 	return []Ack{d.waiting.deferredAck}
 }
 
-// startRound ends the running round. It returns nil if ctx ends.
-func (d *dispatcher) startRound(ctx context.Context) *round {
+func (d *dispatcher) finishRound() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.running = newRound()
 	d.hasChanged.Notify()
+}
+
+// startRound returns nil if ctx ends.
+func (d *dispatcher) startRound(ctx context.Context) *round {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if !d.waitUntil(ctx, func() bool { return len(d.waiting.batches) > 0 }) {
 		return nil
 	}
@@ -216,6 +221,7 @@ func (d *dispatcher) writeDeferredBatches(ctx context.Context) {
 				acks, err = d.writer.writeBatches(ctx, current.batches)
 			}
 		}
+		d.finishRound()
 		if result := current.deferredAck; err == nil {
 			go func() { result.complete(waitForAcks(ctx, acks...)) }()
 		}
