@@ -22,6 +22,7 @@ The record of a range grows by about 14 bytes for each of its last 16 producers.
 ## What stays open
 
 - Before `finalize`, and with a client of an earlier release, nothing is journaled, so the write still takes effect twice.
+  `TestResentMutationTakesEffectOnceBeforeTheFinalization` is an expected failure.
 - A client that repeats an HTTP request, as the Python client does after a lost reply, sends a new write through another producer. Marks do not fit that: requests are concurrent,
   so each needs its own entry, and a busy range would evict it within one flush. Nearly every retry after a crash of a node would then fail. The rest of a fix is a set of request IDs
   in tree storage, with a rule for their expiry. `TestAbandonedRequests/RepeatedRequest` is an expected failure.

@@ -36,8 +36,13 @@ type fixture struct {
 }
 
 func runWithNode(t *testing.T, test func(*testing.T, *fixture)) {
+	runWithNodeAtVersion(t, cluster.NewestFormatVersion, test)
+}
+
+func runWithNodeAtVersion(t *testing.T, version cluster.FormatVersion, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		state := cluster.NewState(1, 1)
+		state.FormatVersion = version
 		replicaID := cluster.ReplicaID{Group: "a"}
 		state.Replicas[replicaID] = &cluster.Replica{ID: replicaID, GroupSize: 1}
 		f := &fixture{t: t, journal: new(fakeJournal), configStore: &fakeConfigStore{state: state}, authorizer: ingest.Unrestricted}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/journal/marks"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // writeNumberedPoint returns the last response to a new connection that writes one point.
@@ -43,5 +45,23 @@ func TestNextOwnerFindsTheOutcomeOfAFlushedMutationOrRefusesIt(t *testing.T) {
 		require.EqualValues(t, 5, f.writeNumberedPoint(evictedProducer, 5, early, 5).FailedNumber)
 		require.EqualValues(t, 1, f.writeNumberedPoint(evictedProducer, 6, late, 6).DurableCount)
 		f.requireTimes(1, 3, 6)
+	})
+}
+
+func TestResentMutationTakesEffectOnceBeforeTheFinalization(t *testing.T) {
+	runWithNodeAtVersion(t, cluster.FormatVersion3, func(t *testing.T, f *fixture) {
+		f.writeNumberedPoint(1, 5, nil, 1)
+		require.NoError(t, <-f.startFlush())
+		flushed := f.getRange()
+		require.Nil(t, flushed.Marks, "the previous release does not know that field")
+		f.commitStep(cluster.Step{Range: flushed.Transfer(f.journalID, flushed.Flushed.Sequence)})
+		f.writeNumberedPoint(1, 5, &pb.Resend{Epoch: 1}, 2)
+
+		times, err := f.queryTimes()
+		require.NoError(t, err)
+		if len(times) > 1 {
+			err = errors.New("the resent mutation was applied again")
+		}
+		expectedfailure.RequireFailure(t, err, "applied again")
 	})
 }
