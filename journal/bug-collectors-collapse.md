@@ -12,6 +12,10 @@
 
 **Fix.** A `Writer` gathers up to 64 sets that share no stream. A watch tolerates 5 s of silence, and both its replacements and its attempts that time out back off to 4 s.
 
+The workload was repeated with 440 collectors and 28 nodes on eight cores, once with each build. Before, the stall had reached 63 s when the run was stopped, with 33,700 aborted handshakes.
+With the fix and the [budget for seals](bug-seal-storms.md), it was 3.7 s, with 4,064, and every point was read back. With 560 collectors, the first change alone still collapsed.
+With both, but without that budget, that run stalled for 31 s, and then recovered under load.
+
 **Cost.** A client that has lost all three of its sources during a long stall can need 4 s more for each further attempt.
 
 **Tests.** `TestAlternatingStreamSetsQueueOneWriteInEachRound`, `TestAlternatingStreamSetsKeepTheOrderOfASharedStream`, and `client/route_reconnection_test.go`.
