@@ -6,8 +6,8 @@
 
 **Cause.** The skew became only a tag and a warning, so that the channels would join.
 
-**Fix.** The times include the skew. A stream of an earlier import has the tag `skew_us`, and refuses such a channel, whose points it would otherwise hold twice.
+**Fix.** The times include the skew. A stream of an earlier import has the tag `skew_us`, and refuses such a channel, whose points it would otherwise hold twice. The first two releases set no tag, as another tester showed, so a stored point at a time without the skew is refused too. An earlier `import` cannot be made to check that.
 
-**Test.** `TestTimesOfAChannelIncludeItsSkew` and `TestRunWithAnotherScaleThanItsStreamIsRejected`.
+**Test.** `TestTimesOfAChannelIncludeItsSkew`, `TestSkewedRunDoesNotDuplicatePointsWithoutTheSkew` and `TestRunWithAnotherScaleThanItsStreamIsRejected`.
 
 **Cost.** Channels with different skews join only with a tolerance, which `import` prints.

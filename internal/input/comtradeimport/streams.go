@@ -52,7 +52,7 @@ func describeStreams(config *config, excludedIDs []string) (streams []stream, ru
 		}
 		next := stream{index, channel.multiplier, channel.offset, channel.skew}
 		run := importer.Run{
-			Name: config.formatStreamName(name), Tags: config.buildTags(channel), IsPrimary: channel.side == "P", HasSkewedTimes: channel.skew != 0,
+			Name: config.formatStreamName(name), Tags: config.buildTags(channel), IsPrimary: channel.side == "P", Skew: channel.skew,
 		}
 		// A tag can correct the calibration of a recorder, but an export has applied the tags of its streams.
 		if config.isExport() {

@@ -50,8 +50,8 @@ type Run struct {
 	HasCalibration bool
 	// HasUnknownOrigin is set if the file does not show whether the values are those of a device, or were converted from them.
 	HasUnknownOrigin bool
-	// HasSkewedTimes is set if the times include the skew of a COMTRADE channel.
-	HasSkewedTimes bool
+	// Skew is the delay of a COMTRADE channel, which the times include.
+	Skew time.Duration
 	// TimeResolution, if not 0, is the unit to which an export rounded the times.
 	TimeResolution time.Duration
 	// Key is equal for the streams whose points come from the same rows.

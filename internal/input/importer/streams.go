@@ -187,25 +187,31 @@ func (t *streamTable) checkUnstatedScale(run Run, stored series.Stream) error {
 
 // checkSkew returns an error if run would duplicate points whose times omit the skew of their channel.
 func checkSkew(run Run, stored series.Stream) error {
-	if skew := stored.Tags["skew_us"]; run.HasSkewedTimes && skew != "" {
+	if skew := stored.Tags["skew_us"]; run.Skew != 0 && skew != "" {
 		return fmt.Errorf("the times of the existing stream %q omit its skew of %s µs, which those of this import include; "+
 			"pass another --prefix", stored.Name, skew)
 	}
 	return nil
 }
 
-// checkRoundedTimes returns an error if a time of run is the rounded time of a stored point, which it would duplicate.
+// checkRoundedTimes returns an error if a time of run is the rounded or skewed time of a stored point, which it would duplicate.
 func (t *streamTable) checkRoundedTimes(ctx context.Context, run Run) error {
 	times, tolerance, stream := run.Points.Times, int64(run.TimeResolution/2), t.byRunName[run.Name]
-	if tolerance == 0 || len(times) == 0 || !t.isStored[run.Name] {
+	margin := max(tolerance, int64(run.Skew.Abs()))
+	if margin == 0 || len(times) == 0 || !t.isStored[run.Name] {
 		return nil
 	}
-	interval := series.Interval{Start: times[0] - tolerance, End: times[len(times)-1] + tolerance}
+	interval := series.Interval{Start: times[0] - margin, End: times[len(times)-1] + margin + 1}
+	hasTime := func(time int64) bool { _, isFound := slices.BinarySearch(times, time); return isFound }
 	for part, err := range t.ScanPoints(ctx, []series.StreamID{stream.ID}, interval) {
 		if err != nil {
 			return fmt.Errorf("read the points of stream %q: %w", stream.Name, err)
 		}
 		for _, stored := range part.Data.Times {
+			if hasTime(stored+int64(run.Skew)) && !hasTime(stored) {
+				return fmt.Errorf("stream %q has the point at %s without the skew of %v, so the file would duplicate it; pass another --prefix",
+					stream.Name, textformat.AppendTime(nil, stored), run.Skew)
+			}
 			index, _ := slices.BinarySearch(times, stored-tolerance)
 			if index < len(times) && times[index] != stored && times[index] <= stored+tolerance {
 				return fmt.Errorf("the times of the file are rounded to %v, so it would duplicate the point of stream %q at %s; "+

@@ -2,10 +2,12 @@ package importer
 
 import (
 	"context"
+	"iter"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -36,10 +38,10 @@ func TestRunWithAnotherScaleThanItsStreamIsRejected(t *testing.T) {
 		{Run{Tags: secondary}, tags{"side": "secondary", "ratio": "400"}, nil, `ratio is "1200" in the file and "400"`},
 		{Run{HasUnknownOrigin: true}, tags{"scale": "600"}, nil, "has the tag scale=600, and the file does not state"},
 		{Run{HasUnknownOrigin: true}, secondary, nil, "has the tag side=secondary"},
-		{Run{HasSkewedTimes: true}, tags{"skew_us": "800"}, nil, "omit its skew of 800 µs"},
+		{Run{Skew: 800}, tags{"skew_us": "800"}, nil, "omit its skew of 800 µs"},
 		{Run{HasUnknownOrigin: true}, tags{"scale": "600"}, tags{"scale": "600"}, ""},
 		{Run{HasUnknownOrigin: true}, tags{"unit": "V", "scale": "1", "side": "primary"}, nil, ""},
-		{Run{HasSkewedTimes: true}, tags{}, nil, ""},
+		{Run{Skew: 800}, tags{}, nil, ""},
 		{Run{Unit: "V", Tags: secondary}, nil, nil, ""},
 		{Run{Unit: "V", IsPrimary: true}, tags{"unit": "V", "nominal": "230"}, nil, ""},
 		{Run{Unit: "V"}, secondary, nil, ""},
@@ -51,6 +53,19 @@ func TestRunWithAnotherScaleThanItsStreamIsRejected(t *testing.T) {
 		} else {
 			require.ErrorContains(t, err, test.expectedError)
 		}
+	}
+}
+
+func TestSkewedRunDoesNotDuplicatePointsWithoutTheSkew(t *testing.T) {
+	for storedTime, isDuplicate := range map[int64]bool{1000: true, 1800: false, 900: false} {
+		table := newTestTable(tags{}, nil)
+		table.ScanPoints = func(context.Context, []series.StreamID, series.Interval) iter.Seq2[client.Part[series.Points], error] {
+			return func(yield func(client.Part[series.Points], error) bool) {
+				yield(client.Part[series.Points]{Data: series.Points{Times: []int64{storedTime}}}, nil)
+			}
+		}
+		_, err := table.resolveRuns(t.Context(), []Run{{Skew: 800, Points: series.Points{Times: []int64{1800, 2800}}}})
+		require.Equal(t, isDuplicate, err != nil, "storedTime=%d: %v", storedTime, err)
 	}
 }
 

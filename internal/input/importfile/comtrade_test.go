@@ -168,7 +168,7 @@ func TestTimesOfAChannelIncludeItsSkew(t *testing.T) {
 	run := result.runs["north/relay/IA"]
 	require.Equal(t, noon+800_500, run.Points.Times[0])
 	require.Equal(t, noon, result.First)
-	require.True(t, run.HasSkewedTimes)
+	require.EqualValues(t, 800_500, run.Skew)
 	require.NotContains(t, run.Tags, "skew_us")
 	require.Regexp(t, `channel "IA" has a skew of 800.5 µs \(14.4° at 50 Hz\).* a tolerance of 800.5µs`, describeOutcome(result, err))
 	for _, skew := range []string{"1e30", "NaN", "late"} {

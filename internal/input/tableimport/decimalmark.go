@@ -8,6 +8,9 @@ import (
 	"strings"
 )
 
+// maxVersionCount is the most distinct numbers with a point that a column of versions is assumed to have.
+const maxVersionCount = 8
+
 // pointFractionPattern matches a time whose fraction follows a point.
 var pointFractionPattern = regexp.MustCompile(`:\d\d\.\d|^\d{4,}\.\d+$`)
 
@@ -25,29 +28,42 @@ func findShownMark(cell string) string {
 }
 
 // detectDecimalMark selects the mark of the first cell that parses with only one of them, or else the point. It also
-// sets the marks for which checkDecimalMark checks every cell of a column. A point in another column can be that of
-// a version, so it shows that a comma groups thousands only if commas also separate the cells, and its numbers vary.
+// sets the marks for which checkDecimalMark checks every cell of a column that does not itself show the selected one.
 func (l *layout) detectDecimalMark(separator rune) error {
-	hasPointInTime, showsMark := false, make([]bool, len(l.values))
+	hasPointInTime, markedCells := false, make([][]string, len(l.values))
 	for _, row := range l.sample.data {
 		hasPointInTime = hasPointInTime || pointFractionPattern.MatchString(l.times[0].joinDateCells(row))
 		for offset, column := range l.values {
-			if !showsMark[offset] && !column.isNumeric {
-				mark := findShownMark(row.cell(column.index))
-				l.decimalMark, showsMark[offset] = cmp.Or(l.decimalMark, mark), mark != "" && mark == cmp.Or(l.decimalMark, mark)
+			if cell := row.cell(column.index); !column.isNumeric && strings.ContainsAny(cell, ",.") {
+				mark := findShownMark(cell)
+				if l.decimalMark = cmp.Or(l.decimalMark, mark); mark != "" && mark == l.decimalMark {
+					markedCells[offset] = append(markedCells[offset], cell)
+				}
 			}
 		}
 	}
-	if l.decimalMark == "," || separator == ',' && slices.ContainsFunc(l.values, l.hasVaryingPointNumbers) {
-		return nil
+	l.decimalMark = cmp.Or(l.decimalMark, ".")
+	// The marks of another column can be those of a few versions, or of lists such as "1,2".
+	hasMeasurements, hasDistinctNumbers := false, false
+	for _, cells := range markedCells {
+		distinctCount := len(slices.Compact(slices.Sorted(slices.Values(cells))))
+		hasMeasurements = hasMeasurements || distinctCount > maxVersionCount
+		hasDistinctNumbers = hasDistinctNumbers || distinctCount > 0 && distinctCount == len(cells)
 	}
-	ambiguousMarks := ","
-	if l.decimalMark == "" && separator == ';' && !hasPointInTime { // The separator of the locales in which a point groups thousands.
+	// The semicolon is the separator of the locales in which a point groups thousands.
+	isLocalMark := l.decimalMark == "." && separator == ',' || l.decimalMark == "," && separator == ';'
+	var ambiguousMarks string
+	switch {
+	case isLocalMark && hasMeasurements:
+	case l.decimalMark == ",":
+		ambiguousMarks = "."
+	case separator == ';' && !hasPointInTime && !hasMeasurements && !hasDistinctNumbers:
 		ambiguousMarks = ",."
+	default:
+		ambiguousMarks = ","
 	}
-	l.decimalMark = "."
 	for offset := range l.values {
-		if !showsMark[offset] {
+		if len(markedCells[offset]) == 0 {
 			l.values[offset].ambiguousMarks = ambiguousMarks
 		}
 	}
@@ -61,18 +77,6 @@ func (l *layout) detectDecimalMark(separator rune) error {
 	return nil
 }
 
-func (l *layout) hasVaryingPointNumbers(column Column) bool {
-	first := ""
-	return slices.ContainsFunc(l.sample.data, func(row row) bool {
-		cell := row.cell(column.index)
-		if column.isNumeric || findShownMark(cell) != "." {
-			return false
-		}
-		first = cmp.Or(first, cell)
-		return cell != first
-	})
-}
-
 // checkDecimalMark returns an error if the value of cell depends on a decimal mark that the sample does not show.
 func (c *Column) checkDecimalMark(cell string) error {
 	if !strings.ContainsAny(cell, c.ambiguousMarks) {
@@ -81,7 +85,7 @@ func (c *Column) checkDecimalMark(cell string) error {
 	pointValue, withPoint := parseValue(cell, ".")
 	switch commaValue, withComma := parseValue(cell, ","); {
 	case withComma && !withPoint:
-		return fmt.Errorf("%q has a decimal comma, unlike the first numbers of the file; pass --decimal-mark with ',' or '.'", cell)
+		return fmt.Errorf("%q has a decimal comma, unlike the first rows of its column; pass --decimal-mark with ',' or '.'", cell)
 	case withComma && (commaValue < pointValue || commaValue > pointValue):
 		return fmt.Errorf("%q can mean %v or %v; pass --decimal-mark with ',' or '.'", cell, commaValue, pointValue)
 	default:

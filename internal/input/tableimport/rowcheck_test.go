@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // formatRows returns rowCount rows for expandFile. format receives a Unix time in seconds.
@@ -55,9 +57,20 @@ func TestVersionColumnDoesNotSelectTheDecimalMark(t *testing.T) {
 	}
 	checkPoints(t, "t;Firmware;f|@0;2.1;49,950", Options{Exclude: []string{"Firmware"}, DecimalMark: ","}, "f 0:49.95")
 	checkPoints(t, `t,a|@0,"1,250"|@1,2.5`, Options{}, "a 0:1250 1000:2.5")
-	checkPoints(t, `t,f,P|@0,49.9,"1,210"|@1,50.1,"1,211"`, Options{}, "f 0:49.9 1000:50.1 P 0:1210 1000:1211")
+	checkError(t, `t,Firmware,f|@0,2.1,"49,950"|@1,2.2,"49,951"`, Options{}, "--decimal-mark")
+	checkError(t, "t;Firmware;P|@0;2.1;1.250|@1;2.1;1.251", Options{}, "--decimal-mark")
+	measurements := "t,f,P"
+	for index := range maxVersionCount + 1 {
+		measurements += fmt.Sprintf(`|@%d,49.%[1]d,"1,210"`, index)
+	}
+	reader, err := NewCSVReader(strings.NewReader(expandFile(measurements)), Options{})
+	require.NoError(t, err)
+	batch, err := reader.Read()
+	require.NoError(t, err)
+	require.EqualValues(t, 1210, batch.Runs[1].Points.Values[0])
 	checkPoints(t, "t;a;b|@0;2.5;49.950", Options{}, "a 0:2.5 b 0:49.95")
-	checkPoints(t, "t;a;b|@0;2,5;230.000", Options{}, "a 0:2.5 b 0:230000")
+	checkPoints(t, "t;a;b|@0;2,5;230.000|@1;2,5;0,5", Options{}, "a 0:2.5 1000:2.5 b 0:230000 1000:0.5")
+	checkError(t, `t,Phases,f|@0,"1,2",49.950`, Options{}, "--decimal-mark")
 }
 
 func TestDecimalMarkThatTheSampleLacksIsNotGuessed(t *testing.T) {
