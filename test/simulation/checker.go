@@ -203,7 +203,7 @@ func (k *checker) checkAcknowledgement(sent sentMutation) {
 	for _, part := range sent.parts {
 		target := part.stream
 		index := slices.IndexFunc(target.writes, func(write *journaledWrite) bool {
-			return write.sentAt >= sent.sentAt && write.position.Epoch == part.epoch && write.mutation == part.mutation
+			return write.sentAt >= sent.sentAt && write.position.Epoch == part.epoch && write.isAttemptOf(part)
 		})
 		var write *journaledWrite
 		if index >= 0 {
