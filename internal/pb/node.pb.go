@@ -299,6 +299,7 @@ type NodeStatus struct {
 	IsStoreThrottled    bool                 `protobuf:"varint,53,opt,name=is_store_throttled,json=isStoreThrottled,proto3" json:"is_store_throttled,omitempty"`            // The object store has recently asked the node for fewer requests.
 	PendingConfirmation *PendingConfirmation `protobuf:"bytes,54,opt,name=pending_confirmation,json=pendingConfirmation,proto3" json:"pending_confirmation,omitempty"`      // It is absent once the node has confirmed its object store.
 	IsFlushStalled      bool                 `protobuf:"varint,55,opt,name=is_flush_stalled,json=isFlushStalled,proto3" json:"is_flush_stalled,omitempty"`                  // flush_error reports only a lack of progress, and no failed request.
+	IsExpiryLate        bool                 `protobuf:"varint,56,opt,name=is_expiry_late,json=isExpiryLate,proto3" json:"is_expiry_late,omitempty"`                        // A retention is set, and the expiry clock is over a day behind the wall clocks.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -567,6 +568,13 @@ func (x *NodeStatus) GetPendingConfirmation() *PendingConfirmation {
 func (x *NodeStatus) GetIsFlushStalled() bool {
 	if x != nil {
 		return x.IsFlushStalled
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsExpiryLate() bool {
+	if x != nil {
+		return x.IsExpiryLate
 	}
 	return false
 }
@@ -959,7 +967,7 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x1a\n" +
 	"\blocation\x18\x05 \x01(\tR\blocation\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xc9\f\n" +
+	"\x14GetNodeStatusRequest\"\xef\f\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
@@ -998,7 +1006,8 @@ const file_phasordb_v1_node_proto_rawDesc = "" +
 	"\x16is_store_write_failing\x184 \x01(\bR\x13isStoreWriteFailing\x12,\n" +
 	"\x12is_store_throttled\x185 \x01(\bR\x10isStoreThrottled\x12S\n" +
 	"\x14pending_confirmation\x186 \x01(\v2 .phasordb.v1.PendingConfirmationR\x13pendingConfirmation\x12(\n" +
-	"\x10is_flush_stalled\x187 \x01(\bR\x0eisFlushStalledB\x1b\n" +
+	"\x10is_flush_stalled\x187 \x01(\bR\x0eisFlushStalled\x12$\n" +
+	"\x0eis_expiry_late\x188 \x01(\bR\fisExpiryLateB\x1b\n" +
 	"\x19_recent_points_per_secondB\x15\n" +
 	"\x13_max_write_queue_ms\"\x84\x01\n" +
 	"\x13PendingConfirmation\x12!\n" +

@@ -29,6 +29,12 @@ func (o *observation) diagnoseNode(problems *problemList, journal *cluster.Journ
 	}
 	diagnoseFlushes(problems, journal.Node, report)
 	diagnoseGarbageCollection(problems, journal.Node, report)
+	if report.IsExpiryLate {
+		problems.add(warning, "expiry_late",
+			"The servers were stopped, their clocks have jumped, or both objects of the expiry clock are damaged. "+
+				"If the clocks are right, set the retention again with `phasordb retention`.",
+			"node %s deletes expired points over a day late, or not at all", journal.Node)
+	}
 }
 
 // listNodeOutages returns the problems that make the ranges of a reachable node unavailable.

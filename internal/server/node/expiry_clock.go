@@ -14,6 +14,7 @@ import (
 
 const (
 	expiryClockObject  = "expiry-clock"
+	expiryClockCopy    = "expiry-clock-copy"
 	expiryClockVersion = 1
 	expiryClockBytes   = 1 + 8 + wire.ChecksumBytes
 	// expiryClockInterval is the age at which the stored time is replaced.
@@ -40,8 +41,8 @@ func newExpiryClock(scheduler task.Scheduler, objects objectstore.Store) *expiry
 	return &expiryClock{scheduler: scheduler, objects: objects, reading: scheduler.NewSemaphore(1)}
 }
 
-// readTime returns the time of the clock, and keeps its object current. The clock advances
-// to wallTime if isConfirmed, or if it has no object yet.
+// readTime returns the time of the clock, and keeps both of its objects current. The clock advances
+// to wallTime if isConfirmed, or if it has neither object yet.
 func (c *expiryClock) readTime(ctx context.Context, wallTime int64, isConfirmed bool) (int64, error) {
 	ctx, cancel := c.scheduler.WithTimeout(ctx, expiryClockTimeout)
 	defer cancel()
@@ -49,30 +50,39 @@ func (c *expiryClock) readTime(ctx context.Context, wallTime int64, isConfirmed 
 		return 0, ctx.Err()
 	}
 	defer c.reading.Release()
-	storedTime, err := c.readStoredTime(ctx)
-	isMissing := errors.Is(err, objectstore.ErrNotFound)
-	if err != nil && !isMissing {
+	firstTime, hasFirst, err := c.readStoredTime(ctx, expiryClockObject)
+	if err != nil {
+		return 0, err
+	}
+	secondTime, hasSecond, err := c.readStoredTime(ctx, expiryClockCopy)
+	if err != nil {
 		return 0, err
 	}
 	now := c.scheduler.Now()
 	if c.baseTime != 0 {
 		c.baseTime += int64(now.Sub(c.baseInstant))
 	}
-	c.baseTime, c.baseInstant = max(c.baseTime, storedTime), now
-	if isConfirmed || isMissing {
+	c.baseTime, c.baseInstant = max(c.baseTime, firstTime, secondTime), now
+	if isConfirmed || !hasFirst && !hasSecond {
 		c.baseTime = max(c.baseTime, wallTime)
-	} else if c.baseTime-storedTime < int64(expiryClockInterval) {
+	} else if c.baseTime-min(firstTime, secondTime) < int64(expiryClockInterval) {
 		return c.baseTime, nil
 	}
-	data := binary.LittleEndian.AppendUint64([]byte{expiryClockVersion}, uint64(c.baseTime))
-	return c.baseTime, c.objects.Put(ctx, expiryClockObject, wire.AppendChecksum(data, 0))
+	data := wire.AppendChecksum(binary.LittleEndian.AppendUint64([]byte{expiryClockVersion}, uint64(c.baseTime)), 0)
+	if err := c.objects.Put(ctx, expiryClockObject, data); err != nil {
+		return 0, err
+	}
+	return c.baseTime, c.objects.Put(ctx, expiryClockCopy, data)
 }
 
-// readStoredTime returns 0 for a damaged object.
-func (c *expiryClock) readStoredTime(ctx context.Context) (int64, error) {
-	data, err := c.objects.ReadAt(ctx, expiryClockObject, 0, expiryClockBytes)
-	if err != nil && !errors.Is(err, objectstore.ErrOutOfRange) {
-		return 0, fmt.Errorf("read object %q: %w", expiryClockObject, err)
+// readStoredTime returns 0 for a missing or a damaged object.
+func (c *expiryClock) readStoredTime(ctx context.Context, name string) (_ int64, exists bool, _ error) {
+	data, err := c.objects.ReadAt(ctx, name, 0, expiryClockBytes)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return 0, false, nil
 	}
-	return int64(wire.NewCheckedDecoder(data, expiryClockVersion).ReadUint64()), nil
+	if err != nil && !errors.Is(err, objectstore.ErrOutOfRange) {
+		return 0, false, fmt.Errorf("read object %q: %w", name, err)
+	}
+	return int64(wire.NewCheckedDecoder(data, expiryClockVersion).ReadUint64()), true, nil
 }

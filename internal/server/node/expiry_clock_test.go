@@ -29,9 +29,22 @@ func TestExpiryClockAdvancesOnlyByElapsedOrConfirmedTime(t *testing.T) {
 		require.Equal(t, fastTime, readTime(restarted, fastTime, true))
 		require.Equal(t, fastTime, readTime(first, 0, false), "another node adopts the confirmed time")
 
-		require.NoError(t, objects.Put(t.Context(), expiryClockObject, make([]byte, expiryClockBytes)))
+		names := []string{expiryClockObject, expiryClockCopy}
+		damageObject := func(name string) { require.NoError(t, objects.Put(t.Context(), name, make([]byte, expiryClockBytes))) }
+		for _, name := range names {
+			damageObject(name)
+			require.Equal(t, fastTime, readTime(newExpiryClock(task.System, objects), 2*fastTime, false), "%s is damaged", name)
+		}
+		for _, name := range names {
+			require.NoError(t, objects.Delete(t.Context(), []string{name}))
+			require.Equal(t, fastTime, readTime(newExpiryClock(task.System, objects), 2*fastTime, false), "%s is missing", name)
+		}
+
+		for _, name := range names {
+			damageObject(name)
+		}
 		third := newExpiryClock(task.System, objects)
-		require.Zero(t, readTime(third, fastTime, false), "a damaged object expires nothing")
+		require.Zero(t, readTime(third, fastTime, false), "damaged objects expire nothing")
 		require.Equal(t, fastTime, readTime(first, 0, false))
 		require.Equal(t, fastTime, readTime(third, 0, false), "a running node has replaced the damaged object")
 	})

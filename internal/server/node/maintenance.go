@@ -21,7 +21,7 @@ const (
 	maxCollectionInterval  = 10 * time.Second
 	// minExpiriesPerRetention bounds the expired points of a retention that is near the flush interval.
 	minExpiriesPerRetention = 4
-	// maxSilentExpiryLag is the lag of the expiry clock above which a node logs a warning.
+	// maxSilentExpiryLag is the lag of the expiry clock above which the status reports a problem.
 	maxSilentExpiryLag = 24 * time.Hour
 )
 
@@ -92,6 +92,9 @@ func (n *Node) runRetention(ctx context.Context) {
 		state := n.configStore.Snapshot()
 		settings, interval := state.Settings, n.config.FlushInterval
 		n.applyDeferred(ctx)
+		if state.Permits(cluster.FormatVersion4) {
+			n.addSecondCopies(ctx)
+		}
 		n.expireUndoRecords(ctx, state, startTime)
 		if settings.Retention > 0 {
 			interval = min(interval, settings.Retention/minExpiriesPerRetention)
@@ -112,6 +115,13 @@ func (n *Node) applyDeferred(ctx context.Context) {
 	if err := inc.flusher.ApplyDeferred(inc.ctx); err != nil && ctx.Err() == nil {
 		slog.Warn("cannot apply the deferred writes of a damaged range; retrying", "error", err)
 	}
+}
+
+// addSecondCopies rewrites the catalogs and the metadata lists from before format version 4, which no write may ever replace.
+func (n *Node) addSecondCopies(ctx context.Context) {
+	n.runMaintenance(ctx, func(*cluster.Journal) (flush.Maintenance, error) {
+		return flush.Maintenance{Maintenance: tree.Maintenance{AddsSecondCopies: true}}, nil
+	})
 }
 
 func (n *Node) expirePoints(ctx context.Context, settings cluster.Settings, startTime time.Time) {
@@ -191,7 +201,12 @@ func (n *Node) readExpiryTime(ctx context.Context, wallTime int64, isConfirmed b
 	if _, err := n.waitUntilWritable(ctx); err != nil {
 		return 0, err
 	}
-	return n.expiryClock.readTime(ctx, wallTime, isConfirmed)
+	expiryTime, err := n.expiryClock.readTime(ctx, wallTime, isConfirmed)
+	if err == nil {
+		hasRetention := n.configStore.Snapshot().Settings.Retention > 0
+		n.diagnostics.RecordExpiryClock(hasRetention && time.Duration(wallTime-expiryTime) > maxSilentExpiryLag)
+	}
+	return expiryTime, err
 }
 
 // updateExpiryClock returns the time by which the expiry clock is behind the wall clocks.
@@ -229,7 +244,7 @@ func (n *Node) runExpiryClock(inc *incarnation) {
 		if err != nil && inc.ctx.Err() == nil {
 			slog.Warn("cannot update the expiry clock; retrying", "error", err)
 		} else if err == nil && lag > maxSilentExpiryLag && n.configStore.Snapshot().Settings.Retention > 0 {
-			slog.Warn("points expire late, because the servers were stopped or their clocks have jumped; "+
+			slog.Warn("points expire late, because the servers were stopped, their clocks have jumped or the expiry clock is damaged; "+
 				"if the clocks are right, set the retention again", "lag", lag)
 		}
 	}

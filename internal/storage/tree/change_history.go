@@ -14,13 +14,16 @@ func (f *flush) recordChanges(update *RangeUpdate, stored treeformat.ChangeHisto
 	if update.version == 0 {
 		return stored, nil
 	}
+	if mark := update.lostCatalog; mark != nil { // A cursor that follows all of the lost history stays valid.
+		stored = treeformat.ChangeHistory{Marks: []treeformat.VersionMark{*mark}, Horizon: mark.Version}
+	}
 	history := treeformat.ChangeHistory{
 		Marks:     treeformat.AppendMark(stored.Marks, treeformat.VersionMark{Version: update.version, Stamp: update.Stamp}),
 		Deletions: map[series.StreamID]treeformat.StreamDeletions{},
 		Horizon:   stored.Horizon,
 	}
-	if update.losesCatalog {
-		history.Horizon = update.version // The history was lost with the catalog.
+	if update.losesHistory {
+		history.Horizon = update.version
 	}
 	maps.Copy(history.Deletions, stored.Deletions)
 	for id, deltas := range update.Deltas {
@@ -31,6 +34,13 @@ func (f *flush) recordChanges(update *RangeUpdate, stored treeformat.ChangeHisto
 		if intervals := treeformat.ListDeletedIntervals(effective); len(intervals) > 0 {
 			history.Deletions[id] = history.Deletions[id].AddTombstones(intervals, update.version)
 		}
+	}
+	// The content of a lost blob is unknown, so a catch-up deletes all of its stream, and then sends the remaining points.
+	for id := range update.lostPoints {
+		history.Deletions[id] = history.Deletions[id].AddTombstones([]series.Interval{series.AllTime}, update.version)
+	}
+	for id, name := range update.lostIdentities {
+		history.Deletions[id] = treeformat.StreamDeletions{StreamVersion: update.version, Name: name}
 	}
 	cutoffTime := update.Stamp.Time - int64(treeformat.DeletedStreamLifetime)
 	cutoff := history.FindVersion(func(marked stamp.Stamp) bool { return marked.Time < cutoffTime })

@@ -32,6 +32,10 @@ func (f *flush) recordDeletedMetadata(update *RangeUpdate, stored, next *treefor
 		if next.Deletions[id].StreamVersion != update.version {
 			continue
 		}
+		if _, isLost := update.lostIdentities[id]; isLost { // The lost mutations can have had any name and tags.
+			records = append(records, treeformat.FormerTag{StreamTag: StreamTag{ID: id}, Version: update.version})
+			continue
+		}
 		if metadata == nil {
 			if metadata, err = f.store.NewLoader(f.ctx).LoadMetadata(&root); err != nil {
 				return nil, err

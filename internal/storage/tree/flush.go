@@ -58,9 +58,14 @@ type RangeUpdate struct {
 
 	// version is that of the new root, or 0 if the update does not raise it.
 	version treeformat.Version
-	// isDamaged has the blobs of DropsDamage. losesCatalog reports that they include the root or the catalog.
+	// isDamaged has the blobs of DropsDamage. losesHistory reports that it is unknown which streams the repair changes.
 	isDamaged    map[treeformat.Pointer]bool
-	losesCatalog bool
+	losesHistory bool
+	// lostPoints has the streams that lose deferred points in a repair, and lostIdentities the names of those that may lose more.
+	lostPoints     map[series.StreamID]bool
+	lostIdentities map[series.StreamID]string
+	// lostCatalog, if not nil, is the newest mark of the catalog that a repair gives up.
+	lostCatalog *treeformat.VersionMark
 	// undoable has, by stream, the intervals in which ExpireBefore deletes nothing.
 	undoable map[series.StreamID][]series.Interval
 }
@@ -75,6 +80,8 @@ type Maintenance struct {
 	// UndoExpiry, if not nil, was planned for ForgetDeletionsBefore.
 	UndoExpiry *UndoExpiry
 	Relocation *treewalk.Relocation
+	// AddsSecondCopies rewrites a catalog or a metadata list that has one copy. It needs format version 4.
+	AddsSecondCopies bool
 	// DropsDamage, if not nil, is the result of VerifyRange for this or an earlier root of the range.
 	// The flush gives up what remains of its damaged blobs. The update must have no deltas.
 	DropsDamage *treewalk.Verification

@@ -7,6 +7,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
@@ -49,8 +50,8 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 	if root.UndoLog, err = f.updateUndoLog(&update, &root); err != nil {
 		return nil, err
 	}
-	isChanged := len(update.Deltas) > 0 || update.losesCatalog
-	restoresCopy := update.hasDamagedCopy(&root.Catalog) || update.hasDamagedCopy(&root.Metadata)
+	isChanged := len(update.Deltas) > 0 || update.losesHistory || update.lostCatalog != nil || len(update.lostPoints) > 0
+	restoresCopy := update.needsSecondCopy(&root.Catalog) || update.needsSecondCopy(&root.Metadata)
 	if !isChanged && !losesNames && !restoresCopy && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
 		return root.Encode(), nil
 	}
@@ -67,7 +68,10 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 	if isChanged && update.PermitsVersion2 {
 		// A restore can return to an older root. It also raises the epoch sum by more than any range has versions.
 		root.Version = max(previousVersion+1, treeformat.Version(update.Stamp.EpochSum))
-		update.version = root.Version
+		update.version, root.VersionStamp = root.Version, stamp.Stamp{}
+		if update.PermitsVersion4 {
+			root.VersionStamp = update.Stamp
+		}
 	}
 	stored := storedBlob.Streams
 	ids := slices.Collect(maps.Keys(update.Deltas))
@@ -230,7 +234,7 @@ func (f *flush) writeCatalog(
 	keepsIdentities := !losesNames && root.Metadata.IsStored() && slices.EqualFunc(stored, updated, hasSameIdentity)
 	if losesNames {
 		replaceBlob(longLived, &root.Metadata, treeformat.EncodeMetadata(updated.ForgetNames()))
-	} else if !keepsIdentities || update.Relocation.MovesBlob(&root.Metadata) || update.hasDamagedCopy(&root.Metadata) {
+	} else if !keepsIdentities || update.Relocation.MovesBlob(&root.Metadata) || update.needsSecondCopy(&root.Metadata) {
 		streams, err := f.store.ListStreams(ctx, update.RangeState, treeread.AcceptAllStreams)
 		if err != nil {
 			return err
@@ -241,7 +245,7 @@ func (f *flush) writeCatalog(
 		return slices.EqualFunc(old.Tops, current.Tops, func(a, b treeformat.Entry) bool { return a.Pointer == b.Pointer })
 	}
 	isSame := keepsIdentities && update.version == 0 && slices.EqualFunc(stored, updated, hasSameTree)
-	if !isSame || update.Relocation.MovesBlob(&root.Catalog) || update.hasDamagedCopy(&root.Catalog) {
+	if !isSame || update.Relocation.MovesBlob(&root.Catalog) || update.needsSecondCopy(&root.Catalog) {
 		replaceBlob(shortLived, &root.Catalog, next.Encode())
 	}
 	return nil

@@ -1,11 +1,11 @@
 package tree
 
 import (
-	"slices"
-
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
 	"github.com/phasordb/phasordb/internal/storage/tree/treewalk"
 	"github.com/phasordb/phasordb/series"
 )
@@ -23,7 +23,7 @@ func (f *flush) planRepair(update *RangeUpdate) (losesNames bool, _ error) {
 	}
 	root, err := treeformat.ParseRoot(update.Root)
 	if err != nil || len(update.Root) > 0 && root.RangeIndex != update.Range {
-		update.Root, update.losesCatalog = nil, true
+		update.Root, update.losesHistory = nil, true
 		return false, nil //nolint:nilerr // The repair discards a damaged root.
 	}
 	if err := f.dropDamagedDeferredBlobs(update, &root); err != nil {
@@ -36,21 +36,53 @@ func (f *flush) planRepair(update *RangeUpdate) (losesNames bool, _ error) {
 	return update.isDamaged[root.Metadata], f.dropSubtrees(update, &root, subtrees)
 }
 
-// hasDamagedCopy reports whether a repair must rewrite a catalog or a metadata list from its intact copy.
-func (u *RangeUpdate) hasDamagedCopy(blob *treeformat.Pointer) bool {
-	return blob.HasSecondCopy && u.isDamaged[*treeformat.LocateSecondCopy(blob)]
+// needsSecondCopy reports whether the update must rewrite a catalog or a metadata list from its only intact copy.
+func (u *RangeUpdate) needsSecondCopy(blob *treeformat.Pointer) bool {
+	if blob.HasSecondCopy {
+		return u.isDamaged[*treeformat.LocateSecondCopy(blob)]
+	}
+	return u.AddsSecondCopies && blob.IsStored()
 }
 
 func (f *flush) dropDamagedDeferredBlobs(update *RangeUpdate, root *treeformat.RangeRoot) error {
 	if update.isDamaged[root.Deferred] {
 		f.replaceDeferredList(root, nil, nil)
+		update.losesHistory = true
 	}
 	stored, err := f.store.NewLoader(f.ctx).LoadDeferredList(root)
-	intact := slices.DeleteFunc(slices.Clone(stored), func(blob treeformat.DeferredBlob) bool { return update.isDamaged[blob.Pointer] })
-	if len(intact) < len(stored) {
-		f.replaceDeferredList(root, stored, intact)
+	if err != nil {
+		return err
 	}
-	return err
+	var intact, lost []treeformat.DeferredBlob
+	for _, blob := range stored {
+		if update.isDamaged[blob.Pointer] {
+			lost = append(lost, blob)
+		} else {
+			intact = append(intact, blob)
+		}
+	}
+	if len(lost) == 0 {
+		return nil
+	}
+	f.replaceDeferredList(root, stored, intact)
+	return f.describeLostBlobs(update, root, lost)
+}
+
+// describeLostBlobs tells recordChanges the streams of which a subscriber may have mutations that no longer exist.
+func (f *flush) describeLostBlobs(update *RangeUpdate, root *treeformat.RangeRoot, lost []treeformat.DeferredBlob) error {
+	metadata, err := f.store.NewLoader(f.ctx).LoadMetadata(root)
+	if err != nil && !series.HasCode(err, series.CodeDataLoss) {
+		return err
+	}
+	update.lostPoints, update.lostIdentities = indexDeferredStreams(lost), map[series.StreamID]string{}
+	for _, blob := range lost {
+		if stream := treeread.FindMetadata(metadata, blob.Stream); stream == nil {
+			update.losesHistory = true // No event could name the stream.
+		} else if !blob.HasOnlyPoints {
+			update.lostIdentities[blob.Stream] = stream.Name
+		}
+	}
+	return nil
 }
 
 // dropCatalog keeps only the names, the tags and the deferred mutations of root.
@@ -59,13 +91,19 @@ func (f *flush) dropCatalog(update *RangeUpdate, root *treeformat.RangeRoot) err
 	if err != nil && !update.isDamaged[root.Metadata] {
 		return err
 	}
+	if err != nil || root.VersionStamp == (stamp.Stamp{}) {
+		update.losesHistory = true
+	} else {
+		update.lostCatalog = &treeformat.VersionMark{Version: root.Version, Stamp: root.VersionStamp}
+	}
 	var buffer memtable.Buffer
 	for _, stream := range streams {
 		buffer.Describe(stream)
+		buffer.DeleteInterval(series.AllTime)
 		update.Deltas[stream.ID] = []memtable.Delta{buffer.Take()}
 	}
 	remainder := treeformat.RangeRoot{RangeIndex: update.Range, Deferred: root.Deferred}
-	update.Root, update.losesCatalog = remainder.Encode(), true
+	update.Root = remainder.Encode()
 	return nil
 }
 

@@ -38,3 +38,9 @@ func PrecedesEpoch(encodedRoot []byte, epoch uint64) bool {
 	root, err := treeformat.ParseRoot(encodedRoot)
 	return err == nil && root.Epoch < epoch
 }
+
+// LacksSecondCopies reports whether Maintenance.AddsSecondCopies would change the root.
+func LacksSecondCopies(encodedRoot []byte) bool {
+	root, _ := treeformat.ParseRoot(encodedRoot) // A flush reports a damaged root.
+	return root.Catalog.IsStored() && (!root.Catalog.HasSecondCopy || !root.Metadata.HasSecondCopy)
+}

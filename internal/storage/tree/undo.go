@@ -57,6 +57,32 @@ func (s *Store) ListDeletions(ctx context.Context, state treeread.RangeState) (d
 	return deletions, err
 }
 
+// NameDeletions completes the result of ListDeletions for state. A record has no name if its stream had none
+// yet, or if the metadata list was damaged. It then gets that of the stream's next deletion, or the present one.
+func (s *Store) NameDeletions(ctx context.Context, state treeread.RangeState, deletions []series.Deletion) error {
+	laterNames, unnamed := map[series.StreamID]string{}, map[series.StreamID][]*series.Stream{}
+	for index, deletion := range slices.Backward(deletions) {
+		id, stream := deletion.Stream.ID, &deletions[index].Stream
+		if deletion.DeletesStream || stream.Name != "" {
+			laterNames[id] = stream.Name
+		} else if name, isKnown := laterNames[id]; isKnown {
+			stream.Name = name
+		} else {
+			unnamed[id] = append(unnamed[id], stream)
+		}
+	}
+	if len(unnamed) == 0 {
+		return nil
+	}
+	streams, err := s.ListStreams(ctx, state, func(stream series.Stream) bool { return unnamed[stream.ID] != nil })
+	for _, present := range streams {
+		for _, stream := range unnamed[present.ID] {
+			stream.Name = present.Name
+		}
+	}
+	return err
+}
+
 func (s *Store) loadUndoLog(ctx context.Context, encodedRoot []byte) (treeformat.RangeRoot, []treeformat.UndoRecord, error) {
 	root, err := treeformat.ParseRoot(encodedRoot)
 	if err != nil {

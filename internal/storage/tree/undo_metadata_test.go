@@ -39,3 +39,28 @@ func TestUndoRestoresTheLastTagsWhereverTheFlushesWere(t *testing.T) {
 		require.Equal(t, map[string]string{"unit": "kV", "nominal": "110"}, actual.Tags, "flushMask=%b", flushMask)
 	}
 }
+
+func TestDeletionThatWasFlushedWithDamagedMetadataGetsItsName(t *testing.T) {
+	r, id := newTestRange(t, defaultShape), testIDs[0]
+	r.describe(id, "name")
+	r.write(id, makeRamp(0, 10))
+	r.flush(Maintenance{})
+	restore := r.damageBlob(r.parseRoot().Metadata)
+	r.deleteAndFlush(1, id)
+	getName := func() (string, error) {
+		deletions, err := r.store.ListDeletions(t.Context(), r.state)
+		require.NoError(t, err)
+		err = r.store.NameDeletions(t.Context(), r.state, deletions)
+		return deletions[0].Stream.Name, err
+	}
+	_, err := getName()
+	require.True(t, series.HasCode(err, series.CodeDataLoss), "error: %v", err)
+	restore()
+	for _, stage := range []string{"the stream exists", "the stream is deleted"} {
+		actual, err := getName()
+		require.NoError(t, err)
+		require.Equal(t, "name", actual, stage)
+		r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 2, Time: 2}, Interval: series.AllTime, DeletesStream: true})
+		r.flush(Maintenance{})
+	}
+}

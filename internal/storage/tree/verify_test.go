@@ -194,3 +194,22 @@ func TestRepairOfACatalogKeepsTheIntactLeaves(t *testing.T) {
 		})
 	}
 }
+
+func TestMaintenanceAddsTheSecondCopiesThatAnEarlierFormatLacks(t *testing.T) {
+	r, id := newTestRange(t, defaultShape), testIDs[0]
+	r.describe(id, "name")
+	r.write(id, makeRamp(0, 20))
+	r.flush(Maintenance{})
+	r.write(id, makeRamp(1<<40, 20))
+	r.flushDeferring()
+	require.True(t, LacksSecondCopies(r.state.Root), "a write does not replace the metadata list")
+	roots, err := r.store.Flush(t.Context(), "copies", []RangeUpdate{{RangeState: r.state, Range: 7,
+		PermitsVersion2: true, PermitsVersion3: true, PermitsVersion4: true, Maintenance: Maintenance{AddsSecondCopies: true}}})
+	require.NoError(t, err)
+	r.state.Root = roots[0]
+	require.False(t, LacksSecondCopies(r.state.Root))
+	r.damageBlob(r.parseRoot().Metadata)
+	stream, err := r.openStream(id).Stream(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "name", stream.Name)
+}

@@ -36,6 +36,7 @@ type Recorder struct {
 
 	configStore, objectStore, storeWrites, garbageCollection failureCounter
 	lastRefusal                                              atomic.Pointer[writeRefusal]
+	isExpiryLate                                             atomic.Bool
 }
 
 // NewRecorder returns a Recorder without failures.
@@ -150,6 +151,7 @@ func (r *Recorder) AddToStatus(status *pb.NodeStatus) {
 		status.GarbageCollectionError = err.Error()
 		status.IsGarbageCollectionSuspended = errors.Is(err, gc.ErrSuspended)
 	}
+	status.IsExpiryLate = r.isExpiryLate.Load()
 	refusal := r.lastRefusal.Load()
 	if refusal != nil && r.scheduler.Since(refusal.time) < ingest.RateWindow && status.GetRecentPointsPerSecond() == 0 {
 		status.WriteRefusal = refusal.cause.Error()
@@ -158,6 +160,9 @@ func (r *Recorder) AddToStatus(status *pb.NodeStatus) {
 
 // RecordCollection takes the result of a cycle of the garbage collector.
 func (r *Recorder) RecordCollection(err error) { r.garbageCollection.recordResult(err) }
+
+// RecordExpiryClock takes the result of a comparison of the expiry clock with the wall clocks.
+func (r *Recorder) RecordExpiryClock(isLate bool) { r.isExpiryLate.Store(isLate) }
 
 // IsConfigStoreLate reports whether the last probe of the config store has failed.
 func (r *Recorder) IsConfigStoreLate() bool { return r.configStore.isFailing() }

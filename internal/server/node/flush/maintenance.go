@@ -58,7 +58,8 @@ func (f *Flusher) selectAffectedRanges(work Maintenance, startIndex, limit int) 
 	ranges := f.config.GetState().Ranges
 	for nextIndex = startIndex; nextIndex < len(ranges) && len(affected) < limit; nextIndex++ {
 		record := ranges[nextIndex]
-		isAffected := work.ExpireBefore != nil || work.Relocation.AffectsRange(record.Index)
+		isAffected := work.ExpireBefore != nil || work.Relocation.AffectsRange(record.Index) ||
+			work.AddsSecondCopies && tree.LacksSecondCopies(record.Root)
 		isMaintained := record.Owner == f.config.JournalID && len(record.Pending) == 0 && len(record.Root) > 0
 		if isMaintained && (isAffected || tree.HasDeletionsBefore(record.Root, work.ForgetDeletionsBefore)) {
 			affected = append(affected, record)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -35,7 +36,7 @@ func (s *service) ListDeletions(ctx context.Context, request *pb.ListDeletionsRe
 		if states[index].Pending != nil {
 			return series.Errorf(series.CodeUnavailable, "range %d is still being replayed", request.Ranges[index])
 		}
-		deletions, err := s.store.ListDeletions(ctx, states[index])
+		deletions, err := s.listNamedDeletions(ctx, states[index], request.Prefix != "")
 		byRange[index] = slices.Clone(slices.DeleteFunc(deletions, isOmitted)) // The copy frees the omitted ones.
 		if matchCount.Add(int64(len(byRange[index]))) > pb.MaxListedDeletions {
 			return pb.ErrTooManyDeletions
@@ -49,6 +50,18 @@ func (s *service) ListDeletions(ctx context.Context, request *pb.ListDeletionsRe
 		response.Deletions = append(response.Deletions, pb.NewDeletion(deletion))
 	}
 	return response, nil
+}
+
+// listNamedDeletions omits the names that only damaged metadata has, or fails if requiresNames is set.
+func (s *service) listNamedDeletions(ctx context.Context, state tree.RangeState, requiresNames bool) ([]series.Deletion, error) {
+	deletions, err := s.store.ListDeletions(ctx, state)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.store.NameDeletions(ctx, state, deletions); err != nil && (requiresNames || !series.HasCode(err, series.CodeDataLoss)) {
+		return nil, err
+	}
+	return deletions, nil
 }
 
 func newDeletionFilter(request *pb.ListDeletionsRequest) (isOmitted func(series.Deletion) bool) {

@@ -15,6 +15,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/server/node/writebuffer"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
@@ -24,9 +25,10 @@ const testLogBytes = 1 << 20
 
 // testRange is a cluster of one range. It implements Source.
 type testRange struct {
-	t      *testing.T
-	trees  *tree.Store
-	limits Limits
+	t       *testing.T
+	objects objectstore.Store
+	trees   *tree.Store
+	limits  Limits
 
 	mutex sync.Mutex
 	log   *Log
@@ -82,8 +84,9 @@ func (r testRecords) ReadIdentities(context.Context) (writebuffer.Deltas, error)
 // runWithRange uses steps of a few points.
 func runWithRange(t *testing.T, test func(*testing.T, *testRange)) {
 	synctest.Test(t, func(t *testing.T) {
+		objects := memory.New()
 		r := &testRange{
-			t: t, trees: tree.NewSerialStore(task.System, memory.New()), endOwner: func() {},
+			t: t, objects: objects, trees: tree.NewSerialStore(task.System, objects), endOwner: func() {},
 			limits: Limits{PageEntries: 3, ResponseBytes: 1, BatchRanges: 1, PageStreams: 2, PagePoints: 4, PageIntervals: 1},
 		}
 		r.takeOver()
@@ -155,6 +158,7 @@ func (r *testRange) beginFlush() (commit func()) {
 		RangeState:      tree.RangeState{Root: r.root, Deltas: r.unflushed.groupByStream()},
 		Epoch:           r.unflushed.getLastEpoch(),
 		PermitsVersion2: true, PermitsVersion3: !r.isVersion2, PermitsVersion4: !r.isVersion2 && !r.isVersion3, Stamp: r.log.takeStamp(),
+		DefersOnDamage: !r.isVersion2 && !r.isVersion3,
 	}})
 	require.NoError(r.t, err)
 	return func() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
 	"github.com/phasordb/phasordb/series"
 )
@@ -21,7 +22,9 @@ type RangeRoot struct {
 	Epoch, Sequence   uint64
 	Catalog, Metadata Pointer
 	Version           Version
-	UndoLog           UndoLogRoot
+	// VersionStamp is that of the catalog's newest mark, so that it outlasts the catalog. It is zero before format version 4.
+	VersionStamp stamp.Stamp
+	UndoLog      UndoLogRoot
 	// Deferred locates a list of DeferredBlob.
 	Deferred Pointer
 }
@@ -37,41 +40,45 @@ const (
 	// These flags are Pointer.HasSecondCopy of the catalog and of the metadata list.
 	flagHasCatalogCopy  = 32
 	flagHasMetadataCopy = 64
+	flagHasStamp        = 128
 )
 
 func (r *RangeRoot) Encode() []byte {
 	buffer := binary.AppendUvarint([]byte{FormatVersion}, uint64(r.RangeIndex))
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, r.Epoch), r.Sequence)
-	flagsOffset := len(buffer)
-	buffer = append(buffer, 0)
+	flagsOffset, flags := len(buffer), uint64(0)
 	if r.Catalog.IsStored() {
-		buffer[flagsOffset] |= flagHasStreams
+		flags |= flagHasStreams
 		buffer = blobio.AppendPointer(buffer, &r.Catalog, new(Pointer))
 		buffer = blobio.AppendPointer(buffer, &r.Metadata, &r.Catalog)
 	}
 	if r.Catalog.HasSecondCopy {
-		buffer[flagsOffset] |= flagHasCatalogCopy
+		flags |= flagHasCatalogCopy
 	}
 	if r.Metadata.HasSecondCopy {
-		buffer[flagsOffset] |= flagHasMetadataCopy
+		flags |= flagHasMetadataCopy
 	}
 	if r.Version > 0 {
-		buffer[flagsOffset] |= flagHasVersion
+		flags |= flagHasVersion
 		buffer = binary.AppendUvarint(buffer, uint64(r.Version))
 	}
 	if r.UndoLog.Directory.IsStored() {
-		buffer[flagsOffset] |= flagHasUndoLog
+		flags |= flagHasUndoLog
 		buffer = blobio.AppendPointer(buffer, &r.UndoLog.Directory, &r.Metadata)
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.UndoLog.OldestTime))
 	}
 	if r.UndoLog.HasSecondCopies {
-		buffer[flagsOffset] |= flagHasUndoCopies
+		flags |= flagHasUndoCopies
 	}
 	if r.Deferred.IsStored() {
-		buffer[flagsOffset] |= flagHasDeferred
+		flags |= flagHasDeferred
 		buffer = blobio.AppendPointer(buffer, &r.Deferred, new(Pointer))
 	}
-	return wire.AppendChecksum(buffer, 0)
+	if r.VersionStamp != (stamp.Stamp{}) {
+		flags |= flagHasStamp
+		buffer = binary.LittleEndian.AppendUint64(binary.AppendUvarint(buffer, r.VersionStamp.EpochSum), uint64(r.VersionStamp.Time))
+	}
+	return wire.AppendChecksum(slices.Insert(buffer, flagsOffset, binary.AppendUvarint(nil, flags)...), 0)
 }
 
 func ParseRoot(data []byte) (RangeRoot, error) {
@@ -81,7 +88,7 @@ func ParseRoot(data []byte) (RangeRoot, error) {
 	decoder := wire.NewCheckedDecoder(data, FormatVersion)
 	root := RangeRoot{RangeIndex: uint32(decoder.ReadBounded(math.MaxInt32)), Epoch: decoder.ReadUvarint(), Sequence: decoder.ReadUvarint()}
 	flags := decoder.ReadBounded(flagHasStreams | flagHasVersion | flagHasUndoLog | flagHasDeferred | flagHasUndoCopies |
-		flagHasCatalogCopy | flagHasMetadataCopy)
+		flagHasCatalogCopy | flagHasMetadataCopy | flagHasStamp)
 	if flags&flagHasStreams != 0 {
 		root.Catalog = blobio.ReadPointer(decoder, new(Pointer))
 		root.Metadata = blobio.ReadPointer(decoder, &root.Catalog)
@@ -96,6 +103,9 @@ func ParseRoot(data []byte) (RangeRoot, error) {
 	}
 	if flags&flagHasDeferred != 0 {
 		root.Deferred = blobio.ReadPointer(decoder, new(Pointer))
+	}
+	if flags&flagHasStamp != 0 {
+		root.VersionStamp = stamp.Stamp{EpochSum: decoder.ReadUvarint(), Time: int64(decoder.ReadUint64())}
 	}
 	if err := decoder.Finish(); err != nil {
 		return RangeRoot{}, series.Errorf(series.CodeDataLoss, "parse range root of %d bytes: %v", len(data), err)
