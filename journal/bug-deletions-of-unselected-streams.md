@@ -8,6 +8,11 @@
 
 **Cost.** Format version 4. The catalog keeps those tags for as long as it remembers the deletion.
 
-**Open.** A deletion that cannot be undone discards unflushed tags, so it still reaches every selection: `TestCatchUpByTagOmitsAPermanentDeletionOfAnotherStream`.
+**Second fix.** A deletion that cannot be undone discarded the unflushed tags, and any other lost the values of changed tags, so both still reached other selections.
+The delta of a deletion now keeps up to 256 such tags and names, among its replaced tags, where the third release accepts them.
 
-**Tests.** `TestCatchUpByTagOmitsARecreatedStreamThatIsNewerThanTheCursor`, `TestChangesByTagOmitADeletedStreamThatNeverHadTheTag`.
+**Open.** A catalog from before `finalize` has no tags of deleted streams, and omitting a deletion without that proof could leave deleted points in a mirror:
+`TestCatchUpByTagOmitsAPermanentDeletionThatWasFlushedBeforeTheFinalization`.
+
+**Tests.** `TestCatchUpByTagOmitsARecreatedStreamThatIsNewerThanTheCursor`, `TestChangesByTagOmitADeletedStreamThatNeverHadTheTag`,
+`TestCatchUpByTagReportsADeletionOnlyForTheTagsThatItDiscards`.

@@ -211,10 +211,13 @@ func (b *Buffer) DeleteInterval(interval series.Interval) {
 
 // DeleteStream deletes all earlier written points and the metadata.
 func (b *Buffer) DeleteStream() {
-	name := b.SnapshotIdentity().KnownName()
+	earlier := b.SnapshotIdentity()
 	*b = Buffer{jitter: b.jitter}
 	sealed := b.getSealed()
-	sealed.deletesStream, sealed.deletedName = true, name
+	sealed.deletesStream, sealed.deletedName, sealed.replacedTags = true, earlier.KnownName(), earlier.listAllMetadata()
+	for _, tag := range sealed.replacedTags {
+		b.sealedBytes += int(unsafe.Sizeof(tag)) + len(tag.Key) + len(tag.Value)
+	}
 }
 
 // Describe sets the metadata if the stream has none, here, in an older delta or

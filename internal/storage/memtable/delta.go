@@ -73,13 +73,13 @@ func (d Delta) DecodeTail() series.Points {
 // SizeBytes estimates the memory of the delta.
 func (d Delta) SizeBytes() int { return d.sizeBytes }
 
-// AppendBinary appends the stored form of the delta, in which the tail is compressed. It omits ReplacedTags.
+// AppendBinary appends the stored form of the delta, in which the tail is compressed. It omits ReplacedTags and DiscardedMetadata.
 func (d Delta) AppendBinary(buffer []byte) []byte {
 	d.replacedTags = nil
 	return d.AppendWithReplacedTags(buffer)
 }
 
-// AppendWithReplacedTags is AppendBinary with ReplacedTags, which need format version 3.
+// AppendWithReplacedTags is AppendBinary with ReplacedTags and DiscardedMetadata, which need format version 3.
 func (d Delta) AppendWithReplacedTags(buffer []byte) []byte {
 	start, chunks, flags := len(buffer), d.chunks, byte(0)
 	if d.tailCount > 0 {

@@ -1,11 +1,20 @@
 package memtable
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
 	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	// NameKey is the key of a Tag that holds the name of its stream. It is not valid UTF-8, so no tag has it.
+	NameKey = "\xff"
+	// A deletion keeps at most maxDiscardedTags, so that repeated deletions do not accumulate them.
+	maxDiscardedTags = 256
 )
 
 // Tag is one element of series.Stream.Tags.
@@ -36,7 +45,45 @@ func (b *Buffer) UpdateTags(update series.Stream) {
 func (d Delta) TagChanges() map[string]string { return d.tagChanges }
 
 // ReplacedTags returns the tags that the delta has set and then changed again.
-func (d Delta) ReplacedTags() []Tag { return d.replacedTags }
+func (d Delta) ReplacedTags() []Tag { return d.replacedTags[len(d.DiscardedMetadata()):] }
+
+// DiscardedMetadata returns the tags, and then the names, that the delta had set before its deletion of the stream.
+// It has at least one name, which can be empty, unless they are unknown. It is stored as a prefix of the replaced tags.
+func (d Delta) DiscardedMetadata() []Tag {
+	if !d.deletesStream {
+		return nil
+	}
+	count := len(d.replacedTags)
+	for count > 0 && d.replacedTags[count-1].Key != NameKey {
+		count--
+	}
+	return d.replacedTags[:count:count]
+}
+
+// listAllMetadata returns the DiscardedMetadata of a deletion that follows d in its buffer.
+func (d Delta) listAllMetadata() []Tag {
+	if d.deletesStream && len(d.DiscardedMetadata()) == 0 {
+		return nil
+	}
+	var stream series.Stream
+	if d.stream != nil {
+		stream = *d.stream
+	}
+	tags := append(slices.Clone(d.replacedTags), Tag{NameKey, stream.Name})
+	for _, values := range []map[string]string{stream.Tags, d.tagChanges} {
+		for key, value := range values {
+			if value != "" {
+				tags = append(tags, Tag{key, value})
+			}
+		}
+	}
+	// NameKey sorts after every valid key.
+	slices.SortFunc(tags, func(a, b Tag) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.Value, b.Value)) })
+	if tags = slices.Compact(tags); len(tags) > maxDiscardedTags {
+		return nil
+	}
+	return tags
+}
 
 func appendTagList(buffer []byte, tags []Tag) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(tags)))

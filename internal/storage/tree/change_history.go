@@ -18,9 +18,10 @@ func (f *flush) recordChanges(update *RangeUpdate, stored treeformat.ChangeHisto
 		stored = treeformat.ChangeHistory{Marks: []treeformat.VersionMark{*mark}, Horizon: mark.Version}
 	}
 	history := treeformat.ChangeHistory{
-		Marks:     treeformat.AppendMark(stored.Marks, treeformat.VersionMark{Version: update.version, Stamp: update.Stamp}),
-		Deletions: map[series.StreamID]treeformat.StreamDeletions{},
-		Horizon:   stored.Horizon,
+		Marks:            treeformat.AppendMark(stored.Marks, treeformat.VersionMark{Version: update.version, Stamp: update.Stamp}),
+		Deletions:        map[series.StreamID]treeformat.StreamDeletions{},
+		Horizon:          stored.Horizon,
+		EmbedsFormerTags: !update.PermitsVersion3,
 	}
 	if update.losesHistory {
 		history.Horizon = update.version

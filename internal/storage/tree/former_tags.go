@@ -107,9 +107,6 @@ func listReplacedTags(id series.StreamID, stored *series.Stream, deltas []memtab
 
 // recordFormerTags returns the list that follows stored.
 func (f *flush) recordFormerTags(update *RangeUpdate, stored []treeformat.FormerTag) ([]treeformat.FormerTag, error) {
-	if !update.PermitsVersion3 {
-		return stored, nil
-	}
 	added, err := f.store.listUnflushedFormerTags(f.ctx, update.RangeState)
 	tags := slices.Clone(stored)
 	for _, tag := range added {

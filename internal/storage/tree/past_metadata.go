@@ -20,7 +20,7 @@ type pastMetadata struct {
 }
 
 // OmitUnmatchedDeletions omits those of deleted that are known not to have matched filter after since.
-// Before format version 3, it misses the tags that a stream lost before its deletion.
+// Before format version 3, it can miss the tags that a stream lost before its deletion.
 // state must have no pending mutations.
 func (s *Store) OmitUnmatchedDeletions(
 	ctx context.Context, state treeread.RangeState, since treeformat.Version, filter series.StreamFilter, deleted []series.Stream,
@@ -102,6 +102,9 @@ func (p *pastMetadata) addUndoRecords(loader *treeload.Loader, log streamLog, si
 		if err != nil || record.Stream.Name == "" || !p.addDeltas(deltas) {
 			return false, err
 		}
+		for _, delta := range deltas {
+			p.addChangedKeys(delta)
+		}
 		p.addStream(&record.Stream)
 		if hasOldLeaf, err := findOldLeaf(loader, record.Tops, since); hasOldLeaf || err != nil {
 			return hasOldLeaf, err
@@ -127,23 +130,36 @@ func findOldLeaf(loader *treeload.Loader, tops []treeformat.Entry, since treefor
 	return false, nil
 }
 
+// addDeltas takes deltas with their replaced tags.
 func (p *pastMetadata) addDeltas(deltas []memtable.Delta) (isComplete bool) {
 	for _, delta := range deltas {
-		// A deletion without a mark discards the earlier mutations. A later one with a mark can supersede it.
-		if superseded := delta.Superseded(); delta.DeletesStream() && (len(superseded) == 0 || superseded[0].DeletesStream()) {
+		if discarded := delta.DiscardedMetadata(); len(discarded) > 0 {
+			p.addDeletedMetadata(discarded)
+		} else if !p.addSuperseded(delta) {
 			return false
 		}
-		for _, superseded := range delta.Superseded() {
-			p.addDelta(superseded)
-		}
-		p.addDelta(delta)
+		p.addStream(delta.Stream())
+		p.addTags(delta.TagChanges())
+		p.tags = append(p.tags, delta.ReplacedTags()...)
 	}
 	return true
 }
 
-func (p *pastMetadata) addDelta(delta memtable.Delta) {
-	p.addStream(delta.Stream())
-	// The stored form of a superseded delta omits its replaced tags, so each changed key may have had any value.
+// addSuperseded serves a delta without DiscardedMetadata.
+func (p *pastMetadata) addSuperseded(delta memtable.Delta) (isComplete bool) {
+	// A deletion without a mark discards the earlier mutations. A later one with a mark can supersede it.
+	if superseded := delta.Superseded(); delta.DeletesStream() && (len(superseded) == 0 || superseded[0].DeletesStream()) {
+		return false
+	}
+	for _, superseded := range delta.Superseded() {
+		p.addStream(superseded.Stream())
+		p.addChangedKeys(superseded)
+	}
+	return true
+}
+
+// addChangedKeys serves a delta that was stored without its replaced tags, so each changed key may have had any value.
+func (p *pastMetadata) addChangedKeys(delta memtable.Delta) {
 	for _, key := range slices.Sorted(maps.Keys(delta.TagChanges())) {
 		p.tags = append(p.tags, memtable.Tag{Value: key})
 	}

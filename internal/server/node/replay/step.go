@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -140,7 +141,7 @@ func measureDelta(delta memtable.Delta) record.DecodedSize {
 	if changes := delta.TagChanges(); changes != nil {
 		size.MemoryBytes += record.MeasureMetadata("", changes)
 	}
-	for _, tag := range delta.ReplacedTags() {
+	for _, tag := range slices.Concat(delta.DiscardedMetadata(), delta.ReplacedTags()) {
 		size.MemoryBytes += int64(unsafe.Sizeof(tag)) + int64(len(tag.Key)+len(tag.Value))
 	}
 	return size

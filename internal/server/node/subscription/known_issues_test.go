@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
@@ -15,14 +16,15 @@ func (m *testMirror) checkPointCount(expected int) error {
 	return nil
 }
 
-func TestCatchUpByTagDeliversTheWritesOfAFormerMatchAtFormatVersion2(t *testing.T) {
+func TestCatchUpByTagDeliversAMatchWithinOneSegmentOfFormatVersion2(t *testing.T) {
 	runWithRange(t, func(t *testing.T, r *testRange) {
 		r.isVersion2 = true
 		m := r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": "1"}})
-		r.write(makeTaggedStream("a", "1"), 0, 1, 1)
-		r.updateTags(makeTaggedStream("a", "2"))
-		r.beginFlush()()
-		r.takeOver()
+		r.commitSegment(testStream, memtable.Delta.AppendBinary, func(buffer *memtable.Buffer) {
+			buffer.UpdateTags(makeTaggedStream("a", "1"))
+			buffer.Append([]int64{0}, []float64{1})
+			buffer.UpdateTags(makeTaggedStream("a", "2"))
+		})
 		m.receiveAll()
 		expectedfailure.RequireFailure(t, m.checkPointCount(1), "has 0 points")
 	})
@@ -41,12 +43,14 @@ func TestShortConnectionsFinishACatchUpAtFormatVersion2(t *testing.T) {
 	})
 }
 
-func TestCatchUpByTagOmitsAPermanentDeletionOfAnotherStream(t *testing.T) {
+func TestCatchUpByTagOmitsAPermanentDeletionThatWasFlushedBeforeTheFinalization(t *testing.T) {
 	runWithRange(t, func(t *testing.T, r *testRange) {
+		r.isVersion3 = true
 		m := r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": "1"}})
 		r.write(makeTaggedStream("a", "2"), 0, 1, 1)
 		r.deleteStream(testStream)
 		r.write(makeTaggedStream("a", "2"), 0, 1, 2)
+		r.beginFlush()()
 		r.takeOver()
 		m.receiveAll()
 		expectedfailure.RequireFailure(t, m.checkPointCount(0), "has 1 points")

@@ -1,7 +1,10 @@
 package treeformat
 
 import (
+	"cmp"
 	"encoding/binary"
+	"maps"
+	"slices"
 	"unsafe"
 
 	"github.com/phasordb/phasordb/internal/platform/wire"
@@ -9,8 +12,8 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// NameKey is the key of a StreamTag that holds the name of its stream. It is not valid UTF-8, so no tag has it.
-const NameKey = "\xff"
+// NameKey is the key of a StreamTag that holds the name of its stream.
+const NameKey = memtable.NameKey
 
 // StreamTag is a tag of a stream. With an empty Key, it is a wildcard for
 // all tags whose key is Value, or for all tags if that is empty too.
@@ -44,6 +47,37 @@ func (h *ChangeHistory) ForgetFormerTags(cutoff Version) {
 		h.Horizon = max(h.Horizon, h.FormerTags[0].Version)
 		h.FormerTags = h.FormerTags[1:]
 	}
+}
+
+// embedFormerTags returns a history in which each former tag is a tombstone of a stream that does not exist.
+// Earlier releases keep such an element for DeletedStreamLifetime, and report it to nobody. No other has a name without a StreamVersion.
+func (h *ChangeHistory) embedFormerTags() *ChangeHistory {
+	embedded := &ChangeHistory{Marks: h.Marks, Horizon: h.Horizon, Deletions: map[series.StreamID]StreamDeletions{}}
+	for _, former := range h.FormerTags {
+		encoded := string(appendFormerTags([]byte{FormatVersion}, []FormerTag{former}))
+		embedded.Deletions[series.IDFromName(NameKey+encoded)] = StreamDeletions{
+			Name: encoded, tombstones: []tombstone{{series.Interval{End: 1}, former.Version}},
+		}
+	}
+	maps.Copy(embedded.Deletions, h.Deletions)
+	return embedded
+}
+
+// extractFormerTags is the inverse of embedFormerTags. It reports an invalid element to catalog.
+func (h *ChangeHistory) extractFormerTags(catalog *wire.Decoder) {
+	listedCount := len(h.FormerTags)
+	for _, id := range slices.SortedFunc(maps.Keys(h.Deletions), CompareIDs) {
+		if deletions := h.Deletions[id]; deletions.StreamVersion == 0 && deletions.Name != "" {
+			decoder := wire.NewDecoder([]byte(deletions.Name), FormatVersion)
+			tags, _ := readFormerTags(decoder)
+			if err := decoder.Finish(); err != nil {
+				catalog.Failf("former tag %s: %v", id, err)
+			}
+			h.FormerTags, h.EmbedsFormerTags = append(h.FormerTags, tags...), listedCount+len(h.DeletedMetadata) == 0
+			delete(h.Deletions, id)
+		}
+	}
+	slices.SortStableFunc(h.FormerTags, func(a, b FormerTag) int { return cmp.Compare(a.Version, b.Version) })
 }
 
 func appendFormerTags(buffer []byte, tags []FormerTag) []byte {

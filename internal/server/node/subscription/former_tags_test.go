@@ -1,0 +1,77 @@
+package subscription
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/series"
+)
+
+// commitSegment gives the range a new owner, which inherits the mutations of apply as one stored delta.
+func (r *testRange) commitSegment(stream series.Stream, appendDelta func(memtable.Delta, []byte) []byte, apply func(*memtable.Buffer)) {
+	var buffer memtable.Buffer
+	apply(&buffer)
+	delta, err := memtable.ParseDelta(appendDelta(buffer.Take(), nil))
+	require.NoError(r.t, err)
+	r.mutex.Lock()
+	r.position.Sequence++
+	r.unflushed = append(r.unflushed, testRecord{r.position, stream.ID, delta})
+	r.mutex.Unlock()
+	r.takeOver()
+}
+
+func (r *testRange) newMirrorOfBay(bay string) *testMirror {
+	return r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": bay}})
+}
+
+func TestCatchUpByTagDeliversTheWritesOfAFormerMatchAtFormatVersion2(t *testing.T) {
+	for _, isFinalized := range []bool{false, true} {
+		runWithRange(t, func(t *testing.T, r *testRange) {
+			r.isVersion2 = true
+			m, other := r.newMirrorOfBay("1"), r.newMirrorOfBay("3")
+			r.write(makeTaggedStream("a", "1"), 0, 1, 1)
+			r.updateTags(makeTaggedStream("a", "2"))
+			r.beginFlush()()
+			r.isVersion2 = !isFinalized
+			r.write(series.Named("b"), 0, 1, 1)
+			r.beginFlush()()
+			r.takeOver()
+			m.receiveAll()
+			require.Equal(t, content{"a": makeValues(0, 1, 1)}, m.content)
+			other.receiveAll()
+			require.Empty(t, other.content)
+		})
+	}
+}
+
+func TestCatchUpByTagReportsADeletionOnlyForTheTagsThatItDiscards(t *testing.T) {
+	for index := range 4 {
+		mark, isFlushed := memtable.Mark{Time: int64(index % 2)}, index >= 2
+		t.Run(fmt.Sprintf("canBeUndone=%t,isFlushed=%t", !mark.IsZero(), isFlushed), func(t *testing.T) {
+			runWithRange(t, func(t *testing.T, r *testRange) {
+				mirrors := map[string]*testMirror{}
+				for _, bay := range []string{"1", "2", "3", "4", "never"} {
+					mirrors[bay] = r.newMirrorOfBay(bay)
+				}
+				r.commitSegment(testStream, memtable.Delta.AppendWithReplacedTags, func(buffer *memtable.Buffer) {
+					deletion := memtable.MarkedDeletion{Mark: mark, Interval: series.AllTime, DeletesStream: true}
+					buffer.Describe(makeTaggedStream("a", "1"))
+					buffer.UpdateTags(makeTaggedStream("a", "2"))
+					buffer.UpdateTags(makeTaggedStream("a", "3"))
+					buffer.Delete(deletion)
+					buffer.Describe(makeTaggedStream("a", "4"))
+					buffer.Delete(deletion)
+				})
+				if isFlushed {
+					r.beginFlush()()
+				}
+				for bay, m := range mirrors {
+					require.Equal(t, bay != "never", m.receiveUntil(isDeletion), "bay=%s", bay)
+				}
+			})
+		})
+	}
+}
