@@ -6,6 +6,9 @@
 
 **Cause.** The list measures a sample of the changed ranges, which omits that stream's range or multiplies it.
 
-**Fix.** None. An exact list compares every stream of each of up to 128 snapshots, which the sample exists to avoid. `MeasureSnapshot` is exact for one snapshot.
+**Fix.** The ranges are grouped by the order of magnitude of their changed points, which the live catalog shows. Each group has its own sample.
 
-**Test.** `TestSampledSizeOfASnapshotIncludesOneLargeStream` is an expected failure.
+**Test.** `TestSampledSizeOfASnapshotIncludesOneLargeStream`.
+
+**Open.** A catalog does not tell overwrites from appends, so the stream is still missed if the other ranges have received as many new points:
+`TestSampledSizeOfASnapshotIncludesOneLargeStreamAmongLargerAppends`. An exact list compares every stream of up to 128 snapshots. `MeasureSnapshot` does so for one.

@@ -17,6 +17,15 @@ import (
 )
 
 func TestSampledSizeOfASnapshotIncludesOneLargeStream(t *testing.T) {
+	require.NoError(t, checkSampledSize(t, 0))
+}
+
+func TestSampledSizeOfASnapshotIncludesOneLargeStreamAmongLargerAppends(t *testing.T) {
+	expectedfailure.RequireFailure(t, checkSampledSize(t, 1600), "the sampled size")
+}
+
+// checkSampledSize overwrites one large stream after a snapshot, and appends appendedCount points to each other stream.
+func checkSampledSize(t *testing.T, appendedCount int64) error {
 	const streamCount, listLength = 2000, 26
 	s, ctx := startTestServer(t, localcluster.Config{NodeCount: 1, RangeCount: 16}), t.Context()
 	writer := s.client.NewWriter(client.WriterOptions{})
@@ -26,6 +35,12 @@ func TestSampledSizeOfASnapshotIncludesOneLargeStream(t *testing.T) {
 		runs := make([]client.Run, streamCount)
 		for index := range runs {
 			runs[index] = client.Run{Stream: series.Named(fmt.Sprint(index)), Points: series.Points{Times: []int64{0}, Values: []float64{float64(version)}}}
+		}
+		for index := 1; index < streamCount && version == 1; index++ {
+			small := &runs[index].Points
+			for time := range appendedCount {
+				small.Times, small.Values = append(small.Times, time+1), append(small.Values, 1)
+			}
 		}
 		large := &runs[0].Points
 		for index := int64(1); index < 200_000; index++ {
@@ -46,7 +61,7 @@ func TestSampledSizeOfASnapshotIncludesOneLargeStream(t *testing.T) {
 	listed, err := s.client.MeasureSnapshots(ctx, slices.Repeat(snapshots[:1], listLength))
 	require.NoError(t, err)
 	if actual := listed[0].Cost.SizeBytes; math.Abs(float64(actual)/float64(expected.SizeBytes)-1) > 0.25 {
-		err = fmt.Errorf("the sampled size is %d, expected %d", actual, expected.SizeBytes)
+		return fmt.Errorf("the sampled size is %d, expected %d", actual, expected.SizeBytes)
 	}
-	expectedfailure.RequireFailure(t, err, "the sampled size")
+	return nil
 }

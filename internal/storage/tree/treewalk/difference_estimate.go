@@ -2,6 +2,7 @@ package treewalk
 
 import (
 	"context"
+	"math/bits"
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
@@ -17,6 +18,15 @@ const (
 	differenceWithDeletions
 	differenceKindCount
 )
+
+// differenceClass is a kind, and the order of magnitude of the points in the base's changed subtrees.
+type differenceClass struct {
+	kind      differenceKind
+	magnitude int
+}
+
+// magnitudeBits makes the ranges of one class differ by less than a factor of 4.
+const magnitudeBits = 2
 
 // CountContent returns the numbers of streams and points in roots. The catalogs of one flush share a request.
 func (s *Walker) CountContent(ctx context.Context, roots [][]byte) (content series.SnapshotCost, _ error) {
@@ -42,18 +52,18 @@ func (s *Walker) CountContent(ctx context.Context, roots [][]byte) (content seri
 	return content, damage
 }
 
-// EstimateDifference estimates the sum of the bytes that roots[i] reaches and bases[i] does not. It measures up to
-// sampleCount ranges with deletions and as many others, so that one large deletion is neither missed nor multiplied.
+// EstimateDifference estimates the sum of the bytes that roots[i] reaches and bases[i] does not. It measures about sampleCount ranges with
+// deletions and as many others, and at least one of each class, so that one large change is neither missed nor multiplied.
 func (s *Walker) EstimateDifference(ctx context.Context, roots, bases [][]byte, sampleCount int) (sizeBytes uint64, _ error) {
-	kinds := make([]differenceKind, len(roots))
+	classes := make([]differenceClass, len(roots))
 	err := admission.RunBulk(ctx, len(roots), func(ctx context.Context, index int) (err error) {
-		kinds[index], err = s.classifyDifference(ctx, roots[index], bases[index])
+		classes[index], err = s.classifyDifference(ctx, roots[index], bases[index])
 		return err
 	})
 	if err != nil {
 		return 0, err
 	}
-	samples := selectRangeSamples(kinds, sampleCount)
+	samples := selectRangeSamples(classes, sampleCount)
 	costs := make([]series.SnapshotCost, len(samples))
 	err = admission.RunBulk(ctx, len(samples), func(ctx context.Context, sampleIndex int) (err error) {
 		index := samples[sampleIndex].index
@@ -67,27 +77,40 @@ func (s *Walker) EstimateDifference(ctx context.Context, roots, bases [][]byte, 
 }
 
 // classifyDifference reads only the catalog of the base, which the cache keeps.
-func (s *Walker) classifyDifference(ctx context.Context, encodedRoot, encodedBase []byte) (differenceKind, error) {
+func (s *Walker) classifyDifference(ctx context.Context, encodedRoot, encodedBase []byte) (differenceClass, error) {
 	root, err := treeformat.ParseRoot(encodedRoot)
 	if err != nil || !root.Catalog.IsStored() {
-		return noDifference, err
+		return differenceClass{}, err
 	}
 	base, stored, err := s.LoadRoot(ctx, encodedBase)
 	if err != nil {
-		return differenceWithDeletions, ignoreDamage(err)
+		return differenceClass{kind: differenceWithDeletions}, ignoreDamage(err)
 	}
 	if base.Catalog == root.Catalog {
-		return noDifference, nil
+		return differenceClass{}, nil
 	}
+	class := differenceClass{differenceWithoutDeletions, bits.Len64(countChangedPoints(stored.Streams, root.Version)) / magnitudeBits}
 	if stored.History.Horizon > root.Version {
-		return differenceWithDeletions, nil
+		class.kind = differenceWithDeletions
 	}
 	for _, deletions := range stored.History.Deletions {
 		if deletions.GetNewestVersion() > root.Version {
-			return differenceWithDeletions, nil
+			class.kind = differenceWithDeletions
 		}
 	}
-	return differenceWithoutDeletions, nil
+	return class, nil
+}
+
+// countChangedPoints counts all points of each top subtree that has a leaf after since.
+func countChangedPoints(streams treeformat.Catalog, since treeformat.Version) (pointCount uint64) {
+	for _, stream := range streams {
+		for index := range stream.Tops {
+			if top := &stream.Tops[index]; top.Versions.Newest > since {
+				pointCount += top.Count
+			}
+		}
+	}
+	return pointCount
 }
 
 // rangeSample is a range that stands for weight ranges.
@@ -96,14 +119,20 @@ type rangeSample struct {
 	weight float64
 }
 
-// selectRangeSamples returns up to maxCount evenly spaced ranges of each kind that has a difference.
-func selectRangeSamples(kinds []differenceKind, maxCount int) (samples []rangeSample) {
-	var indexesByKind [differenceKindCount][]int
-	for index, kind := range kinds {
-		indexesByKind[kind] = append(indexesByKind[kind], index)
+// selectRangeSamples divides sampleCount among the classes of each kind that has a difference, and spaces their samples evenly.
+func selectRangeSamples(classes []differenceClass, sampleCount int) (samples []rangeSample) {
+	var kindCounts [differenceKindCount]int
+	indexesByClass := map[differenceClass][]int{}
+	for index, class := range classes {
+		kindCounts[class.kind]++
+		indexesByClass[class] = append(indexesByClass[class], index)
 	}
-	for _, indexes := range indexesByKind[noDifference+1:] {
-		count := min(len(indexes), maxCount)
+	for index, class := range classes {
+		indexes := indexesByClass[class]
+		if class.kind == noDifference || indexes[0] != index {
+			continue
+		}
+		count := min(len(indexes), max(1, sampleCount*len(indexes)/kindCounts[class.kind]))
 		for sampleIndex := range count {
 			samples = append(samples, rangeSample{indexes[sampleIndex*len(indexes)/count], float64(len(indexes)) / float64(count)})
 		}
