@@ -7,3 +7,6 @@
 - **Tests.** `TestScenarioStoppingNodesSaveTheirLastFlushes`, `TestScenarioCheckpointsContinueWhileTheOldestNodeCannotSaveThem`, `TestScenarioCheckpointHasTheLastFlushesOfKilledNodes`.
 - **Cost.** Up to one listing and one checkpoint for each flush, and up to 2 s at a stop if a store is unavailable.
 - **Limit.** If all nodes are killed, or lose etcd, between the commit of a flush and the end of that upload, no checkpoint has it until one returns.
+  `TestObjectStoreHasAFlushWhoseNodeIsKilledBeforeItsCheckpoint` is an expected failure.
+- **Why it stays.** No transaction covers both stores, so one of them is first. A checkpoint before the commit could have a root that etcd then refuses, which a
+  restore would take for the newest state. The copy equals one for which the kill came just before the commit, and the cluster itself loses nothing.

@@ -21,6 +21,8 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/internal/storage/objectstore/directory"
+	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
 )
 
@@ -312,5 +314,23 @@ func (c *testCluster) waitUntilRestoreBegins() {
 	waitUntil(c.t, "a restore has begun", func() bool {
 		restoreID, err := store.ReadRestoreID(ctx)
 		return err == nil && restoreID != 0
+	})
+}
+
+func TestNodeThatIsDownIsStillListedAfterARestore(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 2, Restart: true, ExtraArgs: frequentFlushes})
+	running, crashed := localcluster.NodeName(0), localcluster.NodeName(1)
+	objects, err := directory.Open(c.GetObjectDirectory())
+	require.NoError(t, err)
+	waitUntil(t, "both nodes are saved", func() bool {
+		nodes, _ := checkpoint.ReadNodes(t.Context(), objects)
+		return len(nodes) == 2
+	})
+	c.Apply(c.Kill, running, crashed)
+	c.destroyCoordinators()
+	c.requireCompleteRestore()
+	c.Apply(c.Restart, running)
+	waitForStatus(t, c.getFirstNodeURL(), "only the crashed node is down", func(status *series.ClusterStatus) bool {
+		return len(status.DownNodes) == 1 && status.DownNodes[0].Name == crashed
 	})
 }

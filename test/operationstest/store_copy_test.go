@@ -3,6 +3,7 @@
 package operationstest
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,6 +21,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/directory"
 	"github.com/phasordb/phasordb/test/clustertest"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func (c *testCluster) flushNodes() {
@@ -38,15 +40,21 @@ func (c *testCluster) flushAndWaitForCheckpoint(writes *load) int64 {
 	c.waitUntilReady()
 	c.flushNodes()
 	flushed := c.LoadConfigStore(c.t.Context()).Snapshot()
+	waitUntil(c.t, "a checkpoint has the flush", func() bool { return c.checkSavedFlushes(flushed) == nil })
+	return frameCount
+}
+
+// checkSavedFlushes fails unless the newest checkpoint has the flushes of a state.
+func (c *testCluster) checkSavedFlushes(flushed *cluster.State) error {
 	objects, err := directory.Open(c.GetObjectDirectory())
 	require.NoError(c.t, err)
-	waitUntil(c.t, "a checkpoint has the flush", func() bool {
-		entries, _ := checkpoint.List(c.t.Context(), objects)
-		newest, _ := checkpoint.FindNewest(entries)
-		saved, err := checkpoint.Read(c.t.Context(), objects, newest)
-		return err == nil && slices.EqualFunc(saved.Ranges, flushed.Ranges, func(a, b *cluster.Range) bool { return !a.Flushed.Before(b.Flushed) })
-	})
-	return frameCount
+	entries, _ := checkpoint.List(c.t.Context(), objects)
+	newest, _ := checkpoint.FindNewest(entries)
+	saved, err := checkpoint.Read(c.t.Context(), objects, newest)
+	if err == nil && !slices.EqualFunc(saved.Ranges, flushed.Ranges, func(a, b *cluster.Range) bool { return !a.Flushed.Before(b.Flushed) }) {
+		return errors.New("the newest checkpoint lacks a committed flush")
+	}
+	return err
 }
 
 // snapshotObjects returns a point-in-time copy of the object store.
@@ -183,4 +191,23 @@ func TestOpenedCopyChangesNeitherTheStoreNorTheBackupOfTheOriginal(t *testing.T)
 	output, err = runCommand("backup-data", "--url", c.GetProcess(localcluster.NodeName(0)).HTTPURL, backupURL)
 	require.NoError(t, err, output)
 	writes.verify()
+}
+
+func TestObjectStoreHasAFlushWhoseNodeIsKilledBeforeItsCheckpoint(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	writes, node := startLoad(t, c.URL()), localcluster.NodeName(0)
+	c.flushAndWaitForCheckpoint(writes)
+	checkpoints := filepath.Join(c.GetObjectDirectory(), checkpoint.Prefix)
+	require.NoError(t, os.Chmod(checkpoints, 0o550))
+	writes.waitForFrames(10)
+	c.flushNodes()
+	c.Apply(c.Kill, node)
+	require.NoError(t, os.Chmod(checkpoints, 0o750))
+	flushed := c.LoadConfigStore(t.Context()).Snapshot()
+	actual := c.checkSavedFlushes(flushed)
+
+	c.Apply(c.Restart, node)
+	waitUntil(t, "the restarted node has saved the flush", func() bool { return c.checkSavedFlushes(flushed) == nil })
+	writes.verify()
+	expectedfailure.RequireFailure(t, actual, "lacks a committed flush")
 }

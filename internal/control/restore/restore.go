@@ -94,6 +94,8 @@ type restorer struct {
 	// stored is that checkpoint, or nil if it is unreadable.
 	storedVersion, stored *cluster.State
 	hasFenced             bool
+	// hasFormerReplica reports that a replica with a checkpoint of this cluster has answered.
+	hasFormerReplica bool
 }
 
 // Run replaces the contents of the config store. After an error it can run again.
@@ -130,12 +132,34 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 	if err := checkpoint.Save(ctx, r.objects, r.result.State); err != nil {
 		return nil, err
 	}
+	if err := r.registerSavedNodes(ctx, dependencies.ConfigStore); err != nil {
+		slog.Warn("the status will not list the nodes that do not return", "error", err)
+	}
 	return &r.result, replacement.Finish(ctx, r.result.State)
+}
+
+// registerSavedNodes rebuilds a lost registry of nodes. A cluster without any of the former replicas is a copy, with nodes of its own.
+func (r *restorer) registerSavedNodes(ctx context.Context, store *configstore.Store) error {
+	if r.replaced != nil || !r.hasFormerReplica {
+		return nil
+	}
+	saved, err := checkpoint.ReadNodes(ctx, r.objects)
+	if err != nil {
+		return err
+	}
+	present, err := store.ListRegisteredNodes(ctx)
+	for index := 0; index < len(saved) && err == nil; index++ {
+		if !slices.ContainsFunc(present, func(node configstore.Registration) bool { return node.Name == saved[index].Name }) {
+			err = store.Register(ctx, saved[index])
+		}
+	}
+	return err
 }
 
 // prepareState sets the result, and fences the garbage collectors of earlier generations.
 func (r *restorer) prepareState(ctx context.Context, restoreID uint64) error {
 	answers := r.inspectReplicas(ctx, restoreID)
+	r.hasFormerReplica = slices.ContainsFunc(answers, func(found answer) bool { return found.disk != nil && found.disk.checkpoint != nil })
 	if err := checkFormatVersions(answers); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/peer"
+	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
@@ -34,6 +35,10 @@ func (c *fakeConfigStore) SetOwner(cluster.JournalID)          {}
 func (c *fakeConfigStore) Load(context.Context) error          { return nil }
 func (c *fakeConfigStore) WaitForQuorum(context.Context) error { return nil }
 func (c *fakeConfigStore) IsBlocked() bool                     { return false }
+
+func (c *fakeConfigStore) ListRegisteredNodes(context.Context) ([]configstore.Registration, error) {
+	return nil, nil
+}
 
 func (c *fakeConfigStore) ReadState(context.Context) (*cluster.State, error) {
 	return c.Snapshot(), nil

@@ -44,6 +44,7 @@ func (n *Node) runGarbageCollector(ctx context.Context, journal cluster.JournalI
 	}
 	defer config.AfterCycle(nil) // Another node takes the collection over.
 	n.scheduler.Go(func() { n.runCheckpoints(ctx, config.Interval, saveCheckpoint) })
+	n.scheduler.Go(func() { n.runRegistryCopy(ctx, config.Interval) })
 	n.scheduler.Go(func() { gc.CollectOrphans(ctx, n.scheduler, n.objects) })
 	collector := gc.New(gc.Dependencies{
 		Scheduler: n.scheduler, Objects: n.objects, Trees: n.newTreeStore(n.objects, gc.CacheBytes),
