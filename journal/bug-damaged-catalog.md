@@ -6,8 +6,11 @@
 
 **Fix.** Catalogs and metadata lists are stored twice. Readers and the collector fall back to the second copy, `verify` checks both, and the repair rewrites them.
 
-**Cost.** Format version 4, and twice the bytes of those blobs.
+The second copy of a catalog is in an object of its own, so the loss of either object leaves the range its trees.
 
-**Open.** Both copies share an object, so its loss still costs the range: `TestRepairOfBothCopiesOfACatalogKeepsTheIntactLeaves`. A copy in another object was not built.
+**Cost.** Format version 4, twice the bytes of those blobs, and one more object for each flush.
 
-**Test.** `TestRepairOfACatalogKeepsTheIntactLeaves`.
+**Open.** The loss of both copies, or of the only one before `finalize`, still costs the range: `TestRepairOfBothCopiesOfACatalogKeepsTheIntactLeaves`. Like any lost node,
+the right edges that share an object with the first copy cost the leaves below them. Nothing else records which leaves are current.
+
+**Tests.** `TestRepairOfACatalogKeepsTheIntactLeaves`, `TestLossOfTheObjectOfACatalogCostsOnlyTheNodesInThatObject`.

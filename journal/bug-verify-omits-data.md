@@ -11,7 +11,10 @@ checks each header and index once. Checking them with each range would read the 
 any is dropped, and the owner refuses the repair if it finds other damage than was printed. A backup takes the size from a listing if the header is unusable.
 
 **Cost.** `verify` reads that further data, and makes two more requests for each object. It fails on a cluster with snapshots until a node is upgraded.
-Nothing but an intact copy of the object repairs a header or an index.
+
+**Open.** Nothing but an intact copy of the object repairs a header or an index, so `verify` keeps reporting it. No point is lost, and no answer is wrong. Without the
+index, only a walk of every tree, snapshot and undo log shows what needs the object, and an index that is rebuilt without one of them lets the collector delete live
+points. A header alone could be recomputed, but only with one of its own checksums intact. Neither was built.
 
 **Tests.** `TestVerifyCommandNamesDamagedSnapshots`, `TestVerifyCommandPrintsEachPartThatItDrops`, `TestDamagedObjectHeaderIsReportedAndBlocksNoBackup`,
 `TestVerificationOmitsOnlyWhatTheVerifiedRootShares`.

@@ -145,8 +145,10 @@ func TestDamageThatOnlyThePreviousBackupHasBlocksNoBackup(t *testing.T) {
 	require.NoError(t, err)
 	paths, err := filepath.Glob(filepath.Join(destination, clustertest.JournalDirectoryPattern, "*-[1-9]"))
 	require.NoError(t, err)
-	require.Len(t, paths, 1, "one object has the catalog and the right edge, which the next flush replaces")
-	require.NoError(t, os.Remove(paths[0]))
+	require.Len(t, paths, 2, "two objects have the copies of the catalog and the right edge, which the next flush replaces")
+	for _, path := range paths {
+		require.NoError(t, os.Remove(path))
+	}
 
 	c.writeNoise(connection, "a", pointCount, pointCount)
 	_, err = connection.BackUpData(t.Context(), localcluster.FileURL(destination))

@@ -129,6 +129,7 @@ func (f *flush) writeCopiedRoot(copied rangeCopy) []byte {
 		{(&treeformat.CatalogBlob{Streams: copied.streams}).Encode(), location, &copied.root.Catalog},
 		{treeformat.EncodeMetadata(copied.metadata), location, &copied.root.Metadata},
 	})
+	copied.root.CatalogCopy = treeformat.Pointer{} // It belongs to the original's catalog.
 	return copied.root.Encode()
 }
 

@@ -37,11 +37,10 @@ func (r *testRange) damageBlob(blob treeformat.Pointer) (restore func()) {
 	}
 }
 
-func (r *testRange) damageAllCopies(blob treeformat.Pointer) (restore func()) {
-	restore = r.damageBlob(blob)
-	if blob.HasSecondCopy {
-		r.damageBlob(*treeformat.LocateSecondCopy(&blob))
-	}
+// damageCatalog makes both copies of the catalog unreadable until restore is called.
+func (r *testRange) damageCatalog() (restore func()) {
+	restore = r.damageBlob(r.parseRoot().Catalog)
+	r.damageBlob(r.parseRoot().CatalogCopy)
 	return restore
 }
 
@@ -137,7 +136,7 @@ func TestDeferredMutationsAreAppliedInOrderOverSeveralFlushes(t *testing.T) {
 		r.flushDeferring()
 	}
 	overwriteAndFlush()
-	restore := r.damageAllCopies(r.parseRoot().Catalog)
+	restore := r.damageCatalog()
 	for range 5 {
 		overwriteAndFlush()
 	}

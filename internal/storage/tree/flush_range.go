@@ -51,7 +51,7 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 		return nil, err
 	}
 	isChanged := len(update.Deltas) > 0 || update.losesHistory || update.lostCatalog != nil || len(update.lostPoints) > 0
-	restoresCopy := update.needsSecondCopy(&root.Catalog) || update.needsSecondCopy(&root.Metadata)
+	restoresCopy := update.needsSecondCopy(&root.Catalog, &root.CatalogCopy) || update.needsSecondCopy(&root.Metadata, root.LocateMetadataCopy())
 	if !isChanged && !losesNames && !restoresCopy && update.ExpireBefore == nil && !update.Relocation.AffectsRange(update.Range) {
 		return root.Encode(), nil
 	}
@@ -220,11 +220,12 @@ func (f *flush) writeCatalog(
 	ctx context.Context, update *RangeUpdate, root *treeformat.RangeRoot, stored treeformat.Catalog, next treeformat.CatalogBlob, losesNames bool,
 ) error {
 	updated := next.Streams
-	replaceBlob := func(kind lifetime, blob *treeformat.Pointer, data []byte) {
-		f.garbage.AddBlob(blob)
-		if *blob = (treeformat.Pointer{}); len(updated) > 0 || !next.History.IsEmpty() {
-			*blob = f.writeRedundantBlob(kind, update, data)
-			blob.HasSecondCopy = update.PermitsVersion4
+	hasContent := len(updated) > 0 || !next.History.IsEmpty()
+	replaceMetadata := func(streams []series.Stream) {
+		f.garbage.AddBlob(&root.Metadata)
+		if root.Metadata = (treeformat.Pointer{}); hasContent {
+			root.Metadata = f.writeRedundantBlob(longLived, update, treeformat.EncodeMetadata(streams))
+			root.Metadata.HasSecondCopy = update.PermitsVersion4
 		}
 	}
 	hasSameIdentity := func(old, current treeformat.CatalogStream) bool {
@@ -233,20 +234,29 @@ func (f *flush) writeCatalog(
 	}
 	keepsIdentities := !losesNames && root.Metadata.IsStored() && slices.EqualFunc(stored, updated, hasSameIdentity)
 	if losesNames {
-		replaceBlob(longLived, &root.Metadata, treeformat.EncodeMetadata(updated.ForgetNames()))
-	} else if !keepsIdentities || update.Relocation.MovesBlob(&root.Metadata) || update.needsSecondCopy(&root.Metadata) {
+		replaceMetadata(updated.ForgetNames())
+	} else if !keepsIdentities || update.Relocation.MovesBlob(&root.Metadata) || update.needsSecondCopy(&root.Metadata, root.LocateMetadataCopy()) {
 		streams, err := f.store.ListStreams(ctx, update.RangeState, treeread.AcceptAllStreams)
 		if err != nil {
 			return err
 		}
-		replaceBlob(longLived, &root.Metadata, treeformat.EncodeMetadata(streams))
+		replaceMetadata(streams)
 	}
 	hasSameTree := func(old, current treeformat.CatalogStream) bool {
 		return slices.EqualFunc(old.Tops, current.Tops, func(a, b treeformat.Entry) bool { return a.Pointer == b.Pointer })
 	}
 	isSame := keepsIdentities && update.version == 0 && slices.EqualFunc(stored, updated, hasSameTree)
-	if !isSame || update.Relocation.MovesBlob(&root.Catalog) || update.needsSecondCopy(&root.Catalog) {
-		replaceBlob(shortLived, &root.Catalog, next.Encode())
+	isMoved := update.Relocation.MovesBlob(&root.Catalog) || update.Relocation.MovesBlob(&root.CatalogCopy)
+	if isSame && !isMoved && !update.needsSecondCopy(&root.Catalog, &root.CatalogCopy) {
+		return nil
+	}
+	f.garbage.AddBlob(&root.Catalog)
+	f.garbage.AddBlob(&root.CatalogCopy)
+	if root.Catalog, root.CatalogCopy = (treeformat.Pointer{}), (treeformat.Pointer{}); hasContent {
+		data := next.Encode()
+		if root.Catalog = f.writeRangeBlob(shortLived, update.Range, data); update.PermitsVersion4 {
+			root.CatalogCopy = f.writeRangeBlob(untilNextCatalog, update.Range, data)
+		}
 	}
 	return nil
 }

@@ -37,9 +37,9 @@ func (f *flush) planRepair(update *RangeUpdate) (losesNames bool, _ error) {
 }
 
 // needsSecondCopy reports whether the update must rewrite a catalog or a metadata list from its only intact copy.
-func (u *RangeUpdate) needsSecondCopy(blob *treeformat.Pointer) bool {
-	if blob.HasSecondCopy {
-		return u.isDamaged[*treeformat.LocateSecondCopy(blob)]
+func (u *RangeUpdate) needsSecondCopy(blob, second *treeformat.Pointer) bool {
+	if second.IsStored() {
+		return u.isDamaged[*second]
 	}
 	return u.AddsSecondCopies && blob.IsStored()
 }

@@ -42,5 +42,5 @@ func PrecedesEpoch(encodedRoot []byte, epoch uint64) bool {
 // LacksSecondCopies reports whether Maintenance.AddsSecondCopies would change the root.
 func LacksSecondCopies(encodedRoot []byte) bool {
 	root, _ := treeformat.ParseRoot(encodedRoot) // A flush reports a damaged root.
-	return root.Catalog.IsStored() && (!root.Catalog.HasSecondCopy || !root.Metadata.HasSecondCopy)
+	return root.Catalog.IsStored() && (!root.CatalogCopy.IsStored() || !root.Metadata.HasSecondCopy)
 }

@@ -36,6 +36,8 @@ const (
 	shortLived
 	// untilUndoExpiry blobs belong to undo logs or to deferred mutations. They are never relocated, so they share no object with a tree.
 	untilUndoExpiry
+	// untilNextCatalog blobs are the second copies of catalogs, which must share no object with the first.
+	untilNextCatalog
 	lifetimeCount
 )
 
@@ -123,19 +125,24 @@ func (u *uploader) writeBlobs(kind lifetime, blobs []newBlob) {
 	}
 }
 
-// writeRetainedBlob stores a blob of a range that is no part of a tree.
-func (f *flush) writeRetainedBlob(rangeIndex uint32, data []byte) (written treeformat.Pointer) {
-	f.uploader.writeBlobs(untilUndoExpiry, []newBlob{{data, treeformat.Extent{RangeIndex: rangeIndex, Height: treeformat.RootHeight}, &written}})
+// writeRetainedBlob stores a blob of an undo log, or of deferred mutations.
+func (f *flush) writeRetainedBlob(rangeIndex uint32, data []byte) treeformat.Pointer {
+	return f.writeRangeBlob(untilUndoExpiry, rangeIndex, data)
+}
+
+// writeRangeBlob stores a blob of a range that is no part of a tree.
+func (f *flush) writeRangeBlob(kind lifetime, rangeIndex uint32, data []byte) (written treeformat.Pointer) {
+	f.uploader.writeBlobs(kind, []newBlob{{data, treeformat.Extent{RangeIndex: rangeIndex, Height: treeformat.RootHeight}, &written}})
 	return written
 }
 
 // writeRedundantBlob stores a blob of a whole range. From format version 4, a second copy directly follows it.
-func (f *flush) writeRedundantBlob(kind lifetime, update *RangeUpdate, data []byte) (written treeformat.Pointer) {
+func (f *flush) writeRedundantBlob(kind lifetime, update *RangeUpdate, data []byte) treeformat.Pointer {
 	copies := data
 	if update.PermitsVersion4 {
 		copies = slices.Concat(data, data)
 	}
-	f.uploader.writeBlobs(kind, []newBlob{{copies, treeformat.Extent{RangeIndex: update.Range, Height: treeformat.RootHeight}, &written}})
+	written := f.writeRangeBlob(kind, update.Range, copies)
 	written.Length, written.Checksum = uint32(len(data)), wire.Checksum(data)
 	return written
 }

@@ -136,7 +136,7 @@ func TestRepairDropsOnlyTheDamagedDeferredBlob(t *testing.T) {
 	points := makeRamp(0, 30)
 	r.write(id, points.Slice(0, 10))
 	r.flushDeferring()
-	restore := r.damageAllCopies(r.parseRoot().Catalog)
+	restore := r.damageCatalog()
 	for _, start := range []int{10, 20} {
 		r.write(id, points.Slice(start, start+10))
 		r.flushDeferring()
@@ -154,7 +154,7 @@ func TestRepairOfBothCopiesOfACatalogKeepsTheIntactLeaves(t *testing.T) {
 	r.describe(id, "name")
 	r.write(id, points.Slice(0, 10))
 	r.flushDeferring()
-	r.damageAllCopies(r.parseRoot().Catalog)
+	r.damageCatalog()
 	r.write(id, points.Slice(10, 20))
 	r.flushDeferring()
 	require.Equal(t, "name", r.verify().Damages[0].Stream.Name)
@@ -177,7 +177,7 @@ func TestRepairOfACatalogKeepsTheIntactLeaves(t *testing.T) {
 			r.flushDeferring()
 			root := r.parseRoot()
 			r.damageBlob(*[]*treeformat.Pointer{
-				&root.Catalog, treeformat.LocateSecondCopy(&root.Catalog), &root.Metadata, treeformat.LocateSecondCopy(&root.Metadata),
+				&root.Catalog, &root.CatalogCopy, &root.Metadata, treeformat.LocateSecondCopy(&root.Metadata),
 			}[index])
 			checkContent := func() {
 				checkRaw(t, r.openStream(id), series.AllTime, points)
@@ -212,4 +212,21 @@ func TestMaintenanceAddsTheSecondCopiesThatAnEarlierFormatLacks(t *testing.T) {
 	stream, err := r.openStream(id).Stream(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, "name", stream.Name)
+}
+
+func TestLossOfTheObjectOfACatalogCostsOnlyTheNodesInThatObject(t *testing.T) {
+	r, points := newTestRange(t, defaultShape), makeRamp(0, 20)
+	for _, id := range testIDs[:2] {
+		r.write(id, points)
+		r.flushDeferring()
+	}
+	r.collectGarbage()
+	require.NoError(t, r.objects.Delete(t.Context(), []string{r.parseRoot().Catalog.Object}))
+	r.restart()
+	checkRaw(t, r.openStream(testIDs[0]), series.AllTime, points)
+	r.flush(Maintenance{DropsDamage: r.verify()})
+	repaired := r.verify()
+	require.Empty(t, repaired.Damages)
+	require.EqualValues(t, len(points.Times), repaired.PointCount, "the lost object had the only node of the second stream")
+	checkRaw(t, r.openStream(testIDs[0]), series.AllTime, points)
 }

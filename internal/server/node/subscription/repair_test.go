@@ -19,7 +19,7 @@ func (r *testRange) parseRoot() *treeformat.RangeRoot {
 	return &root
 }
 
-// invertBlob damages each copy of blob, or restores them if it is called again.
+// invertBlob damages blob, or restores it if it is called again.
 func (r *testRange) invertBlob(blob treeformat.Pointer) {
 	for info, err := range r.objects.List(r.t.Context(), blob.Object) {
 		require.NoError(r.t, err)
@@ -28,8 +28,8 @@ func (r *testRange) invertBlob(blob treeformat.Pointer) {
 		}
 		data, err := r.objects.ReadAt(r.t.Context(), info.Name, 0, int(info.Size))
 		require.NoError(r.t, err)
-		for offset := range blob.GetStoredBytes() {
-			data[int64(blob.Offset)+offset] ^= 0xff
+		for offset := range blob.Length {
+			data[blob.Offset+offset] ^= 0xff
 		}
 		require.NoError(r.t, r.objects.Put(r.t.Context(), info.Name, data))
 	}
@@ -37,10 +37,12 @@ func (r *testRange) invertBlob(blob treeformat.Pointer) {
 
 // flushDeferring stores the unflushed mutations beside the trees.
 func (r *testRange) flushDeferring() {
-	catalog := r.parseRoot().Catalog
-	r.invertBlob(catalog)
+	root := r.parseRoot()
+	for _, blob := range []treeformat.Pointer{root.Catalog, root.CatalogCopy} {
+		r.invertBlob(blob)
+		defer r.invertBlob(blob)
+	}
 	r.beginFlush()()
-	r.invertBlob(catalog)
 }
 
 func (r *testRange) dropDamagedBlob(blob treeformat.Pointer) {
@@ -128,6 +130,7 @@ func TestDroppedCatalogExpiresOnlyTheCursorsThatPrecedeIt(t *testing.T) {
 		r.beginFlush()()
 		m.receiveAll()
 		other.receiveAll()
+		r.invertBlob(r.parseRoot().CatalogCopy)
 		r.dropDamagedBlob(r.parseRoot().Catalog)
 		r.write(testStream, 20, 21, 2)
 		m.receiveAll()

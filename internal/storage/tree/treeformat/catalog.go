@@ -21,7 +21,9 @@ type RangeRoot struct {
 	RangeIndex        uint32
 	Epoch, Sequence   uint64
 	Catalog, Metadata Pointer
-	Version           Version
+	// CatalogCopy is in another object than Catalog, whose loss would otherwise cost all trees. It needs format version 4.
+	CatalogCopy Pointer
+	Version     Version
 	// VersionStamp is that of the catalog's newest mark, so that it outlasts the catalog. It is zero before format version 4.
 	VersionStamp stamp.Stamp
 	UndoLog      UndoLogRoot
@@ -36,12 +38,20 @@ const (
 	flagHasUndoLog  = 4
 	flagHasDeferred = 8
 	// flagHasUndoCopies is UndoLogRoot.HasSecondCopies, and has no field.
-	flagHasUndoCopies = 16
-	// These flags are Pointer.HasSecondCopy of the catalog and of the metadata list.
-	flagHasCatalogCopy  = 32
+	flagHasUndoCopies  = 16
+	flagHasCatalogCopy = 32
+	// flagHasMetadataCopy is Pointer.HasSecondCopy of the metadata list, and has no field.
 	flagHasMetadataCopy = 64
 	flagHasStamp        = 128
 )
+
+// LocateMetadataCopy returns the zero value if the metadata list has one copy.
+func (r *RangeRoot) LocateMetadataCopy() *Pointer {
+	if !r.Metadata.HasSecondCopy {
+		return new(Pointer)
+	}
+	return LocateSecondCopy(&r.Metadata)
+}
 
 func (r *RangeRoot) Encode() []byte {
 	buffer := binary.AppendUvarint([]byte{FormatVersion}, uint64(r.RangeIndex))
@@ -52,8 +62,9 @@ func (r *RangeRoot) Encode() []byte {
 		buffer = blobio.AppendPointer(buffer, &r.Catalog, new(Pointer))
 		buffer = blobio.AppendPointer(buffer, &r.Metadata, &r.Catalog)
 	}
-	if r.Catalog.HasSecondCopy {
+	if r.CatalogCopy.IsStored() {
 		flags |= flagHasCatalogCopy
+		buffer = blobio.AppendLocation(buffer, &r.CatalogCopy, &r.Catalog)
 	}
 	if r.Metadata.HasSecondCopy {
 		flags |= flagHasMetadataCopy
@@ -92,7 +103,11 @@ func ParseRoot(data []byte) (RangeRoot, error) {
 	if flags&flagHasStreams != 0 {
 		root.Catalog = blobio.ReadPointer(decoder, new(Pointer))
 		root.Metadata = blobio.ReadPointer(decoder, &root.Catalog)
-		root.Catalog.HasSecondCopy, root.Metadata.HasSecondCopy = flags&flagHasCatalogCopy != 0, flags&flagHasMetadataCopy != 0
+		root.Metadata.HasSecondCopy = flags&flagHasMetadataCopy != 0
+	}
+	if flags&flagHasCatalogCopy != 0 {
+		root.CatalogCopy = blobio.ReadLocation(decoder, &root.Catalog)
+		root.CatalogCopy.Checksum = root.Catalog.Checksum
 	}
 	if flags&flagHasVersion != 0 {
 		root.Version = Version(decoder.ReadUvarint())

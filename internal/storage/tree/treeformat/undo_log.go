@@ -163,7 +163,7 @@ func ParseUndoDirectory(data []byte) (pages []Pointer, sizeBytes int, _ error) {
 	return slices.Clip(pages), CatalogExpansion * len(data), decoder.Finish()
 }
 
-// LocateSecondCopy returns the pointer to the copy that follows a directory, a page, a catalog or a metadata list from
+// LocateSecondCopy returns the pointer to the copy that follows a directory, a page or a metadata list from
 // format version 4. Without such a copy, its read fails as that of a damaged blob does.
 func LocateSecondCopy(blob *Pointer) *Pointer {
 	second := *blob

@@ -143,7 +143,20 @@ func (l *Loader) LoadCatalog(root *treeformat.RangeRoot) (treeformat.Catalog, er
 }
 
 func (l *Loader) LoadCatalogBlob(root *treeformat.RangeRoot) (treeformat.CatalogBlob, error) {
-	return LoadParsed(l, &root.Catalog, treeformat.ParseCatalogBlob)
+	blob, err := LoadParsed(l, &root.Catalog, treeformat.ParseCatalogBlob)
+	if root.CatalogCopy.IsStored() && series.HasCode(err, series.CodeDataLoss) {
+		if copied, copyError := LoadParsed(l, &root.CatalogCopy, treeformat.ParseCatalogBlob); !series.HasCode(copyError, series.CodeDataLoss) {
+			return copied, copyError
+		}
+	}
+	return blob, err
+}
+
+// ReadCatalog is LoadCatalog without the cache.
+func (l *Loader) ReadCatalog(root *treeformat.RangeRoot) (treeformat.Catalog, error) {
+	uncached := *l.Store
+	uncached.Cache = nil
+	return uncached.NewLoader(l.Ctx).LoadCatalog(root)
 }
 
 func (l *Loader) LoadMetadata(root *treeformat.RangeRoot) ([]series.Stream, error) {

@@ -49,14 +49,14 @@ func (w *differenceWalk) visitRoot(encodedRoot, encodedBase []byte) (treeformat.
 		return nil, err
 	}
 	base, _ := treeformat.ParseRoot(encodedBase) // A damaged base is empty.
-	for _, blob := range []treeformat.Pointer{root.Catalog, root.Metadata} {
-		if blob.IsStored() && blob != base.Catalog && blob != base.Metadata {
+	for _, blob := range []treeformat.Pointer{root.Catalog, root.CatalogCopy, root.Metadata} {
+		if blob.IsStored() && blob != base.Catalog && blob != base.CatalogCopy && blob != base.Metadata {
 			if err := w.visitBlob(&blob); err != nil {
 				return nil, err
 			}
 		}
 	}
-	streams, _, err := treeload.ReadParsed(w.loader, &root.Catalog, treeformat.ParseCatalog)
+	streams, err := w.loader.ReadCatalog(&root)
 	if err != nil || len(streams) == 0 || root.Catalog == base.Catalog {
 		return streams, err
 	}
@@ -75,7 +75,7 @@ func (w *differenceWalk) visitRoot(encodedRoot, encodedBase []byte) (treeformat.
 // loadBaseCatalog returns an empty catalog for a damaged one.
 func (w *differenceWalk) loadBaseCatalog(base *treeformat.RangeRoot) (streams treeformat.Catalog, err error) {
 	if w.baseLoader.SkipsCache {
-		streams, _, err = treeload.ReadParsed(w.baseLoader, &base.Catalog, treeformat.ParseCatalog)
+		streams, err = w.baseLoader.ReadCatalog(base)
 	} else {
 		streams, err = w.baseLoader.LoadCatalog(base)
 	}

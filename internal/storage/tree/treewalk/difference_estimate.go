@@ -30,14 +30,14 @@ const magnitudeBits = 2
 
 // CountContent returns the numbers of streams and points in roots. The catalogs of one flush share a request.
 func (s *Walker) CountContent(ctx context.Context, roots [][]byte) (content series.SnapshotCost, _ error) {
-	var catalogs []*treeformat.Pointer
+	var stored []*treeformat.RangeRoot
 	for _, encoded := range roots {
 		root, err := treeformat.ParseRoot(encoded)
 		if err != nil {
 			return content, err
 		}
 		if root.Catalog.IsStored() {
-			catalogs = append(catalogs, &root.Catalog)
+			stored = append(stored, &root)
 		}
 	}
 	addCatalog := func(_ int, data []byte) error {
@@ -46,7 +46,7 @@ func (s *Walker) CountContent(ctx context.Context, roots [][]byte) (content seri
 		return err
 	}
 	var damage error
-	if err := s.scanCatalogs(ctx, catalogs, addCatalog, func(_ int, err error) { damage = err }); err != nil {
+	if err := s.scanCatalogs(ctx, stored, addCatalog, func(_ int, err error) { damage = err }); err != nil {
 		return content, err
 	}
 	return content, damage

@@ -98,8 +98,7 @@ func readCatalog(l *treeload.Loader, encodedRoot []byte) (treeformat.Catalog, er
 	if err != nil {
 		return nil, err
 	}
-	streams, _, err := treeload.ReadParsed(l, &root.Catalog, treeformat.ParseCatalog)
-	return streams, err
+	return l.ReadCatalog(&root)
 }
 
 // checkSubtrees descends both lists one height at a time, and drops what they share.

@@ -65,7 +65,7 @@ func (t *treeSearch) addTarget(target *searchTarget) {
 
 // visitRoots runs the search, and updates the usage of each target.
 func (t *treeSearch) visitRoots(getRoots func(rangeIndex uint32) [][]byte) error {
-	var catalogs []*treeformat.Pointer
+	var uncached []*treeformat.RangeRoot
 	var catalogTargets []map[series.StreamID]targetList
 	for _, rangeIndex := range slices.Sorted(maps.Keys(t.targets)) {
 		targets := t.targets[rangeIndex]
@@ -76,11 +76,12 @@ func (t *treeSearch) visitRoots(getRoots func(rangeIndex uint32) [][]byte) error
 				continue
 			}
 			targets[series.StreamID{}].countBlob(&root.Catalog, nil)
+			targets[series.StreamID{}].countBlob(&root.CatalogCopy, nil)
 			targets[series.StreamID{}].countBlob(&root.Metadata, nil)
 			if streams, found := treeload.GetCached[treeformat.Catalog](&t.store.Storage, &root.Catalog); found {
 				t.visitCatalog(streams, targets)
 			} else if root.Catalog.IsStored() {
-				catalogs = append(catalogs, &root.Catalog)
+				uncached = append(uncached, &root)
 				catalogTargets = append(catalogTargets, targets)
 			}
 		}
@@ -88,25 +89,28 @@ func (t *treeSearch) visitRoots(getRoots func(rangeIndex uint32) [][]byte) error
 	parse := func(index int, data []byte) error {
 		streams, sizeBytes, err := treeformat.ParseCatalog(data)
 		if err == nil {
-			t.store.PutCached(*catalogs[index], treeload.CacheItem{Value: streams, SizeBytes: sizeBytes})
+			t.store.PutCached(uncached[index].Catalog, treeload.CacheItem{Value: streams, SizeBytes: sizeBytes})
 			t.visitCatalog(streams, catalogTargets[index])
 		}
 		return err
 	}
 	recordDamage := func(index int, err error) { recordRangeDamage(catalogTargets[index], err) }
-	if err := t.store.scanCatalogs(t.ctx, catalogs, parse, recordDamage); err != nil {
+	if err := t.store.scanCatalogs(t.ctx, uncached, parse, recordDamage); err != nil {
 		return err
 	}
 	return t.visitUnreadNodes()
 }
 
-// scanCatalogs is blobio.Source.Scan with a fallback to second copies.
-func (s *Walker) scanCatalogs(ctx context.Context, catalogs []*treeformat.Pointer, parse func(int, []byte) error, recordDamage func(int, error)) error {
-	var copies []*treeformat.Pointer
+// scanCatalogs is blobio.Source.Scan of the catalogs of roots, with a fallback to second copies.
+func (s *Walker) scanCatalogs(ctx context.Context, roots []*treeformat.RangeRoot, parse func(int, []byte) error, recordDamage func(int, error)) error {
+	var catalogs, copies []*treeformat.Pointer
+	for _, root := range roots {
+		catalogs = append(catalogs, &root.Catalog)
+	}
 	var indexes []int
 	err := s.Blobs.Scan(ctx, catalogs, parse, func(index int, err error) {
-		if catalogs[index].HasSecondCopy {
-			copies, indexes = append(copies, treeformat.LocateSecondCopy(catalogs[index])), append(indexes, index)
+		if second := &roots[index].CatalogCopy; second.IsStored() {
+			copies, indexes = append(copies, second), append(indexes, index)
 		} else {
 			recordDamage(index, err)
 		}

@@ -37,7 +37,7 @@ func (c *transferCheck) checkRoot(encodedRoot, encodedBase []byte) error {
 	if err := c.recordDamage(&root.Metadata, err); err != nil {
 		return err
 	}
-	streams, _, err := treeload.ReadParsed(c.walk.loader, &root.Catalog, treeformat.ParseCatalog)
+	streams, err := c.walk.loader.ReadCatalog(&root)
 	if err != nil {
 		return c.recordDamage(&root.Catalog, err)
 	}

@@ -26,7 +26,7 @@ func (w *differenceWalk) visitUndoLog(encodedRoot, encodedBase []byte) error {
 	if err != nil {
 		return err
 	}
-	baseStreams, _, err := treeload.ReadParsed(w.baseLoader, &base.Catalog, treeformat.ParseCatalog)
+	baseStreams, err := w.baseLoader.ReadCatalog(&base)
 	if ignoreDamage(err) != nil {
 		return err
 	}

@@ -47,11 +47,11 @@ func (s *Walker) VerifyRange(ctx context.Context, rangeIndex uint32, encodedRoot
 	if err != nil {
 		return v.recordBlobDamage(DamagedCatalog, new(treeformat.Pointer), err)
 	}
-	for _, blob := range []*treeformat.Pointer{&root.Catalog, &root.Metadata} {
+	for _, blob := range []*treeformat.Pointer{&root.Catalog, &root.CatalogCopy, &root.Metadata} {
 		v.addReference(blob)
-		if err := v.verifyCopies(blob); err != nil {
-			return err
-		}
+	}
+	if err := cmp.Or(v.verifyCopies(&root.Catalog, &root.CatalogCopy), v.verifyCopies(&root.Metadata, root.LocateMetadataCopy())); err != nil {
+		return err
 	}
 	metadata, _, err := treeload.ReadParsed(v.loader, &root.Metadata, treeformat.ParseMetadata)
 	if err := v.recordBlobDamage(DamagedMetadata, &root.Metadata, err); err != nil {
@@ -91,11 +91,10 @@ func describeStream(metadata []series.Stream, id series.StreamID) series.Stream 
 
 // verifyCopies reports a blob of which exactly one copy is damaged. The report has the pointer of the
 // second copy in either case, because a repair gives up a blob whose own pointer is reported.
-func (v *verifier) verifyCopies(blob *treeformat.Pointer) error {
-	if !blob.HasSecondCopy {
+func (v *verifier) verifyCopies(blob, second *treeformat.Pointer) error {
+	if !second.IsStored() {
 		return nil
 	}
-	second := treeformat.LocateSecondCopy(blob)
 	_, firstError := v.loader.ReadBlobs([]*treeformat.Pointer{blob})
 	_, secondError := v.loader.ReadBlobs([]*treeformat.Pointer{second})
 	if firstError != nil && secondError != nil {
@@ -106,7 +105,7 @@ func (v *verifier) verifyCopies(blob *treeformat.Pointer) error {
 
 // verifyTrees takes nil for damaged metadata.
 func (v *verifier) verifyTrees(root *treeformat.RangeRoot, metadata []series.Stream) error {
-	streams, _, err := treeload.ReadParsed(v.loader, &root.Catalog, treeformat.ParseCatalog)
+	streams, err := v.loader.ReadCatalog(root)
 	if err != nil {
 		return v.recordCatalogDamage(root, metadata, err)
 	}
