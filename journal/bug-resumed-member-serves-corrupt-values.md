@@ -15,6 +15,7 @@ has every entry from the sum up to the database's last one, because a false alar
 
 **Limits.** The last 2 s are unchecked if etcd took or received a snapshot in them. Damage that the running member has already read back from its disk enters the next sum, and goes unnoticed.
 A key that was once lost in a test is a separate matter, whose probable cause is in [coordinator-rejoin.md](coordinator-rejoin.md).
+An attempt to lose it again failed: with four clusters on three processors, `TestCommittedWriteSurvivesRestartOfAllCoordinatorsWithOneDiskFault` passed 11 of 11 runs.
 
 **Cost.** One local read of all keys every 2 s on each coordinator. Earlier releases ignore the file, which stays valid or is skipped after they have run.
 
