@@ -26,6 +26,6 @@ A has the same digest, and B the same disk. To be sound, every resumption would 
 
 ## Not built: a smaller quorum while C is down
 
-A journal's writer [promises not to count a failed replica](bug-restarted-replica-blocks-takeover.md). The equivalent is that A and B remove C from the voters. Every entry is then on A,
+A and B could remove C from the voters. Every entry is then on A,
 and B may resume with any disk. But a C that was only cut off could no longer form a quorum with B if A fails, and the removal would shut down its etcd.
 That exchanges one stall for another, and changes the membership at every partition.

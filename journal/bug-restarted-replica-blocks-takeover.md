@@ -1,18 +1,23 @@
-# One replica was down, and the reboot of another machine blocked a takeover
+# One replica was down, and the reboot of another machine blocks a takeover (open)
 
 - **Found by:** the developers, as a documented limit. An independent tester (a model) showed it on real processes.
 - **Symptom:** replica C is down. Replica B and a node are killed, and start again. A majority runs, but the node's ranges stay unavailable until C returns.
 - **Cause:** B's disk may be old, so B abstains. The seal could not rule out that B and C had committed a record that A lacks.
-- **Fix:** B still abstains. A writer that loses C promises A and B, in its heartbeats, to commit nothing further with C. A's reply to the seal carries that promise,
-  which replaces C's vote. The writer counts C again once both have confirmed the withdrawal, or once C's key in etcd has changed, which voids the promise.
-- **Rejected:** a position that a clean shutdown records in etcd, which does not cover a crash. An exclusion that is stored only in etcd, with which
-  every broken connection would cost two transactions for each node, and could not end during an outage of etcd.
-- **Tests:** `TestTakeoverCompletesWithAnExcludedReplicaAndAnOldDisk`, `TestScenarioTakeoverEndsWithOneReplicaDownAndAnotherRestarted`, `TestScenarioExcludedReplicaReturnsAfterAnotherHasFailed`, `TestSealWithAnExclusionKeepsAcknowledgedRecords`,
-  `TestExcludedMemberCountsOnlyAfterAllOthersHaveConfirmedTheWithdrawal`, `TestUnconfirmedExclusionIsVoidedOnlyWhileTheJournalIsOpen`, `TestDecideSeal`.
-- **Cost:** a member that returns counts one round trip later. If A has failed meanwhile, and C has not restarted since its exclusion, writes wait 0.3 s and
-  for one transaction, and so for etcd. Nothing is stored. Earlier releases ignore the fields, and their seals wait as before.
+- **Test:** `TestScenarioTakeoverEndsWithOneReplicaDownAndAnotherRestarted` is an expected failure.
 
-## Still open: the node does not outlive the failure of C
+## An exclusion by the writer: built and undone
+
+A writer that had lost C promised A and B, in its heartbeats, to commit nothing further with C. A's reply to the seal carried that promise, which replaced C's vote.
+The writer counted C again once both had confirmed the withdrawal, or once it had changed C's key in etcd, which voided the promise. The reproduction and a model check passed.
+An independent tester (a model) then showed two new bugs on real processes:
+
+- After a rollback of etcd, a voided promise was valid again. With an old disk of B, the seal silently dropped 320 of 352 acknowledged points, in 2 of 2 runs. Without the change, it waits for C and loses nothing.
+- With one of five replicas down and etcd without a quorum, two brief interruptions of other replicas stopped all writes.
+
+A loss is worse than the stall, so the change was undone. A writer that opened a new journal instead of voiding its promise would avoid the first bug, but would stop writes
+whenever it needs C again while etcd is down. A position that a clean shutdown records in etcd has the same weakness under a rollback, and does not cover a crash.
+
+## No server can decide if the node does not outlive the failure of C
 
 The node fails before it has noticed that C is gone, which takes 2 s if C's host is silent. B restarts, and C stays down.
 
@@ -22,4 +27,4 @@ The node fails before it has noticed that C is gone, which takes 2 s if C's host
 | B's disk | Intact | A copy from just before r |
 
 A, B and etcd hold the same bytes in both. An end before r is right in the first, and loses a write in the second. Only a commit that waits for all three replicas,
-or for etcd, would tell them apart. `TestScenarioTakeoverEndsAfterTwoReplicasAndTheNodeFailAtOnce` is an expected failure.
+or for etcd, would tell them apart.

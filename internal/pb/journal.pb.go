@@ -69,7 +69,7 @@ func (x FilterResult_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FilterResult_Status.Descriptor instead.
 func (FilterResult_Status) EnumDescriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19, 0}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // One group commit of a node.
@@ -275,10 +275,9 @@ type AppendRequest struct {
 	Commit uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
 	// For each member, the last AppendResponse.time that the writer received, plus
 	// the time since then, up to a limit. Zero if it has received none.
-	Echoes        []int64            `protobuf:"fixed64,5,rep,packed,name=echoes,proto3" json:"echoes,omitempty"`
-	Health        *NodeHealth        `protobuf:"bytes,10,opt,name=health,proto3" json:"health,omitempty"`         // Sent with the echoes.
-	Padding       []byte             `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`       // The synthetic traffic of a trial. Such a request has no other field.
-	Exclusions    []*MemberExclusion `protobuf:"bytes,12,rep,name=exclusions,proto3" json:"exclusions,omitempty"` // Those of a heartbeat replace the earlier ones.
+	Echoes        []int64     `protobuf:"fixed64,5,rep,packed,name=echoes,proto3" json:"echoes,omitempty"`
+	Health        *NodeHealth `protobuf:"bytes,10,opt,name=health,proto3" json:"health,omitempty"`   // Sent with the echoes.
+	Padding       []byte      `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"` // The synthetic traffic of a trial. Such a request has no other field.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,67 +361,6 @@ func (x *AppendRequest) GetPadding() []byte {
 	return nil
 }
 
-func (x *AppendRequest) GetExclusions() []*MemberExclusion {
-	if x != nil {
-		return x.Exclusions
-	}
-	return nil
-}
-
-// The writer's promise that no record after its commit index is committed by an acknowledgement of `member`.
-// It holds until the receiver has answered a later round without it, or the member's record has a higher revision.
-type MemberExclusion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
-	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // Of the member's record in the config store.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MemberExclusion) Reset() {
-	*x = MemberExclusion{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MemberExclusion) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MemberExclusion) ProtoMessage() {}
-
-func (x *MemberExclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MemberExclusion.ProtoReflect.Descriptor instead.
-func (*MemberExclusion) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *MemberExclusion) GetMember() uint32 {
-	if x != nil {
-		return x.Member
-	}
-	return 0
-}
-
-func (x *MemberExclusion) GetRevision() int64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
-}
-
 // What a node measures of its own paths. The replicas pass it on to the coordinators.
 // Lags are in nanoseconds, and those of commits and of peers are omitted below 25 ms.
 type NodeHealth struct {
@@ -440,7 +378,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[5]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +390,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[5]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +403,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{5}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeHealth) GetSequence() uint64 {
@@ -527,7 +465,7 @@ type PeerLag struct {
 
 func (x *PeerLag) Reset() {
 	*x = PeerLag{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[6]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +477,7 @@ func (x *PeerLag) String() string {
 func (*PeerLag) ProtoMessage() {}
 
 func (x *PeerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[6]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +490,7 @@ func (x *PeerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLag.ProtoReflect.Descriptor instead.
 func (*PeerLag) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{6}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerLag) GetJournal() uint64 {
@@ -580,7 +518,7 @@ type LoopProbe struct {
 
 func (x *LoopProbe) Reset() {
 	*x = LoopProbe{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[7]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +530,7 @@ func (x *LoopProbe) String() string {
 func (*LoopProbe) ProtoMessage() {}
 
 func (x *LoopProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[7]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +543,7 @@ func (x *LoopProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoopProbe.ProtoReflect.Descriptor instead.
 func (*LoopProbe) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LoopProbe) GetConnection() uint64 {
@@ -639,7 +577,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +589,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +602,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppendResponse) GetDurable() uint64 {
@@ -732,7 +670,7 @@ type JournalUsage struct {
 
 func (x *JournalUsage) Reset() {
 	*x = JournalUsage{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +682,7 @@ func (x *JournalUsage) String() string {
 func (*JournalUsage) ProtoMessage() {}
 
 func (x *JournalUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +695,7 @@ func (x *JournalUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalUsage.ProtoReflect.Descriptor instead.
 func (*JournalUsage) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JournalUsage) GetUsedBytes() int64 {
@@ -806,7 +744,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +756,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +769,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{10}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Span) GetFirst() uint64 {
@@ -864,7 +802,7 @@ type ReplicationEntry struct {
 
 func (x *ReplicationEntry) Reset() {
 	*x = ReplicationEntry{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +814,7 @@ func (x *ReplicationEntry) String() string {
 func (*ReplicationEntry) ProtoMessage() {}
 
 func (x *ReplicationEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +827,7 @@ func (x *ReplicationEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationEntry.ProtoReflect.Descriptor instead.
 func (*ReplicationEntry) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{11}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicationEntry) GetJournal() uint64 {
@@ -953,7 +891,7 @@ type FilePart struct {
 
 func (x *FilePart) Reset() {
 	*x = FilePart{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +903,7 @@ func (x *FilePart) String() string {
 func (*FilePart) ProtoMessage() {}
 
 func (x *FilePart) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +916,7 @@ func (x *FilePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilePart.ProtoReflect.Descriptor instead.
 func (*FilePart) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{12}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FilePart) GetOffset() int64 {
@@ -1016,7 +954,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +966,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +979,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{13}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SealRequest) GetJournal() uint64 {
@@ -1077,16 +1015,15 @@ type SealResponse struct {
 	Abstains      bool                   `protobuf:"varint,1,opt,name=abstains,proto3" json:"abstains,omitempty"`
 	LostDisk      bool                   `protobuf:"varint,2,opt,name=lost_disk,json=lostDisk,proto3" json:"lost_disk,omitempty"`
 	Commit        uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
-	Tail          []*Record              `protobuf:"bytes,4,rep,name=tail,proto3" json:"tail,omitempty"`             // The records after `commit`.
-	Attested      bool                   `protobuf:"varint,5,opt,name=attested,proto3" json:"attested,omitempty"`    // Only an operator's attestation ended the abstention.
-	Exclusions    []*MemberExclusion     `protobuf:"bytes,6,rep,name=exclusions,proto3" json:"exclusions,omitempty"` // Of the writer's last heartbeat.
+	Tail          []*Record              `protobuf:"bytes,4,rep,name=tail,proto3" json:"tail,omitempty"`          // The records after `commit`.
+	Attested      bool                   `protobuf:"varint,5,opt,name=attested,proto3" json:"attested,omitempty"` // Only an operator's attestation ended the abstention.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1035,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1048,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{14}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SealResponse) GetAbstains() bool {
@@ -1149,13 +1086,6 @@ func (x *SealResponse) GetAttested() bool {
 	return false
 }
 
-func (x *SealResponse) GetExclusions() []*MemberExclusion {
-	if x != nil {
-		return x.Exclusions
-	}
-	return nil
-}
-
 type StoreTailRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Journal       uint64                 `protobuf:"fixed64,1,opt,name=journal,proto3" json:"journal,omitempty"`
@@ -1169,7 +1099,7 @@ type StoreTailRequest struct {
 
 func (x *StoreTailRequest) Reset() {
 	*x = StoreTailRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1111,7 @@ func (x *StoreTailRequest) String() string {
 func (*StoreTailRequest) ProtoMessage() {}
 
 func (x *StoreTailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1124,7 @@ func (x *StoreTailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTailRequest.ProtoReflect.Descriptor instead.
 func (*StoreTailRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{15}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoreTailRequest) GetJournal() uint64 {
@@ -1240,7 +1170,7 @@ type StoreTailResponse struct {
 
 func (x *StoreTailResponse) Reset() {
 	*x = StoreTailResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1182,7 @@ func (x *StoreTailResponse) String() string {
 func (*StoreTailResponse) ProtoMessage() {}
 
 func (x *StoreTailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1195,7 @@ func (x *StoreTailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTailResponse.ProtoReflect.Descriptor instead.
 func (*StoreTailResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{16}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{15}
 }
 
 type ReadSliceRequest struct {
@@ -1287,7 +1217,7 @@ type ReadSliceRequest struct {
 
 func (x *ReadSliceRequest) Reset() {
 	*x = ReadSliceRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1229,7 @@ func (x *ReadSliceRequest) String() string {
 func (*ReadSliceRequest) ProtoMessage() {}
 
 func (x *ReadSliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1242,7 @@ func (x *ReadSliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSliceRequest.ProtoReflect.Descriptor instead.
 func (*ReadSliceRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{17}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadSliceRequest) GetJournal() uint64 {
@@ -1397,7 +1327,7 @@ type SliceFilter struct {
 
 func (x *SliceFilter) Reset() {
 	*x = SliceFilter{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1339,7 @@ func (x *SliceFilter) String() string {
 func (*SliceFilter) ProtoMessage() {}
 
 func (x *SliceFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1352,7 @@ func (x *SliceFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceFilter.ProtoReflect.Descriptor instead.
 func (*SliceFilter) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SliceFilter) GetStream() []byte {
@@ -1470,7 +1400,7 @@ type FilterResult struct {
 
 func (x *FilterResult) Reset() {
 	*x = FilterResult{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1412,7 @@ func (x *FilterResult) String() string {
 func (*FilterResult) ProtoMessage() {}
 
 func (x *FilterResult) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1425,7 @@ func (x *FilterResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterResult.ProtoReflect.Descriptor instead.
 func (*FilterResult) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FilterResult) GetStatus() FilterResult_Status {
@@ -1529,7 +1459,7 @@ type ReadSliceResponse struct {
 
 func (x *ReadSliceResponse) Reset() {
 	*x = ReadSliceResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1471,7 @@ func (x *ReadSliceResponse) String() string {
 func (*ReadSliceResponse) ProtoMessage() {}
 
 func (x *ReadSliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1484,7 @@ func (x *ReadSliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSliceResponse.ProtoReflect.Descriptor instead.
 func (*ReadSliceResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{20}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadSliceResponse) GetSpan() *Span {
@@ -1620,7 +1550,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1562,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1575,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{21}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchRequest) GetJournal() uint64 {
@@ -1692,7 +1622,7 @@ type WatchWritersRequest struct {
 
 func (x *WatchWritersRequest) Reset() {
 	*x = WatchWritersRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1634,7 @@ func (x *WatchWritersRequest) String() string {
 func (*WatchWritersRequest) ProtoMessage() {}
 
 func (x *WatchWritersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1647,7 @@ func (x *WatchWritersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchWritersRequest.ProtoReflect.Descriptor instead.
 func (*WatchWritersRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{22}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchWritersRequest) GetTarget() *ReplicaTarget {
@@ -1740,7 +1670,7 @@ type WatchWritersResponse struct {
 
 func (x *WatchWritersResponse) Reset() {
 	*x = WatchWritersResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1682,7 @@ func (x *WatchWritersResponse) String() string {
 func (*WatchWritersResponse) ProtoMessage() {}
 
 func (x *WatchWritersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1695,7 @@ func (x *WatchWritersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchWritersResponse.ProtoReflect.Descriptor instead.
 func (*WatchWritersResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{23}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchWritersResponse) GetAlive() []uint64 {
@@ -1819,7 +1749,7 @@ type WriterLag struct {
 
 func (x *WriterLag) Reset() {
 	*x = WriterLag{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1761,7 @@ func (x *WriterLag) String() string {
 func (*WriterLag) ProtoMessage() {}
 
 func (x *WriterLag) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1774,7 @@ func (x *WriterLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterLag.ProtoReflect.Descriptor instead.
 func (*WriterLag) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{24}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WriterLag) GetJournal() uint64 {
@@ -1904,7 +1834,7 @@ type AttestRequest struct {
 
 func (x *AttestRequest) Reset() {
 	*x = AttestRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +1846,7 @@ func (x *AttestRequest) String() string {
 func (*AttestRequest) ProtoMessage() {}
 
 func (x *AttestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +1859,7 @@ func (x *AttestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
 func (*AttestRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{25}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{24}
 }
 
 type AttestResponse struct {
@@ -1941,7 +1871,7 @@ type AttestResponse struct {
 
 func (x *AttestResponse) Reset() {
 	*x = AttestResponse{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[26]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +1883,7 @@ func (x *AttestResponse) String() string {
 func (*AttestResponse) ProtoMessage() {}
 
 func (x *AttestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[26]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +1896,7 @@ func (x *AttestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttestResponse.ProtoReflect.Descriptor instead.
 func (*AttestResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{26}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AttestResponse) GetJournalCount() uint32 {
@@ -1986,7 +1916,7 @@ type GetReplicaStatusRequest struct {
 
 func (x *GetReplicaStatusRequest) Reset() {
 	*x = GetReplicaStatusRequest{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[27]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +1928,7 @@ func (x *GetReplicaStatusRequest) String() string {
 func (*GetReplicaStatusRequest) ProtoMessage() {}
 
 func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[27]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +1941,7 @@ func (x *GetReplicaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicaStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetReplicaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{27}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetReplicaStatusRequest) GetReplica() string {
@@ -2041,7 +1971,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[28]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +1983,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[28]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +1996,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{28}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaStatus) GetUsage() *JournalUsage {
@@ -2120,7 +2050,7 @@ type ReplicaJournalStatus struct {
 
 func (x *ReplicaJournalStatus) Reset() {
 	*x = ReplicaJournalStatus{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[29]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2062,7 @@ func (x *ReplicaJournalStatus) String() string {
 func (*ReplicaJournalStatus) ProtoMessage() {}
 
 func (x *ReplicaJournalStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[29]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2075,7 @@ func (x *ReplicaJournalStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaJournalStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaJournalStatus) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{29}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaJournalStatus) GetJournal() uint64 {
@@ -2217,7 +2147,7 @@ type SegmentPin struct {
 
 func (x *SegmentPin) Reset() {
 	*x = SegmentPin{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[30]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2159,7 @@ func (x *SegmentPin) String() string {
 func (*SegmentPin) ProtoMessage() {}
 
 func (x *SegmentPin) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[30]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2172,7 @@ func (x *SegmentPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentPin.ProtoReflect.Descriptor instead.
 func (*SegmentPin) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{30}
+	return file_phasordb_v1_journal_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SegmentPin) GetSpan() *Span {
@@ -2287,7 +2217,7 @@ type AppendRequest_Open struct {
 
 func (x *AppendRequest_Open) Reset() {
 	*x = AppendRequest_Open{}
-	mi := &file_phasordb_v1_journal_proto_msgTypes[31]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2229,7 @@ func (x *AppendRequest_Open) String() string {
 func (*AppendRequest_Open) ProtoMessage() {}
 
 func (x *AppendRequest_Open) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_journal_proto_msgTypes[31]
+	mi := &file_phasordb_v1_journal_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2308,7 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"generation\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12\x1f\n" +
 	"\vstart_token\x18\x03 \x01(\x06R\n" +
-	"startToken\"\xf9\x03\n" +
+	"startToken\"\xbb\x03\n" +
 	"\rAppendRequest\x123\n" +
 	"\x04open\x18\x01 \x01(\v2\x1f.phasordb.v1.AppendRequest.OpenR\x04open\x12+\n" +
 	"\x06record\x18\x02 \x01(\v2\x13.phasordb.v1.RecordR\x06record\x12\x14\n" +
@@ -2387,20 +2317,14 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\x06echoes\x18\x05 \x03(\x10R\x06echoes\x12/\n" +
 	"\x06health\x18\n" +
 	" \x01(\v2\x17.phasordb.v1.NodeHealthR\x06health\x12\x18\n" +
-	"\apadding\x18\v \x01(\fR\apadding\x12<\n" +
-	"\n" +
-	"exclusions\x18\f \x03(\v2\x1c.phasordb.v1.MemberExclusionR\n" +
-	"exclusions\x1a\xb6\x01\n" +
+	"\apadding\x18\v \x01(\fR\apadding\x1a\xb6\x01\n" +
 	"\x04Open\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12\x14\n" +
 	"\x05group\x18\x04 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x05 \x01(\rR\x06member\x122\n" +
-	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"E\n" +
-	"\x0fMemberExclusion\x12\x16\n" +
-	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"\x87\x02\n" +
+	"\x06target\x18\x06 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\x87\x02\n" +
 	"\n" +
 	"NodeHealth\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -2460,16 +2384,13 @@ const file_phasordb_v1_journal_proto_rawDesc = "" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\tR\areplica\x122\n" +
-	"\x06target\x18\x04 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\xe2\x01\n" +
+	"\x06target\x18\x04 \x01(\v2\x1a.phasordb.v1.ReplicaTargetR\x06target\"\xa4\x01\n" +
 	"\fSealResponse\x12\x1a\n" +
 	"\babstains\x18\x01 \x01(\bR\babstains\x12\x1b\n" +
 	"\tlost_disk\x18\x02 \x01(\bR\blostDisk\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12'\n" +
 	"\x04tail\x18\x04 \x03(\v2\x13.phasordb.v1.RecordR\x04tail\x12\x1a\n" +
-	"\battested\x18\x05 \x01(\bR\battested\x12<\n" +
-	"\n" +
-	"exclusions\x18\x06 \x03(\v2\x1c.phasordb.v1.MemberExclusionR\n" +
-	"exclusions\"\xc5\x01\n" +
+	"\battested\x18\x05 \x01(\bR\battested\"\xc5\x01\n" +
 	"\x10StoreTailRequest\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12-\n" +
@@ -2583,102 +2504,99 @@ func file_phasordb_v1_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_phasordb_v1_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_phasordb_v1_journal_proto_goTypes = []any{
 	(FilterResult_Status)(0),        // 0: phasordb.v1.FilterResult.Status
 	(*Record)(nil),                  // 1: phasordb.v1.Record
 	(*RecordBody)(nil),              // 2: phasordb.v1.RecordBody
 	(*ReplicaTarget)(nil),           // 3: phasordb.v1.ReplicaTarget
 	(*AppendRequest)(nil),           // 4: phasordb.v1.AppendRequest
-	(*MemberExclusion)(nil),         // 5: phasordb.v1.MemberExclusion
-	(*NodeHealth)(nil),              // 6: phasordb.v1.NodeHealth
-	(*PeerLag)(nil),                 // 7: phasordb.v1.PeerLag
-	(*LoopProbe)(nil),               // 8: phasordb.v1.LoopProbe
-	(*AppendResponse)(nil),          // 9: phasordb.v1.AppendResponse
-	(*JournalUsage)(nil),            // 10: phasordb.v1.JournalUsage
-	(*Span)(nil),                    // 11: phasordb.v1.Span
-	(*ReplicationEntry)(nil),        // 12: phasordb.v1.ReplicationEntry
-	(*FilePart)(nil),                // 13: phasordb.v1.FilePart
-	(*SealRequest)(nil),             // 14: phasordb.v1.SealRequest
-	(*SealResponse)(nil),            // 15: phasordb.v1.SealResponse
-	(*StoreTailRequest)(nil),        // 16: phasordb.v1.StoreTailRequest
-	(*StoreTailResponse)(nil),       // 17: phasordb.v1.StoreTailResponse
-	(*ReadSliceRequest)(nil),        // 18: phasordb.v1.ReadSliceRequest
-	(*SliceFilter)(nil),             // 19: phasordb.v1.SliceFilter
-	(*FilterResult)(nil),            // 20: phasordb.v1.FilterResult
-	(*ReadSliceResponse)(nil),       // 21: phasordb.v1.ReadSliceResponse
-	(*FetchRequest)(nil),            // 22: phasordb.v1.FetchRequest
-	(*WatchWritersRequest)(nil),     // 23: phasordb.v1.WatchWritersRequest
-	(*WatchWritersResponse)(nil),    // 24: phasordb.v1.WatchWritersResponse
-	(*WriterLag)(nil),               // 25: phasordb.v1.WriterLag
-	(*AttestRequest)(nil),           // 26: phasordb.v1.AttestRequest
-	(*AttestResponse)(nil),          // 27: phasordb.v1.AttestResponse
-	(*GetReplicaStatusRequest)(nil), // 28: phasordb.v1.GetReplicaStatusRequest
-	(*ReplicaStatus)(nil),           // 29: phasordb.v1.ReplicaStatus
-	(*ReplicaJournalStatus)(nil),    // 30: phasordb.v1.ReplicaJournalStatus
-	(*SegmentPin)(nil),              // 31: phasordb.v1.SegmentPin
-	(*AppendRequest_Open)(nil),      // 32: phasordb.v1.AppendRequest.Open
-	(*Layout)(nil),                  // 33: phasordb.v1.Layout
-	(*Mutation)(nil),                // 34: phasordb.v1.Mutation
-	(*Interval)(nil),                // 35: phasordb.v1.Interval
-	(*ProgramVersion)(nil),          // 36: phasordb.v1.ProgramVersion
+	(*NodeHealth)(nil),              // 5: phasordb.v1.NodeHealth
+	(*PeerLag)(nil),                 // 6: phasordb.v1.PeerLag
+	(*LoopProbe)(nil),               // 7: phasordb.v1.LoopProbe
+	(*AppendResponse)(nil),          // 8: phasordb.v1.AppendResponse
+	(*JournalUsage)(nil),            // 9: phasordb.v1.JournalUsage
+	(*Span)(nil),                    // 10: phasordb.v1.Span
+	(*ReplicationEntry)(nil),        // 11: phasordb.v1.ReplicationEntry
+	(*FilePart)(nil),                // 12: phasordb.v1.FilePart
+	(*SealRequest)(nil),             // 13: phasordb.v1.SealRequest
+	(*SealResponse)(nil),            // 14: phasordb.v1.SealResponse
+	(*StoreTailRequest)(nil),        // 15: phasordb.v1.StoreTailRequest
+	(*StoreTailResponse)(nil),       // 16: phasordb.v1.StoreTailResponse
+	(*ReadSliceRequest)(nil),        // 17: phasordb.v1.ReadSliceRequest
+	(*SliceFilter)(nil),             // 18: phasordb.v1.SliceFilter
+	(*FilterResult)(nil),            // 19: phasordb.v1.FilterResult
+	(*ReadSliceResponse)(nil),       // 20: phasordb.v1.ReadSliceResponse
+	(*FetchRequest)(nil),            // 21: phasordb.v1.FetchRequest
+	(*WatchWritersRequest)(nil),     // 22: phasordb.v1.WatchWritersRequest
+	(*WatchWritersResponse)(nil),    // 23: phasordb.v1.WatchWritersResponse
+	(*WriterLag)(nil),               // 24: phasordb.v1.WriterLag
+	(*AttestRequest)(nil),           // 25: phasordb.v1.AttestRequest
+	(*AttestResponse)(nil),          // 26: phasordb.v1.AttestResponse
+	(*GetReplicaStatusRequest)(nil), // 27: phasordb.v1.GetReplicaStatusRequest
+	(*ReplicaStatus)(nil),           // 28: phasordb.v1.ReplicaStatus
+	(*ReplicaJournalStatus)(nil),    // 29: phasordb.v1.ReplicaJournalStatus
+	(*SegmentPin)(nil),              // 30: phasordb.v1.SegmentPin
+	(*AppendRequest_Open)(nil),      // 31: phasordb.v1.AppendRequest.Open
+	(*Layout)(nil),                  // 32: phasordb.v1.Layout
+	(*Mutation)(nil),                // 33: phasordb.v1.Mutation
+	(*Interval)(nil),                // 34: phasordb.v1.Interval
+	(*ProgramVersion)(nil),          // 35: phasordb.v1.ProgramVersion
 }
 var file_phasordb_v1_journal_proto_depIdxs = []int32{
-	33, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
-	34, // 1: phasordb.v1.RecordBody.mutations:type_name -> phasordb.v1.Mutation
-	32, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
+	32, // 0: phasordb.v1.RecordBody.layouts:type_name -> phasordb.v1.Layout
+	33, // 1: phasordb.v1.RecordBody.mutations:type_name -> phasordb.v1.Mutation
+	31, // 2: phasordb.v1.AppendRequest.open:type_name -> phasordb.v1.AppendRequest.Open
 	1,  // 3: phasordb.v1.AppendRequest.record:type_name -> phasordb.v1.Record
-	6,  // 4: phasordb.v1.AppendRequest.health:type_name -> phasordb.v1.NodeHealth
-	5,  // 5: phasordb.v1.AppendRequest.exclusions:type_name -> phasordb.v1.MemberExclusion
-	7,  // 6: phasordb.v1.NodeHealth.peer_lags:type_name -> phasordb.v1.PeerLag
-	10, // 7: phasordb.v1.AppendResponse.usage:type_name -> phasordb.v1.JournalUsage
-	1,  // 8: phasordb.v1.ReplicationEntry.record:type_name -> phasordb.v1.Record
-	11, // 9: phasordb.v1.ReplicationEntry.freed:type_name -> phasordb.v1.Span
-	13, // 10: phasordb.v1.ReplicationEntry.segment_part:type_name -> phasordb.v1.FilePart
-	3,  // 11: phasordb.v1.SealRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	1,  // 12: phasordb.v1.SealResponse.tail:type_name -> phasordb.v1.Record
-	5,  // 13: phasordb.v1.SealResponse.exclusions:type_name -> phasordb.v1.MemberExclusion
-	1,  // 14: phasordb.v1.StoreTailRequest.records:type_name -> phasordb.v1.Record
-	3,  // 15: phasordb.v1.StoreTailRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	11, // 16: phasordb.v1.ReadSliceRequest.span:type_name -> phasordb.v1.Span
-	3,  // 17: phasordb.v1.ReadSliceRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	19, // 18: phasordb.v1.ReadSliceRequest.filter:type_name -> phasordb.v1.SliceFilter
-	35, // 19: phasordb.v1.SliceFilter.interval:type_name -> phasordb.v1.Interval
-	0,  // 20: phasordb.v1.FilterResult.status:type_name -> phasordb.v1.FilterResult.Status
-	35, // 21: phasordb.v1.FilterResult.interval:type_name -> phasordb.v1.Interval
-	11, // 22: phasordb.v1.ReadSliceResponse.span:type_name -> phasordb.v1.Span
-	20, // 23: phasordb.v1.ReadSliceResponse.filter_result:type_name -> phasordb.v1.FilterResult
-	11, // 24: phasordb.v1.FetchRequest.spans:type_name -> phasordb.v1.Span
-	3,  // 25: phasordb.v1.FetchRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	3,  // 26: phasordb.v1.WatchWritersRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	25, // 27: phasordb.v1.WatchWritersResponse.lags:type_name -> phasordb.v1.WriterLag
-	6,  // 28: phasordb.v1.WriterLag.health:type_name -> phasordb.v1.NodeHealth
-	3,  // 29: phasordb.v1.GetReplicaStatusRequest.target:type_name -> phasordb.v1.ReplicaTarget
-	10, // 30: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
-	30, // 31: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
-	36, // 32: phasordb.v1.ReplicaStatus.program:type_name -> phasordb.v1.ProgramVersion
-	31, // 33: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
-	11, // 34: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
-	3,  // 35: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
-	14, // 36: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
-	16, // 37: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
-	18, // 38: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
-	22, // 39: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
-	23, // 40: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
-	26, // 41: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
-	28, // 42: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
-	15, // 43: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
-	17, // 44: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
-	21, // 45: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
-	12, // 46: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.ReplicationEntry
-	24, // 47: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
-	27, // 48: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
-	29, // 49: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
-	43, // [43:50] is the sub-list for method output_type
-	36, // [36:43] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	5,  // 4: phasordb.v1.AppendRequest.health:type_name -> phasordb.v1.NodeHealth
+	6,  // 5: phasordb.v1.NodeHealth.peer_lags:type_name -> phasordb.v1.PeerLag
+	9,  // 6: phasordb.v1.AppendResponse.usage:type_name -> phasordb.v1.JournalUsage
+	1,  // 7: phasordb.v1.ReplicationEntry.record:type_name -> phasordb.v1.Record
+	10, // 8: phasordb.v1.ReplicationEntry.freed:type_name -> phasordb.v1.Span
+	12, // 9: phasordb.v1.ReplicationEntry.segment_part:type_name -> phasordb.v1.FilePart
+	3,  // 10: phasordb.v1.SealRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	1,  // 11: phasordb.v1.SealResponse.tail:type_name -> phasordb.v1.Record
+	1,  // 12: phasordb.v1.StoreTailRequest.records:type_name -> phasordb.v1.Record
+	3,  // 13: phasordb.v1.StoreTailRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	10, // 14: phasordb.v1.ReadSliceRequest.span:type_name -> phasordb.v1.Span
+	3,  // 15: phasordb.v1.ReadSliceRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	18, // 16: phasordb.v1.ReadSliceRequest.filter:type_name -> phasordb.v1.SliceFilter
+	34, // 17: phasordb.v1.SliceFilter.interval:type_name -> phasordb.v1.Interval
+	0,  // 18: phasordb.v1.FilterResult.status:type_name -> phasordb.v1.FilterResult.Status
+	34, // 19: phasordb.v1.FilterResult.interval:type_name -> phasordb.v1.Interval
+	10, // 20: phasordb.v1.ReadSliceResponse.span:type_name -> phasordb.v1.Span
+	19, // 21: phasordb.v1.ReadSliceResponse.filter_result:type_name -> phasordb.v1.FilterResult
+	10, // 22: phasordb.v1.FetchRequest.spans:type_name -> phasordb.v1.Span
+	3,  // 23: phasordb.v1.FetchRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	3,  // 24: phasordb.v1.WatchWritersRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	24, // 25: phasordb.v1.WatchWritersResponse.lags:type_name -> phasordb.v1.WriterLag
+	5,  // 26: phasordb.v1.WriterLag.health:type_name -> phasordb.v1.NodeHealth
+	3,  // 27: phasordb.v1.GetReplicaStatusRequest.target:type_name -> phasordb.v1.ReplicaTarget
+	9,  // 28: phasordb.v1.ReplicaStatus.usage:type_name -> phasordb.v1.JournalUsage
+	29, // 29: phasordb.v1.ReplicaStatus.journals:type_name -> phasordb.v1.ReplicaJournalStatus
+	35, // 30: phasordb.v1.ReplicaStatus.program:type_name -> phasordb.v1.ProgramVersion
+	30, // 31: phasordb.v1.ReplicaJournalStatus.pins:type_name -> phasordb.v1.SegmentPin
+	10, // 32: phasordb.v1.SegmentPin.span:type_name -> phasordb.v1.Span
+	3,  // 33: phasordb.v1.AppendRequest.Open.target:type_name -> phasordb.v1.ReplicaTarget
+	13, // 34: phasordb.v1.JournalService.Seal:input_type -> phasordb.v1.SealRequest
+	15, // 35: phasordb.v1.JournalService.StoreTail:input_type -> phasordb.v1.StoreTailRequest
+	17, // 36: phasordb.v1.JournalService.ReadSlice:input_type -> phasordb.v1.ReadSliceRequest
+	21, // 37: phasordb.v1.JournalService.Fetch:input_type -> phasordb.v1.FetchRequest
+	22, // 38: phasordb.v1.JournalService.WatchWriters:input_type -> phasordb.v1.WatchWritersRequest
+	25, // 39: phasordb.v1.JournalService.Attest:input_type -> phasordb.v1.AttestRequest
+	27, // 40: phasordb.v1.JournalService.GetReplicaStatus:input_type -> phasordb.v1.GetReplicaStatusRequest
+	14, // 41: phasordb.v1.JournalService.Seal:output_type -> phasordb.v1.SealResponse
+	16, // 42: phasordb.v1.JournalService.StoreTail:output_type -> phasordb.v1.StoreTailResponse
+	20, // 43: phasordb.v1.JournalService.ReadSlice:output_type -> phasordb.v1.ReadSliceResponse
+	11, // 44: phasordb.v1.JournalService.Fetch:output_type -> phasordb.v1.ReplicationEntry
+	23, // 45: phasordb.v1.JournalService.WatchWriters:output_type -> phasordb.v1.WatchWritersResponse
+	26, // 46: phasordb.v1.JournalService.Attest:output_type -> phasordb.v1.AttestResponse
+	28, // 47: phasordb.v1.JournalService.GetReplicaStatus:output_type -> phasordb.v1.ReplicaStatus
+	41, // [41:48] is the sub-list for method output_type
+	34, // [34:41] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_journal_proto_init() }
@@ -2694,7 +2612,7 @@ func file_phasordb_v1_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_journal_proto_rawDesc), len(file_phasordb_v1_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

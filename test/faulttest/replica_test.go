@@ -169,30 +169,11 @@ func TestSealCountsAReplicaOnceAtAReusedAddress(t *testing.T) {
 	s.finish()
 }
 
-// The node has excluded replica 2, so replica 0 has every acknowledged write, and the old disk needs no vote.
-func TestTakeoverCompletesWithAnExcludedReplicaAndAnOldDisk(t *testing.T) {
-	s := startScenario(t, makeConfig(noFlushes))
-	restore := s.copyDisk(replica1)
-	s.kill(replica2)
-	s.waitForProgress()
-	s.waitForCatchUp(replica0)
-
-	endOutage := s.clients.BeginOutage()
-	s.kill(replica1, node0)
-	restore()
-	s.restart(replica1)
-	endOutage()
-	s.finish() // Replica 2 stays down.
-}
-
-// Replica 2 fails last, when the node has no majority to which it could announce an exclusion.
 func TestAttestUnblocksASeal(t *testing.T) {
 	s := startScenario(t, makeConfig(noFlushes))
 	isAffected := s.selectOwnedBy(node0)
-	s.kill(replica1)
-	s.waitForProgress()
 	endOutage := s.clients.BeginOutage()
-	s.kill(replica2)
+	s.kill(replica1, replica2)
 	s.kill(node0)
 	s.restart(replica1)
 	s.waitForProblem("seal_blocked")

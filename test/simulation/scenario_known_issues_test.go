@@ -26,9 +26,17 @@ func blockBothLinks(first, second *Host, duration time.Duration) {
 	second.BlockLink(first, duration)
 }
 
-func TestScenarioTakeoverEndsAfterTwoReplicasAndTheNodeFailAtOnce(t *testing.T) {
+func TestScenarioTakeoverEndsWithOneReplicaDownAndAnotherRestarted(t *testing.T) {
+	const check = "a running majority completes the takeover"
 	expectedfailure.RequireFailure(t, findViolation(func(c *Cluster) {
+		owner := c.FindOwner(c.workload.streams[0].rangeIndex)
 		c.Replicas[0].Crash(lastingFaultDuration)
-		restartReplicaAndCrashOwner(c, lastingFaultDuration)
-	}), checkRunningMajority)
+		c.Replicas[1].Crash(time.Second)
+		owner.Crash(lastingFaultDuration)
+		c.Sleep(2 * time.Second)
+		start := c.Now()
+		c.requireWithin(progressTimeout, check, func() string {
+			return c.describeStalledStream(func(s *stream) bool { return s.acknowledgedAt <= start })
+		})
+	}), check)
 }

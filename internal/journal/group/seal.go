@@ -14,8 +14,8 @@ import (
 const sealStepTimeout = 3 * time.Second
 
 // Seal seals a journal on its replicas, copies its tail to a majority, and
-// returns the end to propose. state must already show the journal
-// as sealing, unless the end is for cluster.SealDirectly.
+// returns the end to propose. The config store must already show the journal
+// as sealing.
 func (c Client) Seal(ctx context.Context, state *cluster.State, journal *cluster.Journal) (uint64, error) {
 	var seal protocol.Seal
 	members := state.ListMembers(journal.Group)
@@ -28,7 +28,7 @@ func (c Client) Seal(ctx context.Context, state *cluster.State, journal *cluster
 		if !isFinal && slices.ContainsFunc(replies, (*pb.SealResponse).GetAttested) {
 			return protocol.ErrNoSealQuorum
 		}
-		seal, err = protocol.DecideSeal(replies, members)
+		seal, err = protocol.DecideSeal(replies)
 		return err
 	})
 	if err != nil || len(seal.Tail) == 0 {

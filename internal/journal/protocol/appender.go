@@ -159,12 +159,6 @@ func (a *Appender) Connect(open *pb.AppendRequest_Open) (requests []*pb.AppendRe
 // completions that are due to completions, in journal order.
 func (a *Appender) Receive(member int, response *pb.AppendResponse, completions []func()) []func() {
 	a.acknowledge(member, response)
-	a.withdrawExclusions(member)
-	return a.completeCommitted(completions)
-}
-
-func (a *Appender) completeCommitted(completions []func()) []func() {
-	a.advanceCommit()
 	for len(a.uncommitted) > 0 && a.uncommitted[0].record.Sequence <= a.commit {
 		completions = append(completions, a.uncommitted[0].completions...)
 		a.uncommittedBytes -= int64(a.uncommitted[0].record.BodyBytes)
@@ -196,5 +190,5 @@ func (a *Appender) startRoundIfDue() {
 func (a *Appender) SendHeartbeat() { a.output.SendHeartbeat(a.makeHeartbeat()) }
 
 func (a *Appender) makeHeartbeat() *pb.AppendRequest {
-	return &pb.AppendRequest{Round: a.round, Commit: a.commit, Exclusions: a.listExclusions()}
+	return &pb.AppendRequest{Round: a.round, Commit: a.commit}
 }

@@ -24,9 +24,8 @@ type Seal struct {
 // DecideSeal computes the end of a journal from the replies of its sealed
 // replicas, indexed by member, with nil for no reply. The end includes every
 // acknowledged record, because the replies include a replica that acknowledged
-// it and has not forgotten it, or one that has received a commit index with an exclusion of such a replica.
-// members must come from a state that shows the journal as sealing, or be guards of the end's transaction.
-func DecideSeal(replies []*pb.SealResponse, members []*cluster.Replica) (Seal, error) {
+// it and has not forgotten it.
+func DecideSeal(replies []*pb.SealResponse) (Seal, error) {
 	var replyCount, voterCount, lostCount int
 	var seal Seal
 	records, copyCounts := map[uint64]*pb.Record{}, map[uint64]int{}
@@ -50,8 +49,7 @@ func DecideSeal(replies []*pb.SealResponse, members []*cluster.Replica) (Seal, e
 	if lostCount >= majority {
 		return Seal{}, ErrPossibleLoss
 	}
-	hasQuorum := replyCount >= majority && voterCount+countExcluded(replies, members) >= majority
-	if !hasQuorum && replyCount < len(replies) {
+	if voterCount < majority && replyCount < len(replies) {
 		return Seal{}, fmt.Errorf("%w: %d of %d replicas replied, and %d of them abstain after a restart",
 			ErrNoSealQuorum, replyCount, len(replies), replyCount-voterCount)
 	}

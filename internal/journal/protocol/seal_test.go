@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -21,33 +20,25 @@ func makeVote(commit uint64, tail ...uint64) *pb.SealResponse {
 func TestDecideSeal(t *testing.T) {
 	type replies = []*pb.SealResponse
 	restarted, replaced := &pb.SealResponse{Abstains: true, Commit: 4}, &pb.SealResponse{Abstains: true, LostDisk: true}
-	members := slices.Repeat([]*cluster.Replica{{Revision: 7}}, 5)
-	makeExcludingVote := func(member uint32, revision int64) *pb.SealResponse {
-		return &pb.SealResponse{Commit: 5, Exclusions: []*pb.MemberExclusion{{Member: member, Revision: revision}}}
-	}
 	for name, test := range map[string]struct {
 		replies   replies
 		end       uint64
 		tailCount int
 		err       error
 	}{
-		"a majority decides without the rest":         {replies: replies{makeVote(2, 3), nil, makeVote(1)}, end: 3, tailCount: 1},
-		"a gap below a commit index does not count":   {replies: replies{makeVote(0, 1), makeVote(5, 6), nil}, end: 6, tailCount: 1},
-		"the union ends at its first gap":             {replies: replies{makeVote(0, 1, 5), makeVote(0, 2, 3), nil}, end: 3, tailCount: 3},
-		"a record on a majority is not copied":        {replies: replies{makeVote(0, 1), makeVote(0, 1, 2), nil}, end: 2, tailCount: 1},
-		"two copies of five are too few":              {replies: replies{makeVote(0, 1), makeVote(0, 1), makeVote(0), nil, nil}, end: 1, tailCount: 1},
-		"all replicas decide though they abstain":     {replies: replies{restarted, restarted, replaced}, end: 4},
-		"three voters of five decide":                 {replies: replies{makeVote(1), makeVote(1), restarted, nil, makeVote(1)}, end: 4},
-		"one reply is no quorum":                      {replies: replies{makeVote(1), nil, nil}, err: ErrNoSealQuorum},
-		"an abstention is no vote":                    {replies: replies{makeVote(1), restarted, nil}, err: ErrNoSealQuorum},
-		"two voters and two abstentions of five":      {replies: replies{makeVote(1), makeVote(1), restarted, restarted, nil}, err: ErrNoSealQuorum},
-		"a majority of new disks needs the operator":  {replies: replies{replaced, replaced, makeVote(1)}, err: ErrPossibleLoss},
-		"an excluded member needs no vote":            {replies: replies{makeExcludingVote(2, 7), restarted, nil}, end: 5},
-		"an exclusion is no reply":                    {replies: replies{makeExcludingVote(2, 7), nil, nil}, err: ErrNoSealQuorum},
-		"an exclusion of an earlier revision is void": {replies: replies{makeExcludingVote(2, 6), restarted, nil}, err: ErrNoSealQuorum},
-		"an excluded voter counts once":               {replies: replies{makeExcludingVote(1, 7), makeVote(1), restarted, nil, nil}, err: ErrNoSealQuorum},
+		"a majority decides without the rest":        {replies: replies{makeVote(2, 3), nil, makeVote(1)}, end: 3, tailCount: 1},
+		"a gap below a commit index does not count":  {replies: replies{makeVote(0, 1), makeVote(5, 6), nil}, end: 6, tailCount: 1},
+		"the union ends at its first gap":            {replies: replies{makeVote(0, 1, 5), makeVote(0, 2, 3), nil}, end: 3, tailCount: 3},
+		"a record on a majority is not copied":       {replies: replies{makeVote(0, 1), makeVote(0, 1, 2), nil}, end: 2, tailCount: 1},
+		"two copies of five are too few":             {replies: replies{makeVote(0, 1), makeVote(0, 1), makeVote(0), nil, nil}, end: 1, tailCount: 1},
+		"all replicas decide though they abstain":    {replies: replies{restarted, restarted, replaced}, end: 4},
+		"three voters of five decide":                {replies: replies{makeVote(1), makeVote(1), restarted, nil, makeVote(1)}, end: 4},
+		"one reply is no quorum":                     {replies: replies{makeVote(1), nil, nil}, err: ErrNoSealQuorum},
+		"an abstention is no vote":                   {replies: replies{makeVote(1), restarted, nil}, err: ErrNoSealQuorum},
+		"two voters and two abstentions of five":     {replies: replies{makeVote(1), makeVote(1), restarted, restarted, nil}, err: ErrNoSealQuorum},
+		"a majority of new disks needs the operator": {replies: replies{replaced, replaced, makeVote(1)}, err: ErrPossibleLoss},
 	} {
-		if seal, err := DecideSeal(test.replies, members[:len(test.replies)]); !errors.Is(err, test.err) || seal.End != test.end || len(seal.Tail) != test.tailCount {
+		if seal, err := DecideSeal(test.replies); !errors.Is(err, test.err) || seal.End != test.end || len(seal.Tail) != test.tailCount {
 			t.Errorf("%s: seal=%v err=%v, expected End=%d with %d tail records and err=%v", name, seal, err, test.end, test.tailCount, test.err)
 		}
 	}

@@ -19,7 +19,6 @@ import (
 // acknowledgements of connections that were current at the time.
 type Tracker struct {
 	members        []member
-	exclusions     []exclusion // By member. They outlive a connection.
 	commit         uint64
 	confirmedRound uint64
 	usage          *pb.JournalUsage
@@ -33,9 +32,7 @@ type member struct {
 }
 
 // NewTracker returns the tracker of an empty journal.
-func NewTracker(groupSize int) *Tracker {
-	return &Tracker{members: make([]member, groupSize), exclusions: make([]exclusion, groupSize)}
-}
+func NewTracker(groupSize int) *Tracker { return &Tracker{members: make([]member, groupSize)} }
 
 // Reset discards the acknowledgements of a member, which may have restarted
 // with an older disk. The caller must then ignore the member's previous
@@ -53,19 +50,8 @@ func (t *Tracker) acknowledge(index int, response *pb.AppendResponse) {
 		m.usage = response.Usage
 		t.usage = t.selectUsage()
 	}
+	t.commit = max(t.commit, t.reachedByMajority(func(m member) uint64 { return m.durable }))
 	t.confirmedRound = max(t.confirmedRound, t.reachedByMajority(func(m member) uint64 { return m.round }))
-}
-
-// advanceCommit counts the acknowledgements of the members that are not excluded.
-func (t *Tracker) advanceCommit() {
-	values := make([]uint64, 0, 8)
-	for index, m := range t.members {
-		if t.exclusions[index].revision != 0 {
-			m.durable = 0
-		}
-		values = append(values, m.durable)
-	}
-	t.commit = max(t.commit, selectMajorityValue(values))
 }
 
 // reachedByMajority returns the highest value that a majority has reached.
@@ -74,10 +60,6 @@ func (t *Tracker) reachedByMajority(get func(member) uint64) uint64 {
 	for _, m := range t.members {
 		values = append(values, get(m))
 	}
-	return selectMajorityValue(values)
-}
-
-func selectMajorityValue(values []uint64) uint64 {
 	slices.Sort(values)
 	return values[len(values)-cluster.Majority(len(values))]
 }

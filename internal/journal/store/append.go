@@ -107,9 +107,6 @@ func (s *Store) Handle(session *Session, request *pb.AppendRequest) (*pb.AppendR
 		return nil, series.Errorf(series.CodeUnavailable, "journal %v has a newer connection", j.id)
 	case record == nil:
 		j.commit = max(j.commit, request.Commit)
-		if request.Round >= j.exclusionRound { // An abandoned connection can open its session late.
-			j.exclusions, j.exclusionRound = request.Exclusions, request.Round
-		}
 		return &pb.AppendResponse{Round: request.Round, Usage: s.getUsage()}, session.checkDroppedRecord()
 	case record.Sequence != session.next:
 		return nil, series.Errorf(series.CodeInvalid, "journal %v sent record %d, expected %d", j.id, record.Sequence, session.next)

@@ -9,7 +9,6 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/journal/span"
-	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -27,9 +26,6 @@ type journal struct {
 	isAttested bool
 	commit     uint64
 	session    *Session
-	// exclusions are those of the writer's last heartbeat, which had the round exclusionRound. They outlive its connection.
-	exclusions     []*pb.MemberExclusion
-	exclusionRound uint64
 	// refusedSequence is the last record that the replica has refused for lack of space.
 	refusedSequence uint64
 	// refusedRepairBytes is the space that the last repair lacked, or zero.

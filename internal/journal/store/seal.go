@@ -19,7 +19,7 @@ func (s *Store) Seal(request *pb.SealRequest) (*pb.SealResponse, error) {
 	j.isSealed = true
 	self := s.state.Replicas[s.config.ID]
 	response := &pb.SealResponse{Abstains: j.abstains, Attested: j.isAttested, LostDisk: self != nil && self.Rebuilding, Commit: j.commit}
-	response.Tail, response.Exclusions = j.listTail(), j.exclusions
+	response.Tail = j.listTail()
 	return response, nil
 }
 

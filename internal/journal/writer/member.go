@@ -34,10 +34,8 @@ type member struct {
 	conn        transport.Stream // Nil while disconnected.
 	diskID      uint64           // The disk to which conn leads.
 	silentTicks int
-	// withdrawalTicks counts the ticks for which the member has responded, and is still excluded.
-	withdrawalTicks int
-	typicalRate     int64
-	usage           *pb.JournalUsage // The last report on conn.
+	typicalRate int64
+	usage       *pb.JournalUsage // The last report on conn.
 	// startToken is the highest one of any connection, so that no earlier process of the member gets a session.
 	startToken uint64
 	// unrecorded is the replica to which conn leads, until Config.IsRecorded accepts it. withheldDurable is what that has acknowledged.
@@ -101,7 +99,6 @@ func (w *Writer) runMember(index int) {
 	for failureCount := 1; w.ctx.Err() == nil; failureCount++ {
 		startedAt := scheduler.Now()
 		wasConnected := w.runSession(index)
-		w.updateExclusions()
 		if wasConnected {
 			failureCount = 0
 		}

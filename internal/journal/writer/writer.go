@@ -30,8 +30,6 @@ type Config struct {
 	Network   peer.Network
 	// GetState returns the latest state, for the addresses of the replicas.
 	GetState func() *cluster.State
-	// UpdateState is configstore.Store.Update.
-	UpdateState func(context.Context, cluster.Decision) (*cluster.State, error)
 	// IsRecorded, unless nil, reports whether a restore would find a replica. Until then, its acknowledgements of records do not count.
 	// It is called with the mutex held.
 	IsRecorded func(*cluster.Replica) bool
@@ -55,7 +53,6 @@ type Writer struct {
 	outbox         workQueue[outgoingRecord]
 	completions    workQueue[func()]
 	closedSequence atomic.Uint64
-	isVoiding      atomic.Bool // It is set while voidExclusion runs.
 
 	mutex    sync.Mutex
 	appender *protocol.Appender
@@ -217,7 +214,6 @@ func (w *Writer) sendIdleHeartbeat() {
 }
 
 func (w *Writer) tick() {
-	w.updateExclusions()
 	defer w.outbox.run(false) // A large record must not delay the next heartbeat.
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -230,5 +226,4 @@ func (w *Writer) tick() {
 		w.segmentTicks = w.config.Scheduler.Random().IntN(maxSegmentTicks / 4)
 	}
 	w.closeObsoleteConnections()
-	w.voidStalledExclusions()
 }

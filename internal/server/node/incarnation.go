@@ -54,7 +54,7 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 	inc.writer = writer.Start(inc.ctx, writer.Config{
 		Scheduler: n.scheduler, Network: n.network, Journal: journal, GetState: n.configStore.Snapshot,
 		OnSealed: inc.stop, MakeHealthReport: inc.health.MakeReport, MaxSegmentBytes: n.config.MaxSegmentBytes,
-		WrapCompletions: n.channels.GroupResponses, IsRecorded: n.addresses.isRecorded, UpdateState: n.configStore.Update,
+		WrapCompletions: n.channels.GroupResponses, IsRecorded: n.addresses.isRecorded,
 	})
 	n.connectComponents(inc)
 
