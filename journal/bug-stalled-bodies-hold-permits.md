@@ -11,3 +11,5 @@
 - **Tests:** `TestStalledTagUpdatesDoNotBlockADeletion`, `TestStalledFormsDoNotBlockASubscription`, `TestRevocationEndsStalledTransfers`,
   `TestBodiesAndRepliesHaveDeadlines`, `TestRequestsSucceedDuringAShortageOfMemory`.
 - **Cost:** a further pool of 256 MiB. An update of tags above 128 MiB must be split.
+- **Follow-up:** that limit first counted the memory of each change, and so refused ten short tags on 100,000 streams, as another tester (a model) showed.
+  It now counts their text, and the gateway sends them in several calls. `memory_test.go` has both cases.

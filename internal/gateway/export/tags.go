@@ -2,14 +2,17 @@ package export
 
 import (
 	"context"
+	"errors"
 
 	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/platform/fencing"
 	"github.com/phasordb/phasordb/series"
 )
 
-// The client encodes the changes for each stream before it sends any, which takes tagUpdateCopyCount times their size.
 const (
-	maxTagUpdateBytes  = 128 << 20
+	maxTagUpdateBytes = 128 << 20
+	// The client encodes the changes for each stream of a call before it sends any, which takes tagUpdateCopyCount times their size.
+	tagUpdateCallBytes = 64 << 20
 	tagUpdateCopyCount = 2
 )
 
@@ -22,16 +25,45 @@ func (r *Request) UpdateTags(ctx context.Context, changes map[string]string) (st
 	if err != nil {
 		return 0, err
 	}
-	sizeBytes := int64(len(streams)) * record.MeasureMetadata("", changes)
-	for _, stream := range streams {
-		sizeBytes += int64(len(stream.Name))
-	}
-	if r.Memory != nil && sizeBytes > maxTagUpdateBytes {
-		return 0, series.Errorf(series.CodeTooLarge,
-			"the changes of %d streams have %d bytes, limit is %d; select fewer streams", len(streams), sizeBytes, maxTagUpdateBytes)
-	}
-	if err := r.reserveMemory(ctx, int(sizeBytes)*tagUpdateCopyCount); err != nil {
+	if err := r.checkTagUpdate(streams, changes); err != nil {
 		return 0, err
 	}
-	return len(streams), r.Client.UpdateTags(ctx, series.ListIDs(streams), changes)
+	streamBytes := int(record.MeasureMetadata("", changes)) + series.MaxNameBytes
+	callStreamCount := max(min(tagUpdateCallBytes/streamBytes, len(streams)), 1)
+	if err := r.reserveMemory(ctx, callStreamCount*streamBytes*tagUpdateCopyCount); err != nil {
+		return 0, err
+	}
+	var refusal error // The next attempt repeats only the refused ranges, so the other calls must still be made.
+	for start := 0; start < len(streams); start += callStreamCount {
+		err := r.Client.UpdateTags(ctx, series.ListIDs(streams[start:min(start+callStreamCount, len(streams))]), changes)
+		if errors.Is(err, fencing.ErrAttemptRefused) {
+			refusal = err
+		} else if err != nil {
+			failure := *series.AsError(err)
+			failure.MayBeStored = failure.MayBeStored || start > 0
+			return 0, &failure
+		}
+	}
+	return len(streams), refusal
+}
+
+// checkTagUpdate fails before any of streams has changed.
+func (r *Request) checkTagUpdate(streams []series.Stream, changes map[string]string) error {
+	var changeBytes, sizeBytes int64
+	for key, value := range changes {
+		changeBytes += int64(len(key) + len(value))
+	}
+	for _, stream := range streams {
+		sizeBytes += int64(len(stream.Name)) + changeBytes
+	}
+	if r.Memory != nil && sizeBytes > maxTagUpdateBytes {
+		return series.Errorf(series.CodeTooLarge,
+			"the changes of %d streams have %d bytes, limit is %d; select fewer streams", len(streams), sizeBytes, maxTagUpdateBytes)
+	}
+	for _, stream := range streams {
+		if _, err := stream.UpdateTags(changes); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -74,6 +74,14 @@ func TestRequestsSucceedDuringAShortageOfMemory(t *testing.T) {
 		status, reply := s.send(t, "PATCH /v1/streams?prefix=t/", `{"tags":{`+tags+`}}`)
 		require.Equal(t, http.StatusRequestEntityTooLarge, status, reply)
 	})
+	t.Run("short changes of many streams are made in several calls", func(t *testing.T) {
+		s.expectReply(t, "POST /v1/write", `{"streams":[`+formatList(`{"name":"u/%d","times":[1],"values":[2]}`, 30_000)+"]}", `{"point_count":30000}`)
+		body := `{"tags":{"site":"a",` + formatList(`"%d":null`, series.MaxTagCount-1) + `}}`
+		s.newFencedRequest(1, "", "PATCH /v1/streams?prefix=u/", body).sendUntilStored(t)
+		_, matchCount, err := s.client.FindStreams(t.Context(), series.StreamFilter{Tags: map[string]string{"site": "a"}}, 1)
+		require.NoError(t, err)
+		require.EqualValues(t, 30_000, matchCount)
+	})
 	t.Run("small batches give the same results", func(t *testing.T) {
 		numbers := formatList("%d", 40_000)
 		long := formatList(`{"name":"s/long/%d","times":[`+numbers+`],"values":[`+numbers+`]}`, 4)

@@ -2,10 +2,8 @@ package subscription
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -46,31 +44,5 @@ func TestHangingCatchUpsDelayNoLiveSubscriber(t *testing.T) {
 		r.write(series.Named("new"), 0, 1, 1)
 		time.Sleep(time.Second)
 		require.EqualValues(t, 1, mutationCount.Load())
-	})
-}
-
-func TestSessionsShareALimitOfSelectedStreams(t *testing.T) {
-	runWithRange(t, func(t *testing.T, r *testRange) {
-		const streamCount = 3
-		for index := range streamCount {
-			r.write(series.Named(fmt.Sprint(index)), 0, 1, 1)
-		}
-		var request *pb.SubscribeRequest
-		m := r.newMirror(series.StreamFilter{})
-		m.onRequest = func(sent *pb.SubscribeRequest) { request = sent }
-		m.receiveAll()
-		const otherCount = maxSelectedStreams - streamCount
-		require.NoError(t, r.log.addSelectedStreams(otherCount))
-
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		results := make(chan error, 2)
-		for range 2 {
-			go func() { results <- r.serve(ctx, request, func(*pb.SubscribeResponse) error { return nil }) }()
-			synctest.Wait()
-		}
-		require.ErrorContains(t, <-results, "streams in all subscriptions")
-		require.ErrorIs(t, <-results, context.DeadlineExceeded)
-		require.EqualValues(t, otherCount, r.log.selectedCount.Load())
 	})
 }

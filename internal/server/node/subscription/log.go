@@ -25,8 +25,6 @@ import (
 
 const (
 	maxSessions = 512
-	// maxSelectedStreams applies to all sessions together, in each of which a stream takes about 300 bytes.
-	maxSelectedStreams = 1 << 22
 	// Each wake-up costs a message. Beyond maxImmediateSessions, a Log causes one in each wakeUpInterval
 	// on average, so that their cost does not grow with the product of the sessions and the commits.
 	maxImmediateSessions = 8
@@ -52,8 +50,6 @@ type Log struct {
 	// The semaphores of readSnapshot: for senders, for ranges that join without a catch-up, and
 	// for catch-ups. They are separate, because a catch-up can wait for the object store for a long time.
 	senderSnapshots, joinSnapshots, catchUpSnapshots task.Semaphore
-	// selectedCount is the number of streams that all sessions keep in memory.
-	selectedCount atomic.Int64
 
 	mutex  sync.Mutex
 	clock  stamp.Stamp
@@ -247,15 +243,6 @@ func (l *Log) addSession() error {
 	l.sessionCount++
 	if !l.isRecording.Swap(true) {
 		l.start, l.layoutUses, l.tagUpdates = l.advanceClock(), map[*writebuffer.Columns]int{}, tagIndex{}
-	}
-	return nil
-}
-
-// addSelectedStreams counts streams that a session has added, or removed if addedCount is negative. After
-// an error, the session must end and remove all of them. Only a session that grows fails.
-func (l *Log) addSelectedStreams(addedCount int) error {
-	if l.selectedCount.Add(int64(addedCount)) > maxSelectedStreams && addedCount > 0 {
-		return series.Errorf(series.CodeOverloaded, "the node has reached its limit of %d streams in all subscriptions", maxSelectedStreams)
 	}
 	return nil
 }

@@ -30,8 +30,6 @@ type sender struct {
 	closedSequence uint64
 	// pageCount is the number of pages of the Log since the last offer.
 	pageCount int
-	// countedStreams is the part of the Log's selectedCount that belongs to this session.
-	countedStreams int
 }
 
 func newSender(s *session, send func(*pb.SubscribeResponse) error) *sender {
@@ -42,7 +40,6 @@ func newSender(s *session, send func(*pb.SubscribeResponse) error) *sender {
 }
 
 func (s *sender) run(ctx context.Context) error {
-	defer s.countSelectedStreams(0) //nolint:errcheck // A removal does not fail.
 	ticks := task.NewSignal()
 	s.Scheduler.Go(func() { s.Scheduler.Repeat(ctx, heartbeatInterval, ticks.Notify) })
 	for ctx.Err() == nil {
@@ -89,21 +86,12 @@ func (s *sender) sendIfDue() error {
 	for _, group := range s.groups {
 		selectedCount += len(group.selected)
 	}
-	if err := s.countSelectedStreams(max(selectedCount, len(s.selection.ids))); err != nil {
-		return err
-	}
 	response := s.builder.takeResponse(selectedCount)
 	response.PermitsVersion3 = s.PermitsVersion3()
 	if len(s.groups) > 0 {
 		response.Progress, response.Sequence = s.groups[0].position.ToMessage(), s.closedSequence
 	}
 	return s.send(response)
-}
-
-func (s *sender) countSelectedStreams(selectedCount int) error {
-	addedCount := selectedCount - s.countedStreams
-	s.countedStreams = selectedCount
-	return s.Log.addSelectedStreams(addedCount)
 }
 
 func (s *sender) takeOverdueOffer() error {
