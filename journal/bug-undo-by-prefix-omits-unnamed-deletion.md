@@ -8,3 +8,6 @@
 with `data_loss`. That also covers unflushed deletions, and records that were stored before this fix.
 
 **Test.** `TestDeletionThatWasFlushedWithDamagedMetadataGetsItsName`.
+
+**Second fix.** Another independent tester (a model) found that the deletion of a whole stream was still omitted without an error while the metadata was damaged.
+Any deletion without a name now needs the metadata: `TestDeletionOfAStreamIsNotNamedWhileItsMetadataIsDamaged`.

@@ -71,7 +71,8 @@ func (s *Store) NameDeletions(ctx context.Context, state treeread.RangeState, de
 			unnamed[id] = append(unnamed[id], stream)
 		}
 	}
-	if len(unnamed) == 0 {
+	// An unflushed deletion of a stream also lacks its name if the metadata list is damaged, which ListStreams reports.
+	if !slices.ContainsFunc(deletions, func(deletion series.Deletion) bool { return deletion.Stream.Name == "" }) {
 		return nil
 	}
 	streams, err := s.ListStreams(ctx, state, func(stream series.Stream) bool { return unnamed[stream.ID] != nil })
@@ -224,7 +225,7 @@ func (s *streamStep) advanceTask(ctx context.Context, task *undoTask, copier *po
 		task.start = series.EndOfTime
 		return nil
 	}
-	copier.source = s.openRecord(record, deltas, restored)
+	copier.source, copier.restored = s.openRecord(record, deltas, restored), restored
 	copier.current, err = s.store.OpenStream(ctx, treeread.RangeState{Root: s.root}, task.stream)
 	if series.HasCode(err, series.CodeNotFound) {
 		copier.current = s.store.OpenEmptyStream()
@@ -276,6 +277,8 @@ type pointCopier struct {
 	source, current *treeread.Reader
 	buffer          memtable.Buffer
 	isFull          func(bufferBytes int) bool
+	// restored holds the only intervals in which source has further points, in time order.
+	restored []series.Interval
 	// uncompared holds points of source that are compared with current in one read.
 	uncompared series.Points
 }
@@ -339,10 +342,24 @@ func (c *pointCopier) addUncompared(next *treeread.Piece) (err error) {
 	return nil
 }
 
-// copyPoints empties c.uncompared.
-func (c *pointCopier) copyPoints(ctx context.Context) error {
+// copyPoints empties c.uncompared. It reads nothing between two restored intervals, which can be years apart.
+func (c *pointCopier) copyPoints(ctx context.Context) (err error) {
 	points := c.uncompared
 	c.uncompared = series.Points{}
+	for ; len(points.Times) > 0 && err == nil; c.restored = c.restored[1:] {
+		count, _ := slices.BinarySearch(points.Times, c.restored[0].End)
+		if count == len(points.Times) {
+			return c.copyAbsentPoints(ctx, points)
+		}
+		if count > 0 {
+			err = c.copyAbsentPoints(ctx, points.Slice(0, count))
+		}
+		points = points.Slice(count, len(points.Times))
+	}
+	return err
+}
+
+func (c *pointCopier) copyAbsentPoints(ctx context.Context, points series.Points) error {
 	err := c.current.Raw(ctx, series.Interval{Start: points.Times[0], End: points.Times[len(points.Times)-1] + 1}, func(present series.Points) error {
 		for _, time := range present.Times {
 			count, isReplaced := slices.BinarySearch(points.Times, time)

@@ -64,3 +64,19 @@ func TestDeletionThatWasFlushedWithDamagedMetadataGetsItsName(t *testing.T) {
 		r.flush(Maintenance{})
 	}
 }
+
+func TestDeletionOfAStreamIsNotNamedWhileItsMetadataIsDamaged(t *testing.T) {
+	r, id := newTestRange(t, defaultShape), testIDs[0]
+	r.describe(id, "name")
+	r.write(id, makeRamp(0, 10))
+	r.flush(Maintenance{})
+	r.damageBlob(r.parseRoot().Metadata)
+	r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.AllTime, DeletesStream: true})
+	for _, stage := range []string{"buffered", "deferred"} {
+		deletions, err := r.store.ListDeletions(t.Context(), r.getSnapshot())
+		require.NoError(t, err)
+		err = r.store.NameDeletions(t.Context(), r.getSnapshot(), deletions)
+		require.True(t, series.HasCode(err, series.CodeDataLoss), "stage=%s error=%v", stage, err)
+		r.flushDeferring()
+	}
+}
