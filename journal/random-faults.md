@@ -90,3 +90,9 @@ Each of those reads the whole shared log, of about 1 GB, on one thread. Without 
 The check now decodes six journals at once. One more start then took 6.3 s, on other machines and 15 s earlier in its run, so that gain is uncertain.
 Half of its CPU time was still TLS handshakes, whose sources were not identified. The log was also still read twice.
 [Both were removed later](replica-bounds.md#the-start).
+
+## Later long runs
+
+After the fixes for [seal storms](bug-seal-storms.md) and [collectors](bug-collectors-collapse.md), three new seeds ran for 30 minutes in total, with 12 nodes, TLS and an S3 profile.
+Their 65 episodes lost nothing, and 1.8 billion points were read back. The worst write stall was 3.8 s. The worst read stall was 37 s, in an outage of the object store of 31 s.
+The run on eight cores sealed no healthy node. The two on four cores each, which they nearly saturated, sealed 9 and 19. No long run has had the full 64 nodes.
