@@ -2,9 +2,11 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/journal/store"
 )
 
@@ -34,15 +36,29 @@ func (r *Replica) registerWithCheckpoint(ctx context.Context, registration clust
 		readError = r.recovery.GetReadError()
 	}
 	if readError != nil {
+		if r.countCompletePeers(ctx, loaded) < cluster.Majority(r.config.GroupSize) { // The next start may be able to read the file.
+			return nil, fmt.Errorf("%w; the file is kept until a majority of the group runs and is complete; "+
+				"if the error is permanent and a takeover is blocked, replace this disk", readError)
+		}
 		slog.Warn("this disk is rebuilt from its peers, because a log file is unreadable", "error", readError)
 		registration.IsUnverified = registration.StoredDiskID != 0
 	}
-	state, err := r.commitRegistration(ctx, registration, readError)
+	state, err := r.commitRegistration(ctx, registration)
 	if err != nil || !hasUnverifiedSpans {
 		return state, err
 	}
 	r.recovery = nil // It has the spans.
 	return state, store.ForgetFreedSpans(r.directory)
+}
+
+func (r *Replica) countCompletePeers(ctx context.Context, state *cluster.State) (completeCount int) {
+	groups := group.Client{Scheduler: r.scheduler, Network: r.network}
+	for _, peer := range r.listPeers(state) {
+		if groups.IsComplete(ctx, state, peer.ID) {
+			completeCount++
+		}
+	}
+	return completeCount
 }
 
 // isOutdatedCopy reports whether the member has started at another address since the checkpoint saved of this disk.

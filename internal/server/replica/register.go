@@ -131,9 +131,8 @@ func checkRestoredDisk(registration cluster.Registration, state *cluster.State, 
 		"empty its directory to give them up", state.Generation, ErrNotRestored, registration.ID)
 }
 
-// commitRegistration waits while the disk that it replaces runs and is still needed. After a
-// readError of the recovery, it fails instead, because the next start may be able to read the disk.
-func (r *Replica) commitRegistration(ctx context.Context, registration cluster.Registration, readError error) (*cluster.State, error) {
+// commitRegistration waits while the disk that it replaces runs and is still needed.
+func (r *Replica) commitRegistration(ctx context.Context, registration cluster.Registration) (*cluster.State, error) {
 	groups := group.Client{Scheduler: r.scheduler, Network: r.network}
 	for {
 		state := r.configStore.Snapshot()
@@ -148,9 +147,6 @@ func (r *Replica) commitRegistration(ctx context.Context, registration cluster.R
 		state, err := r.configStore.Update(ctx, registration.Decide)
 		if !errors.Is(err, cluster.ErrGroupRebuilding) {
 			return state, err
-		}
-		if readError != nil {
-			return nil, fmt.Errorf("%w; the file is kept, because the other members are no majority of complete disks", readError)
 		}
 		if registration.IsUnverified {
 			slog.Warn("this disk has lost its checkpoint or is an outdated copy, and waits for a majority of complete members; " +
