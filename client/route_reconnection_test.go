@@ -24,7 +24,9 @@ type lateRouteSource struct {
 	conns             chan net.Conn
 	// While isUnreachable is set, a dial waits for its timeout.
 	isUnreachable atomic.Bool
-	dialCount     atomic.Int64
+	// While isPaused is set, a dial succeeds, and gets no response.
+	isPaused  atomic.Bool
+	dialCount atomic.Int64
 }
 
 func (s *lateRouteSource) Accept() (net.Conn, error) {
@@ -48,7 +50,9 @@ func (s *lateRouteSource) dialPipe(ctx context.Context, _, _ string) (net.Conn, 
 		return nil, ctx.Err()
 	}
 	clientEnd, serverEnd := net.Pipe()
-	s.conns <- serverEnd
+	if !s.isPaused.Load() {
+		s.conns <- serverEnd
+	}
 	return clientEnd, nil
 }
 
@@ -92,8 +96,17 @@ func TestLastingSuspicionReplacesFewRouteWatches(t *testing.T) {
 	require.InDelta(t, 18, dialCount, 2)
 }
 
-func TestRouteWatchesBackOffAfterTimeouts(t *testing.T) {
+func TestRouteWatchBacksOffAfterTimeoutsWhileAnotherSourceSends(t *testing.T) {
 	const dialsPerAttempt = 5 // Each attempt is hedged.
-	dialCount := countDialsInAMinute(t, time.Minute, func(_ *Client, source *lateRouteSource) { source.isUnreachable.Store(true) })
-	require.InDelta(t, 17, dialCount/dialsPerAttempt/routeSourceCount, 5)
+	dialCount := countDialsInAMinute(t, routeHeartbeatInterval, func(c *Client, source *lateRouteSource) {
+		if !source.isUnreachable.Swap(true) {
+			c.routes.suspect()
+		}
+	})
+	require.InDelta(t, 17, dialCount/dialsPerAttempt, 5)
+}
+
+func TestClientWithoutAnySourcePassesPausedNodesQuickly(t *testing.T) {
+	dialCount := countDialsInAMinute(t, time.Hour, func(_ *Client, source *lateRouteSource) { source.isPaused.Store(true) })
+	require.InDelta(t, 35, dialCount/routeSourceCount, 5)
 }

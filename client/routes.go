@@ -25,6 +25,10 @@ const (
 	routeHeartbeatInterval = 500 * time.Millisecond
 	// An overload delays the heartbeats of all clients, and their new connections would sustain it. A stalled call replaces sources earlier.
 	routeSilenceTimeout = 5 * time.Second
+	// While no source has sent anything for routeSearchTimeout, a new watch waits only that long for its first
+	// update, and has no backoff. One in searchesPerFullWait waits for routeSilenceTimeout, which a slow network may need.
+	routeSearchTimeout  = time.Second
+	searchesPerFullWait = 8
 	// Each attempt asks another node, and many can fail together, so the backoff counts rounds of attempts.
 	routeAttemptsPerRound = 7
 	maxSeparatedAttempts  = 3
@@ -91,6 +95,8 @@ type routeWatcher struct {
 	sources [routeSourceCount]pathselect.Node // The node that each follower has chosen last.
 	// endWatches has the function that ends the watch of each follower, or nil.
 	endWatches [routeSourceCount]context.CancelFunc
+	// receivedAt is the time of the last update or heartbeat of any source.
+	receivedAt time.Time
 	replacedAt time.Time
 	// replacementCount counts the suspicions that have ended a watch, and recentCount those since the last interval without any.
 	replacementCount, recentCount int
@@ -179,6 +185,13 @@ func containsAddress(nodes []pathselect.Node, address string) bool {
 	return slices.ContainsFunc(nodes, func(node pathselect.Node) bool { return node.Address == address })
 }
 
+// isSearching reports whether all sources are silent. An overload that only delays them leaves that rare.
+func (w *routeWatcher) isSearching() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return time.Since(w.receivedAt) >= routeSearchTimeout
+}
+
 func (w *routeWatcher) follow(ctx context.Context, follower int) {
 	for failureCount := 0; ; failureCount++ {
 		// After repeated failures, only the failure domain of another follower may be reachable.
@@ -189,15 +202,23 @@ func (w *routeWatcher) follow(ctx context.Context, follower int) {
 		w.mutex.Unlock()
 		table, startedAt := w.getTable(), time.Now()
 		wasOwner := table.routes.HasOwner(source)
+		needsFullWait := (failureCount+routeSourceCount*follower+1)%searchesPerFullWait == 0 // The followers take turns.
+		searchTimer := time.AfterFunc(routeSearchTimeout, func() {
+			if !needsFullWait && w.isSearching() {
+				endWatch()
+			}
+		})
 		_ = w.watch(watchContext, source, func() bool {
+			searchTimer.Stop()
 			failureCount = 0
 			previous := table
 			table = w.getTable()
 			// A node that has lost its ranges is degraded or stopping.
 			return !wasOwner || table == previous || table.routes.HasOwner(source)
 		})
+		searchTimer.Stop()
 		// A refused connection costs little. An attempt that has timed out may have added to an overload.
-		if time.Since(startedAt) >= replacementBackoff.Initial {
+		if time.Since(startedAt) >= replacementBackoff.Initial && !w.isSearching() {
 			replacementBackoff.Wait(watchContext, task.System, failureCount)
 		}
 		endWatch()
@@ -216,6 +237,7 @@ func (w *routeWatcher) apply(update *pb.RouteUpdate) error {
 	if err != nil {
 		return err
 	}
+	w.receivedAt = time.Now()
 	if w.current.Store(merged); table != nil && merged != table {
 		close(table.superseded)
 	}

@@ -16,6 +16,9 @@ The workload was repeated with 440 collectors and 28 nodes on eight cores, once 
 With the fix and the [budget for seals](bug-seal-storms.md), it was 3.7 s, with 4,064, and every point was read back. With 560 collectors, the first change alone still collapsed.
 With both, but without that budget, that run stalled for 31 s, and then recovered under load.
 
-**Cost.** A client that has lost all three of its sources during a long stall can need 4 s more for each further attempt.
+**A regression.** An independent tester (a model) found that the first fix slowed a client which had lost all three sources: after its outage of 10 s, with 9 of 12 nodes paused,
+writes stalled for up to 36 s instead of 21 s. Such a client now waits 1 s for a new source, and does not back off.
+
+**Cost.** A client notices a silent source after 5 s instead of 1 s, unless a call stalls.
 
 **Tests.** `TestAlternatingStreamSetsQueueOneWriteInEachRound`, `TestAlternatingStreamSetsKeepTheOrderOfASharedStream`, and `client/route_reconnection_test.go`.
