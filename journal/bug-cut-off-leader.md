@@ -10,6 +10,8 @@ and without a connection to a node it can request no handoff.
 
 **Fix.** The leader resigns after 10 s of either condition. It stays if the nodes cannot commit to that group either, because no successor would do better.
 
+The first fix needed most nodes to be unreachable. An independent tester (a model) showed that one suffices to leave that node without ranges, so a node that its peers reach now counts too.
+
 **Cost.** No coordinator leads for up to 3 s after a resignation. If all are cut off, they lead in turn.
 
-**Tests.** `TestScenarioRangesAreBalancedWhileACoordinatorCannotReachTheReplicas`, `…TheNodes` and `TestOutageOfAJournalGroupIsNoCutOff`.
+**Tests.** `TestScenarioRangesAreBalancedWhileACoordinatorCannotReachTheReplicas`, `…TheNodes`, `…OneNode` and `TestOutageOfAJournalGroupIsNoCutOff`.

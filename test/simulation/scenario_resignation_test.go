@@ -42,3 +42,7 @@ func TestScenarioRangesAreBalancedWhileACoordinatorCannotReachTheReplicas(t *tes
 func TestScenarioRangesAreBalancedWhileACoordinatorCannotReachTheNodes(t *testing.T) {
 	requireRebalancingDuringCut(t, (*Cluster).listNodeHosts)
 }
+
+func TestScenarioRangesAreBalancedWhileACoordinatorCannotReachOneNode(t *testing.T) {
+	requireRebalancingDuringCut(t, func(c *Cluster) []*Host { return []*Host{c.Nodes[0].Host} })
+}

@@ -33,7 +33,7 @@ type Controller struct {
 	store    *configstore.Store
 	detector *detector
 	isLeader atomic.Bool
-	// isCutOff is the result of detectCutOff in the monitor's last round.
+	// isCutOff is set if the monitor's last round has missed nodes or replicas that another coordinator might reach.
 	isCutOff atomic.Bool
 }
 

@@ -55,7 +55,7 @@ func (m *monitor) run(ctx context.Context) {
 func (m *monitor) runRound(ctx context.Context) {
 	state := m.store.Snapshot()
 	statuses := m.pollNodes(ctx, state)
-	m.setCutOff(detectCutOff(state, statuses, m.detector.listUnreachableGroups(state)))
+	m.setCutOff(detectCutOff(state, statuses, m.detector.listUnreachableGroups(state)) || m.missesReachableNode(state, statuses))
 	if !m.isLeader() {
 		// Only the leader's lease shows that the config store works, and so that a blocked node is at fault.
 		for _, status := range statuses {

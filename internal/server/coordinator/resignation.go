@@ -3,9 +3,11 @@ package coordinator
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/failure"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -24,13 +26,23 @@ func detectCutOff(state *cluster.State, statuses nodeStatuses, unreachableGroups
 	return 2*len(statuses) < len(journals)
 }
 
+// missesReachableNode reports whether a node that other nodes reach has not answered this coordinator, which then gives it no ranges.
+func (m *monitor) missesReachableNode(state *cluster.State, statuses nodeStatuses) (isMissing bool) {
+	m.detector.inspect(func(detector *failure.Detector) {
+		isMissing = slices.ContainsFunc(state.ListOpenJournals(), func(journal *cluster.Journal) bool {
+			return statuses[journal.ID] == nil && detector.ReachesPeers(journal.ID)
+		})
+	})
+	return isMissing
+}
+
 // waitUntilCutOff returns when ctx ends, or this coordinator has been cut off for maxCutOffTime.
 func (c *Controller) waitUntilCutOff(ctx context.Context, scheduler task.Scheduler) {
 	for connectedAt := scheduler.Now(); scheduler.Sleep(ctx, monitorInterval); {
 		if !c.isCutOff.Load() {
 			connectedAt = scheduler.Now()
 		} else if scheduler.Since(connectedAt) >= maxCutOffTime {
-			slog.Warn("resigning as the leading coordinator, because it does not reach most nodes or a majority of a journal group")
+			slog.Warn("resigning as the leading coordinator, because it does not reach a node or a majority of a journal group")
 			return
 		}
 	}
