@@ -32,8 +32,9 @@ func (f *flush) planRepair(update *RangeUpdate) (losesNames bool, _ error) {
 	if update.isDamaged[root.Catalog] {
 		return false, f.dropCatalog(update, &root)
 	}
-	update.Root = root.Encode()
-	return update.isDamaged[root.Metadata], f.dropSubtrees(update, &root, subtrees)
+	update.Root, losesNames = root.Encode(), update.isDamaged[root.Metadata]
+	update.losesHistory = update.losesHistory || losesNames // A filter no longer selects the streams whose events its subscriber needs.
+	return losesNames, f.dropSubtrees(update, &root, subtrees)
 }
 
 // needsSecondCopy reports whether the update must rewrite a catalog or a metadata list from its only intact copy.

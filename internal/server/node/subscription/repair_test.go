@@ -140,3 +140,14 @@ func TestDroppedCatalogExpiresOnlyTheCursorsThatPrecedeIt(t *testing.T) {
 		r.requireExpiredStamp(earlier)
 	})
 }
+
+func TestDroppedMetadataListExpiresTheCursors(t *testing.T) {
+	runWithRange(t, func(_ *testing.T, r *testRange) {
+		r.write(testStream, 0, 10, 1)
+		r.beginFlush()()
+		delivered := r.log.takeStamp()
+		r.invertBlob(*r.parseRoot().LocateMetadataCopy())
+		r.dropDamagedBlob(r.parseRoot().Metadata)
+		r.requireExpiredStamp(delivered)
+	})
+}
