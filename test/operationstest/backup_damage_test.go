@@ -163,9 +163,8 @@ func (c *testCluster) deleteAndFlush(connection *client.Client, name string) {
 	c.flushNodes()
 }
 
-// hideUndoLog deletes the stream name, and removes the objects of that flush which only the undo needs until restore is called.
-func (c *testCluster) hideUndoLog(connection *client.Client, name string) (restore func()) {
-	c.deleteAndFlush(connection, name)
+// readRoot returns the root of the range of the stream name.
+func (c *testCluster) readRoot(name string) treeformat.RangeRoot {
 	store, err := configstore.Open(task.System, etcdclient.NewConnector(c.EtcdEndpoints(), nil))
 	require.NoError(c.t, err)
 	defer store.Close()
@@ -173,7 +172,13 @@ func (c *testCluster) hideUndoLog(connection *client.Client, name string) (resto
 	require.NoError(c.t, err)
 	root, err := treeformat.ParseRoot(state.Ranges[series.RangeOf(series.IDFromName(name), len(state.Ranges))].Root)
 	require.NoError(c.t, err)
-	paths, hiddenPath := c.listObjects(root.UndoLog.Directory.Object), filepath.Join(c.t.TempDir(), "object")
+	return root
+}
+
+// hideUndoLog deletes the stream name, and removes the objects of that flush which only the undo needs until restore is called.
+func (c *testCluster) hideUndoLog(connection *client.Client, name string) (restore func()) {
+	c.deleteAndFlush(connection, name)
+	paths, hiddenPath := c.listObjects(c.readRoot(name).UndoLog.Directory.Object), filepath.Join(c.t.TempDir(), "object")
 	require.Len(c.t, paths, 1)
 	require.NoError(c.t, os.Rename(paths[0], hiddenPath))
 	return func() { require.NoError(c.t, os.Rename(hiddenPath, paths[0])) }
@@ -212,4 +217,16 @@ func TestDeletionsCanBeUndoneAsSoonAsTheirLogIsRestored(t *testing.T) {
 	undoAllDeletions(t, connection)
 	requirePointCount(t, connection, "a", 1000)
 	requirePointCount(t, connection, "b", 1000)
+}
+
+func TestLossOfTheSecondCopyOfACatalogBlocksNoBackup(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	connection, destination := c.ConnectClient(t.Context()), t.TempDir()
+	c.writeNoise(connection, "a", 0, 1000)
+	paths := c.listObjects(c.readRoot("a").CatalogCopy.Object)
+	require.Len(t, paths, 1)
+	require.NoError(t, os.Remove(paths[0]))
+	_, err := connection.BackUpData(t.Context(), localcluster.FileURL(destination))
+	require.NoError(t, err)
+	requirePointCount(t, c.openBackup(destination), "a", 1000)
 }

@@ -41,7 +41,7 @@ func (s *Service) CopyRanges(ctx context.Context, request *pb.CopyRangesRequest)
 	if err := s.writeInventory(ctx, destination, request.RunObject, unshared.ListAll()); err != nil {
 		return nil, err
 	}
-	response, err := s.copyObjects(ctx, trees, destination, unshared)
+	response, err := s.copyObjects(ctx, trees, destination, unshared.ListAll(), slices.Concat(unshared.UndoLogs, tree.ListCatalogCopyObjects(roots)))
 	if err == nil {
 		err = s.verifyCopy(ctx, destination, roots, request)
 	}
@@ -69,9 +69,9 @@ func (s *Service) selectRoots(ctx context.Context, id series.SnapshotID, request
 }
 
 // copyObjects skips the objects that destination has: a name is never reused, and an upload is atomic.
-func (s *Service) copyObjects(ctx context.Context, source TreeStore, destination objectstore.Store, unshared tree.UnsharedObjects,
+// It omits a damaged object that is in optionalNames.
+func (s *Service) copyObjects(ctx context.Context, source TreeStore, destination objectstore.Store, names, optionalNames []string,
 ) (*pb.CopyRangesResponse, error) {
-	names := unshared.ListAll()
 	// Nodes that need the same objects then rarely copy one at the same time.
 	s.Scheduler.Random().Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
 	var objectCount, sizeBytes atomic.Uint64
@@ -80,8 +80,8 @@ func (s *Service) copyObjects(ctx context.Context, source TreeStore, destination
 			return err
 		}
 		data, err := source.ReadObject(ctx, names[index])
-		if series.HasCode(err, series.CodeDataLoss) && slices.Contains(unshared.UndoLogs, names[index]) {
-			slog.Error("the backup omits a damaged object that only the undo of a deletion needs", "error", err)
+		if series.HasCode(err, series.CodeDataLoss) && slices.Contains(optionalNames, names[index]) {
+			slog.Error("the backup omits a damaged object that has only second copies, or data for the undo of a deletion", "error", err)
 			return nil
 		}
 		if err != nil {

@@ -44,3 +44,13 @@ func LacksSecondCopies(encodedRoot []byte) bool {
 	root, _ := treeformat.ParseRoot(encodedRoot) // A flush reports a damaged root.
 	return root.Catalog.IsStored() && (!root.CatalogCopy.IsStored() || !root.Metadata.HasSecondCopy)
 }
+
+// ListCatalogCopyObjects returns the objects with the second copies of the catalogs of encodedRoots. They hold no other kind of blob.
+func ListCatalogCopyObjects(encodedRoots [][]byte) (names []string) {
+	for _, encoded := range encodedRoots {
+		if root, _ := treeformat.ParseRoot(encoded); root.CatalogCopy.IsStored() { // Each reader of a damaged root reports that.
+			names = append(names, root.CatalogCopy.Object)
+		}
+	}
+	return names
+}
