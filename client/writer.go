@@ -19,7 +19,8 @@ import (
 const defaultMaxBufferedBytes = 256 << 20
 
 // WriterOptions configures a Writer. With the zero value, a write is retried
-// until it is durable or the Writer is closed.
+// until it is durable or the Writer is closed. It still fails if the cluster cannot
+// tell whether it is stored, or cannot store the audit entry of a deletion.
 type WriterOptions struct {
 	// MaxBufferedBytes bounds the unacknowledged writes, at about 4 to 8 bytes
 	// for each point. At the limit, writes block. The default is 256 MiB.
