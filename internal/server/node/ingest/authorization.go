@@ -33,13 +33,21 @@ type auditError struct{ error }
 
 func (e *auditError) Unwrap() error { return e.error }
 
+// wrapAuditError returns cause itself if ctx has ended, so that the producer resends its mutations to the next owner.
+func wrapAuditError(ctx context.Context, cause error) error {
+	if ctx.Err() != nil {
+		return cause
+	}
+	return &auditError{cause}
+}
+
 func (s *session) recordMutations(ctx context.Context, mutations []pendingMutation) error {
 	for _, pending := range mutations {
 		if !pending.mutation.Kind.IsAudited() {
 			continue
 		}
 		if err := s.authorizer.RecordMutation(ctx, pending.mutation, pending.layout.streams); err != nil {
-			return &auditError{err}
+			return wrapAuditError(ctx, err)
 		}
 		s.isAwaitingAudit = true
 	}
@@ -55,7 +63,7 @@ func (s *session) waitForAudit(ctx context.Context, mayBlock bool) error {
 		return transport.ErrWouldBlock
 	}
 	if err := s.authorizer.WaitUntilRecorded(ctx); err != nil {
-		return &auditError{err}
+		return wrapAuditError(ctx, err)
 	}
 	// The wait says nothing about the load of the node, so it is not part of the queue time.
 	s.isAwaitingAudit, s.receivedAt = false, s.scheduler.Now()
