@@ -107,11 +107,13 @@ func TestRandomMutationsSurviveAPeriodOfDamage(t *testing.T) {
 			r.flushDeferring()
 			root, tops := r.parseRoot(), r.openStream(testIDs[0]).Tops
 			blob := []treeformat.Pointer{root.Catalog, root.Metadata, tops[len(tops)-1].Pointer}[round]
+			secondCopy := []treeformat.Pointer{root.CatalogCopy, *root.LocateMetadataCopy(), {}}[round]
 			for range 8 {
 				for range 3 {
 					r.mutateRandomly(g, testIDs[g.IntN(2)])
 				}
 				restore := r.damageBlob(blob)
+				r.damageBlob(secondCopy)
 				r.flushDeferring()
 				restore()
 				r.collectGarbage()
