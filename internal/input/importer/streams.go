@@ -203,12 +203,14 @@ func (t *streamTable) checkRoundedTimes(ctx context.Context, run Run) error {
 	}
 	interval := series.Interval{Start: times[0] - margin, End: times[len(times)-1] + margin + 1}
 	hasTime := func(time int64) bool { _, isFound := slices.BinarySearch(times, time); return isFound }
+	hasPeriodicSkew := len(times) < 2 || times[1] == times[0] || int64(run.Skew)%(times[1]-times[0]) == 0
 	for part, err := range t.ScanPoints(ctx, []series.StreamID{stream.ID}, interval) {
 		if err != nil {
 			return fmt.Errorf("read the points of stream %q: %w", stream.Name, err)
 		}
 		for _, stored := range part.Data.Times {
-			if hasTime(stored+int64(run.Skew)) && !hasTime(stored) {
+			// If the skew is a multiple of the period, the point can be that of an adjacent record.
+			if skew := int64(run.Skew); hasTime(stored+skew) && !hasTime(stored) && !hasPeriodicSkew {
 				return fmt.Errorf("stream %q has the point at %s without the skew of %v, so the file would duplicate it; pass another --prefix",
 					stream.Name, textformat.AppendTime(nil, stored), run.Skew)
 			}

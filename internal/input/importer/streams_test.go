@@ -66,6 +66,8 @@ func TestSkewedRunDoesNotDuplicatePointsWithoutTheSkew(t *testing.T) {
 		}
 		_, err := table.resolveRuns(t.Context(), []Run{{Skew: 800, Points: series.Points{Times: []int64{1800, 2800}}}})
 		require.Equal(t, isDuplicate, err != nil, "storedTime=%d: %v", storedTime, err)
+		_, err = table.resolveRuns(t.Context(), []Run{{Skew: 800, Points: series.Points{Times: []int64{1800, 2200, 2600}}}})
+		require.NoError(t, err, "the stored point is in the period of the run")
 	}
 }
 
