@@ -2,6 +2,7 @@ package node
 
 import (
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -86,5 +87,21 @@ func TestStreamAboveTheTagLimitIsReplayedFlushedAndRead(t *testing.T) {
 		require.NoError(t, <-f.startFlush())
 		requireTags(tree.RangeState{Root: f.getRange().Root}, series.ApplyTagChanges(inherited, changed))
 		f.requireTimes(1, inheritedTime)
+	})
+}
+
+func TestCheckOfTagsReadsAPendingSliceOnce(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		var readCount atomic.Int64
+		tags := makeTags("inherited", 1)
+		allowReplay := f.inheritSliceFrom(&sliceReplica{tagChanges: tags, getFilterResult: func(filter *pb.SliceFilter) *pb.FilterResult {
+			readCount.Add(1)
+			return &pb.FilterResult{Interval: filter.Interval}
+		}})
+		defer allowReplay()
+		streams, err := f.node.describeStreams(t.Context(), []series.StreamID{{1}, testStream.ID, {2}})
+		require.NoError(t, err)
+		require.Equal(t, []*series.Stream{nil, {ID: testStream.ID, Name: testStream.Name, Tags: series.ApplyTagChanges(testStream.Tags, tags)}, nil}, streams)
+		require.EqualValues(t, 1, readCount.Load())
 	})
 }

@@ -3,6 +3,8 @@ package readview
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/group"
@@ -19,10 +21,24 @@ type pendingSlices struct {
 	source     *Source
 	state      *cluster.State
 	rangeIndex uint32
+	selected   *selectedIdentities // It may be nil.
 }
 
-func (s *Source) openPendingSlices(state *cluster.State, rangeIndex uint32) tree.PendingMutations {
-	return pendingSlices{s, state, rangeIndex}
+// selectedIdentities lets the streams of a view share one read of the identities, which a replica sends only for the whole range.
+type selectedIdentities struct {
+	ids   []series.StreamID
+	mutex task.Mutex
+	// deltas is nil until a read has succeeded. It omits the other streams of the range.
+	deltas writebuffer.Deltas
+}
+
+// openPendingSlices returns a reader for the streams of ids, or for all streams if ids is nil.
+func (s *Source) openPendingSlices(state *cluster.State, rangeIndex uint32, ids []series.StreamID) tree.PendingMutations {
+	pending := pendingSlices{source: s, state: state, rangeIndex: rangeIndex}
+	if ids != nil {
+		pending.selected = &selectedIdentities{ids: ids, mutex: s.Scheduler.NewMutex()}
+	}
+	return pending
 }
 
 func (p pendingSlices) ReadSection(
@@ -36,8 +52,28 @@ func (p pendingSlices) ReadSection(
 }
 
 func (p pendingSlices) ReadIdentities(ctx context.Context) (writebuffer.Deltas, error) {
-	deltas, _, err := p.filterSlices(ctx, new(pb.SliceFilter))
-	return deltas, err
+	selected := p.selected
+	if selected == nil {
+		deltas, _, err := p.filterSlices(ctx, new(pb.SliceFilter))
+		return deltas, err
+	}
+	if !selected.mutex.LockUnlessDone(ctx) {
+		return nil, ctx.Err()
+	}
+	defer selected.mutex.Unlock()
+	if selected.deltas == nil {
+		deltas, _, err := p.filterSlices(ctx, new(pb.SliceFilter))
+		if err != nil {
+			return nil, err
+		}
+		selected.deltas = writebuffer.Deltas{}
+		for _, id := range selected.ids {
+			if deltas[id] != nil {
+				selected.deltas[id] = slices.Clip(deltas[id]) // The callers append to it.
+			}
+		}
+	}
+	return maps.Clone(selected.deltas), nil
 }
 
 // filterSlices ends with a read barrier, because an answer needs one that follows each of its reads.
@@ -110,7 +146,7 @@ func SkipPending(pending tree.PendingMutations, position cluster.Position) tree.
 	if len(record.Pending) == 0 {
 		return nil
 	}
-	remaining.state = remaining.state.Clone()
+	remaining.state, remaining.selected = remaining.state.Clone(), nil
 	remaining.state.Ranges[remaining.rangeIndex] = record
 	return remaining
 }

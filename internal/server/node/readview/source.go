@@ -59,7 +59,9 @@ func (s *Source) Open(ctx context.Context, indexes []uint32, selection map[uint3
 	hold := s.Pins.NewHold(s.Journal.ID)
 	snapshots, err := s.Buffers.Read(writebuffer.Query{
 		Ranges: ranges, Streams: selection, OmitsPoints: selection == nil, GetState: hold.PinRange,
-		OpenPending: s.openPendingSlices,
+		OpenPending: func(state *cluster.State, rangeIndex uint32) tree.PendingMutations {
+			return s.openPendingSlices(state, rangeIndex, selection[rangeIndex])
+		},
 		ConfirmOpen: func() error { return s.Writer.ConfirmOpen(ctx) },
 	})
 	if err != nil {
