@@ -7,4 +7,5 @@
   Updates of tags are not conditional, so two simultaneous first requests can both store points. A change of the tag that this gateway has no sign of still goes unnoticed while the tag is unreadable;
   the only alternative stops all such writes in an outage of the object store.
 - **Test.** `TestStreamWithoutAnOrganizationIsClaimedOrRefused`, `TestFormerOwnerInASharedBucketWaitsWhileTagsAreUnreadable`, `testInfluxOrganizations`.
+  The expected failures `TestOnlyOneOf…` and `TestOnlyOneOrganization…` show the remaining cases, which include a stream with 64 tags.
 - **Cost.** One update of tags for each such stream. Writes to a database of several organizations wait while its tags are unreadable.

@@ -88,6 +88,9 @@ func (p *lineParser) parseSections(sections []lineSection) ([]client.Run, error)
 			if p.meter.failure != nil {
 				return nil, p.meter.failure
 			}
+			if section.spannedLineCount > 0 { // After a syntax error, the decoder would resume within the string.
+				break
+			}
 		}
 		p.recordSpannedLines(section)
 	}

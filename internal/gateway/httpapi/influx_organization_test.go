@@ -2,6 +2,8 @@ package httpapi
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // fakeOwners is the tags of a cluster, which take readDelay to read.
@@ -20,6 +23,9 @@ type fakeOwners struct {
 	createStreams func(context.Context, []series.Stream) error
 	cache         ownerCache
 	lastGuard     *organizationGuard
+	otherTagCount int
+	// beforeUpdate runs once, before the next update of tags.
+	beforeUpdate func()
 }
 
 func (f *fakeOwners) describeStreams(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {
@@ -33,6 +39,9 @@ func (f *fakeOwners) describeStreams(ctx context.Context, ids []series.StreamID)
 		for name, owner := range f.byName {
 			if series.IDFromName(name) == id {
 				stored[index] = &series.Stream{Tags: map[string]string{organizationTag: owner}}
+				for number := range f.otherTagCount {
+					stored[index].Tags[fmt.Sprint("tag", number)] = "value"
+				}
 			}
 		}
 	}
@@ -40,6 +49,10 @@ func (f *fakeOwners) describeStreams(ctx context.Context, ids []series.StreamID)
 }
 
 func (f *fakeOwners) updateTags(_ context.Context, ids []series.StreamID, changes map[string]string) error {
+	if action := f.beforeUpdate; action != nil {
+		f.beforeUpdate = nil
+		action()
+	}
 	for name := range f.byName {
 		if slices.Contains(ids, series.IDFromName(name)) {
 			f.byName[name] = changes[organizationTag]
@@ -146,4 +159,44 @@ func TestStreamWithoutAnOrganizationIsClaimedOrRefused(t *testing.T) {
 	require.NoError(t, owners.lastGuard.confirmNewStreams(t.Context()))
 	owners.byName["m/f"] = "north"
 	require.ErrorContains(t, owners.lastGuard.confirmNewStreams(t.Context()), "another organization")
+}
+
+// isWriteAcknowledged reports whether a whole request of organization for the stream m/f succeeds.
+func (f *fakeOwners) isWriteAcknowledged(ctx context.Context, organization string) bool {
+	accepted, err := f.claimStreams(ctx, organization, "m/f")
+	return err == nil && len(accepted) > 0 && f.lastGuard.confirmNewStreams(ctx) == nil
+}
+
+func checkOneWriter(isNorthAcknowledged, isSouthAcknowledged bool) error {
+	if isNorthAcknowledged && isSouthAcknowledged {
+		return errors.New("the writes of both organizations are acknowledged")
+	}
+	return nil
+}
+
+func TestOnlyOneOfTwoConcurrentOrganizationsClaimsAnUntaggedStream(t *testing.T) {
+	owners, isNorthAcknowledged := &fakeOwners{byName: map[string]string{"m/f": ""}}, false
+	owners.beforeUpdate = func() {
+		southGuard := owners.lastGuard
+		isNorthAcknowledged, owners.lastGuard = owners.isWriteAcknowledged(t.Context(), "north"), southGuard
+	}
+	isSouthAcknowledged := owners.isWriteAcknowledged(t.Context(), "south")
+	expectedfailure.RequireFailure(t, checkOneWriter(isNorthAcknowledged, isSouthAcknowledged), "both organizations")
+}
+
+func TestOnlyOneOrganizationWritesAStreamWithoutSpaceForATag(t *testing.T) {
+	owners := &fakeOwners{byName: map[string]string{"m/f": ""}, otherTagCount: series.MaxTagCount}
+	err := checkOneWriter(owners.isWriteAcknowledged(t.Context(), "north"), owners.isWriteAcknowledged(t.Context(), "south"))
+	expectedfailure.RequireFailure(t, err, "both organizations")
+}
+
+func TestOnlyOneOrganizationWritesWhileAChangedTagIsUnreadableAtAnotherGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tags := map[string]string{"m/f": "south"}
+		northGateway, southGateway := &fakeOwners{byName: tags}, &fakeOwners{byName: tags}
+		southGateway.requireAccepted(t, []string{"m/f"}, "m/f")
+		tags["m/f"], southGateway.readDelay = "north", time.Hour
+		err := checkOneWriter(northGateway.isWriteAcknowledged(t.Context(), "north"), southGateway.isWriteAcknowledged(t.Context(), "south"))
+		expectedfailure.RequireFailure(t, err, "both organizations")
+	})
 }

@@ -11,7 +11,7 @@ import (
 // the start of another string, or the optional time and the end of the line.
 var afterStringField = regexp.MustCompile(`^(,(\\.|[^\\=, \n])+=[^, "\n]*)*(,(\\.|[^\\=, \n])+="|( +-?\d*)? *\r?(\n|$))`)
 
-// splitAtOpenQuotes ends a section after each line with a string that is not closed, and after each entry of several lines.
+// splitAtOpenQuotes ends a section after each line with a string that is not closed, and gives each entry of several lines its own section.
 // A string can span lines, so one decoder would take the later lines for its content.
 func splitAtOpenQuotes(sections []lineSection) iter.Seq[lineSection] {
 	return func(yield func(lineSection) bool) {
@@ -31,7 +31,7 @@ func splitAtOpenQuotes(sections []lineSection) iter.Seq[lineSection] {
 }
 
 // findOpenQuoteLineEnd returns the offset after the first entry with a string that its line does not close, or len(lines).
-// spannedLineCount is the number of lines after the first of that entry.
+// spannedLineCount is the number of lines after the first of that entry. If other entries precede one of several lines, end is its start.
 func findOpenQuoteLineEnd(lines []byte) (end, spannedLineCount int) {
 	for offset := 0; offset < len(lines); {
 		quoteDistance := bytes.IndexByte(lines[offset:], '"')
@@ -40,7 +40,9 @@ func findOpenQuoteLineEnd(lines []byte) (end, spannedLineCount int) {
 		}
 		offset += bytes.LastIndexByte(lines[offset:offset+quoteDistance], '\n') + 1
 		entryBytes, isClosed := measureEntry(lines[offset:])
-		spannedLineCount = bytes.Count(lines[offset:offset+entryBytes-1], []byte("\n"))
+		if spannedLineCount = bytes.Count(lines[offset:offset+entryBytes-1], []byte("\n")); spannedLineCount > 0 && offset > 0 {
+			return offset, 0
+		}
 		if offset += entryBytes; !isClosed || spannedLineCount > 0 {
 			return offset, spannedLineCount
 		}

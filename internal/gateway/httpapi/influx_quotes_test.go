@@ -1,11 +1,14 @@
 package httpapi
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestLineWithAnOpenQuoteIsTheOnlyOneDropped(t *testing.T) {
@@ -44,6 +47,27 @@ func TestSeriesCountsOnceBetweenLinesWithOpenQuotes(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, runs, 1)
 	require.Len(t, runs[0].Points.Times, pointCount)
+}
+
+func TestLinesBetweenTwoTruncatedStringsAreKept(t *testing.T) {
+	lines := "e note=\"open\nm f=1 1\ne note=\"\n"
+	runs, err := newLineParser(1, time.Now(), new(writeMeter)).parseSections([]lineSection{{lines: []byte(lines)}})
+	require.NoError(t, err)
+	if len(runs) != 1 {
+		err = fmt.Errorf("parsed %d runs, expected 1", len(runs))
+	}
+	expectedfailure.RequireFailure(t, err, "parsed 0 runs")
+}
+
+func TestStringOfAMalformedEntryYieldsNoPoints(t *testing.T) {
+	lines := "m f=1 1\ne,host= note=\"text\nm,site=Ōhau f=9 9\n\" 1\nm f=2 2\n"
+	parser := newLineParser(1, time.Now(), new(writeMeter))
+	runs, err := parser.parseSections([]lineSection{{lines: []byte(lines)}})
+	require.NoError(t, err)
+	require.Len(t, runs, 1)
+	require.Equal(t, []int64{1, 2}, runs[0].Points.Times)
+	require.Equal(t, 3, parser.droppedCount)
+	require.Regexp(t, "entry 2: at line 2:.* a string spans lines 2 to 4", parser.firstDropReason)
 }
 
 func TestLinesBetweenTwoTruncatedStringsAreCountedAndNamed(t *testing.T) {

@@ -76,7 +76,7 @@ type lineSection struct {
 	lines  []byte
 	// lineOffset is the number of lines before the section.
 	lineOffset int64
-	// spannedLineCount is the number of lines after the first of the last entry, whose strings span them.
+	// spannedLineCount is the number of lines after the first, if the section is one entry whose strings span them.
 	spannedLineCount int
 }
 
