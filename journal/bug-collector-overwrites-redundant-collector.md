@@ -6,5 +6,5 @@
 - **Fix.** A repetition keeps its overlap number across gaps. Frames in a silence, late frames and overlap frames are compared at each write. A late write of repeated times is compared again after 2 s.
   Sending every frame of a silence to the overlap streams needs no query, but was rejected: a concentrator whose latency rises looks the same. Without a conditional write, a gap below 0.3 s
   can still hide a step, and a write that stalls after its comparison can still replace a frame.
-- **Test.** `dispatcher_test.go` of package `acquisition`. `TestStepThatAShortGapHidesOverwritesNothing` shows a remaining case.
+- **Test.** `dispatcher_test.go` of package `acquisition`. `TestStepThatAShortGapHidesOverwritesNothing` and `TestWriteThatStallsAfterItsComparisonOverwritesNothing` show the remaining cases.
 - **Cost.** A backlog needs working queries, and is read if another collector has stored its times. Unacknowledged frames stay in memory as well as in the client.

@@ -11,8 +11,8 @@ import (
 const writerBufferBytes = 64 << 20
 
 // Cluster is the Destination that writes to PhasorDB. It connects at its first
-// use, so that collection can start while the cluster is down. It is not safe
-// for concurrent use.
+// use, so that collection can start while the cluster is down. It is safe
+// for concurrent use only after a call has succeeded.
 type Cluster struct {
 	Connect func(context.Context) (*client.Client, error)
 

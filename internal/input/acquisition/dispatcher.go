@@ -92,7 +92,7 @@ func (r *round) containsDevice(deviceName string) bool {
 
 // submitBatches has the contract of sender.submit.
 func (d *dispatcher) submitBatches(ctx context.Context, batches []batch, addedAt time.Time) (*submission, error) {
-	writes, submitted := &submission{}, make([]timedBatch, 0, len(batches))
+	writes, written := &submission{}, make([]timedBatch, 0, len(batches))
 	var deferred []timedBatch
 	for _, frames := range batches {
 		source, isOpen := d.writer.sources.getSource(frames.source)
@@ -106,8 +106,9 @@ func (d *dispatcher) submitBatches(ctx context.Context, batches []batch, addedAt
 		next := timedBatch{batch: frames, deviceName: source.deviceName, interval: frames.getInterval(), addedAt: addedAt}
 		next.needsComparison = d.needsComparison(next)
 		d.times, d.values = next.decodeFrames(source.config, d.times[:0], d.values[:0])
-		writes.pointCount, submitted = writes.pointCount+int64(len(d.values)), append(submitted, next)
+		writes.pointCount += int64(len(d.values))
 		if !isOpen || next.needsComparison || d.hasEarlierFrames(next.deviceName) {
+			next.frames = slices.Clone(next.frames) // They can alias a whole spool file.
 			deferred = append(deferred, next)
 			continue
 		}
@@ -115,12 +116,17 @@ func (d *dispatcher) submitBatches(ctx context.Context, batches []batch, addedAt
 		if err != nil {
 			return nil, err
 		}
-		writes.acks = append(writes.acks, ack)
+		writes.acks, written = append(writes.acks, ack), append(written, next)
 	}
-	acks, verified := append(writes.acks, d.deferBatches(ctx, deferred)...), newDeferredAck()
-	go func() { verified.complete(d.verifyBatches(ctx, submitted, acks)) }()
-	writes.acks = []Ack{verified}
+	// A verification keeps its batches in memory, so those that are written must not wait for the queries of others.
+	writes.acks = []Ack{d.startVerification(ctx, written, writes.acks), d.startVerification(ctx, deferred, d.deferBatches(ctx, deferred))}
 	return writes, nil
+}
+
+func (d *dispatcher) startVerification(ctx context.Context, batches []timedBatch, acks []Ack) Ack {
+	verified := newDeferredAck()
+	go func() { verified.complete(d.verifyBatches(ctx, batches, acks)) }()
+	return verified
 }
 
 // isLate reports whether a repetition of the times of next can have reached the cluster first.

@@ -3,9 +3,11 @@ package acquisition
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -163,6 +165,45 @@ func TestBacklogThatAConcurrentWriteReplacesIsStoredAgain(t *testing.T) {
 	require.Equal(t, map[float64]int{1: 300, 2: 200}, destination.countStatuses())
 }
 
+// stalledWrites is a cluster whose writes, while isStalled is set, notify hasArrived and wait for hasRecovered.
+type stalledWrites struct {
+	*fakeDestination
+	isStalled    atomic.Bool
+	hasArrived   task.Signal
+	hasRecovered chan struct{}
+}
+
+func (d *stalledWrites) OpenStreams(ctx context.Context, streams []series.Stream) (WriteFunc, error) {
+	write, err := d.fakeDestination.OpenStreams(ctx, streams)
+	return func(ctx context.Context, times []int64, values []float64) (Ack, error) {
+		if d.isStalled.Load() {
+			d.hasArrived.Notify()
+			task.System.Wait(ctx, d.hasRecovered)
+		}
+		return write(ctx, times, values)
+	}, err
+}
+
+func TestWriteThatStallsAfterItsComparisonOverwritesNothing(t *testing.T) {
+	destination := &stalledWrites{fakeDestination: newFakeDestination(), hasArrived: task.NewSignal(), hasRecovered: make(chan struct{})}
+	late, stalled := newSteppedCollector(t, destination.fakeDestination), newSteppedCollector(t, destination)
+	late.sendFrames(1, 0, 100, 0)
+	stalled.sendFrames(1, 0, 100, 0)
+	backlog, _ := late.receiveFrames(1, 100, 300, 300)
+	late.receiveFrames(2, 100, 300, 500)
+	destination.isStalled.Store(true)
+	writes := stalled.submitBatches(stalled.receiveFrames(2, 100, 300, 500))
+	waitUntil(t, "the write has stalled", func() bool { return task.TryReceive(destination.hasArrived) })
+	late.waitForWrites(late.submitBatches(backlog, time.Now().Add(-time.Minute)))
+	close(destination.hasRecovered)
+	stalled.waitForWrites(writes)
+	var err error
+	if count := 300 - destination.countStatuses()[1]; count > 0 {
+		err = fmt.Errorf("%d frames are overwritten", count)
+	}
+	expectedfailure.RequireFailure(t, err, "frames are overwritten")
+}
+
 // stalledHistory is a cluster that accepts writes. While isStalled is set, its lookups wait for hasRecovered.
 type stalledHistory struct {
 	*fakeDestination
@@ -206,6 +247,81 @@ func TestFailedLookupOfOneDeviceDelaysNoOtherDevice(t *testing.T) {
 	close(destination.hasRecovered)
 	c.waitForWrites(delayed)
 	require.Len(t, destination.getPoints("delayed/time_quality"), 1)
+}
+
+func TestNewDeviceDuringDamageDelaysNoKnownDeviceAtAStart(t *testing.T) {
+	destination, config := newFakeDestination(), buildConfig(1, "VA")
+	c := newSteppedCollector(t, destination)
+	c.waitForWrites(c.submitBatches([]batch{buildDeviceBatch("known", config, 0)}, c.start))
+	restarted, err := New(c.options)
+	require.NoError(t, err)
+	destination.isDamaged = true
+	known, added := timedBatch{batch: buildDeviceBatch("known", config, 1)}, timedBatch{batch: buildDeviceBatch("added", config, 1)}
+	writer := restarted.newDispatcher().writer
+	_, err = writer.openSource(t.Context(), known.source)
+	require.NoError(t, err)
+	_, err = writer.writeBatches(t.Context(), []timedBatch{added, known})
+	require.True(t, series.HasCode(err, series.CodeDataLoss), "err=%v", err)
+	if len(destination.getPoints("known/time_quality")) == 2 {
+		err = nil
+	}
+	expectedfailure.RequireFailure(t, err, `look up the stations of device "added"`)
+}
+
+func TestWaitingDeviceKeepsNoAcknowledgedFramesInMemory(t *testing.T) {
+	destination := &stalledHistory{fakeDestination: newFakeDestination(), hasRecovered: make(chan struct{})}
+	c := newSteppedCollector(t, destination)
+	c.sendFrames(1, 0, 1, 0)
+	destination.isStalled.Store(true)
+	batches, addedAt := c.receiveFrames(1, 1, 2, 1)
+	batches, err := decodeSpoolFile(encodeSpoolFile(nil, append(batches, buildDeviceBatch("delayed", buildConfig(1, "VA"), 0))))
+	require.NoError(t, err)
+	content := weak.Make(&batches[0].frames[0])
+	delayed := c.submitBatches(batches, addedAt)
+	waitUntil(t, "the content of the spool file is released", func() bool {
+		runtime.GC()
+		return content.Value() == nil
+	})
+	close(destination.hasRecovered)
+	c.waitForWrites(delayed)
+	require.Len(t, destination.getPoints("delayed/time_quality"), 1)
+}
+
+// barrierHistory is a cluster that answers reads only once maxConcurrentDevices of them have arrived.
+type barrierHistory struct {
+	*fakeDestination
+	arrivalCount atomic.Int64
+	hasAllReads  chan struct{}
+}
+
+func (h *barrierHistory) ReadPoints(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]series.Points, error) {
+	if h.arrivalCount.Add(1) == maxConcurrentDevices {
+		close(h.hasAllReads)
+	}
+	if !task.System.Wait(ctx, h.hasAllReads) {
+		return nil, ctx.Err()
+	}
+	return h.fakeDestination.ReadPoints(ctx, ids, interval)
+}
+
+func TestBacklogsOfDevicesAreComparedConcurrently(t *testing.T) {
+	destination, config := &barrierHistory{fakeDestination: newFakeDestination(), hasAllReads: make(chan struct{})}, buildConfig(1, "VA")
+	for status := range 2 {
+		var batches []batch
+		for index := range 2 * maxConcurrentDevices {
+			batches = append(batches, buildDeviceBatch(fmt.Sprint("pmu", index), config, 0))
+			batches[index].frames[frameHeaderBytes+1] = byte(status)
+		}
+		c := newSteppedCollector(t, newFakeDestination())
+		c.options.Destination = destination
+		c.dispatcher = startDispatcher(t, c.Collector)
+		c.waitForWrites(c.submitBatches(batches, time.Time{}))
+	}
+	for index := range 2 * maxConcurrentDevices {
+		for status := range 2 {
+			require.Equal(t, map[float64]int{float64(status): 1}, destination.countValues(formatOverlapName(fmt.Sprint("pmu", index), status)+"/PMU/status"))
+		}
+	}
 }
 
 func TestChangingLocationKeepsFewSourcesOpen(t *testing.T) {

@@ -5,25 +5,32 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"time"
+	"sync"
 
 	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
+)
+
+const (
+	maxConcurrentDevices = 32
+	// maxConcurrentBytes lowers the concurrency for large batches, whose decoded and stored points take several times their size.
+	maxConcurrentBytes = 8 << 20
 )
 
 // frameWriter writes batches after the queries that find their streams and the points that they would overwrite.
 type frameWriter struct {
 	destination Destination
-	stations    *stationRegistry
-	channels    *channelRegistry
 	detector    *overwriteDetector
 	sources     *sourceCache
 	// receivers holds the receiver of each device by its name.
 	receivers map[string]*receiver
 	logger    *slog.Logger
-	failures  throttledLog
-	times     []int64
-	values    []float64
+
+	registryMutex sync.Mutex
+	stations      *stationRegistry
+	channels      *channelRegistry
+	failures      throttledLog
 }
 
 type openSource struct {
@@ -33,28 +40,54 @@ type openSource struct {
 	write      WriteFunc
 }
 
-// writeBatches returns the outstanding writes.
-func (w *frameWriter) writeBatches(ctx context.Context, batches []timedBatch) (acks []Ack, err error) {
-	var lookedUpAt time.Time
+// writeBatches returns the outstanding writes. It compares devices concurrently, because a backlog
+// grows faster than it is sent if each of hundreds of devices takes its own round trips.
+func (w *frameWriter) writeBatches(ctx context.Context, batches []timedBatch) ([]Ack, error) {
+	byteCount := 1
 	// The registries are then saved once for all new sources.
 	for _, next := range batches {
 		if _, err := w.openSource(ctx, next.source); err != nil {
 			return nil, err
 		}
+		byteCount += len(next.frames)
 	}
-	for index, next := range batches {
+	if index := slices.IndexFunc(batches, func(next timedBatch) bool { return next.needsComparison }); index >= 0 {
+		if err := w.detector.loadHistories(ctx, batches[index].addedAt, listComparedDevices(batches)...); err != nil {
+			return nil, err
+		}
+	}
+	groups := groupByDevice(batches)
+	acks, concurrency := make([][]Ack, len(groups)), min(1+len(groups)*maxConcurrentBytes/byteCount, maxConcurrentDevices)
+	err := task.System.ForEach(ctx, len(groups), concurrency, func(_ context.Context, index int) (err error) {
+		acks[index], err = w.writeDeviceBatches(ctx, groups[index]) // The writes outlive the context of ForEach.
+		return err
+	})
+	return slices.Concat(acks...), err
+}
+
+// groupByDevice keeps the order of each device's batches, which include those of its overlap streams.
+func groupByDevice(batches []timedBatch) (groups [][]timedBatch) {
+	indexes := map[string]int{}
+	for _, next := range batches {
+		deviceName, _ := parseOverlapName(next.deviceName)
+		if _, exists := indexes[deviceName]; !exists {
+			indexes[deviceName], groups = len(groups), append(groups, nil)
+		}
+		groups[indexes[deviceName]] = append(groups[indexes[deviceName]], next)
+	}
+	return groups
+}
+
+func (w *frameWriter) writeDeviceBatches(ctx context.Context, batches []timedBatch) (acks []Ack, _ error) {
+	var times []int64
+	var values []float64
+	for _, next := range batches {
 		source, err := w.openSource(ctx, next.source)
 		if err != nil {
 			return nil, err
 		}
-		if next.needsComparison && time.Since(lookedUpAt) > maxJitter {
-			if err := w.detector.loadHistories(ctx, next.addedAt, listComparedDevices(batches[index:])...); err != nil {
-				return nil, err
-			}
-			lookedUpAt = time.Now()
-		}
-		w.times, w.values = next.decodeFrames(source.config, w.times[:0], w.values[:0])
-		if acks, err = w.writeFrames(ctx, acks, next, w.times, w.values); err != nil {
+		times, values = next.decodeFrames(source.config, times[:0], values[:0])
+		if acks, err = w.writeFrames(ctx, acks, next, times, values); err != nil {
 			return nil, err
 		}
 	}
@@ -72,6 +105,8 @@ func listComparedDevices(batches []timedBatch) (deviceNames []string) {
 }
 
 func (w *frameWriter) saveRegistries() {
+	w.registryMutex.Lock()
+	defer w.registryMutex.Unlock()
 	// With a failed disk, the cluster is the only durable storage, so the frames are still sent.
 	if err := errors.Join(w.stations.saveNames(), w.channels.saveDefinitions()); err != nil {
 		w.failures.logError(w.logger, "cannot save the names of the stations and channels: a restart could change them", err)
@@ -106,7 +141,7 @@ func (w *frameWriter) writeFrames(ctx context.Context, acks []Ack, origin timedB
 	ack, err := source.write(ctx, times, values)
 	if _, overlapNumber := parseOverlapName(source.deviceName); err == nil && overlapNumber > 0 && origin.needsComparison {
 		// Diverted frames and those that the receiver assigns to the same streams meet only in the next lookup.
-		delete(w.detector.devices, source.deviceName)
+		w.detector.forgetHistory(source.deviceName)
 		err = waitForAcks(ctx, ack)
 	}
 	return append(acks, ack), err
@@ -121,7 +156,7 @@ func (w *frameWriter) divertFrames(ctx context.Context, origin timedBatch, times
 	deviceName, overlapNumber := parseOverlapName(device.Name)
 	detail := describeOverlap(times[0], deviceName, overlapNumber+1)
 	origin.source = encodeSource(Device{Name: formatOverlapName(deviceName, overlapNumber+1), Tags: device.Tags}, configType, configBody)
-	delete(w.detector.devices, formatOverlapName(deviceName, overlapNumber+1)) // It can be from an earlier round.
+	w.detector.forgetHistory(formatOverlapName(deviceName, overlapNumber+1)) // It can be from an earlier round.
 	if _, err := w.writeFrames(ctx, nil, origin, times, values); err != nil {
 		return err
 	}
@@ -135,7 +170,9 @@ func (w *frameWriter) openSource(ctx context.Context, encoded string) (openSourc
 	if source, isOpen := w.sources.getSource(encoded); isOpen {
 		return source, nil
 	}
+	w.registryMutex.Lock()
 	deviceName, config, streams, err := resolveStreams(ctx, encoded, w.stations, w.channels)
+	w.registryMutex.Unlock()
 	if err != nil {
 		return openSource{}, err
 	}

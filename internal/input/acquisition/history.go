@@ -22,23 +22,24 @@ type History interface {
 }
 
 // overwriteDetector finds the frames that would overwrite different points of which overlapTracker cannot know:
-// those of another collector, or of a lost spool directory. Only canHavePoints and isForbidden are safe for concurrent use.
+// those of another collector, or of a lost spool directory. Concurrent lookups and comparisons must be for different devices.
 type overwriteDetector struct {
 	history History
-	// devices holds the result of the last lookup of each device.
-	devices map[string]deviceHistory
 	// isForbidden is set if the token may not read.
 	isForbidden atomic.Bool
 
 	mutex sync.Mutex
+	// devices holds the result of the last lookup of each device.
+	devices map[string]deviceHistory
 	// initialHistories omits the points that were added since each device's first lookup, which a redundant collector does continuously.
 	initialHistories map[string]deviceHistory
 }
 
 // deviceHistory states that a device has no points from storedEnd on, and none in unused.
 type deviceHistory struct {
-	storedEnd int64
-	unused    series.Interval
+	storedEnd  int64
+	unused     series.Interval
+	lookedUpAt time.Time
 }
 
 func (h deviceHistory) canHavePoints(interval series.Interval) bool {
@@ -54,12 +55,24 @@ func (d *overwriteDetector) canHavePoints(deviceName string, interval series.Int
 	return !isKnown || state.canHavePoints(interval)
 }
 
-func (d *overwriteDetector) setHistory(deviceName string, state deviceHistory) {
-	d.devices[deviceName] = state
+func (d *overwriteDetector) getHistory(deviceName string) deviceHistory {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	return d.devices[deviceName]
+}
+
+func (d *overwriteDetector) forgetHistory(deviceName string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.devices, deviceName)
+}
+
+func (d *overwriteDetector) setHistory(deviceName string, state deviceHistory) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.devices[deviceName] = state
 	if initial, isKnown := d.initialHistories[deviceName]; isKnown {
-		state = deviceHistory{min(state.storedEnd, initial.storedEnd), cmp.Or(state.unused, initial.unused)}
+		state = deviceHistory{storedEnd: min(state.storedEnd, initial.storedEnd), unused: cmp.Or(state.unused, initial.unused)}
 	}
 	d.initialHistories[deviceName] = state
 }
@@ -83,7 +96,7 @@ func (d *overwriteDetector) loadHistories(ctx context.Context, addedAt time.Time
 		return fmt.Errorf("look up the last frames of %d devices, such as %q: %w", len(deviceNames), deviceNames[0], err)
 	}
 	for index, name := range deviceNames {
-		state := deviceHistory{storedEnd: minFrameTime}
+		state := deviceHistory{storedEnd: minFrameTime, lookedUpAt: time.Now()}
 		switch {
 		case isDamaged && len(deviceNames) > 1:
 			if err := d.loadHistories(ctx, addedAt, name); err != nil {
@@ -103,13 +116,13 @@ func (d *overwriteDetector) loadHistories(ctx context.Context, addedAt time.Time
 // listConflicts returns the indexes of the frames that differ from stored points at their times.
 func (d *overwriteDetector) listConflicts(ctx context.Context, source openSource, times []int64, values []float64, addedAt time.Time) (conflicts []int, err error) {
 	_, overlapNumber := parseOverlapName(source.deviceName)
-	if _, isKnown := d.devices[source.deviceName]; !isKnown {
+	if time.Since(d.getHistory(source.deviceName).lookedUpAt) > maxJitter {
 		err = d.loadHistories(ctx, addedAt, source.deviceName)
 	}
 	if err != nil || d.isForbidden.Load() {
 		return nil, err
 	}
-	state := d.devices[source.deviceName]
+	state := d.getHistory(source.deviceName)
 	// A wrong timestamp starts another run, so that no read spans the device's history.
 	for start, end := 0, 1; start < len(times); start, end = end, end+1 {
 		for end < len(times) && time.Duration(times[end]-times[end-1]).Abs() <= time.Second {
