@@ -30,7 +30,7 @@ type Registration struct {
 	// SilentDiskID is a registered disk that did not answer at its address, or zero.
 	SilentDiskID uint64
 	// IsUnverified means that the disk has lost the checkpoint by which it would notice a config store that went backward,
-	// that it is a copy whose original has served since, or that it has a log file whose reads fail.
+	// or that it is a copy whose original has served since.
 	IsUnverified bool
 }
 

@@ -3,7 +3,6 @@ package group
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -29,15 +28,6 @@ func (c Client) IsRunning(ctx context.Context, state *cluster.State, id cluster.
 	defer cancel()
 	_, err := c.GetStatus(ctx, state, id)
 	return err == nil
-}
-
-// IsComplete reports whether the member id in state answers within probeTimeout, and has every record that it has acknowledged or knows to be committed.
-func (c Client) IsComplete(ctx context.Context, state *cluster.State, id cluster.ReplicaID) bool {
-	ctx, cancel := c.Scheduler.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	status, err := c.GetStatus(ctx, state, id)
-	isIncomplete := func(journal *pb.ReplicaJournalStatus) bool { return journal.Abstains || journal.MissingRecordCount > 0 }
-	return err == nil && !state.Replicas[id].Rebuilding && !slices.ContainsFunc(status.Journals, isIncomplete)
 }
 
 // ReadClocks returns the wall clocks of a majority of a group, in Unix nanoseconds.

@@ -38,7 +38,6 @@ type logFile struct {
 	size      int64
 	liveCount int
 	idleSince time.Time // When Trim first saw no live entries.
-	readError error     // Of Open. While it is set, the file counts as one live entry.
 
 	hasReleasedEntry bool
 	releasedSince    time.Time // When SelectRetainingEntries first saw hasReleasedEntry.

@@ -2,7 +2,6 @@ package sharedlog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -19,7 +18,7 @@ const maxConcurrentScans = 8
 // the entry is live until the caller releases it. The calls for different files are concurrent.
 type RestoreFunc func(message *pb.ReplicationEntry, entry Entry) (isLive bool)
 
-// Open calls restore for each intact entry. It skips and retains a file whose reads fail: see GetReadError.
+// Open calls restore for each intact entry.
 func Open(directory vfs.FS, config Config, restore RestoreFunc) (*Log, error) {
 	names, err := directory.List()
 	if err != nil {
@@ -61,8 +60,7 @@ func (l *Log) restoreFile(file *logFile, buffer *[]byte, restore RestoreFunc) er
 	}
 	data, err := vfs.ReadAll(handle, *buffer)
 	if err != nil {
-		file.readError, file.liveCount = fmt.Errorf("read %s: %w", file.name, err), 1
-		return nil
+		return err
 	}
 	*buffer = data
 	payloads, err := scanEntries(data)
@@ -81,25 +79,4 @@ func (l *Log) restoreFile(file *logFile, buffer *[]byte, restore RestoreFunc) er
 	}
 	file.hasReleasedEntry = file.liveCount < len(payloads)
 	return nil
-}
-
-// GetReadError returns the errors of the files that Open could not read. Their entries may be intact.
-func (l *Log) GetReadError() (err error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, file := range l.files {
-		err = errors.Join(err, file.readError)
-	}
-	return err
-}
-
-// ReleaseUnreadableFiles lets the files of GetReadError be deleted or truncated.
-func (l *Log) ReleaseUnreadableFiles() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, file := range l.files {
-		if file.readError != nil {
-			file.readError, file.liveCount = nil, 0
-		}
-	}
 }

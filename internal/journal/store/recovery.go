@@ -39,10 +39,6 @@ func Recover(directory vfs.FS, config Config) (*Recovery, error) {
 	return r, nil
 }
 
-// GetReadError returns the errors of the log files that Recover has skipped. Unless it is nil, the disk
-// may have records that the Recovery lacks, and OpenStore requires that it is registered as rebuilding.
-func (r *Recovery) GetReadError() error { return r.store.log.GetReadError() }
-
 // OpenStore ends the recovery of the disk diskID. state must come from a linearizable read that began
 // after the previous process on this disk ended. Maintain deletes the journals that it does not list.
 func (r *Recovery) OpenStore(diskID uint64, state *cluster.State) *Store {
@@ -54,7 +50,6 @@ func (r *Recovery) OpenStore(diskID uint64, state *cluster.State) *Store {
 		}
 	}
 	s.ApplyState(state)
-	s.log.ReleaseUnreadableFiles()
 	return s
 }
 

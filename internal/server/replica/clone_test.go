@@ -72,6 +72,42 @@ func TestProcessThatMissedTheStartOfItsCloneDoesNotVote(t *testing.T) {
 	})
 }
 
+func TestStoppedCloneIsRebuiltAtAnotherAddress(t *testing.T) {
+	for name, announceClone := range map[string]func(*testGroup, []testReplica){
+		"the mirror shows the clone": func(g *testGroup, replicas []testReplica) {
+			require.NoError(g.t, g.startClone(replicas[0], true))
+		},
+		"a peer's checkpoint shows the clone": func(g *testGroup, replicas []testReplica) {
+			newer, id := g.Snapshot().Clone(), replicas[0].config.ID
+			newer.Revision++
+			newer.Replicas[id] = newer.Replicas[id].OutdateCopies()
+			require.NoError(g.t, replicas[1].checkpoints.save(newer))
+			time.Sleep(peerReleaseInterval + mirrorTimeout + time.Second)
+			require.Len(g.t, replicas[0].result, 1)
+			g.commit(func(*cluster.State) ([]cluster.Step, error) {
+				return []cluster.Step{{Replica: newer.Replicas[id]}}, nil
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				g, replicas := startGroup(t)
+				announceClone(g, replicas)
+				require.ErrorIs(t, <-replicas[0].result, cluster.ErrCloned)
+
+				directory, err := replicas[0].disk.Clone().Open()
+				require.NoError(t, err)
+				config := replicas[0].config
+				config.Address = "moved"
+				moved := New(Dependencies{Scheduler: task.System, Network: g, ConfigStore: g, Directory: directory}, config)
+				g.replicas.Store(config.Address, moved)
+				require.NoError(t, moved.openStore(t.Context()))
+				require.True(t, g.Snapshot().Replicas[config.ID].Rebuilding)
+			})
+		})
+	}
+}
+
 func TestMovedCopyIsRebuiltOnlyIfItsOriginalHasStartedSince(t *testing.T) {
 	for _, isOutdated := range []bool{false, true} {
 		g, original := &testGroup{t: t, state: cluster.NewState(1, 1)}, memfs.New()

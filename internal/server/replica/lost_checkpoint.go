@@ -2,11 +2,8 @@ package replica
 
 import (
 	"context"
-	"fmt"
-	"log/slog"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/journal/store"
 )
 
@@ -14,7 +11,6 @@ import (
 //
 // A replay reads a freed span as empty, and only the checkpoint shows that the config store still has the flush that
 // released it. A disk without that checkpoint therefore counts as lost, and learns its freed spans again from its peers.
-// So does one with an unreadable log file, which is therefore given up only while a majority of other disks is complete.
 func (r *Replica) registerWithCheckpoint(ctx context.Context, registration cluster.Registration, saved *cluster.State) (*cluster.State, error) {
 	if saved == nil {
 		if err := r.removeFile(refusalName); err != nil { // It refers to the lost checkpoint.
@@ -31,34 +27,12 @@ func (r *Replica) registerWithCheckpoint(ctx context.Context, registration clust
 	isOfThisGeneration := freed.FreedBy.GetClusterId() == loaded.ClusterID && freeingState.Generation >= loaded.Generation
 	hasUnverifiedSpans := isOfThisGeneration && (saved == nil || cluster.CompareVersions(freeingState, saved) > 0)
 	registration.IsUnverified = registration.StoredDiskID != 0 && (saved == nil || hasUnverifiedSpans || r.isOutdatedCopy(saved, loaded))
-	var readError error
-	if r.recovery != nil { // checkHistory has read every disk that has a checkpoint.
-		readError = r.recovery.GetReadError()
-	}
-	if readError != nil {
-		if r.countCompletePeers(ctx, loaded) < cluster.Majority(r.config.GroupSize) { // The next start may be able to read the file.
-			return nil, fmt.Errorf("%w; the file is kept until a majority of the group runs and is complete; "+
-				"if the error is permanent and a takeover is blocked, replace this disk", readError)
-		}
-		slog.Warn("this disk is rebuilt from its peers, because a log file is unreadable", "error", readError)
-		registration.IsUnverified = registration.StoredDiskID != 0
-	}
 	state, err := r.commitRegistration(ctx, registration)
 	if err != nil || !hasUnverifiedSpans {
 		return state, err
 	}
 	r.recovery = nil // It has the spans.
 	return state, store.ForgetFreedSpans(r.directory)
-}
-
-func (r *Replica) countCompletePeers(ctx context.Context, state *cluster.State) (completeCount int) {
-	groups := group.Client{Scheduler: r.scheduler, Network: r.network}
-	for _, peer := range r.listPeers(state) {
-		if groups.IsComplete(ctx, state, peer.ID) {
-			completeCount++
-		}
-	}
-	return completeCount
 }
 
 // isOutdatedCopy reports whether the member has started at another address since the checkpoint saved of this disk.

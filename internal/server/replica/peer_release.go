@@ -51,6 +51,9 @@ func (r *Replica) applyPeerCheckpoint(ctx context.Context, state *cluster.State,
 	if err := checkpoint.CheckSucceeds(r.configStore.Snapshot()); err != nil {
 		return err
 	}
+	if err := r.checkClone(checkpoint); err != nil {
+		return err
+	}
 	if err := r.checkpoints.saveFromPeer(checkpoint); err != nil {
 		if !errors.Is(err, errOtherHistory) {
 			r.logFailure("save a checkpoint", store.WrapWriteError(err))

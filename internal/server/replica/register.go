@@ -230,11 +230,7 @@ func (r *Replica) checkHistory(state *cluster.State) (*cluster.State, error) {
 // checkStoredEpochs fails if the disk has writes of an epoch that state lacks, which no
 // replay would read. The checkpoint cannot show that, because it may precede their takeover.
 func (r *Replica) checkStoredEpochs(state *cluster.State) error {
-	recovery, err := r.recoverDisk()
-	if err != nil {
-		return err
-	}
-	journals, err := recovery.ListJournals()
+	journals, err := r.listStoredJournals()
 	for _, journal := range journals {
 		for position, index := range journal.Ranges {
 			if epoch := journal.Epochs[position]; int(index) < len(state.Ranges) && epoch > state.Ranges[index].Epoch {

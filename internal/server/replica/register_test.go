@@ -1,16 +1,13 @@
 package replica
 
 import (
-	"context"
 	"io"
 	"math/rand/v2"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/internal/cluster/peer"
 	"github.com/phasordb/phasordb/internal/journal/diskid"
 	"github.com/phasordb/phasordb/internal/journal/store"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -101,69 +98,4 @@ func TestStartScansTheLogOnce(t *testing.T) {
 func TestStartRefusesAConfigStoreThatLacksTheEpochOfALoggedRecord(t *testing.T) {
 	g, disk := startWithLoggedRecord(t, cluster.NewState(1, 1))
 	require.ErrorContains(t, g.openDisk(disk), "this replica has writes of epoch 1")
-}
-
-func failLogReads(operation memfs.Operation) error {
-	if operation.Method == "ReadAt" && operation.Name == "log-0" {
-		return syscall.EIO
-	}
-	return nil
-}
-
-// statusPeer reports one journal, or is unreachable if that is nil.
-type statusPeer struct {
-	peer.Replica
-	journal *pb.ReplicaJournalStatus
-}
-
-func (p statusPeer) GetReplicaStatus(context.Context, *pb.GetReplicaStatusRequest) (*pb.ReplicaStatus, error) {
-	if p.journal == nil {
-		return nil, syscall.ECONNREFUSED
-	}
-	return &pb.ReplicaStatus{Journals: []*pb.ReplicaJournalStatus{p.journal}}, nil
-}
-
-func TestDiskWithAnUnreadableLogFileIsRebuiltOnlyFromACompleteMajority(t *testing.T) {
-	complete := &pb.ReplicaJournalStatus{}
-	for name, test := range map[string]struct {
-		peerJournal                               *pb.ReplicaJournalStatus
-		isPeerRebuilding, isRebuilding, isRefused bool
-	}{
-		"complete peers":       {peerJournal: complete},
-		"a rebuilding peer":    {peerJournal: complete, isPeerRebuilding: true, isRefused: true},
-		"two rebuilding disks": {peerJournal: complete, isPeerRebuilding: true, isRebuilding: true, isRefused: true},
-		"an unreachable peer":  {isRefused: true},
-		"an abstaining peer":   {peerJournal: &pb.ReplicaJournalStatus{Abstains: true}, isRefused: true},
-		"an incomplete peer":   {peerJournal: &pb.ReplicaJournalStatus{MissingRecordCount: 1}, isRefused: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			state := cluster.NewState(1, 1)
-			state.Ranges[0] = state.Ranges[0].Transfer(journalID, 0)
-			for member, address := range map[int]string{1: "1", 2: "2"} {
-				id := cluster.ReplicaID{Group: "a", Member: member}
-				state.Replicas[id] = &cluster.Replica{ID: id, GroupSize: 3, Address: address, Rebuilding: test.isPeerRebuilding && member == 1}
-			}
-			g, disk := startWithLoggedRecord(t, state)
-			g.replicas.Store("1", statusPeer{journal: test.peerJournal})
-			g.replicas.Store("2", statusPeer{journal: complete})
-			g.Snapshot().Replicas[firstMember.ID].Rebuilding = test.isRebuilding
-			disk.InjectErrors(failLogReads)
-			if err := g.openDisk(disk); test.isRefused {
-				require.ErrorIs(t, err, syscall.EIO)
-			} else {
-				require.NoError(t, err)
-			}
-			require.Equal(t, test.isRebuilding || !test.isRefused, g.Snapshot().Replicas[firstMember.ID].Rebuilding)
-		})
-	}
-}
-
-func TestInspectionOfADiskWithAnUnreadableLogFileFails(t *testing.T) {
-	g, disk := startWithLoggedRecord(t, cluster.NewState(1, 1))
-	disk.InjectErrors(failLogReads)
-	directory, err := disk.Open()
-	require.NoError(t, err)
-	r := New(Dependencies{Scheduler: task.System, Network: g, ConfigStore: g, Directory: directory}, firstMember)
-	_, err = r.InspectDisk(t.Context(), &pb.InspectDiskRequest{})
-	require.ErrorIs(t, err, syscall.EIO)
 }

@@ -148,13 +148,9 @@ func (r *Replica) recoverDisk() (_ *store.Recovery, err error) {
 	return r.recovery, err
 }
 
-// listStoredJournals fails if a log file is unreadable, so an empty result shows that the disk has no journal.
 func (r *Replica) listStoredJournals() ([]*pb.JournalInventory, error) {
 	recovery, err := r.recoverDisk()
 	if err != nil {
-		return nil, err
-	}
-	if err := recovery.GetReadError(); err != nil {
 		return nil, err
 	}
 	return recovery.ListJournals()
@@ -204,12 +200,30 @@ func (r *Replica) startTasks(ctx context.Context) {
 }
 
 func (r *Replica) saveCheckpoint() {
-	err := r.checkpoints.save(r.configStore.Snapshot())
-	r.logFailure("save a checkpoint", store.WrapWriteError(err))
+	if state := r.configStore.Snapshot(); r.checkClone(state) == nil {
+		r.logFailure("save a checkpoint", store.WrapWriteError(r.checkpoints.save(state)))
+	}
+}
+
+// checkClone stops the replica if state shows a later start of its disk.
+// That state must not become the checkpoint, whose older start token isOutdatedCopy needs.
+func (r *Replica) checkClone(state *cluster.State) error {
+	record := state.Replicas[r.config.ID]
+	if record.DiskID != r.diskID {
+		return nil
+	}
+	err := cluster.CheckStartToken(r.config.ID, r.startToken, record.StartToken)
+	if err != nil {
+		r.stop(err)
+	}
+	return err
 }
 
 // applyState stops the replica if it fails.
 func (r *Replica) applyState(state *cluster.State) error {
+	if err := r.checkClone(state); err != nil {
+		return err
+	}
 	err := r.checkpoints.saveIfUrgent(state)
 	if errors.Is(err, errOtherHistory) {
 		r.stop(err)
@@ -219,8 +233,7 @@ func (r *Replica) applyState(state *cluster.State) error {
 		r.logFailure("save a checkpoint", store.WrapDiskError(err))
 		return err
 	}
-	id := r.config.ID
-	if err := cmp.Or(state.CheckDisk(id, r.diskID), cluster.CheckStartToken(id, r.startToken, state.Replicas[id].StartToken)); err != nil {
+	if err := state.CheckDisk(r.config.ID, r.diskID); err != nil {
 		r.stop(err)
 		return err
 	}

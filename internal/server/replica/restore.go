@@ -54,9 +54,6 @@ func (r *Replica) InspectDisk(ctx context.Context, request *pb.InspectDiskReques
 	if err != nil {
 		return nil, err
 	}
-	if err := recovery.GetReadError(); err != nil {
-		return nil, err
-	}
 	inventory.Journals, err = recovery.ListJournals()
 	return inventory, err
 }
