@@ -8,6 +8,10 @@
 
 **Fix.** Those of clients get three quarters of the descriptors, and HTTP connections yield to them down to an eighth. The same node now accepts 383 streams, and flushes.
 
+**A regression.** An independent tester (a model) found that the limit also refused the `Writer`s of the nodes' HTTP API, so 400 other producers made HTTP writes fail.
+Those streams now have a header, which earlier releases ignore, and get a further sixteenth of the descriptors, to which HTTP connections yield too.
+
 **Cost.** A producer beyond that limit retries until another disconnects. Its error names the limit. Tunnels copy through a buffer.
 
-**Tests.** `TestNodeAnswersWhileClientsOpenMoreStreamsThanItHasDescriptors`, `TestStreamsDisplaceHTTPConnectionsDownToAnEighthOfTheDescriptors`.
+**Tests.** `TestNodeAnswersWhileClientsOpenMoreStreamsThanItHasDescriptors`, `TestStreamsDisplaceHTTPConnectionsDownToAnEighthOfTheDescriptors`,
+`TestHTTPWritesSucceedWhileClientsHoldAllOfTheirDescriptors`, `TestGatewaysGetAFurtherSixteenthOfTheDescriptors`.

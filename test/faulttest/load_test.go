@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -21,12 +22,25 @@ import (
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
-func TestNodeAnswersWhileClientsOpenMoreStreamsThanItHasDescriptors(t *testing.T) {
-	const descriptorLimit = 512
-	t.Parallel()
+const descriptorLimit = 512
+
+func startWithDescriptorLimit(t *testing.T) *clustertest.Cluster {
 	clustertest.ReserveCPUs(t, clustertest.LightLoadCPUCount)
 	prefix := []string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptorLimit), "sh"}
-	limited := clustertest.Start(t, localcluster.Config{NodeCount: 2, CommandPrefix: prefix})
+	return clustertest.Start(t, localcluster.Config{NodeCount: 2, CommandPrefix: prefix})
+}
+
+// dialUntilRefused opens up to descriptorLimit streams, which end with ctx, and returns the first error.
+func dialUntilRefused(ctx context.Context, dialer *transport.Dialer, address, path string) (err error) {
+	for count := 0; err == nil && count < descriptorLimit; count++ {
+		_, err = dialer.DialFramed(ctx, address, path)
+	}
+	return err
+}
+
+func TestNodeAnswersWhileClientsOpenMoreStreamsThanItHasDescriptors(t *testing.T) {
+	t.Parallel()
+	limited := startWithDescriptorLimit(t)
 	address := strings.TrimPrefix(limited.GetProcess("node-0").HTTPURL, "http://")
 	tunnelPath := transport.ForwardPath + "?address=" + strings.TrimPrefix(limited.GetProcess("node-1").HTTPURL, "http://")
 	for _, path := range []string{transport.WritePath, transport.AggregatePath, tunnelPath} {
@@ -36,15 +50,35 @@ func TestNodeAnswersWhileClientsOpenMoreStreamsThanItHasDescriptors(t *testing.T
 			_, err := dialer.DialFramed(ctx, address, path)
 			return err == nil
 		}, recoveryTimeout, pollInterval)
-		var err error
-		for count := 0; err == nil && count < descriptorLimit; count++ {
-			_, err = dialer.DialFramed(ctx, address, path)
-		}
+		err := dialUntilRefused(ctx, dialer, address, path)
 		require.ErrorContains(t, err, "limit of 512 file descriptors", path)
 		require.True(t, series.AsError(err).Retryable())
 		require.NoError(t, dialer.CheckHealth(ctx, address), path)
 		closeStreams()
 		dialer.Close()
+	}
+}
+
+func TestHTTPWritesSucceedWhileClientsHoldAllOfTheirDescriptors(t *testing.T) {
+	t.Parallel()
+	limited, dialer := startWithDescriptorLimit(t), transport.NewDialer(nil, "")
+	defer dialer.Close()
+	for _, name := range []string{"node-0", "node-1"} {
+		address := strings.TrimPrefix(limited.GetProcess(name).HTTPURL, "http://")
+		require.ErrorContains(t, dialUntilRefused(t.Context(), dialer, address, transport.WritePath), "limit of 512 file descriptors")
+	}
+	for _, call := range []struct{ method, path, body string }{
+		{http.MethodPost, "/v1/write", `{"streams":[{"name":"a","times":[1],"values":[2]}]}`},
+		{http.MethodPatch, "/v1/streams?stream=a", `{"tags":{"site":"north"}}`},
+		{http.MethodDelete, "/v1/streams?stream=a", ""},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), call.method, limited.GetProcess("node-0").HTTPURL+call.path, strings.NewReader(call.body))
+		require.NoError(t, err)
+		request.Header.Set("Content-Type", "application/json")
+		response, err := dialer.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode, "%+v", call)
 	}
 }
 

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"container/list"
+	"context"
 	"fmt"
 	"math"
 	"net"
@@ -11,6 +12,19 @@ import (
 
 // maxHTTPConnections bounds the goroutines and buffers of a server, apart from those of its framed streams.
 const maxHTTPConnections = 16384
+
+// gatewayHeader marks the streams of a node's HTTP API. It needs no authentication, because their share is bounded too.
+const gatewayHeader = "Phasordb-Gateway"
+
+type gatewayKey struct{}
+
+// WithGateway returns the context with which the client of a node's HTTP API connects.
+func WithGateway(ctx context.Context) context.Context {
+	return context.WithValue(ctx, gatewayKey{}, true)
+}
+
+// DetectGateway makes d send gatewayHeader if ctx derives from WithGateway. Call it before the first request.
+func (d *Dialer) DetectGateway(ctx context.Context) { d.isGateway = ctx.Value(gatewayKey{}) != nil }
 
 // connectionLimiter closes a connection whenever a server has accepted one too many.
 // It never refuses the new one, which may be that of a writer.
@@ -42,10 +56,15 @@ func (l *connectionLimiter) getMaxCount() int {
 }
 
 // addStream gives the streams of clients up to three quarters of the descriptors, and closes the HTTP connections that they displace.
-func (l *connectionLimiter) addStream(descriptorCount int) (isAdded bool) {
+// Gateways get a further sixteenth, so that other producers cannot block all HTTP writes.
+func (l *connectionLimiter) addStream(descriptorCount int, isGateway bool) (isAdded bool) {
+	maxStreamCount := l.descriptorLimit - l.descriptorLimit/4
+	if isGateway {
+		maxStreamCount += l.descriptorLimit / 16
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.streamCount+descriptorCount > l.descriptorLimit-l.descriptorLimit/4 {
+	if l.streamCount+descriptorCount > maxStreamCount {
 		return false
 	}
 	l.streamCount += descriptorCount
@@ -72,7 +91,7 @@ func LimitClientStreams(handler http.Handler) http.Handler {
 // runWithDescriptors calls serve while descriptorCount descriptors are reserved for it, or refuses request.
 func runWithDescriptors(writer http.ResponseWriter, request *http.Request, descriptorCount int, serve func()) {
 	if limiter, isLimited := request.Context().Value(limiterKey{}).(*connectionLimiter); isLimited {
-		if !limiter.addStream(descriptorCount) {
+		if !limiter.addStream(descriptorCount, request.Header.Get(gatewayHeader) != "") {
 			writer.Header().Set("Connection", "close")
 			message := fmt.Sprintf("the streams of clients use three quarters of the node's limit of %d file descriptors", limiter.descriptorLimit)
 			http.Error(writer, message, http.StatusServiceUnavailable)

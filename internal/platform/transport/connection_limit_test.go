@@ -49,12 +49,21 @@ func TestStreamsDisplaceHTTPConnectionsDownToAnEighthOfTheDescriptors(t *testing
 		limiter.recordState(&connections[index], http.StateNew)
 	}
 	for range 6 {
-		require.True(t, limiter.addStream(2))
+		require.True(t, limiter.addStream(2, false))
 	}
-	require.False(t, limiter.addStream(1))
+	require.False(t, limiter.addStream(1, false))
 	for index, conn := range connections {
 		require.Equal(t, index < 6, conn.isClosed, "index=%d", index)
 	}
 	limiter.removeStream(2)
-	require.True(t, limiter.addStream(1))
+	require.True(t, limiter.addStream(1, false))
+}
+
+func TestGatewaysGetAFurtherSixteenthOfTheDescriptors(t *testing.T) {
+	limiter := newConnectionLimiter(32)
+	require.True(t, limiter.addStream(24, false))
+	require.False(t, limiter.addStream(1, false))
+	require.True(t, limiter.addStream(2, true))
+	require.False(t, limiter.addStream(1, true))
+	require.Equal(t, 2, limiter.getMaxCount())
 }

@@ -46,6 +46,7 @@ func (d *Dialer) DialLoop(ctx context.Context, forwarder, address string) (*Conn
 func (d *Dialer) newTunnelDialer(forwarder, querySuffix string) *Dialer {
 	forwarding := NewDialer(d.tlsConfig, d.token)
 	forwarding.BindCluster(d.getClusterID)
+	forwarding.isGateway = d.isGateway
 	forwarding.pool.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
 		return d.dialTunnel(ctx, forwarder, address, querySuffix)
 	}

@@ -36,6 +36,7 @@ type Dialer struct {
 	handshakes   *handshakePool
 	multiplexer  *multiplexer
 	getClusterID func() uint64
+	isGateway    bool
 
 	forwardingDialers sync.Map // From the address of a forwarder to *Dialer.
 }

@@ -67,6 +67,9 @@ func (d *Dialer) upgrade(ctx context.Context, conn net.Conn, address, path strin
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", upgradeProtocol)
+	if d.isGateway {
+		request.Header.Set(gatewayHeader, "1")
+	}
 	d.setHeaders(request)
 	_ = conn.SetDeadline(time.Now().Add(upgradeTimeout))
 	if err := request.Write(conn); err != nil {

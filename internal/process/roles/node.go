@@ -112,7 +112,7 @@ func (s streamingService) Subscribe(
 
 // connectToSelf returns a client of the cluster.
 func connectToSelf(ctx context.Context, env *server.Environment) (*client.Client, error) {
-	return client.Connect(ctx, env.Dialer.URL(env.Address), client.Options{TLS: env.Dialer.TLSConfig()})
+	return client.Connect(transport.WithGateway(ctx), env.Dialer.URL(env.Address), client.Options{TLS: env.Dialer.TLSConfig()})
 }
 
 // checkAdvertisedAddress waits for a network that is not up yet, as the connections to the other servers do.
