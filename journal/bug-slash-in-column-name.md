@@ -8,6 +8,10 @@
 
 **Fix.** If a table has a status column, and none beside such a name, the import sets the tag `status_stream`. Searching all shorter prefixes in a query was rejected, because it can find the status of another device.
 
-**Test.** `TestColumnWithASlashNamesTheStatusStreamOfItsRow`.
+A stream that another writer has created lacks that tag. A query therefore looks for a status stream at the next two shorter prefixes, and is refused
+if that flags one of the stream's samples in the interval. Otherwise both readings of the name give the same answer. `status_stream=none` says that the stream has no status.
 
-**Cost.** Streams that exist, or that another writer creates, still need that tag from `phasordb tag`.
+**Tests.** `TestColumnWithASlashNamesTheStatusStreamOfItsRow`, `TestQuantityRules/SlashInName`.
+
+**Cost.** An analysis of a stream without a status stream has two more lookups. If the other status stream has flags in the interval, the query reads both streams where they overlap.
+A last part with three or more slashes still needs the tag.

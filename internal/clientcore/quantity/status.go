@@ -21,56 +21,83 @@ func listStatusNames(stream series.Stream) []string {
 	return statusname.ListCandidates(stream.Name, stream.Tags["unit"])
 }
 
+// listParentStatusNames returns the names to try if no stream has one of listStatusNames.
+func listParentStatusNames(stream series.Stream) []string {
+	return statusname.ListParentCandidates(stream.Name, stream.Tags["unit"])
+}
+
 // FindStatusStreams finds the status stream of each input of quantities. It must precede a scan with a StatusMask.
 // A missing one is an error if isRequired is set, or if a tag names it.
 func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantity, isRequired bool) error {
 	var inputs []*input
-	candidates := map[string]series.StreamID{}
 	for _, q := range quantities {
 		inputs = append(inputs, q.inputs...)
 	}
-	for _, input := range inputs {
-		for _, name := range listStatusNames(input.stream) {
-			candidates[name] = series.IDFromName(name)
-		}
-	}
-	var candidateNames []string
-	var ids []series.StreamID
-	for name, id := range candidates {
-		candidateNames, ids = append(candidateNames, name), append(ids, id)
-	}
-	streams, err := source.Describe(ctx, ids)
+	inputs = slices.DeleteFunc(inputs, func(i *input) bool { return i.stream.Tags["status_stream"] == statusname.None })
+	statuses, err := findFirstCandidates(ctx, source, inputs, listStatusNames)
 	if err != nil {
 		return err
+	}
+	for index, input := range inputs {
+		if input.status = statuses[index]; !input.hasStatus() && (isRequired || input.stream.Tags["status_stream"] != "") {
+			return series.Errorf(series.CodeNotFound, "stream %q has no status stream: none of %q exists; set its tag status_stream, or pass exclude_status=none",
+				input.stream.Name, listStatusNames(input.stream))
+		}
+	}
+	inputs = slices.DeleteFunc(inputs, (*input).hasStatus)
+	statuses, err = findFirstCandidates(ctx, source, inputs, listParentStatusNames)
+	for index, status := range statuses {
+		inputs[index].parentStatus = status
+	}
+	return err
+}
+
+// findFirstCandidates returns, for each of inputs, the first stream of listNames that exists, without tags, or else the zero value.
+func findFirstCandidates(ctx context.Context, source Source, inputs []*input, listNames func(series.Stream) []string) ([]series.Stream, error) {
+	results := make([]series.Stream, len(inputs))
+	var candidates []series.Stream
+	isListed := map[string]bool{}
+	for _, input := range inputs {
+		for _, name := range listNames(input.stream) {
+			if !isListed[name] {
+				isListed[name], candidates = true, append(candidates, series.Named(name))
+			}
+		}
+	}
+	if len(candidates) == 0 {
+		return results, nil
+	}
+	streams, err := source.Describe(ctx, series.ListIDs(candidates))
+	if err != nil {
+		return nil, err
 	}
 	found := map[string]series.Stream{}
 	for index, stream := range streams {
 		if stream != nil {
-			found[candidateNames[index]] = series.Stream{ID: ids[index]}
+			found[candidates[index].Name] = candidates[index]
 		}
 	}
 	exists := func(name string) bool { return found[name].ID != series.StreamID{} }
-	var missingNames []string
+	missingNames := map[string]bool{}
 	for _, input := range inputs {
-		if names := listStatusNames(input.stream); !slices.ContainsFunc(names, exists) {
-			missingNames = append(missingNames, names...)
+		if names := listNames(input.stream); !slices.ContainsFunc(names, exists) {
+			for _, name := range names {
+				missingNames[name] = true
+			}
 		}
 	}
-	listed, err := FindNamedStreams(ctx, source, missingNames)
+	listed, err := FindNamedStreams(ctx, source, slices.Collect(maps.Keys(missingNames)))
 	if err != nil {
-		return series.AsError(err).WithPrefix("find the status streams, which exclude_status=none omits")
+		return nil, series.AsError(err).WithPrefix("find the status streams, which exclude_status=none omits")
 	}
 	maps.Copy(found, listed)
-	for _, input := range inputs {
-		names := listStatusNames(input.stream)
-		if index := slices.IndexFunc(names, exists); index >= 0 {
-			input.status = series.Stream{ID: found[names[index]].ID, Name: names[index]}
-		} else if isRequired || input.stream.Tags["status_stream"] != "" {
-			return series.Errorf(series.CodeNotFound, "stream %q has no status stream: none of %q exists; set its tag status_stream, or pass exclude_status=none",
-				input.stream.Name, names)
+	for index, input := range inputs {
+		names := listNames(input.stream)
+		if nameIndex := slices.IndexFunc(names, exists); nameIndex >= 0 {
+			results[index] = series.Stream{ID: found[names[nameIndex]].ID, Name: names[nameIndex]}
 		}
 	}
-	return nil
+	return results, nil
 }
 
 // listStatusStreams returns the distinct status streams of quantities.

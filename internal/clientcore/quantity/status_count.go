@@ -44,8 +44,15 @@ func (c ExcludedCounts) ListWarnings(quantities ...*Quantity) (warnings []series
 }
 
 // CountExcluded counts the words in interval that match the StatusMask, for each status stream of quantities.
+// It fails if it is ambiguous whether a sample is excluded.
 func (r Reader) CountExcluded(ctx context.Context, quantities []*Quantity, interval series.Interval) (ExcludedCounts, error) {
-	ids := series.ListIDs(listStatusStreams(quantities...))
+	if err := r.checkParentStatuses(ctx, quantities, interval); err != nil {
+		return nil, err
+	}
+	return r.countExcludedWords(ctx, series.ListIDs(listStatusStreams(quantities...)), interval)
+}
+
+func (r Reader) countExcludedWords(ctx context.Context, ids []series.StreamID, interval series.Interval) (ExcludedCounts, error) {
 	grid := coverInterval(interval)
 	windows, err := r.Source.WindowsMany(ctx, ids, grid.Interval, grid.Width)
 	if err != nil {

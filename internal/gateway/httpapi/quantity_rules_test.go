@@ -158,6 +158,27 @@ func testSlashInName(t *testing.T, s *testServer) {
 	s.writeStream(t, "n/ROCOF [Hz/s]", "", "1,2", "0,327")
 	s.writeStream(t, "n/ROCOF Hz/s", `"unit":"Hz/s"`, "1,2", "0,327")
 	s.expectRows(t, map[string]string{"excursions?prefix=n/R&above=1": ""})
+
+	s.writeStream(t, "n/V A/B", "", "1,2", "5,327")
+	s.writeStream(t, "n/V A/B/C", "", "2", "327")
+	s.writeStream(t, "n/V B/C", `"status_stream":"n/Status"`, "1,2", "5,327")
+	s.writeStream(t, "n/meter/V", `"status_stream":"none"`, "1,2", "5,327")
+	s.writeStream(t, "n/other times/V", "", "1,3", "5,327")
+	s.writeStream(t, "n/device/status", "", "1,2", "0,0")
+	s.writeStream(t, "n/device/V", "", "1,2", "5,327")
+	const message = `set its tag status_stream to \"n/Status\" or to none`
+	s.expectRefusals(t, map[string]string{
+		"excursions?stream=n/V A/B&above=9": message, `raw?quantity="n/V A/B"`: message, `raw?quantity="n/V A/B/C"`: message,
+	})
+	s.expectRows(t, map[string]string{
+		"raw?stream=n/V A/B":                         "1,5 2,327",
+		`raw?quantity="n/V A/B"&exclude_status=none`: "1,5 2,327",
+		`raw?quantity="n/V A/B"&end=2`:               "1,5",
+		`raw?quantity="n/V B/C"`:                     "1,5",
+		`raw?quantity="n/meter/V"`:                   "1,5 2,327",
+		`raw?quantity="n/other times/V"`:             "1,5 3,327",
+		`raw?quantity="n/device/V"`:                  "1,5 2,327",
+	})
 }
 
 func testAngleWithoutUnit(t *testing.T, s *testServer) {

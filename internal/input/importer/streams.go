@@ -12,6 +12,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/internal/platform/statusname"
 	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/series"
 )
@@ -92,7 +93,7 @@ func (t *streamTable) buildStream(run Run) series.Stream {
 	stream := series.Named(t.Prefix + run.Name)
 	stream.Tags = map[string]string{}
 	maps.Copy(stream.Tags, run.Tags)
-	if name := run.Tags["status_stream"]; name != "" {
+	if name := run.Tags["status_stream"]; name != "" && name != statusname.None {
 		stream.Tags["status_stream"] = t.Prefix + name
 	}
 	if run.Unit != "" {

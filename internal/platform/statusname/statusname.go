@@ -6,6 +6,12 @@ import (
 	"strings"
 )
 
+// None is the value of the tag status_stream for a stream that has no status stream.
+const None = "none"
+
+// maxParentLevels bounds the lookups for one name. It covers a last part such as "V A/B/C".
+const maxParentLevels = 2
+
 // quotientPattern matches the parts of a name in which a slash is no separator: brackets, "df/dt" and "Hz/s".
 var quotientPattern = regexp.MustCompile(`(?i)\[[^\[\]]*\]|\([^()]*\)|(d[fvipq]/dt|hz/s(ec)?)([^a-z/]|$)`)
 
@@ -17,6 +23,19 @@ func findDevicePrefix(name, unit string) string {
 
 // ListCandidates returns the possible names of the status stream beside the stream called name, in the order of preference.
 func ListCandidates(name, unit string) []string {
+	return listNames(findDevicePrefix(name, unit))
+}
+
+// ListParentCandidates returns the further names that it can have if the last part of name has a slash, as "V A/B" does, nearest first.
+func ListParentCandidates(name, unit string) (names []string) {
 	prefix := findDevicePrefix(name, unit)
+	for level := 0; level < maxParentLevels && prefix != ""; level++ {
+		prefix = findDevicePrefix(strings.TrimSuffix(prefix, "/"), "")
+		names = append(names, listNames(prefix)...)
+	}
+	return names
+}
+
+func listNames(prefix string) []string {
 	return []string{prefix + "status", prefix + "Status", prefix + "STATUS", prefix + "stat", prefix + "STAT"}
 }

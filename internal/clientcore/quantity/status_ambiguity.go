@@ -1,0 +1,65 @@
+package quantity
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/platform/statusname"
+	"github.com/phasordb/phasordb/series"
+)
+
+// checkParentStatuses fails if the result in interval depends on whether the parentStatus of an input is its status stream.
+func (r Reader) checkParentStatuses(ctx context.Context, quantities []*Quantity, interval series.Interval) error {
+	var inputs []*input
+	var statusIDs []series.StreamID
+	isListed := map[series.StreamID]bool{}
+	for _, q := range quantities {
+		inputs = append(inputs, q.inputs...)
+	}
+	for _, input := range inputs {
+		if status := input.parentStatus; status.Name != "" && !isListed[status.ID] {
+			isListed[status.ID], statusIDs = true, append(statusIDs, status.ID)
+		}
+	}
+	if len(statusIDs) == 0 {
+		return nil
+	}
+	counts, err := r.countExcludedWords(ctx, statusIDs, interval)
+	if err != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(budget.WithShortage(ctx))
+	group.SetLimit(selectScanCount(ctx))
+	for _, input := range slices.DeleteFunc(inputs, func(i *input) bool { return counts[i.parentStatus.ID] == 0 }) {
+		group.Go(func() error { return r.checkParentStatus(groupContext, input, interval) })
+	}
+	return group.Wait()
+}
+
+// checkParentStatus fails if source.parentStatus flags a sample of source in interval.
+func (r Reader) checkParentStatus(ctx context.Context, source *input, interval series.Interval) error {
+	ids := []series.StreamID{source.stream.ID, source.parentStatus.ID}
+	for _, id := range ids {
+		extent, hasPoints, err := r.Source.Extent(ctx, []series.StreamID{id})
+		interval = series.Interval{Start: max(interval.Start, extent.Start), End: min(interval.End, extent.End)}
+		if err != nil || !hasPoints || interval.Start >= interval.End {
+			return err
+		}
+	}
+	for rows, err := range r.Source.Join(ctx, ids, interval, 0) {
+		if err != nil {
+			return err
+		}
+		samples, statuses := rows.Columns[0], rows.Columns[1]
+		for row, status := range statuses.Values {
+			if samples.IsPresent(row) && statuses.IsPresent(row) && isExcluded(status, r.StatusMask) {
+				return invalidf("stream %q flags samples of %q, whose name does not show whether that is its status stream; "+
+					"set its tag status_stream to %[1]q or to %[3]s, or pass exclude_status=none", source.parentStatus.Name, source.stream.Name, statusname.None)
+			}
+		}
+	}
+	return nil
+}
