@@ -10,5 +10,5 @@
   version, and the copies that are already open have none.
 - **Tests.** `TestOnlyTheSuccessorOfABackupReplacesIt`, `TestOpenedCopyChangesNeitherTheStoreNorTheBackupOfTheOriginal`, and
   `TestScenarioBackupsContinueAfterACompleteRestore` for the permitted case.
-- **Cost.** A cluster needs an empty destination after a restore if, by its next backup, every replica's disk was lost, replaced or moved.
+- **Cost.** A cluster needs an empty destination after a restore that finds no earlier disk at its address. [Later changes](bug-backup-refused-after-replicas-move.md) of the disks do not matter.
 - **Limit.** Two clusters of the same generation differ only by their vectors. A backup of an earlier release, or of format version 2, has none.

@@ -30,3 +30,16 @@ func TestScenarioBackupsContinueAfterACompleteRestore(t *testing.T) {
 		}
 	})
 }
+
+func TestScenarioBackupsContinueAfterRestoresAndAMoveOfEveryReplica(t *testing.T) {
+	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
+		isAcknowledged := c.BackUpData()
+		c.LoseConfigStore(0)
+		c.requireNoError(c.Restore(replacingRestore, time.Minute))
+		makeGroupMoveScript(false)(c)
+		c.WaitUntilServing()
+		if !isAcknowledged || !c.BackUpData() {
+			c.Fail(checkBackup, "a backup failed; isAcknowledged=%v for the first", isAcknowledged)
+		}
+	})
+}

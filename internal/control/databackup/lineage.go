@@ -29,8 +29,7 @@ func checkLineage(ctx context.Context, sourceObjects objectstore.Store, source, 
 }
 
 // findAncestor returns the last known state of generation, or nil unless source has taken the place of that generation.
-// A restore that includes no disk of a cluster leaves that cluster able to run.
-func findAncestor(ctx context.Context, objects objectstore.Store, source *cluster.State, generation uint64) (ancestor *cluster.State, _ error) {
+func findAncestor(ctx context.Context, objects objectstore.Store, source *cluster.State, generation uint64) (*cluster.State, error) {
 	if source.Generation == generation {
 		return source, nil
 	}
@@ -41,18 +40,14 @@ func findAncestor(ctx context.Context, objects objectstore.Store, source *cluste
 		return nil, err
 	}
 	saved, err := checkpoint.Read(ctx, objects, last)
-	if err != nil && !errors.Is(err, checkpoint.ErrDamaged) {
+	if errors.Is(err, checkpoint.ErrDamaged) {
+		return nil, nil
+	}
+	if err != nil {
 		return nil, err
 	}
-	if saved != nil && hasCommonDisk(source, saved) {
-		ancestor = saved
+	if isSuccessor, err := checkpoint.IsSuccessor(ctx, objects, source, saved); !isSuccessor {
+		return nil, err
 	}
-	return ancestor, nil
-}
-
-func hasCommonDisk(state, earlier *cluster.State) bool {
-	return slices.ContainsFunc(earlier.ListReplicas(), func(before *cluster.Replica) bool {
-		// A restore keeps the records of a drained group without inspecting its disks.
-		return !state.IsGroupDrained(before.ID.Group) && cluster.Registration{StoredDiskID: before.DiskID}.Continues(state.Replicas[before.ID])
-	})
+	return saved, nil
 }

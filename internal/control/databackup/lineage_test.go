@@ -42,3 +42,19 @@ func TestOnlyTheSuccessorOfABackupReplacesIt(t *testing.T) {
 		require.Equal(t, test.isRefused, series.HasCode(err, series.CodeInvalid), "%s: %v", name, err)
 	}
 }
+
+func TestSuccessionsOutlastTheDisksButExcludeAnOpenedCopy(t *testing.T) {
+	const writer, firstDisk, secondDisk, thirdDisk = 1, 2, 3, 4
+	for _, isOpenedCopy := range []bool{false, true} {
+		objects, previous, restored := memory.New(), makeState(1, 10, writer, firstDisk), makeState(2, 1, writer, firstDisk)
+		if isOpenedCopy {
+			restored = makeState(2, 1, writer, secondDisk)
+		}
+		require.NoError(t, checkpoint.Save(t.Context(), objects, previous))
+		require.NoError(t, checkpoint.RecordSuccession(t.Context(), objects, restored, previous))
+		require.NoError(t, checkpoint.RecordSuccession(t.Context(), objects, makeState(3, 1, writer, secondDisk), makeState(2, 9, writer, secondDisk)))
+		err := checkLineage(t.Context(), objects, makeState(3, 5, writer, thirdDisk), previous)
+		require.Equal(t, isOpenedCopy, err != nil, err)
+		require.Error(t, checkLineage(t.Context(), objects, makeState(4, 1, writer, thirdDisk), previous), "a copy of generation 3")
+	}
+}

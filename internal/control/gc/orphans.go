@@ -34,7 +34,7 @@ func CollectOrphans(ctx context.Context, scheduler task.Scheduler, objects objec
 }
 
 func listOrphans(ctx context.Context, objects objectstore.Store) (names []string, _ error) {
-	for _, prefix := range []string{markerPrefix, checkpoint.Prefix, storeidentity.ProbePrefix} {
+	for _, prefix := range []string{markerPrefix, checkpoint.Prefix, checkpoint.SuccessionPrefix, storeidentity.ProbePrefix} {
 		for info, err := range objects.List(ctx, prefix) {
 			if err != nil {
 				return nil, err

@@ -129,6 +129,9 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 	if err := gc.RecordRestore(ctx, r.objects, r.clusterID, len(r.result.Risks) > 0); err != nil {
 		return nil, err
 	}
+	if err := checkpoint.RecordSuccession(ctx, r.objects, r.result.State, r.result.Base); err != nil {
+		return nil, err
+	}
 	if err := checkpoint.Save(ctx, r.objects, r.result.State); err != nil {
 		return nil, err
 	}
