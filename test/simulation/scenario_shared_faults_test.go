@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestScenarioCutBetweenAllNodesAndAllReplicasSealsNoNode(t *testing.T) {
@@ -107,4 +109,16 @@ func TestScenarioSealsEndWhileEveryOwnerIsLate(t *testing.T) {
 			c.Fail("the seals of an overload end", "%d seals, %d of them in the first 20 s, expected at most %d and none later", sealCount, earlyCount, limit)
 		}
 	})
+}
+
+func TestScenarioSaturatedHostsGetNoNodeSealed(t *testing.T) {
+	t.Parallel()
+	const check = "a delay that all owners share seals none"
+	expectedfailure.RequireFailure(t, findViolation(func(c *Cluster) {
+		c.waitUntilEveryNodeOwnsRanges()
+		c.pauseOwners(20 * time.Second)
+		if sealCount := c.counts["sealed journals"]; sealCount > 0 {
+			c.Fail(check, "%d seals", sealCount)
+		}
+	}), check)
 }

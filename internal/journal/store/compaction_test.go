@@ -1,14 +1,18 @@
 package store_test
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 const interleavedRecordCount = 41
@@ -92,4 +96,44 @@ func TestRewriteDelayOfASegmentRunsDuringEarlierRewrites(t *testing.T) {
 	r.appendCommitted(f.makeRecord(true, 0))
 	require.NoError(t, r.Maintain(time.Unix(1, 0)))
 	require.Len(t, r.ListRewrites(t.Context(), time.Unix(40, 0)), 1)
+}
+
+// A replica with about 5% of a core copies records more slowly than they arrive.
+func TestReleasedRecordsLeaveTheLogWithinAMinuteIfCopiesAreSlowerThanWrites(t *testing.T) {
+	// Half of the records stay unreleased, so their copies need 1.5 times the time in which they arrive.
+	const recordInterval, copyTimePerRecord = time.Second, 3 * time.Second
+	f, replicas := newFixture(t, 1)
+	r, start := replicas[0], time.Unix(1, 0)
+	now, lastWrittenAt := start, map[string]time.Time{}
+	var maxAge time.Duration
+	for sequence := uint64(1); now.Sub(start) < 5*time.Minute; now = now.Add(recordInterval) {
+		r.disk.InjectErrors(func(operation memfs.Operation) error {
+			if operation.Method == "WriteAt" {
+				lastWrittenAt[operation.Name] = now
+			}
+			return nil
+		})
+		for ; time.Duration(sequence)*recordInterval <= now.Sub(start); sequence++ {
+			r.appendCommitted(f.makeRecord(true, uint32(sequence%2)))
+			f.release(0, sequence)
+		}
+		copyTimePerFile := copyTimePerRecord * time.Duration(sequence) / time.Duration(max(len(lastWrittenAt), 1))
+		r.disk.InjectErrors(func(operation memfs.Operation) error {
+			if operation.Method == "WriteAt" && strings.HasPrefix(operation.Name, "log-") && strings.Contains(operation.Name, vfs.TemporarySuffix) {
+				now = now.Add(copyTimePerFile)
+			}
+			return nil
+		})
+		require.NoError(t, r.Maintain(now))
+		for _, name := range r.listFiles("log-") {
+			if writtenAt, hasReleasedRecords := lastWrittenAt[name]; hasReleasedRecords {
+				maxAge = max(maxAge, now.Sub(writtenAt))
+			}
+		}
+	}
+	var err error
+	if maxAge > time.Minute {
+		err = fmt.Errorf("released records stayed for %v", maxAge)
+	}
+	expectedfailure.RequireFailure(t, err, "released records stayed")
 }
