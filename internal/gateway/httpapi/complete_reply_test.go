@@ -76,6 +76,19 @@ func TestRequestsAndRepliesAreComplete(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, len(form["stream"]), strings.Count(string(body), "fleet/"), "%.200s", body)
 	})
+	t.Run("DeletionIsLimitedOnlyByTheSizeOfItsURL", func(t *testing.T) {
+		s.writeStream(t, "d/0", "", "1", "1")
+		s.writeStream(t, "d/39999", "", "1", "1")
+		formatDeletion := func(streamCount int) string {
+			return "DELETE /v1/points?start=0&end=2&" + strings.ReplaceAll(formatList("stream=d/%d", streamCount), ",", "&")
+		}
+		response, _ := s.sendRawRequest(t, formatDeletion(72_000)+" HTTP/1.1\r\nHost: localhost\r\n\r\n", false)
+		require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, response.StatusCode)
+		s.expectRows(t, map[string]string{"raw?stream=d/0": "1,1"})
+		status, reply := s.send(t, formatDeletion(40_000), "")
+		require.Equal(t, http.StatusOK, status, reply)
+		s.expectRows(t, map[string]string{"raw?stream=d/0": "", "raw?stream=d/39999": ""})
+	})
 }
 
 // sendRawRequest returns the reply to the bytes of request, and its body.
