@@ -7,7 +7,7 @@
 | No race detector for the simulation | It runs one task at a time. On three cores it took 60 s, and was unfinished after 330 s with the detector. |
 | The e2e step runs only the tests that its tag adds | 52 of the 193 tests in its packages had already run in that mode. |
 | Linting, generation and all compilation run at once, and then the unit, Python and installation tests | None of them keeps 32 cores busy alone. |
-| The e2e steps do not wait for `race_unit` | Its last 160 s are the sequential tests of one or two packages. |
+| The e2e steps do not wait for `race_unit` | Its last 160 s are the sequential tests of one or two packages. Withdrawn, because that step reserves no CPUs. |
 | Both e2e steps run at once, with one pool of CPUs | See below. |
 
 The gains of the first three changes were not measured separately.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +21,8 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/cluster/buildinfo"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/test/simulation/virtual"
 )
 
 var (
@@ -33,7 +37,6 @@ const (
 	// TestSeeds runs further batches of seeds while some kind of event is missing.
 	coverageBatchSize  = 10
 	maxCoverageBatches = 50
-	seedTimeout        = 5 * time.Minute
 	maxReportedSeeds   = 100
 )
 
@@ -68,6 +71,26 @@ func forEachSeed(first, count uint64, run func(seed uint64)) {
 	_ = workers.Wait()
 }
 
+// runWithWatchdog panics if the run takes no step for stepTimeout of real time.
+// The loop cannot interrupt a task that spins, or that waits for a sync.Mutex.
+func runWithWatchdog(testName string, scenario Scenario, seed uint64, trace io.Writer) Result {
+	const stepTimeout = 2 * time.Minute
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	var loop atomic.Pointer[virtual.Loop]
+	go func() {
+		for stepCount := 0; task.System.Sleep(ctx, stepTimeout); stepCount = loop.Load().CountSteps() {
+			if loop.Load() == nil || loop.Load().CountSteps() == stepCount {
+				panic(fmt.Sprintf("%s: seed=%d has taken no step for %v", testName, seed, stepTimeout))
+			}
+		}
+	}()
+	return Scenario{scenario.Settings, func(c *Cluster) {
+		loop.Store(c.loop)
+		scenario.Script(c)
+	}}.Run(seed, trace)
+}
+
 // runSeeds reports the violations, and adds the counts to totals.
 func runSeeds(t *testing.T, first, count uint64, getScenario func(seed uint64) Scenario, totals map[string]int) {
 	var trace io.Writer
@@ -77,10 +100,7 @@ func runSeeds(t *testing.T, first, count uint64, getScenario func(seed uint64) S
 	var mutex sync.Mutex
 	failureCount := 0
 	forEachSeed(first, count, func(seed uint64) {
-		// The loop cannot interrupt a task that spins, or that waits for a sync.Mutex.
-		watchdog := time.AfterFunc(seedTimeout, func() { panic(fmt.Sprintf("%s: seed=%d does not end", t.Name(), seed)) })
-		defer watchdog.Stop()
-		result := getScenario(seed).Run(seed, trace)
+		result := runWithWatchdog(t.Name(), getScenario(seed), seed, trace)
 		mutex.Lock()
 		defer mutex.Unlock()
 		for name, count := range result.Counts {

@@ -86,8 +86,11 @@ func TestLeaderWhoseMessagesAreLateIsReplacedUnlessAllDisksAreSlow(t *testing.T)
 
 func TestExitOfTheLeaderNeedsTheAgreementOfAMajority(t *testing.T) {
 	members := startTestMembers(t, testElectionTimeout)
+	// That extends its read timeout, so that it does not agree because the machine's load has delayed a read.
+	members[2].syncDelay.Store(int64(testReadTimeout))
 	close(members[1].isExitReported)
 	require.Never(t, members[0].isDeposed, testReadTimeout, retryDelay)
+	members[2].syncDelay.Store(0)
 	close(members[2].isExitReported)
 	require.Eventually(t, members[0].isDeposed, 45*time.Second, retryDelay)
 }

@@ -8,11 +8,16 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
 // maxStepsPerInstant ends a run whose tasks keep waking each other while no time passes.
-const maxStepsPerInstant = 200_000
+const (
+	maxStepsPerInstant = 200_000
+	// maxStepCount is about five minutes of processor time.
+	maxStepCount = 20_000_000
+)
 
 // Loop is the clock and the event queue. It is not safe for concurrent use.
 type Loop struct {
@@ -31,7 +36,7 @@ type Loop struct {
 	idleCoroutines  []*coroutine
 
 	taskCount        uint64
-	stepCount        int
+	stepCount        atomic.Int64
 	instantStepCount int
 	digest           uint64
 	isStopped        bool
@@ -63,8 +68,8 @@ func (l *Loop) GetDigest() uint64 { return l.digest }
 // MixDigest is one step of FNV-1a, on a whole word.
 func (l *Loop) MixDigest(value uint64) { l.digest = (l.digest ^ value) * 0x100000001b3 }
 
-// CountSteps returns the number of times that a task was resumed.
-func (l *Loop) CountSteps() int { return l.stepCount }
+// CountSteps returns the number of times that a task was resumed. Any goroutine may call it.
+func (l *Loop) CountSteps() int { return int(l.stepCount.Load()) }
 
 // GetRunningProcess returns the process of the running task, or nil outside a task.
 func (l *Loop) GetRunningProcess() *Process {
@@ -113,7 +118,9 @@ func (l *Loop) fail(err error) {
 
 func (l *Loop) recordStep(t *taskState) {
 	l.MixDigest(uint64(l.now) ^ t.id<<40)
-	l.stepCount++
+	if l.stepCount.Add(1) == maxStepCount {
+		l.fail(fmt.Errorf("the run does not end: %d steps at time %v", maxStepCount, l.now))
+	}
 	l.instantStepCount++
 	if l.instantStepCount == maxStepsPerInstant {
 		l.fail(fmt.Errorf("livelock: %d steps at time %v, the last in %s", maxStepsPerInstant, l.now, t.process.Name))

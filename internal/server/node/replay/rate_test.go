@@ -84,8 +84,9 @@ func TestReplayRateFollowsTheDelayOfLiveWrites(t *testing.T) {
 		// The rates are in MiB/s.
 		minRate, maxRate float64
 	}{
-		"idle":      {0, time.Millisecond, 150, math.Inf(1)},
-		"congested": {50 * time.Millisecond, time.Millisecond, 11.5, 15}, // The minimum share of one slot.
+		"idle": {0, time.Millisecond, 150, math.Inf(1)},
+		// An eighth of one slot at admission.EncodedByteCost is 11.9 MiB/s. At 11.5, twelve survivors replay 8 GB in 56 s.
+		"congested": {50 * time.Millisecond, time.Millisecond, 11.5, 15},
 		// Without the overlap of reads and flushes, the rate would be at most 16 MiB/s.
 		"slow store": {0, time.Second, 20, 32},
 	} {
