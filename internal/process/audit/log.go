@@ -31,8 +31,10 @@ const (
 
 	// Operations are refused once the sink has stored none of the queued entries for maxStoreWait.
 	maxStoreWait = 3 * time.Second
-	storeTimeout = 10 * time.Second
-	retryDelay   = time.Second
+	// That time is counted in steps of stallTickInterval, so a pause of the server adds at most one step.
+	stallTickInterval = 100 * time.Millisecond
+	storeTimeout      = 10 * time.Second
+	retryDelay        = time.Second
 )
 
 // Sink stores entries durably. After an error, it is called with the same entries again.
@@ -49,9 +51,11 @@ type Log struct {
 	queueBytes int
 	lastTime   int64
 	isFailing  bool
-	// progressAt is the time at which a batch was last stored, or the queue ceased to be empty.
-	progressAt  time.Time
-	hasProgress task.Broadcast
+	// stallDuration is the server's running time since a batch was last stored, or the queue ceased to be empty.
+	stallDuration time.Duration
+	stallTimer    *time.Timer
+	// hasOutcome is notified after each call of the sink, and when stallDuration reaches maxStoreWait.
+	hasOutcome task.Broadcast
 
 	refusals refusalWindow
 }
@@ -126,11 +130,30 @@ func (l *Log) enqueueEntry(entry series.AuditEntry) error {
 	l.lastTime = max(time.Now().UnixNano(), l.lastTime+1)
 	entry.Time, entry.Server = l.lastTime, l.server
 	if len(l.queue) == 0 {
-		l.progressAt = time.Now()
+		l.restartStallTimerLocked()
 	}
 	l.queue = append(l.queue, entry)
 	l.queueBytes += measureEntry(entry)
 	return nil
+}
+
+func (l *Log) restartStallTimerLocked() {
+	l.stallDuration = 0
+	if l.stallTimer == nil {
+		l.stallTimer = time.AfterFunc(stallTickInterval, l.countStallTick)
+	} else {
+		l.stallTimer.Reset(stallTickInterval)
+	}
+}
+
+func (l *Log) countStallTick() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.stallDuration += stallTickInterval; l.stallDuration >= maxStoreWait {
+		l.hasOutcome.Notify()
+	} else if len(l.queue) > 0 {
+		l.stallTimer.Reset(stallTickInterval)
+	}
 }
 
 // checkProgress fails while the sink is stalled. Operations that are refused by it do not fill the queue.
@@ -141,7 +164,7 @@ func (l *Log) checkProgress() error {
 }
 
 func (l *Log) checkProgressLocked() error {
-	if len(l.queue) == 0 || time.Since(l.progressAt) < maxStoreWait {
+	if len(l.queue) == 0 || l.stallDuration < maxStoreWait {
 		return nil
 	}
 	return series.Errorf(series.CodeUnavailable,
@@ -156,11 +179,9 @@ func (l *Log) waitUntilStored(ctx context.Context) error {
 		if err := cmp.Or(l.checkProgressLocked(), ctx.Err()); err != nil {
 			return series.AsError(err)
 		}
-		waitContext, cancel := context.WithDeadline(ctx, l.progressAt.Add(maxStoreWait))
-		hasProgress := l.hasProgress.Next()
+		hasOutcome := l.hasOutcome.Next()
 		l.mutex.Unlock()
-		task.System.Wait(waitContext, hasProgress)
-		cancel()
+		task.System.Wait(ctx, hasOutcome)
 		l.mutex.Lock()
 	}
 	return nil
@@ -211,11 +232,12 @@ func (l *Log) storeBatch(ctx context.Context, batch []series.AuditEntry) (isStor
 		for _, entry := range batch {
 			l.queueBytes -= measureEntry(entry)
 		}
-		l.queue, l.progressAt = slices.Delete(l.queue, 0, len(batch)), time.Now()
+		l.queue = slices.Delete(l.queue, 0, len(batch))
+		l.restartStallTimerLocked()
 	} else if !l.isFailing {
 		slog.Warn("cannot store the audit log; retrying", "error", err)
 	}
 	l.isFailing = err != nil
-	l.hasProgress.Notify()
+	l.hasOutcome.Notify()
 	return err == nil
 }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/security"
+	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/series"
 )
 
 func TestDeletionWithoutAStoredEntryIsRefused(t *testing.T) {
@@ -48,4 +51,20 @@ func TestUpdateOfTagsNeedsTheScopesWriteAndRead(t *testing.T) {
 	require.ErrorContains(t, authorizer.CheckPermission(pb.Mutation_KIND_UPDATE_TAGS), "needs read")
 	token.Scopes = append(token.Scopes, security.ScopeRead)
 	require.NoError(t, authorizer.CheckPermission(pb.Mutation_KIND_UPDATE_TAGS))
+}
+
+func TestPauseOfTheServerIsNoStallOfTheSink(t *testing.T) {
+	t.Parallel()
+	isResumed := make(chan struct{})
+	authorizer := startAuthorizer(t, func(ctx context.Context, _ []series.AuditEntry) error {
+		task.System.Wait(ctx, isResumed)
+		return ctx.Err()
+	})
+	require.NoError(t, authorizer.RecordMutation(t.Context(), streamDeletion, makeStreams("a")))
+	authorizer.Log.mutex.Lock() // It stops every task of the Log. The clock of synctest would stop too.
+	time.Sleep(maxStoreWait)
+	authorizer.Log.mutex.Unlock()
+	require.NoError(t, authorizer.RecordMutation(t.Context(), streamDeletion, makeStreams("b")))
+	close(isResumed)
+	require.NoError(t, authorizer.WaitUntilRecorded(t.Context()))
 }
