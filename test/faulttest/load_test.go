@@ -9,7 +9,9 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
@@ -131,4 +133,66 @@ func TestWriteLeavesASaturatedPathThatDelaysNoProbe(t *testing.T) {
 	}
 	// A forwarder can win a race by chance.
 	expectedfailure.AllowFailure(t, writer.Flush(ctx), "deadline exceeded")
+}
+
+// queuedLink counts the bytes that a client sends, and delays each of its reads by delayNanoseconds, as a full queue does.
+type queuedLink struct{ sentBytes, delayNanoseconds atomic.Int64 }
+
+type queuedConn struct {
+	net.Conn
+	link *queuedLink
+}
+
+func (l *queuedLink) dialServer(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return queuedConn{conn, l}, nil
+}
+
+func (c queuedConn) Write(data []byte) (int, error) {
+	c.link.sentBytes.Add(int64(len(data)))
+	return c.Conn.Write(data)
+}
+
+func (c queuedConn) Read(data []byte) (int, error) {
+	count, err := c.Conn.Read(data)
+	time.Sleep(time.Duration(c.link.delayNanoseconds.Load()))
+	return count, err
+}
+
+func TestDelayedWriterLetsTheQueueOfANarrowLinkDrain(t *testing.T) {
+	const linkBytesPerSecond, measuredSeconds = 64_000 / 8, 6
+	t.Parallel()
+	clustertest.ReserveCPUs(t, clustertest.LightLoadCPUCount)
+	secured, link := clustertest.Start(t, localcluster.Config{NodeCount: 4, Secure: true}), new(queuedLink)
+	credentials := secured.Credentials()
+	producer, err := client.Connect(t.Context(), secured.URL(), client.Options{
+		TLS: credentials.Identity.NewAnonymousConfig(), Token: credentials.AdminToken, DialContext: link.dialServer,
+	})
+	require.NoError(t, err)
+	defer producer.Close()
+	require.Eventually(t, func() bool { return len(producer.Owners()) == 4 }, recoveryTimeout, pollInterval)
+	writer := producer.NewWriter(client.WriterOptions{})
+	writeFrame := func(timestamp int64) {
+		for index := range 20 {
+			points := series.Points{Times: []int64{timestamp}, Values: []float64{1}}
+			_, err := writer.Write(t.Context(), client.Run{Stream: series.Named(fmt.Sprint(index)), Points: points})
+			require.NoError(t, err)
+		}
+	}
+	writeFrame(0)
+	require.NoError(t, writer.Flush(t.Context()))
+
+	link.sentBytes.Store(0)
+	link.delayNanoseconds.Store(int64(time.Second))
+	for second := range int64(measuredSeconds) {
+		writeFrame(second + 1)
+		time.Sleep(time.Second)
+	}
+	if bytesPerSecond := link.sentBytes.Load() / measuredSeconds; bytesPerSecond >= linkBytesPerSecond {
+		err = fmt.Errorf("the client sends %d bytes/s, which sustains the queue of a link of %d bytes/s", bytesPerSecond, linkBytesPerSecond)
+	}
+	expectedfailure.AllowFailure(t, err, "sustains the queue") // A lack of CPU time slows the probes down.
 }
