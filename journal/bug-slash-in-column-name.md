@@ -14,4 +14,5 @@ if that flags one of the stream's samples in the interval. Otherwise both readin
 **Tests.** `TestColumnWithASlashNamesTheStatusStreamOfItsRow`, `TestQuantityRules/SlashInName`.
 
 **Cost.** An analysis of a stream without a status stream has two more lookups. If the other status stream has flags in the interval, the query reads both streams where they overlap.
-A last part with three or more slashes still needs the tag.
+
+**Open.** A last part with three or more slashes still needs the tag: `TestLastPartWithThreeSlashesFindsItsStatusStream`. Without a bound, one name could need 5,000 lookups.

@@ -120,3 +120,8 @@ These seeds otherwise pass. A cell has the first failing seed, and the number of
 
 The stale node first failed in only 2 of 10 scripted seeds. The restored etcd soon passed the revision of the old journal, which then no longer
 looked new. Most runs now start etcd at revision 1,000.
+
+## A stall that only the reader caused
+
+With the reader that preceded 3574fe7, seed 1 of `TestScenarioAThirdOfTheHostsIsDegraded/silence` reports a stalled stream at that commit. A log of its queries confirms the cause:
+all 12 after 11.5 s went to other nodes than the owner. The reader now also asks each owner every 3 s.
