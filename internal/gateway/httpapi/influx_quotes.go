@@ -9,7 +9,7 @@ import (
 
 // afterStringField matches what can follow the closing quote of a field: any unquoted fields, and then
 // the start of another string, or the optional time and the end of the line.
-var afterStringField = regexp.MustCompile(`^(,(\\.|[^\\=, \n])+=[^, "\n]*)*(,(\\.|[^\\=, \n])+="|( +-?\d*)? *\r?(\n|$))`)
+var afterStringField = regexp.MustCompile(`^(,(\\+[^\\\n]|[^\\=, \n])+=[^, "\n]*)*(,(\\+[^\\\n]|[^\\=, \n])+="|( +-?\d*)? *\r?(\n|$))`)
 
 // splitAtOpenQuotes ends a section after each line with a string that is not closed, and gives each entry of several lines its own section.
 // A string can span lines, so one decoder would take the later lines for its content.
@@ -94,9 +94,10 @@ func findLineEnd(lines []byte, offset int) int {
 }
 
 // findUnescapedByte returns the index of the first target from offset on that follows no backslash, or len(text).
+// As in the decoder, a backslash escapes another one only in a string, which a quote ends.
 func findUnescapedByte(text []byte, offset int, target byte) int {
 	for ; offset < len(text) && text[offset] != target; offset++ {
-		if text[offset] == '\\' {
+		if text[offset] == '\\' && (target == '"' || offset+1 < len(text) && text[offset+1] == target) {
 			offset++
 		}
 	}

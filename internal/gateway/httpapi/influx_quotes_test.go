@@ -88,3 +88,10 @@ func TestFieldThatCannotBeStoredLeavesTheOthersOfItsLine(t *testing.T) {
 	require.Equal(t, []int64{1, 2, 3}, runs[0].Points.Times)
 	require.Equal(t, 4, parser.droppedCount)
 }
+
+func TestQuotedTagValueAfterTwoBackslashesIsNoString(t *testing.T) {
+	lines := `m,path=C:\\ a,site="Ōhau" f=1 1`
+	runs, err := newLineParser(1, time.Now(), new(writeMeter)).parseSections([]lineSection{{lines: []byte(lines)}})
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"path": `C:\ a`, "site": `"Ōhau"`}, runs[0].Stream.Tags)
+}
