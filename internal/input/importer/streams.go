@@ -204,7 +204,8 @@ func (t *streamTable) checkRoundedTimes(ctx context.Context, run Run) error {
 	}
 	interval := series.Interval{Start: times[0] - margin, End: times[len(times)-1] + margin + 1}
 	hasTime := func(time int64) bool { _, isFound := slices.BinarySearch(times, time); return isFound }
-	hasPeriodicSkew := len(times) < 2 || times[1] == times[0] || int64(run.Skew)%(times[1]-times[0]) == 0
+	hasPeriodicSkew := len(times) < 2 || times[1] == times[0] || int64(run.Skew)%(times[1]-times[0]) == 0 ||
+		slices.ContainsFunc(times, func(time int64) bool { return hasTime(time + int64(run.Skew)) }) // The period can be fractional.
 	for part, err := range t.ScanPoints(ctx, []series.StreamID{stream.ID}, interval) {
 		if err != nil {
 			return fmt.Errorf("read the points of stream %q: %w", stream.Name, err)

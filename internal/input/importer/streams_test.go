@@ -68,6 +68,8 @@ func TestSkewedRunDoesNotDuplicatePointsWithoutTheSkew(t *testing.T) {
 		require.Equal(t, isDuplicate, err != nil, "storedTime=%d: %v", storedTime, err)
 		_, err = table.resolveRuns(t.Context(), []Run{{Skew: 800, Points: series.Points{Times: []int64{1800, 2200, 2600}}}})
 		require.NoError(t, err, "the stored point is in the period of the run")
+		_, err = table.resolveRuns(t.Context(), []Run{{Skew: 800, Points: series.Points{Times: []int64{1800, 2067, 2333, 2600}}}})
+		require.NoError(t, err, "the skew is 3 periods of 266.7 ns")
 	}
 }
 
