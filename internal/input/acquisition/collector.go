@@ -180,7 +180,8 @@ func (c *Collector) newDispatcher() *dispatcher {
 	}
 	return &dispatcher{
 		writer: writer, waiting: newRound(), running: newRound(), verificationDelay: 2 * c.options.SpoolDelay,
-		silences: silenceTracker{tolerance: maxJitter + c.options.BatchInterval, devices: map[string]*deviceSilences{}},
+		verificationSlots: make(chan struct{}, maxVerificationCount),
+		silences:          silenceTracker{tolerance: maxJitter + c.options.BatchInterval, devices: map[string]*deviceSilences{}},
 	}
 }
 

@@ -3,6 +3,7 @@ package acquisition
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -189,4 +190,27 @@ func TestWrongTimestampsKeepATimeSetWithinItsLimit(t *testing.T) {
 	for index := range int64(maxTimeSetBounds) {
 		require.True(t, times.containsTime(100*index) && times.containsTime(1e12+1e5*index), index)
 	}
+}
+
+// checkWrongTimestamps adds offsets to the times of the frames with their indexes. Only a frame with a used time may get an overlap number.
+func checkWrongTimestamps(offsets map[int]time.Duration) error {
+	var tracker overlapTracker
+	isUsed := map[int64]bool{}
+	for index := range 20 * testRate {
+		tracker.arrivalTime = getFrameTime(index)
+		frameTime := tracker.arrivalTime + int64(offsets[index])
+		if number, _ := tracker.assignNumber(frameTime, []byte{byte(index)}, time.Second/testRate); isUsed[frameTime] != (number > 0) {
+			return fmt.Errorf("frame %d with isUsed=%t has the overlap number %d", index, isUsed[frameTime], number)
+		}
+		isUsed[frameTime] = true
+	}
+	return nil
+}
+
+func TestFramesBetweenWrongTimestampsStayInTheirStreams(t *testing.T) {
+	require.NoError(t, checkWrongTimestamps(map[int]time.Duration{testRate: 7 * time.Second, 5 * testRate: 7 * time.Second, 9 * testRate: 7 * time.Second}))
+}
+
+func TestFramesBetweenDecreasingWrongTimestampsStayInTheirStreams(t *testing.T) {
+	expectedfailure.RequireFailure(t, checkWrongTimestamps(map[int]time.Duration{testRate: 7 * time.Second, 2 * testRate: 3 * time.Second}), "isUsed=false")
 }

@@ -15,6 +15,8 @@ const (
 	maxPendingBytes = 32 << 20
 	// maxOrderDelay is the time for which a device's frames wait only because its earlier ones need a query.
 	maxOrderDelay = time.Second
+	// maxVerificationCount bounds the goroutines that wait for the writes of entries. A small entry takes less memory than such a stack.
+	maxVerificationCount = 4096
 )
 
 // dispatcher writes the batches that need no query at once, and passes the others to a task of their own,
@@ -24,6 +26,8 @@ type dispatcher struct {
 	silences silenceTracker
 	// verificationDelay is the time within which another collector's write follows its comparison.
 	verificationDelay time.Duration
+	// verificationSlots has an element for each goroutine of startVerification.
+	verificationSlots chan struct{}
 	times             []int64
 	values            []float64
 
@@ -36,8 +40,9 @@ type dispatcher struct {
 
 // round is the batches that share their lookups. It is acknowledged as a whole.
 type round struct {
-	*deferredAck
-	batches []timedBatch
+	// written completes with the writes of batches, and verified after verifyBatches.
+	written, verified *deferredAck
+	batches           []timedBatch
 	// lastIndexes holds the index of the last batch of each device, by the name of its streams.
 	lastIndexes map[string]int
 	byteCount   int
@@ -51,6 +56,8 @@ type timedBatch struct {
 	// addedAt is that of its entry, which is zero for an earlier process.
 	addedAt         time.Time
 	needsComparison bool
+	// isVerification is set for the second comparison, which is the last.
+	isVerification bool
 }
 
 // deferredAck is an Ack that a task completes.
@@ -68,15 +75,18 @@ func (a *deferredAck) complete(err error) {
 	close(a.done)
 }
 
-func newRound() *round { return &round{deferredAck: newDeferredAck(), lastIndexes: map[string]int{}} }
+func newRound() *round {
+	return &round{written: newDeferredAck(), verified: newDeferredAck(), lastIndexes: map[string]int{}}
+}
 
 // addBatch copies next. It joins the batches of a source, so that one read compares them.
 func (r *round) addBatch(next timedBatch) {
 	r.byteCount += len(next.frames)
 	if index, exists := r.lastIndexes[next.deviceName]; exists {
-		if last := &r.batches[index]; last.source == next.source && len(last.frames) < maxBatchBytes {
+		if last := &r.batches[index]; last.source == next.source && last.isVerification == next.isVerification && len(last.frames) < maxBatchBytes {
 			last.frames, last.frameCount = append(last.frames, next.frames...), last.frameCount+next.frameCount
 			last.needsComparison = last.needsComparison || next.needsComparison
+			last.interval = series.Interval{Start: min(last.interval.Start, next.interval.Start), End: max(last.interval.End, next.interval.End)}
 			return
 		}
 	}
@@ -94,6 +104,7 @@ func (r *round) containsDevice(deviceName string) bool {
 func (d *dispatcher) submitBatches(ctx context.Context, batches []batch, addedAt time.Time) (*submission, error) {
 	writes, written := &submission{}, make([]timedBatch, 0, len(batches))
 	var deferred []timedBatch
+	var acks []Ack
 	for _, frames := range batches {
 		source, isOpen := d.writer.sources.getSource(frames.source)
 		if !isOpen {
@@ -108,7 +119,6 @@ func (d *dispatcher) submitBatches(ctx context.Context, batches []batch, addedAt
 		d.times, d.values = next.decodeFrames(source.config, d.times[:0], d.values[:0])
 		writes.pointCount += int64(len(d.values))
 		if !isOpen || next.needsComparison || d.hasEarlierFrames(next.deviceName) {
-			next.frames = slices.Clone(next.frames) // They can alias a whole spool file.
 			deferred = append(deferred, next)
 			continue
 		}
@@ -116,16 +126,29 @@ func (d *dispatcher) submitBatches(ctx context.Context, batches []batch, addedAt
 		if err != nil {
 			return nil, err
 		}
-		writes.acks, written = append(writes.acks, ack), append(written, next)
+		acks, written = append(acks, ack), append(written, next)
 	}
 	// A verification keeps its batches in memory, so those that are written must not wait for the queries of others.
-	writes.acks = []Ack{d.startVerification(ctx, written, writes.acks), d.startVerification(ctx, deferred, d.deferBatches(ctx, deferred))}
+	if len(written) > 0 {
+		writes.acks = append(writes.acks, d.startVerification(ctx, written, acks))
+	}
+	if len(deferred) > 0 {
+		writes.acks = append(writes.acks, d.deferBatches(ctx, deferred).verified)
+	}
 	return writes, nil
 }
 
+// startVerification waits for a slot. If ctx ends first, its result is never acknowledged.
 func (d *dispatcher) startVerification(ctx context.Context, batches []timedBatch, acks []Ack) Ack {
 	verified := newDeferredAck()
-	go func() { verified.complete(d.verifyBatches(ctx, batches, acks)) }()
+	select {
+	case d.verificationSlots <- struct{}{}:
+		go func() {
+			verified.complete(d.verifyBatches(ctx, batches, acks))
+			<-d.verificationSlots
+		}()
+	case <-ctx.Done():
+	}
 	return verified
 }
 
@@ -151,15 +174,18 @@ func (d *dispatcher) verifyBatches(ctx context.Context, batches []timedBatch, ac
 	var repeated []timedBatch
 	for _, next := range batches {
 		deviceName, overlapNumber := parseOverlapName(next.deviceName)
-		if r := d.writer.receivers[deviceName]; r != nil && (next.needsComparison || d.isLate(next)) && r.hasUsedTimes(overlapNumber+1, next.interval) {
-			next.needsComparison = true
+		if r := d.writer.receivers[deviceName]; r != nil && !next.isVerification && (next.needsComparison || d.isLate(next)) && r.hasUsedTimes(overlapNumber+1, next.interval) {
+			next.needsComparison, next.isVerification = true, true
 			repeated = append(repeated, next)
 		}
 	}
-	if len(repeated) > 0 && !task.System.Sleep(ctx, d.verificationDelay) {
+	if len(repeated) == 0 {
+		return nil
+	}
+	if !task.System.Sleep(ctx, d.verificationDelay) {
 		return ctx.Err()
 	}
-	return waitForAcks(ctx, d.deferBatches(ctx, repeated)...)
+	return waitForAcks(ctx, d.deferBatches(ctx, repeated).written)
 }
 
 // hasEarlierFrames reports whether frames of a device wait for queries that have not stalled.
@@ -183,11 +209,8 @@ func (d *dispatcher) waitUntil(ctx context.Context, condition func() bool) bool 
 	return ctx.Err() == nil
 }
 
-// deferBatches adds batches to the next round. If ctx ends, their result is never acknowledged.
-func (d *dispatcher) deferBatches(ctx context.Context, batches []timedBatch) []Ack {
-	if len(batches) == 0 {
-		return nil
-	}
+// deferBatches adds batches to the next round, which it returns. If ctx ends, that round is never acknowledged.
+func (d *dispatcher) deferBatches(ctx context.Context, batches []timedBatch) *round {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.waitUntil(ctx, func() bool { return d.waiting.byteCount+d.running.byteCount < maxPendingBytes })
@@ -195,7 +218,7 @@ func (d *dispatcher) deferBatches(ctx context.Context, batches []timedBatch) []A
 		d.waiting.addBatch(next)
 	}
 	d.hasChanged.Notify()
-	return []Ack{d.waiting.deferredAck}
+	return d.waiting
 }
 
 func (d *dispatcher) finishRound() {
@@ -228,8 +251,11 @@ func (d *dispatcher) writeDeferredBatches(ctx context.Context) {
 			}
 		}
 		d.finishRound()
-		if result := current.deferredAck; err == nil {
-			go func() { result.complete(waitForAcks(ctx, acks...)) }()
+		if err == nil {
+			go func() {
+				current.written.complete(waitForAcks(ctx, acks...))
+				current.verified.complete(d.verifyBatches(ctx, current.batches, acks))
+			}()
 		}
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 	"weak"
 
@@ -95,6 +97,15 @@ func TestRunningCollectorKeepsTheFramesThatOnlyAnotherOneReceived(t *testing.T) 
 	}
 }
 
+func TestSilenceIncludesTheDelayOfThePrecedingFrame(t *testing.T) {
+	destination := newFakeDestination()
+	c := newSteppedCollector(t, destination)
+	c.sendFrames(1, 0, 100, 2)
+	collectRecording(t, memfs.New(), destination, 1, 100, 200)
+	c.sendFrames(2, 100, 200, 200)
+	require.Equal(t, map[float64]int{1: 200, 2: 100}, destination.countStatuses())
+}
+
 func TestStepThatAShortGapHidesOverwritesNothing(t *testing.T) {
 	destination := newFakeDestination()
 	c := newSteppedCollector(t, destination)
@@ -165,6 +176,21 @@ func TestBacklogThatAConcurrentWriteReplacesIsStoredAgain(t *testing.T) {
 	require.Equal(t, map[float64]int{1: 300, 2: 200}, destination.countStatuses())
 }
 
+func TestRepeatedBacklogIsVerifiedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		destination := newFakeDestination()
+		c := newSteppedCollector(t, destination)
+		c.dispatcher.verificationDelay = time.Second
+		backlog, _ := c.receiveFrames(1, 0, 100, 100)
+		c.receiveFrames(2, 0, 100, 200)
+		c.waitForWrites(c.submitBatches(backlog, time.Time{}))
+		readCount := destination.readCount
+		time.Sleep(10 * c.dispatcher.verificationDelay)
+		synctest.Wait()
+		require.Equal(t, readCount, destination.readCount)
+	})
+}
+
 // stalledWrites is a cluster whose writes, while isStalled is set, notify hasArrived and wait for hasRecovered.
 type stalledWrites struct {
 	*fakeDestination
@@ -202,6 +228,58 @@ func TestWriteThatStallsAfterItsComparisonOverwritesNothing(t *testing.T) {
 		err = fmt.Errorf("%d frames are overwritten", count)
 	}
 	expectedfailure.RequireFailure(t, err, "frames are overwritten")
+}
+
+func TestSimultaneousBacklogsOfDifferentRepetitionsBothSurvive(t *testing.T) {
+	destination := &stalledWrites{fakeDestination: newFakeDestination(), hasArrived: task.NewSignal(), hasRecovered: make(chan struct{})}
+	collectors := []*steppedCollector{newSteppedCollector(t, destination), newSteppedCollector(t, destination)}
+	destination.isStalled.Store(true)
+	var writes submission
+	for index, c := range collectors {
+		backlog, _ := c.receiveFrames(uint16(index+1), 0, 100, 100*(index+1))
+		writes.acks = append(writes.acks, c.submitBatches(backlog, time.Now().Add(-time.Minute)).acks...)
+		waitUntil(t, "the comparison has ended", func() bool { return task.TryReceive(destination.hasArrived) })
+	}
+	close(destination.hasRecovered)
+	collectors[0].waitForWrites(&writes)
+	var err error
+	if counts := destination.countStatuses(); counts[1]+counts[2] < 200 {
+		err = fmt.Errorf("%d frames are overwritten", 200-counts[1]-counts[2])
+	}
+	expectedfailure.RequireFailure(t, err, "frames are overwritten")
+}
+
+func TestOutageStartsNoGoroutineForEachEntry(t *testing.T) {
+	const entryCount = 10_000
+	for _, isLate := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			destination := &stalledHistory{fakeDestination: newFakeDestination(), hasRecovered: make(chan struct{})}
+			c := newSteppedCollector(t, destination)
+			c.sendFrames(1, 0, 1, 0)
+			destination.isStalled.Store(true)
+			destination.setPaused(true, nil)
+			initialCount := runtime.NumGoroutine()
+			var writes submission
+			var sender sync.WaitGroup
+			sender.Go(func() {
+				for index := 1; index < entryCount; index++ {
+					batches, addedAt := c.receiveFrames(1, index, index+1, index)
+					if isLate {
+						addedAt = time.Time{}
+					}
+					writes.acks = append(writes.acks, c.submitBatches(batches, addedAt).acks...)
+				}
+			})
+			synctest.Wait()
+			addedCount := runtime.NumGoroutine() - initialCount
+			close(destination.hasRecovered)
+			destination.setPaused(false, nil)
+			sender.Wait()
+			c.waitForWrites(&writes)
+			require.Less(t, addedCount, entryCount/2, "isLate=%t", isLate)
+			require.Equal(t, map[float64]int{1: entryCount}, destination.countStatuses())
+		})
+	}
 }
 
 // stalledHistory is a cluster that accepts writes. While isStalled is set, its lookups wait for hasRecovered.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/phasordb/phasordb/series"
 )
 
 const (
@@ -19,6 +21,7 @@ const (
 	overlapInfix     = "/overlap"
 	// maxUnsavedDuration is the age of the saved times at a kill, with a margin for a slow disk.
 	maxUnsavedDuration = 3 * timesSaveInterval
+	maxJumpCount       = 64
 )
 
 // overlapTracker keeps a device whose clock goes back from overwriting its own points. It gives each frame the lowest
@@ -34,6 +37,10 @@ type overlapTracker struct {
 	recovery killRecovery
 	// arrivalTime is the collector's own time at the current frame.
 	arrivalTime int64
+	// previousTime and previousArrival are those of the last frame that was no copy.
+	previousTime, previousArrival int64
+	// jumpTimes holds the last times to which the clock jumped over used ones. No frame is missing in the gap before such a time.
+	jumpTimes []int64
 
 	recentFrames [recentFrameCount]recentFrame
 	frameCount   uint
@@ -121,6 +128,15 @@ func (t *overlapTracker) addUnsavedTimes(firstTime int64, downtime time.Duration
 	}
 }
 
+// recordJump updates jumpTimes. A jump over unused times alone does not count, because a buffer that has overflowed looks the same.
+func (t *overlapTracker) recordJump(frameTime int64) {
+	if t.previousArrival != 0 && time.Duration(frameTime-t.previousTime-(t.arrivalTime-t.previousArrival)) > udpReorderWindow/2 &&
+		t.usedTimes[0].intersects(series.Interval{Start: t.previousTime + 1, End: frameTime}) && !t.usedTimes[0].containsTime(frameTime) {
+		t.jumpTimes = append(t.jumpTimes[max(0, len(t.jumpTimes)+1-maxJumpCount):], frameTime)
+	}
+	t.previousTime, t.previousArrival = frameTime, t.arrivalTime
+}
+
 // addMissedTime marks frameTime as used if it continues a repetition across a gap in the lower overlap numbers.
 // The device has sent frames in that gap, and another collector can have received them.
 func (t *overlapTracker) addMissedTime(frameTime, maxGap int64) {
@@ -132,7 +148,7 @@ func (t *overlapTracker) addMissedTime(frameTime, maxGap int64) {
 		}
 	}
 	for number, times := range t.usedTimes[:nearestNumber] {
-		if times.hasPastGapAt(frameTime, t.arrivalTime) {
+		if times.hasPastGapAt(frameTime, t.arrivalTime) && !slices.Contains(t.jumpTimes, times[times.countBounds(frameTime)]) {
 			t.usedTimes[number] = times.addTime(frameTime, maxGap)
 		}
 	}
@@ -160,6 +176,7 @@ func (t *overlapTracker) assignNumber(frameTime int64, body []byte, period time.
 			}
 		}
 	}
+	t.recordJump(frameTime)
 	if isExhausted = overlapNumber < 0; isExhausted {
 		overlapNumber = maxOverlapNumber
 	} else {

@@ -38,6 +38,8 @@ func areIntersecting(first, second series.Interval) bool {
 func (t *silenceTracker) addSilence(state *deviceSilences, silence series.Interval, nextTime int64) {
 	if time.Duration(silence.End-nextTime) <= t.tolerance {
 		silence.End = min(silence.End, nextTime)
+	} else { // The frame before the silence can have been delayed, as it is until its batch.
+		silence.End += int64(t.tolerance)
 	}
 	if slices.ContainsFunc(state.intervals, func(known series.Interval) bool { return known.Start <= silence.Start && silence.End <= known.End }) {
 		return
