@@ -10,6 +10,7 @@
 
 **A regression.** An independent tester (a model) found that the limit also refused the `Writer`s of the nodes' HTTP API, so 400 other producers made HTTP writes fail.
 Those streams now have a header, which earlier releases ignore, and get a further sixteenth of the descriptors, to which HTTP connections yield too.
+Each deletion has its own streams, so many at once still exceed that share: with 512 descriptors and 400 producers, 6 at once succeeded, and over half of 24 at once timed out or failed.
 
 **Cost.** A producer beyond that limit retries until another disconnects. Its error names the limit. Tunnels copy through a buffer.
 
