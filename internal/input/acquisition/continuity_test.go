@@ -214,3 +214,16 @@ func TestFramesBetweenWrongTimestampsStayInTheirStreams(t *testing.T) {
 func TestFramesBetweenDecreasingWrongTimestampsStayInTheirStreams(t *testing.T) {
 	expectedfailure.RequireFailure(t, checkWrongTimestamps(map[int]time.Duration{testRate: 7 * time.Second, 2 * testRate: 3 * time.Second}), "isUsed=false")
 }
+
+func TestDelayedBurstAfterAKillStaysInItsStreams(t *testing.T) {
+	tracker := overlapTracker{downtime: 1600 * time.Millisecond}
+	tracker.usedTimes[0] = timeSet{getFrameTime(0), getFrameTime(4 * testRate)}
+	var err error
+	for index := 4 * testRate; index < 10*testRate; index++ {
+		tracker.arrivalTime = getFrameTime(max(index, 6*testRate))
+		if number, _ := tracker.assignNumber(getFrameTime(index), nil, time.Second/testRate); number > 0 {
+			err = fmt.Errorf("frame %d is in the overlap streams", index)
+		}
+	}
+	expectedfailure.RequireFailure(t, err, "in the overlap streams")
+}
