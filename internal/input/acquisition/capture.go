@@ -183,7 +183,7 @@ func (r *CaptureReader) appendPoints(frames batch) error {
 	for column, stream := range streams {
 		if _, exists := r.runIndexes[stream.Name]; !exists {
 			r.runIndexes[stream.Name] = len(r.runs)
-			r.runs = append(r.runs, importer.Run{Name: strings.TrimPrefix(stream.Name, r.options.Prefix+"/"), Tags: stream.Tags})
+			r.runs = append(r.runs, importer.Run{Name: strings.TrimPrefix(stream.Name, r.options.Prefix+"/"), Tags: stream.Tags, IsRecorded: true})
 		}
 		points := &r.runs[r.runIndexes[stream.Name]].Points
 		points.Times = append(points.Times, r.times...)

@@ -50,6 +50,8 @@ type Run struct {
 	HasCalibration bool
 	// HasUnknownOrigin is set if the file does not show whether the values are those of a device, or were converted from them.
 	HasUnknownOrigin bool
+	// IsRecorded is set if the points are frames as a device sent them, which correct no stored point.
+	IsRecorded bool
 	// Skew is the delay of a COMTRADE channel, which the times include.
 	Skew time.Duration
 	// TimeResolution, if not 0, is the unit to which an export rounded the times.

@@ -69,3 +69,12 @@ func TestRecordedPacketCapturesEqualTheirExtractedFrames(t *testing.T) {
 		require.Equal(t, expected, actual, test.frames)
 	}
 }
+
+func TestRunsOfACaptureAreRecorded(t *testing.T) {
+	result, err := importFiles(t, Options{}, "capture.bin", string(encodeConfig(1))+string(encodeFrames(1, 0, 3)))
+	require.NoError(t, err)
+	require.NotEmpty(t, result.runs)
+	for name, run := range result.runs {
+		require.True(t, run.IsRecorded, name)
+	}
+}
