@@ -270,6 +270,9 @@ func TestColumnWithASlashNamesTheStatusStreamOfItsRow(t *testing.T) {
 		"Time,Station,V A/B,STAT\n2024-01-31T12:00:00Z,north,1,0\n2024-01-31T12:00:00Z,south,1,0\n": {
 			"north/V A/B": "north/STAT", "south/V A/B": "south/STAT",
 		},
+		"Time,Signal,Value,Status\n2024-01-31T12:00:00Z,VA,1,0\n2024-01-31T12:00:00Z,V A/B,1,0\n": {
+			"VA": "VA/Status", "V A/B": "V A/B/Status",
+		},
 		"Time,V A/B\n2024-01-31T12:00:00Z,1\n": {},
 	} {
 		result, err := importFiles(t, Options{}, "file.csv", file)

@@ -58,11 +58,14 @@ type keyCandidate struct {
 	isState       bool // Most cells are words such as "OK" or "closed".
 }
 
-// listKeyCandidates returns the columns that have text or integers in most rows.
-func listKeyCandidates(columns []Column, rows []row) (candidates []keyCandidate) {
+// listKeyCandidates returns the columns that have text or integers in most rows, or any numbers under the name of a key.
+func listKeyCandidates(columns []Column, rows []row, isBesideValue bool) (candidates []keyCandidate) {
 	for _, column := range columns {
 		name := normalizeName(column.Name)
-		hasIDName := sourceIDPattern.MatchString(name) && !sourceNamePattern.MatchString(name)
+		hasIDName := sourceIDPattern.MatchString(name)
+		if sourceNamePattern.MatchString(name) {
+			hasIDName = isBesideValue && !column.isGeneric
+		}
 		var textCount, numberCount int
 		for _, row := range rows {
 			cell := row.cell(column.index)
@@ -76,7 +79,7 @@ func listKeyCandidates(columns []Column, rows []row) (candidates []keyCandidate)
 			}
 		}
 		if 2*(textCount+numberCount) > len(rows) {
-			candidates = append(candidates, keyCandidate{Column: column, normalizedName: name, isText: textCount >= numberCount})
+			candidates = append(candidates, keyCandidate{Column: column, normalizedName: name, isText: textCount >= numberCount, isBesideValue: isBesideValue})
 		}
 	}
 	return candidates
@@ -179,7 +182,8 @@ func (c keyCandidate) hasIdentifierName() bool {
 // mayIdentifyDistinctTimes reports whether the column can distinguish devices whose rows have different times.
 func (c keyCandidate) mayIdentifyDistinctTimes(rowCount int) bool {
 	isAlternating := c.isCyclic && possibleIDPattern.MatchString(c.normalizedName) && !c.isAnnotation() && !c.isState
-	return c.distinctCount > 1 && 2*c.distinctCount <= rowCount && !c.isTimePart() && (c.hasIdentifierName() || isAlternating)
+	isSignalNumber := !c.isText && c.isBesideValue && !c.isGeneric && sourceNamePattern.MatchString(c.normalizedName)
+	return c.distinctCount > 1 && 2*c.distinctCount <= rowCount && !c.isTimePart() && (c.hasIdentifierName() || isAlternating || isSignalNumber)
 }
 
 func (c keyCandidate) isAnnotation() bool {

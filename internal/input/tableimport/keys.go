@@ -215,14 +215,13 @@ func (l *layout) selectKeys(survey survey, options Options) error {
 		l.removeKeyColumns()
 		return nil
 	}
-	candidates := listKeyCandidates(l.texts, l.sample.data)
+	candidates := listKeyCandidates(l.texts, l.sample.data, l.hasGenericColumn())
 	if len(l.values) > 1 {
-		candidates = append(candidates, listKeyCandidates(l.values, l.sample.data)...)
+		candidates = append(candidates, listKeyCandidates(l.values, l.sample.data, l.hasGenericColumn())...)
 	}
 	if len(candidates) > 0 {
 		rows := l.times[0].parseRows(survey.readRows(l.sample.data[0].line))
 		for index := range candidates {
-			candidates[index].isBesideValue = l.hasGenericColumn()
 			candidates[index].measureCells(rows)
 		}
 		l.keys = detectKeys(candidates, rows)

@@ -162,3 +162,10 @@ func TestPossibleKeyOfRowsWithDistinctTimesIsAnError(t *testing.T) {
 	}
 	checkPoints(t, "t,Grid,f|@0,1,5|@1,1,6|@2,2,7|@3,2,8", Options{}, "Grid 0:1 1000:1 2000:2 3000:2 f 0:5 1000:6 2000:7 3000:8")
 }
+
+func TestNumberedSignalsWithDistinctTimesAreNotMerged(t *testing.T) {
+	checkError(t, "t,Signal,Value|@0,1,230.5|@1,1,230.5|@2,2,50.5|@3,2,50.5", Options{}, `--key-column "Signal", and otherwise --wide`)
+	checkError(t, "t,Channel,Value|@0,1.1,230.5|@1,1.2,50.5|@2,1.1,230.5|@3,1.2,50.5", Options{}, `--key-column "Channel", and otherwise --wide`)
+	checkPoints(t, "t,Channel,Value|@0,1.1,1.5|@0,1.2,2.5|@1,1.1,3.5|@1,1.2,4.5", Options{}, "1.1 0:1.5 1000:3.5 1.2 0:2.5 1000:4.5")
+	checkPoints(t, "t,Signal,Value|@0,0.5,1.5|@1,0.7,2.5|@2,0.6,3.5", Options{}, "Signal 0:0.5 1000:0.7 2000:0.6 Value 0:1.5 1000:2.5 2000:3.5")
+}

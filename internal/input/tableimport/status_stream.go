@@ -11,13 +11,15 @@ import (
 
 // tagStatusStreams takes the runs of one key, one for each element of l.values. A query would take the slash in
 // a name such as "V A/B" for the end of a device's prefix, so such a column gets the tag status_stream.
+// So does a column such as "Value", whose stream has the name of its key, and is therefore not beside KEY/Status.
 func (l *layout) tagStatusStreams(runs []importer.Run) {
 	for index, column := range l.values {
-		if l.isExport || !strings.Contains(column.Name, "/") || runs[index].Tags["status_stream"] != "" {
+		hasKeyName := column.isGeneric && len(l.keys) > 0
+		if l.isExport || !hasKeyName && !strings.Contains(column.Name, "/") || runs[index].Tags["status_stream"] != "" {
 			continue
 		}
 		siblingNames := statusname.ListCandidates(column.Name, column.Unit)
-		if slices.ContainsFunc(siblingNames, l.hasValueColumn) {
+		if !hasKeyName && slices.ContainsFunc(siblingNames, l.hasValueColumn) {
 			continue
 		}
 		for _, name := range statusname.ListCandidates("", "") {

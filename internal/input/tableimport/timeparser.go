@@ -66,6 +66,12 @@ func (p *timeParser) detectDateForm(sample sample, first row, options Options) e
 		if !isClock(first.cell(p.clockIndex)) {
 			p.clockIndex = slices.IndexFunc(first.cells, isClock)
 		}
+		for index := p.index + 1; index < len(first.cells) && !textformat.IsDate(first.cell(index)); index++ {
+			if isClock(first.cell(index)) && timeNamePattern.MatchString(sample.header.cell(index)) { // An earlier one can be a duration.
+				p.clockIndex = index
+				break
+			}
+		}
 	}
 	if p.clockIndex >= 0 && minutesOnlyPattern.MatchString(first.cell(p.clockIndex)) {
 		return describeMissingDate(first.line, first.cell(p.clockIndex))

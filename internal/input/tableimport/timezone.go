@@ -18,17 +18,23 @@ var (
 	zoneLabelPattern = regexp.MustCompile(`(?i)time[ _]?zone|(?:utc|gmt)[ _]?offset|^[# ]*tz(?:$|[ :=])`)
 	// The forms are UTC+8, +8:00 and +0800, but not -300, which can be minutes.
 	zoneOffsetPatterns = []*regexp.Regexp{
-		regexp.MustCompile(`(?i)(?:utc|gmt) ?([-+−]) ?(1[0-4]|0?\d)(?::?([0-5]\d))?(?:$|[^\d.,:])`),
-		regexp.MustCompile(`(?:^|[ (\[])([-+−])(1[0-4]|0?\d)(?::([0-5]\d))?(?:$|[ )\]])`),
-		regexp.MustCompile(`(?:^|[ (\[])([-+−])(1[0-4]|0\d)([0-5]\d)(?:$|[ )\]])`),
+		regexp.MustCompile(`(?i)(?:utc|gmt) ?([-+]) ?(1[0-4]|0?\d)(?::?([0-5]\d))?(?:$|[^\d.,:])`),
+		regexp.MustCompile(`(?:^|[ (\[])([-+])(1[0-4]|0?\d)(?::([0-5]\d))?(?:$|[ )\]])`),
+		regexp.MustCompile(`(?:^|[ (\[])([-+])(1[0-4]|0\d)([0-5]\d)(?:$|[ )\]])`),
 	}
+	// The number in "Temperature -7" is no offset, unless its label is one such as "UTC offset (h)".
+	labeledNumberPattern = regexp.MustCompile(`(\pL+)[^\pL\d]* [-+]\d\d?(?:$| )`)
+	offsetLabelPattern   = regexp.MustCompile(`(?i)(?:zone|offset|time|stamp)$|^(?:tz|utc|gmt|in|are|h|hrs?|hours?)$`)
+	dashPattern          = regexp.MustCompile(`[\p{Pd}−]`)
+	// An abbreviation can adjoin these words, as in "TimestampNZST".
+	adjoinedWordPattern   = regexp.MustCompile(`(?i)date|time|stamp`)
 	zoneIdentifierPattern = regexp.MustCompile(`[A-Z][A-Za-z]+(?:/[A-Z][\w+-]+)+`)
 	utcPattern            = regexp.MustCompile(`(?i)utc|gmt|^z$|(?:^| )[-+]?0+$`)
 	// Windows labels a zone with its standard offset, as in "(UTC-05:00) Eastern Time", even during daylight saving.
 	windowsZonePattern = regexp.MustCompile(`\((?:UTC|GMT)[-+]\d\d:\d\d\) \pL`)
 	// An abbreviation has several meanings, and is also written for times at which daylight saving applies.
 	unknownZonePattern = regexp.MustCompile(`(?i:local|eastern|central|mountain|pacific|(?:standard|daylight) time|` +
-		`(?:utc|gmt) ?[-+−] ?\d|(?:^|(?:offset|zone)\W+)[-+]?[1-9][\d.:]*$)|` +
+		`(?:utc|gmt) ?[-+] ?\d|(?:^|(?:offset|zone)\W+)[-+]?[1-9][\d.:]*$)|` +
 		`(?:^|\PL)(?i:[ECMP][SDP]?T|[CEW]ES?T|MES?Z|(?:A[CEKW]?|NZ?|[BHIJK]|SA)[SD]T|MS[KD]|` + otherZoneAbbreviations + `)(?:$|\PL)`)
 	// zoneRemarkPattern matches a title such as "All times are in EST".
 	zoneRemarkPattern = regexp.MustCompile(`(?i)\btime(?:stamp)?s (?:are|in)\b`)
@@ -46,6 +52,12 @@ func parseZone(text string) (*time.Location, error) {
 			return location, nil
 		}
 	}
+	text = dashPattern.ReplaceAllString(text, "-")
+	for _, match := range labeledNumberPattern.FindAllStringSubmatch(text, -1) {
+		if !offsetLabelPattern.MatchString(match[1]) {
+			return nil, describeUnknownZone(text)
+		}
+	}
 	for _, pattern := range zoneOffsetPatterns {
 		if match := pattern.FindStringSubmatch(text); match != nil && !windowsZonePattern.MatchString(text) {
 			hours, _ := strconv.Atoi(match[2])
@@ -57,7 +69,7 @@ func parseZone(text string) (*time.Location, error) {
 			return time.FixedZone("", offsetSeconds), nil
 		}
 	}
-	if unknownZonePattern.MatchString(text) {
+	if unknownZonePattern.MatchString(text) || unknownZonePattern.MatchString(adjoinedWordPattern.ReplaceAllString(text, " $0 ")) {
 		return nil, describeUnknownZone(text)
 	}
 	if utcPattern.MatchString(text) {

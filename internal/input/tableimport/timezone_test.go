@@ -64,3 +64,16 @@ func TestTextThatChangesNoZoneIsAccepted(t *testing.T) {
 		}
 	}
 }
+
+func TestUnusualSpellingOfAZoneIsAppliedOrRefused(t *testing.T) {
+	for _, header := range []string{"TimestampNZST,a", "TIMENZST,a", "NZSTTime,a", "Time zone,UTC,Temperature,-7|t,a", "Time zone,EST,Temperature:,-7|t,a"} {
+		checkError(t, header+"|@0,1", Options{}, "--time-zone")
+	}
+	for _, header := range []string{"Time (UTC\u20135),a", "Time (\u201105:00),a", "Time zone,-5|t,a", "UTC offset (h),-5|t,a", "Time zone,Bogota,-05:00|t,a"} {
+		checkPoints(t, header+"|2024-01-31 07:00,1", Options{}, "a 0:1")
+	}
+}
+
+func TestTimeOfDayComesFromTheColumnWithThatName(t *testing.T) {
+	checkPoints(t, "Date,Duration,Time,a|2024-01-31,00:00:05,12:00:00,1", Options{}, "a 0:1")
+}

@@ -13,8 +13,9 @@ import (
 )
 
 var (
-	bracketsPattern  = regexp.MustCompile(`\[[^\[\]]+\]|\([^()]+\)`)
-	knownUnitPattern = regexp.MustCompile(`(?i)^(?:[gmkµμu]?(?:v|a|w|va|var|hz|ohm|Ω|s|volt|amp|watt|deg|degree|rad|radian)` +
+	bracketsPattern    = regexp.MustCompile(`\[[^\[\]]+\]|\([^()]+\)`)
+	bracketPairPattern = regexp.MustCompile(`(` + bracketsPattern.String() + `)[ _]*(` + bracketsPattern.String() + `)$`)
+	knownUnitPattern   = regexp.MustCompile(`(?i)^(?:[gmkµμu]?(?:v|a|w|va|var|hz|ohm|Ω|s|volt|amp|watt|deg|degree|rad|radian)` +
 		`(?:s|h|rms|/s|/sec)?|p\.?u\.?|%|°[cf]?)$`)
 	angularUnitPattern = regexp.MustCompile(`(?i)(?:^|\PL)(?:milli|micro|[mµμu])?(?:deg|degree|rad|radian|gon|turn|cycle)s?(?:\PL|$)|°|^p\.?u\.?$`)
 	// angleSuffixPattern matches a name whose word "Ang" cannot belong to the name of a station.
@@ -33,6 +34,11 @@ func findUnit(name string) string {
 	}
 	bareName := bracketsPattern.ReplaceAllString(name, " ")
 	isAngle := angle.InferFullTurn(series.Stream{Name: bareName}) != 0
+	if match := bracketPairPattern.FindStringSubmatch(name); match != nil && !isAngle {
+		if unit, isLabeled := findLabeledUnit(match[1], match[2]); isLabeled {
+			return unit
+		}
+	}
 	for _, brackets := range slices.Backward(bracketsPattern.FindAllString(name, -1)) {
 		text := brackets[1 : len(brackets)-1]
 		label := labelPattern.FindStringSubmatch(text)
@@ -46,6 +52,25 @@ func findUnit(name string) string {
 		}
 	}
 	return ""
+}
+
+// findLabeledUnit reports whether the last two brackets of a name are a unit and a label, as in "[kV] (Bus 1)" and "[kV] (A)".
+// The unit is "" if either can be the phase.
+func findLabeledUnit(first, second string) (unit string, isLabeled bool) {
+	unit, label := first[1:len(first)-1], second[1:len(second)-1]
+	mayBeUnit := knownUnitPattern.MatchString(label)
+	switch {
+	case !knownUnitPattern.MatchString(unit), mayBeUnit && !unitOrLabelPattern.MatchString(label), angle.InferFullTurn(series.Stream{Name: label}) != 0:
+		return "", false
+	case !unitOrLabelPattern.MatchString(unit), first[0] == '[' && second[0] == '(':
+		return unit, true
+	case first[0] == '(' && (second[0] == '[' || unit != "V"):
+		return "", false
+	case mayBeUnit && label != unit:
+		return "", label != "V"
+	default:
+		return unit, true
+	}
 }
 
 // findUnitBelowHeader returns the unit that a row between the header and the data has in column, or "".

@@ -52,3 +52,13 @@ func TestChangeOfAUnitIsRefused(t *testing.T) {
 	checkPoints(t, start+"@1,VA,31.5,KV", Options{}, "VA 0:76.2 1000:31.5 IA 0:400")
 	checkPoints(t, start+"@1,IA,12.5,kA", Options{KeyColumns: []string{"Signal", "Unit"}}, "VA/kV 0:76.2 IA/A 0:400 IA/kA 1000:12.5")
 }
+
+func TestUnitMayPrecedeALabel(t *testing.T) {
+	for name, expected := range map[string]string{
+		"Voltage [kV] (Bus 1)": "kV", "Voltage [V] (Bus 2)": "V", "Voltage (V) (2)": "V", "Voltage (kV) (A)": "kV", "I [A] (North)": "A",
+		"Voltage [kV] [A]": "kV", "Voltage (A) [V]": "V", "Voltage (A) (V)": "V", "Flow (A) [mbar]": "mbar", "Line (kV) current (A)": "A",
+		"Voltage (A) (Bus 1)": "", "VA [kV] (Angle)": "", "VA [kV] (deg)": "deg", "I (V) (A)": "",
+	} {
+		require.Equal(t, expected, findUnit(name), name)
+	}
+}

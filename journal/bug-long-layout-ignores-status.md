@@ -1,0 +1,11 @@
+# The column `Status` had no effect beside the column `Value`
+
+**Found by** an independent tester (a model).
+
+**Symptom.** After an import of `Time,Signal,Value,Status`, flagged zeros were reported as sags.
+
+**Cause.** The streams are `VA` and `VA/Status`, which the rule for the name of a status stream does not link.
+
+**Fix.** The stream of `Value` gets the tag `status_stream`. A signal with a slash in its name, beside a signal `Status`, is refused by queries until that tag is set.
+
+**Test.** `TestColumnWithASlashNamesTheStatusStreamOfItsRow`.

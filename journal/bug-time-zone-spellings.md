@@ -1,0 +1,11 @@
+# Three spellings of a time zone, and a column of durations, gave wrong times
+
+**Found by** an independent tester (a model).
+
+**Symptom.** `TimestampNZST`, `Time (UTC–5)` and the title `Time zone,UTC,Temperature,-7` gave times that were 5 to 12 hours wrong. In `Date,Duration,Time`, the time of day came from `Duration`.
+
+**Cause.** An abbreviation had to follow a character that is no letter, only two kinds of dash were signs, and any signed number of the row was an offset. The first column of clock times won, whatever its name.
+
+**Fix.** Every dash is a minus sign, and an abbreviation may adjoin the name of the column. A signed number after another label is refused as ambiguous. A column with the name of a time is preferred.
+
+**Test.** `TestUnusualSpellingOfAZoneIsAppliedOrRefused`, `TestTimeOfDayComesFromTheColumnWithThatName`.
