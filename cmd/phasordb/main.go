@@ -54,6 +54,7 @@ func main() {
 	parsed := kong.Parse(&commands{}, kong.Name("phasordb"), kong.Description("A distributed time-series store for synchrophasor data."),
 		kong.Vars{"version": formatVersion()},
 		kong.BindTo(ctx, (*context.Context)(nil)), kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))
+	parsed.FatalIfErrorf(checkRepeatedFlags(parsed))
 	parsed.FatalIfErrorf(parsed.Run())
 }
 
