@@ -5,6 +5,7 @@ import decimal
 import itertools
 import pickle
 import subprocess
+import urllib.parse
 
 import numpy as np
 import pandas as pd
@@ -88,6 +89,13 @@ def test_unit_other_than_that_of_the_stream_is_refused(client: phasordb.Client, 
     with pytest.raises(ValueError, match="the unit 'kV', but its stream has 'V'"):
         client.write_table(table, tags={new_name: {"unit": "A"}, name: {"unit": "kV"}})
     assert client.query_json("raw", stream=name)["values"] == [7200, 7200]
+
+
+def test_unit_of_a_stream_without_points_is_checked(client: phasordb.Client, name: str) -> None:
+    client.write_table(pa.table({"time": [1], name: [7200]}), tags={name: {"unit": "V"}})
+    client._transport.send_request("DELETE", f"/v1/points?stream={urllib.parse.quote(name)}&start=0&end=2&time_unit=ns")
+    with pytest.raises(ValueError, match="the unit 'kV', but its stream has 'V'"):
+        client.write_table(pa.table({"time": [1], name: [7.2]}), tags={name: {"unit": "kV"}})
 
 
 def test_index_of_arrow_timestamps_is_accepted(client: phasordb.Client, name: str) -> None:

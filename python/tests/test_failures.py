@@ -67,7 +67,7 @@ def test_write_is_repeated_on_the_next_node(server: ScriptedServer) -> None:
 def test_unit_that_was_written_needs_no_further_query(server: ScriptedServer) -> None:
     success = format_reply(200, '{"point_count": 1}')
     query_failure = format_reply(500, format_error("data_loss", retryable=False))
-    server.replies = [format_reply(200, '{"streams": [{"time": null}]}'), success, success, query_failure]
+    server.replies = [format_reply(200, '{"streams": []}'), success, success, query_failure]
     client = phasordb.Client(server.url)
     for _ in range(2):
         assert client.write_table(TABLE, tags={"a": {"unit": "V"}}) == 1

@@ -166,7 +166,7 @@ func (r *Request) listStreams(ctx context.Context) (streams []series.Stream, mat
 		return r.selectPage(data.streams, after, limit), len(data.streams), err
 	}
 	if !r.hasFilter() && (r.Parameters.Has("stream") || r.Parameters.Has("id")) {
-		streams, err = r.selectStreams(ctx, true)
+		streams, err = r.describeListedStreams(ctx)
 		return r.selectPage(streams, after, limit), len(streams), err
 	}
 	filter, err := r.parseFilter()

@@ -74,7 +74,7 @@ var Kinds = map[string]Kind{
 	"excursions":    {[]string{manyStreams, interval, "above below relative_to", computation, resampling}, false, (*Request).writeExcursions},
 	"completeness":  {[]string{manyStreams, interval, "rate max_gaps"}, false, (*Request).writeCompleteness},
 	"changes":       {[]string{manyStreams, interval, "since"}, false, (*Request).writeChanges},
-	"streams":       {[]string{manyStreams, "quantity search limit after after_id"}, false, (*Request).writeStreams},
+	"streams":       {[]string{manyStreams, "quantity search limit after after_id unknown"}, false, (*Request).writeStreams},
 }
 
 // ListParameters returns the names of the parameters that the kind accepts.

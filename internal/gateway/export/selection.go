@@ -90,6 +90,26 @@ func (r *Request) selectStreams(ctx context.Context, mustExist bool) ([]series.S
 	return streams, r.resolveIDs(ctx, streams)
 }
 
+// describeListedStreams fails for an unknown stream, or omits it with unknown=omit.
+func (r *Request) describeListedStreams(ctx context.Context) (streams []series.Stream, _ error) {
+	if !r.Parameters.Has("unknown") {
+		return r.selectStreams(ctx, true)
+	} else if value := r.Parameters.Get("unknown"); value != "omit" {
+		return nil, invalidf("unknown=%q: expected omit", value)
+	}
+	listed, err := r.parseListedStreams()
+	if err != nil {
+		return nil, err
+	}
+	stored, err := r.resolveNames(ctx, listed)
+	for _, stream := range stored {
+		if stream != nil {
+			streams = append(streams, *stream)
+		}
+	}
+	return streams, err
+}
+
 // resolveIDs is resolveNames for a request that needs no metadata. If that is damaged,
 // a point at the ID of each of streams proves that no name belongs to another ID.
 func (r *Request) resolveIDs(ctx context.Context, streams []series.Stream) error {

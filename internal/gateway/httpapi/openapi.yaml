@@ -363,6 +363,7 @@ paths:
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/after'
         - $ref: '#/components/parameters/after_id'
+        - $ref: '#/components/parameters/unknown'
         - $ref: '#/components/parameters/snapshot'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/time_format'
@@ -783,6 +784,11 @@ components:
       in: query
       schema: {type: string}
       description: The name of the last stream of the previous page.
+    unknown:
+      name: unknown
+      in: query
+      description: Omits the listed streams that do not exist, instead of replying 404.
+      schema: {type: string, enum: [omit]}
     after_id:
       name: after_id
       in: query

@@ -174,12 +174,10 @@ class Client:
                     )
 
     def _describe_streams(self, ids: Sequence[str]) -> list[Stream]:
-        """Return those of `ids` that have a point. Without the scope read, return none."""
+        """Return those of `ids` that exist. Without the scope read, return none."""
         try:
-            # The query streams fails for an unknown ID. Unlike a name, an ID needs only its own range.
-            points = self.query_json("latest", id=ids)["streams"]
-            existing_ids = [key for key, point in zip(ids, points, strict=True) if point["time"] is not None]
-            return self.query_json("streams", id=existing_ids)["streams"] if existing_ids else []
+            # Unlike a name, an ID needs only its own range.
+            return cast(list[Stream], self.query_json("streams", id=ids, unknown="omit")["streams"])
         except PhasorDBError as error:
             error.may_be_stored = False
             if error.code != "forbidden":
