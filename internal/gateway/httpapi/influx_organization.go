@@ -82,7 +82,12 @@ func (g *organizationGuard) claimUnownedStreams(ctx context.Context, streams []s
 		}
 	}
 	if len(untagged) > 0 {
-		if err := g.updateTags(ctx, series.ListIDs(untagged), map[string]string{organizationTag: g.organization}); err != nil {
+		claim := series.Named("org")
+		claim.Tags = map[string]string{organizationTag: g.organization}
+		if err := claim.Validate(); err != nil {
+			return series.AsError(err).WithPrefix("org")
+		}
+		if err := g.updateTags(ctx, series.ListIDs(untagged), claim.Tags); err != nil {
 			// A stream can have been deleted or tagged meanwhile, and a client discards a batch after such an error.
 			return series.Errorf(series.CodeUnavailable, "set the tag %s: %v", organizationTag, err)
 		}

@@ -200,3 +200,9 @@ func TestOnlyOneOrganizationWritesWhileAChangedTagIsUnreadableAtAnotherGateway(t
 		expectedfailure.RequireFailure(t, err, "both organizations")
 	})
 }
+
+func TestOrganizationThatCannotBeATagIsInvalid(t *testing.T) {
+	owners := &fakeOwners{byName: map[string]string{"m/f": ""}}
+	_, err := owners.claimStreams(t.Context(), "\xff", "m/f")
+	require.True(t, series.HasCode(err, series.CodeInvalid), "err=%v", err)
+}
