@@ -23,6 +23,8 @@ The record of a range grows by about 14 bytes for each of its last 16 producers.
 
 - Before `finalize`, and with a client of an earlier release, nothing is journaled, so the write still takes effect twice.
   `TestResentMutationTakesEffectOnceBeforeTheFinalization` is an expected failure.
-- A client that repeats an HTTP request, as the Python client does after a lost reply, sends a new write through another producer. Marks do not fit that: requests are concurrent,
-  so each needs its own entry, and a busy range would evict it within one flush. Nearly every retry after a crash of a node would then fail. The rest of a fix is a set of request IDs
-  in tree storage, with a rule for their expiry. `TestAbandonedRequests/RepeatedRequest` is an expected failure.
+- A range with over 16 producers is flushed and moves while a `Writer` is cut off. Its writes in flight then fail with `may_be_stored`, even without a retry timeout. An independent tester (a model) found that.
+  Exact positions would not help, because the other producers write on. Only a larger record would, and 1,000 marks for each of 16,384 ranges are 230 MB in etcd. The marks would have to move to tree storage,
+  which was not tried. `TestMutationThatNeverArrivedIsStoredByTheNextOwnerOfARangeWithManyProducers` is an expected failure.
+
+A [repeated HTTP request](bug-repeated-request-takes-effect-twice.md) needed marks of its own.

@@ -305,8 +305,10 @@ type MarkTable struct {
 	// The highest position of the marks that the table has evicted.
 	EvictedEpoch    uint64 `protobuf:"varint,5,opt,name=evicted_epoch,json=evictedEpoch,proto3" json:"evicted_epoch,omitempty"`
 	EvictedSequence uint64 `protobuf:"varint,6,opt,name=evicted_sequence,json=evictedSequence,proto3" json:"evicted_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The marks of the most recent HTTP requests, as specified in docs/internals/formats/journal.md.
+	Requests      []byte `protobuf:"bytes,7,opt,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MarkTable) Reset() {
@@ -379,6 +381,13 @@ func (x *MarkTable) GetEvictedSequence() uint64 {
 		return x.EvictedSequence
 	}
 	return 0
+}
+
+func (x *MarkTable) GetRequests() []byte {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
 }
 
 // The mutations of one range and epoch in one journal.
@@ -889,14 +898,15 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\rflushed_epoch\x18\x04 \x01(\x04R\fflushedEpoch\x12)\n" +
 	"\x10flushed_sequence\x18\x05 \x01(\x04R\x0fflushedSequence\x12,\n" +
 	"\apending\x18\x06 \x03(\v2\x12.phasordb.v1.SliceR\apending\x12\x14\n" +
-	"\x05marks\x18\a \x01(\fR\x05marks\"\xc9\x01\n" +
+	"\x05marks\x18\a \x01(\fR\x05marks\"\xe5\x01\n" +
 	"\tMarkTable\x12\x1c\n" +
 	"\tproducers\x18\x01 \x03(\x06R\tproducers\x12\x18\n" +
 	"\anumbers\x18\x02 \x03(\x04R\anumbers\x12\x16\n" +
 	"\x06epochs\x18\x03 \x03(\x04R\x06epochs\x12\x1c\n" +
 	"\tsequences\x18\x04 \x03(\x04R\tsequences\x12#\n" +
 	"\revicted_epoch\x18\x05 \x01(\x04R\fevictedEpoch\x12)\n" +
-	"\x10evicted_sequence\x18\x06 \x01(\x04R\x0fevictedSequence\"I\n" +
+	"\x10evicted_sequence\x18\x06 \x01(\x04R\x0fevictedSequence\x12\x1a\n" +
+	"\brequests\x18\a \x01(\fR\brequests\"I\n" +
 	"\x05Slice\x12\x18\n" +
 	"\ajournal\x18\x01 \x01(\x06R\ajournal\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x10\n" +

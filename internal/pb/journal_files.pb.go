@@ -230,7 +230,7 @@ type SegmentIndex struct {
 	// Format version 2. Blocks with the same nonzero digest have the same streams, and delete none.
 	IdentityDigests []uint64 `protobuf:"fixed64,9,rep,packed,name=identity_digests,json=identityDigests,proto3" json:"identity_digests,omitempty"`
 	// Format version 4. For each block, its producers and their highest mutation numbers, as
-	// pairs of little-endian uint64. It is absent if the segment has no numbered mutation.
+	// pairs of little-endian uint64, and its request marks. It is absent if the segment has no numbered mutation.
 	Marks         [][]byte `protobuf:"bytes,10,rep,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

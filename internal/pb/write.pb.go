@@ -76,7 +76,7 @@ func (x Mutation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Mutation_Kind.Descriptor instead.
 func (Mutation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{8, 0}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // WriteHello identifies the connection. The node first closes any connection
@@ -305,7 +305,9 @@ type WriteAttempt struct {
 	IsRetry bool `protobuf:"varint,3,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
 	// From any earlier AttemptRefusal. An owner refuses the ranges that it acquired
 	// after it, because a previous owner may have stored a later attempt.
-	Stamp         *OwnershipStamp `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp *OwnershipStamp `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// An earlier attempt may have stored mutations. The owner only acknowledges those.
+	IsRepeated    bool `protobuf:"varint,5,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +370,75 @@ func (x *WriteAttempt) GetStamp() *OwnershipStamp {
 	return nil
 }
 
+func (x *WriteAttempt) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
+	}
+	return false
+}
+
+// RequestMark identifies a mutation of one stream in all attempts of its request.
+type RequestMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	// From the client, in Unix nanoseconds. It orders the evictions of marks.
+	StartTime     uint64 `protobuf:"fixed64,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	Index         uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"` // Increases from 1 among the mutations with this key.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestMark) Reset() {
+	*x = RequestMark{}
+	mi := &file_phasordb_v1_write_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestMark) ProtoMessage() {}
+
+func (x *RequestMark) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_write_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestMark.ProtoReflect.Descriptor instead.
+func (*RequestMark) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RequestMark) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *RequestMark) GetStartTime() uint64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *RequestMark) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // OwnershipStamp names a state of the config store.
 type OwnershipStamp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -380,7 +451,7 @@ type OwnershipStamp struct {
 
 func (x *OwnershipStamp) Reset() {
 	*x = OwnershipStamp{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[4]
+	mi := &file_phasordb_v1_write_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +463,7 @@ func (x *OwnershipStamp) String() string {
 func (*OwnershipStamp) ProtoMessage() {}
 
 func (x *OwnershipStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[4]
+	mi := &file_phasordb_v1_write_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +476,7 @@ func (x *OwnershipStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnershipStamp.ProtoReflect.Descriptor instead.
 func (*OwnershipStamp) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{4}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OwnershipStamp) GetClusterId() uint64 {
@@ -442,7 +513,7 @@ type AttemptRefusal struct {
 
 func (x *AttemptRefusal) Reset() {
 	*x = AttemptRefusal{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[5]
+	mi := &file_phasordb_v1_write_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +525,7 @@ func (x *AttemptRefusal) String() string {
 func (*AttemptRefusal) ProtoMessage() {}
 
 func (x *AttemptRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[5]
+	mi := &file_phasordb_v1_write_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +538,7 @@ func (x *AttemptRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptRefusal.ProtoReflect.Descriptor instead.
 func (*AttemptRefusal) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{5}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AttemptRefusal) GetAttempt() *WriteAttempt {
@@ -512,7 +583,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[6]
+	mi := &file_phasordb_v1_write_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +595,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[6]
+	mi := &file_phasordb_v1_write_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +608,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{6}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Layout) GetId() uint64 {
@@ -572,7 +643,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[7]
+	mi := &file_phasordb_v1_write_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +655,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[7]
+	mi := &file_phasordb_v1_write_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +668,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Column) GetStream() *Stream {
@@ -637,6 +708,8 @@ type Mutation struct {
 	Number uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	// Set if an earlier transmission may be stored. If it is, the node only acknowledges this one.
 	Resend *Resend `protobuf:"bytes,7,opt,name=resend,proto3" json:"resend,omitempty"`
+	// Set in the numbered mutations of an attempt. A journal record has it from format version 4.
+	Request *RequestMark `protobuf:"bytes,8,opt,name=request,proto3" json:"request,omitempty"`
 	// Both kinds of deletion: a random number, which a retry repeats. The node chooses one if it is 0.
 	DeletionId uint64 `protobuf:"fixed64,14,opt,name=deletion_id,json=deletionId,proto3" json:"deletion_id,omitempty"`
 	// Set by the node from format version 2, in Unix nanoseconds. A deletion without it cannot be undone.
@@ -647,7 +720,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[8]
+	mi := &file_phasordb_v1_write_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +732,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[8]
+	mi := &file_phasordb_v1_write_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +745,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mutation) GetKind() Mutation_Kind {
@@ -724,6 +797,13 @@ func (x *Mutation) GetResend() *Resend {
 	return nil
 }
 
+func (x *Mutation) GetRequest() *RequestMark {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 func (x *Mutation) GetDeletionId() uint64 {
 	if x != nil {
 		return x.DeletionId
@@ -749,7 +829,7 @@ type Resend struct {
 
 func (x *Resend) Reset() {
 	*x = Resend{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[9]
+	mi := &file_phasordb_v1_write_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +841,7 @@ func (x *Resend) String() string {
 func (*Resend) ProtoMessage() {}
 
 func (x *Resend) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[9]
+	mi := &file_phasordb_v1_write_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +854,7 @@ func (x *Resend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resend.ProtoReflect.Descriptor instead.
 func (*Resend) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Resend) GetEpoch() uint64 {
@@ -824,7 +904,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[10]
+	mi := &file_phasordb_v1_write_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +916,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[10]
+	mi := &file_phasordb_v1_write_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +929,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{10}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteResponse) GetDurableCount() uint64 {
@@ -937,7 +1017,7 @@ type ChannelBatch struct {
 
 func (x *ChannelBatch) Reset() {
 	*x = ChannelBatch{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[11]
+	mi := &file_phasordb_v1_write_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1029,7 @@ func (x *ChannelBatch) String() string {
 func (*ChannelBatch) ProtoMessage() {}
 
 func (x *ChannelBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[11]
+	mi := &file_phasordb_v1_write_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1042,7 @@ func (x *ChannelBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelBatch.ProtoReflect.Descriptor instead.
 func (*ChannelBatch) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{11}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChannelBatch) GetOpens() []*ChannelOpen {
@@ -1008,7 +1088,7 @@ type ChannelOpen struct {
 
 func (x *ChannelOpen) Reset() {
 	*x = ChannelOpen{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[12]
+	mi := &file_phasordb_v1_write_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1100,7 @@ func (x *ChannelOpen) String() string {
 func (*ChannelOpen) ProtoMessage() {}
 
 func (x *ChannelOpen) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[12]
+	mi := &file_phasordb_v1_write_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1113,7 @@ func (x *ChannelOpen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelOpen.ProtoReflect.Descriptor instead.
 func (*ChannelOpen) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{12}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChannelOpen) GetChannel() uint64 {
@@ -1080,7 +1160,7 @@ type ChannelCaller struct {
 
 func (x *ChannelCaller) Reset() {
 	*x = ChannelCaller{}
-	mi := &file_phasordb_v1_write_proto_msgTypes[13]
+	mi := &file_phasordb_v1_write_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1172,7 @@ func (x *ChannelCaller) String() string {
 func (*ChannelCaller) ProtoMessage() {}
 
 func (x *ChannelCaller) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_write_proto_msgTypes[13]
+	mi := &file_phasordb_v1_write_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1185,7 @@ func (x *ChannelCaller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelCaller.ProtoReflect.Descriptor instead.
 func (*ChannelCaller) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{13}
+	return file_phasordb_v1_write_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChannelCaller) GetActor() string {
@@ -1172,12 +1252,19 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\vAttemptSpan\x123\n" +
 	"\aattempt\x18\x01 \x01(\v2\x19.phasordb.v1.WriteAttemptR\aattempt\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\rR\x03end\"\x8e\x01\n" +
+	"\x03end\x18\x03 \x01(\rR\x03end\"\xaf\x01\n" +
 	"\fWriteAttempt\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x06R\arequest\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
 	"\bis_retry\x18\x03 \x01(\bR\aisRetry\x121\n" +
-	"\x05stamp\x18\x04 \x01(\v2\x1b.phasordb.v1.OwnershipStampR\x05stamp\"k\n" +
+	"\x05stamp\x18\x04 \x01(\v2\x1b.phasordb.v1.OwnershipStampR\x05stamp\x12\x1f\n" +
+	"\vis_repeated\x18\x05 \x01(\bR\n" +
+	"isRepeated\"T\n" +
+	"\vRequestMark\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x02 \x01(\x06R\tstartTime\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"k\n" +
 	"\x0eOwnershipStamp\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1198,7 +1285,7 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x06Column\x12+\n" +
 	"\x06stream\x18\x01 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\rR\x05range\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xcb\x03\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xff\x03\n" +
 	"\bMutation\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.phasordb.v1.Mutation.KindR\x04kind\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x16\n" +
@@ -1206,7 +1293,8 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\binterval\x18\x04 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12-\n" +
 	"\astreams\x18\x05 \x03(\v2\x13.phasordb.v1.StreamR\astreams\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12+\n" +
-	"\x06resend\x18\a \x01(\v2\x13.phasordb.v1.ResendR\x06resend\x12\x1f\n" +
+	"\x06resend\x18\a \x01(\v2\x13.phasordb.v1.ResendR\x06resend\x122\n" +
+	"\arequest\x18\b \x01(\v2\x18.phasordb.v1.RequestMarkR\arequest\x12\x1f\n" +
 	"\vdeletion_id\x18\x0e \x01(\x06R\n" +
 	"deletionId\x12#\n" +
 	"\rdeletion_time\x18\x0f \x01(\x10R\fdeletionTime\"r\n" +
@@ -1265,50 +1353,52 @@ func file_phasordb_v1_write_proto_rawDescGZIP() []byte {
 }
 
 var file_phasordb_v1_write_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_phasordb_v1_write_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_phasordb_v1_write_proto_goTypes = []any{
 	(Mutation_Kind)(0),     // 0: phasordb.v1.Mutation.Kind
 	(*WriteHello)(nil),     // 1: phasordb.v1.WriteHello
 	(*WriteRequest)(nil),   // 2: phasordb.v1.WriteRequest
 	(*AttemptSpan)(nil),    // 3: phasordb.v1.AttemptSpan
 	(*WriteAttempt)(nil),   // 4: phasordb.v1.WriteAttempt
-	(*OwnershipStamp)(nil), // 5: phasordb.v1.OwnershipStamp
-	(*AttemptRefusal)(nil), // 6: phasordb.v1.AttemptRefusal
-	(*Layout)(nil),         // 7: phasordb.v1.Layout
-	(*Column)(nil),         // 8: phasordb.v1.Column
-	(*Mutation)(nil),       // 9: phasordb.v1.Mutation
-	(*Resend)(nil),         // 10: phasordb.v1.Resend
-	(*WriteResponse)(nil),  // 11: phasordb.v1.WriteResponse
-	(*ChannelBatch)(nil),   // 12: phasordb.v1.ChannelBatch
-	(*ChannelOpen)(nil),    // 13: phasordb.v1.ChannelOpen
-	(*ChannelCaller)(nil),  // 14: phasordb.v1.ChannelCaller
-	(*Stream)(nil),         // 15: phasordb.v1.Stream
-	(*Interval)(nil),       // 16: phasordb.v1.Interval
-	(*Error)(nil),          // 17: phasordb.v1.Error
+	(*RequestMark)(nil),    // 5: phasordb.v1.RequestMark
+	(*OwnershipStamp)(nil), // 6: phasordb.v1.OwnershipStamp
+	(*AttemptRefusal)(nil), // 7: phasordb.v1.AttemptRefusal
+	(*Layout)(nil),         // 8: phasordb.v1.Layout
+	(*Column)(nil),         // 9: phasordb.v1.Column
+	(*Mutation)(nil),       // 10: phasordb.v1.Mutation
+	(*Resend)(nil),         // 11: phasordb.v1.Resend
+	(*WriteResponse)(nil),  // 12: phasordb.v1.WriteResponse
+	(*ChannelBatch)(nil),   // 13: phasordb.v1.ChannelBatch
+	(*ChannelOpen)(nil),    // 14: phasordb.v1.ChannelOpen
+	(*ChannelCaller)(nil),  // 15: phasordb.v1.ChannelCaller
+	(*Stream)(nil),         // 16: phasordb.v1.Stream
+	(*Interval)(nil),       // 17: phasordb.v1.Interval
+	(*Error)(nil),          // 18: phasordb.v1.Error
 }
 var file_phasordb_v1_write_proto_depIdxs = []int32{
-	7,  // 0: phasordb.v1.WriteRequest.layouts:type_name -> phasordb.v1.Layout
-	9,  // 1: phasordb.v1.WriteRequest.mutations:type_name -> phasordb.v1.Mutation
+	8,  // 0: phasordb.v1.WriteRequest.layouts:type_name -> phasordb.v1.Layout
+	10, // 1: phasordb.v1.WriteRequest.mutations:type_name -> phasordb.v1.Mutation
 	3,  // 2: phasordb.v1.WriteRequest.attempts:type_name -> phasordb.v1.AttemptSpan
 	4,  // 3: phasordb.v1.AttemptSpan.attempt:type_name -> phasordb.v1.WriteAttempt
-	5,  // 4: phasordb.v1.WriteAttempt.stamp:type_name -> phasordb.v1.OwnershipStamp
+	6,  // 4: phasordb.v1.WriteAttempt.stamp:type_name -> phasordb.v1.OwnershipStamp
 	4,  // 5: phasordb.v1.AttemptRefusal.attempt:type_name -> phasordb.v1.WriteAttempt
-	5,  // 6: phasordb.v1.AttemptRefusal.stamp:type_name -> phasordb.v1.OwnershipStamp
-	8,  // 7: phasordb.v1.Layout.columns:type_name -> phasordb.v1.Column
-	15, // 8: phasordb.v1.Column.stream:type_name -> phasordb.v1.Stream
+	6,  // 6: phasordb.v1.AttemptRefusal.stamp:type_name -> phasordb.v1.OwnershipStamp
+	9,  // 7: phasordb.v1.Layout.columns:type_name -> phasordb.v1.Column
+	16, // 8: phasordb.v1.Column.stream:type_name -> phasordb.v1.Stream
 	0,  // 9: phasordb.v1.Mutation.kind:type_name -> phasordb.v1.Mutation.Kind
-	16, // 10: phasordb.v1.Mutation.interval:type_name -> phasordb.v1.Interval
-	15, // 11: phasordb.v1.Mutation.streams:type_name -> phasordb.v1.Stream
-	10, // 12: phasordb.v1.Mutation.resend:type_name -> phasordb.v1.Resend
-	17, // 13: phasordb.v1.WriteResponse.refusal:type_name -> phasordb.v1.Error
-	6,  // 14: phasordb.v1.WriteResponse.attempt_refusal:type_name -> phasordb.v1.AttemptRefusal
-	13, // 15: phasordb.v1.ChannelBatch.opens:type_name -> phasordb.v1.ChannelOpen
-	14, // 16: phasordb.v1.ChannelOpen.caller:type_name -> phasordb.v1.ChannelCaller
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 10: phasordb.v1.Mutation.interval:type_name -> phasordb.v1.Interval
+	16, // 11: phasordb.v1.Mutation.streams:type_name -> phasordb.v1.Stream
+	11, // 12: phasordb.v1.Mutation.resend:type_name -> phasordb.v1.Resend
+	5,  // 13: phasordb.v1.Mutation.request:type_name -> phasordb.v1.RequestMark
+	18, // 14: phasordb.v1.WriteResponse.refusal:type_name -> phasordb.v1.Error
+	7,  // 15: phasordb.v1.WriteResponse.attempt_refusal:type_name -> phasordb.v1.AttemptRefusal
+	14, // 16: phasordb.v1.ChannelBatch.opens:type_name -> phasordb.v1.ChannelOpen
+	15, // 17: phasordb.v1.ChannelOpen.caller:type_name -> phasordb.v1.ChannelCaller
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_write_proto_init() }
@@ -1317,14 +1407,14 @@ func file_phasordb_v1_write_proto_init() {
 		return
 	}
 	file_phasordb_v1_common_proto_init()
-	file_phasordb_v1_write_proto_msgTypes[10].OneofWrappers = []any{}
+	file_phasordb_v1_write_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_write_proto_rawDesc), len(file_phasordb_v1_write_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -95,11 +95,20 @@ def test_retry_of_a_write_supersedes_the_abandoned_attempt(server: ScriptedServe
     client = phasordb.Client(server.url)
     assert [client.write_table(TABLE), client.write_table(TABLE)] == [1, 1]
     refused, abandoned, retry, next_write = server.attempts
-    expected = {"request": refused["request"], "stamp": "s", "ranges": "r"}
+    expected = {"request": refused["request"], "stamp": "s", "ranges": "r", "start_time": refused["start_time"]}
     assert abandoned == {**expected, "number": str(min_number), "retry": "0"}
     assert retry == {**expected, "number": str(min_number + 1), "retry": "1"}
     assert next_write["request"] != refused["request"]
     assert (next_write["stamp"], next_write["retry"], next_write.get("ranges")) == ("s", "0", None)
+
+
+def test_start_time_follows_the_cluster_until_an_attempt_may_be_stored(server: ScriptedServer) -> None:
+    headers = "\r\nPhasordb-Attempt: stamp=s\r\nPhasordb-Time: 5000\r\n"
+    refusal = format_reply(412, format_error("unavailable", retryable=True)).replace("\r\n", headers, 1)
+    server.replies = [refusal, "", format_reply(200, '{"point_count": 1}')]
+    phasordb.Client(server.url).write_table(TABLE)
+    refused, abandoned, retry = (int(attempt["start_time"]) for attempt in server.attempts)
+    assert 5000 <= abandoned == retry < refused // 2
 
 
 def test_stamp_is_renewed_without_retries_and_the_error_includes_the_stored_part(server: ScriptedServer) -> None:

@@ -1,11 +1,34 @@
 package writequeue
 
 import (
+	"encoding/binary"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/fencing"
 )
+
+// hashStream returns a hash of its arguments and of the first stream of s.
+func (s *shard) hashStream(first, second uint64) uint64 {
+	var hashed [32]byte
+	binary.LittleEndian.PutUint64(hashed[:], first)
+	binary.LittleEndian.PutUint64(hashed[8:], second)
+	copy(hashed[16:], s.getColumn(0).stream.Id)
+	return xxhash.Sum64(hashed[:])
+}
+
+// makeRequestMark returns the identity of p in all attempts of its request. The key of points depends on all blocks, so an owner
+// never skips other content with the same index. Other mutations have a key for each stream, because attempts can select different streams.
+func (p *part) makeRequestMark() *pb.RequestMark {
+	attempt := p.write.Attempt
+	mark := &pb.RequestMark{Key: attempt.Message.Request ^ p.write.blockDigest, StartTime: attempt.StartTime, Index: p.payload.requestIndex}
+	if p.payload.block == nil {
+		mark.Key, mark.Index = p.shard.hashStream(attempt.Message.Request, uint64(p.payload.kind)), 1
+	}
+	return mark
+}
 
 // isOmitted reports whether the attempts before a have stored all columns of s. a may be nil.
 func (s *shard) isOmitted(a *fencing.Attempt) bool {

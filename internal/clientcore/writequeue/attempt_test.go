@@ -50,3 +50,31 @@ func TestRefusalOfAnAttemptAffectsOnlyItsStaleRanges(t *testing.T) {
 		f.requirePoints(c, point{0, 1, 10})
 	}
 }
+
+func TestRequestMarksDependOnTheContentAndNotOnTheOmittedRanges(t *testing.T) {
+	f := newFixture(t, Config{}, 2)
+	message, remaining := &pb.WriteAttempt{Request: 7}, new(fencing.RangeSet)
+	remaining.AddRange(1)
+	f.submitAttempt(&fencing.Attempt{Message: message}, 10)
+	f.submitAttempt(&fencing.Attempt{Message: message, Ranges: remaining}, 10)
+	f.submitAttempt(&fencing.Attempt{Message: message, Ranges: remaining}, 20)
+	c := f.getConnection("a")
+	f.deliverResponse(c, &pb.WriteResponse{CommittedSequence: new(uint64(0))})
+	mutations := f.takeMessage(c).Mutations
+	require.Less(t, mutations[0].Request.Index, mutations[1].Request.Index)
+	require.Equal(t, mutations[1].Request, mutations[2].Request)
+	require.NotEqual(t, mutations[2].Request.Key, mutations[3].Request.Key)
+}
+
+func TestFailedAttemptSendsNoLaterMutation(t *testing.T) {
+	f := newFixture(t, Config{}, 2)
+	failed := f.submitAttempt(&fencing.Attempt{Message: &pb.WriteAttempt{Request: 7, IsRepeated: true}}, 10)
+	f.submitFrame(f.newLayout(0), 20)
+	c := f.getConnection("a")
+	f.deliverResponse(c, &pb.WriteResponse{CommittedSequence: new(uint64(0))})
+	refusal := pb.NewError(series.Errorf(series.CodeUnavailable, "unknown outcome"))
+	f.deliverResponse(c, &pb.WriteResponse{Refusal: refusal, AcceptedCount: new(uint64(0)), FailedNumber: f.takeMessage(c).Mutations[0].Number})
+	f.requirePoints(c, point{0, 1, 20})
+	require.ErrorContains(t, failed.Err(), "unknown outcome")
+	require.True(t, series.AsError(failed.Err()).MayBeStored)
+}

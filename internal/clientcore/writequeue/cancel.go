@@ -1,6 +1,7 @@
 package writequeue
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/phasordb/phasordb/series"
@@ -31,10 +32,13 @@ func (l *link) hasSentPart(write *Write) bool {
 	return false
 }
 
-// discardCanceledParts removes unsent parts of l until the first one belongs to a write that is not canceled.
+// isStopped includes a failed attempt, because the request mark of a later part would also cover the part that has failed.
+func (w *Write) isStopped() bool { return w.isCanceled || (w.Attempt != nil && w.failure != nil) }
+
+// discardCanceledParts removes unsent parts of l until the first one belongs to a write that is not stopped.
 func (q *Queue) discardCanceledParts(l *link) {
-	for l.firstUnsent != nil && l.firstUnsent.write.isCanceled {
-		l.firstUnsent.write.failure = errCanceled
+	for l.firstUnsent != nil && l.firstUnsent.write.isStopped() {
+		l.firstUnsent.write.failure = cmp.Or(l.firstUnsent.write.failure, errCanceled)
 		q.discardPart(l, l.firstUnsent)
 	}
 }

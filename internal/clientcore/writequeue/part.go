@@ -15,6 +15,7 @@ type payload struct {
 	referenceCount int32
 	interval       *pb.Interval
 	deletionID     uint64
+	requestIndex   uint32 // Among the point blocks of a Write with an Attempt.
 	block          []byte
 	shard          *shard // The columns of block.
 }

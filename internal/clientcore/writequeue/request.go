@@ -61,6 +61,7 @@ type requestEntry struct {
 	attempt  *fencing.Attempt
 	number   uint64
 	resend   *pb.Resend
+	request  *pb.RequestMark
 }
 
 // TakeRequest fills the empty request with the next unsent mutations of s, which
@@ -137,7 +138,7 @@ func (r *Request) BuildMessage() *pb.WriteRequest {
 		mutation := &r.mutations[len(r.message.Mutations)]
 		mutation.Kind = entry.payload.kind
 		mutation.Layout = entry.layoutID
-		mutation.Number, mutation.Resend = r.entries[end-1].number, entry.resend
+		mutation.Number, mutation.Resend, mutation.Request = r.entries[end-1].number, entry.resend, entry.request
 		mutation.Interval = entry.payload.interval
 		mutation.DeletionId = entry.payload.deletionID
 		mutation.Points = buildBlock(r.entries[start:end])

@@ -34,6 +34,9 @@ func (p *part) makeEntry() requestEntry {
 		return entry
 	}
 	entry.number = p.sequence
+	if entry.attempt != nil {
+		entry.request = p.makeRequestMark()
+	}
 	if p.firstShard != nil {
 		index, _ := slices.BinarySearch(p.firstShard.columns, p.shard.columns[0])
 		entry.resend = &pb.Resend{Epoch: p.firstShard.epochs[index], CommittedSequence: p.minCommittedSequence}
@@ -48,6 +51,7 @@ func (q *Queue) failRefusedParts(l *link, response *pb.WriteResponse, failure *s
 		next = p.next
 		if p.sequence == response.FailedNumber || (response.FailsAuditedMutations && p.payload.kind.IsAudited()) {
 			p.write.failure = failure
+			p.write.mayBeStored = p.write.mayBeStored || p.sequence == response.FailedNumber
 			q.discardPart(l, p)
 		}
 	}

@@ -3,6 +3,8 @@ package writequeue
 import (
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/fencing"
 	"github.com/phasordb/phasordb/internal/storage/batch"
@@ -27,6 +29,10 @@ type Write struct {
 	// Submit takes over routing and parts.
 	routing *Routing
 	parts   partList
+
+	// With an Attempt, these cover all point blocks, including the omitted ones.
+	blockDigest uint64
+	blockCount  uint32
 
 	blockBytes   int64
 	offset       int64   // In the leadWindow.
@@ -73,6 +79,10 @@ func (w *Write) AddDeletion(layout *Layout, kind pb.Mutation_Kind, interval *pb.
 }
 
 func (w *Write) addPayload(s *shard, content *payload) {
+	if w.Attempt != nil && content.block != nil {
+		w.blockCount++
+		w.blockDigest, content.requestIndex = s.hashStream(w.blockDigest, xxhash.Sum64(content.block)), w.blockCount
+	}
 	if s.isOmitted(w.Attempt) {
 		return
 	}

@@ -21,7 +21,21 @@ const (
 	// attemptHeader has the form of a URL query. docs/http-api.md describes its parameters.
 	attemptHeader = "Phasordb-Attempt"
 	stampFormat   = "%x-%x-%x"
+	// timeHeader has the node's Unix time in nanoseconds, from which a client derives the parameter start_time.
+	timeHeader = "Phasordb-Time"
+	// A start_time that is further ahead would make the owners evict the marks of later requests.
+	maxStartTimeLead = 5 * time.Second
 )
+
+// timedResponse sets timeHeader when the reply is sent.
+type timedResponse struct{ http.ResponseWriter }
+
+func (r timedResponse) WriteHeader(status int) {
+	r.Header().Set(timeHeader, strconv.FormatInt(time.Now().UnixNano(), 10))
+	r.ResponseWriter.WriteHeader(status)
+}
+
+func (r timedResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
 // fenceAttempts passes the attempt of a request to the owners. handler must return
 // fencing.ErrAttemptRefused only after all of its mutations are durable or refused.
@@ -31,6 +45,7 @@ func (a *api) fenceAttempts(handler handlerFunc) handlerFunc {
 		if header == "" {
 			return handler(response, request)
 		}
+		response = timedResponse{response}
 		attempt, err := parseAttempt(header)
 		if err != nil {
 			return series.Errorf(series.CodeInvalid, "parse the header %s: %v", attemptHeader, err)
@@ -39,6 +54,12 @@ func (a *api) fenceAttempts(handler handlerFunc) handlerFunc {
 		if stamp := a.newestStamp.Load(); attempt.Message.Stamp == nil && stamp != nil {
 			discardBody(response, request)
 			writeAttemptRefusal(response, fencing.ErrAttemptRefused, url.Values{"stamp": {formatStamp(stamp)}})
+			return nil
+		}
+		if lead := time.Until(time.Unix(0, int64(attempt.StartTime))); lead > maxStartTimeLead && !attempt.Message.IsRepeated {
+			discardBody(response, request)
+			cause := series.Errorf(series.CodeUnavailable, "start_time is %v ahead of the header %s, so repeat the request with a new one", lead, timeHeader)
+			writeAttemptRefusal(response, cause, url.Values{"number": {strconv.FormatUint(attempt.Message.Number, 10)}})
 			return nil
 		}
 		err = handler(response, request.WithContext(fencing.WithAttempt(request.Context(), attempt)))
@@ -75,7 +96,7 @@ func parseAttempt(header string) (*fencing.Attempt, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := export.CheckParameters(parameters, []string{"request", "number", "retry", "stamp", "ranges"}); err != nil {
+	if err := export.CheckParameters(parameters, []string{"request", "number", "retry", "stamp", "ranges", "start_time"}); err != nil {
 		return nil, err
 	}
 	message := new(pb.WriteAttempt)
@@ -102,6 +123,14 @@ func parseAttempt(header string) (*fencing.Attempt, error) {
 			return nil, fmt.Errorf("ranges=%.64q, expected the value of a reply", text)
 		}
 		attempt.Ranges = (*fencing.RangeSet)(bitmap)
+	}
+	message.IsRepeated = message.IsRetry || attempt.Ranges != nil
+	if text := parameters.Get("start_time"); text != "" {
+		if attempt.StartTime, err = strconv.ParseUint(text, 10, 63); err != nil {
+			return nil, fmt.Errorf("start_time: %w", err)
+		}
+	} else if !message.IsRetry {
+		attempt.StartTime = uint64(time.Now().UnixNano())
 	}
 	return attempt, nil
 }

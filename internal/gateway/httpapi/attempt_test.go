@@ -164,7 +164,47 @@ func testRepeatedRequestTakesEffectOnce(t *testing.T, s *testServer) {
 	request.abandonAttempt()
 	s.expectReply(t, "POST /v1/write", formatPointWrite("repeated", 2), `{"point_count":1}`)
 	request.sendUntilStored(t)
-	expectedfailure.RequireFailure(t, s.checkValue(t, "repeated", 2), "has the value 1")
+	require.NoError(t, s.checkValue(t, "repeated", 2))
+}
+
+func TestRepeatedRequestsTakeEffectOnceThroughAnotherGatewayAndOwner(t *testing.T) {
+	s := startTestServer(t, localcluster.Config{NodeCount: 3})
+	id := series.IDFromName("once")
+	owner, gateway := s.client.OwnerOf(id), *s
+	for _, node := range s.client.Owners() {
+		if node.Node != owner.Node {
+			gateway.url = "http://" + node.Address
+		}
+	}
+	requests := []*fencedRequest{
+		s.newFencedRequest(1, "0-0-0", "POST /v1/write", formatPointWrite("once", 1)),
+		s.newFencedRequest(2, "0-0-0", "PATCH /v1/streams?stream=once", `{"tags":{"unit":"A"}}`),
+		s.newFencedRequest(3, "0-0-0", "DELETE /v1/points?stream=once&start=0&end=2&time_unit=ns", ""),
+		s.newFencedRequest(4, "0-0-0", "DELETE /v1/streams?stream=once", ""),
+	}
+	for _, request := range requests {
+		request.parameters.Set("start_time", strconv.FormatInt(time.Now().Add(time.Hour).UnixNano(), 10))
+		status, refusal := request.sendAttempt(t, request.parameters.Encode())
+		require.Equal(t, http.StatusPreconditionFailed, status)
+		require.False(t, refusal.Has("stamp"), "the cause is the start time")
+		request.parameters.Set("start_time", strconv.FormatInt(time.Now().UnixNano(), 10))
+		request.sendUntilStored(t) // Its reply is lost.
+		request.server = &gateway
+	}
+	s.expectReply(t, "POST /v1/write", formatPointWrite("once", 2), `{"point_count":1}`)
+	repeatRequests := func() {
+		for _, request := range requests {
+			request.abandonAttempt()
+			request.sendUntilStored(t)
+			require.NoError(t, s.checkValue(t, "once", 2), request.line)
+		}
+		streams, err := s.client.Describe(t.Context(), []series.StreamID{id})
+		require.NoError(t, err)
+		require.Empty(t, streams[0].Tags)
+	}
+	repeatRequests()
+	s.cluster.Apply(s.cluster.Kill, owner.Node)
+	repeatRequests()
 }
 
 func testRequestsThatShareATableEntrySucceed(t *testing.T, s *testServer) {
@@ -178,7 +218,8 @@ func testRequestsThatShareATableEntrySucceed(t *testing.T, s *testServer) {
 func testInvalidAttemptHeaderIsRefused(t *testing.T, s *testServer) {
 	request := s.newFencedRequest(0, "", "POST /v1/write", formatPointWrite("invalid", 1))
 	const valid = "request=1&number=1&retry=0"
-	for _, header := range []string{"request=1&number=1", "number=1&retry=0", valid + "&stamp=1-2", valid + "&ranges=00", valid + "&other=1", "%"} {
+	for _, header := range []string{"request=1&number=1", "number=1&retry=0", valid + "&stamp=1-2", valid + "&ranges=00", valid + "&other=1", "%",
+		valid + "&start_time=-1"} {
 		status, _ := request.sendAttempt(t, header)
 		require.Equal(t, http.StatusBadRequest, status, header)
 	}

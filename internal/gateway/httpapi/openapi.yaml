@@ -629,9 +629,9 @@ components:
       name: Phasordb-Attempt
       in: header
       schema: {type: string}
-      example: request=7&number=2&retry=1&stamp=&ranges=
+      example: request=7&number=2&retry=1&start_time=1790000000000000000&stamp=&ranges=
       description: >-
-        Makes the cluster refuse the earlier attempts of a repeated request. A reply
+        Makes the cluster refuse the earlier attempts of a repeated request, and apply it only once. A reply
         with the status 412 has the same header, with parameters for the next attempt.
     stream:
       name: stream

@@ -11,16 +11,16 @@ import (
 )
 
 // ReadMarks returns the marks of the first pending slice of base. It needs format version 4.
-func (r *SliceReader) ReadMarks(ctx context.Context, state *cluster.State, base *cluster.Range) ([]marks.Mark, error) {
+func (r *SliceReader) ReadMarks(ctx context.Context, state *cluster.State, base *cluster.Range) (marks.Table, error) {
 	cursor := protocol.NewSliceCursor(base)
 	if cursor.IsDone() {
-		return nil, nil
+		return marks.Table{}, nil
 	}
 	cursor.Filter = &pb.SliceFilter{SelectsMarks: true}
 	response, err := r.filterSlice(ctx, state, cursor)
 	if err != nil {
-		return nil, err
+		return marks.Table{}, err
 	}
 	end := cluster.Position{Epoch: base.Pending[0].Epoch, Sequence: base.Pending[0].End}
-	return marks.AppendEncoded(nil, slices.Concat(response.Blocks...), end), nil
+	return marks.AppendEncoded(marks.Table{}, slices.Concat(response.Blocks...), end), nil
 }

@@ -12,11 +12,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/requestmarks"
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
-// MaxStoredCount is the number of marks in the record of a range.
+// MaxStoredCount is the number of marks of producers, and of requests, in the record of a range.
 const MaxStoredCount = 16
 
 // Mark is the highest number of a producer's mutations in a range.
@@ -26,9 +27,9 @@ type Mark struct {
 	Position cluster.Position
 }
 
-// AppendEncoded appends the marks that a replica has sent for the records up to position.
-func AppendEncoded(list []Mark, encoded []byte, position cluster.Position) []Mark {
-	segment.VisitMarks(encoded, func(producer, number uint64) { list = append(list, Mark{producer, number, position}) })
+// AppendEncoded appends the marks that a replica has sent for the records up to position. The result is only an argument for Merge.
+func AppendEncoded(list Table, encoded []byte, position cluster.Position) Table {
+	segment.VisitMarks(encoded, &list.Requests, func(producer, number uint64) { list.Marks = append(list.Marks, Mark{producer, number, position}) })
 	return list
 }
 
@@ -37,7 +38,13 @@ type Table struct {
 	// Marks has at most one element for each producer.
 	Marks []Mark
 	// Evicted is the highest position of the marks that were removed to bound the table.
-	Evicted cluster.Position
+	Evicted  cluster.Position
+	Requests requestmarks.Table
+}
+
+// IsEmpty reports whether t equals the zero value.
+func (t Table) IsEmpty() bool {
+	return len(t.Marks) == 0 && t.Evicted == (cluster.Position{}) && len(t.Requests.Marks) == 0 && t.Requests.MinStartTime == 0
 }
 
 // Outcome is what a Table knows about a mutation.
@@ -64,7 +71,7 @@ func (t Table) FindOutcome(producer, number uint64, sentAfter cluster.Position) 
 	}
 }
 
-// Merge returns the newest maxCount marks of both tables.
+// Merge returns the newest maxCount marks of producers in both tables, and their newest MaxStoredCount request marks.
 func (t Table) Merge(other Table, maxCount int) Table {
 	all := slices.Concat(t.Marks, other.Marks)
 	slices.SortFunc(all, func(a, b Mark) int {
@@ -76,7 +83,11 @@ func (t Table) Merge(other Table, maxCount int) Table {
 	if len(all) > maxCount {
 		all, evicted = all[:maxCount], append(evicted, all[maxCount].Position)
 	}
-	return Table{slices.Clone(all), slices.MaxFunc(evicted, comparePositions)}
+	merged := Table{Marks: slices.Clone(all), Evicted: slices.MaxFunc(evicted, comparePositions)}
+	merged.Requests.AddTable(t.Requests)
+	merged.Requests.AddTable(other.Requests)
+	merged.Requests.KeepNewest(MaxStoredCount)
+	return merged
 }
 
 func comparePositions(a, b cluster.Position) int {
@@ -85,10 +96,10 @@ func comparePositions(a, b cluster.Position) int {
 
 // Encode returns the value of cluster.Range.Marks, which is nil for an empty table.
 func (t Table) Encode() []byte {
-	if len(t.Marks) == 0 && t.Evicted == (cluster.Position{}) {
+	if t.IsEmpty() {
 		return nil
 	}
-	message := &pb.MarkTable{EvictedEpoch: t.Evicted.Epoch, EvictedSequence: t.Evicted.Sequence}
+	message := &pb.MarkTable{EvictedEpoch: t.Evicted.Epoch, EvictedSequence: t.Evicted.Sequence, Requests: t.Requests.Encode()}
 	for _, mark := range t.Marks {
 		message.Producers = append(message.Producers, mark.Producer)
 		message.Numbers = append(message.Numbers, mark.Number)
@@ -109,6 +120,7 @@ func Decode(encoded []byte) (Table, error) {
 		return Table{}, fmt.Errorf("decode the marks of a range: expected %d elements in each column", count)
 	}
 	table := Table{Evicted: cluster.Position{Epoch: message.EvictedEpoch, Sequence: message.EvictedSequence}}
+	table.Requests = requestmarks.Decode(message.Requests)
 	for index, producer := range message.Producers {
 		position := cluster.Position{Epoch: message.Epochs[index], Sequence: message.Sequences[index]}
 		table.Marks = append(table.Marks, Mark{producer, message.Numbers[index], position})

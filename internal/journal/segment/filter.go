@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/phasordb/phasordb/internal/journal/requestmarks"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
@@ -45,7 +46,7 @@ type Filter interface {
 // NewFilter returns an empty Filter.
 func NewFilter(request *pb.SliceFilter) (Filter, error) {
 	if request.SelectsMarks {
-		return markFilter{}, nil
+		return markFilter{map[uint64]uint64{}, new(requestmarks.Table)}, nil
 	}
 	if len(request.Stream) == 0 {
 		return new(identityFilter), nil

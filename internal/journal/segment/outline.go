@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/requestmarks"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
@@ -31,7 +32,7 @@ type BlockSummary struct {
 	// IdentityDigest is a hash of the streams, and of whether each gets points and metadata.
 	// It is zero if a stream may be deleted.
 	IdentityDigest uint64
-	// Marks has the highest mutation number of each producer, for VisitMarks.
+	// Marks has the highest mutation number of each producer and the request marks, for VisitMarks.
 	Marks string
 }
 
@@ -94,6 +95,7 @@ type OutlineBuilder struct {
 	layoutsByID         map[uint64]*layoutOutline
 	streamDeletionCount int
 	recordIntervals     []series.Interval
+	requests            map[cluster.RangeEpoch]requestmarks.Table
 	block               batch.Block
 }
 
@@ -119,11 +121,11 @@ func (b *OutlineBuilder) AddRecord(record *pb.Record) error {
 
 // BuildOutline requires that all records of the segment were added.
 func (b *OutlineBuilder) BuildOutline() *Outline {
-	summaries, numbers := b.summarizeBlocks(), b.collectNumbers()
+	summaries, numbers, requests := b.summarizeBlocks(), b.collectNumbers(), selectRequestMarks(b.requests)
 	outline := &Outline{Coverage: slices.SortedFunc(maps.Keys(summaries), CompareCoverage), recordIntervals: b.recordIntervals}
 	for _, key := range outline.Coverage {
 		summary := summaries[key]
-		summary.Marks = string(encodeMarks(numbers[key]))
+		summary.Marks = string(encodeMarks(numbers[key], requests[key]))
 		outline.summaries = append(outline.summaries, summary)
 	}
 	return outline
@@ -135,7 +137,7 @@ func (b *OutlineBuilder) addLayout(layout *pb.Layout) {
 		added.columns[index] = makeStreamKey(column)
 	}
 	if b.layoutsByID == nil {
-		b.layoutsByID = map[uint64]*layoutOutline{}
+		b.layoutsByID, b.requests = map[uint64]*layoutOutline{}, map[cluster.RangeEpoch]requestmarks.Table{}
 	}
 	b.layouts = append(b.layouts, added)
 	b.layoutsByID[layout.Id] = added
@@ -148,6 +150,9 @@ func (b *OutlineBuilder) addMutation(mutation *pb.Mutation) series.Interval {
 	layout := b.layoutsByID[mutation.Layout]
 	if layout != nil {
 		layout.number = max(layout.number, mutation.Number)
+		if mutation.Request != nil && len(layout.columns) == 1 {
+			b.addRequestMark(layout.columns[0].RangeEpoch, mutation.Request)
+		}
 	}
 	switch {
 	case layout == nil || len(layout.columns) == 0:
@@ -164,6 +169,14 @@ func (b *OutlineBuilder) addMutation(mutation *pb.Mutation) series.Interval {
 		b.streamDeletionCount++
 	}
 	return series.AllTime
+}
+
+func (b *OutlineBuilder) addRequestMark(key cluster.RangeEpoch, mark *pb.RequestMark) {
+	requests := b.requests[key]
+	if requests.AddMark(mark); len(requests.Marks) >= 2*maxBlockRequestMarks {
+		requests.KeepNewest(maxBlockRequestMarks)
+	}
+	b.requests[key] = requests
 }
 
 func (b *OutlineBuilder) addPoints(layout *layoutOutline, times []int64) series.Interval {

@@ -26,6 +26,8 @@ func (s *RangeSet) HasRange(rangeID uint32) bool {
 // Attempt is one attempt of a request that its client may repeat through another producer. All of its writes must use one Writer.
 type Attempt struct {
 	Message *pb.WriteAttempt
+	// StartTime is that of the request's marks.
+	StartTime uint64
 	// Ranges, if not nil, is the RefusedRanges of an earlier attempt. The other ranges are omitted.
 	Ranges *RangeSet
 

@@ -48,6 +48,20 @@ func TestNextOwnerFindsTheOutcomeOfAFlushedMutationOrRefusesIt(t *testing.T) {
 	})
 }
 
+func TestMutationThatNeverArrivedIsStoredByTheNextOwnerOfARangeWithManyProducers(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		for producerID := range uint64(marks.MaxStoredCount + 1) {
+			f.writeNumberedPoint(producerID+1, 5, nil, 1)
+		}
+		f.flushAndTransfer()
+		var err error
+		if refusal := f.writeNumberedPoint(100, 1, &pb.Resend{Epoch: 1}, 2).Refusal; refusal != nil {
+			err = refusal.ToSeries()
+		}
+		expectedfailure.RequireFailure(t, err, "too many producers")
+	})
+}
+
 func TestResentMutationTakesEffectOnceBeforeTheFinalization(t *testing.T) {
 	runWithNodeAtVersion(t, cluster.FormatVersion3, func(t *testing.T, f *fixture) {
 		f.writeNumberedPoint(1, 5, nil, 1)

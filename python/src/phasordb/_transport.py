@@ -13,7 +13,7 @@ from http import HTTPStatus
 from os import PathLike
 from typing import TypeVar
 
-from ._attempts import ATTEMPT_HEADER, AttemptSequence
+from ._attempts import ATTEMPT_HEADER, TIME_HEADER, AttemptSequence
 from ._errors import PhasorDBError, parse_error, translate_network_errors
 
 FORM_TYPE = "application/x-www-form-urlencoded"
@@ -117,6 +117,7 @@ class Transport:
         self._urls = [url.rstrip("/") for url in urls]
         self._url_index = 0
         self._stamp = ""  # From the last refusal of an attempt.
+        self._clock_offset = 0  # From the last reply to an attempt.
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._timeout_seconds = timeout_seconds
         self._retry_seconds = retry_seconds
@@ -160,11 +161,11 @@ class Transport:
         return require_success(self._open(method, url, body, {"Content-Type": content_type}))
 
     def send_write(self, path: str, body: bytes, content_type: str) -> bytes:
-        """Call POST like send_request. Once this has returned, none of its attempts takes effect."""
+        """Call POST like send_request. The write takes effect at most once, and not after this has returned."""
         attempts = AttemptSequence(self._stamp)
 
         def open_attempt(url: str) -> http.client.HTTPResponse:
-            headers = {"Content-Type": content_type, ATTEMPT_HEADER: attempts.format_next_header()}
+            headers = {"Content-Type": content_type, ATTEMPT_HEADER: attempts.format_next_header(self._clock_offset)}
             return self._open("POST", url + path, body, headers)
 
         def read_reply(url: str) -> bytes:
@@ -173,11 +174,14 @@ class Transport:
                 refusal_header = None
                 try:
                     with translate_network_errors(), open_attempt(url) as reply:
+                        if cluster_time := reply.headers[TIME_HEADER]:
+                            self._clock_offset = int(cluster_time) - time.time_ns()
                         if refusal_header := reply.headers[ATTEMPT_HEADER]:
                             attempts.apply_refusal(refusal_header)
                             self._stamp = attempts.stamp
                         return read_body(require_success(reply))
                 except PhasorDBError as error:
+                    attempts.record_failure(error.may_be_stored)
                     if not refusal_header or len(refusals) == MAX_STAMP_RENEWALS:
                         attempts.is_retry = True
                         error.may_be_stored |= any(refusal.may_be_stored for refusal in refusals)

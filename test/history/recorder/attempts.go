@@ -66,6 +66,8 @@ func (w *retryingWriter) writeRun(run client.Run) (deliverFirstAttempt func()) {
 	}
 	number := uint64(time.Now().UnixNano())
 	parameters := url.Values{"request": {fmt.Sprint(rand.Uint64())}, "number": {fmt.Sprint(number)}, "retry": {"0"}, "stamp": {w.stamp}}
+	parameters.Set("start_time", fmt.Sprint(number))
+	writes[0].TakesEffectOnce = true
 	firstAttempt := parameters.Encode()
 	parameters.Set("retry", "1")
 

@@ -60,6 +60,9 @@ func (s *session) admitPending(ctx context.Context, mayBlock bool) error {
 	if err := s.resolveResends(ctx, mayBlock); err != nil {
 		return err
 	}
+	if err := s.resolveRepetitions(ctx, mayBlock); err != nil {
+		return err
+	}
 	if err := s.waitForAudit(ctx, mayBlock); err != nil {
 		return err
 	}

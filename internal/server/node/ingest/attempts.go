@@ -36,6 +36,7 @@ func assignAttempts(mutations []pendingMutation, spans []*pb.AttemptSpan) error 
 		}
 		for index := span.Start; index < span.End; index++ {
 			mutations[index].attempt = span.Attempt
+			mutations[index].isRepeated = span.Attempt.IsRepeated && mutations[index].request != nil
 		}
 		previousEnd = span.End
 	}

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/group"
 	"github.com/phasordb/phasordb/internal/journal/marks"
+	"github.com/phasordb/phasordb/internal/journal/requestmarks"
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
@@ -25,7 +27,7 @@ const (
 
 // MarkReader is *group.SliceReader.
 type MarkReader interface {
-	ReadMarks(ctx context.Context, state *cluster.State, base *cluster.Range) ([]marks.Mark, error)
+	ReadMarks(ctx context.Context, state *cluster.State, base *cluster.Range) (marks.Table, error)
 }
 
 // rangeMarks has the marks of an ownedRange.
@@ -39,6 +41,8 @@ type rangeMarks struct {
 	unflushed map[uint64]uint64 // The highest number of each producer since the last flush began.
 	// inheritedCount is the number of marks with the epoch of a previous owner after the last addition of some.
 	inheritedCount int
+	// cachedRequests has all request marks that the owner knows, and unflushedRequests the newest since the last flush began.
+	cachedRequests, unflushedRequests requestmarks.Table
 }
 
 // markTracker follows the committed mutations of a journal. The zero value is ready.
@@ -50,6 +54,8 @@ type markTracker struct {
 	unflushedRanges       []*ownedRange
 	committedPortionCount uint64
 	hasCommitted          task.Broadcast
+	// cachedRequestCount is the size of the cachedRequests of the rangeCount owned ranges.
+	cachedRequestCount, rangeCount int
 }
 
 // recordCommit receives each portion in journal order.
@@ -60,6 +66,9 @@ func (t *markTracker) recordCommit(committed []pendingMutation) {
 		t.numbers = map[*boundLayout]uint64{}
 	}
 	for _, pending := range committed {
+		if pending.request != nil {
+			t.recordRequest(pending)
+		}
 		if previous := t.numbers[pending.layout]; pending.number > previous {
 			t.numbers[pending.layout] = pending.number
 			if previous == 0 {
@@ -96,7 +105,8 @@ func (t *markTracker) freezeMarks(last uint64) (causesEviction bool) {
 	defer t.mutex.Unlock()
 	t.distributeNumbers()
 	for _, owned := range t.unflushedRanges {
-		var added marks.Table
+		added := marks.Table{Requests: owned.marks.unflushedRequests}
+		owned.marks.unflushedRequests = requestmarks.Table{}
 		position := cluster.Position{Epoch: owned.Epoch, Sequence: last}
 		for producer, number := range owned.marks.unflushed {
 			added.Marks = append(added.Marks, marks.Mark{Producer: producer, Number: number, Position: position})
@@ -109,10 +119,17 @@ func (t *markTracker) freezeMarks(last uint64) (causesEviction bool) {
 	return causesEviction
 }
 
-func (t *markTracker) addInherited(owned *ownedRange, inherited []marks.Mark) {
+func (t *markTracker) addInherited(owned *ownedRange, inherited marks.Table, now time.Time) {
+	evictFutureMarks(&inherited.Requests, now)
+	requests := inherited.Requests
+	inherited.Requests.Marks = slices.Clone(requests.Marks)
+	inherited.Requests.KeepNewest(marks.MaxStoredCount) // Merge would sort them while commits wait.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	owned.marks.table, owned.marks.inheritedCount = owned.marks.table.Merge(marks.Table{Marks: inherited}, math.MaxInt), 0
+	previousCount := len(owned.marks.cachedRequests.Marks)
+	owned.marks.cachedRequests.AddTable(requests)
+	t.limitCachedRequests(&owned.marks.cachedRequests, previousCount)
+	owned.marks.table, owned.marks.inheritedCount = owned.marks.table.Merge(inherited, math.MaxInt), 0
 	for _, mark := range owned.marks.table.Marks {
 		if mark.Position.Epoch < owned.Epoch {
 			owned.marks.inheritedCount++
@@ -165,13 +182,13 @@ func (s *Sequencer) EncodeMarks(base *cluster.Range) []byte {
 }
 
 // AddReplayedMarks receives marks of the first pending slice of base, before a replay releases their records.
-func (s *Sequencer) AddReplayedMarks(ctx context.Context, base *cluster.Range, replayed []marks.Mark) error {
+func (s *Sequencer) AddReplayedMarks(ctx context.Context, base *cluster.Range, replayed marks.Table) error {
 	s.WaitForRevision(ctx, base.Revision)
 	owned := s.findOwnedRange(base)
 	if owned == nil {
 		return &notOwnerError{ranges: []uint32{base.Index}}
 	}
-	s.marks.addInherited(owned, replayed)
+	s.marks.addInherited(owned, replayed, s.config.Scheduler.Now())
 	return nil
 }
 
@@ -211,7 +228,7 @@ func (s *Sequencer) readPendingMarks(ctx context.Context, owned *ownedRange, fir
 		if err != nil {
 			return err
 		}
-		s.marks.addInherited(owned, inherited)
+		s.marks.addInherited(owned, inherited, s.config.Scheduler.Now())
 		owned.marks.isSliceLoaded[epoch] = true
 	}
 	return nil
@@ -222,7 +239,10 @@ func (s *Sequencer) makeRangeMarks(record *cluster.Range) rangeMarks {
 	table, err := marks.Decode(record.Marks)
 	if err != nil {
 		slog.Error("the outcome of earlier mutations is unknown", "range", record.Index, "error", err)
-		table.Evicted = record.Flushed
+		table.Evicted, table.Requests.MinStartTime = record.Flushed, math.MaxUint64
 	}
-	return rangeMarks{loadMutex: s.config.Scheduler.NewMutex(), isSliceLoaded: map[uint64]bool{}, table: table}
+	evictFutureMarks(&table.Requests, s.config.Scheduler.Now())
+	var cached requestmarks.Table
+	cached.AddTable(table.Requests)
+	return rangeMarks{loadMutex: s.config.Scheduler.NewMutex(), isSliceLoaded: map[uint64]bool{}, table: table, cachedRequests: cached}
 }

@@ -29,6 +29,7 @@ type ownedRange struct {
 func (s *Sequencer) ApplyChanges(changed []*cluster.Range, revision int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	previousVersion, previousCount := s.version, len(s.ranges)
 	for _, record := range changed {
 		if owned := s.ranges[record.Index]; owned != nil && owned.Epoch != record.Epoch {
 			s.version++
@@ -43,6 +44,9 @@ func (s *Sequencer) ApplyChanges(changed []*cluster.Range, revision int64) {
 				marks: s.makeRangeMarks(record),
 			}
 		}
+	}
+	if s.version != previousVersion || len(s.ranges) != previousCount {
+		s.marks.countCachedRequests(s.ranges)
 	}
 	s.revision = revision
 	s.rangesChanged.Notify()

@@ -20,14 +20,14 @@ const (
 	maxConcurrentMarkReads = 16
 )
 
-// unknownOutcomeError refuses a resent mutation whose mark may have been evicted.
+// unknownOutcomeError refuses a resent or repeated mutation whose mark may have been evicted.
 type unknownOutcomeError struct{ number uint64 }
 
 func (e *unknownOutcomeError) Error() string { return e.Unwrap().Error() }
 
 func (e *unknownOutcomeError) Unwrap() error {
 	return series.Errorf(series.CodeUnavailable,
-		"the acknowledgement of mutation %d was lost, and its range has had too many producers since to tell whether it is stored", e.number)
+		"the acknowledgement of mutation %d was lost, and its range has had too many producers or requests since to tell whether it is stored", e.number)
 }
 
 func (p pendingMutation) isUnresolved() bool { return p.resend != nil }
@@ -43,7 +43,7 @@ func (s *session) resolveResends(ctx context.Context, mayBlock bool) error {
 	if !mayBlock {
 		return transport.ErrWouldBlock
 	}
-	if err := s.loadMarks(ctx); err != nil {
+	if err := s.loadMarks(ctx, func(pending pendingMutation) (uint64, bool) { return pending.resend.GetEpoch(), pending.isUnresolved() }); err != nil {
 		return err
 	}
 	if err := s.sequencer.waitForCommits(ctx, s.source); err != nil {
@@ -60,19 +60,20 @@ func (s *session) resolveResends(ctx context.Context, mayBlock bool) error {
 	return nil
 }
 
-// loadMarks reads the inherited marks that the unresolved mutations need.
-func (s *session) loadMarks(ctx context.Context) error {
+// loadMarks reads the inherited marks that the pending mutations need.
+func (s *session) loadMarks(ctx context.Context, getFirstEpoch func(pendingMutation) (epoch uint64, needsMarks bool)) error {
 	var ranges []*ownedRange
 	firstEpochs := map[*ownedRange]uint64{}
 	for _, pending := range s.pending {
-		if !pending.isUnresolved() {
+		firstEpoch, needsMarks := getFirstEpoch(pending)
+		if !needsMarks {
 			continue
 		}
 		owned := pending.layout.ranges[0]
 		if _, isListed := firstEpochs[owned]; !isListed {
 			ranges, firstEpochs[owned] = append(ranges, owned), owned.Epoch
 		}
-		firstEpochs[owned] = min(firstEpochs[owned], pending.resend.Epoch)
+		firstEpochs[owned] = min(firstEpochs[owned], firstEpoch)
 	}
 	ctx, cancel := s.scheduler.WithTimeout(ctx, markReadTimeout)
 	defer cancel()

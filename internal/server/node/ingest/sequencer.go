@@ -211,9 +211,9 @@ func (s *Sequencer) makeEntries(mutations []pendingMutation) ([]protocol.Entry, 
 	}
 	journalsNumbers := s.config.GetState().Permits(cluster.FormatVersion4)
 	for _, pending := range mutations {
-		pending.mutation.Number, pending.mutation.Resend = 0, nil
+		pending.mutation.Number, pending.mutation.Resend, pending.mutation.Request = 0, nil, nil
 		if journalsNumbers {
-			pending.mutation.Number = pending.number
+			pending.mutation.Number, pending.mutation.Request = pending.number, pending.request
 		}
 		switch pending.mutation.Kind {
 		case pb.Mutation_KIND_POINTS:

@@ -10,6 +10,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/marks"
 	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/journal/requestmarks"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
@@ -82,6 +83,9 @@ type pendingMutation struct {
 	resend    *pb.Resend
 	outcome   marks.Outcome
 	isChecked bool // See admitTagUpdates.
+	// isRepeated is false once outcome says whether an earlier attempt has stored the mutation.
+	isRepeated bool
+	request    *pb.RequestMark // It may be nil.
 }
 
 // isSlow reports whether journaling the mutation can take too long for the event loop.
@@ -275,9 +279,14 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 		return pendingMutation{}, series.Errorf(series.CodeInvalid,
 			"mutation of kind %v uses the undefined layout %d or carries metadata", received.Kind, received.Layout)
 	}
-	number, resend := received.Number, received.Resend
+	number, resend, request := received.Number, received.Resend, received.Request
 	if number == 0 && resend != nil {
 		return pendingMutation{}, series.Errorf(series.CodeInvalid, "a resent mutation has no number")
+	}
+	if request != nil && (number == 0 || len(layout.ids) != 1 || request.Index == 0 || request.StartTime > requestmarks.MaxStartTime) {
+		return pendingMutation{}, series.Errorf(series.CodeInvalid,
+			"a mutation with a request mark has number=%d index=%d start_time=%d and %d columns, expected a number, an index, an int64 and one column",
+			number, request.Index, request.StartTime, len(layout.ids))
 	}
 	if received.Kind == pb.Mutation_KIND_UPDATE_TAGS || received.Kind == pb.Mutation_KIND_DESCRIBE {
 		// A request can be validated twice, so it is not modified.
@@ -296,7 +305,10 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 			"mutation has %d bytes, limit is %d", sizeBytes, maxLayoutBytes)
 	}
 	decoded := record.MeasureMutation(received, len(layout.ids))
-	return pendingMutation{received, layout, pointCount, int64(sizeBytes), decoded, nil, number, resend, marks.NotStored, false}, nil
+	return pendingMutation{
+		mutation: received, layout: layout, pointCount: pointCount, sizeBytes: int64(sizeBytes), decoded: decoded,
+		number: number, resend: resend, request: request,
+	}, nil
 }
 
 // acknowledge makes committed mutations visible, and then reports them. It can run on the event loop.

@@ -52,7 +52,7 @@ type Config struct {
 	// StepBytes is about the most that a step reads before it flushes. The default is 32 MiB.
 	StepBytes int64
 	// AddMarks receives the marks of the blocks that a step is about to commit, if they have any. An error prevents that commit.
-	AddMarks func(ctx context.Context, base *cluster.Range, replayed []marks.Mark) error
+	AddMarks func(ctx context.Context, base *cluster.Range, replayed marks.Table) error
 	// OnRead, if not nil, receives all blocks of the first pending slice of base that a step is about to commit.
 	OnRead func(base *cluster.Range, blocks []Block)
 }
@@ -222,7 +222,7 @@ func (r *Replayer) readRange(
 	ctx context.Context, state *cluster.State, record *cluster.Range, read *rangeRead, maxBytes int64,
 ) (writebuffer.Update, error) {
 	var cost time.Duration
-	var replayedMarks []marks.Mark
+	var replayedMarks marks.Table
 	last, err := r.config.Slices.Read(ctx, state, record.Index, maxBytes, func(response *pb.ReadSliceResponse) bool {
 		sizeBytes := response.SizeVT()
 		r.replayedBytes.Add(int64(sizeBytes))
@@ -233,7 +233,7 @@ func (r *Replayer) readRange(
 	})
 	// A wait during the read would look like a slow replica.
 	err = errors.Join(err, read.err, admission.Charge(ctx, admission.Flush, cost))
-	if err == nil && replayedMarks != nil {
+	if err == nil && !replayedMarks.IsEmpty() {
 		err = r.config.AddMarks(ctx, record, replayedMarks)
 	}
 	if err != nil {
