@@ -9,3 +9,5 @@
 **Fix.** The stream of `Value` gets the tag `status_stream`. A signal with a slash in its name, beside a signal `Status`, is refused by queries until that tag is set.
 
 **Test.** `TestColumnWithASlashNamesTheStatusStreamOfItsRow`.
+
+**Regression.** Another independent tester (a model) showed that the tag hid the flags of a signal `STAT` of the same device. Such a signal has precedence again. A stream has one status stream, so the column `Status` then has no effect.

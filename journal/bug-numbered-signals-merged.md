@@ -9,3 +9,5 @@
 **Fix.** Beside a column `Value`, such a column is a possible key, and a few recurring numbers stop the import with the flags that decide it.
 
 **Test.** `TestNumberedSignalsWithDistinctTimesAreNotMerged`.
+
+**Regression.** Another independent tester (a model) showed that this fix made each measurement in the last column of `Time,Value,PMU` the name of a stream. Decimals are no longer a key by the name of a device alone. Test: `TestMeasurementsUnderTheNameOfADeviceAreNoKeys`.

@@ -9,3 +9,5 @@
 **Fix.** Every dash is a minus sign, and an abbreviation may adjoin the name of the column. A signed number after another label is refused as ambiguous. A column with the name of a time is preferred.
 
 **Test.** `TestUnusualSpellingOfAZoneIsAppliedOrRefused`, `TestTimeOfDayComesFromTheColumnWithThatName`.
+
+**Regression.** Another independent tester (a model) showed that this fix read `UTC – 10 min average` as UTC-10, refused `Time zone: EST -5`, and took the time of day in `Date,Time NZDT,Time UTC` from the last column. Such a dash is now refused, an offset may follow the name of its zone, and a later column replaces only one with the name of a duration. Tests: `TestDashBeforeARemarkIsNoOffset`, `TestOffsetMayFollowTheNameOfItsZone`, `TestLaterColumnDoesNotReplaceTheTimeOfDay`.

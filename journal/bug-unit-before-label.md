@@ -9,3 +9,5 @@
 **Fix.** A known unit in the brackets before the last counts if those can be a label. If either can be a phase, as in `I (V) (A)`, there is no unit.
 
 **Test.** `TestUnitMayPrecedeALabel`.
+
+**Regression.** Another independent tester (a model) showed that this fix gave `Voltage [A] (V)` the unit A. A letter that does not fit the quantity in the name, or precedes a certain unit, is now a phase. Test: `TestPhaseMayPrecedeAUnit`.

@@ -273,7 +273,8 @@ func TestColumnWithASlashNamesTheStatusStreamOfItsRow(t *testing.T) {
 		"Time,Signal,Value,Status\n2024-01-31T12:00:00Z,VA,1,0\n2024-01-31T12:00:00Z,V A/B,1,0\n": {
 			"VA": "VA/Status", "V A/B": "V A/B/Status",
 		},
-		"Time,V A/B\n2024-01-31T12:00:00Z,1\n": {},
+		"Time,V A/B\n2024-01-31T12:00:00Z,1\n":                                                       {},
+		"Time,Signal,Value,Status\n2024-01-31T12:00:00Z,VA,1,0\n2024-01-31T12:00:00Z,STAT,32768,0\n": {},
 	} {
 		result, err := importFiles(t, Options{}, "file.csv", file)
 		require.NoError(t, err)

@@ -46,6 +46,7 @@ type keyCandidate struct {
 	Column
 	normalizedName string
 	isText         bool
+	hasFractions   bool // Some number is no integer.
 	isBesideValue  bool // The file has a column with a name such as "Value".
 
 	// The results of measureCells.
@@ -67,10 +68,12 @@ func listKeyCandidates(columns []Column, rows []row, isBesideValue bool) (candid
 			hasIDName = isBesideValue && !column.isGeneric
 		}
 		var textCount, numberCount int
+		hasFractions := false
 		for _, row := range rows {
 			cell := row.cell(column.index)
 			if _, isInteger := parseInteger(cell); isInteger || hasIDName && isValue(cell) {
 				numberCount++
+				hasFractions = hasFractions || !isInteger && strings.ContainsAny(cell, ".,")
 			} else if isValue(cell) || textformat.IsDate(cell) {
 				textCount, numberCount = 0, 0
 				break
@@ -79,7 +82,9 @@ func listKeyCandidates(columns []Column, rows []row, isBesideValue bool) (candid
 			}
 		}
 		if 2*(textCount+numberCount) > len(rows) {
-			candidates = append(candidates, keyCandidate{Column: column, normalizedName: name, isText: textCount >= numberCount, isBesideValue: isBesideValue})
+			candidates = append(candidates, keyCandidate{
+				Column: column, normalizedName: name, isText: textCount >= numberCount, hasFractions: hasFractions, isBesideValue: isBesideValue,
+			})
 		}
 	}
 	return candidates
@@ -157,7 +162,8 @@ func (c keyCandidate) isKeyByName() bool {
 	if c.isText && (sourceNamePattern.MatchString(name) || name == "name" && (c.isRecurring || c.isBesideValue)) {
 		return !c.isState
 	}
-	return sourceIDPattern.MatchString(name) && c.isRecurring && !c.isSequential
+	mayBeMeasurement := c.hasFractions && sourceNamePattern.MatchString(name)
+	return sourceIDPattern.MatchString(name) && c.isRecurring && !c.isSequential && !mayBeMeasurement
 }
 
 // isUnambiguousKey reports whether a detected key is certain, even if the times do not overlap without it.

@@ -169,3 +169,8 @@ func TestNumberedSignalsWithDistinctTimesAreNotMerged(t *testing.T) {
 	checkPoints(t, "t,Channel,Value|@0,1.1,1.5|@0,1.2,2.5|@1,1.1,3.5|@1,1.2,4.5", Options{}, "1.1 0:1.5 1000:3.5 1.2 0:2.5 1000:4.5")
 	checkPoints(t, "t,Signal,Value|@0,0.5,1.5|@1,0.7,2.5|@2,0.6,3.5", Options{}, "Signal 0:0.5 1000:0.7 2000:0.6 Value 0:1.5 1000:2.5 2000:3.5")
 }
+
+func TestMeasurementsUnderTheNameOfADeviceAreNoKeys(t *testing.T) {
+	checkError(t, "t,Value,PMU|@0,1.5,50.01|@1,2.5,50.02|@2,3.5,50.01|@3,4.5,50.03|@4,5.5,50.04", Options{}, `--key-column "PMU", and otherwise --wide`)
+	checkPoints(t, "t,PMU,Value|@0,1.1,1.5|@0,1.2,2.5|@1,1.1,3.5|@1,1.2,4.5", Options{}, "1.1 0:1.5 1000:3.5 1.2 0:2.5 1000:4.5")
+}

@@ -50,6 +50,8 @@ type layout struct {
 	unitIndex   int       // The column with the unit of each key, or -1.
 	guard       *keyGuard // May be nil.
 
+	sampleKeys map[string]bool // The keys of the rows of the sample.
+
 	cellWidths []int // The result of measureCellWidths, or nil if short rows are allowed.
 
 	metadata map[int]csvw.Column // By the index of the column.
@@ -89,6 +91,10 @@ func detectLayout(survey survey, options Options) (*layout, error) {
 		return nil, err
 	}
 	result.selectUnitColumn()
+	result.sampleKeys = map[string]bool{}
+	for _, row := range result.sample.data {
+		result.sampleKeys[string(appendKey(nil, row, result.keys))] = true
+	}
 	for offset, column := range result.values {
 		result.values[offset].isNumeric = survey.fields != nil && survey.fields[column.index].Kind.IsNumeric()
 	}

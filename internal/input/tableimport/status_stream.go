@@ -12,14 +12,18 @@ import (
 // tagStatusStreams takes the runs of one key, one for each element of l.values. A query would take the slash in
 // a name such as "V A/B" for the end of a device's prefix, so such a column gets the tag status_stream.
 // So does a column such as "Value", whose stream has the name of its key, and is therefore not beside KEY/Status.
+// A status stream that is beside it, such as a signal STAT, has precedence.
 func (l *layout) tagStatusStreams(runs []importer.Run) {
 	for index, column := range l.values {
 		hasKeyName := column.isGeneric && len(l.keys) > 0
 		if l.isExport || !hasKeyName && !strings.Contains(column.Name, "/") || runs[index].Tags["status_stream"] != "" {
 			continue
 		}
-		siblingNames := statusname.ListCandidates(column.Name, column.Unit)
-		if !hasKeyName && slices.ContainsFunc(siblingNames, l.hasValueColumn) {
+		siblingNames, exists := statusname.ListCandidates(column.Name, column.Unit), l.hasValueColumn
+		if hasKeyName {
+			siblingNames, exists = statusname.ListCandidates(runs[index].Name, runs[index].Unit), func(key string) bool { return l.sampleKeys[key] }
+		}
+		if slices.ContainsFunc(siblingNames, exists) {
 			continue
 		}
 		for _, name := range statusname.ListCandidates("", "") {

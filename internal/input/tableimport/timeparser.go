@@ -3,7 +3,6 @@ package tableimport
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -61,16 +60,8 @@ func newTimeParser(sample sample, index int, options Options) (timeParser, error
 func (p *timeParser) detectDateForm(sample sample, first row, options Options) error {
 	p.dates = textformat.DateParser{Order: options.DateOrder, Location: options.Location}
 	if !strings.Contains(first.cell(p.index), ":") {
-		isClock := func(cell string) bool { return clockPattern.MatchString(strings.TrimSpace(cell)) }
-		p.clockIndex = p.index + 1
-		if !isClock(first.cell(p.clockIndex)) {
-			p.clockIndex = slices.IndexFunc(first.cells, isClock)
-		}
-		for index := p.index + 1; index < len(first.cells) && !textformat.IsDate(first.cell(index)); index++ {
-			if isClock(first.cell(index)) && timeNamePattern.MatchString(sample.header.cell(index)) { // An earlier one can be a duration.
-				p.clockIndex = index
-				break
-			}
+		if err := p.selectClockColumn(sample.header, first); err != nil {
+			return err
 		}
 	}
 	if p.clockIndex >= 0 && minutesOnlyPattern.MatchString(first.cell(p.clockIndex)) {

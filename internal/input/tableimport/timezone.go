@@ -22,10 +22,13 @@ var (
 		regexp.MustCompile(`(?:^|[ (\[])([-+])(1[0-4]|0?\d)(?::([0-5]\d))?(?:$|[ )\]])`),
 		regexp.MustCompile(`(?:^|[ (\[])([-+])(1[0-4]|0\d)([0-5]\d)(?:$|[ )\]])`),
 	}
-	// The number in "Temperature -7" is no offset, unless its label is one such as "UTC offset (h)".
-	labeledNumberPattern = regexp.MustCompile(`(\pL+)[^\pL\d]* [-+]\d\d?(?:$| )`)
+	// The number in "Temperature -7" is no offset, unless its label is one such as "UTC offset (h)", "zone: EST" or "zone: Lima -05".
+	labeledNumberPattern = regexp.MustCompile(`(?i)(\pL*zone[^\pL\d]+)?(\pL+)[^\pL\d]* [-+](\d\d?)(?:$| )`)
 	offsetLabelPattern   = regexp.MustCompile(`(?i)(?:zone|offset|time|stamp)$|^(?:tz|utc|gmt|in|are|h|hrs?|hours?)$`)
 	dashPattern          = regexp.MustCompile(`[\p{Pd}−]`)
+	// The dash in "UTC - 10 min averages" can be punctuation.
+	punctuationDashPattern = regexp.MustCompile(`(?i)(?:utc|gmt) ?(?:\p{Pd} |—)\d+(?:[ -]?(\pL+)|[-/]\d)`)
+	finalHourUnitPattern   = regexp.MustCompile(`(?i)(\d) ?(?:h|hrs?|hours?)\PL*$`)
 	// An abbreviation can adjoin these words, as in "TimestampNZST".
 	adjoinedWordPattern   = regexp.MustCompile(`(?i)date|time|stamp`)
 	zoneIdentifierPattern = regexp.MustCompile(`[A-Z][A-Za-z]+(?:/[A-Z][\w+-]+)+`)
@@ -52,12 +55,10 @@ func parseZone(text string) (*time.Location, error) {
 			return location, nil
 		}
 	}
-	text = dashPattern.ReplaceAllString(text, "-")
-	for _, match := range labeledNumberPattern.FindAllStringSubmatch(text, -1) {
-		if !offsetLabelPattern.MatchString(match[1]) {
-			return nil, describeUnknownZone(text)
-		}
+	if hasAmbiguousNumber(text) {
+		return nil, describeUnknownZone(text)
 	}
+	text = dashPattern.ReplaceAllString(text, "-")
 	for _, pattern := range zoneOffsetPatterns {
 		if match := pattern.FindStringSubmatch(text); match != nil && !windowsZonePattern.MatchString(text) {
 			hours, _ := strconv.Atoi(match[2])
@@ -76,6 +77,18 @@ func parseZone(text string) (*time.Location, error) {
 		return time.UTC, nil
 	}
 	return nil, nil
+}
+
+// hasAmbiguousNumber reports whether text has a number after a sign or a dash that can be another quantity than an offset.
+func hasAmbiguousNumber(text string) bool {
+	if punctuationDashPattern.MatchString(finalHourUnitPattern.ReplaceAllString(text, "$1")) {
+		return true
+	}
+	return slices.ContainsFunc(labeledNumberPattern.FindAllStringSubmatch(dashPattern.ReplaceAllString(text, "-"), -1), func(match []string) bool {
+		label, digits := match[2], match[3]
+		isZoneName := match[1] != "" && (unknownZonePattern.MatchString(label) || len(digits) == 2 && digits[0] == '0')
+		return !isZoneName && !offsetLabelPattern.MatchString(label)
+	})
 }
 
 // parseRequiredZone is parseZone for text that is labeled as a time zone.

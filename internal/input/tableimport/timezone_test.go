@@ -77,3 +77,37 @@ func TestUnusualSpellingOfAZoneIsAppliedOrRefused(t *testing.T) {
 func TestTimeOfDayComesFromTheColumnWithThatName(t *testing.T) {
 	checkPoints(t, "Date,Duration,Time,a|2024-01-31,00:00:05,12:00:00,1", Options{}, "a 0:1")
 }
+
+func TestLaterColumnDoesNotReplaceTheTimeOfDay(t *testing.T) {
+	for _, file := range []string{
+		"Time,Date,a,Time on|12:00:00,2024-01-31,1,00:05:00", "Date,Start time,a,Time (elapsed)|2024-01-31,12:00:00,1,00:05:00",
+		"Date,Clock,t,a|2024-01-31,12:00:00,00:00:00,1", "Time,Date,Duration,a|12:00:00,2024-01-31,00:00:05,1",
+	} {
+		checkPoints(t, file, Options{}, "a 0:1")
+	}
+	const file = "Date,Time NZDT,Time UTC,a|2024-02-01,01:00:00,12:00:00,1"
+	checkError(t, file, Options{}, "--time-zone")
+	checkPoints(t, file, Options{Location: time.FixedZone("", 13*3600)}, "a 0:1")
+	checkError(t, "Date,Heure,UTC,a|2024-02-01,00:30:00,23:30:00,1", Options{}, `the columns "Heure" and "UTC"`)
+	checkError(t, "Date,Response time,Time,a|2024-01-31,00:00:05,12:00:00,1", Options{}, `the columns "Response time" and "Time"`)
+}
+
+func TestDashBeforeARemarkIsNoOffset(t *testing.T) {
+	for _, header := range []string{
+		"Time (UTC \u2013 10 min average),a", "Time (UTC - 1 hour average),a", "All times are in UTC\u20145-minute averages|t,a", "Time zone: UTC \u2013 12/01/2024|t,a",
+	} {
+		checkError(t, header+"|@0,1", Options{}, "--time-zone")
+	}
+	for _, header := range []string{"Time (UTC \u2013 5),a", "Time (UTC - 5 hours),a", "Time zone: UTC\u20135 Lima|t,a"} {
+		checkPoints(t, header+"|2024-01-31 07:00,1", Options{}, "a 0:1")
+	}
+}
+
+func TestOffsetMayFollowTheNameOfItsZone(t *testing.T) {
+	for _, title := range []string{"Time zone: EST -5", "Timezone,Lima,-05"} {
+		checkPoints(t, title+"|t,a|2024-01-31 07:00,1", Options{}, "a 0:1")
+	}
+	for _, title := range []string{"Time zone,,Temperature,-7", "Time zone,UTC,CT,-1"} {
+		checkError(t, title+"|t,a|@0,1", Options{}, "--time-zone")
+	}
+}

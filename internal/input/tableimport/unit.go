@@ -22,6 +22,8 @@ var (
 	angleSuffixPattern = regexp.MustCompile(`(?i)ang(?:le)?\PL*$`)
 	// unitOrLabelPattern matches the units that also name a phase or a signal type, as VA does a voltage angle.
 	unitOrLabelPattern = regexp.MustCompile(`(?i)^(?:[asvw]|va)$`)
+	// spelledUnitPattern matches the words for the symbols of knownUnitPattern.
+	spelledUnitPattern = regexp.MustCompile(`(?i)^(?:percent|deg[cf]|per unit)$`)
 	// labelPattern matches text such as "Bus 1", "Phase A" or "2".
 	labelPattern = regexp.MustCompile(`^(?:(\pL{3,}) .*|\d+|-)$`)
 )
@@ -35,7 +37,7 @@ func findUnit(name string) string {
 	bareName := bracketsPattern.ReplaceAllString(name, " ")
 	isAngle := angle.InferFullTurn(series.Stream{Name: bareName}) != 0
 	if match := bracketPairPattern.FindStringSubmatch(name); match != nil && !isAngle {
-		if unit, isLabeled := findLabeledUnit(match[1], match[2]); isLabeled {
+		if unit, isLabeled := findLabeledUnit(bareName, match[1], match[2]); isLabeled {
 			return unit
 		}
 	}
@@ -56,13 +58,23 @@ func findUnit(name string) string {
 
 // findLabeledUnit reports whether the last two brackets of a name are a unit and a label, as in "[kV] (Bus 1)" and "[kV] (A)".
 // The unit is "" if either can be the phase.
-func findLabeledUnit(first, second string) (unit string, isLabeled bool) {
+func findLabeledUnit(bareName, first, second string) (unit string, isLabeled bool) {
 	unit, label := first[1:len(first)-1], second[1:len(second)-1]
 	mayBeUnit := knownUnitPattern.MatchString(label)
+	firstWord, _, _ := strings.Cut(label, " ")
+	isUnit := knownUnitPattern.MatchString(firstWord) && !unitOrLabelPattern.MatchString(firstWord) || spelledUnitPattern.MatchString(label)
+	quantityUnits := listQuantityUnits(bareName)
 	switch {
-	case !knownUnitPattern.MatchString(unit), mayBeUnit && !unitOrLabelPattern.MatchString(label), angle.InferFullTurn(series.Stream{Name: label}) != 0:
+	case !knownUnitPattern.MatchString(unit), isUnit, angle.InferFullTurn(series.Stream{Name: label}) != 0:
 		return "", false
-	case !unitOrLabelPattern.MatchString(unit), first[0] == '[' && second[0] == '(':
+	case !unitOrLabelPattern.MatchString(unit):
+		return unit, true
+	case len(quantityUnits) > 0 && !slices.Contains(quantityUnits, strings.ToUpper(unit)):
+		return "", false
+	case first[0] == '[' && second[0] == '(':
+		if len(quantityUnits) == 0 && mayBeUnit && label != unit {
+			return "", true
+		}
 		return unit, true
 	case first[0] == '(' && (second[0] == '[' || unit != "V"):
 		return "", false
@@ -71,6 +83,16 @@ func findLabeledUnit(first, second string) (unit string, isLabeled bool) {
 	default:
 		return unit, true
 	}
+}
+
+// listQuantityUnits returns the units of unitOrLabelPattern that fit the quantities in name.
+func listQuantityUnits(name string) (units []string) {
+	for unit, quantity := range map[string]string{"V": "voltage", "A": "current", "W": "power", "VA": "power"} {
+		if strings.Contains(strings.ToLower(name), quantity) {
+			units = append(units, unit)
+		}
+	}
+	return units
 }
 
 // findUnitBelowHeader returns the unit that a row between the header and the data has in column, or "".
