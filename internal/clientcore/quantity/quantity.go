@@ -52,7 +52,7 @@ type input struct {
 	calibration Calibration
 	// status is the stream of the status words, without tags. It is set by FindStatusStreams.
 	status series.Stream
-	// parentStatus is set instead of status for a status stream at a shorter prefix, which may be that of another device.
+	// parentStatus is set instead of status for a status stream at a shorter prefix or below the name, which may be that of another device.
 	parentStatus series.Stream
 }
 

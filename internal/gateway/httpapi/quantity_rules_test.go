@@ -166,6 +166,9 @@ func testSlashInName(t *testing.T, s *testServer) {
 	s.writeStream(t, "n/other times/V", "", "1,3", "5,327")
 	s.writeStream(t, "n/device/status", "", "1,2", "0,0")
 	s.writeStream(t, "n/device/V", "", "1,2", "5,327")
+	s.writeStream(t, "keyed/VA", "", "1,2", "5,327")
+	s.writeStream(t, "keyed/VA/Status", "", "2", "32768")
+	s.expectRefusals(t, map[string]string{"excursions?stream=keyed/VA&above=9": `status_stream to \"keyed/VA/Status\"`})
 	const message = `set its tag status_stream to \"n/Status\" or to none`
 	s.expectRefusals(t, map[string]string{
 		"excursions?stream=n/V A/B&above=9": message, `raw?quantity="n/V A/B"`: message, `raw?quantity="n/V A/B/C"`: message,

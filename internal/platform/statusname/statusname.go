@@ -27,13 +27,14 @@ func ListCandidates(name, unit string) []string {
 }
 
 // ListParentCandidates returns the further names that it can have if the last part of name has a slash, as "V A/B" does, nearest first.
+// The last ones are below name, where the import of a table with keys stores its column of statuses.
 func ListParentCandidates(name, unit string) (names []string) {
 	prefix := findDevicePrefix(name, unit)
 	for level := 0; level < maxParentLevels && prefix != ""; level++ {
 		prefix = findDevicePrefix(strings.TrimSuffix(prefix, "/"), "")
 		names = append(names, listNames(prefix)...)
 	}
-	return names
+	return append(names, listNames(name+"/")...)
 }
 
 func listNames(prefix string) []string {
