@@ -163,12 +163,6 @@ func buildAngleDifference(arguments []term) (term, error) {
 	return term{unit: operand.unit, computeReals: combineKernels(operand.computeReals, reference.computeReals, subtract)}, err
 }
 
-func buildUnwrap(arguments []term) (term, error) {
-	operand := arguments[0]
-	fullTurn, err := requireAngle(operand)
-	return term{unit: operand.unit, isUnwrapped: true, computeReals: mapKernel(operand.computeReals, newUnwrapper(fullTurn).unwrapAngle)}, err
-}
-
 func buildPerUnit(arguments []term) (term, error) {
 	base, err := findBase(arguments)
 	divide := func(value float64) float64 { return value / base }

@@ -17,18 +17,26 @@ type inputTable struct {
 	isStatus map[series.StreamID]bool
 	// alignments has one element for each quantity.
 	alignments []alignment
+
+	// The remaining fields are set by addDerivedColumns. Derived columns follow those of ids: first those of pairs, then the references.
+	pairs         []*rectangularPair
+	pairsByColumn map[int]*rectangularPair
+	// referenceColumns has the column of the reference of each call of unwrap().
+	referenceColumns map[*unwrapCall]int
 }
 
 // columnKey gives a stream one column for each unit that expressions state for it, because that affects its resampling.
-// A column from which samples are excluded is also separate from one that keeps them.
+// A column from which samples are excluded is also separate from one that keeps them, as is one for each phasor of which it is a part.
 type columnKey struct {
-	id         series.StreamID
-	fullTurn   float64
-	isFiltered bool
+	id          series.StreamID
+	fullTurn    float64
+	isFiltered  bool
+	otherPart   series.StreamID
+	isImaginary bool
 }
 
 func (i *input) getColumnKey() columnKey {
-	return columnKey{i.stream.ID, i.fullTurn, i.hasStatus() && i.status.ID != i.stream.ID}
+	return columnKey{i.stream.ID, i.fullTurn, i.hasStatus() && i.status.ID != i.stream.ID, i.otherPart.ID, i.isImaginary}
 }
 
 // alignment records how the points of the inputs of one quantity were paired.
@@ -54,6 +62,39 @@ func newInputTable(quantities []*Quantity) *inputTable {
 		t.alignments = append(t.alignments, alignment{extents: extents})
 	}
 	return t
+}
+
+// addDerivedColumns adds the columns that resampling computes from the stored rows.
+func (t *inputTable) addDerivedColumns(resampling *Resampling) {
+	t.pairsByColumn, t.referenceColumns = map[int]*rectangularPair{}, map[*unwrapCall]int{}
+	for _, q := range t.quantities {
+		for _, input := range q.inputs {
+			if !resampling.HoldsPrevious {
+				t.addPair(input)
+			}
+		}
+	}
+	column := len(t.ids)
+	for _, pair := range t.pairs {
+		pair.magnitudeColumn = column
+		column += 2
+	}
+	for _, q := range t.quantities {
+		for _, call := range q.unwrapCalls {
+			t.referenceColumns[call] = column
+			column++
+		}
+	}
+}
+
+// selectReferences returns the column of each call of unwrap() in a quantity, or nil without resampling.
+func (t *inputTable) selectReferences(rows series.Rows, quantityIndex int) (columns []series.Cells) {
+	for _, call := range t.quantities[quantityIndex].unwrapCalls {
+		if column, exists := t.referenceColumns[call]; exists {
+			columns = append(columns, rows.Columns[column])
+		}
+	}
+	return columns
 }
 
 func (t *inputTable) addColumn(key columnKey) (index int) {
@@ -126,9 +167,15 @@ func (a *alignment) hasOverlap(q *Quantity) bool {
 // recordOmittedRows ends a scan with resampling. queues has one element for each column.
 func (t *inputTable) recordOmittedRows(queues []*sampleQueue) {
 	for _, q := range t.quantities {
-		q.uncertainCount = 0
+		q.uncertainCount, q.unpairedPartCount = 0, 0
 		for _, input := range q.inputs {
-			q.uncertainCount += queues[t.indexes[input.getColumnKey()]].omittedCount
+			column := t.indexes[input.getColumnKey()]
+			if pair := t.pairsByColumn[column]; pair != nil {
+				q.uncertainCount += max(queues[pair.magnitudeColumn].omittedCount, queues[pair.magnitudeColumn+1].omittedCount)
+				q.unpairedPartCount += pair.unpairedCount
+			} else {
+				q.uncertainCount += queues[column].omittedCount
+			}
 		}
 	}
 }
@@ -144,6 +191,11 @@ func (q *Quantity) ListWarnings() []series.Warning {
 		message := fmt.Sprintf("%.64q omits %d resampled values near lost or flagged frames that cannot be estimated; "+
 			"interpolation=previous or a query without rate has no filter", q.Stream.Name, q.uncertainCount)
 		return []series.Warning{{Code: series.WarningLostFrames, Name: q.Stream.Name, Count: q.uncertainCount, Message: message}}
+	}
+	if q.unpairedPartCount > 0 {
+		message := fmt.Sprintf("%.64q omits %d resampled values where the real and the imaginary part of a phasor have no times in common; "+
+			"interpolation=previous resamples each part separately", q.Stream.Name, q.unpairedPartCount)
+		return []series.Warning{{Code: series.WarningUnpairedPoints, Name: q.Stream.Name, Count: q.unpairedPartCount, Message: message}}
 	}
 	if q.unpairedCount == 0 {
 		return nil

@@ -2,6 +2,7 @@ package quantity
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -42,6 +43,34 @@ func FindNamedStreams(ctx context.Context, source Source, names []string) (map[s
 		names = names[doneCount:]
 	}
 	return found, nil
+}
+
+// describeNames is FindNamedStreams, but first tries the IDs that are derived from names.
+func describeNames(ctx context.Context, source Source, names []string) (map[string]series.Stream, error) {
+	found := map[string]series.Stream{}
+	if len(names) == 0 {
+		return found, nil
+	}
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	ids := make([]series.StreamID, len(names))
+	for index, name := range names {
+		ids[index] = series.IDFromName(name)
+	}
+	streams, err := source.Describe(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	var missingNames []string
+	for index, stream := range streams {
+		if stream == nil {
+			missingNames = append(missingNames, names[index])
+		} else {
+			found[names[index]] = *stream
+		}
+	}
+	listed, err := FindNamedStreams(ctx, source, missingNames)
+	maps.Copy(found, listed)
+	return found, err
 }
 
 // buildNameFilter returns a filter that matches all of names, which are sorted.

@@ -108,20 +108,13 @@ func (r Reader) scanPairedRows(ctx context.Context, quantities []*Quantity, inte
 			inputCount += len(q.inputs)
 		}
 		batchRowCount := selectBatchRowCount(ctx, cellsPerQueuedPoint*(inputCount+len(quantities)))
-		for rows, err := range r.Source.Join(ctx, s.table.ids, interval, 0) {
+		for rows, err := range splitBatches(r.Source.Join(ctx, s.table.ids, interval, 0), batchRowCount) {
 			if err != nil {
 				yield(series.Rows{}, err)
 				return
 			}
-			for start := 0; start < len(rows.Times); start += batchRowCount {
-				end := min(start+batchRowCount, len(rows.Times))
-				batch := series.Rows{Times: rows.Times[start:end]}
-				for _, cells := range rows.Columns {
-					batch.Columns = append(batch.Columns, series.Cells{Values: cells.Values[start:end], Present: cells.Present[start:end]})
-				}
-				if !s.yieldResults(ctx, batch, rows.Times[end-1], yield) {
-					return
-				}
+			if !s.yieldResults(ctx, rows, rows.Times[len(rows.Times)-1], yield) {
+				return
 			}
 		}
 		if !s.yieldResults(ctx, series.Rows{Columns: make([]series.Cells, len(s.table.ids))}, series.EndOfTime, yield) {

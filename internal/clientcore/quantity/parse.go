@@ -159,6 +159,7 @@ func (c *compiler) compileCall(ctx context.Context, name string, nodes []ast.Exp
 	if !slices.Contains(called.argumentCounts, len(nodes)) {
 		return term{}, invalidf("%s has %d arguments, expected %s(%s)", name, len(nodes), name, called.usage)
 	}
+	firstInput := len(c.quantity.inputs)
 	arguments, err := c.compileArguments(ctx, name, nodes, called.takesPhasors)
 	if err != nil {
 		return term{}, err
@@ -166,6 +167,12 @@ func (c *compiler) compileCall(ctx context.Context, name string, nodes []ast.Exp
 	result, err := called.build(arguments)
 	if err != nil {
 		return term{}, series.AsError(err).WithPrefix("%s", name)
+	}
+	switch name {
+	case "unwrap":
+		c.quantity.addUnwrapCall(result.unwrapCall, firstInput)
+	case "rectangular":
+		c.quantity.pairArguments(arguments, firstInput)
 	}
 	return result, nil
 }

@@ -33,10 +33,14 @@ type Quantity struct {
 	result term
 	// choices are the phasors that are stored in both forms. Either form suffices for a point.
 	choices []formChoice
+	// unwrapCalls are ordered by the ends of their arguments.
+	unwrapCalls []*unwrapCall
 	// unpairedCount is the number of rows of the last complete scan that had only some of the inputs.
 	unpairedCount uint64
 	// uncertainCount is the number of values of the inputs that the last complete scan with resampling omitted.
 	uncertainCount uint64
+	// unpairedPartCount is the number of values of rectangular parts that it omitted for lack of the other part.
+	unpairedPartCount uint64
 }
 
 // input is a stored stream that a quantity reads.
@@ -54,6 +58,11 @@ type input struct {
 	status series.Stream
 	// parentStatus is set instead of status for a status stream at a shorter prefix or below the name, which may be that of another device.
 	parentStatus series.Stream
+	// otherPart is the stream with which the input forms a rectangular phasor, and isImaginary says which part the input is.
+	otherPart   series.Stream
+	isImaginary bool
+	// needsOtherPart says that an argument of rectangular() is computed from the input.
+	needsOtherPart bool
 }
 
 func (i *input) hasStatus() bool { return i.status.Name != "" }
@@ -113,10 +122,10 @@ func (q *Quantity) describeResult(name string) series.Stream {
 // ListInputIDs returns the distinct streams that a scan of quantities reads.
 func ListInputIDs(quantities []*Quantity) []series.StreamID {
 	var ids []series.StreamID
-	isListed := map[series.StreamID]bool{{}: true} // An unset status is omitted.
+	isListed := map[series.StreamID]bool{{}: true} // An unset ID is omitted.
 	for _, q := range quantities {
 		for _, input := range q.inputs {
-			for _, id := range []series.StreamID{input.stream.ID, input.status.ID} {
+			for _, id := range []series.StreamID{input.stream.ID, input.status.ID, input.otherPart.ID} {
 				if !isListed[id] {
 					isListed[id] = true
 					ids = append(ids, id)

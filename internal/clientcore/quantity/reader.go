@@ -48,7 +48,8 @@ func (r Reader) ScanRows(ctx context.Context, quantities []*Quantity, interval s
 				end := min(start+batchRowCount, len(rows.Times))
 				results.Times = append(results.Times[:0], rows.Times[start:end]...)
 				err = admission.Run(ctx, len(quantities), func(_ context.Context, index int) error {
-					quantities[index].evaluateRows(table.selectColumns(rows, index), start, end, &results.Columns[index])
+					columns := append(table.selectColumns(rows, index), table.selectReferences(rows, index)...)
+					quantities[index].evaluateRows(columns, start, end, &results.Columns[index])
 					return nil
 				})
 				if err == nil && !yield(removeEmptyRows(results), nil) {
@@ -86,6 +87,7 @@ func (r Reader) scanInputs(ctx context.Context, table *inputTable, interval seri
 	if r.Resampling == nil {
 		return r.joinInputs(ctx, table, interval)
 	}
+	table.addDerivedColumns(r.Resampling)
 	return r.Resampling.resampleRows(ctx, r.joinInputs(ctx, table, r.Resampling.addMargins(interval)), table, interval)
 }
 
@@ -124,7 +126,7 @@ func (r Reader) excludeSamples(table *inputTable, rows series.Rows) {
 	}
 }
 
-// evaluateRows replaces result by the values of q in the rows [start, end) of its inputs.
+// evaluateRows replaces result by the values of q in the rows [start, end) of its inputs, which any references follow.
 func (q *Quantity) evaluateRows(inputs []series.Cells, start, end int, result *series.Cells) {
 	result.Values = slices.Grow(result.Values[:0], end-start)
 	columns := make([][]float64, len(inputs))
@@ -135,6 +137,7 @@ func (q *Quantity) evaluateRows(inputs []series.Cells, start, end int, result *s
 		result.Values = append(result.Values, q.result.computeReals(columns)...)
 	}
 	result.Present = slices.Grow(result.Present[:0], end-start)[:end-start]
+	inputs = inputs[:len(q.inputs)]
 	isComplete := !slices.ContainsFunc(inputs, func(cells series.Cells) bool { return slices.Contains(cells.Present[start:end], false) })
 	for row := range result.Present {
 		if result.Present[row] = isComplete || q.hasInputs(inputs, start+row); !result.Present[row] {

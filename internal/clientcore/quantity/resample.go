@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/internal/storage/gaprule"
 	"github.com/phasordb/phasordb/series"
 )
@@ -32,6 +33,19 @@ type Resampling struct {
 	// MaxGap is the largest distance between two samples across which a value is computed.
 	// With 0, it is 10 sample periods as gaprule measures them, and at most the larger of defaultMaxDistance and the period of Rate.
 	MaxGap time.Duration
+}
+
+// PrepareQuantities must precede a scan of quantities with r. It fails for one that r cannot resample.
+func (r *Resampling) PrepareQuantities(ctx context.Context, source Source, quantities []*Quantity) error {
+	for _, q := range quantities {
+		if q.hasNestedUnwrap() {
+			return invalidf("quantity %.64q has unwrap() within unwrap(), whose turns rate cannot count; remove one of the calls", q.Stream.Name)
+		}
+	}
+	if r.HoldsPrevious {
+		return nil
+	}
+	return findOtherParts(ctx, source, quantities)
 }
 
 func (r *Resampling) getMaxDistance() int64 {
@@ -66,6 +80,7 @@ func isBitField(stream series.Stream) bool {
 
 type resampler struct {
 	*Resampling
+	table  *inputTable
 	queues []*sampleQueue
 	// nextTime is the time of the next row.
 	nextTime int64
@@ -81,7 +96,7 @@ func (r *Resampling) resampleRows(ctx context.Context, batches iter.Seq2[series.
 		yieldRowsBefore := func(end int64) bool {
 			for end = min(end, interval.End); s.nextTime < end; {
 				err := admission.Run(ctx, 1, func(context.Context, int) error {
-					s.computeRows(end, selectBatchRowCount(ctx, len(table.inputs)))
+					s.computeRows(end, selectBatchRowCount(ctx, len(s.queues)))
 					return ctx.Err()
 				})
 				if !yield(s.rows, err) || err != nil {
@@ -90,7 +105,7 @@ func (r *Resampling) resampleRows(ctx context.Context, batches iter.Seq2[series.
 			}
 			return true
 		}
-		for rows, err := range batches {
+		for rows, err := range splitBatches(batches, selectBatchRowCount(ctx, len(s.queues))) {
 			if err == nil {
 				err = s.enqueueRows(ctx, rows)
 			}
@@ -109,23 +124,83 @@ func (r *Resampling) resampleRows(ctx context.Context, batches iter.Seq2[series.
 	}
 }
 
+// splitBatches limits each batch to maxRowCount rows.
+func splitBatches(batches iter.Seq2[series.Rows, error], maxRowCount int) iter.Seq2[series.Rows, error] {
+	return func(yield func(series.Rows, error) bool) {
+		for rows, err := range batches {
+			if err != nil {
+				yield(series.Rows{}, err)
+				return
+			}
+			for start := 0; start < len(rows.Times); start += maxRowCount {
+				end := min(start+maxRowCount, len(rows.Times))
+				batch := series.Rows{Times: rows.Times[start:end]}
+				for _, cells := range rows.Columns {
+					batch.Columns = append(batch.Columns, series.Cells{Values: cells.Values[start:end], Present: cells.Present[start:end]})
+				}
+				if !yield(batch, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
 func (r *Resampling) newResampler(table *inputTable, start int64) *resampler {
-	s := &resampler{Resampling: r, nextTime: r.Rate.findNextTime(start), rows: series.Rows{Columns: make([]series.Cells, len(table.inputs))}}
+	s := &resampler{Resampling: r, table: table, nextTime: r.Rate.findNextTime(start)}
 	for _, input := range table.inputs {
-		queue := &sampleQueue{rate: r.Rate, maxDistance: uint64(r.getMaxDistance()), hasMaxGap: r.MaxGap > 0, holdsPrevious: true}
-		queue.buffer.maxDistance = uint64(r.getNeighborDistance())
+		queue := s.addQueue()
+		queue.holdsPrevious = true
 		if input != nil {
 			queue.fullTurn = input.fullTurn
 			queue.holdsPrevious = r.HoldsPrevious || isBitField(input.stream) || table.isStatus[input.stream.ID]
 		}
-		s.queues = append(s.queues, queue)
 	}
+	for range table.pairs {
+		s.addQueue()
+		s.addQueue().fullTurn = angle.RadiansPerTurn
+	}
+	for range table.referenceColumns {
+		queue := s.addQueue()
+		queue.keepsUncertainRows = true
+		// Rows that are denser than a reference show the turns better than it does.
+		queue.maxDistance = min(queue.maxDistance, uint64(r.Rate.getPeriod()))
+	}
+	s.rows.Columns = make([]series.Cells, len(s.queues))
 	return s
 }
 
+func (s *resampler) addQueue() *sampleQueue {
+	queue := &sampleQueue{rate: s.Rate, maxDistance: uint64(s.getMaxDistance()), hasMaxGap: s.MaxGap > 0, holdsPrevious: s.HoldsPrevious}
+	queue.buffer.maxDistance = uint64(s.getNeighborDistance())
+	s.queues = append(s.queues, queue)
+	return queue
+}
+
 func (s *resampler) enqueueRows(ctx context.Context, rows series.Rows) error {
-	err := admission.Run(ctx, len(s.queues), func(_ context.Context, index int) error {
-		s.queues[index].addCells(rows.Times, rows.Columns[index], s.nextTime)
+	addCells := func(column int, cells series.Cells) { s.queues[column].addCells(rows.Times, cells, s.nextTime) }
+	var tasks []func()
+	for column, cells := range rows.Columns {
+		tasks = append(tasks, func() { addCells(column, cells) })
+	}
+	for _, pair := range s.table.pairs {
+		tasks = append(tasks, func() {
+			magnitudes, angles := pair.convertToPolar(rows)
+			addCells(pair.magnitudeColumn, magnitudes)
+			addCells(pair.magnitudeColumn+1, angles)
+		})
+	}
+	for index, q := range s.table.quantities {
+		if len(q.unwrapCalls) > 0 { // The calls of one quantity can share kernels.
+			tasks = append(tasks, func() {
+				for _, call := range q.unwrapCalls {
+					addCells(s.table.referenceColumns[call], call.computeReference(s.table.selectColumns(rows, index)))
+				}
+			})
+		}
+	}
+	err := admission.Run(ctx, len(tasks), func(_ context.Context, index int) error {
+		tasks[index]()
 		return nil
 	})
 	if err != nil {
@@ -165,5 +240,8 @@ func (s *resampler) computeRows(end int64, maxRowCount int) {
 			earliest = min(earliest, nextTime)
 		}
 		s.nextTime = s.Rate.findNextTime(earliest)
+	}
+	for _, pair := range s.table.pairs {
+		pair.replaceParts(s.rows)
 	}
 }

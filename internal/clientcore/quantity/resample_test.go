@@ -2,6 +2,7 @@ package quantity
 
 import (
 	"math"
+	"math/cmplx"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -80,4 +81,59 @@ func TestAFilteredValueDoesNotDependOnTheInterval(t *testing.T) {
 func TestALowerRateKeepsTheIntegersOfARamp(t *testing.T) {
 	actual := resampleSignal(t, "V", 1, "1/60", series.AllTime, func(seconds float64) float64 { return seconds })
 	require.Equal(t, []float64{0, 60, 120}, actual.Values[:3])
+}
+
+// generateWanderingPhasor returns both forms and the unwrapped angle of a phasor whose frequency varies, with lost frames and gaps.
+func generateWanderingPhasor(batchRowCount int) memorySource {
+	source := memorySource{batchRowCount: batchRowCount, values: map[series.StreamID]map[int64]float64{}, streams: map[series.StreamID]series.Stream{}}
+	addPoint := func(name, unit string, second int64, value float64) {
+		id := series.IDFromName(name)
+		if source.values[id] == nil {
+			source.streams[id], source.values[id] = series.Stream{Name: name, Tags: map[string]string{"unit": unit}}, map[int64]float64{}
+		}
+		source.values[id][second*1e9] = value
+	}
+	angles := newUnwrapper(2 * math.Pi)
+	for second := range int64(3000) {
+		if second%1000 > 850 || second%311 == 7 {
+			continue
+		}
+		phasor := cmplx.Rect(100+math.Sin(float64(second)/200), 0.2*float64(second)+8*math.Sin(float64(second)/15))
+		addPoint("r.real", "V", second, real(phasor))
+		addPoint("r.imaginary", "V", second, imag(phasor))
+		addPoint("p.magnitude", "V", second, cmplx.Abs(phasor))
+		addPoint("p.angle", "rad", second, cmplx.Phase(phasor))
+		addPoint("unwrapped", "", second, angles.unwrapAngle(cmplx.Phase(phasor)))
+	}
+	return source
+}
+
+func TestResamplingDoesNotDependOnTheFormOfAPhasorOrOnWraps(t *testing.T) {
+	for _, rate := range []Rate{{1, 60e9}, {1, 7e9}, {3, 2e9}} {
+		for _, batchRowCount := range []int{1, 500} {
+			source, resampling := generateWanderingPhasor(batchRowCount), &Resampling{Rate: rate}
+			scanValues := func(text string) (values []float64) {
+				parsed, err := Parse(t.Context(), source, text)
+				require.NoError(t, err)
+				require.NoError(t, resampling.PrepareQuantities(t.Context(), source, []*Quantity{parsed}))
+				for points, err := range (Reader{Source: source, Resampling: resampling}).ScanPoints(t.Context(), parsed, series.AllTime) {
+					require.NoError(t, err)
+					values = append(values, points.Values...)
+				}
+				require.NotEmpty(t, values)
+				return values
+			}
+			for text, equivalent := range map[string]string{
+				`magnitude("r")`: `magnitude("p")`, `unwrap("p.angle")`: `"unwrapped"`, `unwrap(rad(angle("r")))`: `"unwrapped"`,
+			} {
+				actual, expected := scanValues(text), scanValues(equivalent)
+				require.Len(t, actual, len(expected), "%s rate=%v", text, rate)
+				startTurns := math.Round((actual[0] - expected[0]) / (2 * math.Pi)) // unwrap() starts at a wrapped value.
+				for index := range expected {
+					expected[index] += startTurns * 2 * math.Pi
+				}
+				require.InDeltaSlice(t, expected, actual, 1e-3, "%s rate=%v", text, rate)
+			}
+		}
+	}
 }

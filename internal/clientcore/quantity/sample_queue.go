@@ -38,6 +38,8 @@ type sampleQueue struct {
 	maxDistance   uint64
 	// hasMaxGap says that only maxDistance defines a gap.
 	hasMaxGap bool
+	// keepsUncertainRows says that no row is omitted because of a lost frame.
+	keepsUncertainRows bool
 
 	buffer  lookaheadBuffer
 	samples []sample
@@ -177,7 +179,7 @@ func (q *sampleQueue) appendResult(result series.Point) {
 	}
 	q.uncertain = slices.DeleteFunc(q.uncertain, func(interval series.Interval) bool { return interval.End <= result.Time })
 	isOmitted := slices.ContainsFunc(q.uncertain, func(interval series.Interval) bool { return interval.Start <= result.Time })
-	q.appendSample(sample{Point: result, isOmitted: isOmitted})
+	q.appendSample(sample{Point: result, isOmitted: isOmitted && !q.keepsUncertainRows})
 }
 
 // restoreRoundedTime returns the time of the row to which a device has given the rounded time of next, or else that time.

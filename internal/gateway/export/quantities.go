@@ -91,6 +91,9 @@ func (r *Request) selectDataset(ctx context.Context, mustExist bool) (data datas
 		if err := r.reserveMemory(ctx, quantity.ResamplingBytes); err != nil {
 			return data, err
 		}
+		if err := data.reader.Resampling.PrepareQuantities(ctx, r.Client, data.quantities); err != nil {
+			return data, err
+		}
 	}
 	return data, r.checkTimeUnit(ctx, data.streams)
 }

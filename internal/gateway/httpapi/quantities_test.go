@@ -24,6 +24,7 @@ func TestQuantities(t *testing.T) {
 		"TimeUnitOfDeletion": testTimeUnitOfDeletion, "Calibration": testCalibration, "TransformerSides": testTransformerSides,
 		"RectangularSags": testRectangularSags, "LongExcursions": testLongExcursions, "Warnings": testWarnings,
 		"PartialSnapshotCoverage": testPartialSnapshotCoverage, "ChangedTags": testChangedTags,
+		"ResampledRectangularPhasors": testResampledRectangularPhasors, "ResampledUnwrap": testResampledUnwrap,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}

@@ -1,0 +1,86 @@
+package httpapi
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// writeRotation writes convert(angle) each second for an hour, of an angle in radians that gains 1.8 turns each minute.
+// It delays the samples by delaySeconds, and omits the seconds in [gapStart, gapEnd).
+func (s *testServer) writeRotation(t *testing.T, name, tags string, delaySeconds float64, gapStart, gapEnd int, convert func(float64) float64) {
+	var times, values []string
+	for second := range 3600 {
+		if seconds := float64(second) + delaySeconds; second < gapStart || second >= gapEnd {
+			times, values = append(times, fmt.Sprint(int64(seconds*1e9))), append(values, fmt.Sprint(convert(2*math.Pi*0.03*seconds)))
+		}
+	}
+	s.writeStream(t, name, tags, strings.Join(times, ","), strings.Join(values, ","))
+}
+
+// threeMinutes selects the rows at which the angle of writeRotation is 0, 648 and 1,296 degrees beyond 54 turns.
+const threeMinutes = "&rate=1/60&start=1970-01-01T00:30:00Z&end=1970-01-01T00:33:00Z"
+
+func formatThreeMinutes(first, second, third string) string {
+	return fmt.Sprintf("1800000000000,%s 1860000000000,%s 1920000000000,%s", first, second, third)
+}
+
+func testResampledRectangularPhasors(t *testing.T, s *testServer) {
+	computeReal := func(radians float64) float64 { return 100 * math.Cos(radians) }
+	computeImaginary := func(radians float64) float64 { return 100 * math.Sin(radians) }
+	for _, name := range []string{"V.real", "x", "late.real", "lone.real"} {
+		s.writeRotation(t, "rotating/"+name, `"unit":"V"`, 0, 0, 0, computeReal)
+	}
+	s.writeRotation(t, "rotating/V.imaginary", `"unit":"V"`, 0, 1850, 1852, computeImaginary)
+	s.writeRotation(t, "rotating/late.imaginary", `"unit":"V"`, 0.5, 0, 0, computeImaginary)
+	s.writeRotation(t, "rotating/y", `"unit":"V","scale":"100"`, 0, 0, 0, math.Sin)
+	s.writeRotation(t, "rotating/I.real", `"unit":"A","angle_offset":"1.0471975511965976"`, 0, 0, 0, math.Cos)
+	s.writeRotation(t, "rotating/I.imaginary", `"unit":"A","angle_offset":"1.0471975511965976"`, 0, 0, 0, math.Sin)
+	const computedPart = `raw?quantity=magnitude(rectangular("rotating/x", -"rotating/y"))` + threeMinutes
+	steady := formatThreeMinutes("100", "100", "100")
+	s.expectRows(t, map[string]string{
+		`raw?quantity=magnitude("rotating/V")` + threeMinutes:                                            steady,
+		`raw?quantity=magnitude(rectangular("rotating/x", "rotating/y"))` + threeMinutes:                 steady,
+		`raw?quantity=magnitude(rectangular("rotating/V.real", -"rotating/V.imaginary"))` + threeMinutes: steady,
+		computedPart + "&interpolation=previous":                                                         steady,
+
+		`raw?quantity=real_power("rotating/V", "rotating/I")` + threeMinutes: formatThreeMinutes("50", "50", "50"),
+		"excursions?prefix=rotating/V.&below=99&rate=1/60":                   "",
+		"join?prefix=rotating/V." + threeMinutes:                             formatThreeMinutes("0,100", "-95.106,30.902", "-58.779,-80.902"),
+		"raw?stream=rotating/V.imaginary" + threeMinutes:                     formatThreeMinutes("0", "-95.106", "-58.779"),
+
+		`raw?quantity=magnitude("rotating/V")&rate=2&end=1970-01-01T00:00:01Z`: "0,100 500000000,100",
+		`excursions?stream=rotating/lone.real&above=1` + threeMinutes:          "",
+	})
+	s.expectRefusals(t, map[string]string{computedPart: "pass two streams to rectangular()"})
+	assert.Contains(t, s.fetchWarningHeader(t, `raw?quantity=magnitude("rotating/late")`+threeMinutes), "no times in common")
+	_, stored := s.send(t, escapeQuery("join?prefix=rotating/I."), "")
+	_, resampled := s.send(t, escapeQuery("join?prefix=rotating/I.&rate=1"), "")
+	assert.Equal(t, stored, resampled)
+}
+
+func testResampledUnwrap(t *testing.T, s *testServer) {
+	computeDegrees := func(radians float64) float64 { return math.Remainder(radians*180/math.Pi, 360) }
+	s.writeRotation(t, "turns/a", `"unit":"deg"`, 0, 0, 0, computeDegrees)
+	s.writeRotation(t, "turns/gap", `"unit":"deg"`, 0, 1810, 1850, computeDegrees)
+	s.writeRotation(t, "turns/reverse", `"unit":"deg"`, 0.25, 0, 0, func(radians float64) float64 { return -computeDegrees(radians) })
+	s.writeRotation(t, "turns/V.real", `"unit":"V"`, 0, 0, 0, math.Cos)
+	s.writeRotation(t, "turns/V.imaginary", `"unit":"V"`, 0, 0, 0, math.Sin)
+	s.writeStream(t, "turns/sparse", `"unit":"deg"`, "0,30000000000", "0,0")
+	ramp := formatThreeMinutes("0", "648", "1296")
+	s.expectRows(t, map[string]string{
+		`raw?quantity=unwrap("turns/a")` + threeMinutes:                                    ramp,
+		`raw?quantity=unwrap("turns/a")&interpolation=previous` + threeMinutes:             ramp,
+		`raw?quantity=unwrap(angle("turns/V"))` + threeMinutes:                             ramp,
+		`raw?quantity=unwrap(angle_difference("turns/a", "turns/gap"))` + threeMinutes:     formatThreeMinutes("0", "0", "0"),
+		`raw?quantity=unwrap(angle_difference("turns/a", "turns/reverse"))` + threeMinutes: formatThreeMinutes("0", "1296", "2592"),
+
+		`join?stream=turns/a&quantity=unwrap("turns/a") - unwrap("turns/reverse")` + threeMinutes: formatThreeMinutes("0,0", "-72,1296", "-144,2592"),
+
+		`raw?quantity=unwrap("turns/a" - "turns/sparse")&rate=0.1&max_gap=1m`: "0,0 10000000000,108 20000000000,216 30000000000,324",
+	})
+	s.expectRefusals(t, map[string]string{`raw?quantity=unwrap(unwrap("turns/a"))` + threeMinutes: "unwrap() within unwrap()"})
+}
