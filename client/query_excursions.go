@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/phasordb/phasordb/internal/clientcore/quantity"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -54,6 +55,10 @@ func (c *Client) scanCalibratedExcursions(ctx context.Context, ids []series.Stre
 ) iter.Seq2[Part[[]series.Excursion], error] {
 	return func(yield func(Part[[]series.Excursion], error) bool) {
 		search, err := quantity.NewStreamSearch(ctx, c.WithArithmeticMeans(), ids, interval, threshold)
+		var snapshotWarnings []series.Warning
+		if err == nil && c.ReadsPartialSnapshot() {
+			snapshotWarnings, err = quantity.ListMissingStatusWarnings(ctx, c.WithSnapshot(series.Snapshot{}), search.Quantities)
+		}
 		if err != nil {
 			yield(Part[[]series.Excursion]{}, err)
 			return
@@ -69,7 +74,7 @@ func (c *Client) scanCalibratedExcursions(ctx context.Context, ids []series.Stre
 				previousIndex = part.StreamIndex
 				part.Warnings = search.Excluded.ListWarnings(search.Quantities[part.StreamIndex])
 			}
-			part.Warnings = append(part.Warnings, result.Warnings...)
+			part.Warnings, snapshotWarnings = slices.Concat(snapshotWarnings, part.Warnings, result.Warnings), nil
 			if !yield(part, nil) {
 				return
 			}

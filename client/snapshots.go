@@ -12,8 +12,13 @@ import (
 
 // CreateSnapshot stores an immutable version of the selected data under name. That holds every write
 // acknowledged before the call and none sent after it, and keeps them beyond the retention.
+// It also holds the status streams of the selected streams.
 // The error has series.CodeExists if the name is in use. After a retryable one, the snapshot may exist.
 func (c *Client) CreateSnapshot(ctx context.Context, name string, selection series.SnapshotSelection) (series.Snapshot, error) {
+	selection, err := c.addStatusStreams(ctx, selection)
+	if err != nil {
+		return series.Snapshot{}, err
+	}
 	requestID := rand.Uint64()
 	newRequest := func(ticket *pb.CallTicket) *pb.CreateSnapshotRequest {
 		return &pb.CreateSnapshotRequest{Name: name, Request: requestID, Selection: pb.NewSnapshotSelection(selection), Ticket: ticket}

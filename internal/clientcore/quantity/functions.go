@@ -112,6 +112,7 @@ func buildOperation(operator token.Token, operands []term) (result term, err err
 		result.setUnit(multiplyUnits(operator, *left, *right))
 	}
 	result.computeReals = combineKernels(left.computeReals, right.computeReals, apply)
+	result.angleRange = combineAngleRanges(operator, *left, *right)
 	result.isUnwrapped = left.isUnwrapped || right.isUnwrapped
 	return result, err
 }
@@ -149,7 +150,8 @@ func convertAngle(operand term, unit string) (term, error) {
 	fullTurn, err := requireAngle(operand)
 	factor := angle.FindFullTurn(unit) / fullTurn
 	convert := func(value float64) float64 { return value * factor }
-	return term{unit: unit, isUnwrapped: operand.isUnwrapped, computeReals: mapKernel(operand.computeReals, convert)}, err
+	operand.angleRange.shift *= factor
+	return term{unit: unit, isUnwrapped: operand.isUnwrapped, angleRange: operand.angleRange, computeReals: mapKernel(operand.computeReals, convert)}, err
 }
 
 func buildAngleDifference(arguments []term) (term, error) {

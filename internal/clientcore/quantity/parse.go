@@ -5,6 +5,7 @@ import (
 	"context"
 	"go/ast"
 	"go/parser"
+	"go/scanner"
 	"go/token"
 	"maps"
 	"regexp"
@@ -52,6 +53,9 @@ type compiler struct {
 }
 
 func (c *compiler) compileText(ctx context.Context, expression string) error {
+	if hasComment(expression) {
+		return invalidf("// and /* are not operators, expected one of + - * /")
+	}
 	root, err := parser.ParseExpr(expression)
 	if err != nil {
 		return invalidf("syntax error at %v; stream names need double quotes", err)
@@ -66,6 +70,17 @@ func (c *compiler) compileText(ctx context.Context, expression string) error {
 		return invalidf("the result is a phasor; select its magnitude() or its angle()")
 	}
 	return nil
+}
+
+// hasComment reports whether the parser of Go would ignore a part of expression.
+func hasComment(expression string) bool {
+	var tokens scanner.Scanner
+	tokens.Init(token.NewFileSet().AddFile("", -1, len(expression)), []byte(expression), nil, scanner.ScanComments)
+	for {
+		if _, kind, _ := tokens.Scan(); kind == token.COMMENT || kind == token.EOF {
+			return kind == token.COMMENT
+		}
+	}
 }
 
 func (c *compiler) countTerms(count int) error {

@@ -33,16 +33,29 @@ func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantit
 	for _, q := range quantities {
 		inputs = append(inputs, q.inputs...)
 	}
-	inputs = slices.DeleteFunc(inputs, func(i *input) bool { return i.stream.Tags["status_stream"] == statusname.None })
+	if err := assignStatusStreams(ctx, source, inputs); err != nil {
+		return err
+	}
+	for _, input := range inputs {
+		// The time quality belongs to a frame, and a status word to one of its stations.
+		tag, needsStatus := input.stream.Tags["status_stream"], isRequired && input.stream.Tags["kind"] != "time_quality"
+		if !input.hasStatus() && tag != statusname.None && (needsStatus || tag != "") {
+			return series.Errorf(series.CodeNotFound, "stream %q has no status stream: none of %q exists; set its tag status_stream, or pass exclude_status=none",
+				input.stream.Name, listStatusNames(input.stream))
+		}
+	}
+	return nil
+}
+
+// assignStatusStreams sets the status, or else the parentStatus, of each of inputs that has one.
+func assignStatusStreams(ctx context.Context, source Source, inputs []*input) error {
+	inputs = slices.DeleteFunc(slices.Clone(inputs), func(i *input) bool { return i.stream.Tags["status_stream"] == statusname.None })
 	statuses, err := findFirstCandidates(ctx, source, inputs, listStatusNames)
 	if err != nil {
 		return err
 	}
 	for index, input := range inputs {
-		if input.status = statuses[index]; !input.hasStatus() && (isRequired || input.stream.Tags["status_stream"] != "") {
-			return series.Errorf(series.CodeNotFound, "stream %q has no status stream: none of %q exists; set its tag status_stream, or pass exclude_status=none",
-				input.stream.Name, listStatusNames(input.stream))
-		}
+		input.status = statuses[index]
 	}
 	inputs = slices.DeleteFunc(inputs, (*input).hasStatus)
 	statuses, err = findFirstCandidates(ctx, source, inputs, listParentStatusNames)

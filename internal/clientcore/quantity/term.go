@@ -13,6 +13,7 @@ type term struct {
 	unit           string
 	side           side
 	isUnwrapped    bool
+	angleRange     angleRange
 	// input is set if the term is one stream with its calibration, and constant if it is a number.
 	input    *input
 	constant *float64
@@ -26,7 +27,8 @@ type term struct {
 
 func newConstant(value float64) term {
 	getFirstColumn := func(columns [][]float64) []float64 { return columns[0] }
-	return term{constant: &value, computeReals: mapKernel(getFirstColumn, func(float64) float64 { return value })}
+	computeReals := mapKernel(getFirstColumn, func(float64) float64 { return value })
+	return term{constant: &value, angleRange: angleRange{shift: value, extraTurns: -1}, computeReals: computeReals}
 }
 
 func mapKernel[T, Result any](operand kernel[T], apply func(T) Result) kernel[Result] {

@@ -34,7 +34,7 @@ func (g WindowGrid) findWindow(pointTime int64) series.Interval {
 
 // ScanWindows yields the statistics of each window that contains a point of q. It reads every point.
 func (r Reader) ScanWindows(ctx context.Context, q *Quantity, grid WindowGrid, mean Mean) iter.Seq2[[]series.Window, error] {
-	state := &windowAggregator{grid: grid, isAlwaysCircular: mean == MeanCircular}
+	state := &windowAggregator{grid: grid, angleRange: q.result.angleRange, isAlwaysCircular: mean == MeanCircular}
 	if mean != MeanArithmetic {
 		state.fullTurn = q.getFullTurn()
 	}
@@ -65,11 +65,13 @@ func ListAnglesWithoutUnit(quantities []*Quantity) (ids []series.StreamID) {
 type windowAggregator struct {
 	grid             WindowGrid
 	fullTurn         float64
+	angleRange       angleRange
 	isAlwaysCircular bool
 
 	current series.Interval
 	total   summary.Summary
 	vectors angle.VectorSum
+	angles  *unwrapper
 	results []series.Window
 }
 
@@ -78,11 +80,15 @@ func (a *windowAggregator) addPoints(points series.Points) {
 		if a.total.Count == 0 || points.Times[0] >= a.current.End {
 			a.endWindow()
 			a.current = a.grid.findWindow(points.Times[0])
+			a.angles = newUnwrapper(a.fullTurn)
 		}
 		count, _ := slices.BinarySearch(points.Times, a.current.End)
 		a.total.Extend(new(summary.Compute(points.Times[:count], points.Values[:count])))
 		if a.fullTurn != 0 {
 			a.vectors.AddAngles(points.Values[:count], a.fullTurn)
+			for _, value := range points.Values[:count] {
+				a.angles.unwrapAngle(value)
+			}
 		}
 		points = points.Slice(count, len(points.Times))
 	}
@@ -93,7 +99,7 @@ func (a *windowAggregator) endWindow() {
 		return
 	}
 	window := a.total.ToWindow(a.current.Start)
-	if a.isAlwaysCircular || angle.MayContainWrap(window, a.fullTurn) {
+	if a.isAlwaysCircular || a.angleRange.mayContainWrap(window, a.fullTurn, a.angles.hasWrapped) {
 		a.vectors.SetStatistics(&window, a.fullTurn)
 	}
 	a.results = append(a.results, window)

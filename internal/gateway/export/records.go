@@ -47,6 +47,11 @@ func (r *Request) writeNearest(ctx context.Context) error {
 	if !ok {
 		return invalidf("direction=%.32q, expected forward, backward or closest", r.Parameters.Get("direction"))
 	}
+	if timestamp > series.MinTime && timestamp < series.EndOfTime {
+		if err := r.Client.CheckCoverage(series.Interval{Start: timestamp, End: timestamp + 1}); err != nil {
+			r.addWarning(series.Warning{Code: series.WarningPartialSnapshot, Message: series.AsError(err).Message})
+		}
+	}
 	return r.writePoints(ctx, timestamp, direction)
 }
 

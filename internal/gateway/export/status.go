@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/phasordb/phasordb/internal/clientcore/quantity"
+	"github.com/phasordb/phasordb/series"
 )
 
 // parseStatusMask returns the bits that exclude a sample. By default, an analysis omits bad samples, and a read omits none.
@@ -23,8 +24,17 @@ func (r *Request) parseStatusMask() (uint32, error) {
 	}
 }
 
-// countExcluded adds a warning for each status stream that excludes samples, and sets data.excluded.
+// countExcluded adds a warning for each status stream that excludes samples or that a snapshot lacks, and sets data.excluded.
 func (r *Request) countExcluded(ctx context.Context, data *dataset) (err error) {
+	if r.Client.ReadsPartialSnapshot() {
+		warnings, err := quantity.ListMissingStatusWarnings(ctx, r.Client.WithSnapshot(series.Snapshot{}), data.quantities)
+		if err != nil {
+			return err
+		}
+		for _, warning := range warnings {
+			r.addWarning(warning)
+		}
+	}
 	data.excluded, err = data.reader.CountExcluded(ctx, data.quantities, data.interval)
 	for _, warning := range data.excluded.ListWarnings(data.quantities...) {
 		warning.Message += "; exclude_status=none keeps them"

@@ -53,7 +53,7 @@ func convertParts[T any](parts iter.Seq2[client.Part[T], error], convert func(T)
 }
 
 func (r *Request) openRaw(ctx context.Context) (streamTables, error) {
-	data, err := r.selectDataset(ctx, false)
+	data, err := r.selectDataset(ctx, r.Format.Name == "comtrade")
 	if err != nil {
 		return streamTables{}, err
 	}
@@ -73,7 +73,7 @@ func (r *Request) openRaw(ctx context.Context) (streamTables, error) {
 }
 
 func (r *Request) openWindows(ctx context.Context) (streamTables, error) {
-	data, err := r.selectDataset(ctx, false)
+	data, err := r.selectDataset(ctx, r.Format.Name == "comtrade")
 	if err != nil {
 		return streamTables{}, err
 	}
@@ -137,6 +137,11 @@ func (r *Request) writeSingle(ctx context.Context, open func(context.Context) (s
 	}
 	if len(result.streams) > 1 {
 		return invalidf("%d streams are selected, expected one; /v1/batch/raw, /v1/batch/windows and /v1/join read several", len(result.streams))
+	}
+	if r.Format.Name == "comtrade" {
+		if result.schema.Columns, err = describeChannels(result.streams[0], result.schema.Columns); err != nil {
+			return err
+		}
 	}
 	return r.writeTable(ctx, r.Output, result.schema, func(yield func(series.Rows, error) bool) {
 		result.parts(func(part client.Part[series.Rows], err error) bool { return yield(part.Data, err) })
@@ -226,6 +231,28 @@ func describeColumn(stream series.Stream) table.Column {
 		}
 	}
 	return column
+}
+
+// describeChannels returns columns, which have the values of stream or their statistics, with the properties that COMTRADE declares.
+func describeChannels(stream series.Stream, columns []table.Column) (channels []table.Column, err error) {
+	values := describeColumn(stream)
+	if values.Multiplier, values.Offset, err = quantity.FindLinearCalibration(stream); err != nil {
+		return nil, err
+	}
+	if len(columns) > 1 { // A statistic of digital words is analog.
+		values.BitNames = nil
+	}
+	for _, column := range columns {
+		channel := values
+		if column.IsCount {
+			channel = table.Column{IsCount: true, Station: values.Station, NominalFrequency: values.NominalFrequency}
+		} else if column.Name == "stddev" {
+			channel.Multiplier, channel.Offset = math.Abs(values.Multiplier), 0
+		}
+		channel.Name = column.Name
+		channels = append(channels, channel)
+	}
+	return channels, nil
 }
 
 // parsePositiveTag returns 0 unless text is a finite, positive number.

@@ -171,6 +171,10 @@ func testPartialSnapshotCoverage(t *testing.T, s *testServer) {
 		"completeness?stream=partial/V&snapshot=part&rate=1e8&end=40": message,
 	})
 	assert.Contains(t, s.fetchWarningHeader(t, "raw?stream=partial/V&snapshot=part&end=40"), message)
+	const nearest = "nearest?stream=partial/V&snapshot=part&time="
+	assert.Contains(t, s.fetchWarningHeader(t, nearest+"25"), message)
+	assert.Contains(t, s.fetchWarningHeader(t, nearest+"9"), message)
+	assert.Empty(t, s.fetchWarningHeader(t, nearest+"24"))
 	view, err := s.client.OpenSnapshot(t.Context(), "part")
 	require.NoError(t, err)
 	_, err = view.Excursions(t.Context(), []series.StreamID{series.IDFromName("partial/V")}, series.Interval{End: 40}, series.Threshold{})
@@ -186,4 +190,63 @@ func testChangedTags(t *testing.T, s *testServer) {
 	const query = "changes?prefix=retagged/&since=whole&start=0&end=100"
 	s.expectRows(t, map[string]string{query: "retagged/a,0,100"})
 	s.expectWarnings(t, map[string]string{query: "tags_changed,retagged/a,0"})
+}
+
+func testStatusInPartialSnapshots(t *testing.T, s *testServer) {
+	createSnapshot := func(name, selection string) {
+		status, reply := s.send(t, "POST /v1/snapshots", fmt.Sprintf(`{"name":%q,%s}`, name, selection))
+		require.Equal(t, http.StatusOK, status, reply)
+	}
+	s.writeStream(t, "event/V", `"unit":"V"`, "1,2,3", "100,0,100")
+	createSnapshot("without-status", `"prefix":"event/"`)
+	s.writeStream(t, "event/status", "", "1,2,3", "0,32768,0")
+	s.writeStream(t, "event/I", `"unit":"A"`, "1", "5")
+	s.writeStream(t, "event/V A/B", `"unit":"V"`, "1,2,3", "100,0,100")
+	s.writeStream(t, "event/mistagged", `"unit":"V","status_stream":"unknown"`, "1", "100")
+	createSnapshot("filtered", `"prefix":"event/","tags":{"unit":"V"}`)
+	createSnapshot("listed", `"streams":["event/V"]`)
+	createSnapshot("ambiguous", `"streams":["event/V A/B"]`)
+	const search = "excursions?stream=event/V&below=90&snapshot="
+	s.expectRows(t, map[string]string{search + "filtered": "", search + "listed": "", "raw?stream=event/I&snapshot=filtered": ""})
+	s.expectWarnings(t, map[string]string{
+		search + "filtered": "bad_status,event/status,1", search + "listed": "bad_status,event/status,1",
+		search + "without-status": "partial_snapshot,event/status,0",
+	})
+	s.expectRefusals(t, map[string]string{"excursions?stream=event/V A/B&below=90&snapshot=ambiguous": "whether that is its status stream"})
+	view, err := s.client.OpenSnapshot(t.Context(), "without-status")
+	require.NoError(t, err)
+	var warnings []series.Warning
+	for part, err := range view.ScanExcursions(t.Context(), []series.StreamID{series.IDFromName("event/V")}, series.AllTime, series.Threshold{}) {
+		require.NoError(t, err)
+		warnings = append(warnings, part.Warnings...)
+	}
+	require.Len(t, warnings, 1)
+	assert.Equal(t, series.WarningPartialSnapshot, warnings[0].Code)
+}
+
+func testTimeQualityNeedsNoStatus(t *testing.T, s *testServer) {
+	s.writeStream(t, "device/time_quality", `"kind":"time_quality"`, "1,2", "0,15")
+	s.writeStream(t, "device/station/status", `"kind":"status"`, "1,2", "0,32768")
+	s.writeStream(t, "device/station/frequency", `"kind":"frequency"`, "1,2", "50,0")
+	s.expectRows(t, map[string]string{"join?prefix=device/&exclude_status=bad": "1,50,0,0 2,,32768,15"})
+}
+
+func testCommentsAreRefused(t *testing.T, s *testServer) {
+	s.writeStream(t, "comment//*V", "", "1", "8")
+	s.expectRows(t, map[string]string{`raw?quantity="comment//*V"/2`: "1,4"})
+	s.expectRefusals(t, map[string]string{`raw?quantity="comment//*V"//2`: "not operators", `raw?quantity="comment//*V"/*2*/`: "not operators"})
+}
+
+func testComtradeOfOneStream(t *testing.T, s *testServer) {
+	s.writeStream(t, "record/V", `"kind":"analog","unit":"V","scale":"2","offset":"3","side":"secondary","ratio":"600"`, "1000000000", "60")
+	for query, patterns := range map[string][]string{
+		"raw?stream=record/V":              {`,value,,,V,2,3,.*,600,1,S`},
+		`raw?quantity="record/V"`:          {`,value,,,V,1,0,.*,600,1,S`},
+		"windows?stream=record/V&width=1s": {`,count,,,\w*,1,0,.*,P`, `,mean,,,V,2,3,.*,600,1,S`, `,stddev,,,V,2,0,.*,600,1,S`},
+	} {
+		_, reply := s.send(t, escapeQuery(query+"&format=comtrade"), "")
+		for _, pattern := range patterns {
+			assert.Regexp(t, pattern, reply, query)
+		}
+	}
 }

@@ -25,6 +25,9 @@ func TestQuantities(t *testing.T) {
 		"RectangularSags": testRectangularSags, "LongExcursions": testLongExcursions, "Warnings": testWarnings,
 		"PartialSnapshotCoverage": testPartialSnapshotCoverage, "ChangedTags": testChangedTags,
 		"ResampledRectangularPhasors": testResampledRectangularPhasors, "ResampledUnwrap": testResampledUnwrap,
+		"MeanOfComputedAngles": testMeanOfComputedAngles, "StatusInPartialSnapshots": testStatusInPartialSnapshots,
+		"TimeQualityNeedsNoStatus": testTimeQualityNeedsNoStatus, "CommentsAreRefused": testCommentsAreRefused,
+		"ComtradeOfOneStream": testComtradeOfOneStream,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}

@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // writeRotation writes convert(angle) each second for an hour, of an angle in radians that gains 1.8 turns each minute.
@@ -83,4 +85,24 @@ func testResampledUnwrap(t *testing.T, s *testServer) {
 		`raw?quantity=unwrap("turns/a" - "turns/sparse")&rate=0.1&max_gap=1m`: "0,0 10000000000,108 20000000000,216 30000000000,324",
 	})
 	s.expectRefusals(t, map[string]string{`raw?quantity=unwrap(unwrap("turns/a"))` + threeMinutes: "unwrap() within unwrap()"})
+}
+
+func testMeanOfComputedAngles(t *testing.T, s *testServer) {
+	s.writeStream(t, "shifted/a", `"unit":"deg"`, "1,2", "356,4")
+	s.writeStream(t, "shifted/b", `"unit":"deg"`, "1,2", "345,355")
+	s.writeStream(t, "shifted/unwrapped", `"unit":"deg"`, "1,2,3,4", "100,270,440,610")
+	const windows = "windows?width=1s&quantity="
+	for expression, expected := range map[string]float64{
+		`"shifted/a" + 30`: 30, `"shifted/a" - 30`: -30, `-30 - "shifted/a"`: -30, `rad("shifted/a" + 30)`: math.Pi / 6,
+		`"shifted/a" - "shifted/b"`: 10, `"shifted/a" + "shifted/b"`: 350, `3 * ("shifted/a" + 10)`: 30,
+		`"shifted/unwrapped" + 30`: 385, `2 * "shifted/unwrapped" - "shifted/unwrapped"`: 355,
+	} {
+		_, reply := s.send(t, escapeQuery(windows+expression), "")
+		var actual struct {
+			Mean []float64 `json:"mean"`
+		}
+		require.NoError(t, json.Unmarshal([]byte(reply), &actual))
+		require.Len(t, actual.Mean, 1, reply)
+		assert.InDelta(t, expected, actual.Mean[0], 1e-9, expression)
+	}
 }

@@ -53,8 +53,12 @@ func Wrap(value, fullTurn float64) float64 {
 // MayContainWrap reports whether window has wrapped angles that are more than half a turn apart.
 // In any other window, the arithmetic mean minimizes the squared angular distances.
 func MayContainWrap(window series.Window, fullTurn float64) bool {
-	span := window.Max - window.Min
-	return span > fullTurn/2 && max(span, window.Max, -window.Min) <= fullTurn*rangeMargin
+	return window.Max-window.Min > fullTurn/2 && FitsRange(window, fullTurn)
+}
+
+// FitsRange reports whether the angles of window are at most limit from 0 and from each other.
+func FitsRange(window series.Window, limit float64) bool {
+	return max(window.Max-window.Min, window.Max, -window.Min) <= limit*rangeMargin
 }
 
 // MayContainWrapInAnyUnit is MayContainWrap for a caller that has not read the unit yet.
