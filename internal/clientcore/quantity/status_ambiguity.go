@@ -27,6 +27,9 @@ func (r Reader) checkParentStatuses(ctx context.Context, quantities []*Quantity,
 	if len(statusIDs) == 0 {
 		return nil
 	}
+	if r.Resampling != nil {
+		interval = r.Resampling.addMargins(interval)
+	}
 	counts, err := r.countExcludedWords(ctx, statusIDs, interval)
 	if err != nil {
 		return err

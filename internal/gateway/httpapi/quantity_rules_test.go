@@ -172,6 +172,7 @@ func testSlashInName(t *testing.T, s *testServer) {
 	const message = `set its tag status_stream to \"n/Status\" or to none`
 	s.expectRefusals(t, map[string]string{
 		"excursions?stream=n/V A/B&above=9": message, `raw?quantity="n/V A/B"`: message, `raw?quantity="n/V A/B/C"`: message,
+		"raw?stream=n/V A/B&rate=1&start=0&end=2": message,
 	})
 	s.expectRows(t, map[string]string{
 		"raw?stream=n/V A/B":                         "1,5 2,327",
