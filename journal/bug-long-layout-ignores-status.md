@@ -13,3 +13,5 @@
 **Regression.** Another independent tester (a model) showed that the tag hid the flags of a signal `STAT` of the same device. Such a signal has precedence again. A stream has one status stream, so the column `Status` then has no effect.
 
 **Gap.** That tester also showed that a signal without a status in the first rows of its first file got no tag, so that its later flags had no effect. A query is now refused if `VA/Status` flags a sample of a stream `VA` without a status stream. Test: `TestQuantityRules/SlashInName`.
+
+**Open.** Both orders of precedence were tried, and each hides the flags of one stream. `TestColumnOfStatusesAppliesBesideAStatusSignal` is an expected failure.

@@ -35,10 +35,11 @@ func (p *timeParser) selectClockColumn(header, first row) error {
 	}
 	for _, index := range append(indexes, max(p.index-1, 0)) {
 		otherName := header.cell(index)
-		if !isClock(first.cell(index)) || !timeNamePattern.MatchString(otherName) || durationWordPattern.MatchString(otherName) {
+		hasTimeName := timeNamePattern.MatchString(otherName)
+		if !isClock(first.cell(index)) || !hasTimeName && !isDuration || durationWordPattern.MatchString(otherName) {
 			continue
 		}
-		if !isDuration {
+		if !isDuration || !hasTimeName {
 			return fmt.Errorf("the columns %q and %q can both have the time of day of column %q; remove the one that does not",
 				name, otherName, header.cell(p.index))
 		}

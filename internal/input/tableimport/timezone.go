@@ -25,6 +25,7 @@ var (
 	// The number in "Temperature -7" is no offset, unless its label is one such as "UTC offset (h)", "zone: EST" or "zone: Lima -05".
 	labeledNumberPattern = regexp.MustCompile(`(?i)(\pL*zone[^\pL\d]+)?(\pL+)[^\pL\d]* [-+](\d\d?)(?:$| )`)
 	offsetLabelPattern   = regexp.MustCompile(`(?i)(?:zone|offset|time|stamp)$|^(?:tz|utc|gmt|in|are|h|hrs?|hours?)$`)
+	otherOffsetPattern   = regexp.MustCompile(`(?i)(\pL+)[ _]offset[^\pL\d]*[-+]\d`)
 	dashPattern          = regexp.MustCompile(`[\p{Pd}−]`)
 	// The dash in "UTC - 10 min averages" can be punctuation.
 	punctuationDashPattern = regexp.MustCompile(`(?i)(?:utc|gmt) ?(?:\p{Pd} |—)\d+(?:[ -]?(\pL+)|[-/]\d)`)
@@ -83,6 +84,11 @@ func parseZone(text string) (*time.Location, error) {
 func hasAmbiguousNumber(text string) bool {
 	if punctuationDashPattern.MatchString(finalHourUnitPattern.ReplaceAllString(text, "$1")) {
 		return true
+	}
+	for _, match := range otherOffsetPattern.FindAllStringSubmatch(text, -1) {
+		if !offsetLabelPattern.MatchString(match[1]) && !unknownZonePattern.MatchString(match[1]) {
+			return true
+		}
 	}
 	return slices.ContainsFunc(labeledNumberPattern.FindAllStringSubmatch(dashPattern.ReplaceAllString(text, "-"), -1), func(match []string) bool {
 		label, digits := match[2], match[3]

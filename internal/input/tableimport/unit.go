@@ -24,8 +24,8 @@ var (
 	unitOrLabelPattern = regexp.MustCompile(`(?i)^(?:[asvw]|va)$`)
 	// spelledUnitPattern matches the words for the symbols of knownUnitPattern.
 	spelledUnitPattern = regexp.MustCompile(`(?i)^(?:percent|deg[cf]|per unit)$`)
-	// labelPattern matches text such as "Bus 1", "Phase A" or "2".
-	labelPattern = regexp.MustCompile(`^(?:(\pL{3,}) .*|\d+|-)$`)
+	// labelPattern matches text such as "Bus 1", "Phase A", "L1" or "2".
+	labelPattern = regexp.MustCompile(`^(?:(\pL{3,}) .*|L?\d+|-)$`)
 )
 
 // findUnit returns the text in brackets at the end of name, or "" if that is a label. An angle can have only an angular
@@ -71,6 +71,8 @@ func findLabeledUnit(bareName, first, second string) (unit string, isLabeled boo
 		return unit, true
 	case len(quantityUnits) > 0 && !slices.Contains(quantityUnits, strings.ToUpper(unit)):
 		return "", false
+	case len(quantityUnits) > 0 && labelPattern.MatchString(label):
+		return unit, true
 	case first[0] == '[' && second[0] == '(':
 		if len(quantityUnits) == 0 && mayBeUnit && label != unit {
 			return "", true
