@@ -7,6 +7,6 @@
 **Cause.** It took the size of the quorum from the membership of five, but counted voters only among its own `--peers`.
 
 **Fix.** It also probes the voters that its running peers list, and counts those that run. That adds up to 0.5 s to a start with outdated `--peers`.
-It does not wait for a listed member that is silent, because that may be the former address of a coordinator.
+[A later fix](bug-restart-during-coordinator-growth.md) also counts those that wait or are silent.
 
 **Test.** `TestMemberJoinsThroughAQuorumThatItsPeersDoNotList`.

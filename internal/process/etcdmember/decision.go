@@ -20,6 +20,8 @@ type diskState struct {
 	IsVoter bool `json:"is_voter"`
 	// ClusterID is etcd's. It is zero on an empty or damaged disk, and in the answer of an earlier release.
 	ClusterID uint64 `json:"cluster_id"`
+	// Voters has the peer URL of each voter in the database, by name. An earlier release sends none.
+	Voters map[string]string `json:"voters,omitempty"`
 }
 
 // peerState is the answer of a member. Either Disk or Members is set.
@@ -75,6 +77,17 @@ type memberRecord struct {
 // lists itself as a voter until it applies the entry that added it.
 func (record memberRecord) isVoter() bool { return !record.IsLearner && len(record.ClientURLs) > 0 }
 
+// listVoterURLs returns the peer URL of each voter by name.
+func listVoterURLs(members []memberRecord) map[string]string {
+	peerURLs := map[string]string{}
+	for _, member := range members {
+		if member.isVoter() {
+			peerURLs[member.Name] = member.PeerURLs[0]
+		}
+	}
+	return peerURLs
+}
+
 type action int
 
 const (
@@ -84,8 +97,8 @@ const (
 	actionJoin          // Discard the disk, and join as a learner.
 )
 
-// chooseAction decides for the member called self. peers has every configured
-// member, with nil for one that did not answer. The reason explains a wait.
+// chooseAction decides for the member called self. peers has every member,
+// with nil for one that did not answer. The reason explains a wait.
 func chooseAction(self string, peers map[string]*peerState) (_ action, reason string) {
 	peers = discountForeignMembers(peers)
 	var unreachable, ranking []string

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -74,19 +76,22 @@ func readDisk(dataDirectory string) (state diskState, err error) {
 	if err := proto.Unmarshal(encodedMetadata, &metadata); err != nil {
 		return diskState{}, fmt.Errorf("decode the metadata of the log in %s: %w", logDirectory, err)
 	}
-	own, err := readDatabase(dataDirectory, types.ID(metadata.GetNodeID()), entries)
+	members, err := readDatabase(dataDirectory, entries)
+	own := members[string(schema.BackendMemberKey(types.ID(metadata.GetNodeID())))]
+	state.Voters = listVoterURLs(slices.Collect(maps.Values(members)))
 	state.IsVoter, state.ClusterID = own.isVoter(), metadata.GetClusterID()
 	return state, err
 }
 
-// readDatabase visits every key, and returns the record of memberID, which is zero if there is none. entries are those of the log.
-func readDatabase(dataDirectory string, memberID types.ID, entries []*raftpb.Entry) (record memberRecord, err error) {
+// readDatabase visits every key, and returns the members by their keys. entries are those of the log.
+func readDatabase(dataDirectory string, entries []*raftpb.Entry) (map[string]memberRecord, error) {
 	path := datadir.ToBackendFileName(dataDirectory)
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
-		return record, fmt.Errorf("open %s: %w", path, err)
+		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
 	defer database.Close()
+	members := map[string]memberRecord{}
 	err = database.View(func(transaction *bbolt.Tx) error {
 		checksum, isValid := readChecksum(dataDirectory)
 		if isValid {
@@ -99,14 +104,17 @@ func readDatabase(dataDirectory string, memberID types.ID, entries []*raftpb.Ent
 		}
 		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
 			return bucket.ForEach(func(key, value []byte) error {
-				if bytes.Equal(name, schema.Members.Name()) && bytes.Equal(key, schema.BackendMemberKey(memberID)) {
-					return json.Unmarshal(value, &record)
+				if !bytes.Equal(name, schema.Members.Name()) {
+					return nil
 				}
-				return nil
+				var record memberRecord
+				err := json.Unmarshal(value, &record)
+				members[string(key)] = record
+				return err
 			})
 		})
 	})
-	return record, err
+	return members, err
 }
 
 // discardDisk removes the member's state atomically and durably.

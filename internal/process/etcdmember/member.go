@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/url"
 	"time"
 
@@ -66,6 +67,8 @@ type starter struct {
 	settings  *embed.Config
 	clientTLS *tls.Config
 	identity  *security.Identity // It is nil without certificates.
+	// peerClient probes the other members. prepareStart sets it.
+	peerClient *http.Client
 	// stopPeerServer ends the peer server of the last launchEtcd.
 	stopPeerServer func()
 	// unusedID is a learner that this process added and never started.

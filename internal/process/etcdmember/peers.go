@@ -32,32 +32,56 @@ func (s *starter) serveDiskState(inspect func() diskState) (stop func(), err err
 	}), log.Writer()), nil
 }
 
-// probePeers returns the state of every configured member except this one, with nil for no answer.
-// It adds the running voters that have joined since --peers was written, because the quorum may need them.
-func (s *starter) probePeers(ctx context.Context, client *http.Client) map[string]*peerState {
+// probePeers returns the state of every member, with disk for this one and nil for no answer. That includes the voters
+// that have joined or moved since --peers was written, because all members must rank the same disks and count the same majority.
+func (s *starter) probePeers(ctx context.Context, disk diskState) map[string]*peerState {
 	configured, unlisted := map[string]string{}, map[string]string{}
 	for name, address := range s.Peers {
 		configured[name] = toPeerURL(address)
 	}
 	configuredURLs := slices.Collect(maps.Values(configured))
 	delete(configured, s.Name)
-	peers := probeURLs(ctx, client, configured)
-	for _, peer := range discountForeignMembers(peers) {
-		if peer == nil || !peer.IsVoter {
-			continue
-		}
-		for _, member := range peer.Members {
-			if member.isVoter() && s.Peers[member.Name] == "" && !slices.Contains(configuredURLs, member.PeerURLs[0]) {
-				unlisted[member.Name] = member.PeerURLs[0]
+	peers := probeURLs(ctx, s.peerClient, configured)
+	peers[s.Name] = &peerState{Disk: &disk}
+	stored, current := listMemberships(discountForeignMembers(peers))
+	for _, voters := range slices.Insert(slices.Clone(current), 0, stored) {
+		for name, peerURL := range voters {
+			// An outdated membership must not let a replaced member answer for its successor.
+			isDisputed := slices.ContainsFunc(current, func(other map[string]string) bool { return other[name] != peerURL })
+			if name != s.Name && !slices.Contains(configuredURLs, peerURL) && (configured[name] == "" || !isDisputed) {
+				unlisted[name] = peerURL
 			}
 		}
 	}
-	for name, peer := range probeURLs(ctx, client, unlisted) {
-		if peer != nil && peer.IsVoter {
+	for name, peer := range probeURLs(ctx, s.peerClient, unlisted) {
+		// A replacement that has not joined yet answers for a silent member. A replaced member does not.
+		if listed := peers[name]; peer != nil || listed == nil || (listed.Disk != nil && listed.Disk.Voters[name] == configured[name]) {
 			peers[name] = peer
 		}
 	}
 	return peers
+}
+
+// listMemberships returns the voters according to the newest disk as stored, and according to each running voter
+// as current. If no voter runs, current has only stored.
+func listMemberships(peers map[string]*peerState) (stored map[string]string, current []map[string]string) {
+	newest := &diskState{}
+	for _, name := range slices.Sorted(maps.Keys(peers)) {
+		switch peer := peers[name]; {
+		case peer == nil:
+		case peer.IsVoter:
+			current = append(current, listVoterURLs(peer.Members))
+		case peer.Disk != nil && compareDisks(peer.Disk, newest) > 0:
+			newest = peer.Disk
+		}
+	}
+	if len(newest.Voters) > 1 { // A sole voter may restart under another name and address.
+		stored = newest.Voters
+	}
+	if current == nil {
+		current = append(current, stored)
+	}
+	return stored, current
 }
 
 // probeURLs takes and returns maps by the names of the members.

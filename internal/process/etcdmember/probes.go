@@ -23,7 +23,7 @@ func (m *leaderMonitor) startRead(ctx context.Context) context.Context {
 	readContext, endRead := context.WithCancel(ctx)
 	go func() {
 		defer endRead()
-		_, _ = m.server.Range(readContext, &etcdserverpb.RangeRequest{Key: []byte(barrierKey)}) // Only its duration matters.
+		_, _ = m.server.Range(readContext, &etcdserverpb.RangeRequest{Key: []byte(addressKeyPrefix)}) // Only its duration matters.
 	}()
 	return readContext
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -23,10 +24,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
-const (
-	barrierKey      = "/phasordb/rejoin"
-	waitLogInterval = 5 * time.Second
-)
+const waitLogInterval = 5 * time.Second
 
 // startEtcd retries a join, which fails if another member joins at the same time.
 func (s *starter) startEtcd(ctx context.Context) (*embed.Etcd, error) {
@@ -87,11 +85,11 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 		return nil, err
 	}
 	defer roundTripper.CloseIdleConnections()
+	s.peerClient = &http.Client{Transport: roundTripper}
 
 	settings, disk, loggedAt := *s.settings, inspect(), time.Now()
 	for ok := true; ok; ok = task.System.Sleep(ctx, retryDelay) {
-		peers := s.probePeers(ctx, &http.Client{Transport: roundTripper})
-		peers[s.Name] = &peerState{Disk: &disk}
+		peers := s.probePeers(ctx, disk)
 		next, reason := chooseAction(s.Name, peers)
 		if consumeAttestation(s.DataDirectory) && next == actionWait && disk.Index > 0 {
 			slog.Warn("an operator attested that the etcd member's disk is intact")
@@ -106,7 +104,7 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 			slog.Info("resuming the etcd member from its disk", "term", disk.Term, "index", disk.Index)
 			return &settings, nil
 		case actionJoin:
-			settings.InitialCluster, err = s.addLearner(ctx, discountForeignMembers(peers), func() error {
+			settings.InitialCluster, err = s.addLearner(ctx, discountForeignMembers(peers), disk, func() error {
 				disk = diskState{}
 				return discardDisk(s.DataDirectory)
 			})
@@ -115,7 +113,10 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 				settings.ClusterState = embed.ClusterStateFlagExisting
 				return &settings, nil
 			}
-			if disk != inspect() {
+			if errors.Is(err, errNameInUse) {
+				return nil, err
+			}
+			if !reflect.DeepEqual(disk, inspect()) {
 				stopServing() // The peers must not rank the discarded disk.
 				return s.prepareStart(ctx)
 			}
@@ -130,44 +131,48 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 	return nil, context.Cause(ctx)
 }
 
+// newRequestContext gives one request its own timeout. With one for all steps of a join, a slow host would never reach the last.
+func newRequestContext(ctx context.Context) context.Context {
+	requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	context.AfterFunc(requestContext, cancel)
+	return requestContext
+}
+
 // addLearner replaces this member's entry in the membership by a learner, and
 // returns the membership in the form of embed.Config.InitialCluster.
-func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, discard func() error) (string, error) {
-	// Each request has its own timeout. With one for all, a slow host failed before the last step at every attempt.
-	newRequestContext := func() context.Context {
-		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		context.AfterFunc(requestContext, cancel)
-		return requestContext
-	}
+func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, disk diskState, discard func() error) (string, error) {
 	client, err := clientv3.New(clientv3.Config{Endpoints: s.listVoterEndpoints(peers), TLS: s.clientTLS, Context: ctx, Logger: zap.NewNop()})
 	if err != nil {
 		return "", fmt.Errorf("connect to the running members: %w", err)
 	}
 	defer client.Close()
+	if err := s.checkNameAvailable(ctx, client, disk); err != nil {
+		return "", err
+	}
+	ownURL := toPeerURL(s.Peers[s.Name])
 	// Once the others have committed a write, a quorum of them holds every earlier entry.
-	if _, err := client.Put(newRequestContext(), barrierKey, s.Name); err != nil {
+	if _, err := client.Put(newRequestContext(ctx), addressKeyPrefix+s.Name, ownURL); err != nil {
 		return "", fmt.Errorf("commit a write through the running members: %w", err)
 	}
 	if err := discard(); err != nil {
 		return "", err
 	}
-	listing, err := client.MemberList(newRequestContext())
+	listing, err := client.MemberList(newRequestContext(ctx))
 	if err != nil {
 		return "", fmt.Errorf("list the members: %w", err)
 	}
-	ownURL := toPeerURL(s.Peers[s.Name])
 	for _, member := range listing.Members {
 		// etcd derives a member ID from the current second, so a new one could take that long.
 		if member.ID == s.unusedID {
 			return s.formatMembership(listing.Members, member.ID), nil
 		}
 		if member.Name == s.Name || slices.Contains(member.PeerURLs, ownURL) {
-			if _, err := client.MemberRemove(newRequestContext(), member.ID); err != nil {
+			if _, err := client.MemberRemove(newRequestContext(ctx), member.ID); err != nil {
 				return "", fmt.Errorf("remove the previous member %x: %w", member.ID, err)
 			}
 		}
 	}
-	added, err := client.MemberAddAsLearner(newRequestContext(), []string{ownURL})
+	added, err := client.MemberAddAsLearner(newRequestContext(ctx), []string{ownURL})
 	if err != nil {
 		return "", fmt.Errorf("add a learner at %s: %w", ownURL, err)
 	}

@@ -78,7 +78,7 @@ func TestLearnerIsAddedIfTheStepsTogetherExceedTheRequestTimeout(t *testing.T) {
 		time.Sleep(requestTimeout)
 		return nil
 	}
-	_, err := (&starter{Config: joining}).addLearner(t.Context(), peers, discardSlowly)
+	_, err := (&starter{Config: joining}).addLearner(t.Context(), peers, diskState{}, discardSlowly)
 	require.NoError(t, err)
 }
 

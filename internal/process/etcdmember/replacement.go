@@ -1,0 +1,59 @@
+package etcdmember
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// addressKeyPrefix and a member's name form the key for the peer URL of its last join.
+// The membership alone does not suffice, because it lacks the name during each rejoin.
+const addressKeyPrefix = "/phasordb/rejoin/"
+
+// ownerProbeTimeout is the silence after which a member may be replaced from another address.
+const ownerProbeTimeout = 3 * time.Second
+
+var errNameInUse = errors.New("a coordinator at another address has this --name")
+
+// checkNameAvailable returns errNameInUse if a join would remove the successor of
+// this disk, or a member that answers. The two would otherwise remove each other at every start.
+func (s *starter) checkNameAvailable(ctx context.Context, client *clientv3.Client, disk diskState) error {
+	listing, err := client.MemberList(newRequestContext(ctx))
+	if err != nil {
+		return fmt.Errorf("list the members: %w", err)
+	}
+	// A member writes its key before it removes its entry, so one of the two reads has its URL.
+	lastJoin, err := client.Get(newRequestContext(ctx), addressKeyPrefix+s.Name)
+	if err != nil {
+		return fmt.Errorf("read the address of the last join: %w", err)
+	}
+	ownURL := toPeerURL(s.Peers[s.Name])
+	var ownerURLs []string
+	for _, member := range listing.Members {
+		if member.Name == s.Name || slices.Contains(member.PeerURLs, ownURL) {
+			ownerURLs = append(ownerURLs, member.PeerURLs...)
+		}
+	}
+	for _, entry := range lastJoin.Kvs {
+		ownerURLs = append(ownerURLs, string(entry.Value))
+	}
+	if slices.Contains(ownerURLs, ownURL) {
+		return nil
+	}
+	for _, ownerURL := range slices.Compact(ownerURLs) {
+		if disk.Voters[s.Name] == ownURL {
+			return fmt.Errorf("%w: %s has replaced this one; disable this one, or stop that one and delete this data directory", errNameInUse, ownerURL)
+		}
+		probeContext, cancel := context.WithTimeout(ctx, ownerProbeTimeout)
+		owner := probePeer(probeContext, s.peerClient, ownerURL)
+		cancel()
+		if clusterID := owner.getClusterID(); owner != nil && (clusterID == 0 || clusterID == listing.Header.ClusterId) {
+			return fmt.Errorf("%w: %s is running; disable one of the two", errNameInUse, ownerURL)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package etcdmember
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	bbolterrors "go.etcd.io/bbolt/errors"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/phasordb/phasordb/internal/process/access"
+)
+
+// stopMember calls stop, and waits for the release of the peer port and the database, which can outlast stopTimeout.
+func stopMember(t *testing.T, config Config, stop func()) {
+	stop()
+	assert.Eventually(t, func() bool {
+		if connection, err := net.Dial("tcp", config.PeerListen); err == nil {
+			_ = connection.Close()
+			return false
+		}
+		_, err := readDisk(config.DataDirectory)
+		return !errors.Is(err, bbolterrors.ErrTimeout)
+	}, time.Minute, retryDelay)
+}
+
+// startMembers returns when all are voters, with a function for each that stops it before the end of the test.
+func startMembers(t *testing.T, configs ...Config) (stops []func()) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	t.Cleanup(cancel)
+	stops, errs := make([]func(), len(configs)), make([]error, len(configs))
+	var starts sync.WaitGroup
+	for index, config := range configs {
+		starts.Go(func() {
+			stop, err := Start(ctx, config, access.Policy{}, func(error) {})
+			if errs[index] = err; err == nil {
+				stops[index] = sync.OnceFunc(func() { stopMember(t, config, stop) })
+				t.Cleanup(stops[index])
+			}
+		})
+	}
+	starts.Wait()
+	require.NoError(t, errors.Join(errs...))
+	return stops
+}
+
+// removeMember removes the member called name through the member of config.
+func removeMember(t *testing.T, config Config, name string) {
+	t.Helper()
+	client, err := clientv3.NewFromURL(config.ClientListen)
+	require.NoError(t, err)
+	defer client.Close()
+	require.Eventually(t, func() bool {
+		listing, err := client.MemberList(newRequestContext(t.Context()))
+		if err != nil {
+			return false
+		}
+		for _, member := range listing.Members {
+			if member.Name == name {
+				_, err = client.MemberRemove(newRequestContext(t.Context()), member.ID)
+			}
+		}
+		return err == nil
+	}, time.Minute, retryDelay)
+}
+
+func TestReplacedMemberDoesNotRemoveItsSuccessor(t *testing.T) {
+	t.Parallel()
+	configs := makeConfigs(t, "a", "b", "c")
+	stopFormer := startMembers(t, configs...)[2]
+	former, successor := configs[2], makeConfigs(t, "c")[0]
+	successor.Peers = maps.Clone(former.Peers)
+	successor.Peers["c"] = successor.PeerListen
+	require.ErrorContains(t, startMember(t, successor), former.PeerListen+" is running")
+
+	stopFormer()
+	stopSuccessor := startMembers(t, successor)[0]
+	expected := successor.PeerListen + " has replaced this one"
+	require.ErrorContains(t, startMember(t, former), expected)
+	stopSuccessor()
+	require.ErrorContains(t, startMember(t, former), expected, "the successor is down")
+	removeMember(t, configs[0], "c")
+	require.ErrorContains(t, startMember(t, former), expected, "the successor has removed its entry, as in a rejoin")
+
+	require.NoError(t, os.RemoveAll(former.DataDirectory))
+	startMembers(t, former)
+	require.ErrorContains(t, startMember(t, successor), former.PeerListen+" has replaced this one")
+}
