@@ -103,7 +103,7 @@ func chooseAction(self string, peers map[string]*peerState) (_ action, reason st
 	peers = discountForeignMembers(peers)
 	var unreachable, ranking []string
 	var runningCount, voterCount, lostCount int
-	own, smallestQuorum := peers[self].Disk, len(peers)+1
+	own, quorumSize := peers[self].Disk, 1
 	for _, name := range slices.Sorted(maps.Keys(peers)) {
 		switch peer := peers[name]; {
 		case peer == nil:
@@ -111,7 +111,8 @@ func chooseAction(self string, peers map[string]*peerState) (_ action, reason st
 		case peer.Disk == nil:
 			if runningCount++; peer.IsVoter {
 				voterCount++
-				smallestQuorum = min(smallestQuorum, cluster.Majority(countVoters(peer.Members)))
+				// A voter that lacks the last promotion counts a smaller quorum, but cannot win an election.
+				quorumSize = max(quorumSize, cluster.Majority(countVoters(peer.Members)))
 			}
 		default:
 			if ranking = append(ranking, name); peer.Disk.Index == 0 {
@@ -124,7 +125,7 @@ func chooseAction(self string, peers map[string]*peerState) (_ action, reason st
 	isDamaged := func(name string) bool { return peers[name].Disk.IsDamaged }
 
 	switch majority := cluster.Majority(len(peers)); {
-	case voterCount >= smallestQuorum:
+	case voterCount >= quorumSize:
 		return actionJoin, ""
 	case len(unreachable) > 0:
 		return actionWait, fmt.Sprintf("the other members have no quorum, and %v must answer to prove which disks are current", unreachable)

@@ -34,6 +34,7 @@ func TestChooseAction(t *testing.T) {
 		"a majority lost its disks":        {[]*peerState{empty, newVoter(3), damaged}, []action{actionWait, running, actionWait}},
 		"a single member resumes":          {[]*peerState{newWaiting(2, 5)}, []action{actionResume}},
 		"a single damaged member waits":    {[]*peerState{damaged}, []action{actionWait}},
+		"one voter lacks a promotion":      {[]*peerState{newVoter(3), empty, newWaiting(2, 6), newWaitingLearner(2, 5), newVoter(4)}, []action{running, actionWait, actionResume, actionWait, running}},
 		"three of five members run":        {[]*peerState{empty, nil, newVoter(5), newVoter(5), newVoter(5)}, []action{actionJoin, running, running, running, running}},
 		"three of five members may vote":   {[]*peerState{newWaiting(1, 1), newWaiting(1, 2), newWaiting(1, 3), newVoter(5), empty}, []action{actionWait, actionResume, actionResume, running, actionWait}},
 	} {
