@@ -23,8 +23,6 @@ The record of a range grows by about 14 bytes for each of its last 16 producers.
 
 - Before `finalize`, and with a client of an earlier release, nothing is journaled, so the write still takes effect twice.
   `TestResentMutationTakesEffectOnceBeforeTheFinalization` is an expected failure.
-- A range with over 16 producers is flushed and moves while a `Writer` is cut off. Its writes in flight then fail with `may_be_stored`, even without a retry timeout. An independent tester (a model) found that.
-  Exact positions would not help, because the other producers write on. Only a larger record would, and 1,000 marks for each of 16,384 ranges are 230 MB in etcd. The marks would have to move to tree storage,
-  which was not tried. `TestMutationThatNeverArrivedIsStoredByTheNextOwnerOfARangeWithManyProducers` is an expected failure.
+- The bound of the record can [fail the writes of many producers](bug-many-producers-fail-resends.md).
 
 A [repeated HTTP request](bug-repeated-request-takes-effect-twice.md) needed marks of its own.

@@ -17,8 +17,13 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
-// MaxStoredCount is the number of marks of producers, and of requests, in the record of a range.
-const MaxStoredCount = 16
+const (
+	// MaxStoredCount is the number of marks of requests in the record of a range, and of producers unless more are recent.
+	MaxStoredCount = 16
+	// These bound the marks of recent producers in one record, and in those of all ranges.
+	maxRecentCount      = 2048
+	maxTotalRecentCount = 1 << 21
+)
 
 // Mark is the highest number of a producer's mutations in a range.
 type Mark struct {
@@ -69,6 +74,17 @@ func (t Table) FindOutcome(producer, number uint64, sentAfter cluster.Position) 
 	default:
 		return Unknown
 	}
+}
+
+// CountRetained returns the number of marks for the record of one of rangeCount ranges. Those after expired are recent.
+func (t Table) CountRetained(expired cluster.Position, rangeCount int) int {
+	recentCount := 0
+	for _, mark := range t.Marks {
+		if expired.Before(mark.Position) {
+			recentCount++
+		}
+	}
+	return max(MaxStoredCount, min(recentCount, maxRecentCount, maxTotalRecentCount/rangeCount))
 }
 
 // Merge returns the newest maxCount marks of producers in both tables, and their newest MaxStoredCount request marks.

@@ -230,6 +230,10 @@ func (unconfirmedNode) FindProbe(context.Context, *pb.FindProbeRequest) (*pb.Fin
 	return &pb.FindProbeResponse{}, nil
 }
 
+func (unconfirmedNode) GetPins(context.Context, *pb.GetPinsRequest) (*pb.GetPinsResponse, error) {
+	return nil, io.ErrClosedPipe
+}
+
 func (*fakeJournal) DialLoop(context.Context, string, string) (transport.Stream, error) {
 	return nil, io.ErrClosedPipe
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,11 +30,7 @@ func (f *fixture) writeNumberedPoint(producerID, number uint64, resend *pb.Resen
 func TestNextOwnerFindsTheOutcomeOfAFlushedMutationOrRefusesIt(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
 		const evictedProducer, keptProducer = 100, 1
-		f.writeNumberedPoint(evictedProducer, 5, nil, 1)
-		require.NoError(t, <-f.startFlush())
-		for producerID := range uint64(marks.MaxStoredCount) {
-			f.writeNumberedPoint(keptProducer+producerID, 5, nil, 1)
-		}
+		f.evictMark(evictedProducer)
 		require.NoError(t, <-f.startFlush())
 		flushed := f.getRange()
 		f.commitStep(cluster.Step{Range: flushed.Transfer(f.journalID, flushed.Flushed.Sequence)})
@@ -48,14 +45,42 @@ func TestNextOwnerFindsTheOutcomeOfAFlushedMutationOrRefusesIt(t *testing.T) {
 	})
 }
 
-func TestMutationThatNeverArrivedIsStoredByTheNextOwnerOfARangeWithManyProducers(t *testing.T) {
+func TestManyProducersResendAfterFlushesAndMoves(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
-		for producerID := range uint64(marks.MaxStoredCount + 1) {
-			f.writeNumberedPoint(producerID+1, 5, nil, 1)
+		const producerCount = 200
+		for producerID := range uint64(producerCount) {
+			f.writeNumberedPoint(producerID, 5, nil, 1)
 		}
+		for round := range uint64(3) {
+			f.writeNumberedPoint(producerCount+round, 1, nil, 2)
+			f.flushAndTransfer()
+		}
+		for producerID := range uint64(producerCount) {
+			require.EqualValues(t, 1, f.writeNumberedPoint(producerID, 5, &pb.Resend{Epoch: 1}, 3).DurableCount)
+			require.EqualValues(t, 1, f.writeNumberedPoint(producerID, 6, &pb.Resend{Epoch: 1}, 4).DurableCount)
+		}
+		f.requireTimes(1, 2, 4)
+	})
+}
+
+// evictMark lets evictedProducer write, and after a long time marks.MaxStoredCount producers from 1 on.
+func (f *fixture) evictMark(evictedProducer uint64) {
+	const delay = 11 * time.Minute
+	time.Sleep(delay)
+	f.writeNumberedPoint(evictedProducer, 5, nil, 1)
+	require.NoError(f.t, <-f.startFlush())
+	time.Sleep(delay)
+	for producerID := range uint64(marks.MaxStoredCount) {
+		f.writeNumberedPoint(1+producerID, 5, nil, 1)
+	}
+}
+
+func TestOneOfManyProducersResendsAfterALongOutageAndAMove(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		f.evictMark(100)
 		f.flushAndTransfer()
 		var err error
-		if refusal := f.writeNumberedPoint(100, 1, &pb.Resend{Epoch: 1}, 2).Refusal; refusal != nil {
+		if refusal := f.writeNumberedPoint(100, 6, &pb.Resend{Epoch: 1}, 2).Refusal; refusal != nil {
 			err = refusal.ToSeries()
 		}
 		expectedfailure.RequireFailure(t, err, "too many producers")

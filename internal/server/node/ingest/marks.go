@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// maxCachedMarks is the number of marks that an owner keeps for a range, besides those of its last flush and its inherited ones.
+	// maxCachedMarks is the number of marks that an owner keeps for a range, besides those of its record, of its last flush and its inherited ones.
 	maxCachedMarks = 64
+	// The record of a range keeps a mark for at least markLifetime after the owner has flushed or inherited it.
+	markLifetime = 10 * time.Minute
 	// maxMarkedLayoutBytes bounds the layouts that a markTracker retains.
 	maxMarkedLayoutBytes = 32 << 20
 	// stateUpdateDelay is the wait for the state that a replica has already seen.
@@ -41,6 +43,9 @@ type rangeMarks struct {
 	unflushed map[uint64]uint64 // The highest number of each producer since the last flush began.
 	// inheritedCount is the number of marks with the epoch of a previous owner after the last addition of some.
 	inheritedCount int
+	// The marks up to expired are older than markLifetime, and those up to expiring will be at expiresAt.
+	expired, expiring cluster.Position
+	expiresAt         time.Time
 	// cachedRequests has all request marks that the owner knows, and unflushedRequests the newest since the last flush began.
 	cachedRequests, unflushedRequests requestmarks.Table
 }
@@ -99,8 +104,8 @@ func (t *markTracker) distributeNumbers() {
 	t.layoutBytes = 0
 }
 
-// freezeMarks reports whether a changed range has more marks than its record can hold.
-func (t *markTracker) freezeMarks(last uint64) (causesEviction bool) {
+// freezeMarks reports whether a changed range has so many marks that its record may evict some.
+func (t *markTracker) freezeMarks(last uint64, now time.Time, rangeCount int) (causesEviction bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.distributeNumbers()
@@ -111,7 +116,10 @@ func (t *markTracker) freezeMarks(last uint64) (causesEviction bool) {
 		for producer, number := range owned.marks.unflushed {
 			added.Marks = append(added.Marks, marks.Mark{Producer: producer, Number: number, Position: position})
 		}
-		maxCount := maxCachedMarks + len(added.Marks) + owned.marks.inheritedCount
+		if !now.Before(owned.marks.expiresAt) {
+			owned.marks.expired, owned.marks.expiring, owned.marks.expiresAt = owned.marks.expiring, position, now.Add(markLifetime)
+		}
+		maxCount := maxCachedMarks + owned.marks.table.CountRetained(owned.marks.expired, rangeCount) + len(added.Marks) + owned.marks.inheritedCount
 		owned.marks.table, owned.marks.unflushed = owned.marks.table.Merge(added, maxCount), nil
 		causesEviction = causesEviction || len(owned.marks.table.Marks) > marks.MaxStoredCount
 	}
@@ -164,21 +172,22 @@ func (t *markTracker) watchCommits(portionCount uint64) <-chan struct{} {
 // FreezeMarks begins a flush. Call it when exactly the records up to last are committed. It does not block.
 func (s *Server) FreezeMarks(last uint64) {
 	s.frozenSequence.Store(last)
-	if s.dependencies.Sequencer.marks.freezeMarks(last) {
+	sequencer := s.dependencies.Sequencer
+	if sequencer.marks.freezeMarks(last, s.dependencies.Scheduler.Now(), len(sequencer.config.GetState().Ranges)) {
 		s.dependencies.Scheduler.Go(func() { s.announceSequence(last) })
 	}
 }
 
 // EncodeMarks returns the marks for the record that a flush or a replay of base commits.
 func (s *Sequencer) EncodeMarks(base *cluster.Range) []byte {
-	owned := s.findOwnedRange(base)
-	if owned == nil || !s.config.GetState().Permits(cluster.FormatVersion4) {
+	owned, state := s.findOwnedRange(base), s.config.GetState()
+	if owned == nil || !state.Permits(cluster.FormatVersion4) {
 		return base.Marks
 	}
 	s.marks.mutex.Lock()
-	table := owned.marks.table
+	table, expired := owned.marks.table, owned.marks.expired
 	s.marks.mutex.Unlock()
-	return table.Merge(marks.Table{}, marks.MaxStoredCount).Encode()
+	return table.Merge(marks.Table{}, table.CountRetained(expired, len(state.Ranges))).Encode()
 }
 
 // AddReplayedMarks receives marks of the first pending slice of base, before a replay releases their records.
@@ -244,5 +253,8 @@ func (s *Sequencer) makeRangeMarks(record *cluster.Range) rangeMarks {
 	evictFutureMarks(&table.Requests, s.config.Scheduler.Now())
 	var cached requestmarks.Table
 	cached.AddTable(table.Requests)
-	return rangeMarks{loadMutex: s.config.Scheduler.NewMutex(), isSliceLoaded: map[uint64]bool{}, table: table, cachedRequests: cached}
+	return rangeMarks{
+		loadMutex: s.config.Scheduler.NewMutex(), isSliceLoaded: map[uint64]bool{}, table: table, cachedRequests: cached,
+		expiring: cluster.Position{Epoch: record.Epoch}, expiresAt: s.config.Scheduler.Now().Add(markLifetime),
+	}
 }
