@@ -66,6 +66,56 @@ func TestScenarioUndoRestoresNoPointWhoseReplacementHasExpired(t *testing.T) {
 	})
 }
 
+func (s *nodeService) describeStream(ctx context.Context, id *series.StreamID) (*series.Stream, error) {
+	states, release, err := s.SnapshotStreams(ctx, []series.StreamID{*id})
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	streams, err := s.GetTreeStore().(*tree.Store).ListStreams(ctx, states[0], func(stream series.Stream) bool { return stream.ID == *id })
+	if len(streams) == 0 {
+		return nil, cmp.Or[error](err, series.Errorf(series.CodeNotFound, "stream %s does not exist", *id))
+	}
+	return &streams[0], nil
+}
+
+func TestScenarioUndoKeepsTheTagsThatAQueryHasReturned(t *testing.T) {
+	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
+		// The write moves through all phases of the undo.
+		for delay, isConcurrent := time.Millisecond, true; isConcurrent; delay += delay / 3 {
+			isConcurrent = false
+			c.runUndoClient(func(u *undoClient, ctx context.Context) error {
+				writeWithUnit := func(unit string) {
+					u.stream.Tags = map[string]string{"unit": unit}
+					u.layout = writequeue.NewLayout([]series.Stream{u.stream}, c.Settings.RangeCount)
+					u.waitForWrite(ctx, u.submitWrite(u.addPoints))
+				}
+				writeWithUnit("V")
+				u.deleteStream(ctx, 1)
+				undoDone := make(chan struct{})
+				u.scheduler.Go(func() {
+					c.requireNoError(u.undoDeletion(ctx, 1))
+					close(undoDone)
+				})
+				delayContext, cancel := u.scheduler.WithTimeout(ctx, delay)
+				defer cancel()
+				isConcurrent = !u.scheduler.Wait(delayContext, undoDone)
+				writeWithUnit("kV")
+				before, firstError := callUntilAnswered(ctx, u, (*nodeService).describeStream, &u.stream.ID)
+				u.scheduler.Wait(ctx, undoDone)
+				after, secondError := callUntilAnswered(ctx, u, (*nodeService).describeStream, &u.stream.ID)
+				if err := cmp.Or(firstError, secondError); err != nil {
+					return err
+				}
+				if before.Tags["unit"] != after.Tags["unit"] {
+					return fmt.Errorf("delay=%v: the tags are %v after the undo, expected %v", delay, after.Tags, before.Tags)
+				}
+				return u.checkContent(ctx)
+			})
+		}
+	})
+}
+
 func undoDeletionInBackup(c *Cluster) {
 	var deleter *undoClient
 	c.runUndoClient(func(u *undoClient, ctx context.Context) error {

@@ -144,6 +144,7 @@ func (u *Undo) IsFinished() bool { return len(u.tasks) == 0 }
 
 // UndoStep holds the values of RangeUpdate.Deltas and RangeUpdate.Undone for one step.
 type UndoStep struct {
+	// A delta that describes its stream has no other mutation.
 	Deltas map[series.StreamID][]memtable.Delta
 	Undone DeletionSet
 }
@@ -194,7 +195,7 @@ type streamStep struct {
 	*streamUndo
 	store *Store
 	root  []byte
-	// deltas has an element for each task, in their order.
+	// deltas has an element for each task, in their order, and at most one for the description.
 	deltas      []memtable.Delta
 	isDescribed bool
 }
@@ -217,8 +218,7 @@ func (s *streamStep) advanceTask(ctx context.Context, task *undoTask, copier *po
 	}
 	if needsMetadata {
 		if stream := s.findDeletedMetadata(record, deltas); stream.Name != "" {
-			copier.buffer.Describe(stream)
-			s.isDescribed = true
+			s.restoreMetadata(ctx, stream)
 		}
 	}
 	if len(restored) == 0 {
@@ -234,6 +234,18 @@ func (s *streamStep) advanceTask(ctx context.Context, task *undoTask, copier *po
 	}
 	task.start, err = copier.copyMissing(ctx, series.Interval{Start: restored[0].Start, End: restored[len(restored)-1].End})
 	return err
+}
+
+// restoreMetadata adds the description of stream, unless it would have no effect because the root has one.
+func (s *streamStep) restoreMetadata(ctx context.Context, stream series.Stream) {
+	s.isDescribed = true
+	root, _ := treeformat.ParseRoot(s.root)                 // PrepareStep has parsed it.
+	stored, _ := s.store.NewLoader(ctx).LoadMetadata(&root) // The flush of the description reads it again.
+	if present := treeread.FindMetadata(stored, stream.ID); present == nil || present.Name == "" {
+		var description memtable.Buffer
+		description.Describe(stream)
+		s.deltas = append(s.deltas, description.Take())
+	}
 }
 
 // findDeletedMetadata returns the name and tags that the stream last had before its omitted deletions in record, whose flush had

@@ -44,8 +44,9 @@ func (f *Flusher) CommitUndoStep(ctx context.Context, undos []RangeUndo, beginCh
 	if err != nil {
 		return nil, err
 	}
-	for _, undo := range batch {
+	for index, undo := range batch {
 		defer beginChange(undo.Range)()
+		defer f.config.Buffers.BeginUndo(undo.RangeEpoch, updates[index].Deltas)()
 	}
 	skipped, err := f.config.Committer.flushTrees(ctx, updates, Maintenance{})
 	if err != nil {

@@ -63,6 +63,12 @@ func (s *Source) Open(ctx context.Context, indexes []uint32, selection map[uint3
 			return s.openPendingSlices(state, rangeIndex, selection[rangeIndex])
 		},
 		ConfirmOpen: func() error { return s.Writer.ConfirmOpen(ctx) },
+		WaitForUndo: func(done <-chan struct{}) error {
+			if !s.Scheduler.Wait(ctx, done) {
+				return series.Errorf(series.CodeUnavailable, "node %s is still committing the undo of a stream's deletion", s.Journal.Node)
+			}
+			return nil
+		},
 	})
 	if err != nil {
 		hold.Release()

@@ -78,6 +78,7 @@ type Range struct {
 	// frozenBytes is the range's part of the frozenBytes of its Set.
 	frozenBytes int64
 	isDiscarded bool
+	undo        *undoCommit
 }
 
 // IsServed reports whether the range accepts writes and queries.

@@ -23,6 +23,8 @@ type Query struct {
 	OpenPending func(state *cluster.State, rangeIndex uint32) tree.PendingMutations
 	// ConfirmOpen is the read barrier.
 	ConfirmOpen func() error
+	// WaitForUndo returns nil once done is closed. It is nil if the caller uses only the roots.
+	WaitForUndo func(done <-chan struct{}) error
 	// GetState returns the mirror, from which the root of a range is read.
 	GetState func(rangeIndex uint32) *cluster.State
 }
@@ -46,7 +48,13 @@ func (b *Set) Read(query Query) (map[uint32]tree.RangeState, error) {
 	b.ApplyQueued()
 	snapshots := make(map[uint32]tree.RangeState, len(query.Ranges))
 	for _, r := range query.Ranges {
-		state, deltas := r.takeSnapshot(query)
+		state, deltas, undoDone := r.takeSnapshot(query)
+		for undoDone != nil && query.WaitForUndo != nil {
+			if err := query.WaitForUndo(undoDone); err != nil {
+				return nil, err
+			}
+			state, deltas, undoDone = r.takeSnapshot(query)
+		}
 		record := state.Ranges[r.Range]
 		if !r.IsServed() || record.Epoch != r.Epoch {
 			return nil, NewNotServedError(r.Range)
@@ -76,7 +84,8 @@ func (q Query) waitForReplay() error {
 
 // takeSnapshot returns the mutations of a range, and the state with the root and the slices
 // that they apply to. That root may already hold the frozen mutations, which is harmless.
-func (r *Range) takeSnapshot(query Query) (*cluster.State, Deltas) {
+// If undoDone is not nil, the metadata of the snapshot is invalid, and the call must be repeated once it is closed.
+func (r *Range) takeSnapshot(query Query) (_ *cluster.State, _ Deltas, undoDone <-chan struct{}) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	ids, snapshotBuffer := query.Streams[r.Range], (*memtable.Buffer).Snapshot
@@ -88,12 +97,17 @@ func (r *Range) takeSnapshot(query Query) (*cluster.State, Deltas) {
 	}
 	deltas := make(Deltas, len(ids))
 	for _, id := range ids {
-		if frozen := r.frozen[id]; frozen != nil {
-			deltas[id] = frozen
-		}
-		if buffer := r.streams[id]; buffer != nil && !buffer.IsEmpty() {
-			deltas[id] = append(slices.Clip(r.frozen[id]), snapshotBuffer(buffer))
+		if unflushed := r.snapshotStream(id, snapshotBuffer); unflushed != nil {
+			deltas[id] = unflushed
 		}
 	}
-	return query.GetState(r.Range), deltas
+	return query.GetState(r.Range), deltas, r.undo.findConflict(deltas)
+}
+
+// snapshotStream returns the unflushed mutations of the stream id. It requires the mutex.
+func (r *Range) snapshotStream(id series.StreamID, snapshotBuffer func(*memtable.Buffer) memtable.Delta) []memtable.Delta {
+	if buffer := r.streams[id]; buffer != nil && !buffer.IsEmpty() {
+		return append(slices.Clip(r.frozen[id]), snapshotBuffer(buffer))
+	}
+	return r.frozen[id]
 }
