@@ -74,16 +74,17 @@ func chooseDisks(base *cluster.State, answers []answer) map[cluster.ReplicaID]*d
 
 // planReplicas registers exactly the disks that answered. A replica that did not may belong
 // to a cluster that still runs, so the restored one keeps neither its address nor its disk,
-// and forgets a group of which no member answered.
+// and forgets a group of which no member answered. Without any registered disk, it forgets the drained groups too.
 //
 // It applies the seal rule for restarted replicas: all must answer, and fewer than a majority may have lost their disks.
 func (p *planner) planReplicas() {
-	hasAnswered := map[string]bool{}
-	for id := range p.disks {
+	hasAnswered, hasRegisteredDisk := map[string]bool{}, false
+	for id, found := range p.disks {
 		hasAnswered[id.Group] = true
+		hasRegisteredDisk = hasRegisteredDisk || found.isRegisteredAs(p.base.Replicas[id])
 	}
 	for id, record := range p.base.Replicas {
-		if p.base.IsGroupDrained(id.Group) {
+		if hasRegisteredDisk && p.base.IsGroupDrained(id.Group) {
 			p.next.Replicas[id] = record // No server contacts it.
 		}
 	}

@@ -207,3 +207,14 @@ func TestDiskOfALaterFormatVersionIsNotTakenForLost(t *testing.T) {
 	found := new(restorer).decodeInventory("address", &pb.DiskInventory{Checkpoint: configstore.EncodeCheckpoint(later)})
 	require.ErrorIs(t, checkFormatVersions([]answer{{}, {disk: found}}), configstore.ErrUnsupportedVersion)
 }
+
+func TestPlanKeepsADrainedGroupOnlyWithARegisteredDisk(t *testing.T) {
+	base, disks := newTestCluster()
+	id := cluster.ReplicaID{Group: "drained"}
+	base.Replicas[id] = &cluster.Replica{ID: id, GroupSize: 1, Address: id.String(), DiskID: 9, Draining: true}
+	state, _ := planState(base, makeAnswers(disks), 1, placeholder)
+	require.True(t, state.IsGroupDrained(id.Group))
+
+	state, _ = planState(base, nil, 1, placeholder)
+	require.Empty(t, state.Replicas)
+}
