@@ -9,4 +9,4 @@
 - **Tests.** `TestBackupOfADamagedLeafFailsUntilItIsRepaired`, `TestCheckOfADifferenceFindsTheDamageThatOnlyTheNewRootHas`.
 - **Cost.** The new data is also read once from the destination, with up to one request for each stream and flush. The time was not measured.
   Damage in new data stops the backups until it is repaired.
-- **Limit.** What only an undo needs is not read back, because its damage must not stop the backups of points.
+- **Limit.** Damage in what only an undo needs [stops no backup](bug-backup-keeps-repaired-undo-damage.md).

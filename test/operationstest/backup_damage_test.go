@@ -14,6 +14,7 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/control/configstore/etcdclient"
+	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
@@ -229,4 +230,54 @@ func TestLossOfTheSecondCopyOfACatalogBlocksNoBackup(t *testing.T) {
 	_, err := connection.BackUpData(t.Context(), localcluster.FileURL(destination))
 	require.NoError(t, err)
 	requirePointCount(t, c.openBackup(destination), "a", 1000)
+}
+
+func flipObjectBit(t *testing.T, path string, offset int) {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	data[offset] ^= 1
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+}
+
+func TestBackupRegainsDeletedPointsAfterTheirRepair(t *testing.T) {
+	const pointCount, firstLeafOffset, laterLeafOffset = 20_000, treeformat.ObjectHeaderBytes + 1, 50_000
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	connection, destination := c.ConnectClient(t.Context()), t.TempDir()
+	c.writeNoise(connection, "a", 0, pointCount)
+	paths := c.listObjects(clustertest.JournalDirectoryPattern + "/*-0")
+	require.Len(t, paths, 1)
+	c.deleteAndFlush(connection, "a")
+	// The damage lasts for two backups. The last one must not copy the new damage of another leaf.
+	for _, offsets := range [][]int{{firstLeafOffset}, nil, {firstLeafOffset, laterLeafOffset}} {
+		for _, offset := range offsets {
+			flipObjectBit(t, paths[0], offset)
+		}
+		_, err := connection.BackUpData(t.Context(), localcluster.FileURL(destination))
+		require.NoError(t, err)
+	}
+	opened := c.openBackup(destination)
+	undoAllDeletions(t, opened)
+	requirePointCount(t, opened, "a", pointCount)
+}
+
+func TestBackupReplacesADamagedSnapshotManifest(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	connection, destination := c.ConnectClient(t.Context()), t.TempDir()
+	c.writeNoise(connection, "a", 0, 1000)
+	created, err := connection.CreateSnapshot(t.Context(), "report", series.SnapshotSelection{})
+	require.NoError(t, err)
+	path := filepath.Join(destination, snapshot.FormatManifestName(created.ID))
+	backUpManifest := func() []byte {
+		_, err := connection.BackUpData(t.Context(), localcluster.FileURL(destination))
+		require.NoError(t, err)
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return data
+	}
+	expected := backUpManifest()
+	flipObjectBit(t, path, len(expected)/2)
+	require.Equal(t, expected, backUpManifest())
+	require.NoError(t, os.Remove(path))
+	require.Equal(t, expected, backUpManifest())
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -38,6 +39,7 @@ type TreeStore interface {
 	gc.TreeStore
 	ListUnsharedObjects(ctx context.Context, roots, bases [][]byte, baseObjects objectstore.Store) (tree.UnsharedObjects, error)
 	FindDamagedObjects(ctx context.Context, roots, bases [][]byte) (map[string]error, error)
+	FindDamagedUndoBlobs(ctx context.Context, roots, bases [][]byte) ([]treeformat.Pointer, error)
 	ReadObject(ctx context.Context, name string) ([]byte, error)
 }
 
@@ -177,6 +179,9 @@ func (r *run) copySnapshots(ctx context.Context, state *cluster.State, source *c
 	if err != nil {
 		return err
 	}
+	if err := r.repairUndoData(ctx, roots); err != nil {
+		return err
+	}
 	for index, root := range roots {
 		r.next.Ranges[index] = &cluster.Range{Index: uint32(index), Epoch: 1, Root: root}
 	}
@@ -195,7 +200,11 @@ func (r *run) copySnapshots(ctx context.Context, state *cluster.State, source *c
 
 // copyNamedSnapshot adds a snapshot to r.next, unless that is deleted during the copy.
 func (r *run) copyNamedSnapshot(ctx context.Context, record *cluster.Snapshot, bases [][]byte) error {
-	if r.previous.FindSnapshot(record.ID) == nil {
+	isCopied, err := r.hasSnapshotCopy(ctx, record.ID)
+	if err != nil {
+		return err
+	}
+	if !isCopied {
 		roots, err := r.copySnapshot(ctx, record.ID, bases)
 		if series.HasCode(err, series.CodeNotFound) {
 			return nil
@@ -212,6 +221,19 @@ func (r *run) copyNamedSnapshot(ctx context.Context, record *cluster.Snapshot, b
 	}
 	r.next.Snapshots[record.Name] = record
 	return nil
+}
+
+// hasSnapshotCopy reports whether the previous backup has the snapshot id, with an intact manifest.
+func (r *run) hasSnapshotCopy(ctx context.Context, id series.SnapshotID) (bool, error) {
+	if r.previous.FindSnapshot(id) == nil {
+		return false, nil
+	}
+	_, err := snapshot.ReadManifest(ctx, r.destination, id)
+	if series.HasCode(err, series.CodeDataLoss) {
+		slog.Warn("a snapshot of the previous backup is damaged, so it is copied again", "error", err)
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // copySnapshot returns the roots of the snapshot. The owners share the work, because most objects belong to one of them.

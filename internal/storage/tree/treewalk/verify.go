@@ -63,7 +63,12 @@ func (s *Walker) VerifyRange(ctx context.Context, rangeIndex uint32, encodedRoot
 	if err := v.verifyDeferredBlobs(&root, metadata); err != nil {
 		return err
 	}
-	return v.verifyUndoLog(&root)
+	return v.verifyUndoLog(&root, func(page treeformat.UndoPage) (err error) {
+		for index := 0; index < len(page) && err == nil; index++ {
+			err = v.verifyUndoRecord(&page[index], nil)
+		}
+		return err
+	})
 }
 
 type verifier struct {

@@ -29,20 +29,21 @@ func verifyUndoBlob[Value any](v *verifier, blob *treeformat.Pointer, hasSecondC
 	return value, v.recordBlobDamage(DamagedUndoLog, blob, damage)
 }
 
-func (v *verifier) verifyUndoLog(root *treeformat.RangeRoot) error {
+// verifyUndoLog checks the directory and the pages, and leaves their records to verifyRecords.
+func (v *verifier) verifyUndoLog(root *treeformat.RangeRoot, verifyRecords func(treeformat.UndoPage) error) error {
 	pages, err := verifyUndoBlob(v, &root.UndoLog.Directory, root.UndoLog.HasSecondCopies, treeformat.ParseUndoDirectory)
 	for pageIndex := 0; pageIndex < len(pages) && err == nil; pageIndex++ {
 		var page treeformat.UndoPage
 		page, err = verifyUndoBlob(v, &pages[pageIndex], root.UndoLog.HasSecondCopies, treeformat.ParseUndoPage)
-		for index := 0; index < len(page) && err == nil; index++ {
-			err = v.verifyUndoRecord(&page[index])
+		if err == nil {
+			err = verifyRecords(page)
 		}
 	}
 	return err
 }
 
-// verifyUndoRecord checks what an undo of the record's deletions can read.
-func (v *verifier) verifyUndoRecord(record *treeformat.UndoRecord) error {
+// verifyUndoRecord checks what an undo of the record's deletions can read, apart from the subtrees that baseTops reaches.
+func (v *verifier) verifyUndoRecord(record *treeformat.UndoRecord, baseTops []treeformat.Entry) error {
 	retained := v.selectStream(record.Stream)
 	retained.location.Kind, retained.location.UndoRecord = DamagedDeletedPoints, record.Deltas
 	var deleted []series.Interval
@@ -54,7 +55,7 @@ func (v *verifier) verifyUndoRecord(record *treeformat.UndoRecord) error {
 	if err := retained.recordBlobDamage(DamagedUndoRecord, &record.Deltas, err); err != nil {
 		return err
 	}
-	return retained.verifyEntries(record.Tops, nil)
+	return retained.verifyEntries(record.Tops, baseTops)
 }
 
 func (v *verifier) verifyDeferredBlobs(root *treeformat.RangeRoot, metadata []series.Stream) error {
