@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"github.com/phasordb/phasordb/internal/control/checkpoint"
 )
 
 func TestScenarioRestoreRefusesAnObjectStoreOfAnEarlierGeneration(t *testing.T) {
@@ -37,6 +40,22 @@ func TestScenarioBackupsContinueAfterRestoresAndAMoveOfEveryReplica(t *testing.T
 		c.LoseConfigStore(0)
 		c.requireNoError(c.Restore(replacingRestore, time.Minute))
 		makeGroupMoveScript(false)(c)
+		c.WaitUntilServing()
+		if !isAcknowledged || !c.BackUpData() {
+			c.Fail(checkBackup, "a backup failed; isAcknowledged=%v for the first", isAcknowledged)
+		}
+	})
+}
+
+func TestScenarioBackupsContinueAfterARestoreWithADamagedCheckpoint(t *testing.T) {
+	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
+		isAcknowledged, config := c.BackUpData(), replacingRestore
+		config.ReplicaAddresses = []string{c.checker.state.ListReplicas()[0].Address}
+		c.LoseConfigStore(0)
+		for _, info := range c.Bucket.ListObjects(checkpoint.Prefix) {
+			c.requireNoError(c.Bucket.Objects.Put(context.Background(), info.Name, []byte("damaged")))
+		}
+		c.requireNoError(c.Restore(config, time.Minute))
 		c.WaitUntilServing()
 		if !isAcknowledged || !c.BackUpData() {
 			c.Fail(checkBackup, "a backup failed; isAcknowledged=%v for the first", isAcknowledged)
