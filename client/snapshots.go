@@ -15,13 +15,15 @@ import (
 // It also holds the status streams of the selected streams.
 // The error has series.CodeExists if the name is in use. After a retryable one, the snapshot may exist.
 func (c *Client) CreateSnapshot(ctx context.Context, name string, selection series.SnapshotSelection) (series.Snapshot, error) {
+	isFiltered := len(selection.Streams) == 0
 	selection, err := c.addStatusStreams(ctx, selection)
 	if err != nil {
 		return series.Snapshot{}, err
 	}
 	requestID := rand.Uint64()
 	newRequest := func(ticket *pb.CallTicket) *pb.CreateSnapshotRequest {
-		return &pb.CreateSnapshotRequest{Name: name, Request: requestID, Selection: pb.NewSnapshotSelection(selection), Ticket: ticket}
+		return &pb.CreateSnapshotRequest{Name: name, Request: requestID, Selection: pb.NewSnapshotSelection(selection), Ticket: ticket,
+			AllowsMissingStreams: isFiltered && len(selection.Streams) > 0}
 	}
 	response, err := callWithTickets(ctx, c, int(rand.Int32()),
 		pbconnect.NewSnapshotServiceClient, pbconnect.SnapshotServiceClient.CreateSnapshot, newRequest)

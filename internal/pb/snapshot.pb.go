@@ -246,11 +246,13 @@ type CreateSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// A random number. A call with the same name and number is a retry, and returns the same snapshot.
-	Request       uint64             `protobuf:"fixed64,2,opt,name=request,proto3" json:"request,omitempty"`
-	Selection     *SnapshotSelection `protobuf:"bytes,3,opt,name=selection,proto3" json:"selection,omitempty"` // Absent or empty for a whole snapshot.
-	Ticket        *CallTicket        `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Request   uint64             `protobuf:"fixed64,2,opt,name=request,proto3" json:"request,omitempty"`
+	Selection *SnapshotSelection `protobuf:"bytes,3,opt,name=selection,proto3" json:"selection,omitempty"` // Absent or empty for a whole snapshot.
+	Ticket    *CallTicket        `protobuf:"bytes,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The listed streams are the matches of a filter, so one that has been deleted since is no error. Releases up to 8e01133 ignore this.
+	AllowsMissingStreams bool `protobuf:"varint,5,opt,name=allows_missing_streams,json=allowsMissingStreams,proto3" json:"allows_missing_streams,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CreateSnapshotRequest) Reset() {
@@ -309,6 +311,13 @@ func (x *CreateSnapshotRequest) GetTicket() *CallTicket {
 		return x.Ticket
 	}
 	return nil
+}
+
+func (x *CreateSnapshotRequest) GetAllowsMissingStreams() bool {
+	if x != nil {
+		return x.AllowsMissingStreams
+	}
+	return false
 }
 
 type ListSnapshotsRequest struct {
@@ -626,12 +635,13 @@ const file_phasordb_v1_snapshot_proto_rawDesc = "" +
 	"\binterval\x18\x05 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb4\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xea\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x06R\arequest\x12<\n" +
 	"\tselection\x18\x03 \x01(\v2\x1e.phasordb.v1.SnapshotSelectionR\tselection\x12/\n" +
-	"\x06ticket\x18\x04 \x01(\v2\x17.phasordb.v1.CallTicketR\x06ticket\"*\n" +
+	"\x06ticket\x18\x04 \x01(\v2\x17.phasordb.v1.CallTicketR\x06ticket\x124\n" +
+	"\x16allows_missing_streams\x18\x05 \x01(\bR\x14allowsMissingStreams\"*\n" +
 	"\x14ListSnapshotsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"L\n" +
 	"\x15ListSnapshotsResponse\x123\n" +

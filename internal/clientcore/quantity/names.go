@@ -14,6 +14,17 @@ const namePageSize = 10_000
 // FindNamedStreams returns the streams that have one of names, whatever their IDs are. A name that several streams
 // have is an error. It asks every range, so callers first try the ID that is derived from the name.
 func FindNamedStreams(ctx context.Context, source Source, names []string) (map[string]series.Stream, error) {
+	return searchNames(ctx, source, names, refuseDuplicate)
+}
+
+// duplicateHandler receives two streams that have the same name. Unless it returns an error, the search continues with second.
+type duplicateHandler func(first, second series.Stream) error
+
+func refuseDuplicate(first, second series.Stream) error {
+	return invalidf("the streams %s and %s both have the name %q; select one by its id", first.ID, second.ID, second.Name)
+}
+
+func searchNames(ctx context.Context, source Source, names []string, handleDuplicate duplicateHandler) (map[string]series.Stream, error) {
 	found := map[string]series.Stream{}
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	var after series.Stream
@@ -32,7 +43,9 @@ func FindNamedStreams(ctx context.Context, source Source, names []string) (map[s
 				continue
 			}
 			if other, exists := found[after.Name]; exists && other.ID != after.ID {
-				return nil, invalidf("the streams %s and %s both have the name %q; select one by its id", other.ID, after.ID, after.Name)
+				if err := handleDuplicate(other, after); err != nil {
+					return nil, err
+				}
 			}
 			found[after.Name] = after
 		}

@@ -33,7 +33,7 @@ func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantit
 	for _, q := range quantities {
 		inputs = append(inputs, q.inputs...)
 	}
-	if err := assignStatusStreams(ctx, source, inputs); err != nil {
+	if err := assignStatusStreams(ctx, source, inputs, refuseDuplicate); err != nil {
 		return err
 	}
 	for _, input := range inputs {
@@ -48,9 +48,9 @@ func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantit
 }
 
 // assignStatusStreams sets the status, or else the parentStatus, of each of inputs that has one.
-func assignStatusStreams(ctx context.Context, source Source, inputs []*input) error {
+func assignStatusStreams(ctx context.Context, source Source, inputs []*input, handleDuplicate duplicateHandler) error {
 	inputs = slices.DeleteFunc(slices.Clone(inputs), func(i *input) bool { return i.stream.Tags["status_stream"] == statusname.None })
-	statuses, err := findFirstCandidates(ctx, source, inputs, listStatusNames)
+	statuses, err := findFirstCandidates(ctx, source, inputs, listStatusNames, handleDuplicate)
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func assignStatusStreams(ctx context.Context, source Source, inputs []*input) er
 		input.status = statuses[index]
 	}
 	inputs = slices.DeleteFunc(inputs, (*input).hasStatus)
-	statuses, err = findFirstCandidates(ctx, source, inputs, listParentStatusNames)
+	statuses, err = findFirstCandidates(ctx, source, inputs, listParentStatusNames, handleDuplicate)
 	for index, status := range statuses {
 		inputs[index].parentStatus = status
 	}
@@ -66,7 +66,9 @@ func assignStatusStreams(ctx context.Context, source Source, inputs []*input) er
 }
 
 // findFirstCandidates returns, for each of inputs, the first stream of listNames that exists, without tags, or else the zero value.
-func findFirstCandidates(ctx context.Context, source Source, inputs []*input, listNames func(series.Stream) []string) ([]series.Stream, error) {
+func findFirstCandidates(ctx context.Context, source Source, inputs []*input, listNames func(series.Stream) []string,
+	handleDuplicate duplicateHandler,
+) ([]series.Stream, error) {
 	results := make([]series.Stream, len(inputs))
 	var candidates []series.Stream
 	isListed := map[string]bool{}
@@ -99,7 +101,7 @@ func findFirstCandidates(ctx context.Context, source Source, inputs []*input, li
 			}
 		}
 	}
-	listed, err := FindNamedStreams(ctx, source, slices.Collect(maps.Keys(missingNames)))
+	listed, err := searchNames(ctx, source, slices.Collect(maps.Keys(missingNames)), handleDuplicate)
 	if err != nil {
 		return nil, series.AsError(err).WithPrefix("find the status streams, which exclude_status=none omits")
 	}

@@ -14,7 +14,10 @@ func ListStatusIDs(ctx context.Context, source Source, streams []series.Stream) 
 	for index, stream := range streams {
 		inputs[index] = &input{stream: stream}
 	}
-	err := assignStatusStreams(ctx, source, inputs)
+	err := assignStatusStreams(ctx, source, inputs, func(first, second series.Stream) error {
+		ids = append(ids, first.ID, second.ID)
+		return nil
+	})
 	for _, input := range inputs {
 		if id := cmp.Or(input.status.ID, input.parentStatus.ID); id != (series.StreamID{}) {
 			ids = append(ids, id)
@@ -34,7 +37,7 @@ func ListMissingStatusWarnings(ctx context.Context, live Source, quantities []*Q
 			}
 		}
 	}
-	err := assignStatusStreams(ctx, live, inputs)
+	err := assignStatusStreams(ctx, live, inputs, func(_, _ series.Stream) error { return nil })
 	for _, status := range listStatusStreams(&Quantity{inputs: inputs}) {
 		message := fmt.Sprintf("the partial snapshot lacks the status stream %s, so the result includes any samples that it flags", status.Name)
 		warnings = append(warnings, series.Warning{Code: series.WarningPartialSnapshot, Name: status.Name, Message: message})

@@ -15,6 +15,8 @@ type capture struct {
 	id            series.SnapshotID
 	selection     series.SnapshotSelection
 	keepsUndoLogs bool
+	// allowsMissingStreams says that a listed stream need not exist.
+	allowsMissingStreams bool
 
 	resultMutex sync.Mutex
 	roots       Roots
@@ -77,7 +79,7 @@ func (c *capture) checkStreamCount() error {
 	for _, id := range c.selection.Streams {
 		isListed[id] = true
 	}
-	if missingCount := len(isListed) - int(c.cost.StreamCount); missingCount > 0 {
+	if missingCount := len(isListed) - int(c.cost.StreamCount); missingCount > 0 && !c.allowsMissingStreams {
 		return series.Errorf(series.CodeNotFound, "%d of the %d listed streams do not exist", missingCount, len(isListed))
 	}
 	if c.selection.IsPartial() && c.cost.StreamCount == 0 {

@@ -57,7 +57,7 @@ func (s *Service) createSnapshot(
 
 	record, err := s.beginCreation(ctx, ticket, begun)
 	if err == nil && !record.IsComplete() {
-		record, err = s.completeCreation(ctx, begun.Snapshot, selection)
+		record, err = s.completeCreation(ctx, begun.Snapshot, selection, request.AllowsMissingStreams)
 	}
 	if err == nil && !series.IsBackupSnapshotName(request.Name) {
 		err = s.makeRollbackDetectable(ctx)
@@ -92,10 +92,10 @@ func (s *Service) beginCreation(ctx context.Context, ticket cluster.Ticket, begu
 	return record, nil
 }
 
-func (s *Service) completeCreation(ctx context.Context, begun series.Snapshot, selection series.SnapshotSelection,
+func (s *Service) completeCreation(ctx context.Context, begun series.Snapshot, selection series.SnapshotSelection, allowsMissingStreams bool,
 ) (*cluster.Snapshot, error) {
 	id, state := begun.ID, s.ConfigStore.Snapshot()
-	c := &capture{id: id, selection: selection, roots: make(Roots, len(state.Ranges))}
+	c := &capture{id: id, selection: selection, allowsMissingStreams: allowsMissingStreams, roots: make(Roots, len(state.Ranges))}
 	c.keepsUndoLogs = series.IsBackupSnapshotName(begun.Name)
 	if err := s.CallOwners(ctx, c.listRanges(), c.captureRanges); err != nil {
 		return nil, err
