@@ -5,6 +5,4 @@
 - **Cause.** The original had saved the clone's start token in its checkpoint, at its exit or from a peer. The next start therefore did not recognize it as an outdated copy.
 - **Fix.** A replica stops at a state that shows a later start of its disk, also in a peer's checkpoint, and does not save that state.
 - **Test.** `TestStoppedCloneIsRebuiltAtAnotherAddress`.
-- **Limit.** An outdated copy that starts at the registered address is still not recognized. It abstains, as after any restart.
-  A seal that all replicas answer counts it even so. If another disk is lost too, the writes that only those two members had are lost silently: a third tester (a model)
-  lost 68 and 122 of 192 points that way, and 75 with 8e01133.
+- **Limit.** A copy that starts [at the registered address](bug-reverted-disk-counts-as-complete.md) needs other evidence.

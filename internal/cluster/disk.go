@@ -32,6 +32,8 @@ type Registration struct {
 	// IsUnverified means that the disk has lost the checkpoint by which it would notice a config store that went backward,
 	// or that it is a copy whose original has served since.
 	IsUnverified bool
+	// IsReverted means that such a copy starts at the registered address. It then replaces the original, as an empty disk does.
+	IsReverted bool
 }
 
 // Decide is the Decision that registers the disk. In the state on which it returns
@@ -62,6 +64,9 @@ func (r Registration) changeMember(state *State, current *Replica) ([]Step, erro
 	}
 	if r.IsUnverified && current.DiskID != r.RandomDiskID {
 		r.SilentDiskID = 0 // Only a majority of other disks can verify the config store instead.
+		if r.IsReverted && current.Address == r.Address {
+			r.SilentDiskID = current.DiskID
+		}
 		return r.beginRebuild(state, current, r.RandomDiskID)
 	}
 	if current.Address == r.Address {

@@ -32,6 +32,24 @@ func AnnounceProcess(id ReplicaID, diskID uint64, loaded *State, nonce uint32) D
 	}
 }
 
+// RecordSavedStart records that the checkpoint on the disk of the member id has startToken, unless another process has started since.
+// StartToken alone cannot show that a disk is outdated: a crash or a full disk can keep it out of the checkpoint.
+func RecordSavedStart(id ReplicaID, startToken uint64) Decision {
+	return func(state *State) ([]Step, error) {
+		next := *state.Replicas[id]
+		if next.StartToken != startToken || next.SavedStartToken == startToken {
+			return nil, nil
+		}
+		next.SavedStartToken = startToken
+		return []Step{{Replica: &next}}, nil
+	}
+}
+
+// HasSavedStartAfter reports whether a disk with checkpoint is a copy from before a start of r. Both may be nil.
+func (r *Replica) HasSavedStartAfter(checkpoint *State) bool {
+	return r != nil && checkpoint != nil && checkpoint.Replicas[r.ID] != nil && checkpoint.Replicas[r.ID].StartToken < r.SavedStartToken
+}
+
 // OutdateCopies returns r after a change to its disk that no start has preceded. An earlier copy of the disk lacks that change.
 func (r Replica) OutdateCopies() *Replica {
 	r.StartToken += 1 << startNonceBits

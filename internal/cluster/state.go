@@ -64,6 +64,8 @@ type Replica struct {
 	Address    string
 	DiskID     uint64
 	StartToken uint64 // It names the process that serves the disk: see AnnounceProcess.
+	// SavedStartToken is a StartToken that the checkpoint on the disk has reached.
+	SavedStartToken uint64
 	// HasNewAddress is set until a node has found Address in the object store's checkpoint.
 	HasNewAddress bool
 	Rebuilding    bool

@@ -561,8 +561,10 @@ type ReplicaRecord struct {
 	StartToken uint64 `protobuf:"fixed64,9,opt,name=start_token,json=startToken,proto3" json:"start_token,omitempty"`
 	// The address has changed, and the object store's checkpoint may lack it. Since format version 4.
 	HasNewAddress bool `protobuf:"varint,10,opt,name=has_new_address,json=hasNewAddress,proto3" json:"has_new_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A start_token that the checkpoint on the disk has reached. Since format version 4.
+	SavedStartToken uint64 `protobuf:"fixed64,11,opt,name=saved_start_token,json=savedStartToken,proto3" json:"saved_start_token,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
@@ -663,6 +665,13 @@ func (x *ReplicaRecord) GetHasNewAddress() bool {
 		return x.HasNewAddress
 	}
 	return false
+}
+
+func (x *ReplicaRecord) GetSavedStartToken() uint64 {
+	if x != nil {
+		return x.SavedStartToken
+	}
+	return 0
 }
 
 // The key that a running coordinator holds in an election. The first release leaves it empty.
@@ -918,7 +927,7 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x19.phasordb.v1.JournalStateR\x05state\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\x04R\x03end\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x1a\n" +
-	"\blocation\x18\a \x01(\tR\blocation\"\xb0\x02\n" +
+	"\blocation\x18\a \x01(\tR\blocation\"\xdc\x02\n" +
 	"\rReplicaRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\rR\x06member\x12\x1d\n" +
@@ -934,7 +943,8 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\vstart_token\x18\t \x01(\x06R\n" +
 	"startToken\x12&\n" +
 	"\x0fhas_new_address\x18\n" +
-	" \x01(\bR\rhasNewAddress\"~\n" +
+	" \x01(\bR\rhasNewAddress\x12*\n" +
+	"\x11saved_start_token\x18\v \x01(\x06R\x0fsavedStartToken\"~\n" +
 	"\x0fCandidateRecord\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
 	"\aprogram\x18\x02 \x01(\v2\x1b.phasordb.v1.ProgramVersionR\aprogram\x12\x1a\n" +

@@ -1035,6 +1035,16 @@ func (m *ReplicaRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNewAddress = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedStartToken", wireType)
+			}
+			m.SavedStartToken = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SavedStartToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

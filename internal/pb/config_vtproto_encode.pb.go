@@ -360,6 +360,12 @@ func (m *ReplicaRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SavedStartToken != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SavedStartToken))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.HasNewAddress {
 		i--
 		if m.HasNewAddress {
@@ -789,6 +795,9 @@ func (m *ReplicaRecord) SizeVT() (n int) {
 	}
 	if m.HasNewAddress {
 		n += 2
+	}
+	if m.SavedStartToken != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n

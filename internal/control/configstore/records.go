@@ -81,7 +81,7 @@ func encodeJournal(j *cluster.Journal) string {
 func encodeReplica(r *cluster.Replica) string {
 	return marshalMessage(&pb.ReplicaRecord{Group: r.ID.Group, Member: uint32(r.ID.Member), GroupSize: uint32(r.GroupSize),
 		Address: r.Address, DiskId: r.DiskID, Rebuilding: r.Rebuilding, Draining: r.Draining,
-		Location: string(r.Location), StartToken: r.StartToken, HasNewAddress: r.HasNewAddress}) + r.Unknown
+		Location: string(r.Location), StartToken: r.StartToken, SavedStartToken: r.SavedStartToken, HasNewAddress: r.HasNewAddress}) + r.Unknown
 }
 
 func encodeSettings(s *cluster.Settings) string {
@@ -288,8 +288,9 @@ func applyReplica(state *cluster.State, entry *mvccpb.KeyValue) error {
 	id := cluster.ReplicaID{Group: record.Group, Member: int(record.Member)}
 	state.Replicas[id] = &cluster.Replica{ID: id, Revision: entry.ModRevision, GroupSize: int(record.GroupSize),
 		Address: record.Address, DiskID: record.DiskId, Rebuilding: record.Rebuilding, Draining: record.Draining,
-		Location: cluster.Location(record.Location), StartToken: record.StartToken, HasNewAddress: record.HasNewAddress,
-		Unknown: record.GetUnknownFields()}
+		Location: cluster.Location(record.Location), StartToken: record.StartToken, SavedStartToken: record.SavedStartToken,
+		HasNewAddress: record.HasNewAddress,
+		Unknown:       record.GetUnknownFields()}
 	return nil
 }
 

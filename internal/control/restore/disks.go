@@ -107,6 +107,10 @@ func (p *planner) planReplicas() {
 		if found.hasFinishedRebuild(before, p.base.Generation) {
 			record.Rebuilding = false
 		}
+		if found != nil && before.HasSavedStartAfter(found.checkpoint) {
+			// It lacks the writes since that start. With the token, it would refuse the restored state.
+			record.Rebuilding, record.SavedStartToken = true, 0
+		}
 		if hasAnswered[record.ID.Group] {
 			p.next.Replicas[record.ID] = &record
 		}

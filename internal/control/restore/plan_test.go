@@ -218,3 +218,16 @@ func TestPlanKeepsADrainedGroupOnlyWithARegisteredDisk(t *testing.T) {
 	state, _ = planState(base, nil, 1, placeholder)
 	require.Empty(t, state.Replicas)
 }
+
+func TestPlanCountsACopyFromAnEarlierStartAsALostDisk(t *testing.T) {
+	for savedStartToken, expectedRiskCount := range map[uint64]int{0: 0, 1: 1} {
+		base, _ := newTestCluster()
+		_, disks := newTestCluster()
+		record := base.Replicas[getReplicaID(0)]
+		record.StartToken, record.SavedStartToken = 1, savedStartToken
+		disks[getReplicaID(1)] = &disk{}
+		planned, risks := planState(base, makeAnswers(disks), 1, placeholder)
+		require.Len(t, risks, expectedRiskCount)
+		require.False(t, planned.Replicas[record.ID].HasSavedStartAfter(disks[record.ID].checkpoint), "the inspected disk must start")
+	}
+}

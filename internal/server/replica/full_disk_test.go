@@ -17,16 +17,18 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+func failCheckpointWrite(operation memfs.Operation) error {
+	if operation.Method == "WriteAt" && operation.Name == checkpointName+vfs.TemporarySuffix {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
 func TestReplicaThatStartsWithoutSpaceForItsCheckpointSealsAndStoresNoRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, replicas := startGroup(t)
 		r := testReplica{disk: replicas[0].disk.Clone(), result: make(chan error, 1)}
-		r.disk.InjectErrors(func(operation memfs.Operation) error {
-			if operation.Method == "WriteAt" && operation.Name == checkpointName+vfs.TemporarySuffix {
-				return syscall.ENOSPC
-			}
-			return nil
-		})
+		r.disk.InjectErrors(failCheckpointWrite)
 		directory, err := r.disk.Open()
 		require.NoError(t, err)
 		r.Replica = New(Dependencies{Scheduler: task.System, Network: g, ConfigStore: g, Directory: directory}, replicas[0].config)

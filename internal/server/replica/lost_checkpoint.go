@@ -27,6 +27,7 @@ func (r *Replica) registerWithCheckpoint(ctx context.Context, registration clust
 	isOfThisGeneration := freed.FreedBy.GetClusterId() == loaded.ClusterID && freeingState.Generation >= loaded.Generation
 	hasUnverifiedSpans := isOfThisGeneration && (saved == nil || cluster.CompareVersions(freeingState, saved) > 0)
 	registration.IsUnverified = registration.StoredDiskID != 0 && (saved == nil || hasUnverifiedSpans || r.isOutdatedCopy(saved, loaded))
+	registration.IsReverted = !hasUnverifiedSpans && loaded.Replicas[r.config.ID].HasSavedStartAfter(saved)
 	state, err := r.commitRegistration(ctx, registration)
 	if err != nil || !hasUnverifiedSpans {
 		return state, err
@@ -35,8 +36,9 @@ func (r *Replica) registerWithCheckpoint(ctx context.Context, registration clust
 	return state, store.ForgetFreedSpans(r.directory)
 }
 
-// isOutdatedCopy reports whether the member has started at another address since the checkpoint saved of this disk.
+// isOutdatedCopy reports whether the member has started with another copy of this disk since its checkpoint saved.
 func (r *Replica) isOutdatedCopy(saved, loaded *cluster.State) bool {
 	before, current := saved.Replicas[r.config.ID], loaded.Replicas[r.config.ID]
-	return before != nil && current != nil && current.Address != r.config.Address && current.StartToken > before.StartToken
+	hasStartedElsewhere := before != nil && current != nil && current.Address != r.config.Address && current.StartToken > before.StartToken
+	return hasStartedElsewhere || current.HasSavedStartAfter(saved)
 }

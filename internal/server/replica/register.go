@@ -191,7 +191,11 @@ func (r *Replica) announceStart(ctx context.Context, loaded *cluster.State) (*cl
 		return nil, err
 	}
 	// No other history has that transaction, so a restore learns from it in which one this disk has served.
-	return state, r.checkpoints.saveOrDefer(state)
+	if err := r.checkpoints.saveOrDefer(state); err != nil || r.checkpoints.deferred.Load() != nil || !state.Permits(cluster.FormatVersion4) {
+		return state, err
+	}
+	_, err = r.configStore.Update(ctx, cluster.RecordSavedStart(r.config.ID, state.Replicas[r.config.ID].StartToken))
+	return state, err
 }
 
 func (r *Replica) recordLocation(ctx context.Context) {

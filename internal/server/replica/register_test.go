@@ -99,3 +99,35 @@ func TestStartRefusesAConfigStoreThatLacksTheEpochOfALoggedRecord(t *testing.T) 
 	g, disk := startWithLoggedRecord(t, cluster.NewState(1, 1))
 	require.ErrorContains(t, g.openDisk(disk), "this replica has writes of epoch 1")
 }
+
+func TestInterruptedRestartIsNotAnOutdatedCopy(t *testing.T) {
+	for operationNumber, hasFailed := 1, true; hasFailed; operationNumber++ {
+		g, disk := &testGroup{t: t, state: cluster.NewState(1, 1)}, memfs.New()
+		require.NoError(t, g.openDisk(disk))
+		hasFailed = g.interruptStart(disk, operationNumber)
+		require.NoError(t, g.openDisk(disk))
+		require.False(t, g.Snapshot().Replicas[firstMember.ID].Rebuilding, "operationNumber=%d", operationNumber)
+	}
+}
+
+func TestDiskThatHadNoSpaceForItsStartIsNotAnOutdatedCopy(t *testing.T) {
+	g, disk := &testGroup{t: t, state: cluster.NewState(1, 1)}, memfs.New()
+	require.NoError(t, g.openDisk(disk))
+	disk.InjectErrors(failCheckpointWrite)
+	for range 2 {
+		require.NoError(t, g.openDisk(disk))
+		require.False(t, g.Snapshot().Replicas[firstMember.ID].Rebuilding)
+	}
+}
+
+func TestCopyFromAnEarlierStartIsRebuiltAtTheRegisteredAddress(t *testing.T) {
+	for operationNumber, hasFailed := 1, true; hasFailed; operationNumber++ {
+		g, original := &testGroup{t: t, state: cluster.NewState(1, 1)}, memfs.New()
+		require.NoError(t, g.openDisk(original))
+		outdated := original.Clone()
+		require.NoError(t, g.openDisk(original))
+		hasFailed = g.interruptStart(outdated, operationNumber)
+		require.NoError(t, g.openDisk(outdated))
+		require.True(t, g.Snapshot().Replicas[firstMember.ID].Rebuilding, "operationNumber=%d", operationNumber)
+	}
+}
