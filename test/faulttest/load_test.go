@@ -13,7 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/phasordb/phasordb/client"
@@ -61,14 +63,45 @@ func TestNodeAnswersWhileClientsOpenMoreStreamsThanItHasDescriptors(t *testing.T
 	}
 }
 
-func TestHTTPWritesSucceedWhileClientsHoldAllOfTheirDescriptors(t *testing.T) {
-	t.Parallel()
+// startWithoutClientDescriptors returns a cluster whose nodes refuse further streams of clients.
+func startWithoutClientDescriptors(t *testing.T) (*clustertest.Cluster, *transport.Dialer) {
 	limited, dialer := startWithDescriptorLimit(t), transport.NewDialer(nil, "")
-	defer dialer.Close()
+	t.Cleanup(dialer.Close)
 	for _, name := range []string{"node-0", "node-1"} {
 		address := strings.TrimPrefix(limited.GetProcess(name).HTTPURL, "http://")
 		require.ErrorContains(t, dialUntilRefused(t.Context(), dialer, address, transport.WritePath), "limit of 512 file descriptors")
 	}
+	return limited, dialer
+}
+
+func TestConcurrentHTTPDeletionsSucceedWhileClientsHoldAllOfTheirDescriptors(t *testing.T) {
+	const deletionCount = descriptorLimit / 8
+	t.Parallel()
+	limited, dialer := startWithoutClientDescriptors(t)
+	url := limited.GetProcess("node-0").HTTPURL + "/v1/streams?stream=a&stream=b&stream=c&stream=d"
+	deletions, ctx := errgroup.WithContext(t.Context())
+	for range deletionCount {
+		request, err := http.NewRequestWithContext(ctx, http.MethodDelete, url, nil)
+		require.NoError(t, err)
+		deletions.Go(func() error {
+			response, err := dialer.Do(request)
+			if err != nil {
+				return fmt.Errorf("a deletion failed: %w", err)
+			}
+			defer response.Body.Close()
+			if response.StatusCode == http.StatusServiceUnavailable {
+				return fmt.Errorf("a deletion failed: %s", response.Status)
+			}
+			assert.Equal(t, http.StatusOK, response.StatusCode)
+			return nil
+		})
+	}
+	expectedfailure.AllowFailure(t, deletions.Wait(), "a deletion failed")
+}
+
+func TestHTTPWritesSucceedWhileClientsHoldAllOfTheirDescriptors(t *testing.T) {
+	t.Parallel()
+	limited, dialer := startWithoutClientDescriptors(t)
 	for _, call := range []struct{ method, path, body string }{
 		{http.MethodPost, "/v1/write", `{"streams":[{"name":"a","times":[1],"values":[2]}]}`},
 		{http.MethodPatch, "/v1/streams?stream=a", `{"tags":{"site":"north"}}`},
