@@ -12,5 +12,6 @@ name during each rejoin of the successor, so the write that precedes a join now 
 
 **Limits.** An empty or damaged directory at the former address takes the name while the successor is down, because that is the procedure for a replacement.
 The successor is then the one that is refused. A former machine with an earlier release makes no check.
+`TestSuccessorRestartsAfterItsPredecessorStartedWithAnEmptyDirectory` is the expected failure for the first limit.
 
 **Test.** `TestReplacedMemberDoesNotRemoveItsSuccessor`.

@@ -22,6 +22,9 @@ type diskState struct {
 	ClusterID uint64 `json:"cluster_id"`
 	// Voters has the peer URL of each voter in the database, by name. An earlier release sends none.
 	Voters map[string]string `json:"voters,omitempty"`
+	// Name and PeerURL identify the member that answers a probe. An earlier release sends neither.
+	Name    string `json:"name,omitempty"`
+	PeerURL string `json:"peer_url,omitempty"`
 }
 
 // peerState is the answer of a member. Either Disk or Members is set.

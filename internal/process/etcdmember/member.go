@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -173,7 +174,9 @@ func newSettings(ctx context.Context, config Config, policy access.Policy) (*emb
 	settings.QuotaBackendBytes = config.QuotaBytes
 	// The strict check refuses a change for 5 s after any reconnect. Every change
 	// here is safe without it: a member removes only itself, and is promoted while it runs.
-	settings.StrictReconfigCheck, settings.MaxLearners = false, len(config.Peers)
+	settings.StrictReconfigCheck = false
+	// Each member applies its own limit to the log, so one that depended on --peers would let their memberships diverge.
+	settings.MaxLearners = math.MaxInt32
 	settings.EnableGRPCGateway = false
 	logger, err := newLogger()
 	if err != nil {

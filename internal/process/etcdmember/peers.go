@@ -28,7 +28,9 @@ func (s *starter) serveDiskState(inspect func() diskState) (stop func(), err err
 	}
 	return servePeers(listener, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.WriteHeader(waitingStatus)
-		_ = json.NewEncoder(writer).Encode(inspect())
+		state := inspect()
+		state.Name, state.PeerURL = s.Name, toPeerURL(s.Peers[s.Name])
+		_ = json.NewEncoder(writer).Encode(state)
 	}), log.Writer()), nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/process/access"
@@ -108,5 +109,29 @@ func TestAllMembersRestartBeforeTheirPeersListTheAddedOnes(t *testing.T) {
 	}
 	for range cluster.Majority(len(configs)) {
 		require.NoError(t, <-results)
+	}
+}
+
+func TestMemberRejoinsIfItsPeersListNoRunningVoter(t *testing.T) {
+	t.Parallel()
+	original, added := makeConfigs(t, "a")[0], makeConfigs(t, "b", "c")
+	maps.Copy(added[0].Peers, original.Peers) // Both added members share the map.
+	stopOriginal := startMembers(t, original)[0]
+	startMembers(t, added...)
+	stopOriginal()
+	startMembers(t, original)
+}
+
+// A member with a longer --peers applies the same log entries, and must reach the same result.
+func TestMemberAcceptsMoreLearnersThanItsPeersList(t *testing.T) {
+	t.Parallel()
+	config := makeConfigs(t, "a")[0]
+	startMembers(t, config)
+	client, err := clientv3.NewFromURL(config.ClientListen)
+	require.NoError(t, err)
+	defer client.Close()
+	for _, added := range makeConfigs(t, "b", "c") {
+		_, err := client.MemberAddAsLearner(t.Context(), []string{toPeerURL(added.PeerListen)})
+		require.NoError(t, err)
 	}
 }

@@ -51,9 +51,24 @@ func (s *starter) checkNameAvailable(ctx context.Context, client *clientv3.Clien
 		probeContext, cancel := context.WithTimeout(ctx, ownerProbeTimeout)
 		owner := probePeer(probeContext, s.peerClient, ownerURL)
 		cancel()
-		if clusterID := owner.getClusterID(); owner != nil && (clusterID == 0 || clusterID == listing.Header.ClusterId) {
+		if clusterID := owner.getClusterID(); owner.mayBeMember(s.Name, ownerURL) && (clusterID == 0 || clusterID == listing.Header.ClusterId) {
 			return fmt.Errorf("%w: %s is running; disable one of the two", errNameInUse, ownerURL)
 		}
 	}
 	return nil
+}
+
+// mayBeMember reports whether peer, the answer from peerURL, can come from a member that has name and peerURL.
+// A former address can reach the starting member itself, or belong to another member by now. peer may be nil.
+func (peer *peerState) mayBeMember(name, peerURL string) bool {
+	switch {
+	case peer == nil:
+		return false
+	case peer.Disk != nil:
+		return peer.Disk.Name == "" || (peer.Disk.Name == name && peer.Disk.PeerURL == peerURL)
+	default:
+		return !slices.ContainsFunc(peer.Members, func(member memberRecord) bool {
+			return slices.Contains(member.PeerURLs, peerURL) && member.Name != "" && member.Name != name
+		})
+	}
 }

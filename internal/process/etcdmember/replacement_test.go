@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/phasordb/phasordb/internal/process/access"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // stopMember calls stop, and waits for the release of the peer port and the database, which can outlast stopTimeout.
@@ -93,4 +95,52 @@ func TestReplacedMemberDoesNotRemoveItsSuccessor(t *testing.T) {
 	require.NoError(t, os.RemoveAll(former.DataDirectory))
 	startMembers(t, former)
 	require.ErrorContains(t, startMember(t, successor), former.PeerListen+" has replaced this one")
+}
+
+// moveMember returns config with peerAddress as its own entry in Peers.
+func moveMember(config Config, peerAddress string) Config {
+	config.Peers = maps.Clone(config.Peers)
+	config.Peers[config.Name] = peerAddress
+	return config
+}
+
+func TestMemberMovesAlthoughItsFormerAddressAnswers(t *testing.T) {
+	t.Parallel()
+	configs := makeConfigs(t, "a", "b", "c")
+	startMembers(t, configs...)[2]()
+	aliased := moveMember(configs[2], strings.Replace(configs[2].PeerListen, "127.0.0.1", "localhost", 1))
+	require.NotEqual(t, configs[2].Peers, aliased.Peers)
+	startMembers(t, aliased)[0]() // The former address reaches the member itself.
+
+	removeMember(t, configs[0], "c")
+	other := aliased
+	other.Name, other.DataDirectory = "d", t.TempDir()
+	other = moveMember(other, aliased.Peers["c"])
+	delete(other.Peers, "c")
+	startMembers(t, other)
+	moved := makeConfigs(t, "c")[0]
+	maps.Copy(moved.Peers, other.Peers)
+	startMembers(t, moved) // The former address reaches d.
+}
+
+func TestSuccessorRestartsAfterItsPredecessorStartedWithAnEmptyDirectory(t *testing.T) {
+	t.Parallel()
+	configs := makeConfigs(t, "a", "b", "c")
+	stops := startMembers(t, configs...)
+	former, successor := configs[2], makeConfigs(t, "c")[0]
+	successor.Peers = moveMember(former, successor.PeerListen).Peers
+	stops[2]()
+	stopSuccessor := startMembers(t, successor)[0]
+	for index, config := range configs[:2] { // These restarts complete the replacement.
+		stops[index]()
+		config.Peers = successor.Peers
+		startMembers(t, config)
+	}
+
+	stopSuccessor()
+	require.NoError(t, os.RemoveAll(former.DataDirectory))
+	if err := startMember(t, former); err != nil {
+		require.ErrorIs(t, err, errNameInUse)
+	}
+	expectedfailure.RequireFailure(t, startMember(t, successor), former.PeerListen+" has replaced this one")
 }

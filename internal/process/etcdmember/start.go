@@ -193,14 +193,14 @@ func (s *starter) formatMembership(members []*etcdserverpb.Member, ownID uint64)
 	return strings.Join(entries, ",")
 }
 
-// listVoterEndpoints returns the client URLs of the voters that answered.
+// listVoterEndpoints returns the client URLs of the voters that answered, even if --peers lacks their addresses.
 func (s *starter) listVoterEndpoints(peers map[string]*peerState) (endpoints []string) {
 	for name, peer := range peers {
 		if peer == nil || !peer.IsVoter {
 			continue
 		}
 		for _, member := range peer.Members {
-			if slices.Contains(member.PeerURLs, toPeerURL(s.Peers[name])) {
+			if member.Name == name || slices.Contains(member.PeerURLs, toPeerURL(s.Peers[name])) {
 				endpoints = append(endpoints, member.ClientURLs...)
 			}
 		}
