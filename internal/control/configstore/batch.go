@@ -68,6 +68,19 @@ func (b *batch) hasCapacityFor(step cluster.Step) bool {
 	return len(b.comparisons)+guardCount < maxTransactionComparisons && b.valueBytes <= maxRequestBytes
 }
 
+func (b *batch) hasCapacityForOperation(operation etcd.Operation) bool {
+	return len(b.operations) < maxTransactionComparisons && b.valueBytes+len(operation.Value) <= maxRequestBytes
+}
+
+// appendOperation adds operation to the last of batches, or to a new one if a request could not hold that.
+func appendOperation(batches []*batch, operation etcd.Operation, expectedRevision int64) []*batch {
+	if len(batches) == 0 || !batches[len(batches)-1].hasCapacityForOperation(operation) {
+		batches = append(batches, newBatch())
+	}
+	batches[len(batches)-1].addOperation(operation, expectedRevision)
+	return batches
+}
+
 func (b *batch) addGuards(step cluster.Step) {
 	for _, guard := range step.Guards {
 		b.requireRevision(journalKey(guard.ID), guard.Revision)

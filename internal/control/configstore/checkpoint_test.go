@@ -64,6 +64,30 @@ func TestDelayedBeginRestoreKeepsAStateThatWasRestoredSince(t *testing.T) {
 	}
 }
 
+// The marks of 2,048 producers have about 28 KiB.
+func TestRestoreStoresLargeRangeRecords(t *testing.T) {
+	original := startTestStore(t, 128)
+	restored := original.Snapshot().Clone()
+	restored.Generation = 1
+	for index, r := range restored.Ranges {
+		restored.Ranges[index] = new(*r)
+		restored.Ranges[index].Marks = make([]byte, 28<<10)
+	}
+	store, err := original.Redial()
+	require.NoError(t, err)
+	defer store.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	restore, err := store.BeginRestore(ctx, func(*cluster.State) error { return nil })
+	require.NoError(t, err)
+	require.NoError(t, restore.Finish(ctx, restored))
+	actual, err := store.ReadState(ctx)
+	require.NoError(t, err)
+	for _, r := range actual.Ranges {
+		require.Len(t, r.Marks, 28<<10)
+	}
+}
+
 func BenchmarkEncodeCheckpoint(b *testing.B) {
 	state := cluster.NewState(1, 16384)
 	for index, r := range state.Ranges {

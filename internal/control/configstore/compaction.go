@@ -23,22 +23,21 @@ func (s *Store) CompactRangeKeys(ctx context.Context) error {
 	if !s.history.matchesIdentity(listing) {
 		return ErrReplaced
 	}
-	current, horizon := newBatch(), state.Writers.ComputeHorizon()
-	for index, entry := range listing.Entries {
+	var batches []*batch
+	horizon := state.Writers.ComputeHorizon()
+	for _, entry := range listing.Entries {
 		operation, err := planCompaction(state, horizon, entry)
 		if err != nil {
 			return fmt.Errorf("compact key %s: %w", entry.Key, err)
 		}
 		if operation != nil {
-			current.addOperation(*operation, entry.ModRevision)
+			batches = appendOperation(batches, *operation, entry.ModRevision)
 		}
-		// Each request is small, because a takeover would wait for it.
-		isComplete := !current.hasCapacityFor(cluster.Step{}) || index == len(listing.Entries)-1
-		if isComplete && len(current.operations) > 0 {
-			if _, err := s.sendRequest(ctx, state, []etcd.Transaction{current.makeTransaction(state)}); err != nil {
-				return err
-			}
-			current = newBatch()
+	}
+	// Each request is small, because a takeover would wait for it.
+	for _, b := range batches {
+		if _, err := s.sendRequest(ctx, state, []etcd.Transaction{b.makeTransaction(state)}); err != nil {
+			return err
 		}
 	}
 	return nil

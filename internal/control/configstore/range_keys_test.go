@@ -1,9 +1,12 @@
 package configstore
 
 import (
+	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -72,6 +75,27 @@ func TestFlushAndTransferEachCreateOneKeyAndOnlyTheNextOwnerReadsTheRoots(t *tes
 	transferKeyCount, transferBytes := s.measureKeys(transferPrefix)
 	require.Equal(t, 1, transferKeyCount)
 	require.Less(t, transferBytes, 4*rangeCount)
+}
+
+func TestCompactionRewritesKeysWhoseLargeRecordsRemain(t *testing.T) {
+	s := startTestStore(t, 256)
+	for ranges := range slices.Chunk(s.listOwnedRanges(1), 128) {
+		var flushes []cluster.Flush
+		for position, r := range ranges {
+			flushes = append(flushes, cluster.Flush{Base: r, Root: []byte{byte(r.Index)}, Sequence: 1})
+			if position < 32 {
+				flushes[position].Marks = make([]byte, 28<<10)
+			}
+		}
+		s.update(cluster.CommitFlushes(1, flushes))
+	}
+	s.flushRanges(1, slices.DeleteFunc(s.listOwnedRanges(1), func(r *cluster.Range) bool { return len(r.Marks) > 0 }), 2)
+	_, previousBytes := s.measureKeys(rootPrefix)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, s.CompactRangeKeys(ctx))
+	_, compactedBytes := s.measureKeys(rootPrefix)
+	require.Less(t, compactedBytes, previousBytes)
 }
 
 func TestNodeLearnsOfAFlushWhoseResponseWasLost(t *testing.T) {

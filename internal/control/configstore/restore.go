@@ -188,8 +188,13 @@ func (r *Restore) Finish(ctx context.Context, state *cluster.State) error {
 	}
 	clusterValue := operations[0].Value
 	slices.Reverse(operations) // clusterKey comes last.
-	for batch := range slices.Chunk(operations, maxTransactionComparisons) {
-		if err := r.commit(ctx, "store the restored state", r.makeGuard(), batch, clusterValue); err != nil {
+	var batches []*batch
+	for _, operation := range operations {
+		batches = appendOperation(batches, operation, 0)
+	}
+	// The guard replaces the comparisons of each batch, which a repeated request would fail.
+	for _, b := range batches {
+		if err := r.commit(ctx, "store the restored state", r.makeGuard(), b.operations, clusterValue); err != nil {
 			return err
 		}
 	}
