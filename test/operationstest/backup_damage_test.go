@@ -281,3 +281,27 @@ func TestBackupReplacesADamagedSnapshotManifest(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	require.Equal(t, expected, backUpManifest())
 }
+
+func TestBackupReplacesOnlyTheDamagedCopyOfAnUndoLog(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	connection, destination := c.ConnectClient(t.Context()), t.TempDir()
+	c.writeNoise(connection, "a", 0, 1000)
+	c.deleteAndFlush(connection, "a")
+	first := c.readRoot("a").UndoLog.Directory
+	paths := c.listObjects(first.Object)
+	require.Len(t, paths, 1)
+	expected, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	// The source has a damaged second copy in one backup, and a damaged first copy in the next.
+	firstOffset, secondOffset := int(first.Offset), int(first.GetEnd())
+	for _, offsets := range [][]int{{secondOffset}, {secondOffset, firstOffset}} {
+		for _, offset := range offsets {
+			flipObjectBit(t, paths[0], offset)
+		}
+		_, err := connection.BackUpData(t.Context(), localcluster.FileURL(destination))
+		require.NoError(t, err)
+	}
+	actual, err := os.ReadFile(filepath.Join(destination, first.Object))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual), "object %q is damaged in the destination", first.Object)
+}

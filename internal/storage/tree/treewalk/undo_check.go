@@ -56,5 +56,18 @@ func (w *differenceWalk) checkUndoLog(encodedRoot, encodedBase []byte) ([]Damage
 		}
 		return err
 	})
+	for index := 0; index < len(log.Damages) && err == nil; index++ {
+		if damage := &log.Damages[index]; damage.Kind == DamagedUndoCopy {
+			damage.Blob, err = w.locateDamagedCopy(&damage.Blob)
+		}
+	}
 	return log.Damages, err
+}
+
+// locateDamagedCopy takes the first copy of a blob of which exactly one copy is damaged.
+func (w *differenceWalk) locateDamagedCopy(first *treeformat.Pointer) (treeformat.Pointer, error) {
+	if _, err := w.loader.ReadBlobs([]*treeformat.Pointer{first}); err != nil {
+		return *first, ignoreDamage(err)
+	}
+	return *treeformat.LocateSecondCopy(first), nil
 }
