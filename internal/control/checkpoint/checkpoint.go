@@ -101,21 +101,13 @@ func ReadSavedRevision(ctx context.Context, objects objectstore.Store, state *cl
 // Save stores state, and deletes the older checkpoints of its generation. It fails
 // if a restore has begun a later generation, which may not have seen this checkpoint.
 func Save(ctx context.Context, objects objectstore.Store, state *cluster.State) error {
-	if err := Upload(ctx, objects, state); err != nil {
-		return err
-	}
-	return deleteObsolete(ctx, objects, state)
-}
-
-// Upload stores state, even if a restore has superseded its generation. Unlike Save, it justifies no deletion.
-func Upload(ctx context.Context, objects objectstore.Store, state *cluster.State) error {
 	if state.IsPartial {
 		return fmt.Errorf("save a checkpoint: the state of revision %d lacks the roots of other nodes", state.Revision)
 	}
 	if err := objects.Put(ctx, formatName(state), configstore.EncodeCheckpoint(state)); err != nil {
 		return fmt.Errorf("save a checkpoint: %w", err)
 	}
-	return nil
+	return deleteObsolete(ctx, objects, state)
 }
 
 // NewSaver returns a Save that uploads no state unless it is newer than the last one,

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
@@ -21,7 +22,7 @@ func RecordSuccession(ctx context.Context, objects objectstore.Store, restored, 
 	if !hasCommonDisk(restored, base) {
 		return nil
 	}
-	return objects.Put(ctx, fmt.Sprintf(successionFormat, restored.ClusterID, restored.Generation, base.Generation), []byte{0})
+	return objects.Put(ctx, fmt.Sprintf(successionFormat, restored.ClusterID, restored.Generation, base.Generation), configstore.EncodeCheckpoint(base))
 }
 
 // IsSuccessor reports whether restores have replaced the generation of earlier by that of
@@ -30,22 +31,29 @@ func IsSuccessor(ctx context.Context, objects objectstore.Store, state, earlier 
 	if hasCommonDisk(state, earlier) { // The restore of an earlier release records no succession.
 		return true, nil
 	}
-	predecessors := map[uint64]uint64{}
+	_, isFound, err := FindSuccession(ctx, objects, state, earlier.Generation)
+	return isFound, err
+}
+
+// FindSuccession returns the record of the restore that ended earlierGeneration, if such records lead from there
+// to state. The result has no Version, and Read returns the base of that restore for it.
+func FindSuccession(ctx context.Context, objects objectstore.Store, state *cluster.State, earlierGeneration uint64) (_ Entry, isFound bool, _ error) {
+	predecessors, records := map[uint64]uint64{}, map[uint64]objectstore.ObjectInfo{}
 	for info, err := range objects.List(ctx, SuccessionPrefix) {
 		if err != nil {
-			return false, fmt.Errorf("list the successions: %w", err)
+			return Entry{}, false, fmt.Errorf("list the successions: %w", err)
 		}
 		var clusterID, generation, predecessor uint64
 		_, err := fmt.Sscanf(info.Name, successionFormat, &clusterID, &generation, &predecessor)
 		if err == nil && predecessor < generation && info.Name == fmt.Sprintf(successionFormat, state.ClusterID, generation, predecessor) {
-			predecessors[generation] = predecessor
+			predecessors[generation], records[generation] = predecessor, info
 		}
 	}
-	generation, isFound := state.Generation, true
-	for isFound && generation != earlier.Generation {
-		generation, isFound = predecessors[generation]
+	for generation := state.Generation; ; generation = predecessors[generation] {
+		if record, isFound := records[generation]; !isFound || predecessors[generation] == earlierGeneration {
+			return Entry{ObjectInfo: record}, isFound, nil
+		}
 	}
-	return isFound, nil
 }
 
 func hasCommonDisk(state, earlier *cluster.State) bool {

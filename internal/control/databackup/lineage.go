@@ -28,11 +28,25 @@ func checkLineage(ctx context.Context, sourceObjects objectstore.Store, source, 
 	return nil
 }
 
-// findAncestor returns the last known state of generation, or nil unless source has taken the place of that generation.
+// findAncestor returns the last state of generation that source continues, or nil unless source has taken the place of that generation.
 func findAncestor(ctx context.Context, objects objectstore.Store, source *cluster.State, generation uint64) (*cluster.State, error) {
 	if source.Generation == generation {
 		return source, nil
 	}
+	succession, isFound, err := checkpoint.FindSuccession(ctx, objects, source, generation)
+	if err != nil {
+		return nil, err
+	}
+	if isFound {
+		if base, err := checkpoint.Read(ctx, objects, succession); !errors.Is(err, checkpoint.ErrDamaged) {
+			return base, err
+		}
+	}
+	return findAncestorCheckpoint(ctx, objects, source, generation)
+}
+
+// findAncestorCheckpoint is findAncestor for a restore whose succession is missing or damaged.
+func findAncestorCheckpoint(ctx context.Context, objects objectstore.Store, source *cluster.State, generation uint64) (*cluster.State, error) {
 	entries, err := checkpoint.List(ctx, objects)
 	hasOtherGeneration := func(entry checkpoint.Entry) bool { return entry.Version.Generation != generation }
 	last, isFound := checkpoint.FindNewest(slices.DeleteFunc(entries, hasOtherGeneration))

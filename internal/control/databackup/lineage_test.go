@@ -43,6 +43,30 @@ func TestOnlyTheSuccessorOfABackupReplacesIt(t *testing.T) {
 	}
 }
 
+func TestDescentNeedsEitherTheCheckpointOrTheSuccession(t *testing.T) {
+	const writer, disk = 1, 2
+	base, restored := makeState(1, 20, writer, disk), makeState(2, 1, writer, disk)
+	for _, damagedPrefix := range []string{checkpoint.Prefix, checkpoint.SuccessionPrefix} {
+		objects := memory.New()
+		require.NoError(t, checkpoint.Save(t.Context(), objects, base))
+		require.NoError(t, checkpoint.RecordSuccession(t.Context(), objects, restored, base))
+		var name string
+		for info, err := range objects.List(t.Context(), damagedPrefix) {
+			require.NoError(t, err)
+			name = info.Name
+		}
+		requireDescent := func() {
+			require.NoError(t, checkLineage(t.Context(), objects, restored, makeState(1, 10, writer, disk)), name)
+			err := checkLineage(t.Context(), objects, restored, makeState(1, 30, writer, disk))
+			require.True(t, series.HasCode(err, series.CodeInvalid), "a backup that is newer than the base: %v", err)
+		}
+		require.NoError(t, objects.Put(t.Context(), name, []byte{0}))
+		requireDescent()
+		require.NoError(t, objects.Delete(t.Context(), []string{name}))
+		requireDescent()
+	}
+}
+
 func TestSuccessionsOutlastTheDisksButExcludeAnOpenedCopy(t *testing.T) {
 	const writer, firstDisk, secondDisk, thirdDisk = 1, 2, 3, 4
 	for _, isOpenedCopy := range []bool{false, true} {

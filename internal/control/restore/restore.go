@@ -129,9 +129,6 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 	if err := gc.RecordRestore(ctx, r.objects, r.clusterID, len(r.result.Risks) > 0); err != nil {
 		return nil, err
 	}
-	if err := r.replaceDamagedCheckpoint(ctx); err != nil {
-		return nil, err
-	}
 	if err := checkpoint.RecordSuccession(ctx, r.objects, r.result.State, r.result.Base); err != nil {
 		return nil, err
 	}
@@ -142,16 +139,6 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 		slog.Warn("the status will not list the nodes that do not return", "error", err)
 	}
 	return &r.result, replacement.Finish(ctx, r.result.State)
-}
-
-// replaceDamagedCheckpoint stores the base as the last checkpoint of its generation, which a data backup needs
-// as the proof of descent. Any other base would hide a risk from a repeated restore.
-func (r *restorer) replaceDamagedCheckpoint(ctx context.Context) error {
-	base, damaged := r.result.Base, r.storedVersion
-	if damaged == nil || r.stored != nil || base.Generation != damaged.Generation || base.Revision < damaged.Revision {
-		return nil
-	}
-	return checkpoint.Upload(ctx, r.objects, base)
 }
 
 // registerSavedNodes rebuilds a lost registry of nodes. A cluster without any of the former replicas is a copy, with nodes of its own.
