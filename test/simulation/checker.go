@@ -52,7 +52,7 @@ type checker struct {
 	retentions []time.Duration
 	// supersededAddresses holds the machines that were replaced in the current generation.
 	supersededAddresses []string
-	// rollbackTarget is the state to which etcd last returned.
+	// rollbackTarget is the state to which etcd last returned, with the transactions that were in flight then.
 	rollbackTarget *cluster.State
 	snapshots      []*namedSnapshot
 	undoClients    []*undoClient

@@ -73,7 +73,12 @@ func (c *Cluster) rollBackConfigStore(earlier *cluster.State) {
 }
 
 // checkRolledBackState takes a later state of the rolled-back history. A flush needs a majority of replicas that accepts it.
-func (k *checker) checkRolledBackState(state *cluster.State) {
+// A transaction that was sent before the rollback (precedesRollback) had that majority, and its node has been killed.
+func (k *checker) checkRolledBackState(state *cluster.State, precedesRollback bool) {
+	if precedesRollback {
+		k.cluster.Log("revision %d is a transaction that was sent before the rollback", state.Revision)
+		k.rollbackTarget = state
+	}
 	if !slices.EqualFunc(state.ListRoots(), k.rollbackTarget.ListRoots(), bytes.Equal) {
 		k.cluster.Fail("no node serves a rolled-back state", "revision %d has a new root", state.Revision)
 	}

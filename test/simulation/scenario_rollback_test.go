@@ -1,8 +1,12 @@
 package simulation
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
@@ -78,4 +82,43 @@ func TestScenarioRestoreIgnoresAnEmptyDiskThatJoinedARollbackBeforeTheFinalizati
 		c.Sleep(3 * time.Second)
 		emptied.Crash(time.Second) // It serves the rolled-back state, and its checkpoint has the highest revision.
 	})
+}
+
+// rollBackWithDelayedFlush returns once a flush that a killed node had sent has committed in the rolled-back history.
+func rollBackWithDelayedFlush(c *Cluster) {
+	waitForFlushes(c)
+	for _, node := range c.Nodes {
+		for _, member := range c.EtcdMembers {
+			node.Host.BlockLink(member.Host, 4*time.Second)
+		}
+	}
+	c.Sleep(2 * c.Settings.Node.FlushInterval)
+	earlier := c.GetState()
+	c.stopReplicas(0) // Each start saves a checkpoint that contradicts earlier.
+	c.Sleep(500 * time.Millisecond)
+	c.isRestoring = true
+	c.rollBackConfigStore(earlier)
+	c.Sleep(5 * time.Second)
+	if slices.EqualFunc(c.checker.rollbackTarget.ListRoots(), earlier.ListRoots(), bytes.Equal) {
+		c.Fail("a delayed flush commits", "the roots are those of revision %d", earlier.Revision)
+	}
+}
+
+func TestScenarioFlushThatCommitsAfterAnEtcdRollbackLosesNoWrite(t *testing.T) {
+	runScript(t, MakeDefaultSettings(), func(c *Cluster) {
+		rollBackWithDelayedFlush(c)
+		c.restoreUntilSuccessful()
+		c.isRestoring = false
+	})
+}
+
+func TestCheckerRejectsARootThatIsSentAfterAnEtcdRollback(t *testing.T) {
+	t.Parallel()
+	require.ErrorContains(t, findViolation(func(c *Cluster) {
+		rollBackWithDelayedFlush(c)
+		c.requireNoError(c.UpdateState(func(state *cluster.State) ([]cluster.Step, error) {
+			base := state.Ranges[c.workload.streams[0].rangeIndex]
+			return []cluster.Step{{Range: base.Advance([]byte("another root"), base.Flushed.Sequence+1)}}, nil
+		}))
+	}), "no node serves a rolled-back state")
 }

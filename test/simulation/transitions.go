@@ -17,7 +17,7 @@ func describeRange(r *cluster.Range) string {
 }
 
 // observeRevision ignores the states during a restore, and the empty cluster that precedes one.
-func (k *checker) observeRevision(entries []*mvccpb.KeyValue, revision int64) {
+func (k *checker) observeRevision(entries []*mvccpb.KeyValue, revision int64, precedesRollback bool) {
 	c, previous := k.cluster, k.state
 	c.stateChanged.Notify()
 	c.operator.Process.Wake()
@@ -26,7 +26,7 @@ func (k *checker) observeRevision(entries []*mvccpb.KeyValue, revision int64) {
 		return
 	}
 	if k.isRolledBack() && next.Generation == previous.Generation {
-		k.checkRolledBackState(next)
+		k.checkRolledBackState(next, precedesRollback)
 		return
 	}
 	k.state = next

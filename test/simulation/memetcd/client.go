@@ -19,6 +19,7 @@ const (
 
 // client implements etcd.Member. Like etcd's own client, it holds a request until it has a connection.
 type client struct {
+	cluster   *Cluster
 	from      *network.Endpoint
 	scheduler task.Scheduler
 	address   string
@@ -33,7 +34,7 @@ func (c *Cluster) NewConnector(from *network.Endpoint) etcd.Connector {
 	return func() (clients []etcd.Member, _ error) {
 		for _, target := range c.members {
 			ctx, cancel := context.WithCancel(context.Background())
-			opened := &client{from: from, scheduler: from.Process.GetScheduler(), address: target.address, cancel: cancel}
+			opened := &client{cluster: c, from: from, scheduler: from.Process.GetScheduler(), address: target.address, cancel: cancel}
 			from.Process.Go(func() { opened.maintainConnection(ctx) })
 			clients = append(clients, opened)
 		}
@@ -86,7 +87,7 @@ func (c *client) Get(ctx context.Context, request etcd.GetRequest) (*etcd.GetRes
 
 func (c *client) Commit(ctx context.Context, transaction etcd.Transaction) (*etcd.TransactionResponse, error) {
 	c.waitForConnection(ctx)
-	return network.Call(ctx, c.from, c.address, (*server).commitTransaction, &transaction)
+	return network.Call(ctx, c.from, c.address, (*server).commitTransaction, &commitRequest{transaction, c.cluster.rollbackCount})
 }
 
 func (c *client) GetStatus(ctx context.Context) (*etcdserverpb.StatusResponse, error) {

@@ -16,14 +16,16 @@ import (
 
 // Cluster is what outlives the processes of the members.
 type Cluster struct {
-	// OnCommit, unless nil, observes all keys at each new revision.
-	OnCommit func(entries []*mvccpb.KeyValue, revision int64)
+	// OnCommit, unless nil, observes all keys at each new revision. precedesRollback
+	// means that the client sent the transaction before the last RollBack.
+	OnCommit func(entries []*mvccpb.KeyValue, revision int64, precedesRollback bool)
 
 	loop    *virtual.Loop
 	history *history
 	members []*member
 	// leaseDeadlines has the expiry time of each key that has a lease.
 	leaseDeadlines map[string]time.Duration
+	rollbackCount  int
 }
 
 // member is the disk of a member, and its latest process.
@@ -94,6 +96,7 @@ func (c *Cluster) LoseAllDisks(clusterID uint64) {
 
 // RollBack discards the revisions after revision, as old copies of all disks would. No member may run.
 func (c *Cluster) RollBack(revision int64) {
+	c.rollbackCount++
 	c.history.versions = slices.DeleteFunc(c.history.versions, func(v version) bool { return v.revision > revision })
 	for _, reverted := range c.members {
 		reverted.appliedRevision = min(reverted.appliedRevision, revision)
@@ -105,7 +108,7 @@ func (c *Cluster) RollBack(revision int64) {
 }
 
 // commit appends to the log, and sends the new revision from proposer to every member.
-func (c *Cluster) commit(proposer *server, transaction etcd.Transaction) *etcd.TransactionResponse {
+func (c *Cluster) commit(proposer *server, transaction etcd.Transaction, precedesRollback bool) *etcd.TransactionResponse {
 	previousRevision := c.history.getRevision()
 	response := c.history.commit(transaction)
 	if response.Revision == previousRevision {
@@ -118,7 +121,7 @@ func (c *Cluster) commit(proposer *server, transaction etcd.Transaction) *etcd.T
 		}
 	}
 	if c.OnCommit != nil {
-		c.OnCommit(c.history.getVersion(response.Revision).entries, response.Revision)
+		c.OnCommit(c.history.getVersion(response.Revision).entries, response.Revision, precedesRollback)
 	}
 	return response
 }

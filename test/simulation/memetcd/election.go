@@ -38,7 +38,7 @@ func (s *server) extendLease(ctx context.Context, request *leaseRequest) (*struc
 	c.renewLease(request)
 	if request.isNew {
 		c.history.leases = append(c.history.leases, request)
-		c.commit(s, etcd.Transaction{Then: []etcd.Operation{{Kind: etcd.Put, Key: request.key, Value: request.value}}})
+		c.commit(s, etcd.Transaction{Then: []etcd.Operation{{Kind: etcd.Put, Key: request.key, Value: request.value}}}, false)
 	}
 	return &struct{}{}, nil
 }
@@ -58,7 +58,7 @@ func (c *Cluster) expireLease(lease *leaseRequest) {
 		return
 	}
 	delete(c.leaseDeadlines, lease.key)
-	c.commit(proposer, etcd.Transaction{Then: []etcd.Operation{{Kind: etcd.Delete, Key: lease.key}}})
+	c.commit(proposer, etcd.Transaction{Then: []etcd.Operation{{Kind: etcd.Delete, Key: lease.key}}}, false)
 }
 
 func (c *client) Campaign(ctx context.Context, election, value string, leaseSeconds int, work func(context.Context)) {

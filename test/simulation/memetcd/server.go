@@ -26,6 +26,12 @@ type server struct {
 	applied  task.Broadcast
 }
 
+type commitRequest struct {
+	transaction etcd.Transaction
+	// rollbackCount is that of the Cluster when the client sent the request.
+	rollbackCount int
+}
+
 type watchRequest struct {
 	keys          etcd.KeyRange
 	startRevision int64
@@ -126,13 +132,13 @@ func (s *server) getEntries(ctx context.Context, request *etcd.GetRequest) (*etc
 	return &etcd.GetResponse{Header: s.makeHeader(), Entries: current.entries[start:end:end]}, nil
 }
 
-func (s *server) commitTransaction(ctx context.Context, transaction *etcd.Transaction) (*etcd.TransactionResponse, error) {
+func (s *server) commitTransaction(ctx context.Context, request *commitRequest) (*etcd.TransactionResponse, error) {
 	proposalContext, cancel := s.endpoint.Process.WithTimeout(context.Background(), proposalTimeout)
 	defer cancel()
 	if err := s.waitForQuorum(proposalContext); err != nil {
 		return nil, err
 	}
-	response := s.cluster.commit(s, *transaction)
+	response := s.cluster.commit(s, request.transaction, request.rollbackCount < s.cluster.rollbackCount)
 	return response, s.waitUntilApplied(ctx, response.Revision)
 }
 
