@@ -10,6 +10,7 @@
 - **Tests.** `TestScenarioTakeoverWaitsWithALostDiskAndACopyFromAnEarlierStart`, `TestCopyFromAnEarlierStartIsRebuiltAtTheRegisteredAddress`, `TestPlanCountsACopyFromAnEarlierStartAsALostDisk`.
   `TestInterruptedRestartIsNotAnOutdatedCopy` and `TestDiskThatHadNoSpaceForItsStartIsNotAnOutdatedCopy` cover the intact disks.
 - **Cost.** One more transaction at each start of a replica, and a field of format version 4.
+  Once a copy from the last start has started, its original counts as the old copy. It keeps its records, but with a majority of such disks a takeover waits for `attest`.
 
 **Open.** A copy that was made since the last start still counts: `TestScenarioTakeoverWaitsWithALostDiskAndACopyFromTheLastStart` is an expected failure, and a real run lost 13 of 192 points.
 The surviving disks are then those of a cluster that crashed before the lost writes. Refusing that seal would also block the recovery from a power loss that destroys one disk.
