@@ -13,3 +13,5 @@
 **Regression.** Another independent tester (a model) showed that this fix read `UTC – 10 min average` as UTC-10, refused `Time zone: EST -5`, and took the time of day in `Date,Time NZDT,Time UTC` from the last column. Such a dash is now refused, an offset may follow the name of its zone, and a later column replaces only one with the name of a duration. Tests: `TestDashBeforeARemarkIsNoOffset`, `TestOffsetMayFollowTheNameOfItsZone`, `TestLaterColumnDoesNotReplaceTheTimeOfDay`.
 
 **Gaps.** That tester also showed that `Calibration offset,-3` counted as the zone, and that a duration still won over `Start time`. Both are refused. Test: `TestOtherOffsetsAndDurationsGiveNoTimes`.
+
+A further tester (a model) showed the same for `CT offset`, `Clock drift`, `Time since start` and `Interval`, which that test now covers.

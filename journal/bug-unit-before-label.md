@@ -13,3 +13,5 @@
 **Regression.** Another independent tester (a model) showed that this fix gave `Voltage [A] (V)` the unit A. A letter that does not fit the quantity in the name, or precedes a certain unit, is now a phase. Test: `TestPhaseMayPrecedeAUnit`.
 
 **Gap.** `Current (A) (L1)` got the unit `L1`, which is now a label.
+
+**Regression.** A further tester (a model) showed that `(V) (percent of nominal)` got the unit V. It has none again.

@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	durationWordPattern  = regexp.MustCompile(`(?i)duration|elapsed|delay|latency|(?:^|\PL)(?:up|run)[ _]?time`)
+	durationWordPattern  = regexp.MustCompile(`(?i)duration|elapsed|delay|latency|drift|since start|^interval$|(?:^|\PL)(?:up|run)[ _]?time`)
 	timeOfDayWordPattern = regexp.MustCompile(`(?i)clock|start|begin|of.?day`)
 )
 

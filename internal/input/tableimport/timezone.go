@@ -86,7 +86,7 @@ func hasAmbiguousNumber(text string) bool {
 		return true
 	}
 	for _, match := range otherOffsetPattern.FindAllStringSubmatch(text, -1) {
-		if !offsetLabelPattern.MatchString(match[1]) && !unknownZonePattern.MatchString(match[1]) {
+		if !offsetLabelPattern.MatchString(match[1]) {
 			return true
 		}
 	}

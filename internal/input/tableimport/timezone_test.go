@@ -115,5 +115,10 @@ func TestOffsetMayFollowTheNameOfItsZone(t *testing.T) {
 func TestOtherOffsetsAndDurationsGiveNoTimes(t *testing.T) {
 	checkError(t, "Time zone,UTC,Calibration offset,-3|t,a|@0,1", Options{}, "--time-zone")
 	checkError(t, "Date,Duration,Start time,a|2024-01-31,00:00:05,12:00:00,1", Options{}, `the columns "Duration" and "Start time"`)
+	checkError(t, "Time zone,UTC,CT offset,-3|t,a|@0,1", Options{}, "--time-zone")
+	checkError(t, "Date,Interval,Start time,a|2024-01-31,00:00:05,12:00:00,1", Options{}, `the columns "Interval" and "Start time"`)
+	for _, name := range []string{"Clock drift", "Time since start"} {
+		checkPoints(t, "Date,"+name+",Time,a|2024-01-31,00:00:05,12:00:00,1", Options{}, "a 0:1")
+	}
 	checkPoints(t, "Time zone offset,-5|t,a|2024-01-31 07:00,1", Options{}, "a 0:1")
 }
