@@ -1,14 +1,21 @@
 # Resampling distorts a phasor that passes near zero
 
-**Open. Found by** an independent tester (a model).
+**Open for polar streams. Found by** an independent tester (a model).
 
 **Symptom.** With `rate=1`, the real power of a current that reverses at 0.25 Hz is wrong by 33% of its amplitude. When a purely reactive current drops to 0,
 the real power reaches 36% of the apparent power. Release 8e01133 has the first error for polar streams, but is right for rectangular ones.
 
 **Cause.** The magnitude and the angle are filtered separately, and neither is smooth near zero.
-The fix of [erased phasors](bug-resampling-erased-rectangular-phasors.md) extended that to rectangular streams.
+The fix of [erased phasors](bug-resampling-erased-rectangular-phasors.md) extended that to rectangular streams. It also lost the rows of parts with different times,
+and refused `rectangular()` of computed values.
 
-**Remedies considered.** Filtering the parts erases a rotating phasor. Computing a quantity before the filter would be right in both cases,
-but needs common times, and does not help a read of one part. Neither was implemented. `interpolation=previous` and `windows` without `rate` have no filter.
+**Fix.** Rectangular parts are resampled separately again. Only a row around which the stored phasor rotates too fast comes from the polar form.
+If it also passes near zero there, or its parts have no common times, the row is omitted with the warning `rotating_phasor`.
 
-**Test.** `TestResamplingKeepsThePowerOfAReversingCurrent`, an expected failure.
+**Tests.** `TestResamplingOfSlowPhasorsEqualsThatOfTheirParts`, `TestResamplingFollowsOrOmitsRotatingPhasors` and `TestResamplingFollowsAChangingFrequency`.
+
+**Open.** Release 8e01133 filters both cases in the same way. Each has an expected failure.
+
+- Polar streams: `TestResamplingKeepsAReversingPolarPhasor`. The same selection could apply to them, but would change the resampled magnitude and angle streams themselves. It was not tried.
+- A rectangular phasor whose angle swings widely, with a rotation inside the passband, loses its harmonics: `TestResamplingKeepsAnAngleSwingWithAChangingMagnitude`.
+  A comparison of the two forms' magnitudes corrects it only while the stored magnitude is steady. With half the threshold, it distorted a step of the reactive current.

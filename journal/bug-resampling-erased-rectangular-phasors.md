@@ -6,9 +6,10 @@
 
 **Cause.** Each part was filtered separately, although both oscillate at the offset from the nominal frequency. Interpolation also shortened the phasor.
 
-**Fix.** The resampler converts the pair to a magnitude and an angle, resamples those, and converts back. That covers expressions, searches and reads of the parts themselves.
-`rectangular()` of values that are computed from other streams is refused with linear resampling, because their scales are unknown.
+**Fix.** Where the phasor rotates too fast for its parts, a row comes from its resampled magnitude and angle. That covers expressions, searches and reads of the parts themselves.
+A first fix did so for every row, which [distorted phasors near zero](bug-resampling-distorts-phasors-near-zero.md).
 
-**Cost.** A rectangular phasor takes four filters instead of two, and a read of one part also reads the other. Parts without common times give a warning instead of rows.
+**Cost.** A rectangular phasor takes four filters instead of two, and a read of one part also reads the other. A row for which neither form is usable is omitted with a warning.
+A query fails if `rectangular()` of computed values rotates too fast.
 
 **Test.** `TestQuantities/ResampledRectangularPhasors`.

@@ -32,6 +32,9 @@ func combineAngleRanges(operator token.Token, left, right term) angleRange {
 
 // mayContainWrap is angle.MayContainWrap for a window of the term. hasJump says that two consecutive values are over half a turn apart.
 func (r angleRange) mayContainWrap(window series.Window, fullTurn float64, hasJump bool) bool {
+	if hasJump && angle.MayContainWrap(window, fullTurn) { // The shift can undo one of the stored range.
+		return true
+	}
 	window.Min, window.Max = window.Min-r.shift, window.Max-r.shift
 	return angle.MayContainWrap(window, fullTurn) || hasJump && angle.FitsRange(window, (1+r.extraTurns)*fullTurn)
 }

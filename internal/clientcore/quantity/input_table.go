@@ -167,15 +167,11 @@ func (a *alignment) hasOverlap(q *Quantity) bool {
 // recordOmittedRows ends a scan with resampling. queues has one element for each column.
 func (t *inputTable) recordOmittedRows(queues []*sampleQueue) {
 	for _, q := range t.quantities {
-		q.uncertainCount, q.unpairedPartCount = 0, 0
+		q.uncertainCount, q.rotatingCount = 0, 0
 		for _, input := range q.inputs {
-			column := t.indexes[input.getColumnKey()]
-			if pair := t.pairsByColumn[column]; pair != nil {
-				q.uncertainCount += max(queues[pair.magnitudeColumn].omittedCount, queues[pair.magnitudeColumn+1].omittedCount)
-				q.unpairedPartCount += pair.unpairedCount
-			} else {
-				q.uncertainCount += queues[column].omittedCount
-			}
+			queue := queues[t.indexes[input.getColumnKey()]]
+			q.uncertainCount += queue.omittedCount
+			q.rotatingCount += queue.rotatingCount
 		}
 	}
 }
@@ -186,19 +182,19 @@ func (q *Quantity) HasSeveralStreams() bool {
 }
 
 // ListWarnings reports the points that the last complete scan of q could not use.
-func (q *Quantity) ListWarnings() []series.Warning {
+func (q *Quantity) ListWarnings() (warnings []series.Warning) {
 	if q.uncertainCount > 0 {
 		message := fmt.Sprintf("%.64q omits %d resampled values near lost or flagged frames that cannot be estimated; "+
 			"interpolation=previous or a query without rate has no filter", q.Stream.Name, q.uncertainCount)
-		return []series.Warning{{Code: series.WarningLostFrames, Name: q.Stream.Name, Count: q.uncertainCount, Message: message}}
+		warnings = append(warnings, series.Warning{Code: series.WarningLostFrames, Name: q.Stream.Name, Count: q.uncertainCount, Message: message})
 	}
-	if q.unpairedPartCount > 0 {
-		message := fmt.Sprintf("%.64q omits %d resampled values where the real and the imaginary part of a phasor have no times in common; "+
-			"interpolation=previous resamples each part separately", q.Stream.Name, q.unpairedPartCount)
-		return []series.Warning{{Code: series.WarningUnpairedPoints, Name: q.Stream.Name, Count: q.unpairedPartCount, Message: message}}
+	if q.rotatingCount > 0 {
+		message := fmt.Sprintf("%.64q omits %d resampled values of a phasor that rotates too fast for its parts to be resampled, where it passes near zero, "+
+			"has lost frames or its parts have no times in common; use a higher rate or interpolation=previous", q.Stream.Name, q.rotatingCount)
+		warnings = append(warnings, series.Warning{Code: series.WarningRotatingPhasor, Name: q.Stream.Name, Count: q.rotatingCount, Message: message})
 	}
-	if q.unpairedCount == 0 {
-		return nil
+	if len(warnings) > 0 || q.unpairedCount == 0 {
+		return warnings
 	}
 	message := fmt.Sprintf("%.64q omits %d times at which only some of its streams have a point; "+
 		"if their timestamps differ, pass a larger tolerance, or resample them with rate", q.Stream.Name, q.unpairedCount)

@@ -34,13 +34,14 @@ type Quantity struct {
 	// choices are the phasors that are stored in both forms. Either form suffices for a point.
 	choices []formChoice
 	// unwrapCalls are ordered by the ends of their arguments.
-	unwrapCalls []*unwrapCall
+	unwrapCalls     []*unwrapCall
+	computedPhasors []computedPhasor
 	// unpairedCount is the number of rows of the last complete scan that had only some of the inputs.
 	unpairedCount uint64
 	// uncertainCount is the number of values of the inputs that the last complete scan with resampling omitted.
 	uncertainCount uint64
-	// unpairedPartCount is the number of values of rectangular parts that it omitted for lack of the other part.
-	unpairedPartCount uint64
+	// rotatingCount is the number of values of rectangular parts that it omitted because of their rotation.
+	rotatingCount uint64
 }
 
 // input is a stored stream that a quantity reads.
@@ -61,8 +62,6 @@ type input struct {
 	// otherPart is the stream with which the input forms a rectangular phasor, and isImaginary says which part the input is.
 	otherPart   series.Stream
 	isImaginary bool
-	// needsOtherPart says that an argument of rectangular() is computed from the input.
-	needsOtherPart bool
 }
 
 func (i *input) hasStatus() bool { return i.status.Name != "" }

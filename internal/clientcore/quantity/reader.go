@@ -88,7 +88,7 @@ func (r Reader) scanInputs(ctx context.Context, table *inputTable, interval seri
 		return r.joinInputs(ctx, table, interval)
 	}
 	table.addDerivedColumns(r.Resampling)
-	return r.Resampling.resampleRows(ctx, r.joinInputs(ctx, table, r.Resampling.addMargins(interval)), table, interval)
+	return r.Resampling.resampleRows(ctx, r.joinInputs(ctx, table, r.Resampling.addMargins(interval, table.quantities)), table, interval)
 }
 
 func (r Reader) joinInputs(ctx context.Context, table *inputTable, interval series.Interval) iter.Seq2[series.Rows, error] {

@@ -21,6 +21,8 @@ const (
 	defaultMaxDistance = 10 * time.Second
 	// maxPendingSamples bounds the samples that wait for the next sample of another stream.
 	maxPendingSamples = 2 << 20
+	// samplesPerBlock is the memory of a pathSummary, in samples.
+	samplesPerBlock = 3
 	// ResamplingBytes is the memory of maxPendingSamples.
 	ResamplingBytes = 24 * maxPendingSamples
 )
@@ -57,10 +59,21 @@ func (r *Resampling) getNeighborDistance() int64 {
 	return max(r.getMaxDistance(), int64(2*gaprule.GapFactor*r.Rate.getPeriod()))
 }
 
+func (r *Resampling) newTrajectory() trajectory {
+	return trajectory{rate: r.Rate, maxDistance: r.getMaxDistance(), radius: max(r.getMaxDistance(), int64(filterRadius*r.Rate.getPeriod()))}
+}
+
 // addMargins returns the interval of the samples that can determine a value in interval.
-func (r *Resampling) addMargins(interval series.Interval) series.Interval {
+func (r *Resampling) addMargins(interval series.Interval, quantities []*Quantity) series.Interval {
 	margin := max(r.getMaxDistance(), int64((filterRadius+gaprule.GapFactor+1)*r.Rate.getPeriod()))
 	margin += min(r.getNeighborDistance(), math.MaxInt64-margin)
+	hasTrajectory := func(q *Quantity) bool {
+		return len(q.computedPhasors) > 0 || slices.ContainsFunc(q.inputs, (*input).hasOtherPart)
+	}
+	if slices.ContainsFunc(quantities, hasTrajectory) { // Beyond its radius, it needs the rest of a block, one step and a held sample.
+		margin += min(r.getMaxDistance(), math.MaxInt64-margin)
+		margin += min(int64(r.Rate.getPeriod())+1, math.MaxInt64-margin)
+	}
 	return series.Interval{
 		Start: max(interval.Start, series.MinTime+margin) - margin,
 		End:   min(interval.End, series.EndOfTime-margin) + margin,
@@ -82,6 +95,8 @@ type resampler struct {
 	*Resampling
 	table  *inputTable
 	queues []*sampleQueue
+	// checks has one element for each quantity.
+	checks [][]*rotationCheck
 	// nextTime is the time of the next row.
 	nextTime int64
 	rows     series.Rows
@@ -96,8 +111,7 @@ func (r *Resampling) resampleRows(ctx context.Context, batches iter.Seq2[series.
 		yieldRowsBefore := func(end int64) bool {
 			for end = min(end, interval.End); s.nextTime < end; {
 				err := admission.Run(ctx, 1, func(context.Context, int) error {
-					s.computeRows(end, selectBatchRowCount(ctx, len(s.queues)))
-					return ctx.Err()
+					return cmp.Or(s.computeRows(end, selectBatchRowCount(ctx, len(s.queues))), ctx.Err())
 				})
 				if !yield(s.rows, err) || err != nil {
 					return false
@@ -156,7 +170,8 @@ func (r *Resampling) newResampler(table *inputTable, start int64) *resampler {
 			queue.holdsPrevious = r.HoldsPrevious || isBitField(input.stream) || table.isStatus[input.stream.ID]
 		}
 	}
-	for range table.pairs {
+	for _, pair := range table.pairs {
+		pair.trajectory = r.newTrajectory()
 		s.addQueue()
 		s.addQueue().fullTurn = angle.RadiansPerTurn
 	}
@@ -165,6 +180,14 @@ func (r *Resampling) newResampler(table *inputTable, start int64) *resampler {
 		queue.keepsUncertainRows = true
 		// Rows that are denser than a reference show the turns better than it does.
 		queue.maxDistance = min(queue.maxDistance, uint64(r.Rate.getPeriod()))
+	}
+	s.checks = make([][]*rotationCheck, len(table.quantities))
+	for index, q := range table.quantities {
+		for _, phasor := range q.listCheckedPhasors() {
+			if !r.HoldsPrevious {
+				s.checks[index] = append(s.checks[index], &rotationCheck{phasor, table, index, r.newTrajectory()})
+			}
+		}
 	}
 	s.rows.Columns = make([]series.Cells, len(s.queues))
 	return s
@@ -188,11 +211,15 @@ func (s *resampler) enqueueRows(ctx context.Context, rows series.Rows) error {
 			magnitudes, angles := pair.convertToPolar(rows)
 			addCells(pair.magnitudeColumn, magnitudes)
 			addCells(pair.magnitudeColumn+1, angles)
+			pair.extendTrajectory(rows, s.nextTime)
 		})
 	}
 	for index, q := range s.table.quantities {
-		if len(q.unwrapCalls) > 0 { // The calls of one quantity can share kernels.
+		if len(q.unwrapCalls)+len(s.checks[index]) > 0 { // The calls of one quantity can share kernels.
 			tasks = append(tasks, func() {
+				for _, check := range s.checks[index] {
+					check.extendTrajectory(rows, s.nextTime)
+				}
 				for _, call := range q.unwrapCalls {
 					addCells(s.table.referenceColumns[call], call.computeReference(s.table.selectColumns(rows, index)))
 				}
@@ -210,6 +237,9 @@ func (s *resampler) enqueueRows(ctx context.Context, rows series.Rows) error {
 	for _, queue := range s.queues {
 		pendingCount += max(len(queue.samples)-len(rows.Times), 0)
 	}
+	for _, pair := range s.table.pairs {
+		pendingCount += samplesPerBlock * max(len(pair.trajectory.blocks)-len(rows.Times), 0)
+	}
 	if pendingCount > maxPendingSamples {
 		return series.Errorf(series.CodeTooLarge, "resampling holds %d samples during a gap of another stream, limit is %d; reduce max_gap=%v",
 			pendingCount, maxPendingSamples, time.Duration(s.getMaxDistance()))
@@ -223,12 +253,16 @@ func (s *resampler) findDeterminedEnd(lastTime int64) int64 {
 	for _, queue := range s.queues {
 		end = min(end, queue.findDeterminedEnd(lastTime))
 	}
+	for _, pair := range s.table.pairs {
+		end = min(end, pair.trajectory.findDeterminedEnd(lastTime))
+	}
 	return end
 }
 
 // computeRows replaces s.rows by the next rows before end. It skips the intervals in which no stream has a value.
-func (s *resampler) computeRows(end int64, maxRowCount int) {
+func (s *resampler) computeRows(end int64, maxRowCount int) error {
 	s.rows = truncateRows(s.rows, 0)
+	checks := slices.Concat(s.checks...)
 	for s.nextTime < end && len(s.rows.Times) < maxRowCount {
 		s.rows.Times = append(s.rows.Times, s.nextTime)
 		earliest := end
@@ -239,9 +273,15 @@ func (s *resampler) computeRows(end int64, maxRowCount int) {
 			cells.Present = append(cells.Present, isPresent)
 			earliest = min(earliest, nextTime)
 		}
+		for _, pair := range s.table.pairs {
+			pair.correctLastRow(s.rows, s.queues)
+		}
+		for _, check := range checks {
+			if err := check.checkLastRow(s.rows, s.queues); err != nil {
+				return err
+			}
+		}
 		s.nextTime = s.Rate.findNextTime(earliest)
 	}
-	for _, pair := range s.table.pairs {
-		pair.replaceParts(s.rows)
-	}
+	return nil
 }

@@ -21,9 +21,10 @@ func (q *Quantity) pairArguments(arguments []term, firstInput int) {
 	case realPart != nil && imaginaryPart != nil:
 		realPart.otherPart, imaginaryPart.otherPart, imaginaryPart.isImaginary = imaginaryPart.stream, realPart.stream, true
 	case arguments[0].constant == nil && arguments[1].constant == nil:
-		for _, input := range q.inputs[firstInput:] {
-			input.needsOtherPart = true
-		}
+		q.computedPhasors = append(q.computedPhasors, computedPhasor{
+			computeReal: arguments[0].computeReals, computeImaginary: arguments[1].computeReals, firstInput: firstInput, endInput: len(q.inputs),
+			hasUnwrap: slices.ContainsFunc(q.unwrapCalls, func(call *unwrapCall) bool { return call.firstInput >= firstInput }),
+		})
 	}
 }
 
@@ -47,9 +48,10 @@ func findOtherParts(ctx context.Context, source Source, quantities []*Quantity) 
 		if other, exists := found[FindOtherPart(input.stream.Name)]; exists {
 			input.otherPart, input.isImaginary = other, strings.HasSuffix(input.stream.Name, imaginarySuffix)
 		}
-		if input.needsOtherPart && !input.hasOtherPart() {
-			return invalidf("rate cannot follow the rotation of a phasor whose part is computed from stream %q; "+
-				"pass two streams to rectangular() and compute with its result, or pass interpolation=previous", input.stream.Name)
+	}
+	for _, q := range quantities {
+		if slices.ContainsFunc(q.listCheckedPhasors(), func(phasor computedPhasor) bool { return phasor.hasUnwrap }) {
+			return invalidf("quantity %.64q has unwrap() within rectangular(), whose rotation rate cannot check; pass interpolation=previous", q.Stream.Name)
 		}
 	}
 	return nil
@@ -57,18 +59,17 @@ func findOtherParts(ctx context.Context, source Source, quantities []*Quantity) 
 
 func (i *input) hasOtherPart() bool { return i.otherPart.ID != series.StreamID{} }
 
-// rectangularPair resamples the parts of a phasor as its magnitude and its angle.
-// The parts oscillate at the offset from the nominal frequency, so filtering or interpolating them would reduce the magnitude.
+// rectangularPair resamples a phasor both as its parts and as its magnitude and its angle, and selects a form for each row.
+// The parts oscillate at the offset from the nominal frequency, so filtering or interpolating them can reduce the magnitude.
+// The polar form is distorted near zero.
 type rectangularPair struct {
-	// columns are those of the real and the imaginary part. isResult is false for one that only the pair reads.
-	columns  [2]int
-	isResult [2]bool
+	// columns are those of the real and the imaginary part.
+	columns [2]int
 	// calibrations convert both parts to the same scale.
 	calibrations [2]Calibration
 	// magnitudeColumn precedes the column of the angle.
 	magnitudeColumn int
-	// unpairedCount is the number of rows that have a part, but no phasor.
-	unpairedCount uint64
+	trajectory      trajectory
 }
 
 // addPair must follow the addition of the columns of all inputs.
@@ -77,23 +78,22 @@ func (t *inputTable) addPair(part *input) {
 	if !part.hasOtherPart() || t.pairsByColumn[t.indexes[key]] != nil {
 		return
 	}
-	otherColumn, isResult := t.indexes[columnKey{key.otherPart, key.fullTurn, key.isFiltered, key.id, !key.isImaginary}]
-	if !isResult {
-		otherColumn = t.addColumn(columnKey{id: key.otherPart})
+	otherColumn := t.addColumn(columnKey{key.otherPart, key.fullTurn, key.isFiltered, key.id, !key.isImaginary})
+	if t.inputs[otherColumn] == nil { // It is resampled as if the query had selected it, without the samples that part excludes.
+		t.inputs[otherColumn] = &input{
+			stream: part.otherPart, fullTurn: part.fullTurn, status: part.status, otherPart: part.stream, isImaginary: !part.isImaginary,
+		}
 	}
 	pair := &rectangularPair{
-		columns: [2]int{t.indexes[key], otherColumn}, isResult: [2]bool{true, isResult},
+		columns:      [2]int{t.indexes[key], otherColumn},
 		calibrations: [2]Calibration{findPartCalibration(part.stream), findPartCalibration(part.otherPart)},
 	}
 	if part.isImaginary {
 		slices.Reverse(pair.columns[:])
-		slices.Reverse(pair.isResult[:])
 		slices.Reverse(pair.calibrations[:])
 	}
 	t.pairs, t.pairsByColumn[t.indexes[key]] = append(t.pairs, pair), pair
-	if isResult {
-		t.pairsByColumn[otherColumn] = pair
-	}
+	t.pairsByColumn[otherColumn] = pair
 }
 
 // findPartCalibration returns the conversion of stream to primary values in a unit without a prefix.
@@ -119,25 +119,46 @@ func (p *rectangularPair) convertToPolar(rows series.Rows) (magnitudes, angles s
 	return magnitudes, angles
 }
 
-// replaceParts replaces the separately resampled parts in rows by those of the resampled phasor.
-// It keeps a value that differs only by rounding, so that a stored sample and a constant pass exactly.
-func (p *rectangularPair) replaceParts(rows series.Rows) {
+func (p *rectangularPair) extendTrajectory(rows series.Rows, nextRowTime int64) {
+	parts := []series.Cells{rows.Columns[p.columns[0]], rows.Columns[p.columns[1]]}
+	p.trajectory.addRows(rows.Times, parts, nextRowTime, func(values []float64) complex128 {
+		return complex(p.calibrations[0].convertValue(values[0]), p.calibrations[1].convertValue(values[1]))
+	})
+}
+
+// correctLastRow replaces or omits the separately resampled parts in the last of rows if the rotation of the phasor has distorted them.
+// It keeps a stored sample, and a value that differs only by rounding.
+func (p *rectangularPair) correctLastRow(rows series.Rows, queues []*sampleQueue) {
+	row := len(rows.Times) - 1
+	var parts [2]float64
+	var samples [2]*sample
+	isFiltered := false
+	for part, column := range p.columns {
+		parts[part], samples[part] = p.calibrations[part].convertValue(rows.Columns[column].Values[row]), queues[column].findSample(rows.Times[row])
+		isFiltered = isFiltered || samples[part] != nil && samples[part].isFiltered
+	}
 	magnitudes, angles := rows.Columns[p.magnitudeColumn], rows.Columns[p.magnitudeColumn+1]
-	for row, magnitude := range magnitudes.Values {
-		phasor, hasPhasor, hasPart := cmplx.Rect(magnitude, angles.Values[row]), magnitudes.Present[row] && angles.Present[row], false
-		for part, value := range [2]float64{real(phasor), imag(phasor)} {
-			if !p.isResult[part] {
-				continue
+	magnitude, hasPolar := magnitudes.Values[row], magnitudes.Present[row] && angles.Present[row]
+	form := p.trajectory.selectForm(rows.Times[row], isFiltered, hasPolar, math.Hypot(parts[0], parts[1]), magnitude)
+	if form == resampledRectangular {
+		return
+	}
+	phasor := cmplx.Rect(magnitude, angles.Values[row])
+	for part, value := range [2]float64{real(phasor), imag(phasor)} {
+		cells, calibration, source := rows.Columns[p.columns[part]], p.calibrations[part], samples[part]
+		switch {
+		case source != nil && !source.isFiltered:
+		case form == resampledPolar:
+			if source != nil && source.isOmitted {
+				queues[p.columns[part]].omittedCount--
 			}
-			cells, calibration := rows.Columns[p.columns[part]], p.calibrations[part]
-			hasPart = hasPart || cells.Present[row]
-			cells.Present[row] = hasPhasor
-			if isEqual := math.Abs(calibration.convertValue(cells.Values[row])-value) <= maxConversionError*magnitude; !isEqual {
+			cells.Present[row] = true
+			if isEqual := math.Abs(parts[part]-value) <= maxConversionError*magnitude; !isEqual {
 				cells.Values[row] = (value - calibration.offset) / calibration.scale
 			}
-		}
-		if hasPart && !hasPhasor {
-			p.unpairedCount++
+		case cells.Present[row]:
+			cells.Values[row], cells.Present[row] = math.NaN(), false
+			queues[p.columns[part]].rotatingCount++
 		}
 	}
 }

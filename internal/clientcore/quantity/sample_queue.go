@@ -27,6 +27,8 @@ type sample struct {
 	followsGap bool
 	// isOmitted marks a row that depends on a lost frame without a reliable estimate.
 	isOmitted bool
+	// isFiltered marks a result of the low-pass filter.
+	isFiltered bool
 }
 
 // sampleQueue holds the samples of one stream, from the last one that is not after the next row. It replaces
@@ -58,6 +60,8 @@ type sampleQueue struct {
 	// uncertain are the intervals whose rows are omitted, and omittedCount counts those of the result.
 	uncertain    []series.Interval
 	omittedCount uint64
+	// rotatingCount is the number of rows that a rectangularPair has omitted.
+	rotatingCount uint64
 }
 
 // addCells adds the points of a batch, and removes the samples that no row from nextRowTime needs.
@@ -179,7 +183,7 @@ func (q *sampleQueue) appendResult(result series.Point) {
 	}
 	q.uncertain = slices.DeleteFunc(q.uncertain, func(interval series.Interval) bool { return interval.End <= result.Time })
 	isOmitted := slices.ContainsFunc(q.uncertain, func(interval series.Interval) bool { return interval.Start <= result.Time })
-	q.appendSample(sample{Point: result, isOmitted: isOmitted && !q.keepsUncertainRows})
+	q.appendSample(sample{Point: result, isFiltered: true, isOmitted: isOmitted && !q.keepsUncertainRows})
 }
 
 // restoreRoundedTime returns the time of the row to which a device has given the rounded time of next, or else that time.
@@ -234,6 +238,14 @@ func (q *sampleQueue) advanceHead(rowTime int64) {
 	for q.head+1 < len(q.samples) && q.samples[q.head+1].Time <= rowTime {
 		q.head++
 	}
+}
+
+// findSample returns the sample at rowTime, or nil.
+func (q *sampleQueue) findSample(rowTime int64) *sample {
+	if q.advanceHead(rowTime); q.head < len(q.samples) && q.samples[q.head].Time == rowTime {
+		return &q.samples[q.head]
+	}
+	return nil
 }
 
 // interpolateValue returns the value at rowTime, and a lower bound of the next time at which the stream has one.

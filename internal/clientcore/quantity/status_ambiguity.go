@@ -28,7 +28,7 @@ func (r Reader) checkParentStatuses(ctx context.Context, quantities []*Quantity,
 		return nil
 	}
 	if r.Resampling != nil {
-		interval = r.Resampling.addMargins(interval)
+		interval = r.Resampling.addMargins(interval, quantities)
 	}
 	counts, err := r.countExcludedWords(ctx, statusIDs, interval)
 	if err != nil {

@@ -970,7 +970,7 @@ components:
         type: object
         required: [code, message]
         properties:
-          code: {type: string, enum: [bad_status, not_evaluated, unpaired_points, lost_frames, mean_omitted, partial_snapshot, tags_changed]}
+          code: {type: string, enum: [bad_status, not_evaluated, unpaired_points, lost_frames, rotating_phasor, mean_omitted, partial_snapshot, tags_changed]}
           name: {type: string}
           count: {type: integer, format: int64}
           message: {type: string}

@@ -91,10 +91,12 @@ func testMeanOfComputedAngles(t *testing.T, s *testServer) {
 	s.writeStream(t, "shifted/a", `"unit":"deg"`, "1,2", "356,4")
 	s.writeStream(t, "shifted/b", `"unit":"deg"`, "1,2", "345,355")
 	s.writeStream(t, "shifted/unwrapped", `"unit":"deg"`, "1,2,3,4", "100,270,440,610")
+	s.writeStream(t, "shifted/beyond", `"unit":"deg"`, "1,2", "386,34")
 	const windows = "windows?width=1s&quantity="
 	for expression, expected := range map[string]float64{
 		`"shifted/a" + 30`: 30, `"shifted/a" - 30`: -30, `-30 - "shifted/a"`: -30, `rad("shifted/a" + 30)`: math.Pi / 6,
 		`"shifted/a" - "shifted/b"`: 10, `"shifted/a" + "shifted/b"`: 350, `3 * ("shifted/a" + 10)`: 30,
+		`"shifted/beyond" - 29`: 1, `"shifted/beyond" - 40`: -10, `rad("shifted/beyond" - 29)`: math.Pi / 180,
 		`"shifted/unwrapped" + 30`: 385, `2 * "shifted/unwrapped" - "shifted/unwrapped"`: 355,
 	} {
 		_, reply := s.send(t, escapeQuery(windows+expression), "")
