@@ -11,8 +11,10 @@
 Rejected: a higher fixed count, which short-lived producers would fill in every range. Exact positions, because the other producers write on.
 
 **Test.** `TestManyProducersResendAfterFlushesAndMoves`. In the case above, 619 writes failed before the fix and none after it (one run each).
+Rolling restarts had also failed the writes of connected `Writer`s behind a delay of 350 ms, in 2 of 3 runs. After the fix, none of 85,381 writes failed in three runs with 62 restarts.
 
 **Cost.** etcd and each checkpoint have about 14 bytes for each recent producer of each range, and at most 2^21 of those. With 300 producers of 1,000 streams each and 2,048 ranges, a checkpoint had 2.6 MB.
+With 142 producers of 40,000 streams and 16,384 ranges, it had 25 MB instead of 2 MB with 2 producers, and each server had 270 to 510 MiB of memory instead of 100 to 140 (two runs).
 
 ## What stays open
 
