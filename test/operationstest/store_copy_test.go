@@ -15,6 +15,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/control/checkpoint"
+	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
@@ -210,4 +211,46 @@ func TestObjectStoreHasAFlushWhoseNodeIsKilledBeforeItsCheckpoint(t *testing.T) 
 	waitUntil(t, "the restarted node has saved the flush", func() bool { return c.checkSavedFlushes(flushed) == nil })
 	writes.verify()
 	expectedfailure.RequireFailure(t, actual, "lacks a committed flush")
+}
+
+func TestRestoreOfAnOutdatedObjectStoreKeepsTheNewerBackup(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1, Restart: true})
+	outdated, destination := c.snapshotObjects(), localcluster.FileURL(t.TempDir())
+	connection, configFile := c.ConnectClient(t.Context()), filepath.Join(t.TempDir(), "config")
+	c.writeNoise(connection, "a", 0, 1000)
+	_, err := connection.BackUpData(t.Context(), destination)
+	require.NoError(t, err)
+	state, err := c.LoadConfigStore(t.Context()).ReadState(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(configFile, configstore.EncodeCheckpoint(state), 0o600))
+	c.Apply(c.Kill, localcluster.NodeName(0))
+	copyDirectory(t, outdated, c.GetObjectDirectory())
+
+	c.destroyCoordinators()
+	output, err := c.runRestore("--accept-data-loss", "--backup", configFile)
+	require.NoError(t, err)
+	require.Contains(t, output, "lacks the last flushes")
+	c.Apply(c.Restart, localcluster.NodeName(0))
+	c.waitUntilReady()
+	_, err = c.ConnectClient(t.Context()).BackUpData(t.Context(), destination)
+	require.ErrorContains(t, err, "that this cluster does not continue")
+}
+
+func TestRestoreWithoutCheckpointsReusesNoGenerationOfASuccession(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	copied, configFile := c.snapshotObjects(), filepath.Join(t.TempDir(), "config")
+	state, err := c.LoadConfigStore(t.Context()).ReadState(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(configFile, configstore.EncodeCheckpoint(state), 0o600))
+	require.NoError(t, os.RemoveAll(filepath.Join(copied, checkpoint.Prefix)))
+	objects, err := directory.Open(copied)
+	require.NoError(t, err)
+	successor := state.Clone()
+	successor.Generation = 1
+	require.NoError(t, checkpoint.RecordSuccession(t.Context(), objects, successor, state))
+
+	output, err := exec.CommandContext(t.Context(), clustertest.Binary(t), "restore", "--etcd", c.startSpareConfigStore(),
+		"--object-store", localcluster.FileURL(copied), "--backup", configFile, "--replica-timeout", "1s", "--accept-data-loss").CombinedOutput()
+	require.NoError(t, err, string(output))
+	require.Contains(t, string(output), "as generation 2,")
 }

@@ -38,22 +38,50 @@ func IsSuccessor(ctx context.Context, objects objectstore.Store, state, earlier 
 // FindSuccession returns the record of the restore that ended earlierGeneration, if such records lead from there
 // to state. The result has no Version, and Read returns the base of that restore for it.
 func FindSuccession(ctx context.Context, objects objectstore.Store, state *cluster.State, earlierGeneration uint64) (_ Entry, isFound bool, _ error) {
-	predecessors, records := map[uint64]uint64{}, map[uint64]objectstore.ObjectInfo{}
+	successions, err := listSuccessions(ctx, objects)
+	if err != nil {
+		return Entry{}, false, err
+	}
+	records := map[uint64]succession{}
+	for _, record := range successions {
+		if record.clusterID == state.ClusterID {
+			records[record.generation] = record
+		}
+	}
+	record, isFound := records[state.Generation]
+	for isFound && record.predecessor != earlierGeneration {
+		record, isFound = records[record.predecessor]
+	}
+	return Entry{ObjectInfo: record.object}, isFound, nil
+}
+
+// FindGenerationAfterSuccessions returns the lowest generation above those of all successions, or 0 if there are none.
+func FindGenerationAfterSuccessions(ctx context.Context, objects objectstore.Store) (generation uint64, _ error) {
+	successions, err := listSuccessions(ctx, objects)
+	for _, record := range successions {
+		generation = max(generation, record.generation+1)
+	}
+	return generation, err
+}
+
+// succession is an object of RecordSuccession, with the fields of its name.
+type succession struct {
+	object                             objectstore.ObjectInfo
+	clusterID, generation, predecessor uint64
+}
+
+func listSuccessions(ctx context.Context, objects objectstore.Store) (successions []succession, _ error) {
 	for info, err := range objects.List(ctx, SuccessionPrefix) {
 		if err != nil {
-			return Entry{}, false, fmt.Errorf("list the successions: %w", err)
+			return nil, fmt.Errorf("list the successions: %w", err)
 		}
 		var clusterID, generation, predecessor uint64
 		_, err := fmt.Sscanf(info.Name, successionFormat, &clusterID, &generation, &predecessor)
-		if err == nil && predecessor < generation && info.Name == fmt.Sprintf(successionFormat, state.ClusterID, generation, predecessor) {
-			predecessors[generation], records[generation] = predecessor, info
+		if err == nil && predecessor < generation && info.Name == fmt.Sprintf(successionFormat, clusterID, generation, predecessor) {
+			successions = append(successions, succession{info, clusterID, generation, predecessor})
 		}
 	}
-	for generation := state.Generation; ; generation = predecessors[generation] {
-		if record, isFound := records[generation]; !isFound || predecessors[generation] == earlierGeneration {
-			return Entry{ObjectInfo: record}, isFound, nil
-		}
-	}
+	return successions, nil
 }
 
 func hasCommonDisk(state, earlier *cluster.State) bool {

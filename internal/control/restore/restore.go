@@ -96,6 +96,8 @@ type restorer struct {
 	hasFenced             bool
 	// hasFormerReplica reports that a replica with a checkpoint of this cluster has answered.
 	hasFormerReplica bool
+	// ancestor is result.Base, or stored if the object store lacks roots of that. The result continues no later data backup.
+	ancestor *cluster.State
 }
 
 // Run replaces the contents of the config store. After an error it can run again.
@@ -129,7 +131,7 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 	if err := gc.RecordRestore(ctx, r.objects, r.clusterID, len(r.result.Risks) > 0); err != nil {
 		return nil, err
 	}
-	if err := checkpoint.RecordSuccession(ctx, r.objects, r.result.State, r.result.Base); err != nil {
+	if err := checkpoint.RecordSuccession(ctx, r.objects, r.result.State, r.ancestor); err != nil {
 		return nil, err
 	}
 	if err := checkpoint.Save(ctx, r.objects, r.result.State); err != nil {
@@ -211,6 +213,10 @@ func (r *restorer) identifyCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// Successions can outlast the checkpoints, and a reused generation would inherit their proof of descent.
+	if r.generation, err = checkpoint.FindGenerationAfterSuccessions(ctx, r.objects); err != nil {
+		return err
+	}
 	if len(entries) == 0 {
 		// Every cluster stores one before its first write.
 		if r.config.Backup == nil || !r.config.AcceptsDataLoss {
@@ -289,6 +295,10 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	verified, rootRisks, err := r.verifyRoots(ctx, base, cmp.Or(r.stored, base))
 	if err != nil {
 		return fmt.Errorf("verify the roots of the restored state: %w", err)
+	}
+	r.ancestor = base
+	if len(rootRisks) > 0 {
+		r.ancestor = cmp.Or(r.stored, base)
 	}
 	placeholder := cluster.JournalID(max(r.scheduler.Random().Uint64(), 1))
 	state, journalRisks := planState(verified, answers, r.generation, placeholder)
