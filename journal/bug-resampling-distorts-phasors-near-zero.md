@@ -19,3 +19,10 @@ If it also passes near zero there, or its parts have no common times, the row is
 - Polar streams: `TestResamplingKeepsAReversingPolarPhasor`. The same selection could apply to them, but would change the resampled magnitude and angle streams themselves. It was not tried.
 - A rectangular phasor whose angle swings widely, with a rotation inside the passband, loses its harmonics: `TestResamplingKeepsAnAngleSwingWithAChangingMagnitude`.
   A comparison of the two forms' magnitudes corrects it only while the stored magnitude is steady. With half the threshold, it distorted a step of the reactive current.
+  An independent tester (a model) measured errors of up to 10% at `rate=1/10`, with a frequency that wanders by 0.015 Hz.
+
+That tester found two more open cases, and tried no fix:
+
+- Interpolation between samples 10 s apart shortens a phasor 0.042 Hz off nominal by up to 75%, as in 8e01133. The window has too few steps for `isArc`.
+  `TestResamplingFollowsTheRotationOfSparseSamples` is an expected failure.
+- A component of 40% that rotates far outside the passband selects the polar form, which raises the magnitude by 4%. Release 8e01133 is right. It has no test.

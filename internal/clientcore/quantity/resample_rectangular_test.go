@@ -221,3 +221,13 @@ func TestResamplingKeepsAnAngleSwingWithAChangingMagnitude(t *testing.T) {
 	err := phasorScenario{1e9, 20e6, 0}.measureError(t, "rectangular", newAngleSwing("load", 1, 1.5))
 	expectedfailure.RequireFailure(t, err, "the real part has an error")
 }
+
+func TestResamplingFollowsTheRotationOfSparseSamples(t *testing.T) {
+	t.Parallel()
+	for _, turnsPerRow := range []float64{0.009, 0.042} {
+		err := phasorScenario{1e9, 10e9, 0}.measureError(t, "rectangular", func(periods float64) complex128 {
+			return cmplx.Rect(100, 2*math.Pi*turnsPerRow*periods)
+		})
+		expectedfailure.RequireFailure(t, err, "the real part has an error")
+	}
+}
