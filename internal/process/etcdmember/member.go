@@ -74,6 +74,8 @@ type starter struct {
 	stopPeerServer func()
 	// unusedID is a learner that this process added and never started.
 	unusedID uint64
+	// joinVoters is the result of readJoinVoters. prepareStart sets it.
+	joinVoters map[string]string
 }
 
 // Start returns when the member is a voter. It calls fail if the member later stops by itself.
@@ -125,6 +127,9 @@ func Start(ctx context.Context, config Config, policy access.Policy, fail func(e
 	go meter.run(ctx, config.DataDirectory)
 	monitor.startCampaigner(ctx, member.Server)
 	if err = promote(ctx, member.Server); err == nil {
+		err = removeJoinVoters(config.DataDirectory)
+	}
+	if err == nil {
 		err = startCompactor(ctx, member.Server, config.HistoryRetention)
 	}
 	if err != nil {

@@ -45,7 +45,7 @@ func (s *starter) probePeers(ctx context.Context, disk diskState) map[string]*pe
 	delete(configured, s.Name)
 	peers := probeURLs(ctx, s.peerClient, configured)
 	peers[s.Name] = &peerState{Disk: &disk}
-	stored, current := listMemberships(discountForeignMembers(peers))
+	stored, current := listMemberships(discountForeignMembers(peers), s.joinVoters)
 	for _, voters := range slices.Insert(slices.Clone(current), 0, stored) {
 		for name, peerURL := range voters {
 			// An outdated membership must not let a replaced member answer for its successor.
@@ -65,8 +65,8 @@ func (s *starter) probePeers(ctx context.Context, disk diskState) map[string]*pe
 }
 
 // listMemberships returns the voters according to the newest disk as stored, and according to each running voter
-// as current. If no voter runs, current has only stored.
-func listMemberships(peers map[string]*peerState) (stored map[string]string, current []map[string]string) {
+// as current. If no voter runs, current has only stored, which is then joinVoters unless a disk lists several voters.
+func listMemberships(peers map[string]*peerState, joinVoters map[string]string) (stored map[string]string, current []map[string]string) {
 	newest := &diskState{}
 	for _, name := range slices.Sorted(maps.Keys(peers)) {
 		switch peer := peers[name]; {
@@ -81,6 +81,9 @@ func listMemberships(peers map[string]*peerState) (stored map[string]string, cur
 		stored = newest.Voters
 	}
 	if current == nil {
+		if stored == nil {
+			stored = joinVoters
+		}
 		current = append(current, stored)
 	}
 	return stored, current

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -134,4 +135,29 @@ func TestMemberAcceptsMoreLearnersThanItsPeersList(t *testing.T) {
 		_, err := client.MemberAddAsLearner(t.Context(), []string{toPeerURL(added.PeerListen)})
 		require.NoError(t, err)
 	}
+}
+
+func TestInterruptedRejoinCreatesNoSecondConfigStore(t *testing.T) {
+	t.Parallel()
+	original, added := makeConfigs(t, "a")[0], makeConfigs(t, "b", "c")
+	maps.Copy(added[0].Peers, original.Peers) // Both added members share the map.
+	stopOriginal := startMembers(t, original)[0]
+	startMembers(t, added...)
+	stopOriginal()
+
+	// The occupied client address fails the rejoin after it has discarded the disk.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	interrupted := original
+	interrupted.ClientListen = listener.Addr().String()
+	require.ErrorContains(t, startMember(t, interrupted), interrupted.ClientListen)
+
+	startMembers(t, original)
+	client, err := clientv3.NewFromURL(original.ClientListen)
+	require.NoError(t, err)
+	defer client.Close()
+	listing, err := client.MemberList(t.Context())
+	require.NoError(t, err)
+	require.Len(t, listing.Members, 3)
 }

@@ -86,6 +86,9 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 	}
 	defer roundTripper.CloseIdleConnections()
 	s.peerClient = &http.Client{Transport: roundTripper}
+	if s.joinVoters, err = readJoinVoters(s.DataDirectory); err != nil {
+		return nil, err
+	}
 
 	settings, disk, loggedAt := *s.settings, inspect(), time.Now()
 	for ok := true; ok; ok = task.System.Sleep(ctx, retryDelay) {
@@ -104,7 +107,11 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 			slog.Info("resuming the etcd member from its disk", "term", disk.Term, "index", disk.Index)
 			return &settings, nil
 		case actionJoin:
-			settings.InitialCluster, err = s.addLearner(ctx, discountForeignMembers(peers), disk, func() error {
+			peers = discountForeignMembers(peers)
+			settings.InitialCluster, err = s.addLearner(ctx, peers, disk, func() error {
+				if err := writeJoinVoters(s.DataDirectory, peers); err != nil {
+					return err
+				}
 				disk = diskState{}
 				return discardDisk(s.DataDirectory)
 			})
