@@ -15,3 +15,5 @@
 **Gaps.** That tester also showed that `Calibration offset,-3` counted as the zone, and that a duration still won over `Start time`. Both are refused. Test: `TestOtherOffsetsAndDurationsGiveNoTimes`.
 
 A further tester (a model) showed the same for `CT offset`, `Clock drift`, `Time since start` and `Interval`, which that test now covers.
+
+That fix refused `EST offset -5` and `local offset +08:00`, which are read again.

@@ -231,3 +231,15 @@ func TestResamplingFollowsTheRotationOfSparseSamples(t *testing.T) {
 		expectedfailure.RequireFailure(t, err, "the real part has an error")
 	}
 }
+
+func TestResamplingRemovesALargeComponentThatRotatesFast(t *testing.T) {
+	t.Parallel()
+	scenario := phasorScenario{1e9, 20e6, 0}
+	source := scenario.buildSource(func(periods float64) complex128 { return 100 + cmplx.Rect(40, 2*math.Pi*5*periods) })
+	actual, _, err := scenario.scanRows(t, source, 35, 36, `magnitude("rectangular")`)
+	require.NoError(t, err)
+	if magnitude := actual[0][35]; math.Abs(magnitude-100) > 1 {
+		err = fmt.Errorf("the magnitude is %.0f", magnitude)
+	}
+	expectedfailure.RequireFailure(t, err, "the magnitude is 104")
+}

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/formats/textformat"
@@ -25,7 +26,7 @@ var (
 	// The number in "Temperature -7" is no offset, unless its label is one such as "UTC offset (h)", "zone: EST" or "zone: Lima -05".
 	labeledNumberPattern = regexp.MustCompile(`(?i)(\pL*zone[^\pL\d]+)?(\pL+)[^\pL\d]* [-+](\d\d?)(?:$| )`)
 	offsetLabelPattern   = regexp.MustCompile(`(?i)(?:zone|offset|time|stamp)$|^(?:tz|utc|gmt|in|are|h|hrs?|hours?)$`)
-	otherOffsetPattern   = regexp.MustCompile(`(?i)(\pL+)[ _]offset[^\pL\d]*[-+]\d`)
+	otherOffsetPattern   = regexp.MustCompile(`(?i)(zone\PL+)?(\pL+)[ _]offset[^\pL\d]*[-+]\d`)
 	dashPattern          = regexp.MustCompile(`[\p{Pd}−]`)
 	// The dash in "UTC - 10 min averages" can be punctuation.
 	punctuationDashPattern = regexp.MustCompile(`(?i)(?:utc|gmt) ?(?:\p{Pd} |—)\d+(?:[ -]?(\pL+)|[-/]\d)`)
@@ -86,7 +87,8 @@ func hasAmbiguousNumber(text string) bool {
 		return true
 	}
 	for _, match := range otherOffsetPattern.FindAllStringSubmatch(text, -1) {
-		if !offsetLabelPattern.MatchString(match[1]) {
+		isZoneName := match[1] != "" && unknownZonePattern.MatchString(match[2]) || strings.EqualFold(match[2], "local")
+		if !isZoneName && !offsetLabelPattern.MatchString(match[2]) {
 			return true
 		}
 	}

@@ -104,7 +104,7 @@ func TestDashBeforeARemarkIsNoOffset(t *testing.T) {
 }
 
 func TestOffsetMayFollowTheNameOfItsZone(t *testing.T) {
-	for _, title := range []string{"Time zone: EST -5", "Timezone,Lima,-05"} {
+	for _, title := range []string{"Time zone: EST -5", "Timezone,Lima,-05", "Time zone: EST offset -5", "Times are in local offset -05:00"} {
 		checkPoints(t, title+"|t,a|2024-01-31 07:00,1", Options{}, "a 0:1")
 	}
 	for _, title := range []string{"Time zone,,Temperature,-7", "Time zone,UTC,CT,-1"} {
