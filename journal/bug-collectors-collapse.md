@@ -16,6 +16,8 @@ The workload was repeated with 440 collectors and 28 nodes on eight cores, once 
 With the fix and the [budget for seals](bug-seal-storms.md), it was 3.7 s, with 4,064, and every point was read back. With 560 collectors, the first change alone still collapsed.
 With both, but without that budget, that run stalled for 31 s, and then recovered under load.
 
+The original command, with 1,000 collectors on 32 cores, then stalled for 3.5 s in one run, and its generator took 5.2 GiB.
+
 **A regression.** An independent tester (a model) found that the first fix slowed a client which had lost all three sources: after its outage of 10 s, with 9 of 12 nodes paused,
 writes stalled for up to 36 s instead of 21 s. Such a client now waits 1 s for a new source, and does not back off.
 
