@@ -39,7 +39,8 @@ type rangeMarks struct {
 	isSliceLoaded map[uint64]bool // By epoch.
 
 	// The mutex of the markTracker guards these fields.
-	table     marks.Table
+	table     marks.Table // Read it with mergeFrozen.
+	frozen    *frozenMarks
 	unflushed map[uint64]uint64 // The highest number of each producer since the last flush began.
 	// inheritedCount is the number of marks with the epoch of a previous owner after the last addition of some.
 	inheritedCount int
@@ -48,6 +49,28 @@ type rangeMarks struct {
 	expiresAt         time.Time
 	// cachedRequests has all request marks that the owner knows, and unflushedRequests the newest since the last flush began.
 	cachedRequests, unflushedRequests requestmarks.Table
+}
+
+// frozenMarks has the marks of a flush that are not yet in the table of their range.
+type frozenMarks struct {
+	numbers    map[uint64]uint64 // By producer.
+	requests   requestmarks.Table
+	position   cluster.Position
+	rangeCount int // Of the cluster.
+}
+
+// mergeFrozen returns the table after it has added the frozen marks. It requires the mutex of the markTracker.
+func (m *rangeMarks) mergeFrozen() marks.Table {
+	if m.frozen == nil {
+		return m.table
+	}
+	added := marks.Table{Requests: m.frozen.requests}
+	for producer, number := range m.frozen.numbers {
+		added.Marks = append(added.Marks, marks.Mark{Producer: producer, Number: number, Position: m.frozen.position})
+	}
+	maxCount := maxCachedMarks + m.table.CountRetained(m.expired, m.frozen.rangeCount) + len(added.Marks) + m.inheritedCount
+	m.table, m.frozen = m.table.Merge(added, maxCount), nil
+	return m.table
 }
 
 // markTracker follows the committed mutations of a journal. The zero value is ready.
@@ -105,23 +128,21 @@ func (t *markTracker) distributeNumbers() {
 }
 
 // freezeMarks reports whether a changed range has so many marks that its record may evict some.
+// Commits wait for it, so it leaves the merge of a large table to the next reader of that range.
 func (t *markTracker) freezeMarks(last uint64, now time.Time, rangeCount int) (causesEviction bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.distributeNumbers()
 	for _, owned := range t.unflushedRanges {
-		added := marks.Table{Requests: owned.marks.unflushedRequests}
-		owned.marks.unflushedRequests = requestmarks.Table{}
+		m := &owned.marks
+		minCount := max(len(m.mergeFrozen().Marks), len(m.unflushed))
 		position := cluster.Position{Epoch: owned.Epoch, Sequence: last}
-		for producer, number := range owned.marks.unflushed {
-			added.Marks = append(added.Marks, marks.Mark{Producer: producer, Number: number, Position: position})
+		if !now.Before(m.expiresAt) {
+			m.expired, m.expiring, m.expiresAt = m.expiring, position, now.Add(markLifetime)
 		}
-		if !now.Before(owned.marks.expiresAt) {
-			owned.marks.expired, owned.marks.expiring, owned.marks.expiresAt = owned.marks.expiring, position, now.Add(markLifetime)
-		}
-		maxCount := maxCachedMarks + owned.marks.table.CountRetained(owned.marks.expired, rangeCount) + len(added.Marks) + owned.marks.inheritedCount
-		owned.marks.table, owned.marks.unflushed = owned.marks.table.Merge(added, maxCount), nil
-		causesEviction = causesEviction || len(owned.marks.table.Marks) > marks.MaxStoredCount
+		m.frozen = &frozenMarks{numbers: m.unflushed, requests: m.unflushedRequests, position: position, rangeCount: rangeCount}
+		m.unflushed, m.unflushedRequests = nil, requestmarks.Table{}
+		causesEviction = causesEviction || minCount > marks.MaxStoredCount || len(m.mergeFrozen().Marks) > marks.MaxStoredCount
 	}
 	t.unflushedRanges = nil
 	return causesEviction
@@ -137,7 +158,7 @@ func (t *markTracker) addInherited(owned *ownedRange, inherited marks.Table, now
 	previousCount := len(owned.marks.cachedRequests.Marks)
 	owned.marks.cachedRequests.AddTable(requests)
 	t.limitCachedRequests(&owned.marks.cachedRequests, previousCount)
-	owned.marks.table, owned.marks.inheritedCount = owned.marks.table.Merge(inherited, math.MaxInt), 0
+	owned.marks.table, owned.marks.inheritedCount = owned.marks.mergeFrozen().Merge(inherited, math.MaxInt), 0
 	for _, mark := range owned.marks.table.Marks {
 		if mark.Position.Epoch < owned.Epoch {
 			owned.marks.inheritedCount++
@@ -151,7 +172,7 @@ func (t *markTracker) findOutcome(owned *ownedRange, producer, number uint64, se
 	t.distributeNumbers()
 	switch highest, isKnown := owned.marks.unflushed[producer]; {
 	case !isKnown:
-		return owned.marks.table.FindOutcome(producer, number, sentAfter)
+		return owned.marks.mergeFrozen().FindOutcome(producer, number, sentAfter)
 	case highest >= number:
 		return marks.Stored
 	default:
@@ -181,12 +202,15 @@ func (s *Server) FreezeMarks(last uint64) {
 // EncodeMarks returns the marks for the record that a flush or a replay of base commits.
 func (s *Sequencer) EncodeMarks(base *cluster.Range) []byte {
 	owned, state := s.findOwnedRange(base), s.config.GetState()
-	if owned == nil || !state.Permits(cluster.FormatVersion4) {
+	if owned == nil {
 		return base.Marks
 	}
 	s.marks.mutex.Lock()
-	table, expired := owned.marks.table, owned.marks.expired
+	table, expired := owned.marks.mergeFrozen(), owned.marks.expired // In any format version, or the next freezeMarks would merge them.
 	s.marks.mutex.Unlock()
+	if !state.Permits(cluster.FormatVersion4) {
+		return base.Marks
+	}
 	return table.Merge(marks.Table{}, table.CountRetained(expired, len(state.Ranges))).Encode()
 }
 
