@@ -34,3 +34,6 @@ A rolling restart can fail a slow request although no reply is lost. An independ
 to the same streams. The first attempt got 412, its repetition kept the start time, and the new owner had evicted later marks. The Python client failed with `may_be_stored` after 62 and 74 s.
 Before the fix, that write succeeded. A 412 reply could tell the client to renew the start time if the attempt has stored nothing in `ranges`. That was not built,
 and would not help wide requests, because their stored and refused ranges share bits of `ranges`.
+
+The client cannot renew the start time on its own. `ranges` can include ranges that have stored the request, and an owner that has evicted its mark would then apply it again, over later writes.
+A fix needs a reply that names exactly the ranges without any stored mutation, which changes the protocol. `TestNextOwnerStoresASlowRequestThatNoOwnerHasAccepted` is an expected failure that shows the owner's refusal.

@@ -11,6 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/journaltest"
 	"github.com/phasordb/phasordb/internal/journal/marks"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // writeRequestPoint returns the last response to a new producer that writes one point. Its attempt has the number timestamp.
@@ -53,6 +54,23 @@ func TestNextOwnerCompletesAFlushedRequestOrRefusesIt(t *testing.T) {
 		require.EqualValues(t, 1, f.writeRequestPoint(newKey, 1, late, true, 7).DurableCount)
 		require.EqualValues(t, 1, f.writeRequestPoint(newKey+1, 1, early, false, 8).DurableCount)
 		f.requireTimes(1, 4, 7, 8)
+	})
+}
+
+// The first attempt was refused in this range and stored in another, so the repetition has its start time.
+func TestNextOwnerStoresASlowRequestThatNoOwnerHasAccepted(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		const slowKey = 100
+		startTime := time.Now().Add(-12 * time.Second)
+		for key := range uint64(marks.MaxStoredCount + 1) {
+			f.writeRequestPoint(key+1, 1, time.Now(), false, 1)
+		}
+		f.flushAndTransfer()
+		var err error
+		if refusal := f.writeRequestPoint(slowKey, 1, startTime, true, 2).Refusal; refusal != nil {
+			err = refusal.ToSeries()
+		}
+		expectedfailure.RequireFailure(t, err, "was lost")
 	})
 }
 
