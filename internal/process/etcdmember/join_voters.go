@@ -16,21 +16,29 @@ import (
 // members whose --peers lack those voters would see only discarded disks after a crash, and create a second config store.
 const joinVotersName = "join-voters"
 
-// writeJoinVoters stores the voters that the running members among peers list. discardDisk then syncs dataDirectory.
-func writeJoinVoters(dataDirectory string, peers map[string]*peerState) error {
+// writeJoinVoters stores the voters that the running members among peers list, unless --peers has them all,
+// because a full disk has no space until discardDisk. That then syncs the data directory.
+func (s *starter) writeJoinVoters(peers map[string]*peerState) error {
 	voters := map[string]string{}
 	_, current := listMemberships(peers, nil)
 	for _, membership := range current {
 		maps.Copy(voters, membership)
 	}
+	hasUnlistedVoter := false
+	for name, peerURL := range voters {
+		hasUnlistedVoter = hasUnlistedVoter || peerURL != toPeerURL(s.Peers[name])
+	}
+	if !hasUnlistedVoter {
+		return removeJoinVoters(s.DataDirectory)
+	}
 	content, err := json.Marshal(voters)
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+	if err := os.MkdirAll(s.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(dataDirectory, joinVotersName), content, 0o600)
+	return renameio.WriteFile(filepath.Join(s.DataDirectory, joinVotersName), content, 0o600)
 }
 
 // readJoinVoters returns nil if no join is unfinished.

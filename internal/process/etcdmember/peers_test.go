@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -160,4 +161,20 @@ func TestInterruptedRejoinCreatesNoSecondConfigStore(t *testing.T) {
 	listing, err := client.MemberList(t.Context())
 	require.NoError(t, err)
 	require.Len(t, listing.Members, 3)
+}
+
+// On a full disk, only discarding the member's state frees space.
+func TestRejoinWithCompletePeersWritesNoJoinVoters(t *testing.T) {
+	t.Parallel()
+	configs := makeConfigs(t, "a", "b", "c")
+	startMembers(t, configs...)[2]()
+
+	// The occupied client address fails the rejoin after it has discarded the disk.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	interrupted := configs[2]
+	interrupted.ClientListen = listener.Addr().String()
+	require.ErrorContains(t, startMember(t, interrupted), interrupted.ClientListen)
+	require.NoFileExists(t, filepath.Join(interrupted.DataDirectory, joinVotersName))
 }

@@ -109,7 +109,7 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 		case actionJoin:
 			peers = discountForeignMembers(peers)
 			settings.InitialCluster, err = s.addLearner(ctx, peers, disk, func() error {
-				if err := writeJoinVoters(s.DataDirectory, peers); err != nil {
+				if err := s.writeJoinVoters(peers); err != nil {
 					return err
 				}
 				disk = diskState{}
