@@ -254,3 +254,27 @@ func TestRestoreWithoutCheckpointsReusesNoGenerationOfASuccession(t *testing.T) 
 	require.NoError(t, err, string(output))
 	require.Contains(t, string(output), "as generation 2,")
 }
+
+func TestReturnFromAnOutdatedObjectStoreKeepsTheNewerBackup(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1, Restart: true})
+	outdated, destination := c.snapshotObjects(), localcluster.FileURL(t.TempDir())
+	connection := c.ConnectClient(t.Context())
+	c.writeNoise(connection, "a", 0, 1000)
+	_, err := connection.BackUpData(t.Context(), destination)
+	require.NoError(t, err)
+	for _, objects := range []string{outdated, c.snapshotObjects()} {
+		c.Apply(c.Kill, localcluster.NodeName(0))
+		copyDirectory(t, objects, c.GetObjectDirectory())
+		c.destroyCoordinators()
+		_, err = c.runRestore("--accept-data-loss")
+		require.NoError(t, err)
+		c.Apply(c.Restart, localcluster.NodeName(0))
+		c.waitUntilReady()
+	}
+	actual := errors.New("a cluster that continues an older state replaced the backup")
+	if _, err = c.ConnectClient(t.Context()).BackUpData(t.Context(), destination); err != nil {
+		require.ErrorContains(t, err, "that this cluster does not continue")
+		actual = nil
+	}
+	expectedfailure.RequireFailure(t, actual, "replaced the backup")
+}
