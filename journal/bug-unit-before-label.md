@@ -15,3 +15,5 @@
 **Gap.** `Current (A) (L1)` got the unit `L1`, which is now a label.
 
 **Regression.** A further tester (a model) showed that `(V) (percent of nominal)` got the unit V. It has none again.
+
+The same holds for `(kilo A)` and `(kilo-volts)`, whereas `(Mega Solar)` is a label.

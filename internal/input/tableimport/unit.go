@@ -23,7 +23,7 @@ var (
 	// unitOrLabelPattern matches the units that also name a phase or a signal type, as VA does a voltage angle.
 	unitOrLabelPattern = regexp.MustCompile(`(?i)^(?:[asvw]|va)$`)
 	// spelledUnitPattern matches the words for the symbols of knownUnitPattern.
-	spelledUnitPattern = regexp.MustCompile(`(?i)^(?:percent|deg[cf]|per unit|(?:kilo|mega|milli) ?(?:amp|volt|watt|var))`)
+	spelledUnitPattern = regexp.MustCompile(`(?i)^(?:percent|deg[cf]|per unit|(?:kilo|mega|milli)[ -]?(?:amp|volt|watt|var|(?:va|[avw])\b))`)
 	// labelPattern matches text such as "Bus 1", "Phase A", "L1" or "2".
 	labelPattern = regexp.MustCompile(`^(?:(\pL{3,}) .*|L?\d+|-)$`)
 )

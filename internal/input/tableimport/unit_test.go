@@ -69,6 +69,7 @@ func TestPhaseMayPrecedeAUnit(t *testing.T) {
 		"Current [V] (A)": "A", "Current [A] (V)": "A", "Voltage [A] (Bus 1)": "", "U [A] (V)": "", "Current (A) (L1)": "A", "I (L1)": "",
 		"U (V) (kV L-L)": "kV L-L", "U [kV] (A phase)": "kV", "Temp [A] (degC)": "degC", "THD (V) (percent)": "percent",
 		"Voltage (V) (percent of nominal)": "", "Current (A) (kilo amps)": "", "Power [kW] (Mega Solar)": "kW",
+		"Voltage (V) (kilo-volts)": "kilo-volts", "Current (A) (kilo A)": "",
 	} {
 		require.Equal(t, expected, findUnit(name), name)
 	}
