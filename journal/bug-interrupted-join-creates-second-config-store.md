@@ -11,3 +11,10 @@ and the replicas then exited.
 **Fix.** The join first stores the voters in a file, which a start uses if no disk and no running member lists them.
 
 **Test.** `TestInterruptedRejoinCreatesNoSecondConfigStore`.
+
+**Open.** A further independent tester (a model) showed two cases on real processes. No fix has been tried.
+
+- A member is killed in a rejoin with the complete `--peers`, which writes no `join-voters`, and restarts with its former ones.
+  `TestRevertedPeersAfterAnInterruptedRejoinCreateNoSecondConfigStore` is an expected failure.
+- One of three members is killed in a rejoin, and stays down while two are added. The other two are then killed in their rejoins, with the old `--peers`.
+  Their answers omit `join-voters`, so the first sees three empty disks. Release 8e01133 kept one store in one run of that case, which has no test yet.

@@ -17,3 +17,5 @@
 **Regression.** A further tester (a model) showed that `(V) (percent of nominal)` got the unit V. It has none again.
 
 The same holds for `(kilo A)` and `(kilo-volts)`, whereas `(Mega Solar)` is a label.
+
+**Open.** Words do not always show which brackets have the unit: `(W) (kilo Wh)` gets W, and `[kW] (Mega-Volt Park)` its label. `TestSpelledUnitAfterAPhaseIsNoLabel` is an expected failure.

@@ -44,3 +44,10 @@ func TestColumnOfStatusesAppliesBesideAStatusSignal(t *testing.T) {
 	status := result.runs[cmp.Or(result.runs["VA"].Tags["status_stream"], "STAT")]
 	expectedfailure.RequireFailure(t, checkEqual("the status", status.Points.Values[0], 32768), "the status is 0,")
 }
+
+func TestSpelledUnitAfterAPhaseIsNoLabel(t *testing.T) {
+	const name = "Power (W) (kilo Wh)"
+	result, err := importFiles(t, Options{}, "file.csv", "Time,"+name+"\n2024-01-31T12:00:00Z,1.5\n")
+	require.NoError(t, err)
+	expectedfailure.RequireFailure(t, checkEqual("the unit", result.runs[name].Unit, "kilo Wh"), "the unit is W,")
+}

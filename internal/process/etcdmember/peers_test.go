@@ -3,6 +3,7 @@ package etcdmember
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/process/access"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // fakePeers answers probes by address. Each value is a diskState or a []memberRecord.
@@ -140,6 +142,16 @@ func TestMemberAcceptsMoreLearnersThanItsPeersList(t *testing.T) {
 
 func TestInterruptedRejoinCreatesNoSecondConfigStore(t *testing.T) {
 	t.Parallel()
+	require.NoError(t, checkInterruptedRejoin(t, false))
+}
+
+func TestRevertedPeersAfterAnInterruptedRejoinCreateNoSecondConfigStore(t *testing.T) {
+	t.Parallel()
+	expectedfailure.RequireFailure(t, checkInterruptedRejoin(t, true), "the config store has 1 members")
+}
+
+// checkInterruptedRejoin grows a config store to 3 members, interrupts a rejoin of the first, and restarts that with its original peers.
+func checkInterruptedRejoin(t *testing.T, rejoinsWithAllPeers bool) error {
 	original, added := makeConfigs(t, "a")[0], makeConfigs(t, "b", "c")
 	maps.Copy(added[0].Peers, original.Peers) // Both added members share the map.
 	stopOriginal := startMembers(t, original)[0]
@@ -151,6 +163,9 @@ func TestInterruptedRejoinCreatesNoSecondConfigStore(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	interrupted := original
+	if rejoinsWithAllPeers {
+		interrupted.Peers = added[0].Peers
+	}
 	interrupted.ClientListen = listener.Addr().String()
 	require.ErrorContains(t, startMember(t, interrupted), interrupted.ClientListen)
 
@@ -160,7 +175,10 @@ func TestInterruptedRejoinCreatesNoSecondConfigStore(t *testing.T) {
 	defer client.Close()
 	listing, err := client.MemberList(t.Context())
 	require.NoError(t, err)
-	require.Len(t, listing.Members, 3)
+	if count := len(listing.Members); count != 3 {
+		return fmt.Errorf("the config store has %d members, expected 3", count)
+	}
+	return nil
 }
 
 // On a full disk, only discarding the member's state frees space.
