@@ -23,6 +23,7 @@ type fakeOwners struct {
 	createStreams func(context.Context, []series.Stream) error
 	cache         ownerCache
 	lastGuard     *organizationGuard
+	lastDrops     dropReport
 	otherTagCount int
 	// beforeUpdate runs once, before the next update of tags.
 	beforeUpdate func()
@@ -73,19 +74,26 @@ func (f *fakeOwners) claimStreams(ctx context.Context, organization string, name
 	runs := make([]client.Run, len(names))
 	for index, name := range names {
 		runs[index].Stream = series.Stream{ID: series.IDFromName(name), Name: name, Tags: map[string]string{}}
+		runs[index].Points = series.Points{Times: []int64{1}, Values: []float64{1}}
 	}
-	runs, err := f.lastGuard.claimStreams(ctx, runs, new(dropReport))
+	f.lastDrops = dropReport{}
+	runs, err := f.lastGuard.claimStreams(ctx, runs, &f.lastDrops)
 	for _, run := range runs {
 		accepted = append(accepted, run.Stream.Name)
 	}
 	return accepted, err
 }
 
+// requireAccepted also requires that the points of the other names are reported as dropped, with the reason.
 func (f *fakeOwners) requireAccepted(t *testing.T, names []string, expected ...string) {
 	t.Helper()
 	actual, err := f.claimForSouth(t.Context(), names...)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+	require.Equal(t, len(names)-len(expected), f.lastDrops.droppedCount)
+	if len(expected) < len(names) {
+		require.Contains(t, f.lastDrops.firstDropReason, `belongs to another organization than org="south"`)
+	}
 }
 
 func TestOtherOrganizationIsRefusedHoweverSlowlyTagsAreRead(t *testing.T) {

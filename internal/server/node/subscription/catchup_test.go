@@ -12,6 +12,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/clientcore/subscriber"
 	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
@@ -187,8 +188,7 @@ func TestInterruptedCatchUpDeliversTheLaterChangesOfEveryStream(t *testing.T) {
 }
 
 func TestCursorKeepsItsReleasedFormUntilFormatVersion3(t *testing.T) {
-	runWithRange(t, func(t *testing.T, r *testRange) {
-		r.isVersion2 = true
+	runWithRangeAtVersion(t, cluster.FormatVersion2, func(t *testing.T, r *testRange) {
 		m := r.newMirror(series.StreamFilter{})
 		expected := m.cursor
 		r.write(testStream, 0, 20, 1)
@@ -258,14 +258,8 @@ func TestUnflushedDeletionReachesOnlyTheSubscribersThatSelectedTheStream(t *test
 }
 
 func TestFlushedDeletionReachesOnlyTheSubscribersThatSelectedTheStream(t *testing.T) {
-	checkRecipientsOfFlushedDeletions(t, false)
-	checkRecipientsOfFlushedDeletions(t, true)
-}
-
-func checkRecipientsOfFlushedDeletions(t *testing.T, isVersion3 bool) {
 	for bay, isSelected := range map[string]bool{"1": true, "2": true, "other": false} {
 		runWithRange(t, func(t *testing.T, r *testRange) {
-			r.isVersion3 = isVersion3
 			for range 2 {
 				r.write(makeTaggedStream("a", "1"), int64(r.flushCount)*5000, int64(r.flushCount+1)*5000, 1)
 				r.beginFlush()()
@@ -302,7 +296,7 @@ func TestSubscriptionThatExceedsTheRequestLimitFails(t *testing.T) {
 }
 
 func TestCatchUpByTagOmitsARecreatedStreamThatIsNewerThanTheCursor(t *testing.T) {
-	runWithRange(t, func(t *testing.T, r *testRange) {
+	runWithRangeAtVersion(t, cluster.FormatVersion4, func(t *testing.T, r *testRange) {
 		m := r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": "1"}})
 		r.write(makeTaggedStream("a", "2"), 0, 1, 1)
 		r.deleteStreamWithMark(testStream)
@@ -315,7 +309,7 @@ func TestCatchUpByTagOmitsARecreatedStreamThatIsNewerThanTheCursor(t *testing.T)
 }
 
 func TestDeletionBeforeFormatVersion4ReachesItsSubscriberAfterALaterOne(t *testing.T) {
-	runWithRange(t, func(t *testing.T, r *testRange) {
+	runWithRangeAtVersion(t, cluster.FormatVersion3, func(t *testing.T, r *testRange) {
 		m := r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": "1"}})
 		for _, bay := range []string{"1", "2"} {
 			r.isVersion3 = bay == "1"

@@ -81,13 +81,21 @@ func (r testRecords) ReadIdentities(context.Context) (writebuffer.Deltas, error)
 	return r.groupByStream(), nil
 }
 
-// runWithRange uses steps of a few points.
+// runWithRange runs test at the format versions 3 and 4.
 func runWithRange(t *testing.T, test func(*testing.T, *testRange)) {
+	for _, version := range []cluster.FormatVersion{cluster.FormatVersion3, cluster.FormatVersion4} {
+		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { runWithRangeAtVersion(t, version, test) })
+	}
+}
+
+// runWithRangeAtVersion uses steps of a few points.
+func runWithRangeAtVersion(t *testing.T, version cluster.FormatVersion, test func(*testing.T, *testRange)) {
 	synctest.Test(t, func(t *testing.T) {
 		objects := memory.New()
 		r := &testRange{
 			t: t, objects: objects, trees: tree.NewSerialStore(task.System, objects), endOwner: func() {},
-			limits: Limits{PageEntries: 3, ResponseBytes: 1, BatchRanges: 1, PageStreams: 2, PagePoints: 4, PageIntervals: 1},
+			limits:     Limits{PageEntries: 3, ResponseBytes: 1, BatchRanges: 1, PageStreams: 2, PagePoints: 4, PageIntervals: 1},
+			isVersion2: version == cluster.FormatVersion2, isVersion3: version == cluster.FormatVersion3,
 		}
 		r.takeOver()
 		test(t, r)

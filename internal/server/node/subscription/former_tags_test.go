@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
 )
@@ -29,8 +30,7 @@ func (r *testRange) newMirrorOfBay(bay string) *testMirror {
 
 func TestCatchUpByTagDeliversTheWritesOfAFormerMatchAtFormatVersion2(t *testing.T) {
 	for _, isFinalized := range []bool{false, true} {
-		runWithRange(t, func(t *testing.T, r *testRange) {
-			r.isVersion2 = true
+		runWithRangeAtVersion(t, cluster.FormatVersion2, func(t *testing.T, r *testRange) {
 			m, other := r.newMirrorOfBay("1"), r.newMirrorOfBay("3")
 			r.write(makeTaggedStream("a", "1"), 0, 1, 1)
 			r.updateTags(makeTaggedStream("a", "2"))
@@ -51,7 +51,7 @@ func TestCatchUpByTagReportsADeletionOnlyForTheTagsThatItDiscards(t *testing.T) 
 	for index := range 4 {
 		mark, isFlushed := memtable.Mark{Time: int64(index % 2)}, index >= 2
 		t.Run(fmt.Sprintf("canBeUndone=%t,isFlushed=%t", !mark.IsZero(), isFlushed), func(t *testing.T) {
-			runWithRange(t, func(t *testing.T, r *testRange) {
+			runWithRangeAtVersion(t, cluster.FormatVersion4, func(t *testing.T, r *testRange) {
 				mirrors := map[string]*testMirror{}
 				for _, bay := range []string{"1", "2", "3", "4", "never"} {
 					mirrors[bay] = r.newMirrorOfBay(bay)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/expectedfailure"
@@ -17,8 +18,7 @@ func (m *testMirror) checkPointCount(expected int) error {
 }
 
 func TestCatchUpByTagDeliversAMatchWithinOneSegmentOfFormatVersion2(t *testing.T) {
-	runWithRange(t, func(t *testing.T, r *testRange) {
-		r.isVersion2 = true
+	runWithRangeAtVersion(t, cluster.FormatVersion2, func(t *testing.T, r *testRange) {
 		m := r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": "1"}})
 		r.commitSegment(testStream, memtable.Delta.AppendBinary, func(buffer *memtable.Buffer) {
 			buffer.UpdateTags(makeTaggedStream("a", "1"))
@@ -31,8 +31,7 @@ func TestCatchUpByTagDeliversAMatchWithinOneSegmentOfFormatVersion2(t *testing.T
 }
 
 func TestShortConnectionsFinishACatchUpAtFormatVersion2(t *testing.T) {
-	runWithRange(t, func(t *testing.T, r *testRange) {
-		r.isVersion2 = true
+	runWithRangeAtVersion(t, cluster.FormatVersion2, func(t *testing.T, r *testRange) {
 		m := r.newMirror(series.StreamFilter{})
 		r.write(testStream, 0, 20, 1)
 		r.takeOver()
@@ -44,8 +43,7 @@ func TestShortConnectionsFinishACatchUpAtFormatVersion2(t *testing.T) {
 }
 
 func TestCatchUpByTagOmitsAPermanentDeletionThatWasFlushedBeforeTheFinalization(t *testing.T) {
-	runWithRange(t, func(t *testing.T, r *testRange) {
-		r.isVersion3 = true
+	runWithRangeAtVersion(t, cluster.FormatVersion3, func(t *testing.T, r *testRange) {
 		m := r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": "1"}})
 		r.write(makeTaggedStream("a", "2"), 0, 1, 1)
 		r.deleteStream(testStream)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -86,7 +87,7 @@ func TestMirrorRevertsTheMutationsOfADroppedDeferredBlob(t *testing.T) {
 		"deletion of the stream": func(r *testRange) { r.deleteStream(testStream) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithRange(t, func(t *testing.T, r *testRange) {
+			runWithRangeAtVersion(t, cluster.FormatVersion4, func(t *testing.T, r *testRange) {
 				m, other := r.newMirror(series.StreamFilter{}), r.newMirror(series.StreamFilter{Prefix: "other"})
 				r.write(testStream, 0, 10, 1)
 				r.beginFlush()()
@@ -109,7 +110,7 @@ func TestRepairExpiresTheCursorsIfItCannotNameTheChangedStreams(t *testing.T) {
 		"new stream": (*testRange).findDeferredBlob,
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithRange(t, func(_ *testing.T, r *testRange) {
+			runWithRangeAtVersion(t, cluster.FormatVersion4, func(_ *testing.T, r *testRange) {
 				r.write(testStream, 0, 10, 1)
 				r.beginFlush()()
 				r.write(series.Named("new"), 0, 10, 1)
@@ -123,7 +124,7 @@ func TestRepairExpiresTheCursorsIfItCannotNameTheChangedStreams(t *testing.T) {
 }
 
 func TestDroppedCatalogExpiresOnlyTheCursorsThatPrecedeIt(t *testing.T) {
-	runWithRange(t, func(t *testing.T, r *testRange) {
+	runWithRangeAtVersion(t, cluster.FormatVersion4, func(t *testing.T, r *testRange) {
 		m, other := r.newMirror(series.StreamFilter{}), r.newMirror(series.StreamFilter{Prefix: "other"})
 		r.write(testStream, 0, 10, 1)
 		earlier := r.log.takeStamp()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -25,7 +26,7 @@ func (s slowSource) SnapshotStreams(ctx context.Context, ids []series.StreamID) 
 
 func TestCatchUpOfTenSecondsOfANodeEndsWithin30Seconds(t *testing.T) {
 	const streamCount, pointCount = 640, 10 * 120
-	runWithRange(t, func(t *testing.T, r *testRange) {
+	runWithRangeAtVersion(t, cluster.FormatVersion4, func(t *testing.T, r *testRange) {
 		m := r.newMirror(series.StreamFilter{})
 		for index := range streamCount {
 			r.write(series.Named(fmt.Sprint(index)), 0, pointCount, 1)
