@@ -267,18 +267,27 @@ func (k *checker) readRoot(target *stream) model.Content {
 
 // checkRange requires that the root and the slices of a range together hold every acknowledged write.
 func (k *checker) checkRange(r *cluster.Range) {
-	k.checkChangedIntervals(r)
 	for _, target := range k.streams {
 		if target.rangeIndex != r.Index {
 			continue
 		}
 		if actual, expected := k.readRoot(target), k.computeContent(target, r.Flushed); actual != expected {
-			k.cluster.Fail(checkRoot, "%s has %v in stream %d, expected %v", describeRange(r), actual, target.index, expected)
+			k.cluster.Fail(checkRoot, "%s: %s has %v in stream %d, expected %v", classifyMismatch(actual, expected), describeRange(r), actual, target.index, expected)
 		}
 		for _, write := range target.writes {
 			k.checkWriteIsKept(target, write)
 		}
 	}
+	k.checkChangedIntervals(r)
+}
+
+func classifyMismatch(actual, expected model.Content) string {
+	for index, value := range actual {
+		if value != 0 && value != expected[index] {
+			return "a point has a wrong value"
+		}
+	}
+	return "points are missing"
 }
 
 // checkDeletion requires that every committed root stays readable.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -164,8 +163,7 @@ func TestScenarioRetentionKeepsPointsWithFastClocksBeforeTheFinalization(t *test
 	t.Parallel()
 	settings := MakeDefaultSettings()
 	settings.Node.FlushInterval, settings.StartsAtVersion2 = 200*time.Millisecond, true
-	// The check of a root's mutations or that of the changed intervals is the first to miss the points.
-	expectedfailure.RequireFailure(t, findScriptViolation(settings, restartWithFastClocks), " mutation")
+	expectedfailure.RequireFailure(t, findScriptViolation(settings, restartWithFastClocks), checkRoot+": points are missing")
 }
 
 func restartWithFastClocks(c *Cluster) {
@@ -176,9 +174,6 @@ func restartWithFastClocks(c *Cluster) {
 		return cmp.Or(err, u.checkContent(ctx))
 	})
 	for _, host := range c.Hosts {
-		if strings.HasPrefix(host.Name, "client") { // The pending write of a killed client would never end.
-			continue
-		}
 		host.LosePower(time.Second)
 		host.StepClock(2 * retention)
 	}

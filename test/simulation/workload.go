@@ -43,7 +43,8 @@ type workload struct {
 
 // clientWrite is one call of a producer.
 type clientWrite struct {
-	queued writequeue.Write
+	queued        writequeue.Write
+	producerIndex int
 	// modelWrites has an element for each of streams.
 	streams     []*stream
 	modelWrites []*model.Write
@@ -64,6 +65,7 @@ func startWorkload(c *Cluster, streams []*stream) *workload {
 		w.sensors = append(w.sensors, newSensors(index, c.Settings))
 		host := c.addHost(fmt.Sprint("client", index))
 		host.addServer(fmt.Sprint("producer", index), func(ctx context.Context, endpoint *network.Endpoint) {
+			w.abandonWrites(index)
 			newProducer(w, index, endpoint).run(ctx)
 		})
 		c.ClientHosts = append(c.ClientHosts, host)
@@ -117,7 +119,7 @@ func (w *workload) drawStreamSets() (sets []streamSet) {
 // drawWrite returns a write of one or two mutations, which the model records as submitted.
 func (w *workload) drawWrite(producerIndex int, sets []streamSet, routing *writequeue.Routing) *clientWrite {
 	random := w.cluster.random
-	write := &clientWrite{submittedAt: w.cluster.Now()}
+	write := &clientWrite{producerIndex: producerIndex, submittedAt: w.cluster.Now()}
 	write.queued = writequeue.MakeWrite(routing, write)
 	w.writes = append(w.writes, write)
 	submit := func(target *stream, mutation model.Mutation) {
@@ -198,9 +200,19 @@ func (w *workload) completeWrite(write *clientWrite) {
 	}
 }
 
+// abandonWrites ends the writes that an earlier process of a producer left pending. For the model, they may be stored.
+func (w *workload) abandonWrites(producerIndex int) {
+	for _, write := range w.writes {
+		if write.producerIndex == producerIndex && !write.isComplete {
+			write.completedAt, write.isComplete = w.cluster.Now(), true
+		}
+	}
+}
+
 // runReader asks the owner of a stream, a former owner, or any node.
 func (w *workload) runReader(ctx context.Context, endpoint *network.Endpoint) {
 	c := w.cluster
+	clear(w.pendingQueryCounts) // The queries of an earlier process have ended with it.
 	endpoint.Process.Go(func() { w.runOwnerReader(ctx, endpoint) })
 	for endpoint.Process.Sleep(ctx, c.loop.DrawDuration(0, c.Settings.WriteInterval)) {
 		target := choose(c.random, w.streams...)
@@ -226,15 +238,32 @@ func (w *workload) runOwnerReader(ctx context.Context, endpoint *network.Endpoin
 
 func (w *workload) startQuery(ctx context.Context, endpoint *network.Endpoint, address string, target *stream) {
 	if w.pendingQueryCounts[address] < maxPendingQueries {
-		endpoint.Process.Go(func() { w.runQuery(ctx, endpoint, address, target) })
+		endpoint.Process.Go(func() {
+			if startedAt := w.cluster.Now(); w.runQuery(ctx, endpoint, address, target) {
+				target.answeredAt = max(target.answeredAt, startedAt)
+			} else {
+				w.repeatOnOwner(ctx, endpoint, address, target)
+			}
+		})
 	}
 }
 
-func (w *workload) runQuery(ctx context.Context, endpoint *network.Endpoint, address string, target *stream) {
+// repeatOnOwner checks the owner's answer directly after a failed query. That answer does not count as progress of the stream.
+func (w *workload) repeatOnOwner(ctx context.Context, endpoint *network.Endpoint, failedAddress string, target *stream) {
+	owners := w.cluster.checker.ranges[target.rangeIndex].ownerAddresses
+	if len(owners) == 0 || ctx.Err() != nil {
+		return
+	}
+	if owner := owners[len(owners)-1]; owner != failedAddress && w.pendingQueryCounts[owner] < maxPendingQueries {
+		w.runQuery(ctx, endpoint, owner, target)
+	}
+}
+
+func (w *workload) runQuery(ctx context.Context, endpoint *network.Endpoint, address string, target *stream) (isAnswered bool) {
 	c := w.cluster
 	ctx, cancel := endpoint.Process.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	startedAt, startMoment := c.Now(), target.history.BeginRead()
+	startMoment := target.history.BeginRead()
 	minPosition, generation := target.visiblePosition, c.GetState().Generation
 	w.pendingQueryCounts[address]++
 	actual, err := network.Call(ctx, endpoint, address, (*nodeService).queryStream, &target.ID)
@@ -243,10 +272,9 @@ func (w *workload) runQuery(ctx context.Context, endpoint *network.Endpoint, add
 		if !series.AsError(err).Retryable() {
 			c.Fail(checkQueryResult, "the query of stream %d on %s failed: %v", target.index, address, err)
 		}
-		return
+		return false
 	}
 	c.count("checked queries")
-	target.answeredAt = max(target.answeredAt, startedAt)
 	if err := target.history.CompleteRead(startMoment, *actual); err != nil {
 		c.Fail(checkQueryResult, "stream %d of range %d on %s: %v", target.index, target.rangeIndex, address, err)
 	}
@@ -254,4 +282,5 @@ func (w *workload) runQuery(ctx context.Context, endpoint *network.Endpoint, add
 	if generation == c.GetState().Generation {
 		c.checker.checkSnapshot(target, minPosition, *actual)
 	}
+	return true
 }
