@@ -55,6 +55,20 @@ func (p *queryPaths) getPath(owner string) queryPath {
 	return queryPath{endpoint, p.selector.GetLateLatency(), p.hasChanged.Next()}
 }
 
+// waitForChange returns when ctx ends, or the owner of path gets another path.
+func (p *queryPaths) waitForChange(ctx context.Context, path queryPath) {
+	for endpoint := path.endpoint; path.endpoint == endpoint && task.System.Wait(ctx, path.superseded); {
+		path = p.getPath(endpoint.owner)
+	}
+}
+
+// releaseEndpoint follows each call, which may have opened a tunnel after the change of its path closed the idle ones.
+func (p *queryPaths) releaseEndpoint(endpoint queryEndpoint) {
+	if endpoint.forwarder != pathselect.Direct && p.getPath(endpoint.owner).endpoint != endpoint {
+		p.client.dialer.ForwardThrough(endpoint.forwarder).Close()
+	}
+}
+
 func (p *queryPaths) recordLatency(latency time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

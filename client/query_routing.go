@@ -109,6 +109,7 @@ func (r *routedCall) attempt(ctx context.Context, table *routeTable, indexes []i
 	defer cancel()
 	paths := r.client.queryPaths
 	path := paths.getPath(address)
+	defer paths.releaseEndpoint(path.endpoint)
 	go func() {
 		defer cancel()
 		r.waitUntilObsolete(ctx, table, indexes, path)

@@ -5,6 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
 	"github.com/phasordb/phasordb/internal/clientcore/subscriber"
 	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -78,9 +79,21 @@ func (c *Client) watchRoutes() (*writequeue.RouteTable, <-chan struct{}) {
 func (c *Client) subscribeToOwner(
 	ctx context.Context, address string, request *pb.SubscribeRequest, consume func(*pb.SubscribeResponse) error,
 ) error {
-	dialer := c.dialer.ForwardThrough(c.queryPaths.getPath(address).endpoint.forwarder)
-	service := transport.NewClient(dialer, address, pbconnect.NewSubscriptionServiceClient)
-	err := transport.AdaptStream(service.Subscribe)(ctx, request, consume)
+	path := c.queryPaths.getPath(address)
+	defer c.queryPaths.releaseEndpoint(path.endpoint)
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if path.endpoint.forwarder != pathselect.Direct { // Nothing else ends a call whose tunnel works.
+		go func() {
+			defer cancel()
+			c.queryPaths.waitForChange(callContext, path)
+		}()
+	}
+	service := transport.NewClient(c.dialer.ForwardThrough(path.endpoint.forwarder), address, pbconnect.NewSubscriptionServiceClient)
+	err := transport.AdaptStream(service.Subscribe)(callContext, request, consume)
+	if callContext.Err() != nil && ctx.Err() == nil {
+		return series.Errorf(series.CodeUnavailable, "the path to the node at %s has changed", address)
+	}
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		return series.Errorf(series.CodeInvalid, "the node at %s has a release without subscriptions", address)
 	}
