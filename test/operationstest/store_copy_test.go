@@ -271,10 +271,6 @@ func TestReturnFromAnOutdatedObjectStoreKeepsTheNewerBackup(t *testing.T) {
 		c.Apply(c.Restart, localcluster.NodeName(0))
 		c.waitUntilReady()
 	}
-	actual := errors.New("a cluster that continues an older state replaced the backup")
-	if _, err = c.ConnectClient(t.Context()).BackUpData(t.Context(), destination); err != nil {
-		require.ErrorContains(t, err, "that this cluster does not continue")
-		actual = nil
-	}
-	expectedfailure.RequireFailure(t, actual, "replaced the backup")
+	_, err = c.ConnectClient(t.Context()).BackUpData(t.Context(), destination)
+	require.ErrorContains(t, err, "that this cluster does not continue")
 }

@@ -25,34 +25,62 @@ func RecordSuccession(ctx context.Context, objects objectstore.Store, restored, 
 	return objects.Put(ctx, fmt.Sprintf(successionFormat, restored.ClusterID, restored.Generation, base.Generation), configstore.EncodeCheckpoint(base))
 }
 
-// IsSuccessor reports whether restores have replaced the generation of earlier by that of
-// state. A restore that includes no disk of a cluster leaves that cluster able to run.
+// IsSuccessor reports whether restores onto objects have replaced the generation of earlier by that
+// of state. A restore that includes no disk of a cluster leaves that cluster able to run.
 func IsSuccessor(ctx context.Context, objects objectstore.Store, state, earlier *cluster.State) (bool, error) {
-	if hasCommonDisk(state, earlier) { // The restore of an earlier release records no succession.
-		return true, nil
+	oldest, err := traceSuccessions(ctx, objects, state, earlier.Generation)
+	if err != nil {
+		return false, err
 	}
-	_, isFound, err := FindSuccession(ctx, objects, state, earlier.Generation)
-	return isFound, err
+	if oldest != nil && oldest.predecessor <= earlier.Generation {
+		return oldest.predecessor == earlier.Generation, nil
+	}
+	// The restore of an earlier release records no succession, but leaves a checkpoint, or a fence if it is interrupted.
+	// A generation without either began in another object store, which can have been outdated.
+	entries, err := List(ctx, objects)
+	if err != nil {
+		return false, err
+	}
+	endGeneration := state.Generation
+	if oldest != nil {
+		endGeneration = oldest.predecessor
+		if !slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Version.Generation == endGeneration && !entry.IsFence() }) {
+			return false, nil
+		}
+	}
+	for generation := earlier.Generation + 1; generation < endGeneration; generation++ {
+		if !slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Version.Generation == generation }) {
+			return false, nil
+		}
+	}
+	return hasCommonDisk(state, earlier), nil
 }
 
 // FindSuccession returns the record of the restore that ended earlierGeneration, if such records lead from there
 // to state. The result has no Version, and Read returns the base of that restore for it.
 func FindSuccession(ctx context.Context, objects objectstore.Store, state *cluster.State, earlierGeneration uint64) (_ Entry, isFound bool, _ error) {
-	successions, err := listSuccessions(ctx, objects)
-	if err != nil {
+	oldest, err := traceSuccessions(ctx, objects, state, earlierGeneration)
+	if oldest == nil || oldest.predecessor != earlierGeneration {
 		return Entry{}, false, err
 	}
-	records := map[uint64]succession{}
+	return Entry{ObjectInfo: oldest.object}, true, nil
+}
+
+// traceSuccessions follows the records backward from state, until one is missing or has a
+// predecessor of at most earlierGeneration. It returns the last one that it found, or nil.
+func traceSuccessions(ctx context.Context, objects objectstore.Store, state *cluster.State, earlierGeneration uint64) (*succession, error) {
+	successions, err := listSuccessions(ctx, objects)
+	records := map[uint64]*succession{}
 	for _, record := range successions {
 		if record.clusterID == state.ClusterID {
-			records[record.generation] = record
+			records[record.generation] = &record
 		}
 	}
-	record, isFound := records[state.Generation]
-	for isFound && record.predecessor != earlierGeneration {
-		record, isFound = records[record.predecessor]
+	oldest := records[state.Generation]
+	for oldest != nil && oldest.predecessor > earlierGeneration && records[oldest.predecessor] != nil {
+		oldest = records[oldest.predecessor]
 	}
-	return Entry{ObjectInfo: record.object}, isFound, nil
+	return oldest, err
 }
 
 // FindGenerationAfterSuccessions returns the lowest generation above those of all successions, or 0 if there are none.

@@ -82,3 +82,39 @@ func TestSuccessionsOutlastTheDisksButExcludeAnOpenedCopy(t *testing.T) {
 		require.Error(t, checkLineage(t.Context(), objects, makeState(4, 1, writer, thirdDisk), previous), "a copy of generation 3")
 	}
 }
+
+func TestGenerationThatBeganInAnotherObjectStoreEndsTheDescent(t *testing.T) {
+	const writer, disk = 1, 2
+	previous, intermediate, source := makeState(1, 10, writer, disk), makeState(2, 9, writer, disk), makeState(3, 5, writer, disk)
+	fence := makeState(2, 0, writer, disk)
+	for name, test := range map[string]struct {
+		// saved is a second checkpoint, and base the content of the succession of source.
+		saved, base *cluster.State
+		isRefused   bool
+	}{
+		"first restore onto another store":          {nil, intermediate, true},
+		"the same after an interrupted restore":     {fence, intermediate, true},
+		"the same by an earlier release":            {nil, nil, true},
+		"restore from before the backup":            {fence, makeState(0, 30, writer, disk), true},
+		"first restore by an earlier release":       {intermediate, intermediate, false},
+		"both restores by an earlier release":       {intermediate, nil, false},
+		"interrupted restore by an earlier release": {fence, nil, false},
+		"unused generation":                         {nil, previous, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			objects := memory.New()
+			require.NoError(t, checkpoint.Save(t.Context(), objects, previous))
+			if test.saved != nil {
+				require.NoError(t, checkpoint.Save(t.Context(), objects, test.saved))
+			}
+			if test.base != nil {
+				require.NoError(t, checkpoint.RecordSuccession(t.Context(), objects, source, test.base))
+			}
+			if err := checkLineage(t.Context(), objects, source, previous); test.isRefused {
+				require.ErrorContains(t, err, "does not continue")
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}

@@ -70,3 +70,14 @@ func (c candidate) isLostDiskOf(base *cluster.State) bool {
 	record := base.Replicas[c.disk.replica]
 	return record != nil && record.Address == c.disk.address && !c.disk.isRegisteredAs(record)
 }
+
+// findCommonAncestor returns a state that every mix of the ranges of base and stored continues. Unless base is known
+// to descend from stored, that is an empty state at the start of the generation of base, with its replicas.
+func findCommonAncestor(base, stored *cluster.State) *cluster.State {
+	if base.Generation == stored.Generation && base.CheckSucceeds(stored) == nil {
+		return stored
+	}
+	first := cluster.NewState(base.ClusterID, len(base.Ranges))
+	first.Generation, first.Revision, first.FormatVersion, first.Replicas = base.Generation, firstRevision, base.FormatVersion, base.Replicas
+	return first
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
@@ -68,4 +69,19 @@ func TestRetiredAddressInARolledBackConfigStoreNeedNotAnswer(t *testing.T) {
 	replaced.Replicas[id] = &cluster.Replica{ID: id, Revision: replaced.Revision, GroupSize: 3, Address: "retired"}
 	r := &restorer{replaced: replaced, result: Result{Base: base}}
 	require.Empty(t, r.describeSilentReplacements(makeAnswers(disks)))
+}
+
+func TestRevertedRangesContinueTheStoredCheckpointOnlyIfTheBaseDoes(t *testing.T) {
+	stored, _ := newTestCluster()
+	later, restored := stored.Clone(), stored.Clone()
+	later.Revision++
+	restored.Generation++
+	require.Same(t, stored, findCommonAncestor(later, stored))
+	for _, base := range []*cluster.State{restored, rollBackFlush(stored)} {
+		actual, err := configstore.DecodeCheckpoint(configstore.EncodeCheckpoint(findCommonAncestor(base, stored)))
+		require.NoError(t, err)
+		require.Equal(t, base.Generation, actual.Generation)
+		require.EqualValues(t, firstRevision, actual.Revision)
+		require.Len(t, actual.Replicas, len(base.Replicas))
+	}
 }

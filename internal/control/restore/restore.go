@@ -96,7 +96,8 @@ type restorer struct {
 	hasFenced             bool
 	// hasFormerReplica reports that a replica with a checkpoint of this cluster has answered.
 	hasFormerReplica bool
-	// ancestor is result.Base, or stored if the object store lacks roots of that. The result continues no later data backup.
+	// ancestor is result.Base, or its common ancestor with stored if the object store lacks some of its roots.
+	// The result continues no later data backup.
 	ancestor *cluster.State
 }
 
@@ -298,7 +299,7 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	}
 	r.ancestor = base
 	if len(rootRisks) > 0 {
-		r.ancestor = cmp.Or(r.stored, base)
+		r.ancestor = findCommonAncestor(base, cmp.Or(r.stored, base))
 	}
 	placeholder := cluster.JournalID(max(r.scheduler.Random().Uint64(), 1))
 	state, journalRisks := planState(verified, answers, r.generation, placeholder)
