@@ -29,16 +29,9 @@ func (s *Store) ListDeletions(ctx context.Context, state treeread.RangeState) (d
 	if err != nil {
 		return nil, err
 	}
-	root, err := treeformat.ParseRoot(state.Root)
+	root, records, err := s.loadUndoLog(ctx, state.Root)
 	if err != nil {
 		return nil, err
-	}
-	records, isDamaged, err := s.NewLoader(ctx).LoadUndoRecords(&root)
-	if err != nil {
-		return nil, err
-	}
-	if isDamaged {
-		return nil, series.Errorf(series.CodeDataLoss, "the undo log of range %d is damaged (see 'phasordb verify --range %[1]d')", root.RangeIndex)
 	}
 	unflushed, err := draftUndoRecords(s.NewLoader(ctx), &root, state.Deltas)
 	isListed, names := DeletionSet{}, map[series.StreamID]string{}
@@ -84,12 +77,17 @@ func (s *Store) NameDeletions(ctx context.Context, state treeread.RangeState, de
 	return err
 }
 
+// loadUndoLog fails with series.CodeDataLoss if any page is damaged. The undo of a deletion in an intact
+// page can need an earlier record: that of its first attempt, or of an undone deletion whose points it covers.
 func (s *Store) loadUndoLog(ctx context.Context, encodedRoot []byte) (treeformat.RangeRoot, []treeformat.UndoRecord, error) {
 	root, err := treeformat.ParseRoot(encodedRoot)
 	if err != nil {
 		return root, nil, err
 	}
-	records, _, err := s.NewLoader(ctx).LoadUndoRecords(&root)
+	records, isDamaged, err := s.NewLoader(ctx).LoadUndoRecords(&root)
+	if err == nil && isDamaged {
+		return root, nil, series.Errorf(series.CodeDataLoss, "the undo log of range %d is damaged (see 'phasordb verify --range %[1]d')", root.RangeIndex)
+	}
 	return root, records, err
 }
 

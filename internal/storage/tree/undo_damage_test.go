@@ -55,16 +55,20 @@ func TestPausedCollectorKeepsDeletedPointsAfterAnotherHasCollectedItsUndoLog(t *
 	requireLeafObjectIsKept()
 }
 
+// makeFillerIDs returns streams whose undo records need more than one page.
+func makeFillerIDs() (ids []series.StreamID) {
+	for index := range 1000 {
+		ids = append(ids, series.IDFromName(fmt.Sprint("filler/", index)))
+	}
+	return ids
+}
+
 func TestDeletionBeforeADamagedPageOfTheUndoLogCannotBeUndone(t *testing.T) {
 	r := newTestRange(t, defaultShape)
-	var fillerIDs []series.StreamID
-	for index := range 1000 {
-		fillerIDs = append(fillerIDs, series.IDFromName(fmt.Sprint("filler/", index)))
-	}
 	r.write(testIDs[0], makeRamp(0, 10))
 	r.deleteAndFlush(1, testIDs[1])
 	r.deleteAndFlush(2, testIDs[0])
-	r.deleteAndFlush(3, fillerIDs...)
+	r.deleteAndFlush(3, makeFillerIDs()...)
 	pages := r.deleteAndFlush(4, testIDs[0])
 	r.flush(Maintenance{ForgetDeletionsBefore: 2}) // This moves the directory out of the object of the last page.
 	require.NoError(t, r.objects.Delete(t.Context(), []string{pages[len(pages)-1].Object}))
@@ -75,10 +79,81 @@ func TestDeletionBeforeADamagedPageOfTheUndoLogCannotBeUndone(t *testing.T) {
 	}
 
 	// The undo of deletion 2 would restore points that deletion 4 covers.
-	require.True(t, series.HasCode(planUndo(2), series.CodeNotFound))
+	require.True(t, series.HasCode(planUndo(2), series.CodeDataLoss))
 	r.deleteAndFlush(5, testIDs[0])
+	require.True(t, series.HasCode(planUndo(2), series.CodeDataLoss))
+	r.flush(Maintenance{DropsDamage: r.verify()})
 	require.True(t, series.HasCode(planUndo(2), series.CodeNotFound))
 	require.NoError(t, planUndo(5))
+}
+
+func TestUndoFailsWhileAnEarlierPageOfTheUndoLogIsDamaged(t *testing.T) {
+	r, id, expected := newTestRange(t, defaultShape), testIDs[0], makeRamp(0, 10)
+	r.write(id, expected)
+	r.deleteAndFlush(1, id)
+	r.deleteAndFlush(2, makeFillerIDs()...)
+	r.deleteAndFlush(3, id)
+	r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {}) // Only its record has the points, and deletion 3 still covers them.
+	pages, requested := r.deleteAndFlush(4, testIDs[1]), DeletionSet{{id, 3}: true}
+	planned, err := r.store.PlanUndo(t.Context(), r.state.Root, requested)
+	require.NoError(t, err)
+
+	restore := r.damageBlob(pages[0])
+	_, err = r.store.PlanUndo(t.Context(), r.state.Root, requested)
+	require.True(t, series.HasCode(err, series.CodeDataLoss), "PlanUndo returned %v", err)
+	_, err = r.store.PlanUndo(t.Context(), r.state.Root, DeletionSet{{id, 1}: true})
+	require.True(t, series.HasCode(err, series.CodeDataLoss), "PlanUndo of a deletion in the page returned %v", err)
+	planned.store = r.store // The earlier store has cached the page.
+	_, err = planned.PrepareStep(t.Context(), r.state.Root, 1<<20)
+	require.True(t, series.HasCode(err, series.CodeDataLoss), "PrepareStep returned %v", err)
+
+	restore()
+	r.undo(requested, 1<<20, func() {})
+	checkRaw(t, r.openStream(id), series.AllTime, expected)
+}
+
+func TestRetentionOfFormatVersion2FailsWhileTheUndoLogIsDamaged(t *testing.T) {
+	r, id := newTestRange(t, defaultShape), testIDs[0]
+	expected := series.Points{Times: []int64{0}, Values: []float64{2}}
+	r.write(id, series.Points{Times: []int64{0}, Values: []float64{1}})
+	pages := r.deleteAndFlush(1, id)
+	r.write(id, expected)
+	r.flush(Maintenance{})
+	restore := r.damageBlob(pages[0])
+	update := RangeUpdate{RangeState: r.state, Range: 7, Maintenance: Maintenance{ExpireBefore: new(int64(1))}, PermitsVersion2: true}
+	roots, err := r.store.Flush(t.Context(), "journal/expiry", []RangeUpdate{update})
+	if err == nil {
+		r.state.Root = roots[0]
+	}
+	restore()
+	r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
+	checkRaw(t, r.openStream(id), series.AllTime, expected)
+	require.True(t, series.HasCode(err, series.CodeDataLoss), "error: %v", err)
+}
+
+func TestDroppedDeferredWriteLeavesTheSamePointsWithAndWithoutAnUndoneDeletion(t *testing.T) {
+	for _, hasDeletion := range []bool{false, true} {
+		r, id := newTestRange(t, defaultShape), testIDs[0]
+		expected := series.Points{Times: []int64{0}, Values: []float64{1}}
+		r.write(id, expected)
+		if hasDeletion {
+			r.deleteAndFlush(1, id)
+		}
+		r.write(testIDs[1], expected)
+		r.flushDeferring()
+		restore := r.damageCatalog()
+		r.write(id, series.Points{Times: []int64{0}, Values: []float64{2}})
+		r.flushDeferring()
+		restore()
+		blobs, err := r.store.NewLoader(t.Context()).LoadDeferredList(new(r.parseRoot()))
+		require.NoError(t, err)
+		r.damageBlob(blobs[0].Pointer)
+		r.repairDamage(treewalk.DamagedDeferredBlob)
+		if hasDeletion {
+			r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
+		}
+		checkRaw(t, r.openStream(id), series.AllTime, expected)
+	}
 }
 
 func TestRetentionKeepsAnUndoLogWhoseDirectoryIsDamaged(t *testing.T) {

@@ -22,7 +22,11 @@ func NewUndoExpiry() *UndoExpiry {
 
 // PlanUndoExpiry adds to expiry the records of a root that a Maintenance.ForgetDeletionsBefore of cutoff removes.
 func (s *Store) PlanUndoExpiry(ctx context.Context, expiry *UndoExpiry, encodedRoot []byte, cutoff int64) error {
-	root, records, err := s.loadUndoLog(ctx, encodedRoot)
+	root, err := treeformat.ParseRoot(encodedRoot)
+	if err != nil {
+		return err
+	}
+	records, _, err := s.NewLoader(ctx).LoadUndoRecords(&root) // The flush of the expiry reports damage.
 	if err != nil || len(records) == 0 {
 		return err
 	}
