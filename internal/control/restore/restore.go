@@ -144,9 +144,11 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 	return &r.result, replacement.Finish(ctx, r.result.State)
 }
 
-// registerSavedNodes rebuilds a lost registry of nodes. A cluster without any of the former replicas is a copy, with nodes of its own.
+// registerSavedNodes rebuilds a lost or rolled-back registry of nodes.
+// A cluster without any of the former replicas is a copy, with nodes of its own.
 func (r *restorer) registerSavedNodes(ctx context.Context, store *configstore.Store) error {
-	if r.replaced != nil || !r.hasFormerReplica {
+	isRegistryCurrent := r.replaced != nil && r.replaced.CheckSucceeds(r.result.Base) == nil
+	if isRegistryCurrent || !r.hasFormerReplica {
 		return nil
 	}
 	saved, err := checkpoint.ReadNodes(ctx, r.objects)
