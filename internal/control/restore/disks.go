@@ -74,17 +74,20 @@ func chooseDisks(base *cluster.State, answers []answer) map[cluster.ReplicaID]*d
 
 // planReplicas registers exactly the disks that answered. A replica that did not may belong
 // to a cluster that still runs, so the restored one keeps neither its address nor its disk,
-// and forgets a group of which no member answered. Without any registered disk, it forgets the drained groups too.
+// and forgets a group of which no member answered. If neither a registered disk nor a member of a
+// used group answered, the cluster can be a copy, so it forgets the drained groups too.
 //
 // It applies the seal rule for restarted replicas: all must answer, and fewer than a majority may have lost their disks.
 func (p *planner) planReplicas() {
-	hasAnswered, hasRegisteredDisk := map[string]bool{}, false
+	hasAnswered, keepsDrainedGroups := map[string]bool{}, false
 	for id, found := range p.disks {
 		hasAnswered[id.Group] = true
-		hasRegisteredDisk = hasRegisteredDisk || found.isRegisteredAs(p.base.Replicas[id])
+		record := p.base.Replicas[id]
+		isUsedMember := record != nil && !p.base.IsGroupDrained(id.Group)
+		keepsDrainedGroups = keepsDrainedGroups || isUsedMember || found.isRegisteredAs(record)
 	}
 	for id, record := range p.base.Replicas {
-		if hasRegisteredDisk && p.base.IsGroupDrained(id.Group) {
+		if keepsDrainedGroups && p.base.IsGroupDrained(id.Group) {
 			p.next.Replicas[id] = record // No server contacts it.
 		}
 	}

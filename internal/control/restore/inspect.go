@@ -58,11 +58,15 @@ func checkFormatVersions(answers []answer) error {
 	return nil
 }
 
-func listAddresses(state *cluster.State) (addresses []string) {
+func listAddresses(state *cluster.State) []string {
 	if state == nil {
 		return nil
 	}
-	for _, replica := range listNeededReplicas(state) {
+	return listReplicaAddresses(listNeededReplicas(state))
+}
+
+func listReplicaAddresses(replicas []*cluster.Replica) (addresses []string) {
+	for _, replica := range replicas {
 		if replica.Address != "" {
 			addresses = append(addresses, replica.Address)
 		}
@@ -71,7 +75,8 @@ func listAddresses(state *cluster.State) (addresses []string) {
 }
 
 // inspectReplicas also asks the addresses that a newer checkpoint names, and stops
-// waiting for those that it no longer names, which belong to replaced disks.
+// waiting for those that it no longer names, which belong to replaced disks. It asks the
+// drained groups only if no other replica answers, to distinguish their cluster from a copy.
 func (r *restorer) inspectReplicas(ctx context.Context, restoreID uint64) (answers []answer) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -83,8 +88,12 @@ func (r *restorer) inspectReplicas(ctx context.Context, restoreID uint64) (answe
 		_, isAnswered := answersByAddress[address]
 		return !isAnswered
 	}
+	hasDisk := false
 	for {
 		addresses := slices.Concat(r.config.ReplicaAddresses, listAddresses(r.replaced), listAddresses(r.result.Base))
+		if !hasDisk && r.result.Base != nil && !slices.ContainsFunc(addresses, isPending) {
+			addresses = listReplicaAddresses(r.result.Base.ListReplicas())
+		}
 		if !slices.ContainsFunc(addresses, isPending) {
 			break
 		}
@@ -94,6 +103,7 @@ func (r *restorer) inspectReplicas(ctx context.Context, restoreID uint64) (answe
 		next := inspections.waitForNext()
 		answersByAddress[next.address] = next.answer
 		if next.disk != nil {
+			hasDisk = true
 			r.offerState(candidate{state: next.disk.checkpoint, source: "replica " + next.disk.replica.String(), disk: next.disk})
 		}
 	}

@@ -208,12 +208,18 @@ func TestDiskOfALaterFormatVersionIsNotTakenForLost(t *testing.T) {
 	require.ErrorIs(t, checkFormatVersions([]answer{{}, {disk: found}}), configstore.ErrUnsupportedVersion)
 }
 
-func TestPlanKeepsADrainedGroupOnlyWithARegisteredDisk(t *testing.T) {
+func TestPlanKeepsADrainedGroupOnlyIfAReplicaAnswers(t *testing.T) {
 	base, disks := newTestCluster()
 	id := cluster.ReplicaID{Group: "drained"}
 	base.Replicas[id] = &cluster.Replica{ID: id, GroupSize: 1, Address: id.String(), DiskID: 9, Draining: true}
 	state, _ := planState(base, makeAnswers(disks), 1, placeholder)
 	require.True(t, state.IsGroupDrained(id.Group))
+
+	for replica, lost := range disks {
+		disks[replica] = &disk{replica: replica, address: lost.address}
+	}
+	state, _ = planState(base, makeAnswers(disks), 1, placeholder)
+	require.Equal(t, base.Replicas[id], state.Replicas[id], "after the loss of all used disks")
 
 	state, _ = planState(base, nil, 1, placeholder)
 	require.Empty(t, state.Replicas)
