@@ -8,13 +8,17 @@ and the replicas then exited.
 
 **Cause.** A join discards the disk, which was the only record of the voters outside `--peers`. After a crash or a failed step, every known disk was empty.
 
-**Fix.** The join first stores the voters in a file, which a start uses if no disk and no running member lists them.
+**First attempt.** The join stored the voters in the file `join-voters`. A further independent tester (a model) showed two gaps on real processes:
 
-**Test.** `TestInterruptedRejoinCreatesNoSecondConfigStore`.
-
-**Open.** A further independent tester (a model) showed two cases on real processes. No fix has been tried.
-
-- A member is killed in a rejoin with the complete `--peers`, which writes no `join-voters`, and restarts with its former ones.
-  `TestRevertedPeersAfterAnInterruptedRejoinCreateNoSecondConfigStore` is an expected failure.
+- A member is killed in a rejoin with the complete `--peers`, which wrote no file, and restarts with its former ones.
 - One of three members is killed in a rejoin, and stays down while two are added. The other two are then killed in their rejoins, with the old `--peers`.
-  Their answers omit `join-voters`, so the first sees three empty disks. Release 8e01133 kept one store in one run of that case, which has no test yet.
+  The first has never heard of the added members, and saw three empty disks.
+
+**Fix.** Safety no longer depends on knowing the voters. `inspectDisk` reports a directory without a log as damaged if it has belonged to a config store or has begun
+to join one, and one damaged disk prevents a creation, also by release 8e01133. The record is the directory `discarded`: the rename that discards the state creates it,
+atomically and without free space. Each join writes `join-voters`, which now only helps it to find the voters again.
+
+**Limit.** A directory that was deleted, or whose join was interrupted under release 8e01133, has no record.
+
+**Tests.** `TestOnlyUnusedDirectoriesAllowTheCreationOfAConfigStore`, `TestInterruptedRejoinCreatesNoSecondConfigStore` and
+`TestRevertedPeersAfterAnInterruptedRejoinCreateNoSecondConfigStore`.

@@ -6,6 +6,6 @@
 
 **Cause.** Each join wrote `join-voters` before it discarded the disk, which is what frees the space.
 
-**Fix.** A join writes the file only if `--peers` lacks a voter. In that case it still waits for space, or for a restart with the current `--peers`.
+**Fix.** If that write fails, the join discards the disk and then repeats the write.
 
-**Test.** `TestRejoinWithCompletePeersWritesNoJoinVoters`.
+**Test.** `TestJoinFreesSpaceAlthoughItCannotWriteTheVoters`.

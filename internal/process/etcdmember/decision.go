@@ -12,9 +12,10 @@ import (
 // diskState describes the disk of a member whose etcd has not started.
 type diskState struct {
 	// Term and Index identify the last log entry. They are zero on an empty or damaged disk.
-	Term      uint64 `json:"term"`
-	Index     uint64 `json:"index"`
-	IsDamaged bool   `json:"is_damaged"`
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+	// IsDamaged is true if the state is corrupt, lost, or discarded by a join. It prevents the creation of a config store.
+	IsDamaged bool `json:"is_damaged"`
 	// IsVoter is true if the database lists this member as a voter. etcd loads the
 	// membership from there, so the member says the same as soon as it runs.
 	IsVoter bool `json:"is_voter"`
@@ -138,7 +139,8 @@ func chooseAction(self string, peers map[string]*peerState) (_ action, reason st
 	case lostCount == len(peers) && newerCount == 0 && !slices.ContainsFunc(ranking, isDamaged):
 		return actionCreate, ""
 	case lostCount > len(peers)-majority:
-		return actionWait, fmt.Sprintf("%d of %d members have an empty or damaged disk, or one of another config store; if this persists, restore the config store", lostCount, len(peers))
+		return actionWait, fmt.Sprintf("%d of %d members have an empty or damaged disk, an unfinished join, or a disk of another config store; "+
+			"if this persists although --peers lists every coordinator, restore the config store", lostCount, len(peers))
 	default:
 		return actionWait, fmt.Sprintf("the members with newer logs must elect a leader first; %d are running", runningCount)
 	}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -30,13 +31,20 @@ const (
 	// AttestFileName names the file in the data directory with which an operator
 	// declares that the disk is intact. It applies to one start.
 	AttestFileName = "attest"
-	discardedName  = "discarded"
+	// discardedName names the directory that discardDisk leaves in the data directory.
+	discardedName = "discarded"
 )
 
+// inspectDisk enforces this invariant: a data directory that has belonged to a config store, or has begun to join one,
+// never counts as empty. Its store may still run on members that --peers lacks, so it must not allow the creation of another.
 func inspectDisk(dataDirectory string) diskState {
 	state, err := readDisk(dataDirectory)
 	if err != nil {
 		slog.Error("the etcd member's disk is damaged", "directory", dataDirectory, "error", err)
+		return diskState{IsDamaged: true}
+	}
+	// An interrupted creation leaves neither path, because only a voter writes the checksum.
+	if state.Index == 0 && (fileutil.Exist(filepath.Join(dataDirectory, discardedName)) || fileutil.Exist(getChecksumPath(dataDirectory))) {
 		return diskState{IsDamaged: true}
 	}
 	return state
@@ -117,16 +125,19 @@ func readDatabase(dataDirectory string, entries []*raftpb.Entry) (map[string]mem
 	return members, err
 }
 
-// discardDisk removes the member's state atomically and durably.
+// discardDisk replaces the member's state by the empty directory discardedName, atomically and durably.
+// It needs no free space if there is a state.
 func discardDisk(dataDirectory string) error {
 	discarded := filepath.Join(dataDirectory, discardedName)
-	if err := os.RemoveAll(discarded); err != nil {
+	if err := clearDirectory(discarded); err != nil {
 		return err
 	}
-	if err := os.Rename(datadir.ToMemberDir(dataDirectory), discarded); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+	err := syscall.Rename(datadir.ToMemberDir(dataDirectory), discarded) // os.Rename does not replace a directory.
+	if errors.Is(err, fs.ErrNotExist) {
+		err = os.MkdirAll(discarded, 0o700)
+	}
+	if err != nil {
+		return fmt.Errorf("move the member's state to %s: %w", discarded, err)
 	}
 	directory, err := fileutil.OpenDir(dataDirectory)
 	if err != nil {
@@ -136,7 +147,27 @@ func discardDisk(dataDirectory string) error {
 	if err := directory.Sync(); err != nil {
 		return err
 	}
-	return os.RemoveAll(discarded)
+	return clearDirectory(discarded)
+}
+
+// clearDirectory removes the entries of directory, if that exists.
+func clearDirectory(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+	}
+	return err
+}
+
+// removeInterruptedCreation removes a state without log entries. It begins with the log, which is damaged without its database.
+func removeInterruptedCreation(dataDirectory string) error {
+	if err := os.RemoveAll(datadir.ToWALDir(dataDirectory)); err != nil {
+		return err
+	}
+	return os.RemoveAll(datadir.ToMemberDir(dataDirectory))
 }
 
 // consumeAttestation reports whether the attest file existed, and removes it.

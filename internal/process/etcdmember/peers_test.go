@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -21,7 +20,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/process/access"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // fakePeers answers probes by address. Each value is a diskState or a []memberRecord.
@@ -147,7 +145,7 @@ func TestInterruptedRejoinCreatesNoSecondConfigStore(t *testing.T) {
 
 func TestRevertedPeersAfterAnInterruptedRejoinCreateNoSecondConfigStore(t *testing.T) {
 	t.Parallel()
-	expectedfailure.RequireFailure(t, checkInterruptedRejoin(t, true), "the config store has 1 members")
+	require.NoError(t, checkInterruptedRejoin(t, true))
 }
 
 // checkInterruptedRejoin grows a config store to 3 members, interrupts a rejoin of the first, and restarts that with its original peers.
@@ -179,20 +177,4 @@ func checkInterruptedRejoin(t *testing.T, rejoinsWithAllPeers bool) error {
 		return fmt.Errorf("the config store has %d members, expected 3", count)
 	}
 	return nil
-}
-
-// On a full disk, only discarding the member's state frees space.
-func TestRejoinWithCompletePeersWritesNoJoinVoters(t *testing.T) {
-	t.Parallel()
-	configs := makeConfigs(t, "a", "b", "c")
-	startMembers(t, configs...)[2]()
-
-	// The occupied client address fails the rejoin after it has discarded the disk.
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	interrupted := configs[2]
-	interrupted.ClientListen = listener.Addr().String()
-	require.ErrorContains(t, startMember(t, interrupted), interrupted.ClientListen)
-	require.NoFileExists(t, filepath.Join(interrupted.DataDirectory, joinVotersName))
 }

@@ -91,9 +91,7 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 	}
 	defer roundTripper.CloseIdleConnections()
 	s.peerClient = &http.Client{Transport: roundTripper}
-	if s.joinVoters, err = readJoinVoters(s.DataDirectory); err != nil {
-		return nil, err
-	}
+	s.joinVoters = readJoinVoters(s.DataDirectory)
 
 	settings, disk, loggedAt := *s.settings, inspect(), time.Now()
 	for ok := true; ok; ok = task.System.Sleep(ctx, retryDelay) {
@@ -107,18 +105,16 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 		case actionCreate:
 			slog.Info("creating the config store, because every member's disk is empty")
 			settings.InitialClusterToken = rand.Text() // No earlier config store has the same IDs.
-			return &settings, discardDisk(s.DataDirectory)
+			return &settings, removeInterruptedCreation(s.DataDirectory)
 		case actionResume:
 			slog.Info("resuming the etcd member from its disk", "term", disk.Term, "index", disk.Index)
 			return &settings, nil
 		case actionJoin:
 			peers = discountForeignMembers(peers)
 			settings.InitialCluster, err = s.addLearner(ctx, peers, disk, func() error {
-				if err := s.writeJoinVoters(peers); err != nil {
-					return err
-				}
-				disk = diskState{}
-				return discardDisk(s.DataDirectory)
+				err := discardDiskForJoin(s.DataDirectory, peers)
+				disk = inspectDisk(s.DataDirectory)
+				return err
 			})
 			if err == nil {
 				slog.Info("joining the config store as a learner")
