@@ -10,8 +10,8 @@ during one of these rejoins stopped the config store.
 **Fix.** If the name belongs to another address, a coordinator exits if its disk lists it as a voter at its own address, or if the other one answers. The membership lacks the
 name during each rejoin of the successor, so the write that precedes a join now stores the member's address.
 
-**Limits.** An empty or damaged directory at the former address takes the name while the successor is down, because that is the procedure for a replacement.
-The successor is then the one that is refused. A former machine with an earlier release makes no check.
-`TestSuccessorRestartsAfterItsPredecessorStartedWithAnEmptyDirectory` is the expected failure for the first limit.
+**Open.** A former machine with release 8e01133 makes no check, and still removes its successor. Only the running members could refuse that, but the request carries
+just a member ID, and equals the one that a successor sends after a rollback to that release. Refusing it by the state of the member would need a filter on etcd's
+membership API, and would not protect a successor that is down. That was not built. `TestReplacedMemberOfAnEarlierReleaseDoesNotRemoveItsSuccessor` is the expected failure.
 
 **Test.** `TestReplacedMemberDoesNotRemoveItsSuccessor`.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -14,14 +16,21 @@ import (
 // The membership alone does not suffice, because it lacks the name during each rejoin.
 const addressKeyPrefix = "/phasordb/rejoin/"
 
+// replacedKeyPrefix, a member's name and a peer URL form the key which records that a member at another URL has taken the name.
+// An empty or damaged disk at the replaced URL would otherwise count as the next replacement.
+const replacedKeyPrefix = "/phasordb/replaced/"
+
+// reclaimFileName names the file in the data directory with which an operator returns a member to a replaced address. It applies to one join.
+const reclaimFileName = "reclaim-name"
+
 // ownerProbeTimeout is the silence after which a member may be replaced from another address.
 const ownerProbeTimeout = 3 * time.Second
 
 var errNameInUse = errors.New("a coordinator at another address has this --name")
 
-// checkNameAvailable returns errNameInUse if a join would remove the successor of
-// this disk, or a member that answers. The two would otherwise remove each other at every start.
-func (s *starter) checkNameAvailable(ctx context.Context, client *clientv3.Client, disk diskState) error {
+// claimName returns errNameInUse if a join would remove the successor of this member, or a member that answers.
+// The two would otherwise remove each other at every start. It records each address that this member replaces.
+func (s *starter) claimName(ctx context.Context, client *clientv3.Client, disk diskState) error {
 	listing, err := client.MemberList(newRequestContext(ctx))
 	if err != nil {
 		return fmt.Errorf("list the members: %w", err)
@@ -44,15 +53,25 @@ func (s *starter) checkNameAvailable(ctx context.Context, client *clientv3.Clien
 	if slices.Contains(ownerURLs, ownURL) {
 		return nil
 	}
+	keyPrefix, reclaimPath := replacedKeyPrefix+s.Name+"/", filepath.Join(s.DataDirectory, reclaimFileName)
+	replaced, err := client.Get(newRequestContext(ctx), keyPrefix+ownURL)
+	if err != nil {
+		return fmt.Errorf("read whether %s was replaced: %w", ownURL, err)
+	}
+	// A successor of an earlier release wrote no key. The owner's own disk may move to any address.
+	isReplaced := disk.Voters[s.Name] == ownURL || (replaced.Count > 0 && (!disk.IsVoter || !slices.Contains(ownerURLs, disk.Voters[s.Name])))
 	for _, ownerURL := range slices.Compact(ownerURLs) {
-		if disk.Voters[s.Name] == ownURL {
-			return fmt.Errorf("%w: %s has replaced this one; disable this one, or stop that one and delete this data directory", errNameInUse, ownerURL)
+		if isReplaced && !fileutil.Exist(reclaimPath) {
+			return fmt.Errorf("%w: %s has replaced this one; disable this one, or stop that one and create the file %s", errNameInUse, ownerURL, reclaimPath)
 		}
 		probeContext, cancel := context.WithTimeout(ctx, ownerProbeTimeout)
 		owner := probePeer(probeContext, s.peerClient, ownerURL)
 		cancel()
 		if clusterID := owner.getClusterID(); owner.mayBeMember(s.Name, ownerURL) && (clusterID == 0 || clusterID == listing.Header.ClusterId) {
 			return fmt.Errorf("%w: %s is running; disable one of the two", errNameInUse, ownerURL)
+		}
+		if _, err := client.Put(newRequestContext(ctx), keyPrefix+ownerURL, ownURL); err != nil {
+			return fmt.Errorf("record the replacement of %s: %w", ownerURL, err)
 		}
 	}
 	return nil

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"net"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	bbolterrors "go.etcd.io/bbolt/errors"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/phasordb/phasordb/internal/process/access"
@@ -93,7 +97,11 @@ func TestReplacedMemberDoesNotRemoveItsSuccessor(t *testing.T) {
 	require.ErrorContains(t, startMember(t, former), expected, "the successor has removed its entry, as in a rejoin")
 
 	require.NoError(t, os.RemoveAll(former.DataDirectory))
+	reclaimPath := filepath.Join(former.DataDirectory, reclaimFileName)
+	require.ErrorContains(t, startMember(t, former), "create the file "+reclaimPath)
+	createEmptyFile(t, reclaimPath)
 	startMembers(t, former)
+	require.NoFileExists(t, reclaimPath)
 	require.ErrorContains(t, startMember(t, successor), former.PeerListen+" has replaced this one")
 }
 
@@ -139,8 +147,38 @@ func TestSuccessorRestartsAfterItsPredecessorStartedWithAnEmptyDirectory(t *test
 
 	stopSuccessor()
 	require.NoError(t, os.RemoveAll(former.DataDirectory))
-	if err := startMember(t, former); err != nil {
-		require.ErrorIs(t, err, errNameInUse)
-	}
-	expectedfailure.RequireFailure(t, startMember(t, successor), former.PeerListen+" has replaced this one")
+	require.ErrorIs(t, startMember(t, former), errNameInUse)
+	startMembers(t, successor)[0]()
+
+	former.DataDirectory = successor.DataDirectory // The successor itself may move to the former address.
+	startMembers(t, former)
+}
+
+// Release 8e01133 does not call claimName. The test sends the request with which it joins from a replaced address.
+func TestReplacedMemberOfAnEarlierReleaseDoesNotRemoveItsSuccessor(t *testing.T) {
+	t.Parallel()
+	configs := makeConfigs(t, "a", "b", "c")
+	startMembers(t, configs...)[2]()
+	successor := makeConfigs(t, "c")[0]
+	successor.Peers = moveMember(configs[2], successor.PeerListen).Peers
+	startMembers(t, successor)
+
+	client, err := clientv3.NewFromURL(configs[0].ClientListen)
+	require.NoError(t, err)
+	defer client.Close()
+	var checkError error
+	require.Eventually(t, func() bool {
+		listing, err := client.MemberList(newRequestContext(t.Context()))
+		if err != nil {
+			return false
+		}
+		index := slices.IndexFunc(listing.Members, func(member *etcdserverpb.Member) bool { return member.Name == "c" })
+		if index < 0 {
+			checkError = errors.New("the running successor was removed")
+			return true
+		}
+		_, err = client.MemberRemove(newRequestContext(t.Context()), listing.Members[index].ID)
+		return errors.Is(err, rpctypes.ErrPermissionDenied)
+	}, time.Minute, retryDelay)
+	expectedfailure.RequireFailure(t, checkError, "the running successor was removed")
 }

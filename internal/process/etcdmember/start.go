@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -114,7 +116,7 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 			settings.InitialCluster, err = s.addLearner(ctx, peers, disk, func() error {
 				err := discardDiskForJoin(s.DataDirectory, peers)
 				disk = inspectDisk(s.DataDirectory)
-				return err
+				return errors.Join(err, os.RemoveAll(filepath.Join(s.DataDirectory, reclaimFileName)))
 			})
 			if err == nil {
 				slog.Info("joining the config store as a learner")
@@ -154,7 +156,7 @@ func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, d
 		return "", fmt.Errorf("connect to the running members: %w", err)
 	}
 	defer client.Close()
-	if err := s.checkNameAvailable(ctx, client, disk); err != nil {
+	if err := s.claimName(ctx, client, disk); err != nil {
 		return "", err
 	}
 	ownURL := toPeerURL(s.Peers[s.Name])
