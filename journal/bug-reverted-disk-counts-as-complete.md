@@ -15,4 +15,5 @@
 **Open.** A copy that was made since the last start still counts: `TestScenarioTakeoverWaitsWithALostDiskAndACopyFromTheLastStart` is an expected failure, and a real run lost 13 of 192 points.
 The surviving disks are then those of a cluster that crashed before the lost writes. Refusing that seal would also block the recovery from a power loss that destroys one disk.
 
-A start before `finalize` or on a full disk records no token. A restore knows only the tokens in its checkpoints, which can be 5 s old.
+A start before `finalize` or on a full disk records no token. A restore knows only the tokens in its checkpoints.
+Those could be 5 s old, so each running replica now saves a recorded token at once (`TestSavedStartOfAnotherReplicaIsSavedAtOnce`).

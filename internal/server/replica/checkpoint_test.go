@@ -75,6 +75,17 @@ func TestEndOfARebuildIsSavedAtOnce(t *testing.T) {
 	})
 }
 
+func TestSavedStartOfAnotherReplicaIsSavedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, replicas := startGroup(t)
+		id, copied := replicas[0].config.ID, replicas[0].checkpoints.saved.Load()
+		started := g.Snapshot().Replicas[id].OutdateCopies()
+		g.commit(func(*cluster.State) ([]cluster.Step, error) { return []cluster.Step{{Replica: started}}, nil })
+		g.commit(cluster.RecordSavedStart(id, started.StartToken))
+		require.True(t, replicas[1].checkpoints.saved.Load().Replicas[id].HasSavedStartAfter(copied))
+	})
+}
+
 func TestStoppedReplicaRefusesAStateThatPrecedesItsLastOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, replicas := startGroup(t)
