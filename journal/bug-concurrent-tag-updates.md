@@ -7,3 +7,6 @@
   In that case it checks again. A deletion never waits for a check. Dropping the excess when the update is applied was rejected, because its client would be told of a success.
 - **Cost.** One more read of each stream's metadata. An update that loses a race fails, possibly after some of its other streams were updated.
 - **Tests.** `TestConcurrentTagUpdatesKeepTheLimitAndDeletions`, `TestConcurrentUpdatesOfTagsStayWithinTheLimit` and `TestUpdateOfTagsDoesNotRecreateAConcurrentlyDeletedStream`.
+
+**Open.** The partial update is an expected failure, `TestConcurrentTagUpdatesKeepTheLimitAndDeletions/DeletionOvertakesAnUpdate`. An update that changes all streams or none needs a transaction across owners.
+Reporting success, as if the update had preceded the deletion, was rejected: an undo of the deletion would then restore the stream without the acknowledged tags.

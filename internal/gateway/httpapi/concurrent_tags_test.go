@@ -3,19 +3,27 @@
 package httpapi
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"net"
 	"net/http"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestConcurrentTagUpdatesKeepTheLimitAndDeletions(t *testing.T) {
 	s := startTestServer(t, localcluster.Config{NodeCount: 1})
+	t.Run("DeletionOvertakesAnUpdate", func(t *testing.T) { testTagUpdateThatADeletionOvertakes(t, s) })
 	const streamCount = 20
 	for index := range streamCount {
 		names := []string{fmt.Sprint("tagged/", index), fmt.Sprint("deleted/", index)}
@@ -47,4 +55,54 @@ func TestConcurrentTagUpdatesKeepTheLimitAndDeletions(t *testing.T) {
 		require.Len(t, streams[0].Tags, series.MaxTagCount)
 		require.Nil(t, streams[1])
 	}
+}
+
+// interceptedConn calls beforeWriteStream before it opens a write stream.
+type interceptedConn struct {
+	net.Conn
+	beforeWriteStream func()
+}
+
+func (c interceptedConn) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte(transport.WritePath)) {
+		c.beforeWriteStream()
+	}
+	return c.Conn.Write(data)
+}
+
+// testTagUpdateThatADeletionOvertakes deletes a stream between the check of an update and its write.
+func testTagUpdateThatADeletionOvertakes(t *testing.T, s *testServer) {
+	const streamCount = 2000 // An owner checks up to 1,024 together.
+	created, ids := make([]series.Stream, streamCount), make([]series.StreamID, streamCount)
+	for index := range created {
+		created[index] = series.Named(fmt.Sprint("overtaken/", index))
+		ids[index] = created[index].ID
+	}
+	writer := s.client.NewWriter(client.WriterOptions{})
+	defer writer.Close()
+	ack, err := writer.CreateStreams(t.Context(), created...)
+	require.NoError(t, err)
+	require.NoError(t, ack.Wait(t.Context()))
+
+	deleteStream := sync.OnceFunc(func() { s.requireStatus(t, "DELETE /v1/streams?id="+ids[streamCount-1].String(), "", http.StatusOK) })
+	connection, err := client.Connect(t.Context(), s.cluster.URL(), client.Options{
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			return interceptedConn{conn, deleteStream}, err
+		},
+	})
+	require.NoError(t, err)
+	defer connection.Close()
+
+	failure := series.AsError(connection.UpdateTags(t.Context(), ids, map[string]string{"site": "north"}))
+	require.NotNil(t, failure)
+	require.Equal(t, series.CodeNotFound, failure.Code)
+	streams, err := s.client.Describe(t.Context(), ids)
+	require.NoError(t, err)
+	require.Nil(t, streams[streamCount-1])
+	if len(streams[0].Tags) > 0 {
+		require.True(t, failure.MayBeStored)
+		err = fmt.Errorf("the refused update has set the tags %v", streams[0].Tags)
+	}
+	expectedfailure.RequireFailure(t, err, "the refused update has set")
 }
