@@ -30,10 +30,4 @@ A repetition whose mark may have been evicted fails with `may_be_stored`, and th
 
 Before `finalize`, a request that is repeated after its range has moved takes effect again, like a resent mutation.
 
-A rolling restart can fail a slow request although no reply is lost. An independent tester (a model) found that with an upload of 12 s, while another client wrote 30 rows per second
-to the same streams. The first attempt got 412, its repetition kept the start time, and the new owner had evicted later marks. The Python client failed with `may_be_stored` after 62 and 74 s.
-Before the fix, that write succeeded. A 412 reply could tell the client to renew the start time if the attempt has stored nothing in `ranges`. That was not built,
-and would not help wide requests, because their stored and refused ranges share bits of `ranges`.
-
-The client cannot renew the start time on its own. `ranges` can include ranges that have stored the request, and an owner that has evicted its mark would then apply it again, over later writes.
-A fix needs a reply that names exactly the ranges without any stored mutation, which changes the protocol. `TestNextOwnerStoresASlowRequestThatNoOwnerHasAccepted` is an expected failure that shows the owner's refusal.
+The fix first [failed slow writes in a rolling restart](bug-slow-write-fails-in-a-rolling-restart.md).

@@ -11,6 +11,7 @@ import pyarrow as pa
 import pytest
 
 import phasordb
+from phasordb._transport import ARROW_TYPE, Transport
 
 TABLE = pa.table({"time": [1], "a": [1.0]})
 
@@ -100,6 +101,24 @@ def test_retry_of_a_write_supersedes_the_abandoned_attempt(server: ScriptedServe
     assert retry == {**expected, "number": str(min_number + 1), "retry": "1"}
     assert next_write["request"] != refused["request"]
     assert (next_write["stamp"], next_write["retry"], next_write.get("ranges")) == ("s", "0", None)
+
+
+def test_attempt_that_has_stored_nothing_is_not_retried_as_a_possible_duplicate(server: ScriptedServer) -> None:
+    refusals = [format_attempt_refusal("stamp=s&ranges=r")] * 10
+    overload = format_reply(429, format_error("overloaded", retryable=True))
+    server.replies = [*refusals, overload, format_reply(200, '{"point_count": 1}')]
+    assert phasordb.Client(server.url).write_table(TABLE) == 1
+    assert [attempt["retry"] for attempt in server.attempts] == ["0"] * 12
+
+
+def test_write_whose_upload_is_interrupted_is_not_stored() -> None:
+    body = bytes(1 << 28)  # It exceeds the socket buffers.
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=lambda: listener.accept()[0].close()).start()
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        with pytest.raises(phasordb.PhasorDBError, match="unavailable") as failure:
+            Transport([url], None, None, timeout_seconds=60, retry_seconds=0).send_write("/v1/write", body, ARROW_TYPE)
+    assert not failure.value.may_be_stored
 
 
 def test_start_time_follows_the_cluster_until_an_attempt_may_be_stored(server: ScriptedServer) -> None:

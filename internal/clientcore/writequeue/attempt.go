@@ -39,6 +39,12 @@ func (s *shard) containsRange(isSelected func(rangeID uint32) bool) bool {
 	return slices.ContainsFunc(s.columns, func(column int32) bool { return isSelected(s.layout.columns[column].rangeID) })
 }
 
+func (s *shard) addRangesTo(set *fencing.RangeSet) {
+	for index := range s.columns {
+		set.AddRange(s.getColumn(index).rangeID)
+	}
+}
+
 // isRefused reports whether refusal applies to the columns of s in a. It covers all attempts with the
 // refused stamp, so that a change of owner costs one round trip however many requests are queued.
 func (s *shard) isRefused(a *fencing.Attempt, refusal *pb.AttemptRefusal) bool {
@@ -63,9 +69,7 @@ func (q *Queue) discardRefusedParts(l *link, refusal *pb.AttemptRefusal) {
 		if attempt == nil || !p.shard.isRefused(attempt, refusal) {
 			continue
 		}
-		for index := range p.shard.columns {
-			attempt.RefusedRanges.AddRange(p.shard.getColumn(index).rangeID)
-		}
+		p.shard.addRangesTo(&attempt.RefusedRanges)
 		if attempt.Message.Request == refusal.Attempt.GetRequest() {
 			attempt.MinNumber = max(attempt.MinNumber, refusal.MinNumber)
 		}

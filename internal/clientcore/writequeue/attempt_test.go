@@ -2,6 +2,7 @@ package writequeue
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,6 +49,45 @@ func TestRefusalOfAnAttemptAffectsOnlyItsStaleRanges(t *testing.T) {
 		require.ErrorIs(t, refused.Err(), fencing.ErrAttemptRefused)
 		f.submitAttempt(&fencing.Attempt{Message: &pb.WriteAttempt{Request: 7, Number: 2}, Ranges: &attempt.RefusedRanges}, 10)
 		f.requirePoints(c, point{0, 1, 10})
+	}
+}
+
+func TestRemainderMayBeStoredOnlyIfARefusedRangeMayHaveAMutation(t *testing.T) {
+	const lastRange = 1024
+	for name, test := range map[string]struct {
+		acknowledgedRange            int
+		losesConnection, mayBeStored bool
+	}{
+		"OtherRange":     {acknowledgedRange: lastRange},
+		"SameRange":      {mayBeStored: true},
+		"UnknownOutcome": {acknowledgedRange: lastRange, losesConnection: true, mayBeStored: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, Config{}, lastRange+1)
+			attempt := &fencing.Attempt{Message: &pb.WriteAttempt{Request: 7}, StartTime: uint64(f.now.Add(-time.Second).UnixNano())}
+			write := MakeWrite(f.queue.GetRouting(), nil)
+			write.Attempt = attempt
+			for _, rangeID := range []int{test.acknowledgedRange, 0} {
+				write.AddFrames(f.newLayout(rangeID), batch.Frames{Times: []int64{1}, Values: []float64{1}, ColumnCount: 1})
+			}
+			expected := &fencing.Remainder{StartTime: uint64(f.now.UnixNano()), MayBeStored: test.mayBeStored}
+			expected.Ranges.AddRange(0)
+			f.submitWrite(&write)
+			c := f.completeHandshake("a")
+			f.takeMessage(c)
+			if test.losesConnection {
+				f.breakConnection(c)
+				f.advanceClock(time.Second)
+				c = f.completeHandshake("a")
+				f.takeMessage(c)
+			}
+			f.deliverResponse(c, &pb.WriteResponse{
+				Refusal: pb.NewError(series.Errorf(series.CodeNotOwner, "refused")), AcceptedCount: new(uint64(1)), DurableCount: 1,
+				AttemptRefusal: &pb.AttemptRefusal{Attempt: attempt.Message, StaleRanges: []uint32{0}},
+			})
+			require.ErrorIs(t, write.Err(), fencing.ErrAttemptRefused)
+			require.Equal(t, expected, attempt.GetRemainder())
+		})
 	}
 }
 

@@ -65,8 +65,12 @@ func (p *part) countPoints() int64 {
 }
 
 func (p *part) markMayBeStored() {
-	if p.write != nil {
-		p.write.mayBeStored = true
+	if p.write == nil {
+		return
+	}
+	p.write.mayBeStored = true
+	if attempt := p.write.Attempt; attempt != nil {
+		p.shard.addRangesTo(&attempt.WrittenRanges)
 	}
 }
 

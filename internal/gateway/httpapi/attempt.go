@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -56,7 +55,7 @@ func (a *api) fenceAttempts(handler handlerFunc) handlerFunc {
 			writeAttemptRefusal(response, fencing.ErrAttemptRefused, url.Values{"stamp": {formatStamp(stamp)}})
 			return nil
 		}
-		if lead := time.Until(time.Unix(0, int64(attempt.StartTime))); lead > maxStartTimeLead && !attempt.Message.IsRepeated {
+		if lead := time.Until(time.Unix(0, int64(attempt.StartTime))); lead > maxStartTimeLead && !attempt.Message.IsRetry && attempt.Ranges == nil {
 			discardBody(response, request)
 			cause := series.Errorf(series.CodeUnavailable, "start_time is %v ahead of the header %s, so repeat the request with a new one", lead, timeHeader)
 			writeAttemptRefusal(response, cause, url.Values{"number": {strconv.FormatUint(attempt.Message.Number, 10)}})
@@ -69,7 +68,7 @@ func (a *api) fenceAttempts(handler handlerFunc) handlerFunc {
 		// A lost race stores an older stamp, which costs only another refusal.
 		a.newestStamp.Store(fencing.SelectNewerStamp(a.newestStamp.Load(), attempt.NextStamp))
 		writeAttemptRefusal(response, err, url.Values{
-			"stamp": {formatStamp(attempt.NextStamp)}, "ranges": {hex.EncodeToString(attempt.RefusedRanges[:])},
+			"stamp": {formatStamp(attempt.NextStamp)}, "ranges": {attempt.GetRemainder().Encode()},
 			"number": {strconv.FormatUint(attempt.MinNumber, 10)},
 		})
 		return nil
@@ -117,19 +116,19 @@ func parseAttempt(header string) (*fencing.Attempt, error) {
 		message.Stamp = stamp
 	}
 	attempt := &fencing.Attempt{Message: message}
-	if text := parameters.Get("ranges"); text != "" {
-		bitmap, err := hex.DecodeString(text)
-		if err != nil || len(bitmap) != len(fencing.RangeSet{}) {
-			return nil, fmt.Errorf("ranges=%.64q, expected the value of a reply", text)
-		}
-		attempt.Ranges = (*fencing.RangeSet)(bitmap)
-	}
-	message.IsRepeated = message.IsRetry || attempt.Ranges != nil
+	message.IsRepeated = message.IsRetry
 	if text := parameters.Get("start_time"); text != "" {
 		if attempt.StartTime, err = strconv.ParseUint(text, 10, 63); err != nil {
 			return nil, fmt.Errorf("start_time: %w", err)
 		}
-	} else if !message.IsRetry {
+	}
+	if text := parameters.Get("ranges"); text != "" {
+		remainder := fencing.DecodeRemainder(text)
+		if remainder == nil {
+			return nil, fmt.Errorf("ranges=%.64q, expected the value of a reply", text)
+		}
+		attempt.RestrictToRemainder(remainder)
+	} else if attempt.StartTime == 0 && !message.IsRetry {
 		attempt.StartTime = uint64(time.Now().UnixNano())
 	}
 	return attempt, nil

@@ -19,6 +19,7 @@ import (
 
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
+	"github.com/phasordb/phasordb/internal/platform/fencing"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
@@ -205,6 +206,27 @@ func TestRepeatedRequestsTakeEffectOnceThroughAnotherGatewayAndOwner(t *testing.
 	repeatRequests()
 	s.cluster.Apply(s.cluster.Kill, owner.Node)
 	repeatRequests()
+}
+
+func TestAttemptIsRepeatedUnlessItsRemainderIsKnownToBeUnstored(t *testing.T) {
+	for _, isRetry := range []bool{false, true} {
+		for _, mayBeStored := range []bool{false, true} {
+			remainder := &fencing.Remainder{StartTime: 20, MayBeStored: mayBeStored}
+			remainder.Ranges.AddRange(16383)
+			attempt, err := parseAttempt(fmt.Sprintf("request=1&number=2&retry=%t&start_time=10&ranges=%s", isRetry, remainder.Encode()))
+			require.NoError(t, err)
+			require.Equal(t, &remainder.Ranges, attempt.Ranges)
+			require.Equal(t, isRetry || mayBeStored, attempt.Message.IsRepeated)
+
+			attempt.RecordSubmission(time.Unix(0, 30))
+			attempt.RecordSubmission(time.Unix(0, 40))
+			expectedStartTime := uint64(30)
+			if attempt.Message.IsRepeated {
+				expectedStartTime = remainder.StartTime
+			}
+			require.Equal(t, expectedStartTime, attempt.StartTime)
+		}
+	}
 }
 
 func testRequestsThatShareATableEntrySucceed(t *testing.T, s *testServer) {

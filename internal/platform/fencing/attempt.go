@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/phasordb/phasordb/internal/pb"
 )
@@ -12,29 +13,44 @@ import (
 // ErrAttemptRefused is the cause of the failure of a write that is durable except in the RefusedRanges of its Attempt.
 var ErrAttemptRefused = errors.New("the stamp or the number of the attempt is outdated, so repeat the request with new ones")
 
-// RangeSet is a bitmap in which ranges whose indexes are congruent share a bit. It can contain ranges that were not added.
-type RangeSet [128]byte
-
-// AddRange adds rangeID to s.
-func (s *RangeSet) AddRange(rangeID uint32) { s[rangeID/8%uint32(len(s))] |= 1 << (rangeID % 8) }
-
-// HasRange reports whether s contains rangeID.
-func (s *RangeSet) HasRange(rangeID uint32) bool {
-	return s[rangeID/8%uint32(len(s))]&(1<<(rangeID%8)) != 0
-}
+// maxStartTimeAdvance is far below the lead at which an owner attributes a start time to a wrong clock.
+const maxStartTimeAdvance = 5 * time.Minute
 
 // Attempt is one attempt of a request that its client may repeat through another producer. All of its writes must use one Writer.
 type Attempt struct {
 	Message *pb.WriteAttempt
-	// StartTime is that of the request's marks.
+	// StartTime is that of the attempt's marks. It is at most that of the earlier attempts' marks in the same ranges.
 	StartTime uint64
 	// Ranges, if not nil, is the RefusedRanges of an earlier attempt. The other ranges are omitted.
 	Ranges *RangeSet
 
 	// The Writer sets the next fields. Read them only after all writes of the attempt have completed.
 	RefusedRanges RangeSet
+	WrittenRanges RangeSet // Those in which a mutation of this attempt may be stored.
 	MinNumber     uint64
 	NextStamp     *pb.OwnershipStamp
+	isSubmitted   bool
+}
+
+// RecordSubmission precedes the transmission of each write. Unless an earlier attempt may have marks,
+// the first call advances StartTime, so that the marks of a slow upload are not the first that a range evicts.
+func (a *Attempt) RecordSubmission(now time.Time) {
+	if !a.isSubmitted && !a.Message.IsRepeated {
+		a.StartTime += uint64(min(max(now.Sub(time.Unix(0, int64(a.StartTime))), 0), maxStartTimeAdvance))
+	}
+	a.isSubmitted = true
+}
+
+// GetRemainder requires that each mutation of a is durable or refused.
+func (a *Attempt) GetRemainder() *Remainder {
+	mayBeStored := a.Message.IsRepeated || a.RefusedRanges.intersectsSet(&a.WrittenRanges)
+	return &Remainder{Ranges: a.RefusedRanges, StartTime: a.StartTime, MayBeStored: mayBeStored}
+}
+
+// RestrictToRemainder makes a continue the attempt that has left remainder.
+func (a *Attempt) RestrictToRemainder(remainder *Remainder) {
+	a.Ranges, a.StartTime = &remainder.Ranges, max(a.StartTime, remainder.StartTime)
+	a.Message.IsRepeated = a.Message.IsRepeated || remainder.MayBeStored
 }
 
 type attemptKey struct{}

@@ -13,7 +13,7 @@ class AttemptSequence:
 
     def __init__(self, stamp: str) -> None:
         self.stamp = stamp
-        # This is true once an attempt may still be in progress.
+        # This is true once an attempt may be stored and no refusal has reported its remaining ranges.
         self.is_retry = False
         # The module random would repeat its numbers in processes with the same seed.
         self._request_id = secrets.randbits(64)

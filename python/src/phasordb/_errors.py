@@ -4,7 +4,10 @@ import contextlib
 import http.client
 import json
 import ssl
+import urllib.error
 from collections.abc import Iterator
+
+CLOSED_CONNECTION_ERRORS = (ConnectionError, ssl.SSLEOFError)
 
 
 class PhasorDBError(RuntimeError):
@@ -45,5 +48,6 @@ def translate_network_errors() -> Iterator[None]:
             raise PhasorDBError("tls", f"{cause}; pass the cluster's ca.crt as tls_ca") from error
         if isinstance(cause, ssl.SSLError) and cause.errno == ssl.SSL_ERROR_SSL:
             raise PhasorDBError("tls", f"{cause}; check that the server uses TLS") from error
-        was_sent = not isinstance(cause, ConnectionRefusedError)
+        # urllib raises URLError only until it has sent the whole body, and a node stores nothing of a partial one.
+        was_sent = not (isinstance(error, urllib.error.URLError) and isinstance(cause, CLOSED_CONNECTION_ERRORS))
         raise PhasorDBError("unavailable", repr(cause), retryable=True, may_be_stored=was_sent) from error

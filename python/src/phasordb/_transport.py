@@ -183,7 +183,7 @@ class Transport:
                 except PhasorDBError as error:
                     attempts.record_failure(error.may_be_stored)
                     if not refusal_header or len(refusals) == MAX_STAMP_RENEWALS:
-                        attempts.is_retry = True
+                        attempts.is_retry |= error.may_be_stored and not refusal_header
                         error.may_be_stored |= any(refusal.may_be_stored for refusal in refusals)
                         raise
                     refusals.append(error)
