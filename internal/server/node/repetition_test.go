@@ -12,6 +12,7 @@ import (
 	"github.com/phasordb/phasordb/internal/journal/marks"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/fencing"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // writeRequestPoint returns the last response to a new producer that writes one point. Its attempt has the number timestamp.
@@ -115,5 +116,31 @@ func TestStartTimesFromAWrongClockFailOnlyTheirOwnRepetitions(t *testing.T) {
 		require.EqualValues(t, 1, f.writeRequestPoint(1, 1, future, true, 2).FailedNumber)
 		require.EqualValues(t, 1, f.writeRequestPoint(100, 1, time.Now(), true, 3).DurableCount)
 		f.requireTimes(1, 3)
+	})
+}
+
+func TestRepetitionFromAClientWithASlowClockTakesEffectAtMostOnce(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		const slowKey = 100
+		startTime := time.Now().Add(-2 * time.Hour)
+		f.writeRequestPoint(slowKey, 1, startTime, false, 2)
+		f.flushAndTransfer()
+		require.EqualValues(t, 1, f.writeRequestPoint(slowKey, 1, startTime, true, 3).DurableCount)
+		f.writeManyRequests(time.Now())
+		f.flushAndTransfer()
+		require.EqualValues(t, 1, f.writeRequestPoint(slowKey, 1, startTime, true, 4).FailedNumber)
+		f.requireTimes(1, 2)
+	})
+}
+
+func TestRepeatedRequestTakesEffectOnceBeforeTheFinalization(t *testing.T) {
+	runWithNodeAtVersion(t, cluster.FormatVersion3, func(t *testing.T, f *fixture) {
+		startTime := time.Now()
+		f.writeRequestPoint(1, 1, startTime, false, 1)
+		f.writeRequestPoint(1, 1, startTime, true, 2)
+		f.requireTimes(1)
+		f.flushAndTransfer()
+		f.writeRequestPoint(1, 1, startTime, true, 3)
+		expectedfailure.RequireFailure(t, f.checkSinglePoint(), "applied again")
 	})
 }

@@ -95,12 +95,15 @@ func TestResentMutationTakesEffectOnceBeforeTheFinalization(t *testing.T) {
 		require.Nil(t, flushed.Marks, "the previous release does not know that field")
 		f.commitStep(cluster.Step{Range: flushed.Transfer(f.journalID, flushed.Flushed.Sequence)})
 		f.writeNumberedPoint(1, 5, &pb.Resend{Epoch: 1}, 2)
-
-		times, err := f.queryTimes()
-		require.NoError(t, err)
-		if len(times) > 1 {
-			err = errors.New("the resent mutation was applied again")
-		}
-		expectedfailure.RequireFailure(t, err, "applied again")
+		expectedfailure.RequireFailure(t, f.checkSinglePoint(), "applied again")
 	})
+}
+
+func (f *fixture) checkSinglePoint() error {
+	times, err := f.queryTimes()
+	require.NoError(f.t, err)
+	if len(times) > 1 {
+		return errors.New("the mutation was applied again")
+	}
+	return nil
 }

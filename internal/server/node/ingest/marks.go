@@ -49,6 +49,8 @@ type rangeMarks struct {
 	expiresAt         time.Time
 	// cachedRequests has all request marks that the owner knows, and unflushedRequests the newest since the last flush began.
 	cachedRequests, unflushedRequests requestmarks.Table
+	// futureBound is an inherited MinStartTime that cachedRequests omits. It applies once the clock approaches it, because that may have been slow.
+	futureBound uint64
 }
 
 // frozenMarks has the marks of a flush that are not yet in the table of their range.
@@ -149,14 +151,13 @@ func (t *markTracker) freezeMarks(last uint64, now time.Time, rangeCount int) (c
 }
 
 func (t *markTracker) addInherited(owned *ownedRange, inherited marks.Table, now time.Time) {
-	evictFutureMarks(&inherited.Requests, now)
 	requests := inherited.Requests
 	inherited.Requests.Marks = slices.Clone(requests.Marks)
 	inherited.Requests.KeepNewest(marks.MaxStoredCount) // Merge would sort them while commits wait.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	previousCount := len(owned.marks.cachedRequests.Marks)
-	owned.marks.cachedRequests.AddTable(requests)
+	owned.marks.cacheInheritedRequests(requests, now)
 	t.limitCachedRequests(&owned.marks.cachedRequests, previousCount)
 	owned.marks.table, owned.marks.inheritedCount = owned.marks.mergeFrozen().Merge(inherited, math.MaxInt), 0
 	for _, mark := range owned.marks.table.Marks {
@@ -274,11 +275,10 @@ func (s *Sequencer) makeRangeMarks(record *cluster.Range) rangeMarks {
 		slog.Error("the outcome of earlier mutations is unknown", "range", record.Index, "error", err)
 		table.Evicted, table.Requests.MinStartTime = record.Flushed, math.MaxUint64
 	}
-	evictFutureMarks(&table.Requests, s.config.Scheduler.Now())
-	var cached requestmarks.Table
-	cached.AddTable(table.Requests)
-	return rangeMarks{
-		loadMutex: s.config.Scheduler.NewMutex(), isSliceLoaded: map[uint64]bool{}, table: table, cachedRequests: cached,
+	acquired := rangeMarks{
+		loadMutex: s.config.Scheduler.NewMutex(), isSliceLoaded: map[uint64]bool{}, table: table,
 		expiring: cluster.Position{Epoch: record.Epoch}, expiresAt: s.config.Scheduler.Now().Add(markLifetime),
 	}
+	acquired.cacheInheritedRequests(table.Requests, s.config.Scheduler.Now())
+	return acquired
 }

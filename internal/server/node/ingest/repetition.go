@@ -82,6 +82,7 @@ func (s *Sequencer) supersedeAttempts(from *source, mutations []pendingMutation)
 type requestStatus struct {
 	highestIndex uint32
 	minStartTime uint64
+	futureBound  uint64
 }
 
 func (r requestStatus) getOutcome(index uint32, startTime uint64, now time.Time) marks.Outcome {
@@ -90,6 +91,8 @@ func (r requestStatus) getOutcome(index uint32, startTime uint64, now time.Time)
 		return marks.Stored
 	case startTime < r.minStartTime, r.minStartTime != 0 && startTime > convertTime(now.Add(maxStartTimeLead)):
 		return marks.Unknown
+	case startTime < r.futureBound && !isFutureBound(r.futureBound, now):
+		return marks.Unknown
 	default:
 		return marks.NotStored
 	}
@@ -97,22 +100,24 @@ func (r requestStatus) getOutcome(index uint32, startTime uint64, now time.Time)
 
 func convertTime(instant time.Time) uint64 { return uint64(max(instant.UnixNano(), 1)) }
 
-// evictFutureMarks keeps the start times from a wrong clock from making all outcomes unknown until they are reached.
-// Its limit is beyond the one from which getOutcome no longer relies on MinStartTime.
-func evictFutureMarks(table *requestmarks.Table, now time.Time) {
-	limit, count := convertTime(now.Add(2*maxStartTimeLead)), len(table.Marks)
-	table.Marks = slices.DeleteFunc(table.Marks, func(mark requestmarks.Mark) bool { return mark.StartTime > limit })
-	if table.MinStartTime > limit {
-		table.MinStartTime = convertTime(now)
-	} else if len(table.Marks) < count {
-		table.MinStartTime = max(table.MinStartTime, 1)
+// isFutureBound reports whether minStartTime or now is from a wrong clock. Its limit is beyond the one from which getOutcome no longer relies on minStartTime.
+func isFutureBound(minStartTime uint64, now time.Time) bool {
+	return minStartTime > convertTime(now.Add(2*maxStartTimeLead))
+}
+
+// cacheInheritedRequests replaces a future bound by now, so that it does not make all outcomes unknown until it is reached.
+func (m *rangeMarks) cacheInheritedRequests(inherited requestmarks.Table, now time.Time) {
+	if isFutureBound(inherited.MinStartTime, now) {
+		m.futureBound, inherited.MinStartTime = max(m.futureBound, inherited.MinStartTime), convertTime(now)
 	}
+	m.cachedRequests.AddTable(inherited)
 }
 
 func (t *markTracker) findRequest(owned *ownedRange, key uint64) requestStatus {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return requestStatus{owned.marks.cachedRequests.FindHighestIndex(key), owned.marks.cachedRequests.MinStartTime}
+	m := &owned.marks
+	return requestStatus{m.cachedRequests.FindHighestIndex(key), m.cachedRequests.MinStartTime, m.futureBound}
 }
 
 // recordRequest follows the commit of a mutation with a request mark. It requires the mutex.

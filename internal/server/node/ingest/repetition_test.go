@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/journal/marks"
+	"github.com/phasordb/phasordb/internal/journal/requestmarks"
 	"github.com/phasordb/phasordb/internal/pb"
 )
 
@@ -29,4 +30,21 @@ func TestBusyRangeEvictsOnlyItsOwnOldRequestMarks(t *testing.T) {
 	require.Equal(t, marks.Unknown, getOutcome(busy, 0))
 	require.Equal(t, marks.Stored, getOutcome(busy, requestCount-1))
 	require.Equal(t, marks.NotStored, getOutcome(busy, requestCount))
+}
+
+func TestRepetitionTakesEffectAtMostOnceAfterAnOwnerWithASlowClock(t *testing.T) {
+	t.Parallel()
+	const evictedKey, keptKey = 1, 2
+	now := time.Now()
+	startTime, slowTime := convertTime(now), now.Add(-2*time.Hour)
+	tracker, slow, next := new(markTracker), new(ownedRange), new(ownedRange)
+	kept := requestmarks.Mark{Key: keptKey, StartTime: startTime + 1, Index: 1}
+	tracker.addInherited(slow, marks.Table{Requests: requestmarks.Table{Marks: []requestmarks.Mark{kept}, MinStartTime: startTime + 1}}, slowTime)
+	tracker.addInherited(next, slow.marks.table, now)
+
+	require.Equal(t, marks.Unknown, tracker.findRequest(slow, evictedKey).getOutcome(1, startTime, slowTime))
+	for _, owned := range []*ownedRange{slow, next} {
+		require.Equal(t, marks.Unknown, tracker.findRequest(owned, evictedKey).getOutcome(1, startTime, now))
+		require.Equal(t, marks.Stored, tracker.findRequest(owned, keptKey).getOutcome(1, kept.StartTime, now))
+	}
 }
