@@ -9,6 +9,7 @@
 **Fix.** For a range with over 16 marks, `freezeMarks` only keeps a reference to the new ones. The next reader of that range merges them, normally `EncodeMarks` in the flusher, which holds the mutex for one range at a time.
 The profile now has no sample in `freezeMarks`. On a shared machine, the case above had a seal in 3 of 3 runs before the fix, and in 0 of 4 with it.
 
-If a flush commits no root for a range, for example because the range is unreadable, the next `freezeMarks` still merges the marks of that range.
+If a flush commits no root for a range, for example because the range is unreadable, the flusher merges its marks before the next freeze. The first fix left that to `freezeMarks`.
+That could stall commits, but changed no outcome, because every reader merges first.
 
-**Tests.** `TestFreezeLeavesTheMergeOfManyMarksToTheirReader`.
+**Tests.** `TestFreezeLeavesTheMergeOfManyMarksToTheirReader` and `TestMarksOfFlushesWithoutARootAreMergedBeforeTheNextFreeze`.

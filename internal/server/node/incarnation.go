@@ -97,7 +97,7 @@ func (n *Node) connectComponents(inc *incarnation) {
 	inc.flusher = flush.NewFlusher(flush.FlusherConfig{
 		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, Buffers: inc.buffers, Committer: inc.committer,
 		Network: n.network, GetState: getState, OnEvicted: inc.sequencer.ForgetStreams,
-		OnFrozen: func(last uint64) { inc.ingest.FreezeMarks(last) },
+		PrepareFreeze: inc.sequencer.MergeFrozenMarks, OnFrozen: func(last uint64) { inc.ingest.FreezeMarks(last) },
 		Interval: n.config.FlushInterval, QuotaPercent: n.config.FlushQuotaPercent, HasFillingMember: inc.writer.HasFillingMember,
 	})
 	inc.replayer = replay.New(replay.Config{

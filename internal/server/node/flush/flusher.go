@@ -63,6 +63,8 @@ type FlusherConfig struct {
 	Buffers   *writebuffer.Set
 	Committer *Committer
 	GetState  func() *cluster.State
+	// PrepareFreeze, unless nil, precedes each OnFrozen. Commits do not wait for it.
+	PrepareFreeze func()
 	// OnFrozen, unless nil, receives the last record of a flush before any later one is visible. It must not block.
 	OnFrozen func(last uint64)
 	// OnEvicted receives the idle streams whose buffers a flush has removed. It must not block.
@@ -233,6 +235,9 @@ func (f *Flusher) flushBuffers(ctx context.Context) error {
 
 // freezeBuffers closes the journal's segment, and freezes the mutations up to its end.
 func (f *Flusher) freezeBuffers(ctx context.Context) (frozen *writebuffer.Frozen, journalBytes int64, err error) {
+	if f.config.PrepareFreeze != nil {
+		f.config.PrepareFreeze()
+	}
 	var pending *writebuffer.PendingFreeze
 	var unflushedBytes int64
 	err = CloseSegment(ctx, f.scheduler, f.config.Journal, func(last uint64) {

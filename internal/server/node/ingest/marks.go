@@ -82,6 +82,7 @@ type markTracker struct {
 	numbers               map[*boundLayout]uint64
 	layoutBytes           int64
 	unflushedRanges       []*ownedRange
+	frozenRanges          []*ownedRange // Of the last freezeMarks.
 	committedPortionCount uint64
 	hasCommitted          task.Broadcast
 	// cachedRequestCount is the size of the cachedRequests of the rangeCount owned ranges.
@@ -146,8 +147,21 @@ func (t *markTracker) freezeMarks(last uint64, now time.Time, rangeCount int) (c
 		m.unflushed, m.unflushedRequests = nil, requestmarks.Table{}
 		causesEviction = causesEviction || minCount > marks.MaxStoredCount || len(m.mergeFrozen().Marks) > marks.MaxStoredCount
 	}
-	t.unflushedRanges = nil
+	t.frozenRanges, t.unflushedRanges = t.unflushedRanges, nil
 	return causesEviction
+}
+
+// mergeFrozenRanges holds the mutex for one range at a time, so that commits continue.
+func (t *markTracker) mergeFrozenRanges() {
+	t.mutex.Lock()
+	ranges := t.frozenRanges
+	t.frozenRanges = nil
+	t.mutex.Unlock()
+	for _, owned := range ranges {
+		t.mutex.Lock()
+		owned.marks.mergeFrozen()
+		t.mutex.Unlock()
+	}
 }
 
 func (t *markTracker) addInherited(owned *ownedRange, inherited marks.Table, now time.Time) {
@@ -191,6 +205,9 @@ func (t *markTracker) watchCommits(portionCount uint64) <-chan struct{} {
 	return t.hasCommitted.Next()
 }
 
+// MergeFrozenMarks precedes FreezeMarks, which would otherwise merge the marks of the ranges for which the last flush committed no root.
+func (s *Sequencer) MergeFrozenMarks() { s.marks.mergeFrozenRanges() }
+
 // FreezeMarks begins a flush. Call it when exactly the records up to last are committed. It does not block.
 func (s *Server) FreezeMarks(last uint64) {
 	s.frozenSequence.Store(last)
@@ -203,15 +220,12 @@ func (s *Server) FreezeMarks(last uint64) {
 // EncodeMarks returns the marks for the record that a flush or a replay of base commits.
 func (s *Sequencer) EncodeMarks(base *cluster.Range) []byte {
 	owned, state := s.findOwnedRange(base), s.config.GetState()
-	if owned == nil {
+	if owned == nil || !state.Permits(cluster.FormatVersion4) {
 		return base.Marks
 	}
 	s.marks.mutex.Lock()
-	table, expired := owned.marks.mergeFrozen(), owned.marks.expired // In any format version, or the next freezeMarks would merge them.
+	table, expired := owned.marks.mergeFrozen(), owned.marks.expired
 	s.marks.mutex.Unlock()
-	if !state.Permits(cluster.FormatVersion4) {
-		return base.Marks
-	}
 	return table.Merge(marks.Table{}, table.CountRetained(expired, len(state.Ranges))).Encode()
 }
 

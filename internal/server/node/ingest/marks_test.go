@@ -34,6 +34,22 @@ func TestFreezeLeavesTheMergeOfManyMarksToTheirReader(t *testing.T) {
 	require.Equal(t, marks.Stored, tracker.findOutcome(owned, producerCount, 2, cluster.Position{}))
 }
 
+func TestMarksOfFlushesWithoutARootAreMergedBeforeTheNextFreeze(t *testing.T) {
+	t.Parallel()
+	const producerCount, flushCount = 140, 3
+	tracker, owned := new(markTracker), new(ownedRange)
+	for index := range uint64(flushCount) {
+		tracker.mergeFrozenRanges()
+		require.Nil(t, owned.marks.frozen, "marks would be sorted while commits wait")
+		freezeProducers(tracker, owned, index*producerCount, producerCount, index+1)
+	}
+	for producer := range uint64(flushCount * producerCount) {
+		number := producer/producerCount + 1
+		require.Equal(t, marks.Stored, tracker.findOutcome(owned, producer, number, cluster.Position{}))
+		require.Equal(t, marks.NotStored, tracker.findOutcome(owned, producer, number+1, cluster.Position{}))
+	}
+}
+
 func TestFreezeReportsAnEvictionOnlyAboveTheStoredCountOfDistinctProducers(t *testing.T) {
 	t.Parallel()
 	tracker, owned := new(markTracker), new(ownedRange)
