@@ -88,3 +88,23 @@ func TestRefusalOfALearnerCancelsNoCallToAVoter(t *testing.T) {
 		require.NoError(t, store.WaitForQuorum(ctx))
 	})
 }
+
+// slowListingMember delays only the reads of several keys.
+type slowListingMember struct{ delayedMember }
+
+func (m *slowListingMember) Get(ctx context.Context, request etcd.GetRequest) (*etcd.GetResponse, error) {
+	if !request.IsPrefix {
+		return new(etcd.GetResponse), nil
+	}
+	return m.delayedMember.Get(ctx, request)
+}
+
+func TestListingThatExceedsTheRequestTimeoutCompletes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openMembers(t, &slowListingMember{delayedMember{readLatency: 3 * requestTimeout}})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := listState(ctx, store.pool)
+		require.NoError(t, err)
+	})
+}

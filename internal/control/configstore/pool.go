@@ -18,6 +18,8 @@ import (
 const (
 	// requestTimeout ends an attempt with all of its hedges.
 	requestTimeout = 5 * time.Second
+	// maxListingTimeout bounds the timeout of a listing, which doubles each time that it expires while etcd answers small reads.
+	maxListingTimeout = 16 * requestTimeout
 	// blockedRequestAge is far above the time of an election.
 	blockedRequestAge      = 2 * time.Second
 	failureWarningInterval = 4 * time.Second
@@ -89,15 +91,21 @@ func (p *memberPool) retryAdvisory(ctx context.Context, operation string, reques
 }
 
 func (p *memberPool) runAttempts(ctx context.Context, operation string, hedgeDelay time.Duration, request requestFunc) error {
-	warnedAt := p.scheduler.Now()
+	warnedAt, timeout := p.scheduler.Now(), requestTimeout
 	for attempt := 1; ; attempt++ {
-		cause, err := p.runAttempt(ctx, hedgeDelay, request)
+		cause, err := p.runAttempt(ctx, timeout, hedgeDelay, request)
 		if err == nil {
 			return nil
 		}
 		if p.scheduler.Since(warnedAt) >= failureWarningInterval {
 			slog.Warn("config store request keeps failing", "operation", operation, "attempts", attempt, "error", err)
 			warnedAt = p.scheduler.Now()
+		}
+		isListing := hedgeDelay >= listHedgeDelay
+		if isListing && timeout < maxListingTimeout && errors.Is(cause, context.DeadlineExceeded) {
+			if _, err := p.runAttempt(ctx, requestTimeout, requestHedgeDelay, checkQuorum); err == nil {
+				timeout, hedgeDelay = 2*timeout, 2*hedgeDelay
+			}
 		}
 		failureCount := attempt
 		if errors.Is(cause, context.Canceled) {
@@ -110,8 +118,8 @@ func (p *memberPool) runAttempts(ctx context.Context, operation string, hedgeDel
 }
 
 // runAttempt also returns the cause for which the context of the attempt has ended, or nil.
-func (p *memberPool) runAttempt(ctx context.Context, hedgeDelay time.Duration, request requestFunc) (cause, err error) {
-	ctx, cancel := p.scheduler.WithTimeout(ctx, requestTimeout)
+func (p *memberPool) runAttempt(ctx context.Context, timeout, hedgeDelay time.Duration, request requestFunc) (cause, err error) {
+	ctx, cancel := p.scheduler.WithTimeout(ctx, timeout)
 	defer cancel()
 	p.addAttempt(&cancel)
 	defer p.removeAttempt(&cancel)
