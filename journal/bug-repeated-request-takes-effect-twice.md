@@ -28,6 +28,6 @@ A repetition whose mark may have been evicted fails with `may_be_stored`, and th
 
 ## What stays open
 
-Before `finalize`, a request that is repeated after its range has moved takes effect again, like a resent mutation.
+Before `finalize`, a request that is repeated after its range has moved takes effect again, like a resent mutation (`TestRepeatedRequestTakesEffectOnceBeforeTheFinalization`).
 
 The fix first [failed slow writes in a rolling restart](bug-slow-write-fails-in-a-rolling-restart.md).

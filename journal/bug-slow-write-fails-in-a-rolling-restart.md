@@ -20,3 +20,4 @@ Rejected: a client that renews the start time on its own. An owner that has evic
 
 **Limit.** The next attempt is still a repetition if a range moves while the gateway is storing the request in it, or if the gateway exits after the client has sent its last byte.
 It then fails if the range has received 16 later requests, has been flushed and has moved. With over 16,384 ranges, a shared bit has the same effect.
+A header cannot list the stored mutations of a wide request. `TestNextOwnerCompletesAPartlyStoredRequestAfterManyLaterOnes` is the expected failure.

@@ -93,6 +93,20 @@ func TestNextOwnerStoresASlowRequestThatNoOwnerHasAccepted(t *testing.T) {
 	})
 }
 
+func TestNextOwnerCompletesAPartlyStoredRequestAfterManyLaterOnes(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		attempt := &fencing.Attempt{Message: &pb.WriteAttempt{Request: 100}, StartTime: uint64(time.Now().UnixNano())}
+		f.writeAttemptPoint(attempt, 1, 2)
+		f.writeManyRequests(time.Now().Add(time.Second))
+		f.flushAndTransfer()
+		var err error
+		if refusal := f.writeAttemptPoint(continueAttempt(attempt, 0), 2, 3).Refusal; refusal != nil {
+			err = refusal.ToSeries()
+		}
+		expectedfailure.RequireFailure(t, err, "too many producers or requests")
+	})
+}
+
 func TestNextOwnerKeepsTheMarkOfASlowUpload(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
 		const slowKey = 100
