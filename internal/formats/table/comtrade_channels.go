@@ -28,6 +28,7 @@ type comtradeColumn struct {
 	// bitCount is the number of its digital channels. It becomes 0 at a value that they cannot represent.
 	bitCount int
 	// state is the last value that was written to the digital channels, which have no marker for an absent one.
+	// It starts as the first value, so that the channels have no edge there.
 	state uint16
 }
 
@@ -53,6 +54,9 @@ func (c *comtradeColumn) observePoint(timestamp int64, value float64) error {
 	}
 	if interval := uint64(timestamp - c.lastTime); c.hasValue && (c.minInterval == 0 || interval < c.minInterval) {
 		c.minInterval = interval
+	}
+	if !c.hasValue && c.bitCount > 0 {
+		c.state = uint16(value)
 	}
 	c.lastTime, c.hasValue = timestamp, true
 	if math.Abs(float64(float32(value))) >= math.MaxFloat32 && !math.IsInf(value, 0) {

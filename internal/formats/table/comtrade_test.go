@@ -106,6 +106,15 @@ func TestCOMTRADEHasASampleRateOnlyIfItReproducesEveryTime(t *testing.T) {
 	}
 }
 
+func TestCOMTRADEDigitalChannelHasNoEdgeAtItsFirstValue(t *testing.T) {
+	_, data := encodeCOMTRADE(t, []Column{{Name: "breaker", BitNames: []string{""}}}, series.Rows{
+		Times: []int64{firstTime, firstTime + 1}, Columns: []series.Cells{{Values: []float64{math.NaN(), 1}}},
+	})
+	if actual, expected := data[12:14]+data[26:], "\x01\x00\x01\x00"; actual != expected {
+		t.Errorf("the digital words are %q, expected %q", actual, expected)
+	}
+}
+
 func TestCOMTRADEKeepsAnAnalogChannelWhereADigitalOneWouldLoseValues(t *testing.T) {
 	var columns []Column
 	for _, name := range []string{"complete", "gap", "other"} {
