@@ -124,7 +124,29 @@ func (p *timeParser) detectScale(name string, first row, options Options) error 
 			"unless it is 1970-01-01 (spreadsheet serial dates: --time-unit d --time-origin 1899-12-30)", first.line, cell)
 	}
 	p.isTicks = p.unit == Tick && options.TimeOrigin == nil
+	if options.TimeUnit == 0 && p.origin <= 0 {
+		p.detectedUnit = p.detectUnit(cell)
+	}
 	return nil
+}
+
+// detectUnit returns the unit that the size of cell suggests, or 0.
+func (p *timeParser) detectUnit(cell string) time.Duration {
+	if p.origin == 0 && isTickCount(cell) {
+		return Tick
+	}
+	return detectEpochUnit(cell, p.origin)
+}
+
+// hasOtherUnit reports whether cell, which gave timestamp, has another unit than the first row.
+// A finer unit overflows. A coarser one, and ticks as nanoseconds, give a time before 1991.
+func (p *timeParser) hasOtherUnit(cell string, timestamp int64) bool {
+	const startOf1991 = 662688000 * time.Second
+	if p.detectedUnit == 0 || timestamp >= int64(startOf1991) {
+		return false
+	}
+	unit := p.detectUnit(cell)
+	return unit != 0 && unit != p.detectedUnit && unit != p.unit
 }
 
 func (p *timeParser) parseNumber(cell string) (int64, error) {
@@ -140,6 +162,10 @@ func (p *timeParser) parseNumber(cell string) (int64, error) {
 	}
 	if !ok || (p.origin+offset < p.origin) != (offset < 0) {
 		return 0, fmt.Errorf("%.64q is not a time in units of %v between the years 1678 and 2261", cell, p.unit)
+	}
+	if p.hasOtherUnit(cell, p.origin+offset) {
+		return 0, fmt.Errorf("the time %.64q seems to have another unit than the first row, which counts in %v; "+
+			"import such rows separately, or pass --time-unit", cell, p.unit)
 	}
 	return p.origin + offset, nil
 }

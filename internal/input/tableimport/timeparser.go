@@ -35,6 +35,8 @@ type timeParser struct {
 	origin      int64
 	isTicks     bool   // The origin is 0001-01-01, which int64 nanoseconds cannot represent.
 	decimalMark string // That of the values, once it is known.
+	// detectedUnit is the result of detectUnit for the first row, or 0 if an option states the unit.
+	detectedUnit time.Duration
 }
 
 // newTimeParser detects the form of the times in column index of the sample.

@@ -83,6 +83,16 @@ func TestAmbiguousTimesGetAnErrorThatNamesTheCause(t *testing.T) {
 	checkError(t, "When,a|41:07.0,1", Options{TimeColumn: "When"}, "has no date or hour")
 }
 
+func TestLaterRowInAnotherUnitOfTimeIsRefused(t *testing.T) {
+	for _, text := range []string{
+		"t,a|1706702400000,1|1706702401,2", "t (us),a|1706702400000000,1|1706702401000,2", "t,a|1706702400000000000,1|638422992010000000,2",
+	} {
+		checkError(t, text, Options{}, "another unit than the first row")
+	}
+	checkError(t, "t,a|1706702400000,1|1706702401,2", Options{TimeOrigin: new(int64(0))}, "another unit than the first row")
+	checkPoints(t, "t,a|1706702400000,1|1706702401,2", Options{TimeUnit: time.Millisecond}, "a 0:1 -1.704995697599e+12:2")
+}
+
 func TestMeasurementWithTheNameOfATimeUnitIsNotAddedToTheTimes(t *testing.T) {
 	checkPoints(t, "t,m/s,a|@0,5,1|@1,7,2", Options{}, "m/s 0:5 1000:7 a 0:1 1000:2")
 	checkPoints(t, "t,US,EU|@0,60.01,50|@1,59.99,49", Options{}, "US 0:60.01 1000:59.99 EU 0:50 1000:49")
