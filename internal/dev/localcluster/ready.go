@@ -80,6 +80,10 @@ func (c *Cluster) checkReady(ctx context.Context, dialer *transport.Dialer, stat
 	if !state.IsReady() {
 		return fmt.Errorf("at revision %d, a range has no open owner or has a pending slice", state.Revision)
 	}
+	// The checks below ignore a process that is waiting for its restart.
+	if err := c.CheckExits(); err != nil && c.isRestoring.Load() {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	for _, coordinator := range c.Processes(RoleCoordinator) {

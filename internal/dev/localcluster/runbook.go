@@ -75,13 +75,7 @@ func (c *Cluster) damageAndRestoreConfigStore(ctx context.Context, damage func(n
 	if err := c.restoreConfigStore(ctx, restoreArgs...); err != nil {
 		return err
 	}
-	for {
-		// WaitUntilReady ignores a process that is waiting for its restart.
-		err := c.WaitUntilReady(ctx)
-		if err != nil || c.CheckExits() == nil {
-			return err
-		}
-	}
+	return c.WaitUntilReady(ctx)
 }
 
 // restoreConfigStore starts the coordinators, which have no data, and runs the restore command.
