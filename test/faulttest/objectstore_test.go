@@ -81,7 +81,10 @@ func testSurvivorWithoutObjectStore(t *testing.T, storeURL string, selectsLast b
 	waitForOtherReplays := sync.OnceFunc(func() {
 		ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
 		defer cancel()
-		_, _ = s.config.WaitUntil(ctx, func(state *cluster.State) bool { return len(listReplayers(state, victim)) <= 1 })
+		_, err := s.config.WaitUntil(ctx, func(state *cluster.State) bool { return len(listReplayers(state, victim)) <= 1 })
+		if err != nil && t.Context().Err() == nil {
+			t.Errorf("the survivors that reach the object store have not replayed journal %v within %v: %v", victim, recoveryTimeout, err)
+		}
 	})
 	storeProxy.SetFault(func(server http.Handler, response http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPut && faultySurvivor.Load() == 0 {
@@ -89,7 +92,9 @@ func testSurvivorWithoutObjectStore(t *testing.T, storeURL string, selectsLast b
 		}
 		if survivor := cluster.JournalID(faultySurvivor.Load()); survivor != 0 && isUploadOf(request, survivor) {
 			time.Sleep(2 * time.Second)
-			waitForOtherReplays()
+			if selectsLast { // No upload of another node follows the first failure.
+				waitForOtherReplays()
+			}
 			response.WriteHeader(http.StatusForbidden)
 			return
 		}
