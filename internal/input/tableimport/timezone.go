@@ -41,6 +41,9 @@ var (
 	unknownZonePattern = regexp.MustCompile(`(?i:local|eastern|central|mountain|pacific|(?:standard|daylight) time|` +
 		`(?:utc|gmt) ?[-+] ?\d|(?:^|(?:offset|zone)\W+)[-+]?[1-9][\d.:]*$)|` +
 		`(?:^|\PL)(?i:[ECMP][SDP]?T|[CEW]ES?T|MES?Z|(?:A[CEKW]?|NZ?|[BHIJK]|SA)[SD]T|MS[KD]|` + otherZoneAbbreviations + `)(?:$|\PL)`)
+	lettersPattern = regexp.MustCompile(`[a-z]+`)
+	regionPattern  = regexp.MustCompile(`(?:^|_)(?:Nz[lt]?|New_Zealand|A[ew]t|Uk)(?:$|_)`)
+	zoneAreas      = []string{"Africa", "America", "Asia", "Atlantic", "Australia", "Europe", "Pacific"}
 	// zoneRemarkPattern matches a title such as "All times are in EST".
 	zoneRemarkPattern = regexp.MustCompile(`(?i)\btime(?:stamp)?s (?:are|in)\b`)
 	// Words in brackets above the times name a zone, unless they are a unit, a format, or the source or role of the times.
@@ -115,7 +118,26 @@ func parseHeaderZone(text string) (*time.Location, error) {
 			return parseRequiredZone(text)
 		}
 	}
+	if mentionsLocation(text) {
+		return parseRequiredZone(text)
+	}
 	return parseZone(text)
+}
+
+// mentionsLocation reports whether text names a region, or a city of the IANA database.
+func mentionsLocation(text string) bool {
+	words := lettersPattern.FindAllString(strings.ToLower(adjoinedWordPattern.ReplaceAllString(text, " ")), -1)
+	for index, word := range words {
+		words[index] = strings.ToUpper(word[:1]) + word[1:]
+	}
+	name := strings.Join(words, "_")
+	if slices.Contains([]string{"", "North", "South", "West"}, name) { // The database has these directions for Australia.
+		return false
+	}
+	return regionPattern.MatchString(name) || slices.ContainsFunc(zoneAreas, func(area string) bool {
+		_, err := time.LoadLocation(area + "/" + name)
+		return err == nil
+	})
 }
 
 // mentionsZone reports whether a title or a comment states the zone of the times.

@@ -65,6 +65,16 @@ func TestTextThatChangesNoZoneIsAccepted(t *testing.T) {
 	}
 }
 
+func TestLocationInTheNameOfTheTimesIsRefused(t *testing.T) {
+	for _, name := range []string{"NZ Time", "time_nzt", "TimeNZ", "New Zealand time", "Time AET", "UK time", "Auckland Time", "time_new_york"} {
+		checkError(t, name+",a|@0,1", Options{}, "--time-zone")
+		checkPoints(t, name+",a|@0,1", Options{Location: time.UTC}, "a 0:1")
+	}
+	for _, name := range []string{"Sample Time", "event_time", "Referenzzeit", "Auckland time UTC"} {
+		checkPoints(t, name+",Auckland|@0,1", Options{}, "Auckland 0:1")
+	}
+}
+
 func TestUnusualSpellingOfAZoneIsAppliedOrRefused(t *testing.T) {
 	for _, header := range []string{"TimestampNZST,a", "TIMENZST,a", "NZSTTime,a", "Time zone,UTC,Temperature,-7|t,a", "Time zone,EST,Temperature:,-7|t,a"} {
 		checkError(t, header+"|@0,1", Options{}, "--time-zone")
