@@ -3,6 +3,7 @@ package acquisition
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,6 +45,8 @@ type overlapTracker struct {
 
 	recentFrames [recentFrameCount]recentFrame
 	frameCount   uint
+	// boundaryFingerprints maps the times of the frames beside the gaps of usedTimes[0], and of some recent ones, to their fingerprints.
+	boundaryFingerprints map[int64]uint64
 }
 
 // killRecovery is the state of the first second after a kill.
@@ -67,6 +70,29 @@ type recentFrame struct {
 func (t *overlapTracker) addRecentFrame(frame recentFrame) {
 	t.recentFrames[t.frameCount%recentFrameCount] = frame
 	t.frameCount++
+}
+
+// addBoundaryFingerprint records a frame with the overlap number 0 for as long as it is beside a gap.
+func (t *overlapTracker) addBoundaryFingerprint(frameTime int64, fingerprint uint64) {
+	if t.boundaryFingerprints == nil {
+		t.boundaryFingerprints = map[int64]uint64{}
+	} else if len(t.boundaryFingerprints) > 2*len(t.usedTimes[0]) {
+		maps.DeleteFunc(t.boundaryFingerprints, func(timestamp int64, _ uint64) bool { return !t.usedTimes[0].isBoundary(timestamp) })
+	}
+	t.boundaryFingerprints[frameTime] = fingerprint
+}
+
+// restoreRecentFrames takes the result of an earlier collector's listRecentFrames, after usedTimes is set.
+func (t *overlapTracker) restoreRecentFrames(frames []recentFrame) {
+	for _, recent := range frames {
+		if recent.OverlapNumber <= maxOverlapNumber {
+			t.addRecentFrame(recent)
+		}
+		// The last of these normally precedes the gap of the restart. A fingerprint includes its time, so another one matches no frame.
+		if times := t.usedTimes[0]; recent.OverlapNumber == 0 && len(times) > 0 {
+			t.addBoundaryFingerprint(times[len(times)-1]-1, recent.Fingerprint)
+		}
+	}
 }
 
 // listRecentFrames returns the oldest frame first.
@@ -167,6 +193,11 @@ func (t *overlapTracker) assignNumber(frameTime int64, body []byte, period time.
 		t.recoverFromKill(frameTime, maxGap)
 	}
 	fingerprint := xxhash.Sum64(body) ^ uint64(frameTime)
+	if known, exists := t.boundaryFingerprints[frameTime]; exists && known == fingerprint && t.usedTimes[0].isBoundary(frameTime) {
+		// The device sends stored frames again, so no repetition of its clock continues into the adjacent gap.
+		clear(t.lastTimes[1:])
+		return 0, false
+	}
 	t.addMissedTime(frameTime, maxGap)
 	overlapNumber = slices.IndexFunc(t.usedTimes[:], func(times timeSet) bool { return !times.containsTime(frameTime) })
 	if overlapNumber != 0 {
@@ -188,6 +219,9 @@ func (t *overlapTracker) assignNumber(frameTime int64, body []byte, period time.
 	}
 	if t.downtime != 0 && !isExhausted {
 		t.recovery.frames = append(t.recovery.frames, assignedTime{frameTime, overlapNumber})
+	}
+	if overlapNumber == 0 {
+		t.addBoundaryFingerprint(frameTime, fingerprint)
 	}
 	t.addRecentFrame(recentFrame{fingerprint, uint8(overlapNumber)})
 	return overlapNumber, isExhausted

@@ -64,6 +64,42 @@ func TestOnlyFramesThatWouldOverwriteOthersGetAnOverlapNumber(t *testing.T) {
 	}
 }
 
+func TestBacklogThatStartsWithCopiesStaysInItsStreams(t *testing.T) {
+	const gapStart, gapEnd, backlogStart = 300, 600, 600 + 2*recentFrameCount
+	for _, test := range []struct {
+		repeatedCount  int
+		body           string
+		isRestarted    bool
+		expectedNumber int
+	}{{1, "a", false, 0}, {100, "a", false, 0}, {1, "a", true, 0}, {1, "b", false, 1}} {
+		var tracker overlapTracker
+		assignNumber := func(index, arrivalIndex int, body string) int {
+			tracker.arrivalTime = getFrameTime(arrivalIndex)
+			number, _ := tracker.assignNumber(getFrameTime(index), []byte(body), time.Second/testRate)
+			return number
+		}
+		for index := range gapStart {
+			assignNumber(index, index, "a")
+		}
+		if test.isRestarted {
+			recentFrames := tracker.listRecentFrames()
+			tracker = overlapTracker{usedTimes: tracker.usedTimes}
+			tracker.restoreRecentFrames(recentFrames)
+		}
+		for index, backlogIndex := gapEnd, gapStart-test.repeatedCount; backlogIndex < gapEnd; index++ {
+			require.Zero(t, assignNumber(index, index, "a"))
+			if index < backlogStart {
+				continue
+			}
+			if actual := assignNumber(backlogIndex, index, test.body); backlogIndex >= gapStart-1 {
+				require.Equal(t, test.expectedNumber, actual, "%+v: frame %d", test, backlogIndex)
+			}
+			backlogIndex++
+		}
+		require.Less(t, len(tracker.boundaryFingerprints), 10)
+	}
+}
+
 func TestStoppedClockExhaustsTheOverlapNumbers(t *testing.T) {
 	var tracker overlapTracker
 	for index := range 2 * maxOverlapNumber {

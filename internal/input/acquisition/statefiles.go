@@ -67,11 +67,7 @@ func (c *Collector) loadUsedTimes() error {
 			return fmt.Errorf("read %s: the times of device %q are not increasing pairs", timesFileName, r.device.Name)
 		}
 		copy(r.overlaps.usedTimes[:], usedTimes)
-		for _, recent := range recentByDevice[r.device.Name] {
-			if recent.OverlapNumber <= maxOverlapNumber {
-				r.overlaps.addRecentFrame(recent)
-			}
-		}
+		r.overlaps.restoreRecentFrames(recentByDevice[r.device.Name])
 		c.channels.collectedDevices[r.device.Name] = len(usedTimes) > 0
 		r.overlaps.historyEnd = c.createdAt.UnixNano()
 		if c.uncleanStopCount > 0 {

@@ -27,6 +27,11 @@ func (s timeSet) countBounds(timestamp int64) int {
 
 func (s timeSet) containsTime(timestamp int64) bool { return s.countBounds(timestamp)%2 == 1 }
 
+// isBoundary reports whether a timestamp that s contains is the first or the last of its interval.
+func (s timeSet) isBoundary(timestamp int64) bool {
+	return !s.containsTime(timestamp-1) || !s.containsTime(timestamp+1)
+}
+
 func (s timeSet) intersects(interval series.Interval) bool {
 	return s.containsTime(interval.Start) || s.countBounds(interval.Start) < s.countBounds(interval.End-1)
 }
