@@ -56,7 +56,7 @@ func (c *collectCommand) Run(ctx context.Context) error {
 	collector, err := acquisition.New(acquisition.Options{
 		Devices: devices, Destination: cluster, Logger: logger,
 		Spool: spool, SpoolDelay: time.Second, MaxSpoolBytes: int64(c.SpoolSize), MaxMemoryBytes: int64(c.MemorySize),
-		BatchInterval: c.BatchInterval, SilenceTimeout: c.SilenceTimeout, DrainTimeout: 5 * time.Second,
+		BatchInterval: c.BatchInterval, SilenceTimeout: c.SilenceTimeout, ConfirmationTimeout: 2 * time.Second, DrainTimeout: 5 * time.Second,
 	})
 	if err != nil {
 		return err

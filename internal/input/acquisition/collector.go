@@ -33,6 +33,8 @@ type Options struct {
 	BatchInterval time.Duration
 	// SilenceTimeout is the time without data after which a device is connected again.
 	SilenceTimeout time.Duration
+	// ConfirmationTimeout is how long the first frames of a connection wait for the answer to a second request for the configuration.
+	ConfirmationTimeout time.Duration
 	// DrainTimeout is how long Run waits for acknowledgements after its context ends.
 	DrainTimeout time.Duration
 }
@@ -83,6 +85,9 @@ func New(options Options) (*Collector, error) {
 	for _, device := range options.Devices {
 		r := newReceiver(device, options.Logger.With("device", device.Name), &deviceCounters{})
 		r.checksGaps = true
+		if device.Address != "" {
+			r.matcher.confirmationTimeout = options.ConfirmationTimeout
+		}
 		c.receivers = append(c.receivers, r)
 		if device.Listen == "" {
 			continue

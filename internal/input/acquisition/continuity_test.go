@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
@@ -175,7 +176,12 @@ func TestDeviceThatSendsItsConfigurationOnlyToANewConnectionIsReconnected(t *tes
 	waitUntil(t, "the collector ends the session", func() bool { return h.getCount(connectionFailures) > 0 })
 	server.accept()
 	server.send(configFrames, encodeDataFrames(testIDCode, config, 0, 20, 30))
-	h.destination.requireFrames(t, testStream, 0, 30, 1)
+	h.destination.requireFrames(t, testStream, 0, 20, 1)
+	// The bit has an edge across the reconnection, so the later frames need another configuration frame.
+	require.NoError(t, server.conn.(*net.TCPConn).CloseWrite())
+	server.accept()
+	server.send(configFrames, encodeDataFrames(testIDCode, config, 0, 30, 40))
+	h.destination.requireFrames(t, testStream, 0, 40, 1)
 	require.NoError(t, h.stop())
 	require.Contains(t, h.log.String(), "have waited for a configuration frame")
 }

@@ -54,9 +54,10 @@ func (e *evaluation) assignConfigs(isLast bool) (configs []*configuration, decid
 		}
 	}
 	configs = make([]*configuration, len(e.frames))
+	// Without an edge, only the position of the configuration frame marks a change.
+	isUnannounced := e.isChange && (observed == 0 || observed == 1 && e.followsUnconfirmed && e.previous.fitsFrame(e.segments[1].newest))
 	for index, segmentIndex := range e.segmentIndexes {
-		// Without an edge, only the position of the configuration frame marks a change.
-		if isUnannounced := e.isChange && observed == 0; !isUnannounced || e.followsConfig(index) {
+		if !isUnannounced || e.followsConfig(index) {
 			configs[index] = e.segments[segmentIndex].config
 		}
 	}

@@ -21,9 +21,13 @@ const (
 //
 // Invariant: it passes each frame to either acceptFrame or rejectFrame, or still holds it. It accepts a frame only with a
 // configuration that arrived within the frame's segment, or that the configurations before and after the segment imply.
+// A configuration between a break and the next data frame is not within that frame's segment: it is unconfirmed. It applies only
+// if no other one can be had within confirmationTimeout, and the change bit shows no change across the break.
 type configMatcher struct {
 	// reorderWindow is 0 if the transport keeps the order.
 	reorderWindow time.Duration
+	// confirmationTimeout is 0 if the device takes no commands.
+	confirmationTimeout time.Duration
 	// isRecording is set if the times of arrival are unknown.
 	isRecording bool
 	acceptFrame func(frame *dataFrame, config *configuration)
@@ -50,6 +54,8 @@ type observation struct {
 	index        int
 	followsBreak bool
 	arrival      time.Time
+	// followsUnconfirmed is set if the first held frame can have the previous configuration, which was unconfirmed.
+	followsUnconfirmed bool
 	// waitDuration omits the pauses of this process, during which frames stay in the socket.
 	waitDuration time.Duration
 	checkedAt    time.Time
@@ -57,6 +63,29 @@ type observation struct {
 
 // needsConfig reports whether frames wait for another configuration frame.
 func (m *configMatcher) needsConfig() bool { return m.pending == nil && len(m.held) > 0 }
+
+// isUnconfirmed reports whether data frames follow the pending configuration, and none since their break precedes it.
+func (m *configMatcher) isUnconfirmed() bool {
+	return m.pending != nil && !m.isRecording && m.pending.index < len(m.held) && m.held[m.pending.index].followsBreak
+}
+
+// needsConfirmation reports whether frames wait for a configuration frame that follows an unconfirmed one.
+func (m *configMatcher) needsConfirmation() bool {
+	return m.confirmationTimeout > 0 && m.isUnconfirmed()
+}
+
+// hasEdgeAtBreak reports whether the change bit differs between the frames around an unconfirmed configuration.
+// An unknown bit before it counts as clear.
+func (m *configMatcher) hasEdgeAtBreak() bool {
+	config, before, after := m.pending.config, m.anchor, &m.held[m.pending.index]
+	if m.pending.index > 0 {
+		before = &m.held[m.pending.index-1]
+	}
+	if before == nil || !config.fitsFrame(before) {
+		return config.fitsFrame(after) && config.hasChangeFlag(after)
+	}
+	return !config.haveSameSignature(before, after)
+}
 
 // addFrame does not retain the body of frame.
 func (m *configMatcher) addFrame(frame dataFrame) {
@@ -86,7 +115,9 @@ func (m *configMatcher) addFrame(frame dataFrame) {
 	}
 	frame.Body = bytes.Clone(frame.Body)
 	m.held, m.heldBytes = append(m.held, frame), m.heldBytes+len(frame.Body)+frameOverheadBytes
-	if pending := m.pending; pending != nil &&
+	if m.needsConfirmation() {
+		m.checkTimeout(frame.arrival)
+	} else if pending := m.pending; pending != nil &&
 		(pending.config.estimateTime(frame.Frame)-pending.config.estimateTime(m.held[pending.index].Frame)).Abs() >= m.reorderWindow {
 		m.evaluateObservation(false)
 	}
@@ -94,7 +125,11 @@ func (m *configMatcher) addFrame(frame dataFrame) {
 
 // addConfig records the arrival of frame, which completes config. A repeated configuration must be the same pointer.
 func (m *configMatcher) addConfig(config *configuration, frame c37118.Frame, followsBreak bool, now time.Time) {
-	if m.pending != nil {
+	followsUnconfirmed := false
+	if m.isUnconfirmed() {
+		followsUnconfirmed = !m.hasEdgeAtBreak()
+		m.evaluateFrames(m.pending.index, false)
+	} else if m.pending != nil {
 		if m.pending.config == config && !followsBreak {
 			return
 		}
@@ -103,7 +138,10 @@ func (m *configMatcher) addConfig(config *configuration, frame c37118.Frame, fol
 	if config == m.current && m.anchor != nil && len(m.held) == 0 && !followsBreak && !m.isRecording {
 		return
 	}
-	m.pending = &observation{config: config, sentAt: config.estimateTime(frame), index: len(m.held), followsBreak: followsBreak, arrival: now, checkedAt: now}
+	m.pending = &observation{
+		config: config, sentAt: config.estimateTime(frame), index: len(m.held),
+		followsBreak: followsBreak, followsUnconfirmed: followsUnconfirmed, arrival: now, checkedAt: now,
+	}
 	// In these cases, the next frame cannot change the result.
 	if m.reorderWindow == 0 && len(m.held) > 0 && !followsBreak {
 		if last := &m.held[len(m.held)-1]; config.fitsFrame(last) && m.current != nil && (config == m.current || !m.current.fitsFrame(last)) {
@@ -112,11 +150,15 @@ func (m *configMatcher) addConfig(config *configuration, frame c37118.Frame, fol
 	}
 }
 
-// checkTimeout evaluates an observation after which the device has stopped within the reorder window.
+// checkTimeout evaluates an observation after which the device has stopped within the reorder window, or has sent no confirmation.
 func (m *configMatcher) checkTimeout(now time.Time) {
 	if pending := m.pending; pending != nil && pending.index < len(m.held) {
-		pending.waitDuration += max(0, min(now.Sub(pending.checkedAt), m.reorderWindow/4))
-		if pending.checkedAt = now; pending.waitDuration >= m.reorderWindow {
+		timeout := m.reorderWindow
+		if m.isUnconfirmed() {
+			timeout = max(timeout, m.confirmationTimeout)
+		}
+		pending.waitDuration += max(0, min(now.Sub(pending.checkedAt), timeout/4))
+		if pending.checkedAt = now; pending.waitDuration >= timeout {
 			m.evaluateObservation(false)
 		}
 	}
@@ -125,15 +167,21 @@ func (m *configMatcher) checkTimeout(now time.Time) {
 // evaluateObservation releases the held frames that the pending observation decides, or that no later one can decide.
 // isLast states that the device sent no more frames.
 func (m *configMatcher) evaluateObservation(isLast bool) {
-	if m.pending == nil {
-		return
+	if m.isUnconfirmed() && m.hasEdgeAtBreak() {
+		m.evaluateFrames(m.pending.index, false)
+	} else if m.pending != nil {
+		m.evaluateFrames(len(m.held), isLast)
 	}
-	e := evaluation{observation: m.pending, previous: m.current, anchor: m.anchor, frames: m.held, reorderWindow: m.reorderWindow}
+}
+
+// evaluateFrames applies the pending observation to the first frameCount held frames. The others wait for the next one.
+func (m *configMatcher) evaluateFrames(frameCount int, isLast bool) {
+	e := evaluation{observation: m.pending, previous: m.current, anchor: m.anchor, frames: m.held[:frameCount], reorderWindow: m.reorderWindow}
 	configs, decidedCount := e.assignConfigs(isLast)
 	var remaining []dataFrame
 	for index := range m.held {
 		frame := &m.held[index]
-		if e.segmentIndexes[index] >= decidedCount {
+		if index >= frameCount || e.segmentIndexes[index] >= decidedCount {
 			remaining = append(remaining, *frame)
 			continue
 		}

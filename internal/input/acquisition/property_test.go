@@ -133,7 +133,7 @@ func (s *collectorSimulation) startCollector(now time.Time) {
 	}
 	c, err := New(Options{
 		Devices: []Device{device}, Destination: s.destination, Logger: slog.New(slog.DiscardHandler),
-		Spool: s.spool, MaxMemoryBytes: 1 << 30, MaxSpoolBytes: 1 << 30,
+		Spool: s.spool, MaxMemoryBytes: 1 << 30, MaxSpoolBytes: 1 << 30, ConfirmationTimeout: testConfirmationTimeout,
 	})
 	require.NoError(s.t, err)
 	c.loadHeldFrames()

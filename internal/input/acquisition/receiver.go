@@ -107,7 +107,7 @@ func (r *receiver) selectCommands(now time.Time) []c37118.Command {
 	var command c37118.Command
 	needsConfig := r.needsConfig || r.matcher.needsConfig()
 	switch {
-	case needsConfig:
+	case needsConfig, r.isStarted && r.matcher.needsConfirmation():
 		_, command = r.device.selectConfigFrame()
 	case !r.isStreaming:
 		command, r.isStarted = c37118.CommandStart, true
@@ -217,12 +217,12 @@ func (r *receiver) followsBreak(frame c37118.Frame, now time.Time) bool {
 }
 
 func (r *receiver) receiveData(frame c37118.Frame, now time.Time) {
-	neededConfig := r.matcher.needsConfig()
+	neededConfig, neededConfirmation := r.matcher.needsConfig(), r.matcher.needsConfirmation()
 	r.matcher.addFrame(dataFrame{frame, now, r.followsBreak(frame, now)})
 	r.matcher.rejectOldest(func(*dataFrame) bool { return r.matcher.heldBytes > maxHeldBytes })
 	r.isStreaming, r.lastDataAt = r.isStarted, now
 	r.hasBreak, r.lastSeconds, r.lastArrival = false, frame.Seconds, now
-	if r.matcher.needsConfig() && !neededConfig {
+	if r.matcher.needsConfig() && !neededConfig || r.matcher.needsConfirmation() && !neededConfirmation {
 		r.hasCommand.Notify()
 	}
 }
