@@ -48,16 +48,21 @@ func (c *drainCommand) Run(ctx context.Context) error {
 
 func (c *drainCommand) decideNode(state *cluster.State) ([]cluster.Step, error) {
 	open := slices.DeleteFunc(state.ListJournals(), func(journal *cluster.Journal) bool { return journal.State != cluster.Open })
-	index := slices.IndexFunc(open, func(journal *cluster.Journal) bool { return journal.Node == c.Node })
+	var ids []cluster.JournalID // A replaced machine can return with its name.
+	for _, journal := range open {
+		if journal.Node == c.Node {
+			ids = append(ids, journal.ID)
+		}
+	}
 	switch {
-	case index < 0:
+	case len(ids) == 0:
 		return nil, fmt.Errorf("no running node is called %q; 'phasordb status' lists the names", c.Node)
 	case c.Cancel:
-		return cluster.CancelDrain(open[index].ID)(state)
+		return cluster.CancelDrain(ids...)(state)
 	case !slices.ContainsFunc(open, func(other *cluster.Journal) bool { return other.Node != c.Node && !other.Draining }):
 		return nil, errors.New("no other node can take the ranges: start one first")
 	}
-	return cluster.BeginDrain(open[index].ID)(state)
+	return cluster.BeginDrain(ids...)(state)
 }
 
 // isNodeDrained also waits for the replay of the node's journal.

@@ -101,14 +101,14 @@ func (s *State) ProjectSeals(steps []Step) *State {
 	return &projected
 }
 
-// BeginDrain excludes a node from placement.
-func BeginDrain(id JournalID) Decision {
-	return updateJournals([]JournalID{id}, func(journal *Journal) { journal.Draining = true })
+// BeginDrain excludes nodes from placement.
+func BeginDrain(ids ...JournalID) Decision {
+	return updateJournals(ids, func(journal *Journal) { journal.Draining = true })
 }
 
-// CancelDrain lets a node receive ranges again.
-func CancelDrain(id JournalID) Decision {
-	return updateJournals([]JournalID{id}, func(journal *Journal) { journal.Draining = false })
+// CancelDrain lets nodes receive ranges again.
+func CancelDrain(ids ...JournalID) Decision {
+	return updateJournals(ids, func(journal *Journal) { journal.Draining = false })
 }
 
 // DeleteReleasedJournals removes the sealed journals that no range refers to.
