@@ -19,10 +19,14 @@ If it also passes near zero there, or its parts have no common times, the row is
 - Polar streams: `TestResamplingKeepsAReversingPolarPhasor`. The same selection could apply to them, but would change the resampled magnitude and angle streams themselves. It was not tried.
 - A rectangular phasor whose angle swings widely, with a rotation inside the passband, loses its harmonics: `TestResamplingKeepsAnAngleSwingWithAChangingMagnitude`.
   A comparison of the two forms' magnitudes corrects it only while the stored magnitude is steady. With half the threshold, it distorted a step of the reactive current.
-  An independent tester (a model) measured errors of up to 10% at `rate=1/10`, with a frequency that wanders by 0.015 Hz.
 
-That tester found two more open cases, and tried no fix:
+Computing each quantity at the stored times and filtering the result would avoid both. It contradicts the documented order, in which quantities are computed last,
+and needs a second path for streams without common times. It was not implemented.
 
-- Interpolation between samples 10 s apart shortens a phasor 0.042 Hz off nominal by up to 75%, as in 8e01133. The window has too few steps for `isArc`.
-  `TestResamplingFollowsTheRotationOfSparseSamples` is an expected failure.
-- A component of 40% that rotates far outside the passband selects the polar form, which raises the magnitude by 4%. Release 8e01133 is right. It has no test.
+**Further fixes.** An independent tester (a model) found three more cases.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Errors of 10% at `rate=1/10`, with a frequency that wanders by 0.015 Hz | The threshold between the two forms included the slow drift of the magnitude, which the filter keeps | It uses the range within one period | `TestResamplingKeepsAnAngleSwingWithADriftingMagnitude` |
+| Interpolation between samples 10 s apart shortened a phasor by up to 75% | The window has too few steps for `isArc` | Two chords show a rotation. Steps above 120° are omitted with the warning. | `TestResamplingFollowsTheRotationOfSparseSamples` |
+| A fast component of 40% raised the magnitude by 4%, unlike in 8e01133 | The weighted rotation counted loops that do not enclose zero | Far from zero, the unwrapped angle must also exceed the passband | `TestResamplingRemovesALargeComponentThatRotatesFast` |

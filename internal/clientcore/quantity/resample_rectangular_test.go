@@ -222,24 +222,47 @@ func TestResamplingKeepsAnAngleSwingWithAChangingMagnitude(t *testing.T) {
 	expectedfailure.RequireFailure(t, err, "the real part has an error")
 }
 
+func TestResamplingKeepsAnAngleSwingWithADriftingMagnitude(t *testing.T) {
+	t.Parallel()
+	scenario := phasorScenario{10e9, 1e9, 0}
+	source := scenario.buildSource(func(periods float64) complex128 { return cmplx.Rect(100+periods/4, math.Sin(1.5*periods)) })
+	actual, _, err := scenario.scanRows(t, source, 15, 55, `magnitude("rectangular")`)
+	require.NoError(t, err)
+	require.Len(t, actual[0], 40)
+	for row, magnitude := range actual[0] {
+		require.InDelta(t, 100+float64(row)/4, magnitude, 1, "row %d", row)
+	}
+}
+
 func TestResamplingFollowsTheRotationOfSparseSamples(t *testing.T) {
 	t.Parallel()
-	for _, turnsPerRow := range []float64{0.009, 0.042} {
-		err := phasorScenario{1e9, 10e9, 0}.measureError(t, "rectangular", func(periods float64) complex128 {
-			return cmplx.Rect(100, 2*math.Pi*turnsPerRow*periods)
-		})
-		expectedfailure.RequireFailure(t, err, "the real part has an error")
+	scenario := phasorScenario{1e9, 10e9, 0}
+	// Above 120 degrees between samples, only the 4 stored rows remain.
+	for hertz, rowCount := range map[float64]int{0.002: 40, 0.009: 40, -0.03: 40, 0.042: 4} {
+		signal := func(periods float64) complex128 { return cmplx.Rect(100, 2*math.Pi*hertz*periods) }
+		actual, warnings := scenario.scanParts(t, scenario.buildSource(signal))
+		require.Len(t, actual[0], rowCount)
+		for row, value := range actual[0] {
+			require.InDelta(t, 0, cmplx.Abs(complex(value, actual[1][row])-signal(float64(row))), 1e-6, "%v Hz, row %d", hertz, row)
+		}
+		if rowCount < 40 {
+			require.Len(t, warnings, 1)
+			require.Equal(t, series.WarningRotatingPhasor, warnings[0].Code)
+			require.EqualValues(t, 40-rowCount, warnings[0].Count)
+		}
 	}
 }
 
 func TestResamplingRemovesALargeComponentThatRotatesFast(t *testing.T) {
 	t.Parallel()
-	scenario := phasorScenario{1e9, 20e6, 0}
-	source := scenario.buildSource(func(periods float64) complex128 { return 100 + cmplx.Rect(40, 2*math.Pi*5*periods) })
-	actual, _, err := scenario.scanRows(t, source, 35, 36, `magnitude("rectangular")`)
-	require.NoError(t, err)
-	if magnitude := actual[0][35]; math.Abs(magnitude-100) > 1 {
-		err = fmt.Errorf("the magnitude is %.0f", magnitude)
+	for _, turnsPerRow := range []float64{0.7, -3.3, 5, 12} {
+		scenario := phasorScenario{1e9, 20e6, 0}
+		source := scenario.buildSource(func(periods float64) complex128 { return 100 + cmplx.Rect(40, 2*math.Pi*turnsPerRow*periods) })
+		actual, _, err := scenario.scanRows(t, source, 15, 55, `magnitude("rectangular")`)
+		require.NoError(t, err)
+		require.Len(t, actual[0], 40)
+		for row, magnitude := range actual[0] {
+			require.InDelta(t, 100, magnitude, 0.2, "%v turns, row %d", turnsPerRow, row)
+		}
 	}
-	expectedfailure.RequireFailure(t, err, "the magnitude is 104")
 }

@@ -19,7 +19,7 @@ const (
 	maxRequiredCoherence      = 0.8
 	// minRotatingEnergy is the fraction of a window's energy that must rotate outside the passband.
 	minRotatingEnergy = 0.02
-	// Without a rotation, the magnitudes of the two forms differ by less than this multiple of the range of the stored ones.
+	// Without a rotation, the magnitudes of the two forms differ by less than this multiple of the largest range of the stored ones in a block.
 	maxMagnitudeRanges = 2
 	// maxRectangularError is the fraction of the magnitude up to which an error of the parts does not omit a row.
 	maxRectangularError = 0.01
@@ -36,8 +36,11 @@ type pathSummary struct {
 	// energy is the sum of the steps' mean squared magnitudes.
 	energy float64
 	// heldEnergy is that of the parts that a step does not change.
-	heldEnergy                 float64
-	minMagnitude, maxMagnitude float64
+	heldEnergy float64
+	// minMagnitude includes the lines between the samples, and minStoredMagnitude does not.
+	minMagnitude, minStoredMagnitude, maxMagnitude float64
+	// radians is the change of the unwrapped angle.
+	radians float64
 }
 
 func summarizeStep(start, end int64, from, to complex128) pathSummary {
@@ -46,6 +49,7 @@ func summarizeStep(start, end int64, from, to complex128) pathSummary {
 		start: start, end: end, stepCount: 1, duration: float64(end - start), correlation: to * cmplx.Conj(from),
 		energy: (first*first + second*second) / 2, minMagnitude: min(first, second), maxMagnitude: max(first, second),
 	}
+	step.minStoredMagnitude, step.radians = step.minMagnitude, cmplx.Phase(step.correlation)
 	if real(from) == real(to) {
 		step.heldEnergy += real(to) * real(to)
 	}
@@ -69,6 +73,8 @@ func mergePaths(paths ...pathSummary) pathSummary {
 		total.correlation += next.correlation
 		total.energy += next.energy
 		total.heldEnergy += next.heldEnergy
+		total.radians += next.radians
+		total.minStoredMagnitude = min(total.minStoredMagnitude, next.minStoredMagnitude)
 		total.minMagnitude, total.maxMagnitude = min(total.minMagnitude, next.minMagnitude), max(total.maxMagnitude, next.maxMagnitude)
 	}
 	return total
@@ -92,9 +98,15 @@ func (s pathSummary) isArc() bool {
 	return s.stepCount*math.Abs(imag(s.correlation)) > maxStraightRadians*s.energy
 }
 
+func (s pathSummary) isFarFromZero() bool { return s.minMagnitude >= minPolarMagnitude*s.computeRMS() }
+
 func (s pathSummary) exceedsPassband(rate Rate) bool {
+	maxRadians := passbandRadians * s.duration / rate.getPeriod()
+	if s.isFarFromZero() && math.Abs(s.radians) <= maxRadians { // The weighted rotation also counts loops that do not enclose zero.
+		return false
+	}
 	standardError := (s.energy/cmplx.Abs(s.correlation) - 1) / math.Sqrt(s.stepCount)
-	return (s.computeStepRadians()-minRotationStandardErrors*standardError)*s.stepCount > passbandRadians*s.duration/rate.getPeriod()
+	return (s.computeStepRadians()-minRotationStandardErrors*standardError)*s.stepCount > maxRadians
 }
 
 // trajectory summarizes the stored samples of a phasor in blocks. A block has the steps that end within one period of the result.
@@ -227,22 +239,40 @@ func (t *trajectory) selectForm(rowTime int64, isFiltered, hasPolar bool, rectan
 	path, localPath := mergePaths(window...), mergePaths(neighbors...)
 	var isRotating, isErrorNegligible bool
 	if isFiltered {
-		isRotating = math.Abs(rectangularMagnitude-polarMagnitude) > maxMagnitudeRanges*(path.maxMagnitude-path.minMagnitude) ||
+		isRotating = math.Abs(rectangularMagnitude-polarMagnitude) > maxMagnitudeRanges*findMaxMagnitudeRange(window) ||
 			path.isCoherent() && t.sumRotatingEnergy(window) > minRotatingEnergy*path.energy
 		isErrorNegligible = localPath.computeRMS() < maxRectangularError*path.maxMagnitude && !localPath.exceedsPassband(t.rate) &&
 			rectangularMagnitude <= maxOvershoot*path.maxMagnitude
 	} else {
-		isRotating = path.isCoherent() && path.isArc()
+		isRotating = path.isCoherent() && path.isArc() || countChords(window, path) > 1
 		isErrorNegligible = 1-math.Cos(path.computeStepRadians()/2) < maxRectangularError || localPath.maxMagnitude == 0
 	}
 	switch {
-	case isRotating && hasPolar && path.minMagnitude >= minPolarMagnitude*path.computeRMS():
+	case isRotating && hasPolar && path.isFarFromZero():
 		return resampledPolar
 	case isRotating && !isErrorNegligible:
 		return resampledNone
 	default:
 		return resampledRectangular
 	}
+}
+
+func findMaxMagnitudeRange(window []pathSummary) (maxRange float64) {
+	for _, block := range window {
+		maxRange = max(maxRange, block.maxMagnitude-block.minMagnitude)
+	}
+	return maxRange
+}
+
+// countChords counts the blocks of window whose lines shorten the phasor by more than the range of the stored magnitudes of path, which is their total.
+// A straight path or a single jump has at most one.
+func countChords(window []pathSummary, path pathSummary) (count int) {
+	for _, block := range window {
+		if block.minStoredMagnitude-block.minMagnitude > path.maxMagnitude-path.minStoredMagnitude {
+			count++
+		}
+	}
+	return count
 }
 
 // sumRotatingEnergy returns the energy of window that rotates outside the passband.
