@@ -20,6 +20,7 @@ func (c *Client) ReadsPartialSnapshot() bool { return c.snapshot.IsPartial }
 
 // addStatusStreams returns a selection that also has the status streams of the selected ones,
 // without which an analysis of the snapshot would take flagged samples for measurements.
+// It also adds the other part of each rectangular phasor, without which resampling would miss a rotation.
 func (c *Client) addStatusStreams(ctx context.Context, selection series.SnapshotSelection) (series.SnapshotSelection, error) {
 	selectsAllStreams := !series.SnapshotSelection{Streams: selection.Streams, Filter: selection.Filter}.IsPartial()
 	if err := selection.Validate(); err != nil || selectsAllStreams {
@@ -35,7 +36,11 @@ func (c *Client) addStatusStreams(ctx context.Context, selection series.Snapshot
 			isSelected[stream.ID] = true
 		}
 		ids, err := quantity.ListStatusIDs(ctx, live, streams)
-		for _, id := range ids {
+		if err != nil {
+			return err
+		}
+		partIDs, err := quantity.ListOtherPartIDs(ctx, live, streams)
+		for _, id := range append(ids, partIDs...) {
 			isStatus[id] = true
 		}
 		return err
@@ -45,8 +50,8 @@ func (c *Client) addStatusStreams(ctx context.Context, selection series.Snapshot
 		return selection, err
 	}
 	if len(isSelected) > maxListedSnapshotStreams {
-		return selection, series.Errorf(series.CodeTooLarge, "the selection omits status streams, and has %d streams with them, limit is %d; "+
-			"select fewer streams, or use a filter that also matches their status streams", len(isSelected), maxListedSnapshotStreams)
+		return selection, series.Errorf(series.CodeTooLarge, "the selection omits status streams or parts of rectangular phasors, and has %d streams with them, limit is %d; "+
+			"select fewer streams, or use a filter that also matches those streams", len(isSelected), maxListedSnapshotStreams)
 	}
 	return series.SnapshotSelection{Streams: slices.Collect(maps.Keys(isSelected)), Interval: selection.Interval}, nil
 }

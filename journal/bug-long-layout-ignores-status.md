@@ -14,4 +14,4 @@
 
 **Gap.** That tester also showed that a signal without a status in the first rows of its first file got no tag, so that its later flags had no effect. A query is now refused if `VA/Status` flags a sample of a stream `VA` without a status stream. Test: `TestQuantityRules/SlashInName`.
 
-**Open.** Both orders of precedence were tried, and each hides the flags of one stream. `TestColumnOfStatusesAppliesBesideAStatusSignal` is an expected failure.
+**Both statuses.** Each order of precedence hides the flags of one stream. The import now sets the tag `status_column`, and a query is refused if that column flags a sample that `STAT` does not. Tests: `TestColumnOfStatusesAppliesBesideAStatusSignal`, `TestStatusColumnThatContradictsAStatusSignalIsRefused`.

@@ -15,6 +15,6 @@ if that flags one of the stream's samples in the interval. Otherwise both readin
 
 **Cost.** An analysis of a stream without a status stream has two more lookups. If the other status stream has flags in the interval, the query reads both streams where they overlap.
 
-**Open.** A last part with three or more slashes still needs the tag: `TestLastPartWithThreeSlashesFindsItsStatusStream`. Without a bound, one name could need 5,000 lookups.
+**More slashes.** Two prefixes missed a last part with three slashes, so the query now tries 16. Without a bound, one name could need 5,000 lookups. Test: `TestLastPartWithThreeSlashesFindsItsStatusStream`.
 
 **Gap.** An independent tester (a model) showed that `rate` filtered a flagged sample beyond the end of the interval into the result. The check now covers the margins that resampling reads.

@@ -18,4 +18,4 @@
 
 The same holds for `(kilo A)` and `(kilo-volts)`, whereas `(Mega Solar)` is a label.
 
-**Open.** Words do not always show which brackets have the unit: `(W) (kilo Wh)` gets W, and `[kW] (Mega-Volt Park)` its label. `TestSpelledUnitAfterAPhaseIsNoLabel` is an expected failure.
+**Ambiguity.** Words do not always show which brackets have the unit: `(W) (kilo Wh)` got W, and `[kW] (Mega-Volt Park)` its label. Such a column is now refused. Test: `TestSpelledUnitAfterAPhaseIsNoLabel`.

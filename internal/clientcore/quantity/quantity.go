@@ -58,6 +58,7 @@ type input struct {
 	// status is the stream of the status words, without tags. It is set by FindStatusStreams.
 	status series.Stream
 	// parentStatus is set instead of status for a status stream at a shorter prefix or below the name, which may be that of another device.
+	// With hasStatusColumn, both can be set.
 	parentStatus series.Stream
 	// otherPart is the stream with which the input forms a rectangular phasor, and isImaginary says which part the input is.
 	otherPart   series.Stream

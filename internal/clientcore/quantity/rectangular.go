@@ -2,6 +2,7 @@ package quantity
 
 import (
 	"cmp"
+	"context"
 	"strings"
 
 	"github.com/phasordb/phasordb/series"
@@ -24,6 +25,30 @@ func FindOtherPart(name string) string {
 		return channel + realSuffix
 	}
 	return ""
+}
+
+// ListOtherPartIDs returns the streams that form rectangular phasors with streams.
+func ListOtherPartIDs(ctx context.Context, source Source, streams []series.Stream) (ids []series.StreamID, _ error) {
+	inputs := make([]*input, len(streams))
+	for index, stream := range streams {
+		inputs[index] = &input{stream: stream}
+	}
+	listNames := func(stream series.Stream) []string {
+		if name := FindOtherPart(stream.Name); name != "" {
+			return []string{name}
+		}
+		return nil
+	}
+	parts, err := findFirstCandidates(ctx, source, inputs, listNames, func(first, second series.Stream) error {
+		ids = append(ids, first.ID, second.ID)
+		return nil
+	})
+	for _, part := range parts {
+		if part.Name != "" {
+			ids = append(ids, part.ID)
+		}
+	}
+	return ids, err
 }
 
 // FromRectangularParts returns the magnitude of the phasor with these parts, which can be in either order.

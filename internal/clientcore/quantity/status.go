@@ -21,9 +21,17 @@ func listStatusNames(stream series.Stream) []string {
 	return statusname.ListCandidates(stream.Name, stream.Tags["unit"])
 }
 
-// listParentStatusNames returns the names to try if no stream has one of listStatusNames.
+// listParentStatusNames returns the names to try if no stream has one of listStatusNames, or if hasStatusColumn is true.
 func listParentStatusNames(stream series.Stream) []string {
+	if hasStatusColumn(stream) {
+		return []string{stream.Name + "/" + stream.Tags[statusname.ColumnTag]}
+	}
 	return statusname.ListParentCandidates(stream.Name, stream.Tags["unit"])
+}
+
+// hasStatusColumn reports whether stream has a second status stream, and no tag that selects one.
+func hasStatusColumn(stream series.Stream) bool {
+	return stream.Tags[statusname.ColumnTag] != "" && stream.Tags["status_stream"] == ""
 }
 
 // FindStatusStreams finds the status stream of each input of quantities. It must precede a scan with a StatusMask.
@@ -47,7 +55,7 @@ func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantit
 	return nil
 }
 
-// assignStatusStreams sets the status, or else the parentStatus, of each of inputs that has one.
+// assignStatusStreams sets the status and the parentStatus of each of inputs that has one.
 func assignStatusStreams(ctx context.Context, source Source, inputs []*input, handleDuplicate duplicateHandler) error {
 	inputs = slices.DeleteFunc(slices.Clone(inputs), func(i *input) bool { return i.stream.Tags["status_stream"] == statusname.None })
 	statuses, err := findFirstCandidates(ctx, source, inputs, listStatusNames, handleDuplicate)
@@ -57,7 +65,9 @@ func assignStatusStreams(ctx context.Context, source Source, inputs []*input, ha
 	for index, input := range inputs {
 		input.status = statuses[index]
 	}
-	inputs = slices.DeleteFunc(inputs, (*input).hasStatus)
+	inputs = slices.DeleteFunc(inputs, func(i *input) bool {
+		return i.hasStatus() && (!hasStatusColumn(i.stream) || i.status.ID == i.stream.ID)
+	})
 	statuses, err = findFirstCandidates(ctx, source, inputs, listParentStatusNames, handleDuplicate)
 	for index, status := range statuses {
 		inputs[index].parentStatus = status

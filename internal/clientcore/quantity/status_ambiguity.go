@@ -42,7 +42,7 @@ func (r Reader) checkParentStatuses(ctx context.Context, quantities []*Quantity,
 	return group.Wait()
 }
 
-// checkParentStatus fails if source.parentStatus flags a sample of source in interval.
+// checkParentStatus fails if source.parentStatus flags a sample of source in interval that source.status does not.
 func (r Reader) checkParentStatus(ctx context.Context, source *input, interval series.Interval) error {
 	ids := []series.StreamID{source.stream.ID, source.parentStatus.ID}
 	for _, id := range ids {
@@ -52,13 +52,18 @@ func (r Reader) checkParentStatus(ctx context.Context, source *input, interval s
 			return err
 		}
 	}
+	if source.hasStatus() {
+		ids = append(ids, source.status.ID)
+	}
 	for rows, err := range r.Source.Join(ctx, ids, interval, 0) {
 		if err != nil {
 			return err
 		}
-		samples, statuses := rows.Columns[0], rows.Columns[1]
-		for row, status := range statuses.Values {
-			if samples.IsPresent(row) && statuses.IsPresent(row) && isExcluded(status, r.StatusMask) {
+		for row := range rows.Times {
+			hasFlag := func(statuses series.Cells) bool {
+				return statuses.IsPresent(row) && isExcluded(statuses.Values[row], r.StatusMask)
+			}
+			if rows.Columns[0].IsPresent(row) && hasFlag(rows.Columns[1]) && !slices.ContainsFunc(rows.Columns[2:], hasFlag) {
 				return invalidf("stream %q flags samples of %q, whose name does not show whether that is its status stream; "+
 					"set its tag status_stream to %[1]q or to %[3]s, or pass exclude_status=none", source.parentStatus.Name, source.stream.Name, statusname.None)
 			}

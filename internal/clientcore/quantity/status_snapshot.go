@@ -1,7 +1,6 @@
 package quantity
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -19,8 +18,10 @@ func ListStatusIDs(ctx context.Context, source Source, streams []series.Stream) 
 		return nil
 	})
 	for _, input := range inputs {
-		if id := cmp.Or(input.status.ID, input.parentStatus.ID); id != (series.StreamID{}) {
-			ids = append(ids, id)
+		for _, status := range []series.Stream{input.status, input.parentStatus} {
+			if status.Name != "" {
+				ids = append(ids, status.ID)
+			}
 		}
 	}
 	return ids, err

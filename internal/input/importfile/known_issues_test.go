@@ -1,7 +1,6 @@
 package importfile
 
 import (
-	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -35,19 +34,4 @@ func TestCSVExportWithoutItsMetadataKeepsItsCalibration(t *testing.T) {
 	result, err := importFiles(t, Options{}, "file", exportTable(t, "csv", schema, rows))
 	require.NoError(t, err)
 	expectedfailure.RequireFailure(t, checkEqual("the scale", result.runs["VA.magnitude"].Tags["scale"], "600"), "the scale is ,")
-}
-
-// A stream has one status stream, so the flag in the column has no effect beside the signal STAT.
-func TestColumnOfStatusesAppliesBesideAStatusSignal(t *testing.T) {
-	result, err := importFiles(t, Options{}, "file.csv", "Time,Signal,Value,Status\n2024-01-31T12:00:00Z,VA,0,32768\n2024-01-31T12:00:00Z,STAT,0,0\n")
-	require.NoError(t, err)
-	status := result.runs[cmp.Or(result.runs["VA"].Tags["status_stream"], "STAT")]
-	expectedfailure.RequireFailure(t, checkEqual("the status", status.Points.Values[0], 32768), "the status is 0,")
-}
-
-func TestSpelledUnitAfterAPhaseIsNoLabel(t *testing.T) {
-	const name = "Power (W) (kilo Wh)"
-	result, err := importFiles(t, Options{}, "file.csv", "Time,"+name+"\n2024-01-31T12:00:00Z,1.5\n")
-	require.NoError(t, err)
-	expectedfailure.RequireFailure(t, checkEqual("the unit", result.runs[name].Unit, "kilo Wh"), "the unit is W,")
 }

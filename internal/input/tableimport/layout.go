@@ -147,6 +147,9 @@ func (l *layout) classifyColumns(options Options) error {
 		if err := importer.CheckEncoding([]byte(column.Name)); err != nil && !l.isExport {
 			return fmt.Errorf("line %d: %w", header.line, err)
 		}
+		if err := checkUnitAmbiguity(column.Name); err != nil && !l.isExport && l.metadata[index].Unit == "" {
+			return fmt.Errorf("line %d: %w", header.line, err)
+		}
 		column.Unit = cmp.Or(l.metadata[index].Unit, findUnit(column.Name), l.sample.findUnitBelowHeader(column))
 		column.kind = cmp.Or(l.metadata[index].Tags["kind"], detectKind(column, data...))
 		if l.isExport {

@@ -12,7 +12,7 @@ import (
 // tagStatusStreams takes the runs of one key, one for each element of l.values. A query would take the slash in
 // a name such as "V A/B" for the end of a device's prefix, so such a column gets the tag status_stream.
 // So does a column such as "Value", whose stream has the name of its key, and is therefore not beside KEY/Status.
-// A status stream that is beside it, such as a signal STAT, has precedence.
+// A status stream that is beside it, such as a signal STAT, has precedence, and the tag status_column then names the column.
 func (l *layout) tagStatusStreams(runs []importer.Run) {
 	for index, column := range l.values {
 		hasKeyName := column.isGeneric && len(l.keys) > 0
@@ -23,13 +23,17 @@ func (l *layout) tagStatusStreams(runs []importer.Run) {
 		if hasKeyName {
 			siblingNames, exists = statusname.ListCandidates(runs[index].Name, runs[index].Unit), func(key string) bool { return l.sampleKeys[key] }
 		}
-		if slices.ContainsFunc(siblingNames, exists) {
+		hasSibling := slices.ContainsFunc(siblingNames, exists)
+		if hasSibling && !hasKeyName {
 			continue
 		}
 		for _, name := range statusname.ListCandidates("", "") {
 			statusIndex := slices.IndexFunc(l.values, func(other Column) bool { return other.Name == name })
-			if statusIndex >= 0 && len(runs[statusIndex].Points.Times) > 0 {
+			if statusIndex >= 0 && (hasSibling || len(runs[statusIndex].Points.Times) > 0) {
 				tags := map[string]string{"status_stream": runs[statusIndex].Name}
+				if hasSibling {
+					tags = map[string]string{statusname.ColumnTag: name}
+				}
 				maps.Copy(tags, runs[index].Tags)
 				runs[index].Tags = tags
 				break

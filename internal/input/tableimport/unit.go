@@ -23,7 +23,8 @@ var (
 	// unitOrLabelPattern matches the units that also name a phase or a signal type, as VA does a voltage angle.
 	unitOrLabelPattern = regexp.MustCompile(`(?i)^(?:[asvw]|va)$`)
 	// spelledUnitPattern matches the words for the symbols of knownUnitPattern.
-	spelledUnitPattern = regexp.MustCompile(`(?i)^(?:percent|deg[cf]|per unit|(?:kilo|mega|milli)[ -]?(?:amp|volt|watt|var|(?:va|[avw])\b))`)
+	spelledUnitPattern  = regexp.MustCompile(`(?i)^(?:percent|deg[cf]|per unit)|` + prefixedUnitPattern.String())
+	prefixedUnitPattern = regexp.MustCompile(`(?i)^(?:giga|mega|kilo|milli|micro)[ -]?(?:amp|volt|watt|var|hertz|ohm|(?:va|hz|[avw])h?\b)`)
 	// labelPattern matches text such as "Bus 1", "Phase A", "L1" or "2".
 	labelPattern = regexp.MustCompile(`^(?:(\pL{3,}) .*|L?\d+|-)$`)
 )
@@ -85,6 +86,19 @@ func findLabeledUnit(bareName, first, second string) (unit string, isLabeled boo
 	default:
 		return unit, true
 	}
+}
+
+// checkUnitAmbiguity fails for a name such as "P [kW] (Mega-Volt Park)", whose last words can be its unit or a label.
+func checkUnitAmbiguity(name string) error {
+	match := bracketPairPattern.FindStringSubmatch(name)
+	if match == nil {
+		return nil
+	}
+	first, second := strings.Trim(match[1], "[]()"), strings.Trim(match[2], "[]()")
+	if knownUnitPattern.MatchString(first) && prefixedUnitPattern.MatchString(second) && strings.Contains(second, " ") {
+		return fmt.Errorf("the unit of column %q can be %q or %q; remove one of them from its name", name, first, second)
+	}
+	return nil
 }
 
 // listQuantityUnits returns the units of unitOrLabelPattern that fit the quantities in name.

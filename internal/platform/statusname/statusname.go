@@ -3,14 +3,22 @@ package statusname
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
 // None is the value of the tag status_stream for a stream that has no status stream.
 const None = "none"
 
-// maxParentLevels bounds the lookups for one name. It covers a last part such as "V A/B/C".
-const maxParentLevels = 2
+// ColumnTag is the key of a tag of a stream NAME with a status stream beside it. Its value COLUMN says that NAME/COLUMN also has status words.
+const ColumnTag = "status_column"
+
+const (
+	// maxParentLevels bounds the lookups for one name.
+	maxParentLevels = 16
+	// nearParentLevels covers a last part such as "V A/B/C".
+	nearParentLevels = 2
+)
 
 // quotientPattern matches the parts of a name in which a slash is no separator: brackets, "df/dt" and "Hz/s".
 var quotientPattern = regexp.MustCompile(`(?i)\[[^\[\]]*\]|\([^()]*\)|(d[fvipq]/dt|hz/s(ec)?)([^a-z/]|$)`)
@@ -27,14 +35,15 @@ func ListCandidates(name, unit string) []string {
 }
 
 // ListParentCandidates returns the further names that it can have if the last part of name has a slash, as "V A/B" does, nearest first.
-// The last ones are below name, where the import of a table with keys stores its column of statuses.
+// After nearParentLevels come those below name, where the import of a table with keys stores its column of statuses.
 func ListParentCandidates(name, unit string) (names []string) {
 	prefix := findDevicePrefix(name, unit)
 	for level := 0; level < maxParentLevels && prefix != ""; level++ {
 		prefix = findDevicePrefix(strings.TrimSuffix(prefix, "/"), "")
 		names = append(names, listNames(prefix)...)
 	}
-	return append(names, listNames(name+"/")...)
+	childNames := listNames(name + "/")
+	return slices.Insert(names, min(len(names), nearParentLevels*len(childNames)), childNames...)
 }
 
 func listNames(prefix string) []string {

@@ -1,0 +1,46 @@
+package quantity
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// fixedExtentSource reports extent for every stream.
+type fixedExtentSource struct {
+	memorySource
+	extent series.Interval
+}
+
+func (s fixedExtentSource) Extent(context.Context, []series.StreamID) (series.Interval, bool, error) {
+	return s.extent, true, nil
+}
+
+func TestStatusColumnThatContradictsAStatusSignalIsRefused(t *testing.T) {
+	t.Parallel()
+	voltage, signal, column := series.Named("VA"), series.Named("STAT"), series.Named("VA/Status")
+	voltage.Tags = map[string]string{"status_column": "Status"}
+	source := fixedExtentSource{extent: series.Interval{End: 3}, memorySource: memorySource{
+		batchRowCount: 10,
+		streams:       map[series.StreamID]series.Stream{voltage.ID: voltage, signal.ID: signal, column.ID: column},
+		values:        map[series.StreamID]map[int64]float64{voltage.ID: {1: 0, 2: 0}, signal.ID: {1: 0x8000, 2: 0}, column.ID: {1: 0x8000, 2: 0x8000}},
+	}}
+	q, reader := FromStream(voltage), Reader{Source: source, StatusMask: BadStatusMask}
+	require.NoError(t, FindStatusStreams(t.Context(), source, []*Quantity{q}, true))
+	require.NoError(t, reader.checkParentStatus(t.Context(), q.inputs[0], series.Interval{End: 2}))
+	require.ErrorContains(t, reader.checkParentStatus(t.Context(), q.inputs[0], source.extent), `"VA/Status" flags samples of "VA"`)
+	ids, err := ListStatusIDs(t.Context(), source, []series.Stream{voltage})
+	require.NoError(t, err)
+	require.ElementsMatch(t, []series.StreamID{signal.ID, column.ID}, ids)
+}
+
+func TestOtherPartOfARectangularPhasorIsListed(t *testing.T) {
+	t.Parallel()
+	source := phasorScenario{1e9, 1e9, 0}.buildSource(phasorEnvelopes["steady"])
+	ids, err := ListOtherPartIDs(t.Context(), source, []series.Stream{series.Named("rectangular.real"), series.Named("x")})
+	require.NoError(t, err)
+	require.Equal(t, []series.StreamID{series.IDFromName("rectangular.imaginary")}, ids)
+}
