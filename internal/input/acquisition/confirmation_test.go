@@ -2,6 +2,7 @@ package acquisition
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/platform/vfs/memfs"
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
@@ -66,7 +68,7 @@ func TestConfigurationBeforeTheFirstFrameIsConfirmed(t *testing.T) {
 	for _, test := range []struct{ description, script, expected string }{
 		{"no change", "|A0A0|A0A0", "AAAA"},
 		{"start, bit before the change", "|A0B00", "-BB"},
-		{"start, bit after the change", "|A1B11", "BBB"},
+		{"start, bit after the change or permanent", "|A1B11", "-BB"},
 		{"reconnection, bit before the change", "|A1A1|A0B0", "AABB"},
 		{"reconnection, bit after the change", "|A0A0|A1B1", "AABB"},
 		{"bit set only while disconnected", "|A0A0|A0B0", "AA-B"},
@@ -74,7 +76,8 @@ func TestConfigurationBeforeTheFirstFrameIsConfirmed(t *testing.T) {
 		{"no second answer", "|A00.0", "AAA"},
 		{"no second answer before a reconnection", "|A00|B0.", "AAB"},
 		{"late second answer after an edge", "|A1A1|A0.0B0", "AABBB"},
-		{"late second answer at a start with the bit", "|A1.1B1", "BBB"},
+		{"late second answer at a start with the bit", "|A1.1B1", "--B"},
+		{"permanent bit and a change after the start", "|A1.1.1b1", "---B"},
 		{"permanent bit and one answer for each connection", "|A1.1|A1.1", "AAAA"},
 	} {
 		t.Run(test.description, func(t *testing.T) {
@@ -89,6 +92,29 @@ func TestUnansweredConfirmationStopsNoDevice(t *testing.T) {
 	require.Equal(t, "AAAA", actual)
 	const request = c37118.CommandSendConfig2
 	require.Equal(t, []c37118.Command{request, c37118.CommandStart, request, request}, commands)
+}
+
+func TestDeviceThatStopsAtARequestIsStartedAgain(t *testing.T) {
+	const request, start = c37118.CommandSendConfig2, c37118.CommandStart
+	_, commands := collectSessions(t, "|A0A.0")
+	require.Equal(t, []c37118.Command{request, start, request, start}, slices.Compact(commands))
+	_, commands = collectSessions(t, "|A0A0.0")
+	require.Equal(t, []c37118.Command{request, start, request}, commands)
+}
+
+func TestSessionWithUnconfirmedFramesResetsTheBackoff(t *testing.T) {
+	t.Parallel()
+	const sessionCount = 20
+	server, device := listenTCP(t)
+	startCollector(t, memfs.New(), func(options *Options) { options.ConfirmationTimeout = testDeadline }, device)
+	config, start := buildConfig(1, "VA"), time.Now()
+	for index := range sessionCount {
+		server.startStreaming(config)
+		server.send(encodeDataFrames(testIDCode, config, 0, index, index+1))
+		require.NoError(t, server.conn.(*net.TCPConn).CloseWrite())
+	}
+	// The delays total at most 1 s with the reset, and at least 14 s without it.
+	require.Less(t, time.Since(start), 14*time.Second)
 }
 
 func TestChangeBeforeTheFirstFrameOfADeviceThatAnswersOnceIsNoticed(t *testing.T) {

@@ -43,6 +43,8 @@ type configMatcher struct {
 	held      []dataFrame
 	heldBytes int
 	pending   *observation
+	// followsUnconfirmed is that of the next observation.
+	followsUnconfirmed bool
 }
 
 // observation is the arrival of a configuration frame. It is evaluated once the frames around it show its segment.
@@ -75,16 +77,23 @@ func (m *configMatcher) needsConfirmation() bool {
 }
 
 // hasEdgeAtBreak reports whether the change bit differs between the frames around an unconfirmed configuration.
-// An unknown bit before it counts as clear.
-func (m *configMatcher) hasEdgeAtBreak() bool {
+// An unknown bit before it counts as clear, and isKnown is then false.
+func (m *configMatcher) hasEdgeAtBreak() (hasEdge, isKnown bool) {
 	config, before, after := m.pending.config, m.anchor, &m.held[m.pending.index]
 	if m.pending.index > 0 {
 		before = &m.held[m.pending.index-1]
 	}
 	if before == nil || !config.fitsFrame(before) {
-		return config.fitsFrame(after) && config.hasChangeFlag(after)
+		return config.fitsFrame(after) && config.hasChangeFlag(after), false
 	}
-	return !config.haveSameSignature(before, after)
+	return !config.haveSameSignature(before, after), true
+}
+
+// deferUnconfirmedFrames leaves the frames after an unconfirmed configuration to the next observation.
+func (m *configMatcher) deferUnconfirmedFrames() {
+	hasEdge, isKnown := m.hasEdgeAtBreak()
+	m.evaluateFrames(m.pending.index, false)
+	m.followsUnconfirmed = !hasEdge || !isKnown
 }
 
 // addFrame does not retain the body of frame.
@@ -125,10 +134,8 @@ func (m *configMatcher) addFrame(frame dataFrame) {
 
 // addConfig records the arrival of frame, which completes config. A repeated configuration must be the same pointer.
 func (m *configMatcher) addConfig(config *configuration, frame c37118.Frame, followsBreak bool, now time.Time) {
-	followsUnconfirmed := false
 	if m.isUnconfirmed() {
-		followsUnconfirmed = !m.hasEdgeAtBreak()
-		m.evaluateFrames(m.pending.index, false)
+		m.deferUnconfirmedFrames()
 	} else if m.pending != nil {
 		if m.pending.config == config && !followsBreak {
 			return
@@ -140,7 +147,7 @@ func (m *configMatcher) addConfig(config *configuration, frame c37118.Frame, fol
 	}
 	m.pending = &observation{
 		config: config, sentAt: config.estimateTime(frame), index: len(m.held),
-		followsBreak: followsBreak, followsUnconfirmed: followsUnconfirmed, arrival: now, checkedAt: now,
+		followsBreak: followsBreak, followsUnconfirmed: m.followsUnconfirmed, arrival: now, checkedAt: now,
 	}
 	// In these cases, the next frame cannot change the result.
 	if m.reorderWindow == 0 && len(m.held) > 0 && !followsBreak {
@@ -167,9 +174,12 @@ func (m *configMatcher) checkTimeout(now time.Time) {
 // evaluateObservation releases the held frames that the pending observation decides, or that no later one can decide.
 // isLast states that the device sent no more frames.
 func (m *configMatcher) evaluateObservation(isLast bool) {
-	if m.isUnconfirmed() && m.hasEdgeAtBreak() {
-		m.evaluateFrames(m.pending.index, false)
-	} else if m.pending != nil {
+	if m.isUnconfirmed() {
+		if hasEdge, _ := m.hasEdgeAtBreak(); hasEdge {
+			m.deferUnconfirmedFrames()
+		}
+	}
+	if m.pending != nil {
 		m.evaluateFrames(len(m.held), isLast)
 	}
 }
@@ -198,7 +208,7 @@ func (m *configMatcher) evaluateFrames(frameCount int, isLast bool) {
 			m.changeFrame = last.earliest.Frame
 		}
 	}
-	m.current, m.held, m.pending = e.config, remaining, nil
+	m.current, m.held, m.pending, m.followsUnconfirmed = e.config, remaining, nil, false
 }
 
 // rejectOldest gives up the held frames, from the oldest, for as long as shouldReject is true.

@@ -91,13 +91,13 @@ func (l *listener) receiveDatagrams() {
 // runSessions keeps one device streaming until ctx ends. The caller has started the first session of r.
 func (c *Collector) runSessions(ctx context.Context, r *receiver) {
 	for failureCount := 1; ; failureCount++ {
-		previousCount := r.counters.totals[receivedFrames].Load()
+		previousArrival := r.getLastArrival()
 		err := c.runSession(ctx, r)
 		if ctx.Err() != nil {
 			return
 		}
 		r.counters.recordProblem(connectionFailures, 1, err.Error())
-		if r.counters.totals[receivedFrames].Load() > previousCount {
+		if r.getLastArrival().After(previousArrival) {
 			failureCount = 1
 		}
 		if !reconnectBackoff.Wait(ctx, task.System, failureCount) {

@@ -109,7 +109,7 @@ func (r *receiver) selectCommands(now time.Time) []c37118.Command {
 	switch {
 	case needsConfig, r.isStarted && r.matcher.needsConfirmation():
 		_, command = r.device.selectConfigFrame()
-	case !r.isStreaming:
+	case !r.isStreaming, r.isSilentSinceConfig(now):
 		command, r.isStarted = c37118.CommandStart, true
 	default:
 		return nil
@@ -125,6 +125,18 @@ func (r *receiver) selectCommands(now time.Time) []c37118.Command {
 		}
 	}
 	return []c37118.Command{command}
+}
+
+// isSilentSinceConfig reports whether a data frame is overdue since the last configuration. A request for that stops some devices.
+func (r *receiver) isSilentSinceConfig(now time.Time) bool {
+	return !r.lastArrival.After(r.lastConfigAt) && now.Sub(r.lastConfigAt) > commandInterval/4+2*r.config.FramePeriod()
+}
+
+// getLastArrival returns the arrival time of the last data frame, whether it was accepted or still waits.
+func (r *receiver) getLastArrival() time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.lastArrival
 }
 
 // checkSilence returns an error if no data frame has arrived for timeout plus two frame periods.
