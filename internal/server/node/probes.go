@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/control/storeidentity"
+	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
@@ -66,10 +67,24 @@ func (n *Node) probeStoreWrite(ctx context.Context) error {
 		return err
 	}
 	probe, err := storeidentity.WriteProbe(n.observeThrottling(ctx), n.scheduler, n.objects)
-	if err == nil {
-		probe.Delete(ctx, n.objects)
+	if err != nil {
+		return err
 	}
-	return err
+	probe.Delete(ctx, n.objects)
+	// No retry would end the failure, and a node that reports one receives no ranges.
+	if !inc.hasPendingStoreWrites() {
+		inc.flushHealth.RecordResult(nil)
+	}
+	return nil
+}
+
+// hasPendingStoreWrites reports whether a confirmation, a replay or a flush has yet to record its result in flushHealth.
+func (inc *incarnation) hasPendingStoreWrites() bool {
+	if !task.TryReceive(inc.storeGate.Confirmed()) {
+		return true
+	}
+	state := inc.configStore.Snapshot()
+	return state.OwnsRanges(inc.journal.ID) && (!inc.replayer.IsFinished(state) || inc.flusher.GetUnflushedBytes() > 0)
 }
 
 func (n *Node) observeThrottling(ctx context.Context) context.Context {
