@@ -232,6 +232,27 @@ func TestLossOfTheSecondCopyOfACatalogBlocksNoBackup(t *testing.T) {
 	requirePointCount(t, c.openBackup(destination), "a", 1000)
 }
 
+func TestLossOfTheFirstCopyOfACatalogBlocksABackupOnlyIfATreeIsMissing(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	connection, destination := c.ConnectClient(t.Context()), t.TempDir()
+	backUpWithoutFirstCopy := func() error {
+		paths, hiddenPath := c.listObjects(c.readRoot("a").Catalog.Object), filepath.Join(t.TempDir(), "hidden")
+		require.Len(t, paths, 1)
+		require.NoError(t, os.Rename(paths[0], hiddenPath))
+		_, err := connection.BackUpData(t.Context(), localcluster.FileURL(destination))
+		require.NoError(t, os.Rename(hiddenPath, paths[0]))
+		return err
+	}
+	c.writeNoise(connection, "a", 0, 1000)
+	err := backUpWithoutFirstCopy()
+	require.True(t, series.HasCode(err, series.CodeDataLoss), "err=%v", err)
+
+	require.NoError(t, connection.UpdateTags(t.Context(), []series.StreamID{series.IDFromName("a")}, map[string]string{"bay": "1"}))
+	c.flushNodes()
+	require.NoError(t, backUpWithoutFirstCopy())
+	requirePointCount(t, c.openBackup(destination), "a", 1000)
+}
+
 func flipObjectBit(t *testing.T, path string, offset int) {
 	t.Helper()
 	data, err := os.ReadFile(path)

@@ -69,7 +69,7 @@ func (s *Service) selectRoots(ctx context.Context, id series.SnapshotID, request
 }
 
 // copyObjects skips the objects that destination has: a name is never reused, and an upload is atomic.
-// It omits a damaged object that is in optionalNames.
+// It omits a damaged object that is in optionalNames. verifyCopy fails if a tree needs it.
 func (s *Service) copyObjects(ctx context.Context, source TreeStore, destination objectstore.Store, names, optionalNames []string,
 ) (*pb.CopyRangesResponse, error) {
 	// Nodes that need the same objects then rarely copy one at the same time.
@@ -81,7 +81,7 @@ func (s *Service) copyObjects(ctx context.Context, source TreeStore, destination
 		}
 		data, err := source.ReadObject(ctx, names[index])
 		if series.HasCode(err, series.CodeDataLoss) && slices.Contains(optionalNames, names[index]) {
-			slog.Error("the backup omits a damaged object that has only second copies, or data for the undo of a deletion", "error", err)
+			slog.Error("the backup omits a damaged object with one of two copies of a catalog, or with data for the undo of a deletion", "error", err)
 			return nil
 		}
 		if err != nil {

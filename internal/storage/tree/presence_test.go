@@ -45,3 +45,22 @@ func TestPresenceCheckFindsEachMissingObjectThatTheBaseDoesNotReach(t *testing.T
 		}
 	})
 }
+
+func TestPresenceCheckAcceptsTheSecondCopyOfACatalogUnlessATreeIsMissing(t *testing.T) {
+	r := newTestRange(t, defaultShape)
+	checkWithoutFirstCopy := func(base []byte) error {
+		return NewPresenceCheck(incompleteStore{r.objects, r.parseRoot().Catalog.Object}).CheckChanges(t.Context(), r.state.Root, base)
+	}
+	r.write(testIDs[0], makeRamp(0, 20))
+	r.flushDeferring()
+	base := r.state.Root
+	require.True(t, series.HasCode(checkWithoutFirstCopy(base), series.CodeDataLoss), "the object also has the top of the tree")
+
+	r.describe(testIDs[0], "name")
+	r.flushDeferring()
+	require.NoError(t, checkWithoutFirstCopy(r.state.Root))
+	require.NoError(t, checkWithoutFirstCopy(base), "the base is one flush behind")
+
+	require.NoError(t, r.objects.Delete(t.Context(), []string{r.parseRoot().CatalogCopy.Object}))
+	require.True(t, series.HasCode(checkWithoutFirstCopy(r.state.Root), series.CodeDataLoss), "both copies are missing")
+}

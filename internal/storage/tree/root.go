@@ -45,11 +45,11 @@ func LacksSecondCopies(encodedRoot []byte) bool {
 	return root.Catalog.IsStored() && (!root.CatalogCopy.IsStored() || !root.Metadata.HasSecondCopy)
 }
 
-// ListCatalogCopyObjects returns the objects with the second copies of the catalogs of encodedRoots. They hold no other kind of blob.
+// ListCatalogCopyObjects returns the objects with either copy of those catalogs of encodedRoots that have two. They can hold other blobs too.
 func ListCatalogCopyObjects(encodedRoots [][]byte) (names []string) {
 	for _, encoded := range encodedRoots {
 		if root, _ := treeformat.ParseRoot(encoded); root.CatalogCopy.IsStored() { // Each reader of a damaged root reports that.
-			names = append(names, root.CatalogCopy.Object)
+			names = append(names, root.Catalog.Object, root.CatalogCopy.Object)
 		}
 	}
 	return names

@@ -41,13 +41,28 @@ func (c *PresenceCheck) CheckRoot(ctx context.Context, encodedRoot []byte) error
 	if err != nil {
 		return err
 	}
-	if err := c.checkObject(ctx, &root.Catalog); err != nil {
+	if err := c.checkCatalog(ctx, &root); err != nil {
 		return err
 	}
 	if err := c.checkObject(ctx, &root.Deferred); err != nil {
 		return err
 	}
 	return c.checkObject(ctx, &root.Metadata)
+}
+
+// checkCatalog accepts the second copy instead of the first, unless the missing object also has the top of a tree.
+func (c *PresenceCheck) checkCatalog(ctx context.Context, root *treeformat.RangeRoot) error {
+	failure := c.checkObject(ctx, &root.Catalog)
+	if !series.HasCode(failure, series.CodeDataLoss) || !root.CatalogCopy.IsStored() {
+		return failure
+	}
+	streams, err := c.store.NewLoader(ctx).ReadCatalog(root)
+	for _, stream := range streams {
+		if slices.ContainsFunc(stream.Tops, func(top treeformat.Entry) bool { return top.Object == root.Catalog.Object }) {
+			return failure
+		}
+	}
+	return err
 }
 
 func (c *PresenceCheck) checkDeferredBlobs(l *treeload.Loader, encodedRoot []byte) error {
