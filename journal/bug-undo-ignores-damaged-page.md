@@ -7,5 +7,3 @@
 - **Cause.** Both read only the pages after the damaged one, as if those were the whole log.
 - **Fix.** They fail with `data_loss` until the log is repaired, as a listing does.
 - **Tests.** `TestUndoFailsWhileAnEarlierPageOfTheUndoLogIsDamaged`, `TestRetentionOfFormatVersion2FailsWhileTheUndoLogIsDamaged`.
-- **No bug.** After `verify --drop-damaged` has given up a deferred write, an undo can restore the earlier value at its time. The stream has that value without
-  the deletion too (`TestDroppedDeferredWriteLeavesTheSamePointsWithAndWithoutAnUndoneDeletion`).

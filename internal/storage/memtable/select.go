@@ -65,3 +65,25 @@ func (d Delta) OmitPoints() Delta {
 func (d Delta) IsEmpty() bool {
 	return !d.deletesStream && d.stream == nil && len(d.deletions) == 0 && !d.HasPoints()
 }
+
+// ComputePointSpan returns the shortest interval that covers all points of deltas, including deleted and superseded ones.
+// It returns the zero value if there is no point.
+func ComputePointSpan(deltas []Delta) (span series.Interval) {
+	extendSpan := func(interval series.Interval) {
+		if span == (series.Interval{}) {
+			span = interval
+		} else if interval != (series.Interval{}) {
+			span = series.Interval{Start: min(span.Start, interval.Start), End: max(span.End, interval.End)}
+		}
+	}
+	for _, delta := range deltas {
+		for _, chunk := range delta.chunks {
+			extendSpan(series.Interval{Start: chunk.First, End: chunk.Last + 1})
+		}
+		if times := delta.DecodeTail().Times; len(times) > 0 {
+			extendSpan(series.Interval{Start: times[0], End: times[len(times)-1] + 1})
+		}
+		extendSpan(ComputePointSpan(delta.superseded))
+	}
+	return span
+}

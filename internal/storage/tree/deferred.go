@@ -8,6 +8,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
+	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 )
@@ -59,6 +60,8 @@ type deferral struct {
 	attemptedCount int
 	// applied has the mutations to apply, for the streams that are not known to be damaged.
 	applied map[series.StreamID][]memtable.Delta
+	// erased is RangeUpdate.deferredErased.
+	erased map[series.StreamID][]series.Interval
 }
 
 // flushRangeDeferring is flushRange for an update with DefersOnDamage.
@@ -67,6 +70,7 @@ func (f *flush) flushRangeDeferring(ctx context.Context, update RangeUpdate) ([]
 	if err := d.loadOldestBlobs(ctx); err != nil {
 		return nil, err
 	}
+	update.deferredErased = d.erased
 	for {
 		update.Deltas = d.applied
 		root, err := f.flushRange(ctx, update)
@@ -101,6 +105,12 @@ func (d *deferral) loadOldestBlobs(ctx context.Context) error {
 		d.applied, d.attemptedCount = map[series.StreamID][]memtable.Delta{}, 0
 	} else if err != nil {
 		return err
+	}
+	d.erased = map[series.StreamID][]series.Interval{}
+	for _, blob := range d.stored[:d.attemptedCount] {
+		if len(blob.Erased) > 0 && slices.ContainsFunc(d.applied[blob.Stream], memtable.Delta.HasMarks) {
+			d.erased[blob.Stream] = intervalset.Merge(append(d.erased[blob.Stream], blob.Erased...))
+		}
 	}
 	hasLaterBlob := indexDeferredStreams(d.stored[d.attemptedCount:])
 	for id, deltas := range d.update.Deltas {
@@ -145,11 +155,11 @@ func (d *deferral) storeRemainder(encodedRoot []byte) ([]byte, error) {
 		if deltas := d.update.Deltas[id]; len(deltas) > 0 && (hasBlob[id] || d.applied[id] == nil) {
 			blobs = append(blobs, treeformat.DeferredBlob{
 				Pointer: d.flush.writeRetainedBlob(d.update.Range, treeformat.EncodeDeferredDeltas(deltas)),
-				Stream:  id, HasOnlyPoints: hasOnlyPoints(deltas),
+				Stream:  id, HasOnlyPoints: hasOnlyPoints(deltas), Span: memtable.ComputePointSpan(deltas),
 			})
 		}
 	}
-	if slices.Equal(blobs, d.stored) {
+	if slices.EqualFunc(blobs, d.stored, func(a, b treeformat.DeferredBlob) bool { return a.Pointer == b.Pointer }) {
 		return encodedRoot, nil
 	}
 	root, err := treeformat.ParseRoot(encodedRoot)

@@ -61,8 +61,13 @@ type RangeUpdate struct {
 	// isDamaged has the blobs of DropsDamage. losesHistory reports that it is unknown which streams the repair changes.
 	isDamaged    map[treeformat.Pointer]bool
 	losesHistory bool
-	// lostPoints has the streams that lose deferred points in a repair, and lostIdentities the names of those that may lose more.
-	lostPoints     map[series.StreamID]bool
+	// deferredErased has DeferredBlob.Erased of the streams whose Deltas include deferred deletions.
+	deferredErased map[series.StreamID][]series.Interval
+	// losesDeferredList reports that a repair drops deferred points of unknown streams and times.
+	losesDeferredList bool
+	// lostPoints has the streams that lose deferred blobs in a repair, with the spans of their points.
+	// lostIdentities has the names of those that may lose more than points.
+	lostPoints     map[series.StreamID][]series.Interval
 	lostIdentities map[series.StreamID]string
 	// lostCatalog, if not nil, is the newest mark of the catalog that a repair gives up.
 	lostCatalog *treeformat.VersionMark

@@ -1,8 +1,11 @@
 package tree
 
 import (
+	"slices"
+
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/stamp"
+	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
@@ -48,7 +51,7 @@ func (u *RangeUpdate) needsSecondCopy(blob, second *treeformat.Pointer) bool {
 func (f *flush) dropDamagedDeferredBlobs(update *RangeUpdate, root *treeformat.RangeRoot) error {
 	if update.isDamaged[root.Deferred] {
 		f.replaceDeferredList(root, nil, nil)
-		update.losesHistory = true
+		update.losesHistory, update.losesDeferredList = true, true
 	}
 	stored, err := f.store.NewLoader(f.ctx).LoadDeferredList(root)
 	if err != nil {
@@ -65,6 +68,15 @@ func (f *flush) dropDamagedDeferredBlobs(update *RangeUpdate, root *treeformat.R
 	if len(lost) == 0 {
 		return nil
 	}
+	update.lostPoints = map[series.StreamID][]series.Interval{}
+	for _, blob := range lost {
+		update.lostPoints[blob.Stream] = append(update.lostPoints[blob.Stream], blob.Span)
+	}
+	for index := range intact {
+		if blob := &intact[index]; !blob.HasOnlyPoints { // It may have a deletion, which has no undo record yet.
+			blob.Erased = intervalset.Merge(intervalset.Clip(slices.Concat(blob.Erased, update.lostPoints[blob.Stream]), series.AllTime))
+		}
+	}
 	f.replaceDeferredList(root, stored, intact)
 	return f.describeLostBlobs(update, root, lost)
 }
@@ -75,7 +87,7 @@ func (f *flush) describeLostBlobs(update *RangeUpdate, root *treeformat.RangeRoo
 	if err != nil && !series.HasCode(err, series.CodeDataLoss) {
 		return err
 	}
-	update.lostPoints, update.lostIdentities = indexDeferredStreams(lost), map[series.StreamID]string{}
+	update.lostIdentities = map[series.StreamID]string{}
 	for _, blob := range lost {
 		if stream := treeread.FindMetadata(metadata, blob.Stream); stream == nil {
 			update.losesHistory = true // No event could name the stream.

@@ -131,28 +131,42 @@ func TestRetentionOfFormatVersion2FailsWhileTheUndoLogIsDamaged(t *testing.T) {
 	require.True(t, series.HasCode(err, series.CodeDataLoss), "error: %v", err)
 }
 
-func TestDroppedDeferredWriteLeavesTheSamePointsWithAndWithoutAnUndoneDeletion(t *testing.T) {
-	for _, hasDeletion := range []bool{false, true} {
-		r, id := newTestRange(t, defaultShape), testIDs[0]
-		expected := series.Points{Times: []int64{0}, Values: []float64{1}}
-		r.write(id, expected)
-		if hasDeletion {
-			r.deleteAndFlush(1, id)
-		}
-		r.write(testIDs[1], expected)
-		r.flushDeferring()
-		restore := r.damageCatalog()
-		r.write(id, series.Points{Times: []int64{0}, Values: []float64{2}})
-		r.flushDeferring()
-		restore()
-		blobs, err := r.store.NewLoader(t.Context()).LoadDeferredList(new(r.parseRoot()))
-		require.NoError(t, err)
-		r.damageBlob(blobs[0].Pointer)
-		r.repairDamage(treewalk.DamagedDeferredBlob)
-		if hasDeletion {
+func TestUndoOmitsTheValuesThatADroppedDeferredWriteHadReplaced(t *testing.T) {
+	unreplaced := series.Points{Times: []int64{0, 3}, Values: []float64{1, 1}}
+	for name, test := range map[string]struct {
+		isDeletionDeferred, isListDamaged bool
+		expected                          series.Points
+	}{
+		"applied deletion":  {expected: unreplaced},
+		"deferred deletion": {isDeletionDeferred: true, expected: unreplaced},
+		"damaged list":      {isListDamaged: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, id := newTestRange(t, defaultShape), testIDs[0]
+			r.write(id, series.Points{Times: []int64{0, 1, 2, 3}, Values: []float64{1, 1, 1, 1}})
+			r.flushDeferring()
+			r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.AllTime})
+			if !test.isDeletionDeferred {
+				r.flushDeferring()
+			}
+			restore := r.damageCatalog()
+			r.flushDeferring()
+			r.write(id, series.Points{Times: []int64{1, 2}, Values: []float64{2, 2}})
+			r.flushDeferring()
+			restore()
+			blobs, err := r.store.NewLoader(t.Context()).LoadDeferredList(new(r.parseRoot()))
+			require.NoError(t, err)
+			require.Equal(t, test.isDeletionDeferred, len(blobs) > 1)
+			if test.isListDamaged {
+				r.damageBlob(r.parseRoot().Deferred)
+			} else {
+				r.damageBlob(blobs[len(blobs)-1].Pointer)
+			}
+			r.repairDamage(treewalk.DamagedDeferredBlob)
+			r.flushDeferring()
 			r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
-		}
-		checkRaw(t, r.openStream(id), series.AllTime, expected)
+			checkRaw(t, r.openStream(id), series.AllTime, test.expected)
+		})
 	}
 }
 

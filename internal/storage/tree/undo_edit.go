@@ -89,7 +89,10 @@ func (e *undoLogEdit) markErased() (isChanged bool) {
 	for id, log := range e.streams {
 		var intervals []series.Interval
 		if e.update.DropsDamage != nil {
-			intervals = treeformat.ListDeletedIntervals(e.update.Deltas[id])
+			intervals = slices.Concat(treeformat.ListDeletedIntervals(e.update.Deltas[id]), e.update.lostPoints[id])
+		}
+		if e.update.losesDeferredList {
+			intervals = append(intervals, series.AllTime)
 		}
 		if e.update.ExpireBefore != nil {
 			intervals = append(intervals, series.Interval{Start: series.MinTime, End: *e.update.ExpireBefore})
