@@ -19,8 +19,10 @@ const (
 // SpaceReserveConfig describes the reserve of AddSpaceReserve.
 type SpaceReserveConfig struct {
 	SizeBytes int64
-	// IsBulkFile selects the files that may take only half of the reserve.
+	// IsBulkFile selects the files that may take only half of SizeBytes.
 	IsBulkFile func(name string) bool
+	// GetMinProtectedBytes, unless nil, returns the space that the other files need. The reserve grows if that exceeds their half.
+	GetMinProtectedBytes func() int64
 	// IsNeeded is called by FreeBytes. While it returns false, the file is empty.
 	IsNeeded func() bool
 	// Mutex is held during disk operations.
@@ -31,22 +33,39 @@ type SpaceReserveConfig struct {
 // cannot take. An operation that finds the disk full shrinks that file, and is repeated. FreeBytes creates
 // and refills the file, and includes the part of it that bulk files may take.
 func AddSpaceReserve(directory FS, config SpaceReserveConfig) FS {
-	reserving := &reservingDirectory{FS: directory, config: config, stepBytes: max(config.SizeBytes/reserveStepCount, 1)}
-	reserving.targetBytes.Store(config.SizeBytes)
+	reserving := &reservingDirectory{FS: directory, config: config}
+	reserving.isNeeded.Store(true)
 	return reserving
 }
 
 type reservingDirectory struct {
 	FS
-	config    SpaceReserveConfig
-	stepBytes int64
+	config SpaceReserveConfig
 	// heldBytes is the last known size of the file. It changes only under config.Mutex.
 	heldBytes atomic.Int64
-	// targetBytes is config.SizeBytes while the reserve is needed, and otherwise zero.
-	targetBytes atomic.Int64
+	// isNeeded is the last result of config.IsNeeded.
+	isNeeded atomic.Bool
 	// hasGrown is set if the file has grown since its last sync.
 	hasGrown atomic.Bool
 }
+
+// getProtectedBytes returns the part of the reserve that bulk files must leave.
+func (d *reservingDirectory) getProtectedBytes() int64 {
+	switch {
+	case !d.isNeeded.Load():
+		return 0
+	case d.config.GetMinProtectedBytes == nil:
+		return d.config.SizeBytes / 2
+	}
+	return max(d.config.SizeBytes/2, d.config.GetMinProtectedBytes())
+}
+
+// getTargetBytes returns the size of the file while it is needed.
+func (d *reservingDirectory) getTargetBytes() int64 {
+	return d.config.SizeBytes/2 + d.getProtectedBytes()
+}
+
+func (d *reservingDirectory) getStepBytes() int64 { return max(d.getTargetBytes()/reserveStepCount, 1) }
 
 func (d *reservingDirectory) Create(name string) (File, error) {
 	var file File
@@ -69,7 +88,7 @@ func (d *reservingDirectory) Open(name string) (File, error) {
 }
 
 func (d *reservingDirectory) Rename(from, to string) error {
-	defer d.refillReserve(d.targetBytes.Load() / 2) // With the space of the replaced file.
+	defer d.refillReserve(d.getProtectedBytes()) // With the space of the replaced file.
 	return d.runWithReserve(to, func() error { return d.FS.Rename(from, to) })
 }
 
@@ -80,8 +99,8 @@ func (d *reservingDirectory) List() ([]string, error) {
 
 func (d *reservingDirectory) FreeBytes() (int64, error) {
 	if d.config.IsNeeded() {
-		d.targetBytes.Store(d.config.SizeBytes)
-		d.refillReserve(d.config.SizeBytes)
+		d.isNeeded.Store(true)
+		d.refillReserve(d.getTargetBytes())
 		if err := d.syncReserve(); err != nil {
 			return 0, err
 		}
@@ -89,14 +108,14 @@ func (d *reservingDirectory) FreeBytes() (int64, error) {
 		d.emptyReserve()
 	}
 	freeBytes, err := d.FS.FreeBytes()
-	return max(freeBytes+d.heldBytes.Load()-d.targetBytes.Load()/2, 0), err
+	return max(freeBytes+d.heldBytes.Load()-d.getProtectedBytes(), 0), err
 }
 
 // runWithReserve runs operation, which is idempotent and changes the file called name.
 func (d *reservingDirectory) runWithReserve(name string, operation func() error) error {
 	var minHeldBytes int64
 	if d.config.IsBulkFile(name) {
-		minHeldBytes = d.targetBytes.Load() / 2
+		minHeldBytes = d.getProtectedBytes()
 		d.refillReserve(minHeldBytes)
 	}
 	err := operation()
@@ -105,7 +124,7 @@ func (d *reservingDirectory) runWithReserve(name string, operation func() error)
 	}
 	d.resizeReserve(func(reserve File) bool {
 		heldBytes := d.heldBytes.Load()
-		if heldBytes <= minHeldBytes || reserve.Truncate(max(heldBytes-d.stepBytes, minHeldBytes)) != nil {
+		if heldBytes <= minHeldBytes || reserve.Truncate(max(heldBytes-d.getStepBytes(), minHeldBytes)) != nil {
 			return false
 		}
 		err = operation()
@@ -119,14 +138,14 @@ func (d *reservingDirectory) refillReserve(targetBytes int64) {
 	if d.heldBytes.Load() >= targetBytes {
 		return
 	}
-	random, buffer := rand.NewChaCha8([32]byte{}), make([]byte, d.stepBytes)
+	random, buffer := rand.NewChaCha8([32]byte{}), make([]byte, d.getStepBytes())
 	d.resizeReserve(func(reserve File) bool {
 		heldBytes := d.heldBytes.Load()
 		if heldBytes >= targetBytes {
 			return false
 		}
 		_, _ = random.Read(buffer) // Zeros would hold no space in a file system with compression.
-		writtenCount, err := reserve.WriteAt(buffer[:min(d.stepBytes, targetBytes-heldBytes)], heldBytes)
+		writtenCount, err := reserve.WriteAt(buffer[:min(int64(len(buffer)), targetBytes-heldBytes)], heldBytes)
 		if writtenCount > 0 {
 			d.hasGrown.Store(true)
 		}
@@ -152,7 +171,7 @@ func (d *reservingDirectory) syncReserve() error {
 }
 
 func (d *reservingDirectory) emptyReserve() {
-	d.targetBytes.Store(0)
+	d.isNeeded.Store(false)
 	if d.heldBytes.Load() > 0 {
 		d.resizeReserve(func(reserve File) bool { return d.heldBytes.Load() > 0 && reserve.Truncate(0) == nil })
 	}

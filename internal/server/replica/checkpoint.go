@@ -34,6 +34,8 @@ type checkpointWriter struct {
 	isFromPeer atomic.Bool
 	// deferred is the newest state of saveOrDefer that did not fit on the disk, or nil.
 	deferred atomic.Pointer[cluster.State]
+	// sizeBytes is the size of the last checkpoint that was encoded.
+	sizeBytes atomic.Int64
 }
 
 // errOtherHistory means that a peer's checkpoint and a state of the mirror do not follow one another.
@@ -81,7 +83,9 @@ func (w *checkpointWriter) publishState(state *cluster.State, isFromPeer bool) e
 	if saved != nil && state.Revision <= saved.Revision {
 		return nil
 	}
-	if err := vfs.PublishDurably(w.directory, checkpointName, configstore.EncodeCheckpoint(state)); err != nil {
+	encoded := configstore.EncodeCheckpoint(state)
+	w.sizeBytes.Store(int64(len(encoded)))
+	if err := vfs.PublishDurably(w.directory, checkpointName, encoded); err != nil {
 		return err
 	}
 	w.isFromPeer.Store(isFromPeer)

@@ -44,7 +44,7 @@ type Config struct {
 	MemoryLimitBytes int64
 	// LogFileBytes defaults to 16 MiB.
 	LogFileBytes int64
-	// SpaceReserveBytes is the size of the file that lets the replica start and free space on a disk that
+	// SpaceReserveBytes is the minimum size of the file that lets the replica start and free space on a disk that
 	// another program has filled. It defaults to 4 MiB. If it is negative, there is no such file.
 	SpaceReserveBytes int64
 }
@@ -110,6 +110,8 @@ func New(dependencies Dependencies, config Config) *Replica {
 		r.directory = vfs.AddSpaceReserve(r.directory, vfs.SpaceReserveConfig{
 			SizeBytes: cmp.Or(config.SpaceReserveBytes, spaceReserveBytes), IsBulkFile: store.IsRecordFile, Mutex: scheduler.NewMutex(),
 			IsNeeded: func() bool { return !task.TryReceive(r.ready) || r.store.NeedsSpaceReserve() },
+			// Nothing is freed before another checkpoint is written, which the flushes that free records can enlarge.
+			GetMinProtectedBytes: func() int64 { return 2 * r.checkpoints.sizeBytes.Load() },
 		})
 		r.checkpoints.directory = r.directory
 	}
