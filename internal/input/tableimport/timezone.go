@@ -42,8 +42,9 @@ var (
 		`(?:utc|gmt) ?[-+] ?\d|(?:^|(?:offset|zone)\W+)[-+]?[1-9][\d.:]*$)|` +
 		`(?:^|\PL)(?i:[ECMP][SDP]?T|[CEW]ES?T|MES?Z|(?:A[CEKW]?|NZ?|[BHIJK]|SA)[SD]T|MS[KD]|` + otherZoneAbbreviations + `)(?:$|\PL)`)
 	lettersPattern = regexp.MustCompile(`[a-z]+`)
-	regionPattern  = regexp.MustCompile(`(?:^|_)(?:Nz[lt]?|New_Zealand|A[ew]t|Uk)(?:$|_)`)
-	zoneAreas      = []string{"Africa", "America", "Asia", "Atlantic", "Australia", "Europe", "Pacific"}
+	regionPattern  = regexp.MustCompile(`(?:^|_)(?:Nz[lt]?|New_Zealand|Wellington|A[ew]t|Uk|` +
+		`Alaska|Atlantic|Beijing|China|Hawaii|India|Japan|Korea)(?:$|_)`)
+	zoneAreas = []string{"Africa", "America", "Asia", "Atlantic", "Australia", "Europe", "Pacific"}
 	// zoneRemarkPattern matches a title such as "All times are in EST".
 	zoneRemarkPattern = regexp.MustCompile(`(?i)\btime(?:stamp)?s (?:are|in)\b`)
 	// Words in brackets above the times name a zone, unless they are a unit, a format, or the source or role of the times.
@@ -130,8 +131,8 @@ func mentionsLocation(text string) bool {
 	for index, word := range words {
 		words[index] = strings.ToUpper(word[:1]) + word[1:]
 	}
-	name := strings.Join(words, "_")
-	if slices.Contains([]string{"", "North", "South", "West"}, name) { // The database has these directions for Australia.
+	name := strings.Join(slices.Compact(words), "_")                           // The columns of the date and the time can both have it.
+	if slices.Contains([]string{"", "North", "South", "West", "Wake"}, name) { // The database has these common words too.
 		return false
 	}
 	return regionPattern.MatchString(name) || slices.ContainsFunc(zoneAreas, func(area string) bool {
