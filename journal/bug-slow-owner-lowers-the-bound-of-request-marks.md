@@ -6,7 +6,7 @@
 
 **Cause.** The owner attributed the inherited start times to a fast clock. It deleted those marks and lowered the bound of the evicted ones, also in the range's record.
 
-**Fix.** It keeps both. A lookup replaces the bound only while that is over an hour ahead.
+**Fix.** It keeps both. A lookup still replaced a bound that was over an hour ahead, which [was unsafe too](bug-future-bound-of-request-marks-is-ignored.md).
 
 **Tests.** `TestRepetitionTakesEffectAtMostOnceAfterAnOwnerWithASlowClock`. A client's slow clock never caused a second effect: `TestRepetitionFromAClientWithASlowClockTakesEffectAtMostOnce`.
 

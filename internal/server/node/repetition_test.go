@@ -93,17 +93,20 @@ func TestNextOwnerStoresASlowRequestThatNoOwnerHasAccepted(t *testing.T) {
 	})
 }
 
+func getRefusalError(response *pb.WriteResponse) error {
+	if response.Refusal == nil {
+		return nil
+	}
+	return response.Refusal.ToSeries()
+}
+
 func TestNextOwnerCompletesAPartlyStoredRequestAfterManyLaterOnes(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
 		attempt := &fencing.Attempt{Message: &pb.WriteAttempt{Request: 100}, StartTime: uint64(time.Now().UnixNano())}
 		f.writeAttemptPoint(attempt, 1, 2)
 		f.writeManyRequests(time.Now().Add(time.Second))
 		f.flushAndTransfer()
-		var err error
-		if refusal := f.writeAttemptPoint(continueAttempt(attempt, 0), 2, 3).Refusal; refusal != nil {
-			err = refusal.ToSeries()
-		}
-		expectedfailure.RequireFailure(t, err, "too many producers or requests")
+		expectedfailure.RequireFailure(t, getRefusalError(f.writeAttemptPoint(continueAttempt(attempt, 0), 2, 3)), "too many producers or requests")
 	})
 }
 
@@ -128,8 +131,23 @@ func TestStartTimesFromAWrongClockFailOnlyTheirOwnRepetitions(t *testing.T) {
 		f.writeManyRequests(future)
 		f.flushAndTransfer()
 		require.EqualValues(t, 1, f.writeRequestPoint(1, 1, future, true, 2).FailedNumber)
-		require.EqualValues(t, 1, f.writeRequestPoint(100, 1, time.Now(), true, 3).DurableCount)
+		require.EqualValues(t, 1, f.writeRequestPoint(100, 1, time.Now(), false, 3).DurableCount)
+		require.EqualValues(t, 1, f.writeRequestPoint(100, 1, time.Now(), true, 4).DurableCount)
 		f.requireTimes(1, 3)
+		expectedfailure.RequireFailure(t, getRefusalError(f.writeRequestPoint(101, 1, time.Now(), true, 5)), "too many producers or requests")
+	})
+}
+
+func TestRepetitionTakesEffectAtMostOnceAfterRequestsFromAFastClock(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		const key, clockSkew = 100, 4 * time.Second
+		f.writeManyRequests(time.Now().Add(2 * time.Hour))
+		f.flushAndTransfer()
+		startTime := time.Now().Add(clockSkew)
+		f.writeRequestPoint(key, 1, startTime, false, 2)
+		f.flushAndTransfer()
+		f.writeRequestPoint(key, 1, startTime, true, 3)
+		f.requireTimes(1, 2)
 	})
 }
 

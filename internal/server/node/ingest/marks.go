@@ -49,8 +49,6 @@ type rangeMarks struct {
 	expiresAt         time.Time
 	// cachedRequests has all request marks that the owner knows, and unflushedRequests the newest since the last flush began.
 	cachedRequests, unflushedRequests requestmarks.Table
-	// futureBound is an inherited MinStartTime that cachedRequests omits. It applies once the clock approaches it, because that may have been slow.
-	futureBound uint64
 }
 
 // frozenMarks has the marks of a flush that are not yet in the table of their range.
@@ -164,14 +162,14 @@ func (t *markTracker) mergeFrozenRanges() {
 	}
 }
 
-func (t *markTracker) addInherited(owned *ownedRange, inherited marks.Table, now time.Time) {
+func (t *markTracker) addInherited(owned *ownedRange, inherited marks.Table) {
 	requests := inherited.Requests
 	inherited.Requests.Marks = slices.Clone(requests.Marks)
 	inherited.Requests.KeepNewest(marks.MaxStoredCount) // Merge would sort them while commits wait.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	previousCount := len(owned.marks.cachedRequests.Marks)
-	owned.marks.cacheInheritedRequests(requests, now)
+	owned.marks.cachedRequests.AddTable(requests)
 	t.limitCachedRequests(&owned.marks.cachedRequests, previousCount)
 	owned.marks.table, owned.marks.inheritedCount = owned.marks.mergeFrozen().Merge(inherited, math.MaxInt), 0
 	for _, mark := range owned.marks.table.Marks {
@@ -236,7 +234,7 @@ func (s *Sequencer) AddReplayedMarks(ctx context.Context, base *cluster.Range, r
 	if owned == nil {
 		return &notOwnerError{ranges: []uint32{base.Index}}
 	}
-	s.marks.addInherited(owned, replayed, s.config.Scheduler.Now())
+	s.marks.addInherited(owned, replayed)
 	return nil
 }
 
@@ -276,7 +274,7 @@ func (s *Sequencer) readPendingMarks(ctx context.Context, owned *ownedRange, fir
 		if err != nil {
 			return err
 		}
-		s.marks.addInherited(owned, inherited, s.config.Scheduler.Now())
+		s.marks.addInherited(owned, inherited)
 		owned.marks.isSliceLoaded[epoch] = true
 	}
 	return nil
@@ -293,6 +291,6 @@ func (s *Sequencer) makeRangeMarks(record *cluster.Range) rangeMarks {
 		loadMutex: s.config.Scheduler.NewMutex(), isSliceLoaded: map[uint64]bool{}, table: table,
 		expiring: cluster.Position{Epoch: record.Epoch}, expiresAt: s.config.Scheduler.Now().Add(markLifetime),
 	}
-	acquired.cacheInheritedRequests(table.Requests, s.config.Scheduler.Now())
+	acquired.cachedRequests.AddTable(table.Requests)
 	return acquired
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// Above maxCachedRequestMarks in all of its ranges, an owner evicts the older half of those of a range that has many.
 	maxCachedRequestMarks = 1 << 21
-	// A start time that is further ahead of the owner's clock is from a wrong clock.
+	// A start time that is further ahead of the owner's clock is from a wrong clock. Its mark would displace those of later requests.
 	maxStartTimeLead = 30 * time.Minute
 )
 
@@ -82,7 +82,6 @@ func (s *Sequencer) supersedeAttempts(from *source, mutations []pendingMutation)
 type requestStatus struct {
 	highestIndex uint32
 	minStartTime uint64
-	futureBound  uint64
 }
 
 func (r requestStatus) getOutcome(index uint32, startTime uint64, now time.Time) marks.Outcome {
@@ -91,8 +90,6 @@ func (r requestStatus) getOutcome(index uint32, startTime uint64, now time.Time)
 		return marks.Stored
 	case startTime < r.minStartTime, r.minStartTime != 0 && startTime > convertTime(now.Add(maxStartTimeLead)):
 		return marks.Unknown
-	case startTime < r.futureBound && !isFutureBound(r.futureBound, now):
-		return marks.Unknown
 	default:
 		return marks.NotStored
 	}
@@ -100,24 +97,11 @@ func (r requestStatus) getOutcome(index uint32, startTime uint64, now time.Time)
 
 func convertTime(instant time.Time) uint64 { return uint64(max(instant.UnixNano(), 1)) }
 
-// isFutureBound reports whether minStartTime or now is from a wrong clock. Its limit is beyond the one from which getOutcome no longer relies on minStartTime.
-func isFutureBound(minStartTime uint64, now time.Time) bool {
-	return minStartTime > convertTime(now.Add(2*maxStartTimeLead))
-}
-
-// cacheInheritedRequests replaces a future bound by now, so that it does not make all outcomes unknown until it is reached.
-func (m *rangeMarks) cacheInheritedRequests(inherited requestmarks.Table, now time.Time) {
-	if isFutureBound(inherited.MinStartTime, now) {
-		m.futureBound, inherited.MinStartTime = max(m.futureBound, inherited.MinStartTime), convertTime(now)
-	}
-	m.cachedRequests.AddTable(inherited)
-}
-
 func (t *markTracker) findRequest(owned *ownedRange, key uint64) requestStatus {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	m := &owned.marks
-	return requestStatus{m.cachedRequests.FindHighestIndex(key), m.cachedRequests.MinStartTime, m.futureBound}
+	return requestStatus{m.cachedRequests.FindHighestIndex(key), m.cachedRequests.MinStartTime}
 }
 
 // recordRequest follows the commit of a mutation with a request mark. It requires the mutex.

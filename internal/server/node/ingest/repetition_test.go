@@ -39,12 +39,22 @@ func TestRepetitionTakesEffectAtMostOnceAfterAnOwnerWithASlowClock(t *testing.T)
 	startTime, slowTime := convertTime(now), now.Add(-2*time.Hour)
 	tracker, slow, next := new(markTracker), new(ownedRange), new(ownedRange)
 	kept := requestmarks.Mark{Key: keptKey, StartTime: startTime + 1, Index: 1}
-	tracker.addInherited(slow, marks.Table{Requests: requestmarks.Table{Marks: []requestmarks.Mark{kept}, MinStartTime: startTime + 1}}, slowTime)
-	tracker.addInherited(next, slow.marks.table, now)
+	tracker.addInherited(slow, marks.Table{Requests: requestmarks.Table{Marks: []requestmarks.Mark{kept}, MinStartTime: startTime + 1}})
+	tracker.addInherited(next, slow.marks.table)
 
 	require.Equal(t, marks.Unknown, tracker.findRequest(slow, evictedKey).getOutcome(1, startTime, slowTime))
 	for _, owned := range []*ownedRange{slow, next} {
 		require.Equal(t, marks.Unknown, tracker.findRequest(owned, evictedKey).getOutcome(1, startTime, now))
 		require.Equal(t, marks.Stored, tracker.findRequest(owned, keptKey).getOutcome(1, kept.StartTime, now))
 	}
+}
+
+func TestLongRequestTakesEffectAtMostOnceAtAnOwnerWithASlowClock(t *testing.T) {
+	t.Parallel()
+	const evictedKey, clockLag = 1, 65 * time.Minute
+	movedAt := time.Now()
+	startTime := convertTime(movedAt.Add(-36 * time.Minute))
+	tracker, owned := new(markTracker), new(ownedRange)
+	tracker.addInherited(owned, marks.Table{Requests: requestmarks.Table{MinStartTime: convertTime(movedAt)}})
+	require.Equal(t, marks.Unknown, tracker.findRequest(owned, evictedKey).getOutcome(1, startTime, movedAt.Add(-clockLag)))
 }
