@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 )
 
 // Identity is the content of a TLS directory: the authorities to trust, and a
@@ -16,6 +17,10 @@ type Identity struct {
 	Directory   string
 	authorities *x509.CertPool
 	certificate *reloader[tls.Certificate]
+	// isIssuerTrusted reports that authorities verified the first certificate. That of a client of an external etcd can have another issuer.
+	isIssuerTrusted bool
+	// serverHost is the argument of BindHost, or nil.
+	serverHost atomic.Pointer[string]
 }
 
 // LoadIdentity reads a TLS directory. It returns nil if directory is empty.
@@ -27,17 +32,28 @@ func LoadIdentity(directory string) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := newReloader(func() (*tls.Certificate, error) {
-		pair, err := tls.LoadX509KeyPair(filepath.Join(directory, CertificateFileName), filepath.Join(directory, KeyFileName))
-		if err != nil {
-			return nil, fmt.Errorf("load the certificate in TLS directory %s: %w", directory, err)
-		}
-		return &pair, nil
-	})
-	if err != nil {
+	identity := &Identity{Directory: directory, authorities: authorities}
+	if identity.certificate, err = newReloader(identity.loadCertificate); err != nil {
 		return nil, err
 	}
-	return &Identity{Directory: directory, authorities: authorities, certificate: certificate}, nil
+	identity.isIssuerTrusted = identity.verifyUsage(identity.certificate.current.Load(), "", x509.ExtKeyUsageClientAuth) == nil
+	return identity, nil
+}
+
+// loadCertificate refuses a replacement that peers would reject. Like this process, they trust
+// the authorities that they loaded at their start, whatever the directory contains now.
+func (i *Identity) loadCertificate() (*tls.Certificate, error) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(i.Directory, CertificateFileName), filepath.Join(i.Directory, KeyFileName))
+	if err == nil && i.isIssuerTrusted {
+		err = i.verifyUsage(&pair, "", x509.ExtKeyUsageClientAuth)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the certificate in TLS directory %s: %w", i.Directory, err)
+	}
+	if host := i.serverHost.Load(); host != nil {
+		err = i.verifyServer(&pair, *host)
+	}
+	return &pair, err
 }
 
 func loadAuthorities(path string) (*x509.CertPool, error) {
@@ -54,21 +70,33 @@ func loadAuthorities(path string) (*x509.CertPool, error) {
 
 // Verify returns an error unless other servers would accept the certificate, as
 // that of a client and as that of a server at host.
-func (i *Identity) Verify(host string) error {
-	pair := i.certificate.get()
-	options := x509.VerifyOptions{DNSName: host, Roots: i.authorities, Intermediates: x509.NewCertPool()}
+func (i *Identity) Verify(host string) error { return i.verifyServer(i.certificate.get(), host) }
+
+// BindHost is Verify, and also applies that check to every replacement of the certificate.
+func (i *Identity) BindHost(host string) error {
+	i.serverHost.Store(&host)
+	return i.Verify(host)
+}
+
+func (i *Identity) verifyServer(pair *tls.Certificate, host string) error {
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		if err := i.verifyUsage(pair, host, usage); err != nil {
+			return fmt.Errorf("verify the certificate in %s for host %s: %w", i.Directory, host, err)
+		}
+	}
+	return nil
+}
+
+// verifyUsage accepts any host name if host is empty.
+func (i *Identity) verifyUsage(pair *tls.Certificate, host string, usage x509.ExtKeyUsage) error {
+	options := x509.VerifyOptions{DNSName: host, Roots: i.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
 	for _, encoded := range pair.Certificate[1:] {
 		if intermediate, err := x509.ParseCertificate(encoded); err == nil {
 			options.Intermediates.AddCert(intermediate)
 		}
 	}
-	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		options.KeyUsages = []x509.ExtKeyUsage{usage}
-		if _, err := pair.Leaf.Verify(options); err != nil {
-			return fmt.Errorf("verify the certificate in %s for host %s: %w", i.Directory, host, err)
-		}
-	}
-	return nil
+	_, err := pair.Leaf.Verify(options)
+	return err
 }
 
 // Leaf returns the current certificate.

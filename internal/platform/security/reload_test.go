@@ -1,7 +1,10 @@
 package security
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +24,55 @@ func TestCallerDuringAReloadReceivesTheNewValue(t *testing.T) {
 	go r.get()
 	<-isReloading
 	require.Greater(t, *r.get(), 1)
+}
+
+// copyAndReload copies the named files in order, with a reload after each.
+func copyAndReload(t *testing.T, source, target *Identity, names ...string) {
+	for _, name := range names {
+		content, err := os.ReadFile(filepath.Join(source.Directory, name))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(target.Directory, name), content, 0o600))
+		time.Sleep(2 * ReloadInterval)
+		target.Leaf()
+	}
+}
+
+func TestInvalidCertificateDoesNotReplaceAValidOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		server := issueIdentity(t, directory, 24*time.Hour, "db1")
+		require.NoError(t, server.BindHost("db1"))
+		client, err := LoadIdentity(server.Directory)
+		require.NoError(t, err)
+		expected := server.Leaf().SerialNumber
+		otherHost := issueIdentity(t, directory, 24*time.Hour, "db2")
+		expired := issueIdentity(t, directory, time.Hour, "db3", "db1")
+		untrusted := issueIdentity(t, t.TempDir(), 24*time.Hour, "db1")
+		time.Sleep(2 * time.Hour)
+		for _, replacement := range []*Identity{otherHost, expired, untrusted} {
+			copyAndReload(t, replacement, server, AuthorityFileName, CertificateFileName, KeyFileName)
+			require.Equal(t, expected, server.Leaf().SerialNumber, replacement.Directory)
+		}
+		require.Equal(t, expected, client.Leaf().SerialNumber)
+	})
+}
+
+func TestCertificateOfAnAppendedAuthorityIsAdoptedInAnyFileOrder(t *testing.T) {
+	for _, names := range [][]string{{CertificateFileName, KeyFileName}, {KeyFileName, AuthorityFileName, CertificateFileName}} {
+		synctest.Test(t, func(t *testing.T) {
+			previous, next := issueIdentity(t, t.TempDir(), time.Hour, "db1"), issueIdentity(t, t.TempDir(), time.Hour, "db1")
+			var authorities []byte
+			for _, identity := range []*Identity{previous, next} {
+				content, err := os.ReadFile(filepath.Join(identity.Directory, AuthorityFileName))
+				require.NoError(t, err)
+				authorities = append(authorities, content...)
+			}
+			require.NoError(t, os.WriteFile(filepath.Join(previous.Directory, AuthorityFileName), authorities, 0o600))
+			server, err := LoadIdentity(previous.Directory)
+			require.NoError(t, err)
+			require.NoError(t, server.BindHost("db1"))
+			copyAndReload(t, next, server, names...)
+			require.Equal(t, next.Leaf().SerialNumber, server.Leaf().SerialNumber)
+		})
+	}
 }

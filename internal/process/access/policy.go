@@ -53,12 +53,12 @@ func (p Policy) CheckListenAddress(flag, address string) error {
 }
 
 // CheckAdvertisedAddress returns an error if other servers would reject this
-// one's certificate when they connect to address.
+// one's certificate when they connect to address. Such a replacement is refused from then on.
 func (p Policy) CheckAdvertisedAddress(address string) error {
 	if p.Identity == nil {
 		return nil
 	}
-	return p.Identity.Verify(getHost(address))
+	return p.Identity.BindHost(getHost(address))
 }
 
 // WrapListener adds TLS to listener if the policy has it. The handler of that listener must be a Guard.
