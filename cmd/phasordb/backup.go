@@ -18,6 +18,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/process/audit"
+	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/backends"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 )
@@ -82,26 +83,28 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			Objects:          objects,
 			NewPresenceCheck: func() storeidentity.PresenceCheck { return tree.NewPresenceCheck(objects) },
 		}
-		result, err := restore.Run(ctx, dependencies, config)
-		if err != nil {
-			return err
-		}
-		fmt.Printf("Restored cluster %016x as generation %d, from revision %d in %s and from the journals.\n",
-			result.Base.ClusterID, result.State.Generation, result.Base.Revision, result.Source)
-		for _, risk := range result.Risks {
-			fmt.Println("Acknowledged writes may be missing:", risk)
-		}
-		if previous := result.Base.Settings.Retention; previous != result.State.Settings.Retention {
-			fmt.Printf("Retention is off, because a later change of it may be lost. Its last known value is %s.\n", textformat.FormatDuration(previous))
-		}
-		if len(result.Risks) == 0 {
-			fmt.Println("Every acknowledged write is accounted for.")
-		} else {
-			fmt.Println("Garbage collection is suspended until you delete the object clusters/config-restored. Run 'phasordb verify'.")
-		}
-		if err := audit.RecordRestore(ctx, objects, result.State, len(result.Risks) > 0); err != nil {
-			fmt.Fprintln(os.Stderr, "warning: the audit log lacks this restore:", err)
-		}
-		return nil
+		config.ReportResult = func(result *restore.Result) { reportRestore(ctx, objects, result) }
+		_, err := restore.Run(ctx, dependencies, config)
+		return err
 	})
+}
+
+// reportRestore prints result, and adds it to the audit log.
+func reportRestore(ctx context.Context, objects objectstore.Store, result *restore.Result) {
+	fmt.Printf("Restored cluster %016x as generation %d, from revision %d in %s and from the journals.\n",
+		result.Base.ClusterID, result.State.Generation, result.Base.Revision, result.Source)
+	for _, risk := range result.Risks {
+		fmt.Println("Acknowledged writes may be missing:", risk)
+	}
+	if previous := result.DisabledRetention; previous != 0 {
+		fmt.Printf("Retention is off, because a later change of it may be lost. Its last known value is %s.\n", textformat.FormatDuration(previous))
+	}
+	if len(result.Risks) == 0 {
+		fmt.Println("Every acknowledged write is accounted for.")
+	} else {
+		fmt.Println("Garbage collection is suspended until you delete the object clusters/config-restored. Run 'phasordb verify'.")
+	}
+	if err := audit.RecordRestore(ctx, objects, result.State, len(result.Risks) > 0); err != nil {
+		fmt.Fprintln(os.Stderr, "warning: the audit log lacks this restore:", err)
+	}
 }

@@ -59,6 +59,8 @@ type Config struct {
 	MayReplace bool
 	// AcceptsDataLoss permits a result that cannot be proven complete.
 	AcceptsDataLoss bool
+	// ReportResult, if not nil, receives the result. Until it has returned, a later restore repeats the result's risks.
+	ReportResult func(*Result)
 }
 
 // Result describes a finished restore.
@@ -70,6 +72,8 @@ type Result struct {
 	State *cluster.State
 	// Risks lists the accepted reasons for which acknowledged writes may be missing.
 	Risks []string
+	// DisabledRetention is the retention that Risks have turned off, or 0.
+	DisabledRetention time.Duration
 }
 
 type restorer struct {
@@ -80,6 +84,8 @@ type restorer struct {
 	config           Config
 
 	result Result
+	// unreported is the loss that an interrupted restore has accepted.
+	unreported acceptedLoss
 	// candidates has every saved state that was read, and divergences a risk for each that result.Base does not replace.
 	candidates  []candidate
 	divergences []string
@@ -113,6 +119,9 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 	if err := r.identifyCluster(ctx); err != nil {
 		return nil, err
 	}
+	if err := r.readUnreportedLoss(ctx); err != nil {
+		return nil, err
+	}
 	r.offerState(candidate{state: config.Backup, source: "the backup"})
 	if err := r.readObjectStore(ctx); err != nil {
 		return nil, err
@@ -123,6 +132,9 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 		return nil, err
 	}
 	if err := r.prepareState(ctx, replacement.ID()); err != nil {
+		return nil, errors.Join(err, r.undoChanges(ctx, replacement))
+	}
+	if err := r.saveUnreportedLoss(ctx); err != nil {
 		return nil, errors.Join(err, r.undoChanges(ctx, replacement))
 	}
 	// From here on, no server can return to the previous generation.
@@ -141,7 +153,11 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 	if err := r.registerSavedNodes(ctx, dependencies.ConfigStore); err != nil {
 		slog.Warn("the status will not list the nodes that do not return", "error", err)
 	}
-	return &r.result, replacement.Finish(ctx, r.result.State)
+	if err := replacement.Finish(ctx, r.result.State); err != nil {
+		return &r.result, err
+	}
+	r.reportResult(ctx)
+	return &r.result, nil
 }
 
 // registerSavedNodes rebuilds a lost or rolled-back registry of nodes.
@@ -306,12 +322,15 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	placeholder := cluster.JournalID(max(r.scheduler.Random().Uint64(), 1))
 	state, journalRisks := planState(verified, answers, r.generation, placeholder)
 	risks = slices.Concat(risks, r.describeMissingGeneration(base), r.divergences, rootRisks, journalRisks, r.describeSilentReplacements(answers))
+	risks = r.unreported.mergeRisks(risks)
 	state.Revision = firstRevision
 	state.FormatVersion = r.formatVersion
 	if r.replaced != nil {
 		state.FormatVersion = max(state.FormatVersion, r.replaced.FormatVersion)
 	}
+	r.result.DisabledRetention = 0
 	if len(risks) > 0 {
+		r.result.DisabledRetention = cmp.Or(base.Settings.Retention, r.unreported.retention)
 		state.Settings.Retention = 0 // A lost state may have had a longer one.
 	}
 	r.result.State, r.result.Risks = state, risks

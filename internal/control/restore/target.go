@@ -74,7 +74,7 @@ func (r *restorer) checkRunningCluster(ctx context.Context, current *cluster.Sta
 			risks = append(risks, rootRisks...)
 		}
 	}
-	return r.checkRisks(risks)
+	return r.checkRisks(r.unreported.mergeRisks(risks))
 }
 
 // describeMissingGeneration returns a risk if the restore that began the generation of state used another object store.
