@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestNodesThatStartTogetherSpreadEvenlyOverTheGroups(t *testing.T) {
@@ -45,4 +46,40 @@ func (c *Cluster) requireEvenStart(nodeCount int) {
 			c.Fail("the groups have equally many nodes", "the counts are %v, expected %d each", counts, expected)
 		}
 	}
+}
+
+func TestStartingNodesAvoidAGroupWhoseReplicasAreDown(t *testing.T) {
+	t.Parallel()
+	const check = "starting nodes join a running group"
+	settings := MakeDefaultSettings()
+	settings.GroupCount, settings.NodeCount = 2, 4
+	script := func(c *Cluster) {
+		for _, node := range c.Nodes {
+			node.Disable()
+			node.Crash(0)
+		}
+		c.Sleep(time.Second)
+		c.WaitForState("every group is available", func(state *cluster.State) bool { return len(state.ListAvailableGroups()) == 2 })
+		failedGroup := c.Replicas[0].ID.Group
+		for _, replica := range c.Replicas {
+			if replica.ID.Group == failedGroup {
+				replica.Crash(10 * time.Second)
+			}
+		}
+		for _, node := range c.Nodes {
+			node.Enable()
+		}
+		c.Sleep(8 * time.Second)
+		for _, journal := range c.GetState().ListJournals() {
+			if journal.Group == failedGroup {
+				c.Fail(check, "node %s has a journal in group %s", journal.Node, failedGroup)
+			}
+		}
+	}
+	scenario := Scenario{settings, script}
+	var err error
+	if violation := scenario.Run(*firstSeed, nil).Violation; violation != nil {
+		err = violation
+	}
+	expectedfailure.RequireFailure(t, err, check)
 }
