@@ -100,6 +100,29 @@ func TestNodeOnACopyOfTheObjectStoreIsRefused(t *testing.T) {
 	c.requireExit("current", "does not see an object that this node has written")
 }
 
+func TestInterruptedCopyWithTheNewestCheckpointIsRefused(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1})
+	writes, original := startLoad(t, c.URL()), localcluster.NodeName(0)
+	writes.waitForFrames(10)
+	c.flushAndWaitForCheckpoint(writes)
+	store := c.LoadConfigStore(t.Context())
+	waitUntil(t, "the location of the object store is recorded", func() bool {
+		locations, err := store.ListStoreLocations(t.Context())
+		return err == nil && len(locations) == 1
+	})
+	c.Apply(c.Kill, original)
+	state, err := store.ReadState(t.Context())
+	require.NoError(t, err)
+	incomplete := t.TempDir()
+	objects, err := directory.Open(incomplete)
+	require.NoError(t, err)
+	require.NoError(t, checkpoint.Save(t.Context(), objects, state))
+	c.startAdditional("incomplete", original, map[string]string{"--object-store": localcluster.FileURL(incomplete)})
+	c.requireExit("incomplete", "lacks the last flush")
+	c.Apply(c.Restart, original)
+	writes.verify()
+}
+
 func TestRestoreOpensAnOlderSnapshotOfTheObjectStore(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 2, Restart: true, ExtraArgs: frequentFlushes})
 	writes, nodes := startLoad(t, c.URL()), c.ListNames(localcluster.RoleNode)

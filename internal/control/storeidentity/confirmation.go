@@ -39,6 +39,8 @@ func (e *SilentPeersError) Unwrap() error { return e.cause }
 type Confirmation struct {
 	dependencies Dependencies
 	journal      cluster.JournalID
+	// previousLocations has the digests of the locations from which the store has just moved.
+	previousLocations []string
 
 	mutex       sync.Mutex
 	isConfirmed bool
@@ -67,11 +69,15 @@ func (c *Confirmation) Attempt(ctx context.Context) error {
 	state := c.dependencies.ConfigStore.Snapshot()
 	isOldest := state.IsOldestOpen(c.journal)
 	confirmedBy, err := c.findConfirmedPeer(ctx, c.choosePeers(state, isOldest), isOldest)
+	var previousLocations []string
 	switch {
 	case confirmedBy != 0:
 	case err == nil && isOldest:
 		confirmedBy = c.journal
 		if err := CheckContents(ctx, c.dependencies); err != nil {
+			return err
+		}
+		if previousLocations, err = c.checkMovedStore(ctx); err != nil {
 			return err
 		}
 	default:
@@ -82,7 +88,7 @@ func (c *Confirmation) Attempt(ctx context.Context) error {
 	if !c.dependencies.ConfigStore.Snapshot().IsOpen(confirmedBy) {
 		return fmt.Errorf("%w: journal %v was sealed meanwhile", ErrUnconfirmed, confirmedBy)
 	}
-	c.isConfirmed = true
+	c.isConfirmed, c.previousLocations = true, previousLocations
 	return nil
 }
 

@@ -52,6 +52,9 @@ type Dependencies struct {
 	Objects     objectstore.Store
 	// NewPresenceCheck returns a check of Objects that has no cached result.
 	NewPresenceCheck func() PresenceCheck
+	Locations        LocationRegistry
+	// LocationDigest is the result of DigestLocation, or empty if Objects has no URL.
+	LocationDigest string
 }
 
 // RequireCheckpoint returns ErrWrongStore unless objects has a checkpoint. A

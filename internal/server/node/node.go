@@ -50,6 +50,8 @@ type Config struct {
 	// Address is where clients and other servers reach the node.
 	Address  string
 	Location cluster.Location
+	// StoreLocationDigest is storeidentity.Dependencies.LocationDigest.
+	StoreLocationDigest string
 	// JournalGroup is empty to spread the nodes over the groups.
 	JournalGroup  string
 	FlushInterval time.Duration
@@ -71,6 +73,7 @@ type Config struct {
 // ConfigStore is the part of *configstore.Store that a node uses.
 type ConfigStore interface {
 	gc.StateReader
+	storeidentity.LocationRegistry
 	LimitMirror()
 	SetOwner(cluster.JournalID)
 	Load(context.Context) error
@@ -153,6 +156,8 @@ type Node struct {
 	next cluster.Journal
 	// announcedGroup is the group of the last journal, which a checkpoint names.
 	announcedGroup string
+	// announcedRevision is that of the state in which announcedGroup was chosen.
+	announcedRevision int64
 	// supersededJournal is the last journal that was drained only for a change of group.
 	supersededJournal atomic.Uint64
 }
@@ -167,7 +172,7 @@ func Open(ctx context.Context, dependencies Dependencies, config Config) (*Node,
 	}
 	n.identity = storeidentity.Dependencies{
 		Scheduler: n.scheduler, Network: n.network, ConfigStore: n.configStore, Objects: n.objects,
-		NewPresenceCheck: dependencies.NewPresenceCheck,
+		NewPresenceCheck: dependencies.NewPresenceCheck, Locations: n.configStore, LocationDigest: config.StoreLocationDigest,
 	}
 	n.expiryClock = newExpiryClock(n.scheduler, n.objects)
 	n.rootSaver, n.addresses = newRootSaver(n), &addressRecorder{node: n}
@@ -311,7 +316,7 @@ func (n *Node) tryCreateJournal(ctx context.Context) (*cluster.Journal, error) {
 		n.next.Group = n.findAnnouncedGroup(state)
 		return nil, err
 	}
-	n.announcedGroup = journal.Group
+	n.announcedGroup, n.announcedRevision = journal.Group, state.Revision
 	journal.Location = n.config.Location
 	n.configStore.SetOwner(id)
 	if err := n.configStore.Commit(ctx, state, []cluster.Step{{Journal: &journal}}); err != nil {

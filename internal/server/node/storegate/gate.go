@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -93,6 +94,9 @@ func (g *Gate) Confirm(ctx context.Context, recordResult func(error), isAwaited 
 		if err == nil {
 			recordResult(nil)
 			close(g.confirmed)
+			if err := g.confirmation.RecordLocation(ctx); err != nil && ctx.Err() == nil {
+				slog.Warn("cannot record the location of the object store", "error", err)
+			}
 			return nil
 		}
 		if errors.Is(err, storeidentity.ErrWrongStore) {

@@ -1,0 +1,66 @@
+package storeidentity
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/url"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+)
+
+const locationRecordingTimeout = 10 * time.Second
+
+// LocationRegistry is the part of *configstore.Store that holds results of DigestLocation.
+type LocationRegistry interface {
+	ListStoreLocations(context.Context) (digests []string, _ error)
+	AddStoreLocation(ctx context.Context, digest string, obsolete []string) error
+}
+
+// DigestLocation returns a digest of the parts of storeURL that select the objects.
+func DigestLocation(storeURL string) string {
+	if parsed, err := url.Parse(storeURL); err == nil {
+		storeURL = path.Join(parsed.Scheme, parsed.Host, parsed.Path) + "?" + parsed.Query().Get("endpoint")
+	}
+	digest := sha256.Sum256([]byte(storeURL))
+	return hex.EncodeToString(digest[:8])
+}
+
+// checkMovedStore requires every root if the cluster has used only other locations. The objects alone
+// cannot distinguish an interrupted copy that has the newest checkpoint from a damaged original.
+func (c *Confirmation) checkMovedStore(ctx context.Context) (previousLocations []string, _ error) {
+	if c.dependencies.LocationDigest == "" {
+		return nil, nil
+	}
+	known, err := c.dependencies.Locations.ListStoreLocations(ctx)
+	if err != nil || len(known) == 0 || slices.Contains(known, c.dependencies.LocationDigest) {
+		return nil, err
+	}
+	state, err := c.dependencies.ConfigStore.ReadState(ctx)
+	if err == nil {
+		err = checkLaterRoots(ctx, c.dependencies, state, cluster.NewState(state.ClusterID, len(state.Ranges)))
+	}
+	if errors.Is(err, ErrWrongStore) {
+		err = fmt.Errorf("--object-store has changed, so complete the copy, or repair the previous store first: %w", err)
+	}
+	return known, err
+}
+
+// RecordLocation must follow a successful Attempt, in the same task.
+func (c *Confirmation) RecordLocation(ctx context.Context) error {
+	if c.dependencies.LocationDigest == "" {
+		return nil
+	}
+	ctx, cancel := c.dependencies.Scheduler.WithTimeout(ctx, locationRecordingTimeout)
+	defer cancel()
+	known, err := c.dependencies.Locations.ListStoreLocations(ctx)
+	if err != nil || (len(c.previousLocations) == 0 && slices.Contains(known, c.dependencies.LocationDigest)) {
+		return err
+	}
+	return c.dependencies.Locations.AddStoreLocation(ctx, c.dependencies.LocationDigest, c.previousLocations)
+}
