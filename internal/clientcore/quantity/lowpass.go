@@ -100,11 +100,16 @@ func (s *filterSum) addSample(duration, distance, value float64) {
 
 // computeValue corrects the weighted mean by the slope. Near the end of a run, and with irregular times,
 // the weights are not centered, which would otherwise shift a ramp such as a rotating angle.
-func (s *filterSum) computeValue() float64 {
+// A truncated filter amplifies oscillations and steps, so its result is limited to the range of the samples.
+func (s *filterSum) computeValue(isTruncated bool) float64 {
 	line := s.fitted
 	slope := (line.weight*s.distanceValue - line.distance*line.value) / (line.weight*s.squaredDistance - line.distance*line.distance)
 	change := (s.filtered.value - slope*s.filtered.distance) / s.filtered.weight
-	change = min(max(change, s.lowest-maxOvershoot*s.totalChange), s.highest+maxOvershoot*s.totalChange)
+	overshoot := maxOvershoot * s.totalChange
+	if isTruncated {
+		overshoot = 0
+	}
+	change = min(max(change, s.lowest-overshoot), s.highest+overshoot)
 	_, exponent := math.Frexp(s.filtered.value / s.filtered.weight)
 	return s.reference + math.Ldexp(math.Round(math.Ldexp(change, sumPrecisionBits-exponent)), exponent-sumPrecisionBits)
 }
@@ -113,7 +118,9 @@ func (s *filterSum) computeValue() float64 {
 type lowPassFilter struct {
 	rate   Rate
 	angles *unwrapper
-	emit   func(series.Point)
+	emit   func(sample)
+	// startTime is that of the run's first sample.
+	startTime int64
 	// last is unwrapped. It is not in sums yet, because its weight depends on the time of the next sample.
 	last         series.Point
 	lastDistance int64
@@ -122,11 +129,13 @@ type lowPassFilter struct {
 	nextTime int64
 }
 
-func newLowPassFilter(rate Rate, fullTurn float64, first series.Point, emit func(series.Point)) *lowPassFilter {
-	f := &lowPassFilter{rate: rate, angles: newUnwrapper(fullTurn), emit: emit, nextTime: rate.findNextTime(first.Time)}
+func newLowPassFilter(rate Rate, fullTurn float64, first series.Point, emit func(sample)) *lowPassFilter {
+	f := &lowPassFilter{rate: rate, angles: newUnwrapper(fullTurn), emit: emit, startTime: first.Time, nextTime: rate.findNextTime(first.Time)}
 	f.last = series.Point{Time: first.Time, Value: f.angles.unwrapAngle(first.Value)}
 	return f
 }
+
+func (f *lowPassFilter) getRadius() int64 { return int64(filterRadius * f.rate.getPeriod()) }
 
 func (f *lowPassFilter) addSample(next series.Point) {
 	f.accumulateLast(next.Time - f.last.Time)
@@ -144,7 +153,7 @@ func (f *lowPassFilter) addEstimates(frames []series.Point, lastValue float64) {
 
 // accumulateLast weights the last sample by the trapezoidal rule, and emits the results that are complete.
 func (f *lowPassFilter) accumulateLast(nextDistance int64) {
-	radius := uint64(filterRadius * f.rate.getPeriod())
+	radius := uint64(f.getRadius())
 	for f.nextTime < series.EndOfTime && (f.nextTime <= f.last.Time || uint64(f.nextTime-f.last.Time) <= radius) {
 		f.sums = append(f.sums, filterSum{time: f.nextTime, reference: f.last.Value})
 		f.nextTime = f.rate.findNextTime(f.nextTime + 1)
@@ -161,7 +170,10 @@ func (f *lowPassFilter) accumulateLast(nextDistance int64) {
 // emitResults emits the results that precede the last sample by at least minDistance.
 func (f *lowPassFilter) emitResults(minDistance int64) {
 	for len(f.sums) > 0 && f.last.Time-f.sums[0].time >= minDistance {
-		f.emit(series.Point{Time: f.sums[0].time, Value: f.angles.rewrapAngle(f.sums[0].computeValue())})
+		sum := &f.sums[0]
+		isTruncated := min(uint64(sum.time-f.startTime), uint64(f.last.Time-sum.time)) < uint64(f.getRadius())
+		point := series.Point{Time: sum.time, Value: f.angles.rewrapAngle(sum.computeValue(isTruncated))}
+		f.emit(sample{Point: point, filterUse: filterUse{isFiltered: true, isTruncated: isTruncated}})
 		f.sums = slices.Delete(f.sums, 0, 1)
 	}
 }

@@ -132,14 +132,14 @@ func (p *rectangularPair) correctLastRow(rows series.Rows, queues []*sampleQueue
 	row := len(rows.Times) - 1
 	var parts [2]float64
 	var samples [2]*sample
-	isFiltered := false
+	var use filterUse
 	for part, column := range p.columns {
 		parts[part], samples[part] = p.calibrations[part].convertValue(rows.Columns[column].Values[row]), queues[column].findSample(rows.Times[row])
-		isFiltered = isFiltered || samples[part] != nil && samples[part].isFiltered
+		use.addSample(samples[part])
 	}
 	magnitudes, angles := rows.Columns[p.magnitudeColumn], rows.Columns[p.magnitudeColumn+1]
 	magnitude, hasPolar := magnitudes.Values[row], magnitudes.Present[row] && angles.Present[row]
-	form := p.trajectory.selectForm(rows.Times[row], isFiltered, hasPolar, math.Hypot(parts[0], parts[1]), magnitude)
+	form := p.trajectory.selectForm(rows.Times[row], use, hasPolar, math.Hypot(parts[0], parts[1]), magnitude)
 	if form == resampledRectangular {
 		return
 	}

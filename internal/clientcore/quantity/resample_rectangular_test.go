@@ -266,3 +266,21 @@ func TestResamplingRemovesALargeComponentThatRotatesFast(t *testing.T) {
 		}
 	}
 }
+
+func TestResamplingKeepsAnAngleSwingNearAShortSag(t *testing.T) {
+	t.Parallel()
+	swing := newAngleSwing("steady", 1, 1.5)
+	require.NoError(t, phasorScenario{10e9, 100e6, 0}.measureError(t, "rectangular", func(periods float64) complex128 {
+		if periods == 33.5 {
+			return 0.7 * swing(periods)
+		}
+		return swing(periods)
+	}))
+}
+
+func TestResamplingKeepsAReactiveStepOfSeveralSamples(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, phasorScenario{10e9, 100e6, 0}.measureError(t, "rectangular", func(periods float64) complex128 {
+		return complex(70, 70*math.Tanh(50*(periods-35.1)))
+	}))
+}

@@ -46,14 +46,15 @@ func (c *rotationCheck) extendTrajectory(rows series.Rows, nextRowTime int64) {
 
 func (c *rotationCheck) checkLastRow(rows series.Rows, queues []*sampleQueue) error {
 	q, row := c.table.quantities[c.quantityIndex], len(rows.Times)-1
-	isFiltered, isInterpolated := false, false
+	var use filterUse
+	isInterpolated := false
 	for _, input := range q.inputs[c.firstInput:c.endInput] {
 		column := c.table.indexes[input.getColumnKey()]
 		source := queues[column].findSample(rows.Times[row])
-		isFiltered = isFiltered || source != nil && source.isFiltered
+		use.addSample(source)
 		isInterpolated = isInterpolated || source == nil && rows.Columns[column].Present[row]
 	}
-	if (isFiltered || isInterpolated) && c.trajectory.selectForm(rows.Times[row], isFiltered, false, math.NaN(), math.NaN()) == resampledNone &&
+	if (use.isFiltered || isInterpolated) && c.trajectory.selectForm(rows.Times[row], use, false, math.NaN(), math.NaN()) == resampledNone &&
 		q.hasInputs(c.table.selectColumns(rows, c.quantityIndex), row) {
 		return invalidf("quantity %.64q computes the parts of a phasor that rotates too fast for rate; "+
 			"pass two streams to rectangular() and compute with its result, or pass interpolation=previous", q.Stream.Name)

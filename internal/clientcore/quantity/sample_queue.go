@@ -27,8 +27,19 @@ type sample struct {
 	followsGap bool
 	// isOmitted marks a row that depends on a lost frame without a reliable estimate.
 	isOmitted bool
-	// isFiltered marks a result of the low-pass filter.
-	isFiltered bool
+	filterUse
+}
+
+type filterUse struct {
+	// isFiltered marks a result of the low-pass filter, and isTruncated one that is less than filterRadius from an end of its run.
+	isFiltered, isTruncated bool
+}
+
+// addSample ignores nil.
+func (u *filterUse) addSample(source *sample) {
+	if source != nil {
+		u.isFiltered, u.isTruncated = u.isFiltered || source.isFiltered, u.isTruncated || source.isTruncated
+	}
 }
 
 // sampleQueue holds the samples of one stream, from the last one that is not after the next row. It replaces
@@ -174,7 +185,7 @@ func (q *sampleQueue) addLostFrames(evidence neighborhood, count int) {
 	q.filter.addEstimates(frames, evidence.Values[evidence.index-1])
 }
 
-func (q *sampleQueue) appendResult(result series.Point) {
+func (q *sampleQueue) appendResult(result sample) {
 	for len(q.nonFinite) > 0 && q.nonFinite[0].End <= result.Time {
 		q.nonFinite = q.nonFinite[1:]
 	}
@@ -183,7 +194,8 @@ func (q *sampleQueue) appendResult(result series.Point) {
 	}
 	q.uncertain = slices.DeleteFunc(q.uncertain, func(interval series.Interval) bool { return interval.End <= result.Time })
 	isOmitted := slices.ContainsFunc(q.uncertain, func(interval series.Interval) bool { return interval.Start <= result.Time })
-	q.appendSample(sample{Point: result, isFiltered: true, isOmitted: isOmitted && !q.keepsUncertainRows})
+	result.isOmitted = isOmitted && !q.keepsUncertainRows
+	q.appendSample(result)
 }
 
 // restoreRoundedTime returns the time of the row to which a device has given the rounded time of next, or else that time.

@@ -12,6 +12,8 @@ import (
 const (
 	// passbandRadians is the rotation within one period of the result at the edge of the filter's passband.
 	passbandRadians = 0.33 * 2 * math.Pi
+	// truncatedPassbandRadians is the rotation that the filter keeps within 1% however close it is to an end of its run.
+	truncatedPassbandRadians = 0.03 * 2 * math.Pi
 	// maxStraightRadians exceeds the weighted rotation along any straight line, which is at most the square root of 3.
 	maxStraightRadians = 1.8
 	// A rotation must exceed the effect of noise by minRotationStandardErrors. No more than maxRequiredCoherence is required for that.
@@ -98,10 +100,19 @@ func (s pathSummary) isArc() bool {
 	return s.stepCount*math.Abs(imag(s.correlation)) > maxStraightRadians*s.energy
 }
 
+// computeChordDeficit returns twice the area between the path and the arc with its RMS and its change of the angle, divided by that RMS.
+// It is about 0 for a sag from which the angle returns.
+func (s pathSummary) computeChordDeficit() float64 {
+	if s.energy == 0 {
+		return 0
+	}
+	return math.Abs(s.radians*s.computeRMS() - imag(s.correlation)/s.computeRMS())
+}
+
 func (s pathSummary) isFarFromZero() bool { return s.minMagnitude >= minPolarMagnitude*s.computeRMS() }
 
-func (s pathSummary) exceedsPassband(rate Rate) bool {
-	maxRadians := passbandRadians * s.duration / rate.getPeriod()
+func (s pathSummary) exceedsPassband(rate Rate, radiansPerPeriod float64) bool {
+	maxRadians := radiansPerPeriod * s.duration / rate.getPeriod()
 	if s.isFarFromZero() && math.Abs(s.radians) <= maxRadians { // The weighted rotation also counts loops that do not enclose zero.
 		return false
 	}
@@ -231,17 +242,21 @@ const (
 )
 
 // selectForm takes the magnitudes that the two forms have at rowTime, or NaN for an unknown one.
-func (t *trajectory) selectForm(rowTime int64, isFiltered, hasPolar bool, rectangularMagnitude, polarMagnitude float64) resampledForm {
+func (t *trajectory) selectForm(rowTime int64, use filterUse, hasPolar bool, rectangularMagnitude, polarMagnitude float64) resampledForm {
 	window, neighbors := t.selectWindow(rowTime, filterRadius), t.selectWindow(rowTime, 1)
 	if len(neighbors) == 0 {
 		return resampledRectangular
 	}
 	path, localPath := mergePaths(window...), mergePaths(neighbors...)
 	var isRotating, isErrorNegligible bool
-	if isFiltered {
+	if use.isFiltered {
+		radiansPerPeriod := passbandRadians
+		if use.isTruncated {
+			radiansPerPeriod = truncatedPassbandRadians
+		}
 		isRotating = math.Abs(rectangularMagnitude-polarMagnitude) > maxMagnitudeRanges*findMaxMagnitudeRange(window) ||
-			path.isCoherent() && t.sumRotatingEnergy(window) > minRotatingEnergy*path.energy
-		isErrorNegligible = localPath.computeRMS() < maxRectangularError*path.maxMagnitude && !localPath.exceedsPassband(t.rate) &&
+			path.isCoherent() && t.sumRotatingEnergy(window, radiansPerPeriod) > minRotatingEnergy*path.energy
+		isErrorNegligible = localPath.computeRMS() < maxRectangularError*path.maxMagnitude && !localPath.exceedsPassband(t.rate, passbandRadians) &&
 			rectangularMagnitude <= maxOvershoot*path.maxMagnitude
 	} else {
 		isRotating = path.isCoherent() && path.isArc() || countChords(window, path) > 1
@@ -257,11 +272,17 @@ func (t *trajectory) selectForm(rowTime int64, isFiltered, hasPolar bool, rectan
 	}
 }
 
-func findMaxMagnitudeRange(window []pathSummary) (maxRange float64) {
-	for _, block := range window {
+// findMaxMagnitudeRange returns the largest range of the magnitudes in a block. As in the filter, a pulse counts in proportion to its duration,
+// which the RMS of two consecutive blocks shows. The dip at a jump of the angle counts in full, even if it has samples.
+func findMaxMagnitudeRange(window []pathSummary) float64 {
+	var maxRange, maxWeightedRange float64
+	for index, block := range window {
+		pair := mergePaths(window[max(index-1, 0) : index+1]...)
+		weightedRange := 2 * min(pair.maxMagnitude-pair.computeRMS(), pair.computeRMS()-pair.minStoredMagnitude)
+		maxWeightedRange = max(maxWeightedRange, weightedRange+pair.computeChordDeficit()+block.minStoredMagnitude-block.minMagnitude)
 		maxRange = max(maxRange, block.maxMagnitude-block.minMagnitude)
 	}
-	return maxRange
+	return min(maxRange, maxWeightedRange)
 }
 
 // countChords counts the blocks of window whose lines shorten the phasor by more than the range of the stored magnitudes of path, which is their total.
@@ -277,9 +298,9 @@ func countChords(window []pathSummary, path pathSummary) (count int) {
 
 // sumRotatingEnergy returns the energy of window that rotates outside the passband.
 // It measures each two consecutive blocks, because rotations in opposite directions would cancel in the total.
-func (t *trajectory) sumRotatingEnergy(window []pathSummary) (energy float64) {
-	for index := 1; index < len(window); index++ {
-		if path := mergePaths(window[index-1 : index+1]...); path.exceedsPassband(t.rate) {
+func (t *trajectory) sumRotatingEnergy(window []pathSummary, radiansPerPeriod float64) (energy float64) {
+	for index := range max(len(window)-1, 1) {
+		if path := mergePaths(window[index:min(index+2, len(window))]...); path.exceedsPassband(t.rate, radiansPerPeriod) {
 			energy += path.energy / 2
 		}
 	}

@@ -1,0 +1,66 @@
+package quantity
+
+import (
+	"maps"
+	"math"
+	"math/cmplx"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/series"
+)
+
+// buildDropoutSource has a phasor of 100 V with one sample of sagMagnitude near row 33, and a gap after row 35.
+func (s phasorScenario) buildDropoutSource(turnsPerRow, sagMagnitude float64) memorySource {
+	source := s.buildSource(func(periods float64) complex128 {
+		if periods == 33 {
+			return cmplx.Rect(sagMagnitude, 2*math.Pi*turnsPerRow*periods)
+		}
+		return cmplx.Rect(100, 2*math.Pi*turnsPerRow*periods)
+	})
+	for _, values := range source.values {
+		maps.DeleteFunc(values, func(pointTime int64, _ float64) bool {
+			return pointTime > 35*s.rowPeriod && pointTime < 35*s.rowPeriod+15*s.samplePeriod
+		})
+	}
+	return source
+}
+
+func TestResamplingKeepsARotatingPhasorNearAGap(t *testing.T) {
+	t.Parallel()
+	scenario := phasorScenario{10e9, 100e6, 0}
+	for _, turnsPerRow := range []float64{0.3, -0.1, 0.04, 0.02} {
+		for _, sagMagnitude := range []float64{70, 40} {
+			actual, warnings := scenario.scanParts(t, scenario.buildDropoutSource(turnsPerRow, sagMagnitude))
+			for row, value := range actual[0] {
+				expected := cmplx.Rect(100, 2*math.Pi*turnsPerRow*float64(row))
+				require.InDelta(t, 0, cmplx.Abs(complex(value, actual[1][row])-expected), 1, "%v turns, sag to %v, row %d", turnsPerRow, sagMagnitude, row)
+			}
+			if sagMagnitude > 50 || turnsPerRow == 0.02 {
+				require.Len(t, actual[0], 40)
+				require.Empty(t, warnings)
+				continue
+			}
+			require.Len(t, actual[0], 21, "the rows 26 to 44 have the gap and a step of the sag in their windows")
+			require.Len(t, warnings, 1)
+			require.Equal(t, series.WarningRotatingPhasor, warnings[0].Code)
+			require.EqualValues(t, 19, warnings[0].Count)
+		}
+	}
+}
+
+func TestResamplingStaysWithinTheSamplesNearAnEnd(t *testing.T) {
+	t.Parallel()
+	for stepSeconds := 57.0; stepSeconds < 59.9; stepSeconds += 0.2 {
+		random := rand.New(rand.NewPCG(1, 2))
+		actual := resampleSignal(t, "V", 49.98, "1", series.Interval{Start: 51e9, End: 61e9}, func(seconds float64) float64 {
+			return math.Floor(seconds/stepSeconds) + 0.01*random.Float64()
+		})
+		require.Len(t, actual.Values, 10)
+		require.LessOrEqual(t, slices.Max(actual.Values), 1.01, "step at %v s", stepSeconds)
+		require.GreaterOrEqual(t, slices.Min(actual.Values), 0.0, "step at %v s", stepSeconds)
+	}
+}
