@@ -205,7 +205,7 @@ func checkWrongTimestamps(offsets map[int]time.Duration) error {
 	for index := range 20 * testRate {
 		tracker.arrivalTime = getFrameTime(index)
 		frameTime := tracker.arrivalTime + int64(offsets[index])
-		if number, _ := tracker.assignNumber(frameTime, []byte{byte(index)}, time.Second/testRate); isUsed[frameTime] != (number > 0) {
+		if number, _ := tracker.assignNumber(frameTime, fmt.Append(nil, index), time.Second/testRate); isUsed[frameTime] != (number > 0) {
 			return fmt.Errorf("frame %d with isUsed=%t has the overlap number %d", index, isUsed[frameTime], number)
 		}
 		isUsed[frameTime] = true
@@ -218,7 +218,22 @@ func TestFramesBetweenWrongTimestampsStayInTheirStreams(t *testing.T) {
 }
 
 func TestFramesBetweenDecreasingWrongTimestampsStayInTheirStreams(t *testing.T) {
-	expectedfailure.RequireFailure(t, checkWrongTimestamps(map[int]time.Duration{testRate: 7 * time.Second, 2 * testRate: 3 * time.Second}), "isUsed=false")
+	require.NoError(t, checkWrongTimestamps(map[int]time.Duration{testRate: 7 * time.Second, 2 * testRate: 3 * time.Second}))
+	require.NoError(t, checkWrongTimestamps(map[int]time.Duration{testRate: 7 * time.Second, testRate + 1: 7 * time.Second, 2 * testRate: 3 * time.Second}))
+}
+
+func TestFramesBetweenConsecutiveWrongTimestampsStayInTheirStreams(t *testing.T) {
+	offsets := map[int]time.Duration{testRate: 7 * time.Second, testRate + 1: 9 * time.Second, 2 * testRate: 3 * time.Second}
+	require.NoError(t, checkWrongTimestamps(offsets))
+}
+
+func TestWrongTimestampSoonAfterARepeatedTimeDivertsNoOtherFrame(t *testing.T) {
+	require.NoError(t, checkWrongTimestamps(map[int]time.Duration{82: 3460 * time.Millisecond, 348: 2280 * time.Millisecond}))
+}
+
+func TestFramesBetweenWrongTimestampsWithinTheReorderWindowStayInTheirStreams(t *testing.T) {
+	offsets := map[int]time.Duration{74: 6120 * time.Millisecond, 75: 7080 * time.Millisecond, 162: 2300 * time.Millisecond}
+	expectedfailure.RequireFailure(t, checkWrongTimestamps(offsets), "isUsed=false")
 }
 
 func TestDelayedBurstAfterAKillStaysInItsStreams(t *testing.T) {

@@ -40,8 +40,9 @@ type overlapTracker struct {
 	arrivalTime int64
 	// previousTime and previousArrival are those of the last frame that was no copy.
 	previousTime, previousArrival int64
-	// jumpTimes holds the last times to which the clock jumped over used ones. No frame is missing in the gap before such a time.
-	jumpTimes []int64
+	// jumpTimes holds the last times to which the clock jumped over used ones, or from which it returned. No frame is missing in the gap before such a time.
+	jumpTimes        []int64
+	unconfirmedJumps []unconfirmedJump
 
 	recentFrames [recentFrameCount]recentFrame
 	frameCount   uint
@@ -56,6 +57,9 @@ type killRecovery struct {
 	frames       []assignedTime
 	firstArrival int64
 }
+
+// unconfirmedJump is a jump over unused times to frameTime. sequenceTime is the time that the next frame would have without it.
+type unconfirmedJump struct{ frameTime, sequenceTime int64 }
 
 type assignedTime struct {
 	frameTime     int64
@@ -154,13 +158,43 @@ func (t *overlapTracker) addUnsavedTimes(firstTime int64, downtime time.Duration
 	}
 }
 
-// recordJump updates jumpTimes. A jump over unused times alone does not count, because a buffer that has overflowed looks the same.
-func (t *overlapTracker) recordJump(frameTime int64) {
-	if t.previousArrival != 0 && time.Duration(frameTime-t.previousTime-(t.arrivalTime-t.previousArrival)) > udpReorderWindow/2 &&
-		t.usedTimes[0].intersects(series.Interval{Start: t.previousTime + 1, End: frameTime}) && !t.usedTimes[0].containsTime(frameTime) {
-		t.jumpTimes = append(t.jumpTimes[max(0, len(t.jumpTimes)+1-maxJumpCount):], frameTime)
+// recordJump updates jumpTimes. A jump over unused times alone looks like a buffer that has overflowed,
+// so it counts only once a frame within its gap continues the earlier sequence.
+func (t *overlapTracker) recordJump(frameTime int64, period time.Duration) {
+	for index := range t.unconfirmedJumps {
+		t.unconfirmedJumps[index].sequenceTime += int64(period)
 	}
+	if t.previousArrival != 0 && time.Duration(frameTime-t.previousTime-(t.arrivalTime-t.previousArrival)) > udpReorderWindow/2 &&
+		!t.usedTimes[0].containsTime(frameTime) {
+		if t.usedTimes[0].intersects(series.Interval{Start: t.previousTime + 1, End: frameTime}) {
+			t.addJumpTime(frameTime)
+		} else if period > 0 {
+			jump := unconfirmedJump{frameTime, t.previousTime + 2*int64(period)}
+			t.unconfirmedJumps = append(t.unconfirmedJumps[max(0, len(t.unconfirmedJumps)+1-maxJumpCount):], jump)
+		}
+	}
+	// Near the end of the gap, a reordered datagram would look like that continuation.
+	t.unconfirmedJumps = slices.DeleteFunc(t.unconfirmedJumps, func(jump unconfirmedJump) bool {
+		return time.Duration(jump.frameTime-jump.sequenceTime) <= udpReorderWindow
+	})
 	t.previousTime, t.previousArrival = frameTime, t.arrivalTime
+}
+
+// confirmJumps moves a jump and all later ones to jumpTimes if frameTime continues the sequence before that jump.
+func (t *overlapTracker) confirmJumps(frameTime int64, period time.Duration) {
+	for index, jump := range t.unconfirmedJumps {
+		if time.Duration(frameTime-jump.sequenceTime).Abs() < period/2 {
+			for _, confirmed := range t.unconfirmedJumps[index:] {
+				t.addJumpTime(confirmed.frameTime)
+			}
+			t.unconfirmedJumps = t.unconfirmedJumps[:index]
+			return
+		}
+	}
+}
+
+func (t *overlapTracker) addJumpTime(frameTime int64) {
+	t.jumpTimes = append(t.jumpTimes[max(0, len(t.jumpTimes)+1-maxJumpCount):], frameTime)
 }
 
 // addMissedTime marks frameTime as used if it continues a repetition across a gap in the lower overlap numbers.
@@ -198,6 +232,7 @@ func (t *overlapTracker) assignNumber(frameTime int64, body []byte, period time.
 		clear(t.lastTimes[1:])
 		return 0, false
 	}
+	t.confirmJumps(frameTime, period)
 	t.addMissedTime(frameTime, maxGap)
 	overlapNumber = slices.IndexFunc(t.usedTimes[:], func(times timeSet) bool { return !times.containsTime(frameTime) })
 	if overlapNumber != 0 {
@@ -207,7 +242,7 @@ func (t *overlapTracker) assignNumber(frameTime int64, body []byte, period time.
 			}
 		}
 	}
-	t.recordJump(frameTime)
+	t.recordJump(frameTime, period)
 	if isExhausted = overlapNumber < 0; isExhausted {
 		overlapNumber = maxOverlapNumber
 	} else {
