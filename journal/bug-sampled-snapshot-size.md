@@ -8,7 +8,11 @@
 
 **Fix.** The ranges are grouped by the order of magnitude of their changed points, which the live catalog shows. Each group has its own sample.
 
-**Test.** `TestSampledSizeOfASnapshotIncludesOneLargeStream`.
+**Second fix.** Appends to many small streams gave the other ranges the same magnitude. The groups now also differ by the changed points of their largest stream.
 
-**Open.** A catalog does not tell overwrites from appends, so the stream is still missed if the other ranges have received as many new points:
-`TestSampledSizeOfASnapshotIncludesOneLargeStreamAmongLargerAppends`. An exact list compares every stream of up to 128 snapshots. `MeasureSnapshot` does so for one.
+**Tests.** `TestSampledSizeOfASnapshotIncludesOneLargeStream`, `TestSampledSizeOfASnapshotIncludesOneLargeStreamAmongLargerAppends`.
+
+**Cost.** A list compares at least one range of each group, and there are more groups.
+
+**Open.** A catalog does not tell overwrites from appends, so neither fix helps if other streams have each received as many new points:
+`TestSampledSizeOfASnapshotIncludesOneOverwrittenStreamAmongEquallyLargeOnes`. An exact list compares every stream of up to 128 snapshots. `MeasureSnapshot` does so for one.

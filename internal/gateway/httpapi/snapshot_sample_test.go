@@ -17,15 +17,19 @@ import (
 )
 
 func TestSampledSizeOfASnapshotIncludesOneLargeStream(t *testing.T) {
-	require.NoError(t, checkSampledSize(t, 0))
+	require.NoError(t, checkSampledSize(t, 0, 1))
 }
 
 func TestSampledSizeOfASnapshotIncludesOneLargeStreamAmongLargerAppends(t *testing.T) {
-	expectedfailure.RequireFailure(t, checkSampledSize(t, 1600), "the sampled size")
+	require.NoError(t, checkSampledSize(t, 1600, 1))
 }
 
-// checkSampledSize overwrites one large stream after a snapshot, and appends appendedCount points to each other stream.
-func checkSampledSize(t *testing.T, appendedCount int64) error {
+func TestSampledSizeOfASnapshotIncludesOneOverwrittenStreamAmongEquallyLargeOnes(t *testing.T) {
+	expectedfailure.RequireFailure(t, checkSampledSize(t, 140_000, 80), "the sampled size")
+}
+
+// checkSampledSize overwrites one large stream after a snapshot, and appends appendedCount points to one in streamStride others.
+func checkSampledSize(t *testing.T, appendedCount int64, streamStride int) error {
 	const streamCount, listLength = 2000, 26
 	s, ctx := startTestServer(t, localcluster.Config{NodeCount: 1, RangeCount: 16}), t.Context()
 	writer := s.client.NewWriter(client.WriterOptions{})
@@ -36,7 +40,7 @@ func checkSampledSize(t *testing.T, appendedCount int64) error {
 		for index := range runs {
 			runs[index] = client.Run{Stream: series.Named(fmt.Sprint(index)), Points: series.Points{Times: []int64{0}, Values: []float64{float64(version)}}}
 		}
-		for index := 1; index < streamCount && version == 1; index++ {
+		for index := 1; index < streamCount && version == 1; index += streamStride {
 			small := &runs[index].Points
 			for time := range appendedCount {
 				small.Times, small.Values = append(small.Times, time+1), append(small.Values, 1)

@@ -19,10 +19,10 @@ const (
 	differenceKindCount
 )
 
-// differenceClass is a kind, and the order of magnitude of the points in the base's changed subtrees.
+// differenceClass is a kind, and the orders of magnitude of the points in the base's changed subtrees: of all streams, and of the one with the most.
 type differenceClass struct {
-	kind      differenceKind
-	magnitude int
+	kind                       differenceKind
+	magnitude, streamMagnitude int
 }
 
 // magnitudeBits makes the ranges of one class differ by less than a factor of 4.
@@ -89,7 +89,8 @@ func (s *Walker) classifyDifference(ctx context.Context, encodedRoot, encodedBas
 	if base.Catalog == root.Catalog {
 		return differenceClass{}, nil
 	}
-	class := differenceClass{differenceWithoutDeletions, bits.Len64(countChangedPoints(stored.Streams, root.Version)) / magnitudeBits}
+	pointCount, maxStreamPointCount := countChangedPoints(stored.Streams, root.Version)
+	class := differenceClass{differenceWithoutDeletions, bits.Len64(pointCount) / magnitudeBits, bits.Len64(maxStreamPointCount) / magnitudeBits}
 	if stored.History.Horizon > root.Version {
 		class.kind = differenceWithDeletions
 	}
@@ -102,15 +103,17 @@ func (s *Walker) classifyDifference(ctx context.Context, encodedRoot, encodedBas
 }
 
 // countChangedPoints counts all points of each top subtree that has a leaf after since.
-func countChangedPoints(streams treeformat.Catalog, since treeformat.Version) (pointCount uint64) {
+func countChangedPoints(streams treeformat.Catalog, since treeformat.Version) (pointCount, maxStreamPointCount uint64) {
 	for _, stream := range streams {
+		var streamPointCount uint64
 		for index := range stream.Tops {
 			if top := &stream.Tops[index]; top.Versions.Newest > since {
-				pointCount += top.Count
+				streamPointCount += top.Count
 			}
 		}
+		pointCount, maxStreamPointCount = pointCount+streamPointCount, max(maxStreamPointCount, streamPointCount)
 	}
-	return pointCount
+	return pointCount, maxStreamPointCount
 }
 
 // rangeSample is a range that stands for weight ranges.
