@@ -15,6 +15,16 @@ const updateTagsTimeout = 30 * time.Second
 // The update is atomic for each stream. Nothing changes if a stream does not exist,
 // or would get too many tags. If a concurrent call causes that, other streams may be updated. It needs the scopes read and write.
 func (c *Client) UpdateTags(ctx context.Context, ids []series.StreamID, changes map[string]string) error {
+	return c.changeTags(ctx, ids, changes, false)
+}
+
+// AddTags is UpdateTags, but fails with CodeInvalid if a stream has another value for one of tags, even from a concurrent call.
+// Other streams may then be updated. A node of a release up to 8e01133 replaces the value instead.
+func (c *Client) AddTags(ctx context.Context, ids []series.StreamID, tags map[string]string) error {
+	return c.changeTags(ctx, ids, tags, true)
+}
+
+func (c *Client) changeTags(ctx context.Context, ids []series.StreamID, changes map[string]string, onlyAddsTags bool) error {
 	if len(changes) == 0 {
 		return series.Errorf(series.CodeInvalid, "no tag is set or removed")
 	}
@@ -26,7 +36,7 @@ func (c *Client) UpdateTags(ctx context.Context, ids []series.StreamID, changes 
 	defer writer.Close()
 	ack := writer.newRequestAck(ctx)
 	for _, update := range updates {
-		ack.write.AddTagUpdate(writer.layouts.getLayout(update))
+		ack.write.AddTagUpdate(writer.layouts.getLayout(update), onlyAddsTags)
 	}
 	if _, err := writer.submitWrite(ctx, ack); err != nil {
 		return err

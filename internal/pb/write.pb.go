@@ -710,6 +710,9 @@ type Mutation struct {
 	Resend *Resend `protobuf:"bytes,7,opt,name=resend,proto3" json:"resend,omitempty"`
 	// Set in the numbered mutations of an attempt. A journal record has it from format version 4.
 	Request *RequestMark `protobuf:"bytes,8,opt,name=request,proto3" json:"request,omitempty"`
+	// KIND_UPDATE_TAGS: the node refuses the update if one of its tags has another value.
+	// Releases up to 8e01133 ignore it. No journal record has it.
+	OnlyAddsTags bool `protobuf:"varint,9,opt,name=only_adds_tags,json=onlyAddsTags,proto3" json:"only_adds_tags,omitempty"`
 	// Both kinds of deletion: a random number, which a retry repeats. The node chooses one if it is 0.
 	DeletionId uint64 `protobuf:"fixed64,14,opt,name=deletion_id,json=deletionId,proto3" json:"deletion_id,omitempty"`
 	// Set by the node from format version 2, in Unix nanoseconds. A deletion without it cannot be undone.
@@ -802,6 +805,13 @@ func (x *Mutation) GetRequest() *RequestMark {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *Mutation) GetOnlyAddsTags() bool {
+	if x != nil {
+		return x.OnlyAddsTags
+	}
+	return false
 }
 
 func (x *Mutation) GetDeletionId() uint64 {
@@ -1285,7 +1295,7 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x06Column\x12+\n" +
 	"\x06stream\x18\x01 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\rR\x05range\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xff\x03\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xa5\x04\n" +
 	"\bMutation\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.phasordb.v1.Mutation.KindR\x04kind\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x16\n" +
@@ -1294,7 +1304,8 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\astreams\x18\x05 \x03(\v2\x13.phasordb.v1.StreamR\astreams\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12+\n" +
 	"\x06resend\x18\a \x01(\v2\x13.phasordb.v1.ResendR\x06resend\x122\n" +
-	"\arequest\x18\b \x01(\v2\x18.phasordb.v1.RequestMarkR\arequest\x12\x1f\n" +
+	"\arequest\x18\b \x01(\v2\x18.phasordb.v1.RequestMarkR\arequest\x12$\n" +
+	"\x0eonly_adds_tags\x18\t \x01(\bR\fonlyAddsTags\x12\x1f\n" +
 	"\vdeletion_id\x18\x0e \x01(\x06R\n" +
 	"deletionId\x12#\n" +
 	"\rdeletion_time\x18\x0f \x01(\x10R\fdeletionTime\"r\n" +

@@ -561,6 +561,16 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x71
 	}
+	if m.OnlyAddsTags {
+		i--
+		if m.OnlyAddsTags {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Request != nil {
 		size, err := m.Request.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1252,6 +1262,9 @@ func (m *Mutation) SizeVT() (n int) {
 	if m.Request != nil {
 		l = m.Request.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OnlyAddsTags {
+		n += 2
 	}
 	if m.DeletionId != 0 {
 		n += 9

@@ -67,7 +67,7 @@ func runWithRepeatedDeletion(t *testing.T, prepare func(*Cluster), interrupt fun
 			writer.waitForWrite(ctx, writer.submitWrite(func(write *writequeue.Write) {
 				write.AddDescription(writer.layout)
 				for range evictingWriteCount {
-					write.AddTagUpdate(writer.layout)
+					write.AddTagUpdate(writer.layout, false)
 				}
 			}))
 			return nil
@@ -163,10 +163,10 @@ func resumeAfterLossOfTag(ctx context.Context, c *Cluster, endpoint *network.End
 	writer := startSoleWriter(ctx, c, endpoint, makeLayout(initialBay))
 	if initialBay != "1" {
 		writer.waitForWrite(ctx, writer.submitWrite(writer.addPoints))
-		writer.waitForWrite(ctx, writer.submitWrite(func(write *writequeue.Write) { write.AddTagUpdate(makeLayout("1")) }))
+		writer.waitForWrite(ctx, writer.submitWrite(func(write *writequeue.Write) { write.AddTagUpdate(makeLayout("1"), false) }))
 	}
 	writer.waitForWrite(ctx, writer.submitWrite(writer.addPoints))
-	writer.waitForWrite(ctx, writer.submitWrite(func(write *writequeue.Write) { write.AddTagUpdate(makeLayout("2")) }))
+	writer.waitForWrite(ctx, writer.submitWrite(func(write *writequeue.Write) { write.AddTagUpdate(makeLayout("2"), false) }))
 	runAsOperator(ctx, c, endpoint, interrupt)
 	resumed, err := subscriber.Start(ctx, config)
 	if err != nil {

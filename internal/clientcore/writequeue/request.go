@@ -141,6 +141,7 @@ func (r *Request) BuildMessage() *pb.WriteRequest {
 		mutation.Number, mutation.Resend, mutation.Request = r.entries[end-1].number, entry.resend, entry.request
 		mutation.Interval = entry.payload.interval
 		mutation.DeletionId = entry.payload.deletionID
+		mutation.OnlyAddsTags = entry.payload.onlyAddsTags
 		mutation.Points = buildBlock(r.entries[start:end])
 		if entry.attempt != nil {
 			r.addToAttemptSpan(entry.attempt.Message)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 
@@ -24,6 +25,7 @@ import (
 func TestConcurrentTagUpdatesKeepTheLimitAndDeletions(t *testing.T) {
 	s := startTestServer(t, localcluster.Config{NodeCount: 1})
 	t.Run("DeletionOvertakesAnUpdate", func(t *testing.T) { testTagUpdateThatADeletionOvertakes(t, s) })
+	t.Run("OrganizationsClaimAnUntaggedStream", func(t *testing.T) { testConcurrentClaims(t, s) })
 	const streamCount = 20
 	for index := range streamCount {
 		names := []string{fmt.Sprint("tagged/", index), fmt.Sprint("deleted/", index)}
@@ -54,6 +56,28 @@ func TestConcurrentTagUpdatesKeepTheLimitAndDeletions(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, streams[0].Tags, series.MaxTagCount)
 		require.Nil(t, streams[1])
+	}
+}
+
+func testConcurrentClaims(t *testing.T, s *testServer) {
+	for round := range 10 {
+		bucket := fmt.Sprint("claimed", round)
+		s.writeLines(t, "/write?db="+bucket, "m f=9 1", http.StatusNoContent)
+		var statuses [4]int
+		var requests sync.WaitGroup
+		for index := range statuses {
+			requests.Go(func() {
+				statuses[index], _ = s.send(t, fmt.Sprintf("POST /api/v2/write?bucket=%s&org=o%d", bucket, index), fmt.Sprintf("m f=%d 1", index))
+			})
+		}
+		requests.Wait()
+		ownerIndex := slices.Index(statuses[:], http.StatusNoContent)
+		require.NotContains(t, statuses[ownerIndex+1:], http.StatusNoContent)
+		s.expectPoints(t, bucket+"/", fmt.Sprintf("%s/m/f,1,%d", bucket, ownerIndex))
+
+		ids := []series.StreamID{series.IDFromName(bucket + "/m/f")}
+		require.ErrorContains(t, s.client.AddTags(t.Context(), ids, map[string]string{organizationTag: "late"}), "already has another value")
+		require.NoError(t, s.client.AddTags(t.Context(), ids, map[string]string{organizationTag: fmt.Sprint("o", ownerIndex)}))
 	}
 }
 

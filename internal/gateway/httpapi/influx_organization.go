@@ -26,15 +26,17 @@ var organizationIDPattern = regexp.MustCompile(`^[0-9a-f]{16}$`)
 type organizationGuard struct {
 	describeStreams func(context.Context, []series.StreamID) ([]*series.Stream, error)
 	createStreams   func(context.Context, []series.Stream) error
-	updateTags      func(context.Context, []series.StreamID, map[string]string) error
+	addTags         func(context.Context, []series.StreamID, map[string]string) error
 	recentOwners    *ownerCache
 	// organization is the parameter org, or else organizationID, which is the parameter orgID.
 	organization, organizationID string
 	// isBucketShared is set if another organization has recently sent a write for one of the buckets to this server.
 	isBucketShared bool
-	// unclaimed holds the streams that a concurrent request can still claim: those that had no organization,
-	// and those that only the write itself can create, because their node has an earlier release.
+	// unclaimed holds the streams that a concurrent request can still claim if their node has an earlier release:
+	// those that had no organization, and those that only the write itself can create.
 	unclaimed []series.Stream
+	// isAtTagLimit holds the streams that are refused because they have no space for organizationTag.
+	isAtTagLimit map[series.StreamID]bool
 }
 
 // claimStreams returns the runs that the request may write, and records the others in drops.
@@ -50,6 +52,7 @@ func (g *organizationGuard) claimStreams(ctx context.Context, runs []client.Run,
 		streams[index] = run.Stream
 	}
 	g.isBucketShared = g.recentOwners.recordBuckets(streams, g.organization, g.conflictsWith)
+	g.isAtTagLimit = map[series.StreamID]bool{}
 	isRefused := map[series.StreamID]bool{}
 	admission.WaitForIO(ctx, func() { err = g.claimUnownedStreams(ctx, streams, isRefused) })
 	if err != nil {
@@ -65,14 +68,18 @@ func (g *organizationGuard) claimStreams(ctx context.Context, runs []client.Run,
 }
 
 func (g *organizationGuard) newConflictError(stream series.Stream) *series.Error {
+	if g.isAtTagLimit[stream.ID] {
+		return series.Errorf(series.CodeInvalid, "stream %q has %d tags, so the tag %s cannot record org=%.64q; remove a tag, or omit org",
+			stream.Name, series.MaxTagCount, organizationTag, g.organization)
+	}
 	return series.Errorf(series.CodeInvalid, "series %q belongs to another organization than org=%.64q; use another bucket, or change its tag %s",
 		getSeriesPrefix(stream), g.organization, organizationTag)
 }
 
-// claimUnownedStreams reads the owners again after its claims, because only the first creation of a stream takes effect, and the last update of a tag.
+// claimUnownedStreams reads the owners again after its creations, because only the first creation of a stream takes effect.
 func (g *organizationGuard) claimUnownedStreams(ctx context.Context, streams []series.Stream, isRefused map[series.StreamID]bool) error {
 	missing, untagged, err := g.checkOwners(ctx, streams, isRefused)
-	if err != nil || len(missing)+len(untagged) == 0 {
+	if err != nil {
 		return err
 	}
 	if len(missing) > 0 {
@@ -80,19 +87,30 @@ func (g *organizationGuard) claimUnownedStreams(ctx context.Context, streams []s
 		if err := g.createStreams(ctx, missing); err != nil && !series.HasCode(err, series.CodeInvalid) {
 			return err
 		}
-	}
-	if len(untagged) > 0 {
-		claim := series.Named("org")
-		claim.Tags = map[string]string{organizationTag: g.organization}
-		if err := claim.Validate(); err != nil {
-			return series.AsError(err).WithPrefix("org")
+		var createdByOthers []series.Stream
+		if g.unclaimed, createdByOthers, err = g.checkOwners(ctx, missing, isRefused); err != nil {
+			return err
 		}
-		if err := g.updateTags(ctx, series.ListIDs(untagged), claim.Tags); err != nil {
-			// A stream can have been deleted or tagged meanwhile, and a client discards a batch after such an error.
-			return series.Errorf(series.CodeUnavailable, "set the tag %s: %v", organizationTag, err)
-		}
+		untagged = append(untagged, createdByOthers...)
 	}
-	g.unclaimed, _, err = g.checkOwners(ctx, slices.Concat(missing, untagged), isRefused)
+	if len(untagged) == 0 {
+		return nil
+	}
+	return g.claimUntaggedStreams(ctx, untagged, isRefused)
+}
+
+// claimUntaggedStreams reads the owners again after its claims, because a node of an earlier release lets a later claim replace them.
+func (g *organizationGuard) claimUntaggedStreams(ctx context.Context, untagged []series.Stream, isRefused map[series.StreamID]bool) error {
+	claim := series.Named("org")
+	claim.Tags = map[string]string{organizationTag: g.organization}
+	if err := claim.Validate(); err != nil {
+		return series.AsError(err).WithPrefix("org")
+	}
+	if err := g.addTags(ctx, series.ListIDs(untagged), claim.Tags); err != nil {
+		// A stream can have been deleted or tagged meanwhile, and a client discards a batch after such an error.
+		return series.Errorf(series.CodeUnavailable, "set the tag %s: %v", organizationTag, err)
+	}
+	_, _, err := g.checkOwners(ctx, untagged, isRefused)
 	g.unclaimed = append(g.unclaimed, slices.DeleteFunc(untagged, func(stream series.Stream) bool { return isRefused[stream.ID] })...)
 	return err
 }
@@ -115,8 +133,8 @@ func (g *organizationGuard) confirmNewStreams(ctx context.Context) error {
 	return nil
 }
 
-// checkOwners sets isRefused for the streams of other organizations, and for new fields of their series. It returns the other
-// new streams, and the stored ones that have no organization and space for its tag.
+// checkOwners sets isRefused for the streams of other organizations, for new fields of their series, and for streams
+// without space for the tag. It returns the other new streams, and the other stored ones that have no organization.
 func (g *organizationGuard) checkOwners(
 	ctx context.Context, streams []series.Stream, isRefused map[series.StreamID]bool,
 ) (missing, untagged []series.Stream, _ error) {
@@ -138,11 +156,14 @@ func (g *organizationGuard) checkOwners(
 	}
 	isForeignSeries := map[string]bool{}
 	for index, stream := range streams {
-		if stored[index] == nil {
+		switch tags := cmp.Or(stored[index], &streams[index]).Tags; {
+		case tags[organizationTag] == "" && len(tags) >= series.MaxTagCount:
+			isRefused[stream.ID], g.isAtTagLimit[stream.ID] = true, true
+		case stored[index] == nil:
 			missing = append(missing, stream)
-		} else if g.conflictsWith(stored[index].Tags[organizationTag]) {
+		case g.conflictsWith(tags[organizationTag]):
 			isRefused[stream.ID], isForeignSeries[getSeriesPrefix(stream)] = true, true
-		} else if tags := stored[index].Tags; tags[organizationTag] == "" && len(tags) < series.MaxTagCount {
+		case tags[organizationTag] == "":
 			untagged = append(untagged, stream)
 		}
 		g.recentOwners.recordOwner(stream.ID, g.organization, stored[index] != nil && !isRefused[stream.ID])

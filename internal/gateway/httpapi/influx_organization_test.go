@@ -25,6 +25,8 @@ type fakeOwners struct {
 	lastGuard     *organizationGuard
 	lastDrops     dropReport
 	otherTagCount int
+	// isEarlierRelease makes addTags replace values.
+	isEarlierRelease bool
 	// beforeUpdate runs once, before the next update of tags.
 	beforeUpdate func()
 }
@@ -49,13 +51,16 @@ func (f *fakeOwners) describeStreams(ctx context.Context, ids []series.StreamID)
 	return stored, nil
 }
 
-func (f *fakeOwners) updateTags(_ context.Context, ids []series.StreamID, changes map[string]string) error {
+func (f *fakeOwners) addTags(_ context.Context, ids []series.StreamID, changes map[string]string) error {
 	if action := f.beforeUpdate; action != nil {
 		f.beforeUpdate = nil
 		action()
 	}
 	for name := range f.byName {
 		if slices.Contains(ids, series.IDFromName(name)) {
+			if owner := f.byName[name]; owner != "" && owner != changes[organizationTag] && !f.isEarlierRelease {
+				return series.Errorf(series.CodeInvalid, "the tag already has another value")
+			}
 			f.byName[name] = changes[organizationTag]
 		}
 	}
@@ -69,7 +74,7 @@ func (f *fakeOwners) claimForSouth(ctx context.Context, names ...string) ([]stri
 
 func (f *fakeOwners) claimStreams(ctx context.Context, organization string, names ...string) (accepted []string, _ error) {
 	f.lastGuard = &organizationGuard{
-		describeStreams: f.describeStreams, createStreams: f.createStreams, updateTags: f.updateTags, recentOwners: &f.cache, organization: organization,
+		describeStreams: f.describeStreams, createStreams: f.createStreams, addTags: f.addTags, recentOwners: &f.cache, organization: organization,
 	}
 	runs := make([]client.Run, len(names))
 	for index, name := range names {
@@ -182,20 +187,42 @@ func checkOneWriter(isNorthAcknowledged, isSouthAcknowledged bool) error {
 	return nil
 }
 
-func TestOnlyOneOfTwoConcurrentOrganizationsClaimsAnUntaggedStream(t *testing.T) {
-	owners, isNorthAcknowledged := &fakeOwners{byName: map[string]string{"m/f": ""}}, false
+// checkConcurrentClaims runs a whole request of north between the read and the claim of south.
+func checkConcurrentClaims(t *testing.T, isEarlierRelease bool) error {
+	owners, isNorthAcknowledged := &fakeOwners{byName: map[string]string{"m/f": ""}, isEarlierRelease: isEarlierRelease}, false
 	owners.beforeUpdate = func() {
 		southGuard := owners.lastGuard
 		isNorthAcknowledged, owners.lastGuard = owners.isWriteAcknowledged(t.Context(), "north"), southGuard
 	}
 	isSouthAcknowledged := owners.isWriteAcknowledged(t.Context(), "south")
-	expectedfailure.RequireFailure(t, checkOneWriter(isNorthAcknowledged, isSouthAcknowledged), "both organizations")
+	require.True(t, isNorthAcknowledged)
+	return checkOneWriter(isNorthAcknowledged, isSouthAcknowledged)
 }
 
-func TestOnlyOneOrganizationWritesAStreamWithoutSpaceForATag(t *testing.T) {
-	owners := &fakeOwners{byName: map[string]string{"m/f": ""}, otherTagCount: series.MaxTagCount}
-	err := checkOneWriter(owners.isWriteAcknowledged(t.Context(), "north"), owners.isWriteAcknowledged(t.Context(), "south"))
-	expectedfailure.RequireFailure(t, err, "both organizations")
+func TestOnlyOneOfTwoConcurrentOrganizationsClaimsAnUntaggedStream(t *testing.T) {
+	require.NoError(t, checkConcurrentClaims(t, false))
+}
+
+func TestOnlyOneOrganizationClaimsAStreamOnANodeOfAnEarlierRelease(t *testing.T) {
+	expectedfailure.RequireFailure(t, checkConcurrentClaims(t, true), "both organizations")
+}
+
+func TestStreamThatAWriteWithoutAnOrganizationCreatesConcurrentlyIsClaimed(t *testing.T) {
+	owners := new(fakeOwners)
+	owners.createStreams = func(context.Context, []series.Stream) error {
+		owners.byName = map[string]string{"m/f": ""}
+		return nil
+	}
+	owners.requireAccepted(t, []string{"m/f"}, "m/f")
+	require.Equal(t, "south", owners.byName["m/f"])
+}
+
+func TestOrganizationCannotWriteAStreamWithoutSpaceForItsTag(t *testing.T) {
+	owners := &fakeOwners{byName: map[string]string{"m/f": "", "m/g": "south"}, otherTagCount: series.MaxTagCount}
+	actual, err := owners.claimForSouth(t.Context(), "m/f", "m/g")
+	require.NoError(t, err)
+	require.Equal(t, []string{"m/g"}, actual)
+	require.Contains(t, owners.lastDrops.firstDropReason, `"m/f" has 64 tags`)
 }
 
 func TestOnlyOneOrganizationWritesWhileAChangedTagIsUnreadableAtAnotherGateway(t *testing.T) {

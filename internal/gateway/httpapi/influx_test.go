@@ -68,6 +68,10 @@ func testInfluxOrganizations(t *testing.T, s *testServer) {
 	require.Contains(t, s.writeLines(t, "/api/v2/write?bucket=untagged&org=south", "m f=9 2", http.StatusBadRequest), "another organization")
 	s.expectPoints(t, "untagged/", "untagged/m/f,1,1", "untagged/m/f,2,2")
 
+	const tagsPath = "/api/v2/write?bucket=tag-limit&org=north"
+	s.writeLines(t, tagsPath, "m,"+formatList("k%d=v", series.MaxTagCount-1)+" f=1,g=1 1", http.StatusNoContent)
+	require.Contains(t, s.writeLines(t, tagsPath, "m,"+formatList("k%d=v", series.MaxTagCount)+" f=1 1", http.StatusBadRequest), "has 64 tags")
+
 	for round := range 20 {
 		var statuses [2]int
 		var requests sync.WaitGroup

@@ -35,7 +35,7 @@ func (a *api) handleLineProtocol(response http.ResponseWriter, request *http.Req
 	}
 	now := time.Now()
 	guard := organizationGuard{
-		describeStreams: a.client.Describe, createStreams: a.createStreams, updateTags: a.client.UpdateTags, recentOwners: &a.recentOwners,
+		describeStreams: a.client.Describe, createStreams: a.createStreams, addTags: a.client.AddTags, recentOwners: &a.recentOwners,
 		organization: cmp.Or(parameters.Get("org"), parameters.Get("orgID")), organizationID: parameters.Get("orgID"),
 	}
 	var drops dropReport

@@ -83,6 +83,8 @@ type pendingMutation struct {
 	resend    *pb.Resend
 	outcome   marks.Outcome
 	isChecked bool // See admitTagUpdates.
+	// onlyAddsTags is a condition of the check, so the journaled mutation omits it.
+	onlyAddsTags bool
 	// isRepeated is false once outcome says whether an earlier attempt has stored the mutation.
 	isRepeated bool
 	request    *pb.RequestMark // It may be nil.
@@ -279,7 +281,7 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 		return pendingMutation{}, series.Errorf(series.CodeInvalid,
 			"mutation of kind %v uses the undefined layout %d or carries metadata", received.Kind, received.Layout)
 	}
-	number, resend, request := received.Number, received.Resend, received.Request
+	number, resend, request, onlyAddsTags := received.Number, received.Resend, received.Request, received.OnlyAddsTags
 	if number == 0 && resend != nil {
 		return pendingMutation{}, series.Errorf(series.CodeInvalid, "a resent mutation has no number")
 	}
@@ -287,6 +289,9 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 		return pendingMutation{}, series.Errorf(series.CodeInvalid,
 			"a mutation with a request mark has number=%d index=%d start_time=%d and %d columns, expected a number, an index, an int64 and one column",
 			number, request.Index, request.StartTime, len(layout.ids))
+	}
+	if onlyAddsTags && received.Kind != pb.Mutation_KIND_UPDATE_TAGS {
+		return pendingMutation{}, series.Errorf(series.CodeInvalid, "a mutation of kind %v has only_adds_tags", received.Kind)
 	}
 	if received.Kind == pb.Mutation_KIND_UPDATE_TAGS || received.Kind == pb.Mutation_KIND_DESCRIBE {
 		// A request can be validated twice, so it is not modified.
@@ -307,7 +312,7 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 	decoded := record.MeasureMutation(received, len(layout.ids))
 	return pendingMutation{
 		mutation: received, layout: layout, pointCount: pointCount, sizeBytes: int64(sizeBytes), decoded: decoded,
-		number: number, resend: resend, request: request,
+		number: number, resend: resend, request: request, onlyAddsTags: onlyAddsTags,
 	}, nil
 }
 

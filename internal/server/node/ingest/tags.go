@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/pb"
@@ -66,7 +67,13 @@ func (s *session) checkTagUpdates(ctx context.Context, updates []pendingMutation
 	}
 	for _, update := range updates {
 		for column, id := range update.layout.ids {
-			if streams[id], err = streams[id].UpdateTags(update.layout.streams[column].ToSeries().Tags); err != nil {
+			changes := update.layout.streams[column].ToSeries().Tags
+			if update.onlyAddsTags {
+				if err := checkNoTagIsReplaced(streams[id], changes); err != nil {
+					return err
+				}
+			}
+			if streams[id], err = streams[id].UpdateTags(changes); err != nil {
 				return err
 			}
 		}
@@ -75,6 +82,15 @@ func (s *session) checkTagUpdates(ctx context.Context, updates []pendingMutation
 		updates[index].isChecked = true
 	}
 	s.receivedAt = s.scheduler.Now() // The wait says nothing about the load of this node.
+	return nil
+}
+
+func checkNoTagIsReplaced(stream series.Stream, changes map[string]string) error {
+	for _, key := range slices.Sorted(maps.Keys(changes)) {
+		if stored := stream.Tags[key]; stored != "" && stored != changes[key] {
+			return series.Errorf(series.CodeInvalid, "the tag %q of stream %s already has another value", key, stream.ID)
+		}
+	}
 	return nil
 }
 
