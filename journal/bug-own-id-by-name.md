@@ -13,4 +13,7 @@ A write by name created a second stream, after which a query by name returned 1 
 unavailable range would stop the creation of all streams, and a token without the scope `read` could create none. Even then, two concurrent first writes could both succeed.
 Only an index of names, in the range of each name, would be sound, and the clients of earlier releases do not maintain one.
 
+**Attempt.** The gateway checked the names of a JSON write as it checks those of a deletion. That refused the write of the test. On real processes, however, a plain write
+to existing streams then got 503 after a takeover in an outage of the object store, because the check needs their metadata. That breaks a guarantee, so it was not kept.
+
 **Tests.** `TestQuantityRules/OwnIDs`. `TestNameFollowsAStreamWithAnIDOfItsOwn` is an expected failure.
