@@ -57,7 +57,8 @@ func TestJoinFreesSpaceAlthoughItCannotWriteTheVoters(t *testing.T) {
 	createEmptyFile(t, datadir.ToBackendFileName(directory))
 	createEmptyFile(t, filepath.Join(directory, discardedName, "remainder"))
 	createEmptyFile(t, filepath.Join(directory, joinVotersName, "entry"))
-	require.ErrorContains(t, discardDiskForJoin(directory, nil), joinVotersName)
+	s := &starter{Config: Config{DataDirectory: directory}}
+	require.ErrorContains(t, s.discardDiskForJoin(nil), joinVotersName)
 	require.NoDirExists(t, datadir.ToMemberDir(directory))
 	entries, err := os.ReadDir(filepath.Join(directory, discardedName))
 	require.NoError(t, err)

@@ -17,26 +17,27 @@ import (
 const joinVotersName = "join-voters"
 
 // discardDiskForJoin calls writeJoinVoters and discardDisk.
-func discardDiskForJoin(dataDirectory string, peers map[string]*peerState) error {
-	writeError := writeJoinVoters(dataDirectory, peers)
-	if err := discardDisk(dataDirectory); err != nil || writeError == nil {
+func (s *starter) discardDiskForJoin(peers map[string]*peerState) error {
+	writeError := s.writeJoinVoters(peers)
+	if err := discardDisk(s.DataDirectory); err != nil || writeError == nil {
 		return err
 	}
-	return writeJoinVoters(dataDirectory, peers) // A full disk has space only now.
+	return s.writeJoinVoters(peers) // A full disk has space only now.
 }
 
-// writeJoinVoters stores the voters that the running members among peers list.
-func writeJoinVoters(dataDirectory string, peers map[string]*peerState) error {
+// writeJoinVoters stores the voters that the running members among peers list, with this member at the URL of its join.
+func (s *starter) writeJoinVoters(peers map[string]*peerState) error {
 	voters := map[string]string{}
 	_, current := listMemberships(peers, nil)
 	for _, membership := range current {
 		maps.Copy(voters, membership)
 	}
+	voters[s.Name] = toPeerURL(s.Peers[s.Name])
 	content, err := json.Marshal(voters)
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(dataDirectory, joinVotersName), content, 0o600)
+	return renameio.WriteFile(filepath.Join(s.DataDirectory, joinVotersName), content, 0o600)
 }
 
 // readJoinVoters returns nil if no join is unfinished, or if the file is damaged.

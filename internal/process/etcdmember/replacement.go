@@ -43,7 +43,8 @@ func (s *starter) claimName(ctx context.Context, client *clientv3.Client, disk d
 	ownURL := toPeerURL(s.Peers[s.Name])
 	var ownerURLs []string
 	for _, member := range listing.Members {
-		if member.Name == s.Name || slices.Contains(member.PeerURLs, ownURL) {
+		// A learner without a name never started, and remains after a replacement of the member that added it.
+		if member.Name == s.Name || (member.Name != "" && slices.Contains(member.PeerURLs, ownURL)) {
 			ownerURLs = append(ownerURLs, member.PeerURLs...)
 		}
 	}
@@ -58,8 +59,10 @@ func (s *starter) claimName(ctx context.Context, client *clientv3.Client, disk d
 	if err != nil {
 		return fmt.Errorf("read whether %s was replaced: %w", ownURL, err)
 	}
-	// A successor of an earlier release wrote no key. The owner's own disk may move to any address.
-	isReplaced := disk.Voters[s.Name] == ownURL || (replaced.Count > 0 && (!disk.IsVoter || !slices.Contains(ownerURLs, disk.Voters[s.Name])))
+	// The owner's own directory may move to any address, also during an unfinished join.
+	isOwnerDirectory := (disk.IsVoter && slices.Contains(ownerURLs, disk.Voters[s.Name])) || slices.Contains(ownerURLs, s.joinVoters[s.Name])
+	// A successor of an earlier release wrote no key.
+	isReplaced := disk.Voters[s.Name] == ownURL || (replaced.Count > 0 && !isOwnerDirectory)
 	for _, ownerURL := range slices.Compact(ownerURLs) {
 		if isReplaced && !fileutil.Exist(reclaimPath) {
 			return fmt.Errorf("%w: %s has replaced this one; disable this one, or stop that one and create the file %s", errNameInUse, ownerURL, reclaimPath)

@@ -182,3 +182,34 @@ func TestReplacedMemberOfAnEarlierReleaseDoesNotRemoveItsSuccessor(t *testing.T)
 	}, time.Minute, retryDelay)
 	expectedfailure.RequireFailure(t, checkError, "the running successor was removed")
 }
+
+// interruptJoin occupies the client address, which fails a join after it has discarded the disk and added its learner.
+func interruptJoin(t *testing.T, config Config) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	config.ClientListen = listener.Addr().String()
+	require.ErrorContains(t, startMember(t, config), config.ClientListen)
+}
+
+func TestReplacedMemberWithAnUnfinishedRejoinDoesNotRemoveItsSuccessor(t *testing.T) {
+	t.Parallel()
+	configs := makeConfigs(t, "a", "b", "c")
+	startMembers(t, configs...)[2]()
+	former, successor := configs[2], makeConfigs(t, "c")[0]
+	successor.Peers = moveMember(former, successor.PeerListen).Peers
+	interruptJoin(t, former)
+	startMembers(t, successor)
+	require.ErrorContains(t, startMember(t, former), successor.PeerListen+" has replaced this one")
+}
+
+func TestMemberReturnsToItsAddressAfterAFailedMove(t *testing.T) {
+	t.Parallel()
+	configs := makeConfigs(t, "a", "b", "c")
+	startMembers(t, configs...)[2]()
+	moved := configs[2]
+	moved.PeerListen = makeConfigs(t, "c")[0].PeerListen
+	interruptJoin(t, moveMember(moved, moved.PeerListen))
+	startMembers(t, configs[2])
+}

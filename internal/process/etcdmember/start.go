@@ -114,7 +114,7 @@ func (s *starter) prepareStart(ctx context.Context) (*embed.Config, error) {
 		case actionJoin:
 			peers = discountForeignMembers(peers)
 			settings.InitialCluster, err = s.addLearner(ctx, peers, disk, func() error {
-				err := discardDiskForJoin(s.DataDirectory, peers)
+				err := s.discardDiskForJoin(peers)
 				disk = inspectDisk(s.DataDirectory)
 				return errors.Join(err, os.RemoveAll(filepath.Join(s.DataDirectory, reclaimFileName)))
 			})
