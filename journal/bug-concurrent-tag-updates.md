@@ -8,5 +8,5 @@
 - **Cost.** One more read of each stream's metadata. An update that loses a race fails, possibly after some of its other streams were updated.
 - **Tests.** `TestConcurrentTagUpdatesKeepTheLimitAndDeletions`, `TestConcurrentUpdatesOfTagsStayWithinTheLimit` and `TestUpdateOfTagsDoesNotRecreateAConcurrentlyDeletedStream`.
 
-**Open.** The partial update is an expected failure, `TestConcurrentTagUpdatesKeepTheLimitAndDeletions/DeletionOvertakesAnUpdate`. An update that changes all streams or none needs a transaction across owners.
+**Open.** The partial update is an expected failure, `TestConcurrentTagUpdatesKeepTheLimitAndDeletions/DeletionOvertakesAnUpdate`. An update that changes all streams or none needs a transaction across owners, which was not tried.
 Reporting success, as if the update had preceded the deletion, was rejected: an undo of the deletion would then restore the stream without the acknowledged tags.
