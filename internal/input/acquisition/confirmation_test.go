@@ -19,6 +19,7 @@ const testConfirmationTimeout = 2 * time.Second
 
 // collectSessions runs a TCP device on a simulated clock. In script, | is a new connection, and 0 and 1 are frames with that change bit.
 // A and B are configurations of one size, which are sent only on request; a and b need none. A period is testConfirmationTimeout.
+// At !, the collector must end the session, and at ? it must not.
 // The result has the configuration of each frame, or - if it is not stored.
 func collectSessions(t *testing.T, script string) (result string, commands []c37118.Command) {
 	options := newIdleCollector(t, 1<<20, 1<<20).options
@@ -46,6 +47,8 @@ func collectSessions(t *testing.T, script string) (result string, commands []c37
 		switch symbol {
 		case '|':
 			r.startSession(now)
+		case '!', '?':
+			require.Equal(t, symbol == '!', r.checkHeldFrames(now) != nil)
 		case '.':
 			for range 20 {
 				advanceTime(testConfirmationTimeout / 20)
@@ -100,6 +103,40 @@ func TestDeviceThatStopsAtARequestIsStartedAgain(t *testing.T) {
 	require.Equal(t, []c37118.Command{request, start, request, start}, slices.Compact(commands))
 	_, commands = collectSessions(t, "|A0A0.0")
 	require.Equal(t, []c37118.Command{request, start, request}, commands)
+}
+
+func TestDeviceThatClosesItsConnectionAtARequestGetsASessionWithoutOne(t *testing.T) {
+	for script, expected := range map[string]c37118.Command{
+		"|A0|A0|A0":           c37118.CommandSendConfig2,
+		"|A0|A0|A0A0|A0":      c37118.CommandSendConfig2,
+		"|A0|A0||A0||A0.0":    c37118.CommandStart,
+		"|A0|A0|A0|A0.|A0":    c37118.CommandSendConfig2,
+		"|A0|A0|A0|A0.|A0|A0": c37118.CommandStart,
+	} {
+		_, commands := collectSessions(t, script)
+		require.Equal(t, expected, commands[len(commands)-1], script)
+	}
+}
+
+func TestUnansweredConfirmationOfAChangeBitEndsTheSession(t *testing.T) {
+	actual, _ := collectSessions(t, "|A1.1.?1.!|A1.1..?|B0.0..!|B0.0..?")
+	require.Equal(t, "AAAAABBBB", actual)
+}
+
+func TestFramesOfADeviceThatAnswersOnceJustBeforeAChangeAreDecoded(t *testing.T) {
+	var err error
+	if actual, _ := collectSessions(t, "|A1.1|B0...|B0."); actual != "AABB" {
+		err = fmt.Errorf("the frames are decoded as %s", actual)
+	}
+	expectedfailure.RequireFailure(t, err, "the frames are decoded as --BB")
+}
+
+func TestFramesOfAPermanentChangeBitReachTheSpoolBeforeAKill(t *testing.T) {
+	var err error
+	if actual, _ := collectSessions(t, "|A1.1."); actual != "AA" {
+		err = fmt.Errorf("frames are only in memory: %s", actual)
+	}
+	expectedfailure.RequireFailure(t, err, "frames are only in memory")
 }
 
 func TestSessionWithUnconfirmedFramesResetsTheBackoff(t *testing.T) {

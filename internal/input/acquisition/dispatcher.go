@@ -174,7 +174,8 @@ func (d *dispatcher) verifyBatches(ctx context.Context, batches []timedBatch, ac
 	var repeated []timedBatch
 	for _, next := range batches {
 		deviceName, overlapNumber := parseOverlapName(next.deviceName)
-		if r := d.writer.receivers[deviceName]; r != nil && !next.isVerification && (next.needsComparison || d.isLate(next)) && r.hasUsedTimes(overlapNumber+1, next.interval) {
+		if r := d.writer.receivers[deviceName]; r != nil && !next.isVerification && (next.needsComparison || d.isLate(next)) &&
+			(r.hasUsedTimes(overlapNumber+1, next.interval) || r.copyAssumedTimes(overlapNumber, next.interval) != nil) {
 			next.needsComparison, next.isVerification = true, true
 			repeated = append(repeated, next)
 		}

@@ -26,6 +26,7 @@ type frameWriter struct {
 	// receivers holds the receiver of each device by its name.
 	receivers map[string]*receiver
 	logger    *slog.Logger
+	recovered recoveredWrites
 
 	registryMutex sync.Mutex
 	stations      *stationRegistry
@@ -87,8 +88,15 @@ func (w *frameWriter) writeDeviceBatches(ctx context.Context, batches []timedBat
 			return nil, err
 		}
 		times, values = next.decodeFrames(source.config, times[:0], values[:0])
+		if times, values, err = w.writeBacklog(ctx, next, times, values); err != nil {
+			return nil, err
+		}
+		previousCount := len(acks)
 		if acks, err = w.writeFrames(ctx, acks, next, times, values); err != nil {
 			return nil, err
+		}
+		if next.addedAt.IsZero() {
+			w.recovered.addWrites(next.deviceName, acks[previousCount:])
 		}
 	}
 	return acks, nil
@@ -116,6 +124,9 @@ func (w *frameWriter) saveRegistries() {
 // writeFrames writes decoded frames, which it modifies, and appends the outstanding write to acks.
 // The frames that would overwrite different points go to the next overlap number.
 func (w *frameWriter) writeFrames(ctx context.Context, acks []Ack, origin timedBatch, times []int64, values []float64) ([]Ack, error) {
+	if len(times) == 0 {
+		return acks, nil
+	}
 	source, err := w.openSource(ctx, origin.source)
 	w.saveRegistries()
 	var conflicts []int
@@ -125,15 +136,8 @@ func (w *frameWriter) writeFrames(ctx context.Context, acks []Ack, origin timedB
 	if len(conflicts) > 0 {
 		var divertedTimes []int64
 		var divertedValues []float64
-		keptTimes, keptValues, width := times[:0], values[:0], len(source.streamIDs)
-		for index, frameTime := range times {
-			if _, isConflict := slices.BinarySearch(conflicts, index); isConflict {
-				divertedTimes, divertedValues = append(divertedTimes, frameTime), append(divertedValues, values[index*width:][:width]...)
-			} else {
-				keptTimes, keptValues = append(keptTimes, frameTime), append(keptValues, values[index*width:][:width]...)
-			}
-		}
-		times, values, err = keptTimes, keptValues, w.divertFrames(ctx, origin, divertedTimes, divertedValues)
+		times, values, divertedTimes, divertedValues = extractFrames(times, values, conflicts)
+		err = w.divertFrames(ctx, origin, divertedTimes, divertedValues)
 	}
 	if err != nil || len(times) == 0 {
 		return acks, err
@@ -145,6 +149,20 @@ func (w *frameWriter) writeFrames(ctx context.Context, acks []Ack, origin timedB
 		err = waitForAcks(ctx, ack)
 	}
 	return append(acks, ack), err
+}
+
+// extractFrames removes the frames with the sorted indexes from times and values, which it modifies.
+func extractFrames(times []int64, values []float64, indexes []int) (keptTimes []int64, keptValues []float64, extractedTimes []int64, extractedValues []float64) {
+	keptTimes, keptValues = times[:0], values[:0]
+	for index, frameTime := range times {
+		width := len(values) / len(times)
+		if _, isExtracted := slices.BinarySearch(indexes, index); isExtracted {
+			extractedTimes, extractedValues = append(extractedTimes, frameTime), append(extractedValues, values[index*width:][:width]...)
+		} else {
+			keptTimes, keptValues = append(keptTimes, frameTime), append(keptValues, values[index*width:][:width]...)
+		}
+	}
+	return keptTimes, keptValues, extractedTimes, extractedValues
 }
 
 // divertFrames writes frames under the next overlap number. It waits for their acknowledgement.

@@ -43,6 +43,8 @@ type configMatcher struct {
 	held      []dataFrame
 	heldBytes int
 	pending   *observation
+	// hasDeferredFrames is set from deferUnconfirmedFrames until the next evaluation.
+	hasDeferredFrames bool
 	// followsUnconfirmed is that of the next observation.
 	followsUnconfirmed bool
 }
@@ -93,7 +95,7 @@ func (m *configMatcher) hasEdgeAtBreak() (hasEdge, isKnown bool) {
 func (m *configMatcher) deferUnconfirmedFrames() {
 	hasEdge, isKnown := m.hasEdgeAtBreak()
 	m.evaluateFrames(m.pending.index, false)
-	m.followsUnconfirmed = !hasEdge || !isKnown
+	m.hasDeferredFrames, m.followsUnconfirmed = true, !hasEdge || !isKnown
 }
 
 // addFrame does not retain the body of frame.
@@ -208,7 +210,7 @@ func (m *configMatcher) evaluateFrames(frameCount int, isLast bool) {
 			m.changeFrame = last.earliest.Frame
 		}
 	}
-	m.current, m.held, m.pending, m.followsUnconfirmed = e.config, remaining, nil, false
+	m.current, m.held, m.pending, m.hasDeferredFrames, m.followsUnconfirmed = e.config, remaining, nil, false, false
 }
 
 // rejectOldest gives up the held frames, from the oldest, for as long as shouldReject is true.

@@ -29,6 +29,8 @@ const (
 // overlap number at which the frame's time is unused. The number 0 stands for the device's own streams.
 type overlapTracker struct {
 	usedTimes [maxOverlapNumber + 1]timeSet
+	// assumedTimes is a subset of usedTimes[0] to which this process has assigned no frame: a killed or another collector can have used it.
+	assumedTimes timeSet
 	// lastTimes holds the time of the last frame of each overlap number.
 	lastTimes [maxOverlapNumber + 1]int64
 	// If historyEnd is not 0, the device may have stored points up to that time, or up to its next frame if that is earlier.
@@ -136,10 +138,15 @@ func (t *overlapTracker) recoverFromKill(frameTime, maxGap int64) {
 	case time.Duration(t.arrivalTime-recovery.firstArrival) > udpReorderWindow || len(recovery.frames) == recentFrameCount:
 		t.downtime, t.recovery = 0, killRecovery{}
 	case !slices.ContainsFunc(recovery.frames, func(earlier assignedTime) bool { return frameTime-earlier.frameTime <= maxGap }):
+		assumedTimes := t.assumedTimes
 		t.addUnsavedTimes(frameTime, t.downtime+time.Duration(t.arrivalTime-recovery.firstArrival))
 		for _, earlier := range recovery.frames {
 			if times := &t.usedTimes[earlier.overlapNumber]; !times.containsTime(earlier.frameTime) {
 				*times = times.addTime(earlier.frameTime, maxGap)
+			}
+			if assumedTimes.containsTime(earlier.frameTime) && !t.usedTimes[0].containsTime(earlier.frameTime) { // writeBacklog can have stored it.
+				t.usedTimes[0] = t.usedTimes[0].addTime(earlier.frameTime, maxGap)
+				t.addAssumedTime(earlier.frameTime, maxGap)
 			}
 		}
 	}
@@ -156,6 +163,17 @@ func (t *overlapTracker) addUnsavedTimes(firstTime int64, downtime time.Duration
 			return end + int64(maxUnsavedDuration)
 		})
 	}
+	t.assumedTimes = t.usedTimes[0].subtractTimes(t.recovery.savedTimes[0])
+	for _, earlier := range t.recovery.frames {
+		if earlier.overlapNumber == 0 {
+			t.assumedTimes = t.assumedTimes.subtractTimes(timeSet{earlier.frameTime, earlier.frameTime + 1})
+		}
+	}
+}
+
+// addAssumedTime forgets the earliest intervals beyond targetTimeSetBounds, so that addTime fills no gap.
+func (t *overlapTracker) addAssumedTime(frameTime, maxGap int64) {
+	t.assumedTimes = t.assumedTimes[max(0, len(t.assumedTimes)-targetTimeSetBounds):].addTime(frameTime, maxGap)
 }
 
 // recordJump updates jumpTimes. A jump over unused times alone looks like a buffer that has overflowed,
@@ -209,6 +227,10 @@ func (t *overlapTracker) addMissedTime(frameTime, maxGap int64) {
 	}
 	for number, times := range t.usedTimes[:nearestNumber] {
 		if times.hasPastGapAt(frameTime, t.arrivalTime) && !slices.Contains(t.jumpTimes, times[times.countBounds(frameTime)]) {
+			// A comparison can precede another collector's write of a more recent time.
+			if number == 0 && time.Duration(times[len(times)-1]-frameTime) > 2*maxJitter {
+				t.addAssumedTime(frameTime, maxGap)
+			}
 			t.usedTimes[number] = times.addTime(frameTime, maxGap)
 		}
 	}

@@ -29,6 +29,9 @@ const (
 	// request with the number firstStopRequest, and then one in stopRequestPeriod.
 	firstStopRequest  = 3
 	stopRequestPeriod = 60
+	// Some devices close their connection at a request while they stream. After maxInterruptedCount consecutive
+	// sessions that ended during their confirmation, one session requests none.
+	maxInterruptedCount = 3
 )
 
 // receiver is the protocol state of one device. It performs no I/O and reads no
@@ -68,6 +71,8 @@ type receiver struct {
 	lastCommand            c37118.Command
 	lastCommandAt          time.Time
 	lastDataAt             time.Time
+	// interruptedCount counts the consecutive sessions that ended during their confirmation.
+	interruptedCount int
 	// requestCount counts the requests since the last configuration, over all sessions.
 	requestCount   int
 	timeline       timeline
@@ -95,8 +100,22 @@ func (r *receiver) startSession(now time.Time) {
 	r.needsConfig, r.isStarted, r.isStreaming, r.lastCommand, r.lastDataAt = true, false, false, 0, now
 	// Without a connection, only silence ends a session. followsBreak finds that, and frames may have resumed meanwhile.
 	if network, _ := r.device.splitAddress(); network == "tcp" || r.device.Listen == "" {
+		r.countInterruption()
 		r.matcher.evaluateObservation(false)
 		r.hasBreak = true
+	}
+}
+
+// countInterruption updates interruptedCount at the end of a session.
+func (r *receiver) countInterruption() {
+	switch {
+	case r.hasBreak: // The session had no data frame.
+	case r.interruptedCount == maxInterruptedCount: // The network can have been the cause, so the next session tries again.
+		r.interruptedCount--
+	case r.matcher.needsConfirmation():
+		r.interruptedCount++
+	default:
+		r.interruptedCount = 0
 	}
 }
 
@@ -107,7 +126,7 @@ func (r *receiver) selectCommands(now time.Time) []c37118.Command {
 	var command c37118.Command
 	needsConfig := r.needsConfig || r.matcher.needsConfig()
 	switch {
-	case needsConfig, r.isStarted && r.matcher.needsConfirmation():
+	case needsConfig, r.isStarted && r.matcher.needsConfirmation() && r.interruptedCount < maxInterruptedCount:
 		_, command = r.device.selectConfigFrame()
 	case !r.isStreaming, r.isSilentSinceConfig(now):
 		command, r.isStarted = c37118.CommandStart, true
@@ -153,13 +172,19 @@ func (r *receiver) checkSilence(now time.Time, timeout time.Duration) error {
 }
 
 // checkHeldFrames returns an error if a TCP device has sent a configuration in this session, but none during maxHoldDuration
-// in which frames waited for one. Some devices send it only to a new connection.
+// in which frames waited for one. Some devices send it only to a new connection. The frames after an unconfirmed
+// configuration wait only until a request with a stop command is unanswered, because a change would leave them undecoded.
 func (r *receiver) checkHeldFrames(now time.Time) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	network, _ := r.device.splitAddress()
-	if network == "tcp" && !r.needsConfig && r.matcher.needsConfig() &&
-		min(now.Sub(r.matcher.held[0].arrival), now.Sub(r.lastConfigAt)) > maxHoldDuration {
+	if network != "tcp" || r.needsConfig || !r.matcher.needsConfig() {
+		return nil
+	}
+	if r.matcher.hasDeferredFrames && r.requestCount > firstStopRequest {
+		return errors.New("the change bit requires a second configuration frame, and the device answers no request on this connection")
+	}
+	if min(now.Sub(r.matcher.held[0].arrival), now.Sub(r.lastConfigAt)) > maxHoldDuration {
 		return fmt.Errorf("data frames have waited for a configuration frame for %v", maxHoldDuration)
 	}
 	return nil
@@ -252,7 +277,8 @@ func (r *receiver) acceptFrame(frame *dataFrame, config *configuration) {
 		r.keepUndecoded(frame, config, config)
 		return
 	}
-	if overlapNumber > 0 {
+	// writeBacklog counts the frames at assumed times, except those of a recording, which has no frameWriter.
+	if overlapNumber > 1 || overlapNumber == 1 && (r.matcher.isRecording || !r.overlaps.assumedTimes.containsTime(frameTime)) {
 		r.counters.recordProblem(overlappingFrames, 1, describeOverlap(frameTime, r.device.Name, overlapNumber))
 	}
 	source := r.getSource(config, overlapNumber)
@@ -368,6 +394,16 @@ func (r *receiver) hasUsedTimes(overlapNumber int, interval series.Interval) boo
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return overlapNumber <= maxOverlapNumber && r.overlaps.usedTimes[overlapNumber].intersects(interval)
+}
+
+// copyAssumedTimes returns overlapTracker.assumedTimes, or nil if they decided overlapNumber for no time in interval.
+func (r *receiver) copyAssumedTimes(overlapNumber int, interval series.Interval) timeSet {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if overlapNumber != 1 || !r.overlaps.assumedTimes.intersects(interval) {
+		return nil
+	}
+	return slices.Clone(r.overlaps.assumedTimes)
 }
 
 // takeBatches returns the frames that were accepted since the last call. isFinal

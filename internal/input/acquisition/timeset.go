@@ -103,6 +103,16 @@ func (s timeSet) extendIntervals(computeEnd func(end int64) int64) (extended tim
 	return extended
 }
 
+// subtractTimes returns the times of s that removed does not contain.
+func (s timeSet) subtractTimes(removed timeSet) (difference timeSet) {
+	for _, bound := range slices.Sorted(slices.Values(slices.Concat(s, removed))) {
+		if isIncluded := s.containsTime(bound) && !removed.containsTime(bound); isIncluded == (len(difference)%2 == 0) {
+			difference = append(difference, bound)
+		}
+	}
+	return difference
+}
+
 // addTimesBefore adds every time before end.
 func (s timeSet) addTimesBefore(end int64) timeSet {
 	later := s[s.countBounds(end):]

@@ -1,0 +1,86 @@
+package acquisition
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/test/expectedfailure"
+)
+
+// newKilledCollector follows a collector that saved the times of the frames [0, 50), and receives its first frame at step 1000.
+func newKilledCollector(t *testing.T, destination Destination) *steppedCollector {
+	c := newSteppedCollector(t, destination)
+	c.receivers[0].overlaps = overlapTracker{downtime: 950 * time.Second / testRate}
+	c.receivers[0].overlaps.usedTimes[0] = timeSet{getFrameTime(0), getFrameTime(49) + 1}
+	c.sendFrames(1, 1000, 1200, 1000)
+	return c
+}
+
+func TestBacklogAfterAKillOverwritesNothingAndFillsTheGap(t *testing.T) {
+	destination := newFakeDestination()
+	other := newSteppedCollector(t, destination)
+	other.sendFrames(1, 0, 60, 0)
+	other.sendFrames(1, 900, 920, 900)
+	c := newKilledCollector(t, destination)
+	c.waitForWrites(c.submitBatches(c.receiveFrames(2, 45, 1000, 1200)))
+	require.Equal(t, map[float64]int{0: 1, 1: 280, 2: 920}, destination.countValues("site/PMU/status"))
+	require.Equal(t, map[float64]int{2: 35}, destination.countValues("site/overlap1/PMU/status"))
+	require.EqualValues(t, 35, c.receivers[0].counters.totals[overlappingFrames].Load())
+	c.waitForWrites(c.submitBatches(c.receiveFrames(3, 45, 1000, 1201)))
+	require.Equal(t, map[float64]int{1: 280, 2: 955, 3: 955}, destination.countStatuses())
+}
+
+func TestBacklogOverwritesNoOutstandingWriteOfTheKilledCollector(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		destination := newFakeDestination()
+		recovered, _ := newSteppedCollector(t, destination).receiveFrames(1, 50, 60, 60)
+		c := newKilledCollector(t, destination)
+		destination.setPaused(true, nil)
+		first, second := c.submitBatches(recovered, time.Time{}), c.submitBatches(c.receiveFrames(2, 50, 60, 1200))
+		synctest.Wait()
+		destination.setPaused(false, nil)
+		c.waitForWrites(first)
+		c.waitForWrites(second)
+		require.Equal(t, map[float64]int{2: 10}, destination.countValues("site/overlap1/PMU/status"))
+	})
+}
+
+func TestBacklogInAGapThatAnotherCollectorReplacesIsStoredAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		destination := newFakeDestination()
+		other := newSteppedCollector(t, destination)
+		other.sendFrames(1, 0, 50, 0)
+		c := newKilledCollector(t, destination)
+		c.dispatcher.verificationDelay = time.Second
+		writes := c.submitBatches(c.receiveFrames(2, 50, 60, 1200))
+		synctest.Wait()
+		other.sendFrames(1, 50, 60, 50)
+		c.waitForWrites(writes)
+		require.Equal(t, map[float64]int{1: 260, 2: 10}, destination.countStatuses())
+	})
+}
+
+func TestBacklogWithoutATimelyComparisonFillsTheGap(t *testing.T) {
+	for _, isWriteOnly := range []bool{false, true} {
+		t.Run(fmt.Sprint("isWriteOnly=", isWriteOnly), func(t *testing.T) {
+			destination := newFakeDestination()
+			destination.isWriteOnly = isWriteOnly
+			c := newKilledCollector(t, destination)
+			batches, addedAt := c.receiveFrames(2, 50, 1000, 1200)
+			if !isWriteOnly {
+				addedAt = time.Now().Add(-2 * maxBacklogDelay)
+			}
+			c.waitForWrites(c.submitBatches(batches, addedAt))
+			require.Equal(t, 950, destination.countStatuses()[2])
+			var err error
+			if count := len(destination.getPoints("site/overlap1/PMU/status")); count > 0 {
+				err = fmt.Errorf("%d frames are in overlap1", count)
+			}
+			expectedfailure.RequireFailure(t, err, "950 frames are in overlap1")
+		})
+	}
+}
