@@ -130,7 +130,7 @@ func requireCopy(t *testing.T, connection *client.Client, expected client.Run, c
 func TestImportOfAnExportKeepsTheStatusStream(t *testing.T) {
 	runner := commandRunner{clustertest.Start(t, localcluster.Config{NodeCount: 1}), t.TempDir()}
 	connection, stream := runner.cluster.ConnectClient(t.Context()), series.Named("pmu/V")
-	stream.Tags = map[string]string{"status_stream": "pdc/flags"}
+	stream.Tags = map[string]string{"status_stream": "pdc/flags", "status_column": "Status"}
 	points := series.Points{Times: []int64{exportStartTime}, Values: []float64{0}}
 	writeRuns(t, connection, client.Run{Stream: stream, Points: points}, client.Run{Stream: series.Named("pdc/flags"), Points: points})
 	for _, extension := range []string{"csv", "parquet", "arrows"} {
@@ -139,6 +139,7 @@ func TestImportOfAnExportKeepsTheStatusStream(t *testing.T) {
 		streams, err := connection.Describe(t.Context(), []series.StreamID{series.IDFromName(extension + "/pmu/V")})
 		require.NoError(t, err)
 		require.Equal(t, extension+"/pdc/flags", streams[0].Tags["status_stream"])
+		require.Equal(t, "Status", streams[0].Tags["status_column"])
 	}
 
 	// The status has been applied to a quantity, and is not in its file.
@@ -147,6 +148,7 @@ func TestImportOfAnExportKeepsTheStatusStream(t *testing.T) {
 	streams, err := connection.Describe(t.Context(), []series.StreamID{series.IDFromName(`computed/"pmu/V" * 2`)})
 	require.NoError(t, err)
 	require.NotContains(t, streams[0].Tags, "status_stream")
+	require.NotContains(t, streams[0].Tags, "status_column")
 }
 
 func TestTableWithoutAScaleDoesNotEnterAScaledStream(t *testing.T) {

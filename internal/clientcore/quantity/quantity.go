@@ -108,7 +108,7 @@ func (q *Quantity) describeResult(name string) series.Stream {
 		maps.DeleteFunc(tags, func(key, value string) bool { return other.stream.Tags[key] != value })
 	}
 	if !q.isStored() {
-		for _, key := range []string{"unit", "kind", "nominal", "scale", "offset", "angle_offset", "side", "ratio", "status_stream"} {
+		for _, key := range []string{"unit", "kind", "nominal", "scale", "offset", "angle_offset", "side", "ratio", "status_stream", "status_column"} {
 			delete(tags, key)
 		}
 		q.result.side.addTags(tags)

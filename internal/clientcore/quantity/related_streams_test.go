@@ -37,6 +37,17 @@ func TestStatusColumnThatContradictsAStatusSignalIsRefused(t *testing.T) {
 	require.ElementsMatch(t, []series.StreamID{signal.ID, column.ID}, ids)
 }
 
+func TestStatusColumnIsTheStatusStreamWithoutAStatusSignal(t *testing.T) {
+	t.Parallel()
+	voltage, column := series.Named("VA"), series.Named("VA/Status")
+	voltage.Tags = map[string]string{"status_column": "Status"}
+	source, q := memorySource{streams: map[series.StreamID]series.Stream{voltage.ID: voltage, column.ID: column}}, FromStream(voltage)
+	source.values = map[series.StreamID]map[int64]float64{voltage.ID: {1: 0}, column.ID: {1: 0}}
+	require.NoError(t, FindStatusStreams(t.Context(), source, []*Quantity{q}, true))
+	require.Equal(t, column.ID, q.inputs[0].status.ID)
+	require.Zero(t, q.inputs[0].parentStatus)
+}
+
 func TestOtherPartOfARectangularPhasorIsListed(t *testing.T) {
 	t.Parallel()
 	source := phasorScenario{1e9, 1e9, 0}.buildSource(phasorEnvelopes["steady"])

@@ -18,18 +18,26 @@ func listStatusNames(stream series.Stream) []string {
 	if name := stream.Tags["status_stream"]; name != "" {
 		return []string{name}
 	}
-	return statusname.ListCandidates(stream.Name, stream.Tags["unit"])
+	names := statusname.ListCandidates(stream.Name, stream.Tags["unit"])
+	if hasStatusColumn(stream) {
+		return append(names, getStatusColumnName(stream))
+	}
+	return names
+}
+
+func getStatusColumnName(stream series.Stream) string {
+	return stream.Name + "/" + stream.Tags[statusname.ColumnTag]
 }
 
 // listParentStatusNames returns the names to try if no stream has one of listStatusNames, or if hasStatusColumn is true.
 func listParentStatusNames(stream series.Stream) []string {
 	if hasStatusColumn(stream) {
-		return []string{stream.Name + "/" + stream.Tags[statusname.ColumnTag]}
+		return []string{getStatusColumnName(stream)}
 	}
 	return statusname.ListParentCandidates(stream.Name, stream.Tags["unit"])
 }
 
-// hasStatusColumn reports whether stream has a second status stream, and no tag that selects one.
+// hasStatusColumn reports whether stream has status words below its name, and no tag that selects its status stream.
 func hasStatusColumn(stream series.Stream) bool {
 	return stream.Tags[statusname.ColumnTag] != "" && stream.Tags["status_stream"] == ""
 }
@@ -66,7 +74,7 @@ func assignStatusStreams(ctx context.Context, source Source, inputs []*input, ha
 		input.status = statuses[index]
 	}
 	inputs = slices.DeleteFunc(inputs, func(i *input) bool {
-		return i.hasStatus() && (!hasStatusColumn(i.stream) || i.status.ID == i.stream.ID)
+		return i.hasStatus() && (!hasStatusColumn(i.stream) || i.status.ID == i.stream.ID || i.status.Name == getStatusColumnName(i.stream))
 	})
 	statuses, err = findFirstCandidates(ctx, source, inputs, listParentStatusNames, handleDuplicate)
 	for index, status := range statuses {

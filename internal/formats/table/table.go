@@ -19,7 +19,7 @@ const timeColumnName = "time"
 const ExportMetadataKey = "phasordb:export"
 
 // ValueTagKeys has the tags, other than the unit, that quantities and searches need to interpret the values of a stream.
-var ValueTagKeys = []string{"kind", "side", "ratio", "scale", "offset", "angle_offset", "user_factor", "nominal", "skew_us", "status_stream"}
+var ValueTagKeys = []string{"kind", "side", "ratio", "scale", "offset", "angle_offset", "user_factor", "nominal", "skew_us", "status_stream", "status_column"}
 
 // Column describes a value column.
 type Column struct {

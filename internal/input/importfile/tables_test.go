@@ -271,10 +271,13 @@ func TestColumnWithASlashNamesTheStatusStreamOfItsRow(t *testing.T) {
 			"north/V A/B": "north/STAT", "south/V A/B": "south/STAT",
 		},
 		"Time,Signal,Value,Status\n2024-01-31T12:00:00Z,VA,1,0\n2024-01-31T12:00:00Z,V A/B,1,0\n": {
-			"VA": "VA/Status", "V A/B": "V A/B/Status",
+			"VA": "column Status", "V A/B": "column Status",
+		},
+		"Time,Signal,Value,Status\n2024-01-31T12:00:00Z,bus,1,0\n2024-01-31T12:00:00Z,bus/V,1,0\n": {
+			"bus": "column Status", "bus/V": "bus/V/Status",
 		},
 		"Time,V A/B\n2024-01-31T12:00:00Z,1\n":                                                       {},
-		"Time,Signal,Value,Status\n2024-01-31T12:00:00Z,VA,1,0\n2024-01-31T12:00:00Z,STAT,32768,0\n": {},
+		"Time,Signal,Value,Status\n2024-01-31T12:00:00Z,VA,1,0\n2024-01-31T12:00:00Z,STAT,32768,0\n": {"VA": "column Status", "STAT": "column Status"},
 	} {
 		result, err := importFiles(t, Options{}, "file.csv", file)
 		require.NoError(t, err)
@@ -282,6 +285,8 @@ func TestColumnWithASlashNamesTheStatusStreamOfItsRow(t *testing.T) {
 		for name, run := range result.runs {
 			if status := run.Tags["status_stream"]; status != "" {
 				actual[name] = status
+			} else if column := run.Tags["status_column"]; column != "" {
+				actual[name] = "column " + column
 			}
 		}
 		require.Equal(t, expected, actual, file)

@@ -2,6 +2,7 @@ package tableimport
 
 import (
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -11,8 +12,8 @@ import (
 
 // tagStatusStreams takes the runs of one key, one for each element of l.values. A query would take the slash in
 // a name such as "V A/B" for the end of a device's prefix, so such a column gets the tag status_stream.
-// So does a column such as "Value", whose stream has the name of its key, and is therefore not beside KEY/Status.
-// A status stream that is beside it, such as a signal STAT, has precedence, and the tag status_column then names the column.
+// The stream of a column such as "Value" has the name of its key, and is therefore not beside KEY/Status. It gets the tag
+// status_column, which does not hide a signal STAT of a later row or file, unless the statuses of a shorter key are beside it.
 func (l *layout) tagStatusStreams(runs []importer.Run) {
 	for index, column := range l.values {
 		hasKeyName := column.isGeneric && len(l.keys) > 0
@@ -31,7 +32,7 @@ func (l *layout) tagStatusStreams(runs []importer.Run) {
 			statusIndex := slices.IndexFunc(l.values, func(other Column) bool { return other.Name == name })
 			if statusIndex >= 0 && (hasSibling || len(runs[statusIndex].Points.Times) > 0) {
 				tags := map[string]string{"status_stream": runs[statusIndex].Name}
-				if hasSibling {
+				if hasSibling || hasKeyName && !l.sampleKeys[path.Dir(runs[index].Name)] {
 					tags = map[string]string{statusname.ColumnTag: name}
 				}
 				maps.Copy(tags, runs[index].Tags)

@@ -10,7 +10,7 @@ import (
 // None is the value of the tag status_stream for a stream that has no status stream.
 const None = "none"
 
-// ColumnTag is the key of a tag of a stream NAME with a status stream beside it. Its value COLUMN says that NAME/COLUMN also has status words.
+// ColumnTag is the key of a tag of a stream NAME. Its value COLUMN says that NAME/COLUMN has status words, even if a status stream is beside NAME.
 const ColumnTag = "status_column"
 
 const (
