@@ -30,3 +30,6 @@ and needs a second path for streams without common times. It was not implemented
 | Errors of 10% at `rate=1/10`, with a frequency that wanders by 0.015 Hz | The threshold between the two forms included the slow drift of the magnitude, which the filter keeps | It uses the range within one period | `TestResamplingKeepsAnAngleSwingWithADriftingMagnitude` |
 | Interpolation between samples 10 s apart shortened a phasor by up to 75% | The window has too few steps for `isArc` | Two chords show a rotation. Steps above 120° are omitted with the warning. | `TestResamplingFollowsTheRotationOfSparseSamples` |
 | A fast component of 40% raised the magnitude by 4%, unlike in 8e01133 | The weighted rotation counted loops that do not enclose zero | Far from zero, the unwrapped angle must also exceed the passband | `TestResamplingRemovesALargeComponentThatRotatesFast` |
+
+**Still open.** Another independent tester (a model) measured up to 4.5% between samples 10 s apart with a wandering frequency, and tried no fix.
+A single chord looks like a jump of the angle, and a varying magnitude hides shallow ones. `TestResamplingFollowsAWanderingFrequencyOfSparseSamples` is an expected failure.

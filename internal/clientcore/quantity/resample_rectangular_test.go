@@ -284,3 +284,11 @@ func TestResamplingKeepsAReactiveStepOfSeveralSamples(t *testing.T) {
 		return complex(70, 70*math.Tanh(50*(periods-35.1)))
 	}))
 }
+
+func TestResamplingFollowsAWanderingFrequencyOfSparseSamples(t *testing.T) {
+	t.Parallel()
+	err := phasorScenario{1e9, 10e9, 0}.measureError(t, "rectangular", func(seconds float64) complex128 {
+		return cmplx.Rect(100+seconds/10, 0.5*math.Sin(seconds/10))
+	})
+	expectedfailure.RequireFailure(t, err, "the real part has an error")
+}
