@@ -8,8 +8,8 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
-	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
+	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -60,8 +60,8 @@ type deferral struct {
 	attemptedCount int
 	// applied has the mutations to apply, for the streams that are not known to be damaged.
 	applied map[series.StreamID][]memtable.Delta
-	// erased is RangeUpdate.deferredErased.
-	erased map[series.StreamID][]series.Interval
+	// undoDeltas is RangeUpdate.undoDeltas.
+	undoDeltas map[series.StreamID][]memtable.Delta
 }
 
 // flushRangeDeferring is flushRange for an update with DefersOnDamage.
@@ -70,7 +70,7 @@ func (f *flush) flushRangeDeferring(ctx context.Context, update RangeUpdate) ([]
 	if err := d.loadOldestBlobs(ctx); err != nil {
 		return nil, err
 	}
-	update.deferredErased = d.erased
+	update.undoDeltas = d.undoDeltas
 	for {
 		update.Deltas = d.applied
 		root, err := f.flushRange(ctx, update)
@@ -106,19 +106,52 @@ func (d *deferral) loadOldestBlobs(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	d.erased = map[series.StreamID][]series.Interval{}
-	for _, blob := range d.stored[:d.attemptedCount] {
-		if len(blob.Erased) > 0 && slices.ContainsFunc(d.applied[blob.Stream], memtable.Delta.HasMarks) {
-			d.erased[blob.Stream] = intervalset.Merge(append(d.erased[blob.Stream], blob.Erased...))
-		}
+	if d.undoDeltas, err = loadUndoDeltas(loader, d.stored[:d.attemptedCount]); err != nil {
+		return err
 	}
 	hasLaterBlob := indexDeferredStreams(d.stored[d.attemptedCount:])
 	for id, deltas := range d.update.Deltas {
 		if !hasLaterBlob[id] {
 			d.applied[id] = append(d.applied[id], deltas...)
+			if d.undoDeltas[id] != nil {
+				d.undoDeltas[id] = append(d.undoDeltas[id], deltas...)
+			}
 		}
 	}
 	return nil
+}
+
+// loadUndoDeltas returns the content of blobs for the streams that have lost one, with a permanent deletion of the span of each
+// lost blob at its position. An undo then omits the points that the lost blob may have replaced, and restores the later ones.
+func loadUndoDeltas(loader *treeload.Loader, blobs []treeformat.DeferredBlob) (map[series.StreamID][]memtable.Delta, error) {
+	hasLoss := map[series.StreamID]bool{}
+	for _, blob := range blobs {
+		if len(blob.DroppedBefore)+len(blob.DroppedAfter) > 0 {
+			hasLoss[blob.Stream] = true
+		}
+	}
+	blobs = slices.DeleteFunc(slices.Clone(blobs), func(blob treeformat.DeferredBlob) bool { return !hasLoss[blob.Stream] })
+	contents, err := loader.LoadDeferredContents(blobs)
+	if err != nil {
+		return nil, err
+	}
+	deltas := map[series.StreamID][]memtable.Delta{}
+	for _, blob := range blobs {
+		preceding := appendDeletions(deltas[blob.Stream], blob.DroppedBefore)
+		deltas[blob.Stream] = appendDeletions(append(preceding, contents[blob.Pointer]...), blob.DroppedAfter)
+	}
+	return deltas, nil
+}
+
+func appendDeletions(deltas []memtable.Delta, intervals []series.Interval) []memtable.Delta {
+	if len(intervals) == 0 {
+		return deltas
+	}
+	var buffer memtable.Buffer
+	for _, interval := range intervals {
+		buffer.DeleteInterval(interval)
+	}
+	return append(deltas, buffer.Take())
 }
 
 func indexDeferredStreams(blobs []treeformat.DeferredBlob) map[series.StreamID]bool {

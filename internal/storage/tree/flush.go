@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
+	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
@@ -61,8 +62,8 @@ type RangeUpdate struct {
 	// isDamaged has the blobs of DropsDamage. losesHistory reports that it is unknown which streams the repair changes.
 	isDamaged    map[treeformat.Pointer]bool
 	losesHistory bool
-	// deferredErased has DeferredBlob.Erased of the streams whose Deltas include deferred deletions.
-	deferredErased map[series.StreamID][]series.Interval
+	// undoDeltas replaces Deltas in the new undo records of the streams that have lost a deferred blob.
+	undoDeltas map[series.StreamID][]memtable.Delta
 	// losesDeferredList reports that a repair drops deferred points of unknown streams and times.
 	losesDeferredList bool
 	// lostPoints has the streams that lose deferred blobs in a repair, with the spans of their points.

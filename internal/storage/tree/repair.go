@@ -58,7 +58,9 @@ func (f *flush) dropDamagedDeferredBlobs(update *RangeUpdate, root *treeformat.R
 		return err
 	}
 	var intact, lost []treeformat.DeferredBlob
-	for _, blob := range stored {
+	marked := slices.Clone(stored)
+	lostPoints := markDroppedSpans(marked, update.isDamaged)
+	for _, blob := range marked {
 		if update.isDamaged[blob.Pointer] {
 			lost = append(lost, blob)
 		} else {
@@ -68,17 +70,34 @@ func (f *flush) dropDamagedDeferredBlobs(update *RangeUpdate, root *treeformat.R
 	if len(lost) == 0 {
 		return nil
 	}
-	update.lostPoints = map[series.StreamID][]series.Interval{}
-	for _, blob := range lost {
-		update.lostPoints[blob.Stream] = append(update.lostPoints[blob.Stream], blob.Span)
-	}
-	for index := range intact {
-		if blob := &intact[index]; !blob.HasOnlyPoints { // It may have a deletion, which has no undo record yet.
-			blob.Erased = intervalset.Merge(intervalset.Clip(slices.Concat(blob.Erased, update.lostPoints[blob.Stream]), series.AllTime))
-		}
-	}
+	update.lostPoints = lostPoints
 	f.replaceDeferredList(root, stored, intact)
 	return f.describeLostBlobs(update, root, lost)
+}
+
+// markDroppedSpans records the spans of the damaged elements of blobs in the intact ones, whose
+// deletions have no undo record yet. It returns those spans for each stream that has a damaged element.
+func markDroppedSpans(blobs []treeformat.DeferredBlob, isDamaged map[treeformat.Pointer]bool) map[series.StreamID][]series.Interval {
+	mergeSpans := func(spans ...[]series.Interval) []series.Interval {
+		return intervalset.Merge(intervalset.Clip(slices.Concat(spans...), series.AllTime))
+	}
+	earlier, later := map[series.StreamID][]series.Interval{}, map[series.StreamID][]series.Interval{}
+	for index, blob := range blobs {
+		if isDamaged[blob.Pointer] {
+			earlier[blob.Stream] = append(append(earlier[blob.Stream], blob.DroppedBefore...), blob.Span)
+		} else {
+			blobs[index].DroppedBefore = mergeSpans(blob.DroppedBefore, earlier[blob.Stream])
+			delete(earlier, blob.Stream)
+		}
+	}
+	for index, blob := range slices.Backward(blobs) {
+		if isDamaged[blob.Pointer] {
+			later[blob.Stream] = append(later[blob.Stream], blob.Span)
+		} else if !blob.HasOnlyPoints {
+			blobs[index].DroppedAfter = mergeSpans(blob.DroppedAfter, later[blob.Stream])
+		}
+	}
+	return later
 }
 
 // describeLostBlobs tells recordChanges the streams of which a subscriber may have mutations that no longer exist.

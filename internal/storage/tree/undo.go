@@ -270,12 +270,9 @@ func (s *streamStep) findDeletedMetadata(record *treeformat.UndoRecord, deltas [
 
 // openRecord returns a reader of the points in intervals that the flush of record would have left without the omitted deletions.
 func (s *streamStep) openRecord(record *treeformat.UndoRecord, deltas []memtable.Delta, intervals []series.Interval) *treeread.Reader {
-	var mask memtable.Buffer
-	for _, interval := range intervalset.Invert(intervals) {
-		mask.DeleteInterval(interval)
-	}
 	deltas = memtable.OmitMarked(deltas, func(markedIndex int) bool { return s.isOmitted(record, markedIndex) })
-	reader := &treeread.Reader{Store: &s.store.StreamStore, ID: record.Stream.ID, Changes: treeread.NewOverlay(append(deltas, mask.Take()))}
+	deltas = appendDeletions(deltas, intervalset.Invert(intervals))
+	reader := &treeread.Reader{Store: &s.store.StreamStore, ID: record.Stream.ID, Changes: treeread.NewOverlay(deltas)}
 	if !reader.Changes.DeletesStream {
 		reader.Tops = record.Tops
 	}

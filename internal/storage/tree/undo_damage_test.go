@@ -245,3 +245,33 @@ func TestCollectorKeepsDeletedPointsBelowAnUnreadableNode(t *testing.T) {
 	r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
 	r.checkContent()
 }
+
+func TestUndoRestoresTheWritesThatFollowADroppedDeferredWrite(t *testing.T) {
+	for _, hasEarlierDeletion := range []bool{false, true} {
+		r, id := newTestRange(t, defaultShape), testIDs[0]
+		r.write(id, series.Points{Times: []int64{0, 1, 2}, Values: []float64{1, 1, 1}})
+		r.flushDeferring()
+		restore, deletions := r.damageCatalog(), DeletionSet{}
+		deferDeletion := func(deletion series.DeletionID) {
+			r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: deletion, Time: 1}, Interval: series.AllTime})
+			r.flushDeferring()
+			deletions[DeletionKey{id, deletion}] = true
+		}
+		if hasEarlierDeletion {
+			deferDeletion(1)
+		}
+		r.write(id, series.Points{Times: []int64{1, 2}, Values: []float64{2, 2}})
+		r.flushDeferring()
+		r.write(id, series.Points{Times: []int64{2}, Values: []float64{3}})
+		r.flushDeferring()
+		deferDeletion(2)
+		restore()
+		blobs, err := r.store.NewLoader(t.Context()).LoadDeferredList(new(r.parseRoot()))
+		require.NoError(t, err)
+		r.damageBlob(blobs[len(blobs)-3].Pointer)
+		r.repairDamage(treewalk.DamagedDeferredBlob)
+		r.flushDeferring()
+		r.undo(deletions, 1<<20, func() {})
+		checkRaw(t, r.openStream(id), series.AllTime, series.Points{Times: []int64{0, 2}, Values: []float64{1, 3}})
+	}
+}

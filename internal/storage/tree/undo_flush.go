@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/storage/memtable"
-	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
@@ -127,8 +126,11 @@ func (u *undoLogUpdate) appendRecords(records []treeformat.UndoRecord) error {
 			span := record.ComputeSpan()
 			record.Tops = treewalk.SelectOverlapping(stored.Tops, span.Start, span.End-1)
 		}
-		record.Erased = intervalset.Clip(u.update.deferredErased[record.Stream.ID], record.ComputeSpan())
-		record.Deltas = u.writeBlob(treeformat.EncodeDeltas(u.update.Deltas[record.Stream.ID]))
+		deltas, isReplaced := u.update.undoDeltas[record.Stream.ID]
+		if !isReplaced {
+			deltas = u.update.Deltas[record.Stream.ID]
+		}
+		record.Deltas = u.writeBlob(treeformat.EncodeDeltas(deltas))
 	}
 	last := len(u.pages) - 1
 	if last < 0 {

@@ -19,14 +19,15 @@ type DeferredBlob struct {
 	HasOnlyPoints bool
 	// Span covers the points that the blob writes. It is series.AllTime if the list does not have it.
 	Span series.Interval
-	// Erased becomes UndoRecord.Erased when the blob's deletions are applied.
-	Erased []series.Interval
+	// DroppedBefore and DroppedAfter have the spans of earlier and of later blobs of the stream that a repair has dropped.
+	DroppedBefore, DroppedAfter []series.Interval
 }
 
 // The flags of an element of the deferred list.
 const (
-	deferredFlagHasOnlyPoints = 1
-	deferredFlagHasIntervals  = 2
+	deferredFlagHasOnlyPoints    = 1
+	deferredFlagHasIntervals     = 2
+	deferredFlagHasDroppedBefore = 4
 )
 
 // EncodeDeferredList returns the blob of RangeRoot.Deferred. blobs has the oldest first.
@@ -38,30 +39,49 @@ func EncodeDeferredList(blobs []DeferredBlob) []byte {
 		if blob.HasOnlyPoints {
 			flags |= deferredFlagHasOnlyPoints
 		}
+		if len(blob.DroppedBefore) > 0 {
+			flags |= deferredFlagHasDroppedBefore
+		}
 		elements = blobio.AppendPointer(append(append(elements, blob.Stream[:]...), flags), &blob.Pointer, previous)
-		elements = binary.AppendUvarint(appendInterval(elements, blob.Span), uint64(len(blob.Erased)))
-		for _, interval := range blob.Erased {
-			elements = appendInterval(elements, interval)
+		elements = appendIntervalList(appendInterval(elements, blob.Span), blob.DroppedAfter)
+		if len(blob.DroppedBefore) > 0 {
+			elements = appendIntervalList(elements, blob.DroppedBefore)
 		}
 		previous = &blob.Pointer
 	}
 	return EncodeList(len(blobs), elements)
 }
 
+func appendIntervalList(buffer []byte, intervals []series.Interval) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(intervals)))
+	for _, interval := range intervals {
+		buffer = appendInterval(buffer, interval)
+	}
+	return buffer
+}
+
+func readIntervalList(decoder *wire.Decoder) (intervals []series.Interval) {
+	for range decoder.ReadCount(intervalBytes) {
+		intervals = append(intervals, readInterval(decoder))
+	}
+	return intervals
+}
+
 // ParseDeferredList is the inverse of EncodeDeferredList.
 func ParseDeferredList(data []byte) (blobs []DeferredBlob, sizeBytes int, _ error) {
-	const minElementBytes, intervalBytes = 22, 16
+	const minElementBytes = 22
 	decoder := wire.NewDecoder(data, FormatVersion)
 	var previous Pointer
 	for range decoder.ReadCount(minElementBytes) {
 		blob := DeferredBlob{Stream: decoder.ReadID(), Span: series.AllTime}
-		flags := decoder.ReadBounded(deferredFlagHasOnlyPoints | deferredFlagHasIntervals)
+		flags := decoder.ReadBounded(deferredFlagHasOnlyPoints | deferredFlagHasIntervals | deferredFlagHasDroppedBefore)
 		blob.HasOnlyPoints, blob.Pointer = flags&deferredFlagHasOnlyPoints != 0, blobio.ReadPointer(decoder, &previous)
 		if flags&deferredFlagHasIntervals != 0 {
 			blob.Span = readInterval(decoder)
-			for range decoder.ReadCount(intervalBytes) {
-				blob.Erased = append(blob.Erased, readInterval(decoder))
-			}
+			blob.DroppedAfter = readIntervalList(decoder)
+		}
+		if flags&deferredFlagHasDroppedBefore != 0 {
+			blob.DroppedBefore = readIntervalList(decoder)
 		}
 		blobs, previous = append(blobs, blob), blob.Pointer
 	}

@@ -88,10 +88,7 @@ func (r *UndoRecord) AppendBinary(buffer []byte) []byte {
 	}
 	buffer = blobio.AppendPointer(buffer, &r.Deltas, new(Pointer))
 	if len(r.Erased) > 0 {
-		buffer = binary.AppendUvarint(buffer, uint64(len(r.Erased)))
-	}
-	for _, interval := range r.Erased {
-		buffer = appendInterval(buffer, interval)
+		buffer = appendIntervalList(buffer, r.Erased)
 	}
 	return buffer
 }
@@ -127,9 +124,7 @@ func readUndoRecord(decoder *wire.Decoder) UndoRecord {
 	}
 	record.Deltas = blobio.ReadPointer(decoder, new(Pointer))
 	if flags&flagHasErased != 0 {
-		for range decoder.ReadCount(intervalBytes) {
-			record.Erased = append(record.Erased, readInterval(decoder))
-		}
+		record.Erased = readIntervalList(decoder)
 	}
 	return record
 }

@@ -20,6 +20,19 @@ func (l *Loader) LoadDeferredList(root *treeformat.RangeRoot) ([]treeformat.Defe
 
 // LoadDeferredDeltas returns the content of blobs by stream, in their order.
 func (l *Loader) LoadDeferredDeltas(blobs []treeformat.DeferredBlob) (map[series.StreamID][]memtable.Delta, error) {
+	contents, err := l.LoadDeferredContents(blobs)
+	if err != nil {
+		return nil, err
+	}
+	deltas := map[series.StreamID][]memtable.Delta{}
+	for _, blob := range blobs {
+		deltas[blob.Stream] = append(deltas[blob.Stream], contents[blob.Pointer]...)
+	}
+	return deltas, nil
+}
+
+// LoadDeferredContents returns the content of each of blobs.
+func (l *Loader) LoadDeferredContents(blobs []treeformat.DeferredBlob) (map[treeformat.Pointer][]memtable.Delta, error) {
 	contents := map[treeformat.Pointer][]memtable.Delta{}
 	var missing []*treeformat.Pointer
 	for index := range blobs {
@@ -41,11 +54,7 @@ func (l *Loader) LoadDeferredDeltas(blobs []treeformat.DeferredBlob) (map[series
 		contents[*blob] = parsed
 		l.Store.PutCached(*blob, CacheItem{parsed, sizeBytes})
 	}
-	deltas := map[series.StreamID][]memtable.Delta{}
-	for _, blob := range blobs {
-		deltas[blob.Stream] = append(deltas[blob.Stream], contents[blob.Pointer]...)
-	}
-	return deltas, nil
+	return contents, nil
 }
 
 // deferredIdentities is the cached content of a deferred blob after Delta.OmitPoints.
