@@ -73,7 +73,7 @@ func (n *Node) probeStoreWrite(ctx context.Context) error {
 	probe.Delete(ctx, n.objects)
 	// No retry would end the failure, and a node that reports one receives no ranges.
 	if !inc.hasPendingStoreWrites() {
-		inc.flushHealth.RecordResult(nil)
+		inc.flushHealth.RecordIdleProbe(inc.committer.GetFlushCount())
 	}
 	return nil
 }

@@ -23,6 +23,9 @@ const (
 	progressTimeout = 5 * time.Second
 	// throttlingLifetime spans several probes of the object store, so that an idle node reports throttling without a gap.
 	throttlingLifetime = 30 * time.Second
+	// These bound the backoff of RecordIdleProbe.
+	minProbeBackoff = 4 * time.Second
+	maxProbeBackoff = 4 * time.Minute
 )
 
 var errNoProgress = fmt.Errorf("a flush has made no progress for %v", progressTimeout)
@@ -40,6 +43,9 @@ type Health struct {
 	// running has the time of the last progress of each flush that runs.
 	running     map[*time.Time]bool
 	throttledAt time.Time
+	// probeBackoff applies while the node's flush count is probedFlushCount.
+	probeBackoff     time.Duration
+	probedFlushCount int64
 }
 
 // NewHealth returns a Health without a failure.
@@ -97,6 +103,20 @@ func (h *Health) RecordResult(err error) {
 		h.failingSince = h.scheduler.Now()
 	}
 	h.lastError = err
+}
+
+// RecordIdleProbe ends the failure of a node that has nothing to flush and whose probe has passed. A store can accept
+// probes and refuse trees, so until flushCount rises, each further failure first lasts for an exponential backoff.
+func (h *Health) RecordIdleProbe(flushCount int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if flushCount != h.probedFlushCount {
+		h.probedFlushCount, h.probeBackoff = flushCount, 0
+	}
+	if h.lastError != nil && h.scheduler.Since(h.failingSince).Abs() >= h.probeBackoff {
+		h.lastError = nil
+		h.probeBackoff = min(max(4*h.probeBackoff, minProbeBackoff), maxProbeBackoff)
+	}
 }
 
 // GetFailure returns the duration and the last error of the current series of failures, or of a stalled flush.

@@ -54,3 +54,24 @@ func TestFlushWithoutProgressCountsAsFailingBeyondTheEndOfItsJournal(t *testing.
 		require.ErrorIs(t, getFailure(), errNoProgress)
 	})
 }
+
+func TestIdleProbeEndsRepeatedFailuresAfterABackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		health := NewHealth(task.System)
+		measureFailure := func(flushCount int64) (duration time.Duration) {
+			health.RecordResult(context.DeadlineExceeded)
+			for ; duration < time.Hour; duration += time.Second {
+				health.RecordIdleProbe(flushCount)
+				if _, err := health.GetFailure(); err == nil {
+					break
+				}
+				time.Sleep(time.Second)
+			}
+			return duration
+		}
+		for _, expected := range []time.Duration{0, 4 * time.Second, 16 * time.Second, 64 * time.Second, 4 * time.Minute, 4 * time.Minute} {
+			require.Equal(t, expected, measureFailure(0))
+		}
+		require.Zero(t, measureFailure(1), "a flush has succeeded")
+	})
+}
