@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/platform/vfs"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestFullDiskStoresCheckpointsThatExceedTheDefaultSpaceReserve(t *testing.T) {
@@ -28,5 +31,21 @@ func TestFullDiskStoresCheckpointsThatExceedTheDefaultSpaceReserve(t *testing.T)
 			r.disk.SetCapacity(r.disk.UsedBytes())
 			require.NoError(t, saveMarks(spaceReserveBytes/4*5))
 		}
+	})
+}
+
+func TestFullDiskStoresACheckpointThatOutgrowsTheSpaceReserveAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, replicas := startGroup(t)
+		r, state := replicas[0], g.Snapshot().Clone()
+		require.NoError(t, g.storeRecord(r))
+		time.Sleep(3 * time.Second)
+		synctest.Wait()
+		r.disk.SetCapacity(r.disk.UsedBytes())
+		marked := *state.Ranges[0]
+		marked.Marks = make([]byte, spaceReserveBytes/4*5)
+		state.Revision++
+		state.Ranges[0] = &marked
+		expectedfailure.RequireFailure(t, r.makeStoreConfig().BeforeDelete(state), vfs.ErrDiskFull.Error())
 	})
 }
