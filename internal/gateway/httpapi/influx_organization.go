@@ -156,6 +156,7 @@ func (g *organizationGuard) checkOwners(
 	}
 	isForeignSeries := map[string]bool{}
 	for index, stream := range streams {
+		isOwner := false
 		switch tags := cmp.Or(stored[index], &streams[index]).Tags; {
 		case tags[organizationTag] == "" && len(tags) >= series.MaxTagCount:
 			isRefused[stream.ID], g.isAtTagLimit[stream.ID] = true, true
@@ -165,8 +166,10 @@ func (g *organizationGuard) checkOwners(
 			isRefused[stream.ID], isForeignSeries[getSeriesPrefix(stream)] = true, true
 		case tags[organizationTag] == "":
 			untagged = append(untagged, stream)
+		default:
+			isOwner = true
 		}
-		g.recentOwners.recordOwner(stream.ID, g.organization, stored[index] != nil && !isRefused[stream.ID])
+		g.recentOwners.recordOwner(stream.ID, g.organization, isOwner)
 	}
 	refuseForeignSeries := func(stream series.Stream) bool {
 		isRefused[stream.ID] = isForeignSeries[getSeriesPrefix(stream)]

@@ -207,6 +207,27 @@ func TestOnlyOneOrganizationClaimsAStreamOnANodeOfAnEarlierRelease(t *testing.T)
 	expectedfailure.RequireFailure(t, checkConcurrentClaims(t, true), "both organizations")
 }
 
+func TestOrganizationWhoseClaimWasRefusedWaitsWhileTagsAreUnreadable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		owners := &fakeOwners{byName: map[string]string{"m/f": ""}}
+		owners.beforeUpdate = func() { owners.byName["m/f"] = "north" }
+		_, err := owners.claimForSouth(t.Context(), "m/f")
+		require.ErrorContains(t, err, "already has another value")
+		owners.readDelay = time.Hour
+		_, err = owners.claimForSouth(t.Context(), "m/f")
+		require.True(t, series.HasCode(err, series.CodeUnavailable), "err=%v", err)
+	})
+}
+
+func TestOrganizationWhoseClaimSucceededWritesWhileTagsAreUnreadable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		owners := &fakeOwners{byName: map[string]string{"m/f": ""}}
+		for _, owners.readDelay = range []time.Duration{0, time.Hour} {
+			owners.requireAccepted(t, []string{"m/f"}, "m/f")
+		}
+	})
+}
+
 func TestStreamThatAWriteWithoutAnOrganizationCreatesConcurrentlyIsClaimed(t *testing.T) {
 	owners := new(fakeOwners)
 	owners.createStreams = func(context.Context, []series.Stream) error {
