@@ -30,6 +30,10 @@ func (s *State) CheckSucceeds(earlier *State) error {
 	if s.Generation > earlier.Generation {
 		return nil // A restore can return a range to an older root.
 	}
+	if s.GenerationID != earlier.GenerationID {
+		return fmt.Errorf("the config store holds generation %d of another restore: its ID is %016x, expected %016x",
+			s.Generation, s.GenerationID, earlier.GenerationID)
+	}
 	if s.FormatVersion < earlier.FormatVersion {
 		return fmt.Errorf("the config store went backward: it has format version %d, expected at least %d",
 			s.FormatVersion, earlier.FormatVersion)

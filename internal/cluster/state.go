@@ -85,7 +85,10 @@ type State struct {
 	HasRecordRevisions bool
 	ClusterID          uint64
 	// Generation counts the restores. Revisions compare only within a generation.
-	Generation    uint64
+	Generation uint64
+	// GenerationID distinguishes restores that chose the same Generation, as those onto two copies of an object store can.
+	// It is random, or zero if no restore has set it. The restore of an earlier release keeps that of its base.
+	GenerationID  uint64
 	FormatVersion FormatVersion
 	Settings      Settings
 	Ranges        []*Range

@@ -78,7 +78,9 @@ type ClusterConfig struct {
 	RangeCount    uint32                 `protobuf:"varint,3,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"` // Each restore raises it.
 	// If not zero, the random ID of the restore that is replacing all other keys.
-	RestoreId     uint64 `protobuf:"fixed64,5,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	RestoreId uint64 `protobuf:"fixed64,5,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// Random. It distinguishes restores that chose the same generation. See docs/internals/formats/checkpoint.md.
+	GenerationId  uint64 `protobuf:"fixed64,6,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *ClusterConfig) GetGeneration() uint64 {
 func (x *ClusterConfig) GetRestoreId() uint64 {
 	if x != nil {
 		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *ClusterConfig) GetGenerationId() uint64 {
+	if x != nil {
+		return x.GenerationId
 	}
 	return 0
 }
@@ -885,7 +894,7 @@ var File_phasordb_v1_config_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_config_proto_rawDesc = "" +
 	"\n" +
-	"\x18phasordb/v1/config.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\"\xa6\x01\n" +
+	"\x18phasordb/v1/config.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\"\xcb\x01\n" +
 	"\rClusterConfig\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1f\n" +
@@ -895,7 +904,8 @@ const file_phasordb_v1_config_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x05 \x01(\x06R\trestoreId\"O\n" +
+	"restore_id\x18\x05 \x01(\x06R\trestoreId\x12#\n" +
+	"\rgeneration_id\x18\x06 \x01(\x06R\fgenerationId\"O\n" +
 	"\x0eSettingsRecord\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vundo_period\x18\x02 \x01(\x03R\n" +

@@ -47,6 +47,12 @@ func (m *ClusterConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GenerationId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GenerationId))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.RestoreId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestoreId))
@@ -645,6 +651,9 @@ func (m *ClusterConfig) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	if m.RestoreId != 0 {
+		n += 9
+	}
+	if m.GenerationId != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)

@@ -279,13 +279,32 @@ func TestRestoreWithoutCheckpointsReusesNoGenerationOfASuccession(t *testing.T) 
 }
 
 func TestReturnFromAnOutdatedObjectStoreKeepsTheNewerBackup(t *testing.T) {
+	requireRefusedBackupAfterReturn(t, func(*testCluster, string) {})
+}
+
+func TestReturnToAnObjectStoreWithAnInterruptedRestoreKeepsTheNewerBackup(t *testing.T) {
+	requireRefusedBackupAfterReturn(t, func(c *testCluster, originalDirectory string) {
+		base, err := c.LoadConfigStore(t.Context()).ReadState(t.Context())
+		require.NoError(t, err)
+		objects, err := directory.Open(originalDirectory)
+		require.NoError(t, err)
+		interrupted := base.Clone()
+		interrupted.Generation++
+		require.NoError(t, checkpoint.RecordSuccession(t.Context(), objects, interrupted, base))
+	})
+}
+
+// requireRefusedBackupAfterReturn restores onto an outdated object store, and then onto the original, which prepareOriginal can change.
+func requireRefusedBackupAfterReturn(t *testing.T, prepareOriginal func(c *testCluster, originalDirectory string)) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1, Restart: true})
 	outdated, destination := c.snapshotObjects(), localcluster.FileURL(t.TempDir())
 	connection := c.ConnectClient(t.Context())
 	c.writeNoise(connection, "a", 0, 1000)
 	_, err := connection.BackUpData(t.Context(), destination)
 	require.NoError(t, err)
-	for _, objects := range []string{outdated, c.snapshotObjects()} {
+	original := c.snapshotObjects()
+	prepareOriginal(c, original)
+	for _, objects := range []string{outdated, original} {
 		c.Apply(c.Kill, localcluster.NodeName(0))
 		copyDirectory(t, objects, c.GetObjectDirectory())
 		c.destroyCoordinators()

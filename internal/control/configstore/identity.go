@@ -20,8 +20,8 @@ var ErrReplaced = errors.New("the config store was replaced or restored, or was 
 // not compare, so a Store neither reads nor changes any history but its first.
 // A finalization continues the history for every program that supports its version.
 type identity struct {
-	etcdClusterID, clusterID, generation uint64
-	rangeCount                           uint32
+	etcdClusterID, clusterID, generation, generationID uint64
+	rangeCount                                         uint32
 }
 
 // decodeIdentity returns the zero value unless entries has a clusterKey under which this program can run.
@@ -30,7 +30,7 @@ func decodeIdentity(header etcd.Header, entries ...*mvccpb.KeyValue) identity {
 	if err != nil || config.RestoreId != 0 {
 		return identity{}
 	}
-	return identity{header.ClusterID, config.Id, config.Generation, config.RangeCount}
+	return identity{header.ClusterID, config.Id, config.Generation, config.GenerationId, config.RangeCount}
 }
 
 // history records which history a Store uses, and whether etcd has left it.

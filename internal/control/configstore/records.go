@@ -54,7 +54,7 @@ func hasValue(response *etcd.GetResponse, expected string) bool {
 
 func encodeClusterConfig(state *cluster.State) string {
 	return marshalMessage(&pb.ClusterConfig{FormatVersion: uint32(state.FormatVersion), Id: state.ClusterID,
-		RangeCount: uint32(len(state.Ranges)), Generation: state.Generation}) + state.Unknown
+		RangeCount: uint32(len(state.Ranges)), Generation: state.Generation, GenerationId: state.GenerationID}) + state.Unknown
 }
 
 func encodeRange(r *cluster.Range) string { return string(appendRange(nil, r)) }
@@ -127,7 +127,7 @@ func decodeClusterConfig(entries []*mvccpb.KeyValue) (*pb.ClusterConfig, error) 
 
 func decodeRecords(config *pb.ClusterConfig, entries []*mvccpb.KeyValue, revision int64) (*cluster.State, error) {
 	state := cluster.NewState(config.Id, int(config.RangeCount))
-	state.Revision, state.Generation = revision, config.Generation
+	state.Revision, state.Generation, state.GenerationID = revision, config.Generation, config.GenerationId
 	if err := applyEntries(state, entries); err != nil {
 		return nil, err
 	}

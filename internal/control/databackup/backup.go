@@ -153,7 +153,7 @@ func (r *run) updateDestination(ctx context.Context, sourceID series.SnapshotID)
 		return series.Errorf(series.CodeNotFound, "the snapshot of the backup was deleted")
 	}
 	r.next = cluster.NewState(r.previous.ClusterID, len(state.Ranges))
-	r.next.Generation, r.next.Revision = state.Generation, source.Revision
+	r.next.Generation, r.next.GenerationID, r.next.Revision = state.Generation, state.GenerationID, source.Revision
 	r.next.FormatVersion, r.next.Writers = state.FormatVersion, r.sourceWriters
 	r.next.Settings.StoredUndoPeriod = state.Settings.StoredUndoPeriod
 	copyError := r.copySnapshots(ctx, state, source)

@@ -21,11 +21,17 @@ func checkLineage(ctx context.Context, sourceObjects objectstore.Store, source, 
 	if err != nil {
 		return err
 	}
-	if ancestor == nil || ancestor.Revision < previous.Revision || !ancestor.Writers.Includes(previous.Writers) {
+	if ancestor == nil || !includesBackup(ancestor, previous) {
 		return series.Errorf(series.CodeInvalid, "the destination has a backup of generation %d revision %d that this cluster does not continue, "+
 			"as when one of two clusters was opened from a copy; back up to an empty one", previous.Generation, previous.Revision)
 	}
 	return nil
+}
+
+// includesBackup takes a state with the generation number of backup. The backup of an earlier release has no GenerationID.
+func includesBackup(state, backup *cluster.State) bool {
+	isSameGeneration := backup.GenerationID == 0 || backup.GenerationID == state.GenerationID
+	return isSameGeneration && state.Revision >= backup.Revision && state.Writers.Includes(backup.Writers)
 }
 
 // findAncestor returns the last state of generation that source continues, or nil unless source has taken the place of that generation.

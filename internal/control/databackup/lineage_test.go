@@ -118,3 +118,53 @@ func TestGenerationThatBeganInAnotherObjectStoreEndsTheDescent(t *testing.T) {
 		})
 	}
 }
+
+func TestInterruptedRestoreProvesNothingAboutAnotherWithItsGenerationNumber(t *testing.T) {
+	const writer, disk = 1, 2
+	previous, interrupted, other, next := makeState(1, 10, writer, disk), makeState(2, 1, writer, disk), makeState(2, 9, writer, disk), makeState(3, 5, writer, disk)
+	interrupted.GenerationID, other.GenerationID, next.GenerationID = 11, 12, 13
+	for name, test := range map[string]struct {
+		// The first two say which objects interrupted has left.
+		hasSuccession, hasCheckpoint bool
+		// base is the content of the succession of source, or nil.
+		source, base *cluster.State
+		isRefused    bool
+	}{
+		"successor of the other, with the succession": {true, false, next, other, true},
+		"successor of the other, with the checkpoint": {false, true, next, other, true},
+		"successor of the other, with both":           {true, true, next, other, true},
+		"the other itself":                            {true, true, other, nil, true},
+		"repeated restore":                            {true, false, next, previous, false},
+		"own successor, with the succession":          {true, false, next, interrupted, false},
+		"own successor, with the checkpoint":          {false, true, next, interrupted, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			objects := memory.New()
+			require.NoError(t, checkpoint.Save(t.Context(), objects, previous))
+			if test.hasSuccession {
+				require.NoError(t, checkpoint.RecordSuccession(t.Context(), objects, interrupted, previous))
+			}
+			if test.hasCheckpoint {
+				require.NoError(t, checkpoint.Save(t.Context(), objects, interrupted))
+			}
+			if test.base != nil {
+				require.NoError(t, checkpoint.RecordSuccession(t.Context(), objects, test.source, test.base))
+			}
+			if err := checkLineage(t.Context(), objects, test.source, previous); test.isRefused {
+				require.ErrorContains(t, err, "does not continue")
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestBackupWithoutAVersionVectorIsReplacedOnlyByItsOwnGeneration(t *testing.T) {
+	source, previous := makeState(1, 20, 1, 2), makeState(1, 10, 1, 2)
+	source.GenerationID, previous.Writers = 11, nil
+	for generationID, isRefused := range map[uint64]bool{0: false, 11: false, 12: true} {
+		previous.GenerationID = generationID
+		err := checkLineage(t.Context(), memory.New(), source, previous)
+		require.Equal(t, isRefused, err != nil, "generation ID %d: %v", generationID, err)
+	}
+}

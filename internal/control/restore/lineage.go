@@ -79,5 +79,6 @@ func findCommonAncestor(base, stored *cluster.State) *cluster.State {
 	}
 	first := cluster.NewState(base.ClusterID, len(base.Ranges))
 	first.Generation, first.Revision, first.FormatVersion, first.Replicas = base.Generation, firstRevision, base.FormatVersion, base.Replicas
+	first.GenerationID = base.GenerationID
 	return first
 }

@@ -85,3 +85,15 @@ func TestRevertedRangesContinueTheStoredCheckpointOnlyIfTheBaseDoes(t *testing.T
 		require.Len(t, actual.Replicas, len(base.Replicas))
 	}
 }
+
+func TestCheckpointOfAnotherRestoreWithTheSameGenerationIsNoAncestor(t *testing.T) {
+	interrupted, _ := newTestCluster()
+	interrupted.GenerationID = 11
+	stored, err := configstore.DecodeCheckpoint(configstore.EncodeCheckpoint(interrupted))
+	require.NoError(t, err)
+	require.Equal(t, interrupted.GenerationID, stored.GenerationID)
+	base := stored.Clone()
+	base.GenerationID, base.Revision = 12, stored.Revision+1
+	require.ErrorContains(t, base.CheckSucceeds(stored), "of another restore")
+	require.Equal(t, base.GenerationID, findCommonAncestor(base, stored).GenerationID)
+}
