@@ -138,6 +138,19 @@ func TestStartTimesFromAWrongClockFailOnlyTheirOwnRepetitions(t *testing.T) {
 	})
 }
 
+func TestRepetitionsWithFutureStartTimesFailNoOtherRequest(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		const requestCount = 40
+		for key := range uint64(requestCount) {
+			f.writeRequestPoint(key+1, 1, time.Now().AddDate(1, 0, 0), true, 1)
+		}
+		f.writeRequestPoint(100, 1, time.Now(), false, 2)
+		f.flushAndTransfer()
+		require.NoError(t, getRefusalError(f.writeRequestPoint(101, 1, time.Now(), true, 3)))
+		f.requireTimes(2, 3)
+	})
+}
+
 func TestRepetitionTakesEffectAtMostOnceAfterRequestsFromAFastClock(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
 		const key, clockSkew = 100, 4 * time.Second

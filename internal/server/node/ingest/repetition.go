@@ -88,7 +88,7 @@ func (r requestStatus) getOutcome(index uint32, startTime uint64, now time.Time)
 	switch {
 	case index <= r.highestIndex:
 		return marks.Stored
-	case startTime < r.minStartTime, r.minStartTime != 0 && startTime > convertTime(now.Add(maxStartTimeLead)):
+	case startTime < r.minStartTime, startTime > convertTime(now.Add(maxStartTimeLead)):
 		return marks.Unknown
 	default:
 		return marks.NotStored
