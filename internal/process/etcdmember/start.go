@@ -171,7 +171,7 @@ func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, d
 	if err != nil {
 		return "", fmt.Errorf("list the members: %w", err)
 	}
-	for _, member := range listing.Members {
+	for _, member := range sortOwnMemberFirst(listing.Members, s.Name) {
 		// etcd derives a member ID from the current second, so a new one could take that long.
 		if member.ID == s.unusedID {
 			return s.formatMembership(listing.Members, member.ID), nil
@@ -188,6 +188,16 @@ func (s *starter) addLearner(ctx context.Context, peers map[string]*peerState, d
 	}
 	s.unusedID = added.Member.ID
 	return s.formatMembership(added.Members, added.Member.ID), nil
+}
+
+// sortOwnMemberFirst returns members in the order of their removal. A voter with another name at this
+// member's URL can be running elsewhere, and the quorum needs it until this member's entry is removed.
+func sortOwnMemberFirst(members []*etcdserverpb.Member, ownName string) []*etcdserverpb.Member {
+	index := slices.IndexFunc(members, func(member *etcdserverpb.Member) bool { return member.Name == ownName })
+	if index < 0 {
+		return members
+	}
+	return slices.Concat(members[index:], members[:index])
 }
 
 // formatMembership invents the other members' names, because etcd matches them by peer URL.
