@@ -13,3 +13,8 @@ And only a voter's disk counted as the owner's own directory.
 **Fix.** A learner without a name does not count. The file `join-voters` has the address of the unfinished join, which identifies the owner's directory.
 
 **Tests.** `TestReplacedMemberWithAnUnfinishedRejoinDoesNotRemoveItsSuccessor` and `TestMemberReturnsToItsAddressAfterAFailedMove`.
+
+**Open.** Another independent tester (a model) killed a coordinator at random while moving it among three addresses, and it was refused in 1 of 204 rounds.
+A join records its address in the config store, and then in `join-voters`. If it ends between the two and the previous join was unfinished too, nothing identifies the directory,
+so a return to the former address needs `reclaim-name`. The opposite order has the same gap.
+`TestMemberReturnsToItsAddressAfterAnUnfinishedRejoinAndAnUnfinishedMove` is an expected failure.

@@ -43,7 +43,7 @@ func (s *starter) claimName(ctx context.Context, client *clientv3.Client, disk d
 	ownURL := toPeerURL(s.Peers[s.Name])
 	var ownerURLs []string
 	for _, member := range listing.Members {
-		// A learner without a name never started, and remains after a replacement of the member that added it.
+		// A learner without a name never started, and can remain after a replacement of the member that added it.
 		if member.Name == s.Name || (member.Name != "" && slices.Contains(member.PeerURLs, ownURL)) {
 			ownerURLs = append(ownerURLs, member.PeerURLs...)
 		}
@@ -75,6 +75,14 @@ func (s *starter) claimName(ctx context.Context, client *clientv3.Client, disk d
 		}
 		if _, err := client.Put(newRequestContext(ctx), keyPrefix+ownerURL, ownURL); err != nil {
 			return fmt.Errorf("record the replacement of %s: %w", ownerURL, err)
+		}
+		// Each later join would wait for the timeout of a request to such a learner.
+		for _, member := range listing.Members {
+			if owner == nil && member.IsLearner && member.Name == "" && slices.Contains(member.PeerURLs, ownerURL) {
+				if _, err := client.MemberRemove(newRequestContext(ctx), member.ID); err != nil {
+					return fmt.Errorf("remove the learner at the replaced address %s: %w", ownerURL, err)
+				}
+			}
 		}
 	}
 	return nil

@@ -201,6 +201,17 @@ func TestReplacedMemberWithAnUnfinishedRejoinDoesNotRemoveItsSuccessor(t *testin
 	successor.Peers = moveMember(former, successor.PeerListen).Peers
 	interruptJoin(t, former)
 	startMembers(t, successor)
+
+	client, err := clientv3.NewFromURL(successor.ClientListen)
+	require.NoError(t, err)
+	defer client.Close()
+	listing, err := client.MemberList(t.Context(), clientv3.WithSerializable())
+	require.NoError(t, err)
+	require.Len(t, listing.Members, len(configs), "the successor removes the learner of the unfinished rejoin")
+	require.Eventually(t, func() bool { // A successor of an earlier release leaves it.
+		_, err := client.MemberAddAsLearner(newRequestContext(t.Context()), []string{toPeerURL(former.PeerListen)})
+		return err == nil || errors.Is(err, rpctypes.ErrPeerURLExist)
+	}, time.Minute, retryDelay)
 	require.ErrorContains(t, startMember(t, former), successor.PeerListen+" has replaced this one")
 }
 
@@ -212,4 +223,18 @@ func TestMemberReturnsToItsAddressAfterAFailedMove(t *testing.T) {
 	moved.PeerListen = makeConfigs(t, "c")[0].PeerListen
 	interruptJoin(t, moveMember(moved, moved.PeerListen))
 	startMembers(t, configs[2])
+}
+
+func TestMemberReturnsToItsAddressAfterAnUnfinishedRejoinAndAnUnfinishedMove(t *testing.T) {
+	t.Parallel()
+	configs := makeConfigs(t, "a", "b", "c")
+	startMembers(t, configs...)[2]()
+	interruptJoin(t, configs[2])
+	moved, path := configs[2], filepath.Join(configs[2].DataDirectory, joinVotersName)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	moved.PeerListen = makeConfigs(t, "c")[0].PeerListen
+	interruptJoin(t, moveMember(moved, moved.PeerListen))
+	require.NoError(t, os.WriteFile(path, content, 0o600)) // The move ended before it wrote this file.
+	expectedfailure.RequireFailure(t, startMember(t, configs[2]), "has replaced this one")
 }
