@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 type constantStateReader struct{ state *cluster.State }
@@ -36,4 +39,38 @@ func TestGroupIsAnnouncedAgainAfterACanceledDrain(t *testing.T) {
 	savedRevision, err := checkpoint.ReadSavedRevision(t.Context(), objects, state)
 	require.NoError(t, err)
 	require.Equal(t, state.Revision, savedRevision)
+}
+
+func TestSealedNodeRejoinsWithoutACheckpointAfterTheRestartOfAReplica(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		f.commitStep(f.makeReplicaRestart())
+		require.NoError(t, f.checkRejoinWithoutCheckpoint())
+	})
+}
+
+func TestSealedNodeRejoinsWithoutACheckpointAfterAnUnobservedRestartOfAReplica(t *testing.T) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
+		expectedfailure.RequireFailure(t, f.checkRejoinWithoutCheckpoint(f.makeReplicaRestart()), "saved a checkpoint")
+	})
+}
+
+func (f *fixture) makeReplicaRestart() cluster.Step {
+	return cluster.Step{Replica: new(*f.configStore.Snapshot().ListReplicas()[0])}
+}
+
+// checkRejoinWithoutCheckpoint commits steps together with the deletion of the node's journal.
+func (f *fixture) checkRejoinWithoutCheckpoint(steps ...cluster.Step) error {
+	previous := f.configStore.Snapshot()
+	steps = append(steps, cluster.Step{DeleteJournal: previous.Journals[f.journalID]})
+	require.NoError(f.t, f.configStore.Commit(f.t.Context(), nil, steps))
+	time.Sleep(time.Second)
+	state := f.configStore.Snapshot()
+	require.Len(f.t, state.ListOpenJournals(), 1)
+	require.False(f.t, state.IsOpen(f.journalID))
+	savedRevision, err := checkpoint.ReadSavedRevision(f.t.Context(), f.node.objects, state)
+	require.NoError(f.t, err)
+	if savedRevision > previous.Revision {
+		return fmt.Errorf("the node saved a checkpoint of revision %d, expected none after %d", savedRevision, previous.Revision)
+	}
+	return nil
 }

@@ -89,10 +89,16 @@ func (c *fakeConfigStore) Update(_ context.Context, decide cluster.Decision) (*c
 	for _, step := range steps {
 		next := c.state.Clone()
 		next.Revision++
-		if step.Range != nil {
+		switch {
+		case step.Range != nil:
 			step.Range.Revision = next.Revision
 			next.Ranges[step.Range.Index] = step.Range
-		} else {
+		case step.Replica != nil:
+			step.Replica.Revision = next.Revision
+			next.Replicas[step.Replica.ID] = step.Replica
+		case step.DeleteJournal != nil:
+			delete(next.Journals, step.DeleteJournal.ID)
+		default:
 			step.Journal.CreateRevision = cmp.Or(step.Journal.CreateRevision, next.Revision)
 			next.Journals[step.Journal.ID] = step.Journal
 		}

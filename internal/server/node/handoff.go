@@ -53,17 +53,17 @@ func (inc *incarnation) drain() {
 	slog.Info("drained", "remaining_ranges", len(owned))
 }
 
-// trackDrainFlag retains the last drain flag of the journal until stop is called. It outlives the incarnation, because
+// trackJournal retains the last state that has the journal, or nil, until stop is called. It outlives the incarnation, because
 // a paused node can learn of its seal before it learns of a drain, and the record of a drained journal is soon deleted.
-func (inc *incarnation) trackDrainFlag() (isDraining func() bool, stop func()) {
+func (inc *incarnation) trackJournal() (getLastState func() *cluster.State, stop func()) {
 	ctx, stop := context.WithCancel(context.Background())
-	var flag atomic.Bool
+	var last atomic.Pointer[cluster.State]
 	inc.scheduler.Go(func() {
 		inc.configStore.Follow(ctx, func(state *cluster.State) {
-			if record := state.Journals[inc.journal.ID]; record != nil {
-				flag.Store(record.Draining)
+			if state.Journals[inc.journal.ID] != nil {
+				last.Store(state)
 			}
 		})
 	})
-	return flag.Load, stop
+	return last.Load, stop
 }

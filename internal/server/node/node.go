@@ -156,7 +156,7 @@ type Node struct {
 	next cluster.Journal
 	// announcedGroup is the group of the last journal, which a checkpoint names.
 	announcedGroup string
-	// announcedRevision is that of the state in which announcedGroup was chosen.
+	// announcedRevision is a revision up to which announcedGroup was not drained: it was chosen then, or had the journal.
 	announcedRevision int64
 	// supersededJournal is the last journal that was drained only for a change of group.
 	supersededJournal atomic.Uint64
@@ -236,7 +236,7 @@ func (n *Node) runIncarnation(ctx context.Context) error {
 	}
 	n.current.Store(current)
 	n.scheduler.Go(func() { n.addresses.recordAddresses(current.ctx) })
-	isDraining, stopTracking := current.trackDrainFlag()
+	getLastState, stopTracking := current.trackJournal()
 	defer stopTracking()
 
 	var storeError error
@@ -266,7 +266,9 @@ func (n *Node) runIncarnation(ctx context.Context) error {
 	case sealed:
 		slog.Warn("the journal was sealed; rejoining without ranges", "journal", journal.ID)
 		n.waitBeforeRejoining(ctx, journal.ID)
-		n.next.Draining = isDraining()
+		if last := getLastState(); last != nil {
+			n.next.Draining, n.announcedRevision = last.Journals[journal.ID].Draining, last.Revision
+		}
 	}
 	return nil
 }
