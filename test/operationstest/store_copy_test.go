@@ -111,16 +111,33 @@ func TestInterruptedCopyWithTheNewestCheckpointIsRefused(t *testing.T) {
 		return err == nil && len(locations) == 1
 	})
 	c.Apply(c.Kill, original)
-	state, err := store.ReadState(t.Context())
+	c.requireRefusalOfACopyWithoutRoots(t)
+	c.Apply(c.Restart, original)
+	writes.verify()
+}
+
+func TestInterruptedCopyIsRefusedAtTheFirstStartAfterARestore(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1, Restart: true})
+	writes, original := startLoad(t, c.URL()), localcluster.NodeName(0)
+	writes.waitForFrames(10)
+	c.flushAndWaitForCheckpoint(writes)
+	c.Apply(c.Kill, original)
+	_, err := c.runRestore("--replace")
+	require.NoError(t, err)
+	c.requireRefusalOfACopyWithoutRoots(t)
+	c.Apply(c.Restart, original)
+	writes.verify()
+}
+
+func (c *testCluster) requireRefusalOfACopyWithoutRoots(t *testing.T) {
+	state, err := c.LoadConfigStore(t.Context()).ReadState(t.Context())
 	require.NoError(t, err)
 	incomplete := t.TempDir()
 	objects, err := directory.Open(incomplete)
 	require.NoError(t, err)
 	require.NoError(t, checkpoint.Save(t.Context(), objects, state))
-	c.startAdditional("incomplete", original, map[string]string{"--object-store": localcluster.FileURL(incomplete)})
+	c.startAdditional("incomplete", localcluster.NodeName(0), map[string]string{"--object-store": localcluster.FileURL(incomplete)})
 	c.requireExit("incomplete", "lacks the last flush")
-	c.Apply(c.Restart, original)
-	writes.verify()
 }
 
 func TestRestoreOpensAnOlderSnapshotOfTheObjectStore(t *testing.T) {

@@ -59,6 +59,8 @@ type Config struct {
 	MayReplace bool
 	// AcceptsDataLoss permits a result that cannot be proven complete.
 	AcceptsDataLoss bool
+	// StoreLocationDigest is storeidentity.Dependencies.LocationDigest.
+	StoreLocationDigest string
 	// ReportResult, if not nil, receives the result. Until it has returned, a later restore repeats the result's risks.
 	ReportResult func(*Result)
 }
@@ -152,6 +154,12 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 	}
 	if err := r.registerSavedNodes(ctx, dependencies.ConfigStore); err != nil {
 		slog.Warn("the status will not list the nodes that do not return", "error", err)
+	}
+	// After an accepted loss, nodes must start without some roots, even if they spell the URL differently.
+	if digest := config.StoreLocationDigest; digest != "" && len(r.result.Risks) == 0 {
+		if err := replacement.AddStoreLocation(ctx, r.result.State, digest); err != nil {
+			return nil, err
+		}
 	}
 	if err := replacement.Finish(ctx, r.result.State); err != nil {
 		return &r.result, err
