@@ -21,6 +21,11 @@ func (s phasorScenario) buildDropoutSource(turnsPerRow, sagMagnitude float64) me
 		}
 		return cmplx.Rect(100, 2*math.Pi*turnsPerRow*periods)
 	})
+	return s.addDropout(source)
+}
+
+// addDropout deletes 14 samples after row 35.
+func (s phasorScenario) addDropout(source memorySource) memorySource {
 	for _, values := range source.values {
 		maps.DeleteFunc(values, func(pointTime int64, _ float64) bool {
 			return pointTime > 35*s.rowPeriod && pointTime < 35*s.rowPeriod+15*s.samplePeriod
@@ -62,5 +67,20 @@ func TestResamplingStaysWithinTheSamplesNearAnEnd(t *testing.T) {
 		require.Len(t, actual.Values, 10)
 		require.LessOrEqual(t, slices.Max(actual.Values), 1.01, "step at %v s", stepSeconds)
 		require.GreaterOrEqual(t, slices.Min(actual.Values), 0.0, "step at %v s", stepSeconds)
+	}
+}
+
+func TestResamplingKeepsTheRealPowerOfAFaultNearAGap(t *testing.T) {
+	t.Parallel()
+	const radiansPerRow = 2 * math.Pi * 0.04
+	scenario := phasorScenario{10e9, 100e6, 0}
+	source := scenario.buildSource(func(periods float64) complex128 {
+		return complex(100, -900*math.Exp(-math.Pow(20*(periods-30), 4))) * cmplx.Rect(1, radiansPerRow*periods)
+	})
+	actual, warnings := scenario.scanParts(t, scenario.addDropout(source))
+	require.Empty(t, warnings)
+	require.Len(t, actual[0], 40)
+	for row, value := range actual[0] {
+		require.InDelta(t, 100, real(complex(value, actual[1][row])*cmplx.Rect(1, -radiansPerRow*float64(row))), 5, "row %d", row)
 	}
 }

@@ -139,11 +139,11 @@ func (p *rectangularPair) correctLastRow(rows series.Rows, queues []*sampleQueue
 	}
 	magnitudes, angles := rows.Columns[p.magnitudeColumn], rows.Columns[p.magnitudeColumn+1]
 	magnitude, hasPolar := magnitudes.Values[row], magnitudes.Present[row] && angles.Present[row]
-	form := p.trajectory.selectForm(rows.Times[row], use, hasPolar, math.Hypot(parts[0], parts[1]), magnitude)
+	phasor := cmplx.Rect(magnitude, angles.Values[row])
+	form := p.trajectory.selectForm(rows.Times[row], use, hasPolar, complex(parts[0], parts[1]), phasor)
 	if form == resampledRectangular {
 		return
 	}
-	phasor := cmplx.Rect(magnitude, angles.Values[row])
 	for part, value := range [2]float64{real(phasor), imag(phasor)} {
 		cells, calibration, source := rows.Columns[p.columns[part]], p.calibrations[part], samples[part]
 		switch {

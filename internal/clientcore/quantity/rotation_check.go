@@ -1,7 +1,7 @@
 package quantity
 
 import (
-	"math"
+	"math/cmplx"
 	"slices"
 
 	"github.com/phasordb/phasordb/series"
@@ -54,7 +54,7 @@ func (c *rotationCheck) checkLastRow(rows series.Rows, queues []*sampleQueue) er
 		use.addSample(source)
 		isInterpolated = isInterpolated || source == nil && rows.Columns[column].Present[row]
 	}
-	if (use.isFiltered || isInterpolated) && c.trajectory.selectForm(rows.Times[row], use, false, math.NaN(), math.NaN()) == resampledNone &&
+	if (use.isFiltered || isInterpolated) && c.trajectory.selectForm(rows.Times[row], use, false, cmplx.NaN(), cmplx.NaN()) == resampledNone &&
 		q.hasInputs(c.table.selectColumns(rows, c.quantityIndex), row) {
 		return invalidf("quantity %.64q computes the parts of a phasor that rotates too fast for rate; "+
 			"pass two streams to rectangular() and compute with its result, or pass interpolation=previous", q.Stream.Name)

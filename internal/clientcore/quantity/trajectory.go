@@ -241,8 +241,8 @@ const (
 	resampledNone
 )
 
-// selectForm takes the magnitudes that the two forms have at rowTime, or NaN for an unknown one.
-func (t *trajectory) selectForm(rowTime int64, use filterUse, hasPolar bool, rectangularMagnitude, polarMagnitude float64) resampledForm {
+// selectForm takes the values that the two forms have at rowTime, or NaN for an unknown one.
+func (t *trajectory) selectForm(rowTime int64, use filterUse, hasPolar bool, rectangular, polar complex128) resampledForm {
 	window, neighbors := t.selectWindow(rowTime, filterRadius), t.selectWindow(rowTime, 1)
 	if len(neighbors) == 0 {
 		return resampledRectangular
@@ -250,8 +250,8 @@ func (t *trajectory) selectForm(rowTime int64, use filterUse, hasPolar bool, rec
 	path, localPath := mergePaths(window...), mergePaths(neighbors...)
 	var isRotating, isErrorNegligible bool
 	if use.isFiltered {
-		radiansPerPeriod := passbandRadians
-		if use.isTruncated {
+		rectangularMagnitude, polarMagnitude, radiansPerPeriod := cmplx.Abs(rectangular), cmplx.Abs(polar), passbandRadians
+		if use.isTruncated && (!hasPolar || !path.isFarFromZero() || cmplx.Abs(rectangular-polar) <= t.boundTruncationError(window)*polarMagnitude) {
 			radiansPerPeriod = truncatedPassbandRadians
 		}
 		isRotating = math.Abs(rectangularMagnitude-polarMagnitude) > maxMagnitudeRanges*findMaxMagnitudeRange(window) ||
@@ -270,6 +270,20 @@ func (t *trajectory) selectForm(rowTime int64, use filterUse, hasPolar bool, rec
 	default:
 		return resampledRectangular
 	}
+}
+
+// boundTruncationError returns twice the relative error r*r/4 that a truncated filter can cause in parts that rotate by r radians per period.
+// If the two forms differ by more, the polar one has the larger error, as when a fault changes both the magnitude and the angle.
+func (t *trajectory) boundTruncationError(window []pathSummary) (bound float64) {
+	const minBlockCount = 3 // The two jumps of the angle at a fault are no rotation.
+	for index := range max(len(window)-minBlockCount+1, 1) {
+		radians := math.Inf(1)
+		for _, block := range window[index:min(index+minBlockCount, len(window))] {
+			radians = min(radians, math.Abs(block.radians)*t.rate.getPeriod()/block.duration)
+		}
+		bound = max(bound, radians*radians/2)
+	}
+	return bound
 }
 
 // findMaxMagnitudeRange returns the largest range of the magnitudes in a block. As in the filter, a pulse counts in proportion to its duration,
