@@ -55,7 +55,7 @@ type input struct {
 	isOptional bool
 	// calibration is what the quantity applies to the values.
 	calibration Calibration
-	// status is the stream of the status words, without tags. It is set by FindStatusStreams.
+	// status is the stream of the status words. It is set by FindStatusStreams.
 	status series.Stream
 	// parentStatus is set instead of status for a status stream at a shorter prefix or below the name, which may be that of another device.
 	// With hasStatusColumn, both can be set.

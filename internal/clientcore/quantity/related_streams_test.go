@@ -48,6 +48,25 @@ func TestStatusColumnIsTheStatusStreamWithoutAStatusSignal(t *testing.T) {
 	require.Zero(t, q.inputs[0].parentStatus)
 }
 
+func TestStatusColumnOfAnotherKeyDoesNotExcludeSamples(t *testing.T) {
+	t.Parallel()
+	voltage, sibling, column := series.Named("bus/V"), series.Named("bus/Status"), series.Named("bus/V/Status")
+	voltage.Tags = map[string]string{"status_column": "Status"}
+	source := fixedExtentSource{extent: series.Interval{End: 2}, memorySource: memorySource{
+		batchRowCount: 10,
+		streams:       map[series.StreamID]series.Stream{voltage.ID: voltage, sibling.ID: sibling, column.ID: column},
+		values:        map[series.StreamID]map[int64]float64{voltage.ID: {1: 0}, sibling.ID: {1: 0x8000}, column.ID: {1: 0}},
+	}}
+	q, reader := FromStream(voltage), Reader{Source: source, StatusMask: BadStatusMask}
+	require.NoError(t, FindStatusStreams(t.Context(), source, []*Quantity{q}, true))
+	require.ErrorContains(t, reader.checkParentStatus(t.Context(), q.inputs[0], source.extent), `to "bus/Status" or to "bus/V/Status"`)
+
+	sibling.Tags = voltage.Tags // The import gives this tag to a signal, but not to a column.
+	source.streams[sibling.ID], q = sibling, FromStream(voltage)
+	require.NoError(t, FindStatusStreams(t.Context(), source, []*Quantity{q}, true))
+	require.Equal(t, sibling.ID, q.inputs[0].status.ID)
+}
+
 func TestOtherPartOfARectangularPhasorIsListed(t *testing.T) {
 	t.Parallel()
 	source := phasorScenario{1e9, 1e9, 0}.buildSource(phasorEnvelopes["steady"])

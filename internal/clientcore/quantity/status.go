@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"path"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/platform/statusname"
@@ -42,6 +43,12 @@ func hasStatusColumn(stream series.Stream) bool {
 	return stream.Tags[statusname.ColumnTag] != "" && stream.Tags["status_stream"] == ""
 }
 
+// canBeOtherColumn reports whether status, which is beside stream, can be the column of a shorter key or of another table.
+// A signal of the same table has statusname.ColumnTag too.
+func canBeOtherColumn(status, stream series.Stream) bool {
+	return path.Base(status.Name) == stream.Tags[statusname.ColumnTag] && status.Tags[statusname.ColumnTag] == ""
+}
+
 // FindStatusStreams finds the status stream of each input of quantities. It must precede a scan with a StatusMask.
 // A missing one is an error if isRequired is set, or if a tag names it.
 func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantity, isRequired bool) error {
@@ -78,12 +85,16 @@ func assignStatusStreams(ctx context.Context, source Source, inputs []*input, ha
 	})
 	statuses, err = findFirstCandidates(ctx, source, inputs, listParentStatusNames, handleDuplicate)
 	for index, status := range statuses {
-		inputs[index].parentStatus = status
+		input := inputs[index]
+		input.parentStatus = status
+		if status.Name != "" && input.hasStatus() && canBeOtherColumn(input.status, input.stream) {
+			input.status, input.parentStatus = status, input.status
+		}
 	}
 	return err
 }
 
-// findFirstCandidates returns, for each of inputs, the first stream of listNames that exists, without tags, or else the zero value.
+// findFirstCandidates returns, for each of inputs, the first stream of listNames that exists, or else the zero value.
 func findFirstCandidates(ctx context.Context, source Source, inputs []*input, listNames func(series.Stream) []string,
 	handleDuplicate duplicateHandler,
 ) ([]series.Stream, error) {
@@ -107,6 +118,7 @@ func findFirstCandidates(ctx context.Context, source Source, inputs []*input, li
 	found := map[string]series.Stream{}
 	for index, stream := range streams {
 		if stream != nil {
+			candidates[index].Tags = stream.Tags
 			found[candidates[index].Name] = candidates[index]
 		}
 	}
@@ -127,7 +139,7 @@ func findFirstCandidates(ctx context.Context, source Source, inputs []*input, li
 	for index, input := range inputs {
 		names := listNames(input.stream)
 		if nameIndex := slices.IndexFunc(names, exists); nameIndex >= 0 {
-			results[index] = series.Stream{ID: found[names[nameIndex]].ID, Name: names[nameIndex]}
+			results[index] = found[names[nameIndex]]
 		}
 	}
 	return results, nil

@@ -3,6 +3,7 @@ package quantity
 import (
 	"context"
 	"slices"
+	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
@@ -52,8 +53,9 @@ func (r Reader) checkParentStatus(ctx context.Context, source *input, interval s
 			return err
 		}
 	}
+	alternative := statusname.None
 	if source.hasStatus() {
-		ids = append(ids, source.status.ID)
+		ids, alternative = append(ids, source.status.ID), strconv.Quote(source.status.Name)
 	}
 	for rows, err := range r.Source.Join(ctx, ids, interval, 0) {
 		if err != nil {
@@ -65,7 +67,7 @@ func (r Reader) checkParentStatus(ctx context.Context, source *input, interval s
 			}
 			if rows.Columns[0].IsPresent(row) && hasFlag(rows.Columns[1]) && !slices.ContainsFunc(rows.Columns[2:], hasFlag) {
 				return invalidf("stream %q flags samples of %q, whose name does not show whether that is its status stream; "+
-					"set its tag status_stream to %[1]q or to %[3]s, or pass exclude_status=none", source.parentStatus.Name, source.stream.Name, statusname.None)
+					"set its tag status_stream to %[1]q or to %[3]s, or pass exclude_status=none", source.parentStatus.Name, source.stream.Name, alternative)
 			}
 		}
 	}

@@ -32,7 +32,7 @@ func (l *layout) tagStatusStreams(runs []importer.Run) {
 			statusIndex := slices.IndexFunc(l.values, func(other Column) bool { return other.Name == name })
 			if statusIndex >= 0 && (hasSibling || len(runs[statusIndex].Points.Times) > 0) {
 				tags := map[string]string{"status_stream": runs[statusIndex].Name}
-				if hasSibling || hasKeyName && !l.sampleKeys[path.Dir(runs[index].Name)] {
+				if hasSibling || hasKeyName && !l.sampleKeys[path.Dir(siblingNames[0])] {
 					tags = map[string]string{statusname.ColumnTag: name}
 				}
 				maps.Copy(tags, runs[index].Tags)
