@@ -5,9 +5,11 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
@@ -42,4 +44,25 @@ func TestMembersWithSwappedAddressesDoNotBothResume(t *testing.T) {
 		checkError = errors.New("both resume with outdated peer URLs")
 	}
 	expectedfailure.RequireFailure(t, checkError, "both resume")
+}
+
+// Member b has resumed at the former address of a, and its membership still lists a there.
+func TestMemberMovesAlthoughAnotherHasResumedAtItsFormerAddress(t *testing.T) {
+	t.Parallel()
+	config := makeConfigs(t, "a")[0]
+	startMembers(t, config)
+	client, err := clientv3.NewFromURL(config.ClientListen)
+	require.NoError(t, err)
+	defer client.Close()
+	resumed := fakePeers{config.PeerListen: []memberRecord{{Name: "a", PeerURLs: []string{toPeerURL(config.PeerListen)}}}}
+	claimName := func(peers map[string]string) (err error) {
+		s := &starter{Config: Config{Name: "a", Peers: peers}, peerClient: &http.Client{Transport: resumed}}
+		require.Eventually(t, func() bool {
+			err = s.claimName(t.Context(), client, diskState{})
+			return err == nil || errors.Is(err, errNameInUse)
+		}, time.Minute, retryDelay)
+		return err
+	}
+	require.ErrorIs(t, claimName(map[string]string{"a": "new", "b": "other"}), errNameInUse)
+	require.NoError(t, claimName(map[string]string{"a": "new", "b": config.PeerListen}))
 }

@@ -70,7 +70,8 @@ func (s *starter) claimName(ctx context.Context, client *clientv3.Client, disk d
 		probeContext, cancel := context.WithTimeout(ctx, ownerProbeTimeout)
 		owner := probePeer(probeContext, s.peerClient, ownerURL)
 		cancel()
-		if clusterID := owner.getClusterID(); owner.mayBeMember(s.Name, ownerURL) && (clusterID == 0 || clusterID == listing.Header.ClusterId) {
+		isRunning := owner.mayBeMember(s.Name, ownerURL) && !s.isURLOfOtherPeer(ownerURL)
+		if clusterID := owner.getClusterID(); isRunning && (clusterID == 0 || clusterID == listing.Header.ClusterId) {
 			return fmt.Errorf("%w: %s is running; disable one of the two", errNameInUse, ownerURL)
 		}
 		if _, err := client.Put(newRequestContext(ctx), keyPrefix+ownerURL, ownURL); err != nil {
@@ -86,6 +87,17 @@ func (s *starter) claimName(ctx context.Context, client *clientv3.Client, disk d
 		}
 	}
 	return nil
+}
+
+// isURLOfOtherPeer reports whether --peers has peerURL under another name. A member that has
+// resumed there still lists the previous one at peerURL, so its answer does not identify it.
+func (s *starter) isURLOfOtherPeer(peerURL string) bool {
+	for name, address := range s.Peers {
+		if name != s.Name && toPeerURL(address) == peerURL {
+			return true
+		}
+	}
+	return false
 }
 
 // mayBeMember reports whether peer, the answer from peerURL, can come from a member that has name and peerURL.
