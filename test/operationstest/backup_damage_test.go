@@ -4,6 +4,7 @@ package operationstest
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestBackupOfADamagedLeafFailsUntilItIsRepaired(t *testing.T) {
@@ -230,6 +232,34 @@ func TestLossOfTheSecondCopyOfACatalogBlocksNoBackup(t *testing.T) {
 	_, err := connection.BackUpData(t.Context(), localcluster.FileURL(destination))
 	require.NoError(t, err)
 	requirePointCount(t, c.openBackup(destination), "a", 1000)
+}
+
+func TestLaterBackupAddsAnOmittedCopyOfACatalog(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 1, RangeCount: 1})
+	connection, destination := c.ConnectClient(t.Context()), t.TempDir()
+	c.writeNoise(connection, "a", 0, 1000)
+	objectName := c.readRoot("a").CatalogCopy.Object
+	paths, hiddenPath := c.listObjects(objectName), filepath.Join(t.TempDir(), "hidden")
+	require.Len(t, paths, 1)
+	require.NoError(t, os.Rename(paths[0], hiddenPath))
+	_, err := connection.BackUpData(t.Context(), localcluster.FileURL(destination))
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(hiddenPath, paths[0]))
+	_, err = connection.BackUpData(t.Context(), localcluster.FileURL(destination))
+	require.NoError(t, err)
+	verification, err := connection.Verify(t.Context(), client.VerifyOptions{})
+	require.NoError(t, err)
+	require.Empty(t, verification.Damages, "the source is intact")
+
+	opened := c.openBackup(destination)
+	verification, err = opened.Verify(t.Context(), client.VerifyOptions{})
+	require.NoError(t, err)
+	requirePointCount(t, opened, "a", 1000)
+	var checkError error
+	for _, damage := range verification.Damages {
+		checkError = errors.Join(checkError, errors.New(damage.Message))
+	}
+	expectedfailure.RequireFailure(t, checkError, objectName)
 }
 
 func TestLossOfTheFirstCopyOfACatalogBlocksABackupOnlyIfATreeIsMissing(t *testing.T) {

@@ -2,11 +2,13 @@ package quantity
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // fixedExtentSource reports extent for every stream.
@@ -46,6 +48,26 @@ func TestStatusColumnIsTheStatusStreamWithoutAStatusSignal(t *testing.T) {
 	require.NoError(t, FindStatusStreams(t.Context(), source, []*Quantity{q}, true))
 	require.Equal(t, column.ID, q.inputs[0].status.ID)
 	require.Zero(t, q.inputs[0].parentStatus)
+}
+
+func TestMissingStatusColumnIsRefused(t *testing.T) {
+	t.Parallel()
+	checkRefusal := func(tags map[string]string) error {
+		voltage := series.Named("VA")
+		voltage.Tags = tags
+		source := memorySource{
+			streams: map[series.StreamID]series.Stream{voltage.ID: voltage},
+			values:  map[series.StreamID]map[int64]float64{voltage.ID: {1: 0}},
+		}
+		err := FindStatusStreams(t.Context(), source, []*Quantity{FromStream(voltage)}, false)
+		if err == nil {
+			return errors.New("FindStatusStreams accepted VA without VA/Status")
+		}
+		require.ErrorContains(t, err, "has no status stream")
+		return nil
+	}
+	require.NoError(t, checkRefusal(map[string]string{"status_stream": "VA/Status"}))
+	expectedfailure.RequireFailure(t, checkRefusal(map[string]string{"status_column": "Status"}), "accepted VA without VA/Status")
 }
 
 func TestStatusColumnOfAnotherKeyDoesNotExcludeSamples(t *testing.T) {
