@@ -97,6 +97,17 @@ func TestRunningCollectorKeepsTheFramesThatOnlyAnotherOneReceived(t *testing.T) 
 	}
 }
 
+func TestStepInAGapAfterHeldFramesOverwritesNothing(t *testing.T) {
+	destination := newFakeDestination()
+	c := newSteppedCollector(t, destination)
+	c.sendFrames(1, 0, 100, 0)
+	c.waitForWrites(c.submitBatches(c.receiveFrames(1, 100, 105, 105+testRate)))
+	const gapEnd = 105 + 3*testRate
+	collectRecording(t, memfs.New(), destination, 1, 105, gapEnd)
+	c.sendFrames(2, 105, gapEnd, gapEnd)
+	require.Equal(t, map[float64]int{1: gapEnd, 2: 3 * testRate}, destination.countStatuses())
+}
+
 func TestSilenceIncludesTheDelayOfThePrecedingFrame(t *testing.T) {
 	destination := newFakeDestination()
 	c := newSteppedCollector(t, destination)

@@ -28,6 +28,8 @@ type deviceSilences struct {
 	// lastTime is that of the newest frame of the last batch, and lastAddedAt that of its entry.
 	lastTime    int64
 	lastAddedAt time.Time
+	// lastDelay is the time for which that frame can have waited, as for a configuration, during the silence before its batch.
+	lastDelay int64
 }
 
 func areIntersecting(first, second series.Interval) bool {
@@ -53,17 +55,23 @@ func (t *silenceTracker) addFrames(deviceName string, frames series.Interval, ad
 		return true
 	}
 	state := t.devices[deviceName]
+	var preceding series.Interval
 	if state == nil {
 		state = &deviceSilences{}
 		t.devices[deviceName] = state
-		t.addSilence(state, series.Interval{Start: frames.Start, End: min(addedAt.UnixNano(), frames.Start+int64(maxInitialSilence))}, frames.Start)
+		preceding = series.Interval{Start: frames.Start, End: min(addedAt.UnixNano(), frames.Start+int64(maxInitialSilence))}
+		t.addSilence(state, preceding, frames.Start)
 	} else if elapsed := addedAt.Sub(state.lastAddedAt); elapsed > t.tolerance {
-		t.addSilence(state, series.Interval{Start: state.lastTime + 1, End: state.lastTime + int64(elapsed)}, frames.Start)
+		preceding = series.Interval{Start: state.lastTime + 1, End: state.lastTime + int64(elapsed)}
+		t.addSilence(state, series.Interval{Start: preceding.Start, End: preceding.End + state.lastDelay}, frames.Start)
 	}
 	if !addedAt.Before(state.lastAddedAt) { // Otherwise the entry is sent again.
 		if time.Duration(state.lastTime-frames.Start) > t.tolerance { // The repeated times can include silences that are not recorded.
 			end := min(state.lastTime, max(addedAt.UnixNano(), frames.Start+int64(maxInitialSilence)))
 			t.addSilence(state, series.Interval{Start: frames.Start, End: end}, frames.Start)
+		}
+		if addedAt.After(state.lastAddedAt) { // The batches of one entry share their delay.
+			state.lastDelay = max(0, preceding.End-max(preceding.Start, frames.End))
 		}
 		state.lastTime, state.lastAddedAt = frames.End-1, addedAt
 	}
