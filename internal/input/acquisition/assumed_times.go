@@ -61,7 +61,7 @@ func (w *frameWriter) writeBacklog(ctx context.Context, origin timedBatch, times
 }
 
 // writeUnusedTimes returns the frames that the device's own streams cannot take, and waits for the write of the others.
-// A verification writes nothing, and returns the frames that differ from those streams.
+// A verification writes nothing, and returns the frames that those streams do not have, which belong to the overlap streams.
 func (w *frameWriter) writeUnusedTimes(ctx context.Context, origin timedBatch, times []int64, values []float64) ([]int64, []float64, error) {
 	deviceName, _ := parseOverlapName(origin.deviceName)
 	if !origin.isVerification && w.recovered.hasOutstandingWrites(deviceName) { // The comparison would miss them.
@@ -77,8 +77,12 @@ func (w *frameWriter) writeUnusedTimes(ctx context.Context, origin timedBatch, t
 	}
 	w.saveRegistries()
 	w.detector.forgetHistory(deviceName)
+	isConflict := differsFromStored
+	if origin.isVerification {
+		isConflict = isAbsentOrDifferent
+	}
 	// If the lookup meets damage, this argument makes all of times count as possibly stored.
-	conflicts, err := w.detector.listConflicts(ctx, source, times, values, time.Unix(0, origin.interval.End).Add(maxClockStep))
+	conflicts, err := w.detector.compareFrames(ctx, source, times, values, time.Unix(0, origin.interval.End).Add(maxClockStep), isConflict)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -64,6 +64,27 @@ func TestBacklogInAGapThatAnotherCollectorReplacesIsStoredAgain(t *testing.T) {
 	})
 }
 
+func TestLateRepetitionInAGapThatAnotherCollectorReplacesIsStoredAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		destination := newFakeDestination()
+		c := newKilledCollector(t, destination)
+		c.dispatcher.verificationDelay = time.Second
+		batches, _ := c.receiveFrames(2, 50, 60, 1200)
+		writes := c.submitBatches(batches, time.Now().Add(-2*maxBacklogDelay))
+		synctest.Wait()
+		// The other collector's comparison has preceded the write to overlap1.
+		source, isOpen := c.dispatcher.writer.sources.getSource(batches[0].source)
+		require.True(t, isOpen)
+		replacements, _ := c.receiveFrames(3, 50, 60, 1201)
+		times, values := replacements[0].decodeFrames(source.config, nil, nil)
+		ack, err := source.write(t.Context(), times, values)
+		require.NoError(t, err)
+		require.NoError(t, waitForAcks(t.Context(), ack))
+		c.waitForWrites(writes)
+		require.Equal(t, map[float64]int{1: 200, 2: 10, 3: 10}, destination.countStatuses())
+	})
+}
+
 func TestBacklogWithoutATimelyComparisonFillsTheGap(t *testing.T) {
 	for _, isWriteOnly := range []bool{false, true} {
 		t.Run(fmt.Sprint("isWriteOnly=", isWriteOnly), func(t *testing.T) {

@@ -114,7 +114,17 @@ func (d *overwriteDetector) loadHistories(ctx context.Context, addedAt time.Time
 }
 
 // listConflicts returns the indexes of the frames that differ from stored points at their times.
-func (d *overwriteDetector) listConflicts(ctx context.Context, source openSource, times []int64, values []float64, addedAt time.Time) (conflicts []int, err error) {
+func (d *overwriteDetector) listConflicts(ctx context.Context, source openSource, times []int64, values []float64, addedAt time.Time) ([]int, error) {
+	return d.compareFrames(ctx, source, times, values, addedAt, differsFromStored)
+}
+
+// conflictFunc compares a frame with the stored points of its streams. stored is nil if those have no point near frameTime.
+type conflictFunc func(stored []series.Points, frameTime int64, values []float64) bool
+
+// compareFrames returns the indexes of the frames that satisfy isConflict.
+func (d *overwriteDetector) compareFrames(
+	ctx context.Context, source openSource, times []int64, values []float64, addedAt time.Time, isConflict conflictFunc,
+) (conflicts []int, err error) {
 	_, overlapNumber := parseOverlapName(source.deviceName)
 	if time.Since(d.getHistory(source.deviceName).lookedUpAt) > maxJitter {
 		err = d.loadHistories(ctx, addedAt, source.deviceName)
@@ -135,7 +145,7 @@ func (d *overwriteDetector) listConflicts(ctx context.Context, source openSource
 			return nil, fmt.Errorf("read the stored frames of device %q: %w", source.deviceName, err)
 		}
 		for index := start; index < end; index++ {
-			if isDamaged && overlapNumber < maxOverlapNumber || differsFromStored(stored, times[index], values[index*len(source.streamIDs):]) {
+			if isDamaged && overlapNumber < maxOverlapNumber || isConflict(stored, times[index], values[index*len(source.streamIDs):]) {
 				conflicts = append(conflicts, index)
 			}
 		}
@@ -160,6 +170,14 @@ func (d *overwriteDetector) readStoredPoints(ctx context.Context, ids []series.S
 		return d.history.ReadPoints(ctx, ids, interval)
 	}
 	return nil, nil
+}
+
+func isAbsentOrDifferent(stored []series.Points, frameTime int64, values []float64) bool {
+	if stored == nil {
+		return true
+	}
+	_, exists := slices.BinarySearch(stored[0].Times, frameTime)
+	return !exists || differsFromStored(stored, frameTime, values)
 }
 
 func differsFromStored(stored []series.Points, frameTime int64, values []float64) bool {
