@@ -39,10 +39,14 @@ func (w *recoveredWrites) hasOutstandingWrites(deviceName string) bool {
 func (w *frameWriter) writeBacklog(ctx context.Context, origin timedBatch, times []int64, values []float64) ([]int64, []float64, error) {
 	deviceName, overlapNumber := parseOverlapName(origin.deviceName)
 	r := w.receivers[deviceName]
-	if r == nil {
+	if r == nil || overlapNumber != 1 {
 		return times, values, nil
 	}
 	assumedTimes := r.copyAssumedTimes(overlapNumber, origin.interval)
+	var preceding []*repeatedFrame
+	if !origin.isVerification {
+		preceding = w.repetitions.addFrames(origin, times, values, assumedTimes)
+	}
 	var indexes []int
 	for index, frameTime := range times {
 		if assumedTimes.containsTime(frameTime) {
@@ -53,11 +57,18 @@ func (w *frameWriter) writeBacklog(ctx context.Context, origin timedBatch, times
 		return times, values, nil
 	}
 	times, values, backlogTimes, backlogValues := extractFrames(times, values, indexes)
-	backlogTimes, backlogValues, err := w.writeUnusedTimes(ctx, origin, backlogTimes, backlogValues)
+	// After a step, another collector's outstanding write can have other values for these times.
+	hasStep, err := w.hasClockStep(ctx, preceding)
+	if err == nil && !hasStep {
+		backlogTimes, backlogValues, err = w.writeUnusedTimes(ctx, origin, backlogTimes, backlogValues)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
 	if len(backlogTimes) > 0 && !origin.isVerification {
 		r.counters.recordProblem(overlappingFrames, len(backlogTimes), describeOverlap(backlogTimes[0], deviceName, overlapNumber))
 	}
-	return append(times, backlogTimes...), append(values, backlogValues...), err
+	return append(times, backlogTimes...), append(values, backlogValues...), nil
 }
 
 // writeUnusedTimes returns the frames that the device's own streams cannot take, and waits for the write of the others.
@@ -67,16 +78,10 @@ func (w *frameWriter) writeUnusedTimes(ctx context.Context, origin timedBatch, t
 	if !origin.isVerification && w.recovered.hasOutstandingWrites(deviceName) { // The comparison would miss them.
 		return times, values, nil
 	}
-	device, configType, configBody, err := splitSource(origin.source)
+	source, err := w.openOwnSource(ctx, origin.source)
 	if err != nil {
 		return nil, nil, err
 	}
-	source, err := w.openSource(ctx, encodeSource(Device{Name: deviceName, Tags: device.Tags}, configType, configBody))
-	if err != nil {
-		return nil, nil, err
-	}
-	w.saveRegistries()
-	w.detector.forgetHistory(deviceName)
 	isConflict := differsFromStored
 	if origin.isVerification {
 		isConflict = isAbsentOrDifferent
@@ -101,4 +106,17 @@ func (w *frameWriter) writeUnusedTimes(ctx context.Context, origin timedBatch, t
 		w.detector.forgetHistory(deviceName)
 	}
 	return conflictTimes, conflictValues, nil
+}
+
+// openOwnSource opens the device's own streams for an overlap source. The next comparison looks up their history again.
+func (w *frameWriter) openOwnSource(ctx context.Context, overlapSource string) (openSource, error) {
+	device, configType, configBody, err := splitSource(overlapSource)
+	if err != nil {
+		return openSource{}, err
+	}
+	deviceName, _ := parseOverlapName(device.Name)
+	source, err := w.openSource(ctx, encodeSource(Device{Name: deviceName, Tags: device.Tags}, configType, configBody))
+	w.saveRegistries()
+	w.detector.forgetHistory(deviceName)
+	return source, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/phasordb/phasordb/internal/formats/c37118"
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
@@ -83,6 +84,33 @@ func TestLateRepetitionInAGapThatAnotherCollectorReplacesIsStoredAgain(t *testin
 		c.waitForWrites(writes)
 		require.Equal(t, map[float64]int{1: 200, 2: 10, 3: 10}, destination.countStatuses())
 	})
+}
+
+// checkStalledWriteInGap repeats the times [start, 60) with other measurements. Another collector's write of [50, 60) follows the verification.
+func checkStalledWriteInGap(t *testing.T, start int) error {
+	destination := newFakeDestination()
+	other := newSteppedCollector(t, destination)
+	other.sendFrames(1, 0, 50, 0)
+	c := newKilledCollector(t, destination)
+	now := c.start.Add(1200 * time.Second / testRate)
+	new(c37118.Splitter).Push(encodeDataFrames(testIDCode, buildConfig(1, "VA"), 2, start, 60), func(frame c37118.Frame) {
+		frame.Body[2]++
+		c.receivers[0].receiveBytes(new(c37118.Splitter), frame.AppendTo(nil), now)
+		c.waitForWrites(c.submitBatches(c.receivers[0].takeBatches(now, false), now))
+	})
+	other.sendFrames(1, 50, 60, 50)
+	if count := 60 - start - destination.countStatuses()[2]; count > 0 {
+		return fmt.Errorf("%d frames are overwritten", count)
+	}
+	return nil
+}
+
+func TestRepetitionAcrossAGapSurvivesAStalledWrite(t *testing.T) {
+	require.NoError(t, checkStalledWriteInGap(t, 45))
+}
+
+func TestStepIntoTheTimesAfterAKillSurvivesAStalledWrite(t *testing.T) {
+	expectedfailure.RequireFailure(t, checkStalledWriteInGap(t, 50), "10 frames are overwritten")
 }
 
 func TestBacklogWithoutATimelyComparisonFillsTheGap(t *testing.T) {

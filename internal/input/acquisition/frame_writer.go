@@ -26,7 +26,9 @@ type frameWriter struct {
 	// receivers holds the receiver of each device by its name.
 	receivers map[string]*receiver
 	logger    *slog.Logger
-	recovered recoveredWrites
+
+	recovered   recoveredWrites
+	repetitions repetitionTracker
 
 	registryMutex sync.Mutex
 	stations      *stationRegistry
@@ -39,6 +41,8 @@ type openSource struct {
 	streamIDs  []series.StreamID
 	config     *c37118.Config
 	write      WriteFunc
+	// measurementColumns holds the indexes of streamIDs, except those of the time quality and the status.
+	measurementColumns []int
 }
 
 // writeBatches returns the outstanding writes. It compares devices concurrently, because a backlog
@@ -199,10 +203,14 @@ func (w *frameWriter) openSource(ctx context.Context, encoded string) (openSourc
 		return openSource{}, err
 	}
 	streamIDs := make([]series.StreamID, len(streams))
+	var measurementColumns []int
 	for index, stream := range streams {
 		streamIDs[index] = stream.ID
+		if kind := stream.Tags["kind"]; kind != "time_quality" && kind != "status" {
+			measurementColumns = append(measurementColumns, index)
+		}
 	}
-	source := openSource{deviceName, streamIDs, config, write}
+	source := openSource{deviceName, streamIDs, config, write, measurementColumns}
 	w.sources.addSource(encoded, source)
 	return source, nil
 }
