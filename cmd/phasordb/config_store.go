@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -23,7 +22,7 @@ type configStoreFlags struct {
 
 // withStore calls use with a connection through which a read has succeeded.
 func (f *configStoreFlags) withStore(ctx context.Context, use func(*configstore.Store) error) error {
-	identity, err := security.LoadIdentity(cmp.Or(f.EtcdTLSDir, f.TLSDir))
+	identity, err := security.LoadEtcdIdentity(f.EtcdTLSDir, f.TLSDir)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,7 +50,7 @@ func (f *serverFlags) run(ctx context.Context, role func(context.Context, *serve
 		return err
 	}
 	policy.AllowedHosts = f.AllowedHosts
-	etcdIdentity, err := security.LoadIdentity(cmp.Or(f.EtcdTLSDir, f.TLSDir))
+	etcdIdentity, err := security.LoadEtcdIdentity(f.EtcdTLSDir, f.TLSDir)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -17,14 +18,24 @@ type Identity struct {
 	Directory   string
 	authorities *x509.CertPool
 	certificate *reloader[tls.Certificate]
-	// isIssuerTrusted reports that authorities verified the first certificate. That of a client of an external etcd can have another issuer.
+	// acceptsAnyIssuer reports that the peers' authorities are unknown. An external etcd can trust client issuers that authorities lacks.
+	acceptsAnyIssuer bool
+	// isIssuerTrusted reports that the first certificate passed verifyUsage.
 	isIssuerTrusted bool
 	// serverHost is the argument of BindHost, or nil.
 	serverHost atomic.Pointer[string]
 }
 
 // LoadIdentity reads a TLS directory. It returns nil if directory is empty.
-func LoadIdentity(directory string) (*Identity, error) {
+func LoadIdentity(directory string) (*Identity, error) { return loadIdentity(directory, false) }
+
+// LoadEtcdIdentity is LoadIdentity for a client of etcd. It reads clusterDirectory if etcdDirectory is empty.
+func LoadEtcdIdentity(etcdDirectory, clusterDirectory string) (*Identity, error) {
+	directory := cmp.Or(etcdDirectory, clusterDirectory)
+	return loadIdentity(directory, directory != clusterDirectory)
+}
+
+func loadIdentity(directory string, acceptsAnyIssuer bool) (*Identity, error) {
 	if directory == "" {
 		return nil, nil
 	}
@@ -32,7 +43,7 @@ func LoadIdentity(directory string) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	identity := &Identity{Directory: directory, authorities: authorities}
+	identity := &Identity{Directory: directory, authorities: authorities, acceptsAnyIssuer: acceptsAnyIssuer}
 	if identity.certificate, err = newReloader(identity.loadCertificate); err != nil {
 		return nil, err
 	}
@@ -90,6 +101,10 @@ func (i *Identity) verifyServer(pair *tls.Certificate, host string) error {
 // verifyUsage accepts any host name if host is empty.
 func (i *Identity) verifyUsage(pair *tls.Certificate, host string, usage x509.ExtKeyUsage) error {
 	options := x509.VerifyOptions{DNSName: host, Roots: i.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	if i.acceptsAnyIssuer {
+		options.Roots = x509.NewCertPool()
+		options.Roots.AddCert(pair.Leaf)
+	}
 	for _, encoded := range pair.Certificate[1:] {
 		if intermediate, err := x509.ParseCertificate(encoded); err == nil {
 			options.Intermediates.AddCert(intermediate)

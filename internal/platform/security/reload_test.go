@@ -76,3 +76,21 @@ func TestCertificateOfAnAppendedAuthorityIsAdoptedInAnyFileOrder(t *testing.T) {
 		})
 	}
 }
+
+func TestClientCertificateForAnExternalEtcdCanChangeItsIssuer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		original := issueIdentity(t, t.TempDir(), 24*time.Hour, "db1")
+		external, err := LoadEtcdIdentity(original.Directory, "")
+		require.NoError(t, err)
+		embedded, err := LoadEtcdIdentity("", original.Directory)
+		require.NoError(t, err)
+		expected := original.Leaf().SerialNumber
+		expired, renewed := issueIdentity(t, t.TempDir(), time.Hour, "db1"), issueIdentity(t, t.TempDir(), 24*time.Hour, "db1")
+		time.Sleep(2 * time.Hour)
+		copyAndReload(t, expired, external, CertificateFileName, KeyFileName)
+		require.Equal(t, expected, external.Leaf().SerialNumber)
+		copyAndReload(t, renewed, external, CertificateFileName, KeyFileName)
+		require.Equal(t, renewed.Leaf().SerialNumber, external.Leaf().SerialNumber)
+		require.Equal(t, expected, embedded.Leaf().SerialNumber)
+	})
+}
