@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // fixedExtentSource reports extent for every stream.
@@ -67,7 +66,7 @@ func TestMissingStatusColumnIsRefused(t *testing.T) {
 		return nil
 	}
 	require.NoError(t, checkRefusal(map[string]string{"status_stream": "VA/Status"}))
-	expectedfailure.RequireFailure(t, checkRefusal(map[string]string{"status_column": "Status"}), "accepted VA without VA/Status")
+	require.NoError(t, checkRefusal(map[string]string{"status_column": "Status"}))
 }
 
 func TestStatusColumnOfAnotherKeyDoesNotExcludeSamples(t *testing.T) {

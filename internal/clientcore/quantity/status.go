@@ -62,7 +62,7 @@ func FindStatusStreams(ctx context.Context, source Source, quantities []*Quantit
 	for _, input := range inputs {
 		// The time quality belongs to a frame, and a status word to one of its stations.
 		tag, needsStatus := input.stream.Tags["status_stream"], isRequired && input.stream.Tags["kind"] != "time_quality"
-		if !input.hasStatus() && tag != statusname.None && (needsStatus || tag != "") {
+		if !input.hasStatus() && tag != statusname.None && (needsStatus || tag != "" || hasStatusColumn(input.stream)) {
 			return series.Errorf(series.CodeNotFound, "stream %q has no status stream: none of %q exists; set its tag status_stream, or pass exclude_status=none",
 				input.stream.Name, listStatusNames(input.stream))
 		}
