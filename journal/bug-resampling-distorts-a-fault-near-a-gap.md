@@ -9,3 +9,7 @@
 **Fix.** The rotation must also be fast enough to explain the difference of the two forms. The case now reads 123.
 
 **Test.** `TestResamplingKeepsTheRealPowerOfAFaultNearAGap`.
+
+**Open.** Another tester (a model) found that a faster rotation still selects the polar form: from 0.1 turns per row for a fault of 3 times the load, and from 0.15 for one of 10 times.
+At 0.2, the case reads 171, and 125 without the dropout. `TestResamplingKeepsTheRealPowerOfARotatingFaultNearAGap` is an expected failure.
+Dividing the bound by the row's distance from the gap improved 35 of 558 cases, but worsened 42, including slow signals without a fault, so it was dropped.

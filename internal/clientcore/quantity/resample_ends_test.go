@@ -1,6 +1,7 @@
 package quantity
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"math/cmplx"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/series"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // buildDropoutSource has a phasor of 100 V with one sample of sagMagnitude near row 33, and a gap after row 35.
@@ -83,4 +85,25 @@ func TestResamplingKeepsTheRealPowerOfAFaultNearAGap(t *testing.T) {
 	for row, value := range actual[0] {
 		require.InDelta(t, 100, real(complex(value, actual[1][row])*cmplx.Rect(1, -radiansPerRow*float64(row))), 5, "row %d", row)
 	}
+}
+
+func TestResamplingKeepsTheRealPowerOfARotatingFaultNearAGap(t *testing.T) {
+	t.Parallel()
+	const radiansPerRow, faultRow = 2 * math.Pi * 0.2, 30
+	scenario := phasorScenario{10e9, 100e6, 0}
+	source := scenario.buildSource(func(periods float64) complex128 {
+		return complex(100, -900*math.Exp(-math.Pow(20*(periods-faultRow), 4))) * cmplx.Rect(1, radiansPerRow*periods)
+	})
+	checkPower := func(source memorySource) error {
+		actual, warnings := scenario.scanParts(t, source)
+		require.Empty(t, warnings)
+		require.Len(t, actual[0], 40)
+		power := real(complex(actual[0][faultRow], actual[1][faultRow]) * cmplx.Rect(1, -radiansPerRow*faultRow))
+		if math.Abs(power-100) <= 5 {
+			return nil
+		}
+		return fmt.Errorf("the real power is %.1f, expected 100", power)
+	}
+	require.NoError(t, checkPower(source))
+	expectedfailure.RequireFailure(t, checkPower(scenario.addDropout(source)), "the real power is")
 }
