@@ -20,6 +20,7 @@ import (
 	"net/url"
 	"time"
 
+	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/grpc"
@@ -50,6 +51,8 @@ type Config struct {
 	diskMeter *diskMeter
 	// waitForExit defaults to the function of that name.
 	waitForExit func(ctx context.Context, peerURL string) bool
+	// peerTLS applies without an identity, and defaults to a certificate that etcd generates.
+	peerTLS etcdtransport.TLSInfo
 }
 
 const (
@@ -183,6 +186,7 @@ func newSettings(ctx context.Context, config Config, policy access.Policy) (*emb
 	// Each member applies its own limit to the log, so one that depended on --peers would let their memberships diverge.
 	settings.MaxLearners = math.MaxInt32
 	settings.EnableGRPCGateway = false
+	settings.PeerTLSInfo = config.peerTLS
 	logger, err := newLogger()
 	if err != nil {
 		return nil, fmt.Errorf("create etcd's logger: %w", err)

@@ -4,23 +4,38 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
+	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/process/access"
 	"github.com/phasordb/phasordb/test/clustertest/testport"
 )
 
+// createPeerTLS issues a P-256 certificate. With the race detector on a busy host, handshakes with etcd's P-521 one outlast probeTimeout.
+func createPeerTLS(t *testing.T) etcdtransport.TLSInfo {
+	authority, err := security.OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	directory, err := authority.Issue([]string{"127.0.0.1"}, time.Hour)
+	require.NoError(t, err)
+	return etcdtransport.TLSInfo{
+		CertFile: filepath.Join(directory, security.CertificateFileName), KeyFile: filepath.Join(directory, security.KeyFileName),
+		InsecureSkipVerify: true, // As with etcd's own certificates.
+	}
+}
+
 // makeConfigs returns the configurations of a store with the members called names, on reserved ports.
 func makeConfigs(t *testing.T, names ...string) (configs []Config) {
-	peers := map[string]string{}
+	peers, peerTLS := map[string]string{}, createPeerTLS(t)
 	for _, name := range names {
 		peers[name] = testport.ReserveAddress(t)
 		configs = append(configs, Config{Name: name, DataDirectory: t.TempDir(), PeerListen: peers[name], ClientListen: testport.ReserveAddress(t),
-			Peers: peers, ElectionTimeout: 300 * time.Millisecond, OnLeaderChange: func() {}})
+			Peers: peers, ElectionTimeout: 300 * time.Millisecond, OnLeaderChange: func() {}, peerTLS: peerTLS})
 	}
 	return configs
 }
