@@ -86,18 +86,22 @@ func TestLateRepetitionInAGapThatAnotherCollectorReplacesIsStoredAgain(t *testin
 	})
 }
 
+// sendOtherMeasurements stores the frames [start, end) at step 1200, with the status 2 and other values than sendFrames.
+func (c *steppedCollector) sendOtherMeasurements(start, end int) {
+	now := c.start.Add(1200 * time.Second / testRate)
+	new(c37118.Splitter).Push(encodeDataFrames(testIDCode, buildConfig(1, "VA"), 2, start, end), func(frame c37118.Frame) {
+		frame.Body[2]++
+		c.receivers[0].receiveBytes(new(c37118.Splitter), frame.AppendTo(nil), now)
+		c.waitForWrites(c.submitBatches(c.receivers[0].takeBatches(now, false), now))
+	})
+}
+
 // checkStalledWriteInGap repeats the times [start, 60) with other measurements. Another collector's write of [50, 60) follows the verification.
 func checkStalledWriteInGap(t *testing.T, start int) error {
 	destination := newFakeDestination()
 	other := newSteppedCollector(t, destination)
 	other.sendFrames(1, 0, 50, 0)
-	c := newKilledCollector(t, destination)
-	now := c.start.Add(1200 * time.Second / testRate)
-	new(c37118.Splitter).Push(encodeDataFrames(testIDCode, buildConfig(1, "VA"), 2, start, 60), func(frame c37118.Frame) {
-		frame.Body[2]++
-		c.receivers[0].receiveBytes(new(c37118.Splitter), frame.AppendTo(nil), now)
-		c.waitForWrites(c.submitBatches(c.receivers[0].takeBatches(now, false), now))
-	})
+	newKilledCollector(t, destination).sendOtherMeasurements(start, 60)
 	other.sendFrames(1, 50, 60, 50)
 	if count := 60 - start - destination.countStatuses()[2]; count > 0 {
 		return fmt.Errorf("%d frames are overwritten", count)
@@ -132,4 +136,16 @@ func TestBacklogWithoutATimelyComparisonFillsTheGap(t *testing.T) {
 			expectedfailure.RequireFailure(t, err, "950 frames are in overlap1")
 		})
 	}
+}
+
+func TestBacklogThatCorrectsThePrecedingFrameFillsTheGap(t *testing.T) {
+	destination := newFakeDestination()
+	newSteppedCollector(t, destination).sendFrames(1, 0, 50, 0)
+	newKilledCollector(t, destination).sendOtherMeasurements(49, 60)
+	require.Equal(t, 11, destination.countStatuses()[2])
+	var err error
+	if count := 10 - destination.countValues("site/PMU/status")[2]; count > 0 {
+		err = fmt.Errorf("%d frames of the gap are in overlap1", count)
+	}
+	expectedfailure.RequireFailure(t, err, "10 frames of the gap are in overlap1")
 }
