@@ -67,7 +67,10 @@ func RequireCheckpoint(ctx context.Context, objects objectstore.Store) error {
 // listCheckpoints returns ErrWrongStore if isRequired is set and no entry has at least minGeneration.
 // A restore saves its generation in the object store before any server can load it.
 func listCheckpoints(ctx context.Context, objects objectstore.Store, isRequired bool, minGeneration uint64) (entries []checkpoint.Entry, err error) {
-	hasGeneration := func(entry checkpoint.Entry) bool { return entry.Version.Generation >= minGeneration }
+	hasGeneration := func(entry checkpoint.Entry) bool {
+		// A fence can be that of another restore with the same generation number.
+		return minGeneration == 0 || (entry.Version.Generation >= minGeneration && !entry.IsFence())
+	}
 	for range checkpointListAttempts {
 		entries, err = checkpoint.List(ctx, objects)
 		if err != nil || slices.ContainsFunc(entries, hasGeneration) || !isRequired {

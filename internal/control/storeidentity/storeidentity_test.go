@@ -17,7 +17,6 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // testCluster is a config store, and nodes whose addresses are their journal IDs.
@@ -172,13 +171,7 @@ func TestStoreWithOnlyAFenceOfTheGenerationIsRefused(t *testing.T) {
 	c.flush(t, original)
 	require.NoError(t, checkpoint.Fence(t.Context(), original, c.state.ClusterID, 1))
 	c.state.Generation, c.state.Revision = 1, 1
-	var checkError error
-	if err := c.addNode(1, original).Attempt(t.Context()); err == nil {
-		checkError = errors.New("the node accepted a store without a checkpoint of generation 1")
-	} else {
-		require.ErrorIs(t, err, ErrWrongStore)
-	}
-	expectedfailure.RequireFailure(t, checkError, "accepted a store without a checkpoint")
+	require.ErrorIs(t, c.addNode(1, original).Attempt(t.Context()), ErrWrongStore)
 }
 
 func TestOriginalStoreIsRefusedAfterAFlushToItsCopy(t *testing.T) {
