@@ -8,5 +8,7 @@
 - **Cost.** One more read of each stream's metadata. An update that loses a race fails, possibly after some of its other streams were updated.
 - **Tests.** `TestConcurrentTagUpdatesKeepTheLimitAndDeletions`, `TestConcurrentUpdatesOfTagsStayWithinTheLimit` and `TestUpdateOfTagsDoesNotRecreateAConcurrentlyDeletedStream`.
 
-**Open.** The partial update is an expected failure, `TestConcurrentTagUpdatesKeepTheLimitAndDeletions/DeletionOvertakesAnUpdate`. An update that changes all streams or none needs a transaction across owners, which was not tried.
+**Open.** The partial update is an expected failure, `TestConcurrentTagUpdatesKeepTheLimitAndDeletions/DeletionOvertakesAnUpdate`. No fix is possible while each owner commits alone. Of two owners, one journals its part first, and a deletion at the other can follow before the second part.
+That owner must then refuse its part, recreate the stream, or have delayed the deletion since before the first part. Only the last is atomic. It is a transaction across owners,
+in which a client that stalls blocks deletions, and it was not built. Reverting the first part would overwrite later updates, and fails if the client ends.
 Reporting success, as if the update had preceded the deletion, was rejected: an undo of the deletion would then restore the stream without the acknowledged tags.
