@@ -127,11 +127,14 @@ func parseHeaderZone(text string) (*time.Location, error) {
 
 // mentionsLocation reports whether text names a region, or a city of the IANA database.
 func mentionsLocation(text string) bool {
+	if dateCell, clockCell, isPair := strings.Cut(text, " | "); isPair {
+		return mentionsLocation(dateCell) || mentionsLocation(clockCell)
+	}
 	words := lettersPattern.FindAllString(strings.ToLower(adjoinedWordPattern.ReplaceAllString(text, " ")), -1)
 	for index, word := range words {
 		words[index] = strings.ToUpper(word[:1]) + word[1:]
 	}
-	name := strings.Join(slices.Compact(words), "_")                           // The columns of the date and the time can both have it.
+	name := strings.Join(words, "_")
 	if slices.Contains([]string{"", "North", "South", "West", "Wake"}, name) { // The database has these common words too.
 		return false
 	}

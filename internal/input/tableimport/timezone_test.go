@@ -67,10 +67,11 @@ func TestTextThatChangesNoZoneIsAccepted(t *testing.T) {
 
 func TestLocationInTheNameOfTheTimesIsRefused(t *testing.T) {
 	for _, name := range []string{"NZ Time", "time_nzt", "TimeNZ", "New Zealand time", "Time AET", "UK time", "Auckland Time", "time_new_york",
-		"Beijing Time", "India Time", "Hawaii time"} {
+		"Beijing Time", "India Time", "Hawaii time", "Pago Pago Time"} {
 		checkError(t, name+",a|@0,1", Options{}, "--time-zone")
 		checkPoints(t, name+",a|@0,1", Options{Location: time.UTC}, "a 0:1")
 	}
+	checkError(t, "New York Date,New York Time,a|2024-01-31,12:00:00,1", Options{}, "--time-zone")
 	checkError(t, "Auckland Date,Auckland Time,a|2024-01-31,12:00:00,1", Options{}, "--time-zone")
 	for _, name := range []string{"Sample Time", "wake_time", "event_time", "Referenzzeit", "Auckland time UTC"} {
 		checkPoints(t, name+",Auckland|@0,1", Options{}, "Auckland 0:1")
