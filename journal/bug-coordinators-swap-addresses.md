@@ -6,7 +6,7 @@
 
 **If the third keeps running (fixed).** One of the two resumes, and the other joins. A join removes the member with its name and the one at its URL, which was done in the order of their IDs.
 If the resumed one came first, the quorum then needed the discarded disk. That happened in 2 of 6 runs. A join now removes its own entry first, and 20 of 20 runs recovered.
-Test: `TestJoinRemovesItsOwnEntryBeforeAnotherVoterAtItsAddress`. After a swap back, the removed member can exit with `has replaced this one`, and needs the file `reclaim-name`.
+Tests: `TestJoinRemovesItsOwnEntryBeforeAnotherVoterAtItsAddress` and `TestJoinAfterAnAddressSwapRemovesTheResumedVoterLast`. After a swap back, the removed member can exit with `has replaced this one`, and needs the file `reclaim-name`.
 
 **If all three stop (open).** If the two have the newest logs, both resume, and each has its own address for the other. They elect no leader: 2 of 2 runs.
 `TestMembersWithSwappedAddressesDoNotBothResume` is an expected failure. Resuming the third instead breaks the [order of the logs](coordinator-rejoin.md).

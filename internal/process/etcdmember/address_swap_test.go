@@ -49,13 +49,14 @@ func TestMembersWithSwappedAddressesDoNotBothResume(t *testing.T) {
 // Member b has resumed at the former address of a, and its membership still lists a there.
 func TestMemberMovesAlthoughAnotherHasResumedAtItsFormerAddress(t *testing.T) {
 	t.Parallel()
-	config := makeConfigs(t, "a")[0]
-	startMembers(t, config)
-	client, err := clientv3.NewFromURL(config.ClientListen)
-	require.NoError(t, err)
-	defer client.Close()
-	resumed := fakePeers{config.PeerListen: []memberRecord{{Name: "a", PeerURLs: []string{toPeerURL(config.PeerListen)}}}}
-	claimName := func(peers map[string]string) (err error) {
+	const movedID, resumedID = 1, 2
+	resumed := fakePeers{"former": []memberRecord{{Name: "a", PeerURLs: []string{toPeerURL("former")}}}}
+	claimName := func(peers map[string]string, answeringID uint64) error {
+		formerClientURL := (&fakeMembershipServer{ownID: answeringID}).startServing(t)
+		moved := &etcdserverpb.Member{ID: movedID, Name: "a", PeerURLs: []string{toPeerURL("former")}, ClientURLs: []string{formerClientURL}}
+		client, err := clientv3.NewFromURL((&fakeMembershipServer{members: []*etcdserverpb.Member{moved}}).startServing(t))
+		require.NoError(t, err)
+		defer client.Close()
 		s := &starter{Config: Config{Name: "a", Peers: peers}, peerClient: &http.Client{Transport: resumed}}
 		require.Eventually(t, func() bool {
 			err = s.claimName(t.Context(), client, diskState{})
@@ -63,6 +64,7 @@ func TestMemberMovesAlthoughAnotherHasResumedAtItsFormerAddress(t *testing.T) {
 		}, time.Minute, retryDelay)
 		return err
 	}
-	require.ErrorIs(t, claimName(map[string]string{"a": "new", "b": "other"}), errNameInUse)
-	require.NoError(t, claimName(map[string]string{"a": "new", "b": config.PeerListen}))
+	require.ErrorIs(t, claimName(map[string]string{"a": "new", "b": "other"}, resumedID), errNameInUse)
+	require.NoError(t, claimName(map[string]string{"a": "new", "b": "former"}, resumedID))
+	require.ErrorIs(t, claimName(map[string]string{"a": "new", "b": "former"}, movedID), errNameInUse, "--peers is wrong, and a is running")
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -70,7 +71,7 @@ func (s *starter) claimName(ctx context.Context, client *clientv3.Client, disk d
 		probeContext, cancel := context.WithTimeout(ctx, ownerProbeTimeout)
 		owner := probePeer(probeContext, s.peerClient, ownerURL)
 		cancel()
-		isRunning := owner.mayBeMember(s.Name, ownerURL) && !s.isURLOfOtherPeer(ownerURL)
+		isRunning := owner.mayBeMember(s.Name, ownerURL) && (!s.isURLOfOtherPeer(ownerURL) || s.isNameServing(ctx, client, listing.Members))
 		if clusterID := owner.getClusterID(); isRunning && (clusterID == 0 || clusterID == listing.Header.ClusterId) {
 			return fmt.Errorf("%w: %s is running; disable one of the two", errNameInUse, ownerURL)
 		}
@@ -98,6 +99,18 @@ func (s *starter) isURLOfOtherPeer(peerURL string) bool {
 		}
 	}
 	return false
+}
+
+// isNameServing reports whether the entry of members with this member's name answers with its own ID at a client URL.
+func (s *starter) isNameServing(ctx context.Context, client *clientv3.Client, members []*etcdserverpb.Member) bool {
+	ctx, cancel := context.WithTimeout(ctx, ownerProbeTimeout)
+	defer cancel()
+	return slices.ContainsFunc(members, func(member *etcdserverpb.Member) bool {
+		return member.Name == s.Name && slices.ContainsFunc(member.ClientURLs, func(clientURL string) bool {
+			status, err := client.Status(ctx, clientURL)
+			return err == nil && status.Header.GetMemberId() == member.ID
+		})
+	})
 }
 
 // mayBeMember reports whether peer, the answer from peerURL, can come from a member that has name and peerURL.
