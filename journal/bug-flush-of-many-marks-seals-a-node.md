@@ -12,4 +12,4 @@ The profile now has no sample in `freezeMarks`. On a shared machine, the case ab
 If a flush commits no root for a range, for example because the range is unreadable, the flusher merges its marks before the next freeze. The first fix left that to `freezeMarks`.
 That could stall commits, but changed no outcome, because every reader merges first.
 
-**Tests.** `TestFreezeLeavesTheMergeOfManyMarksToTheirReader` and `TestMarksOfFlushesWithoutARootAreMergedBeforeTheNextFreeze`.
+**Tests.** `TestFreezeLeavesTheMergeOfManyMarksToTheirReader`, `TestMarksOfFlushesWithoutARootAreMergedBeforeTheNextFreeze` and `TestFlushMergesThePreviousMarksBeforeItsCommitCallback`.

@@ -110,6 +110,7 @@ func TestExpiredFramesAreCountedAndKeptForAnImport(t *testing.T) {
 	r.receiveBytes(new(c37118.Splitter), slices.Concat(encodeConfigFrames(c37118.TypeConfig2, testIDCode, config),
 		encodeDataFrames(testIDCode, buildConfig(1, "VA", "VB"), 0, 0, 3), encodeDataFrames(testIDCode, config, 0, 3, 8)), start)
 	c.limitHeldFrames(start.Add(maxHoldDuration))
+	require.Empty(t, r.takeBatches(start.Add(maxHoldDuration), false))
 	require.Zero(t, r.counters.totals[undecodableFrames].Load())
 	c.limitHeldFrames(start.Add(maxHoldDuration + 1))
 	require.Empty(t, r.takeBatches(start.Add(maxHoldDuration+1), false))

@@ -68,7 +68,10 @@ func TestUpdateOfTagsDoesNotRecreateAConcurrentlyDeletedStream(t *testing.T) {
 // Concurrent updates of an earlier release, of which each respects series.MaxTagCount, can exceed it together.
 func TestStreamAboveTheTagLimitIsReplayedFlushedAndRead(t *testing.T) {
 	runWithNode(t, func(t *testing.T, f *fixture) {
-		inherited, changed := makeTags("inherited", 2*series.MaxTagCount), map[string]string{"inherited0": "changed"}
+		inherited, changed := makeTags("inherited", 2*series.MaxTagCount), makeTags("inherited", series.MaxTagCount)
+		for key := range changed {
+			changed[key] = "changed"
+		}
 		requireTags := func(state tree.RangeState, expected map[string]string) {
 			streams, err := f.node.GetTreeStore().(*tree.Store).ListStreams(t.Context(), state, new(series.StreamFilter).Matches)
 			require.NoError(t, err)

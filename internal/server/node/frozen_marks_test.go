@@ -1,0 +1,39 @@
+package node
+
+import (
+	"reflect"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/journal/marks"
+)
+
+// In format version 3, as without a new root, the commit of a flush does not merge its marks.
+func TestFlushMergesThePreviousMarksBeforeItsCommitCallback(t *testing.T) {
+	runWithNodeAtVersion(t, cluster.FormatVersion3, func(t *testing.T, f *fixture) {
+		inc, err := f.node.getIncarnation()
+		require.NoError(t, err)
+		// No method exposes a pending merge, because every reader performs it first.
+		frozenRanges := reflect.ValueOf(inc.sequencer).Elem().FieldByName("marks").FieldByName("frozenRanges")
+		for producerID := range uint64(marks.MaxStoredCount + 1) {
+			f.writeNumberedPoint(producerID, 1, nil, 1)
+		}
+		require.NoError(t, <-f.startFlush())
+		synctest.Wait()
+		require.Equal(t, 1, frozenRanges.Len())
+		frozenMarks := frozenRanges.Index(0).Elem().FieldByName("marks").FieldByName("frozen")
+		require.False(t, frozenMarks.IsNil())
+
+		f.journal.setBehavior(journalBehavior{isSilent: true})
+		f.writeNumberedPoint(0, 2, nil, 2) // The callback of the next flush waits for this record.
+		result := f.startFlush()
+		require.Empty(t, result)
+		isMerged := frozenMarks.IsNil()
+		f.journal.setBehavior(journalBehavior{})
+		require.NoError(t, <-result)
+		require.True(t, isMerged, "the marks were sorted while commits waited")
+	})
+}
