@@ -149,3 +149,19 @@ func TestBacklogThatCorrectsThePrecedingFrameFillsTheGap(t *testing.T) {
 	}
 	expectedfailure.RequireFailure(t, err, "10 frames of the gap are in overlap1")
 }
+
+func TestBacklogThatContainsAWrongTimestampFillsTheGap(t *testing.T) {
+	destination := newFakeDestination()
+	newSteppedCollector(t, destination).sendFrames(1, 0, 50, 0)
+	c := newKilledCollector(t, destination)
+	c.waitForWrites(c.submitBatches(c.receiveFrames(3, 45, 55, 1200)))
+	require.Equal(t, 5, destination.countValues("site/PMU/status")[3])
+	c.sendOtherMeasurements(20, 21)
+	c.waitForWrites(c.submitBatches(c.receiveFrames(3, 55, 65, 1200)))
+	require.Equal(t, 20, destination.countStatuses()[3])
+	var err error
+	if count := 15 - destination.countValues("site/PMU/status")[3]; count > 0 {
+		err = fmt.Errorf("%d frames of the gap are in overlap1", count)
+	}
+	expectedfailure.RequireFailure(t, err, "10 frames of the gap are in overlap1")
+}
