@@ -6,3 +6,8 @@
 - **Fix.** The frames stay in `overlap1` if the repeated frame before the gap has other measurements than the stored one.
 - **Test.** `TestRepetitionAcrossAGapSurvivesAStalledWrite`.
 - **Open.** A step directly into the 3 s after a kill has no such frame, so it looks like a backlog. `TestStepIntoTheTimesAfterAKillSurvivesAStalledWrite` is expected to fail.
+- **Attempts.** Both passed that test. Neither was kept, because each harms a single collector with a correct clock after a plain kill.
+  - Filling those times only after an equal copy of a stored frame sent 131 of 500 delayed frames to `overlap1`, on real processes.
+  - Writing such frames to both the device's streams and `overlap1` stored the whole backlog twice (`TestBacklogAfterAKillOverwritesNothingAndFillsTheGap`).
+
+  Until the stalled write arrives, a step and a backlog give the collector the same frames and the same query results. Only a conditional write would let the stalled write yield.

@@ -8,3 +8,9 @@
   can still hide a step, and a write that stalls after its comparison can still replace a frame.
 - **Test.** `dispatcher_test.go` of package `acquisition`. `TestStepThatAShortGapHidesOverwritesNothing` and `TestWriteThatStallsAfterItsComparisonOverwritesNothing` show the remaining cases.
 - **Cost.** A backlog needs working queries, and is read if another collector has stored its times. Unacknowledged frames stay in memory as well as in the client.
+- **Attempts at the remaining cases.** Neither was kept.
+  - Comparing every batch passed the test of the short gap. But one device's failed lookup then stopped the frames of all (`TestFailedLookupOfOneDeviceDelaysNoOtherDevice`).
+  - Sending the frames of a silence to `overlap1` without a comparison passed the test of the stalled write. It also diverted the frames of a correct clock in `TestEachReceivedFrameIsStoredCorrectlyOrKeptUndecoded`.
+
+  No comparison can close the second case. A write can stall for longer than any delay of the other collector's verification, which has by then discarded its frames.
+  That needs a conditional write, or separate streams for each collector.
