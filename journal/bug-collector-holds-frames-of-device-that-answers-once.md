@@ -6,5 +6,4 @@
 - **Fix.** It reconnects once a request after a stop command is unanswered, after about 5 s.
 - **Test.** `TestUnansweredConfirmationOfAChangeBitEndsTheSession`.
 - **Open.** A change within those 5 s leaves the frames undecoded, because the same bytes come from a device that changed before its first frame.
-  A kill within them loses the frames, because only a clean stop saves waiting frames. The tests that are expected to fail are
-  `TestFramesOfADeviceThatAnswersOnceJustBeforeAChangeAreDecoded` and `TestFramesOfAPermanentChangeBitReachTheSpoolBeforeAKill`.
+  `TestFramesOfADeviceThatAnswersOnceJustBeforeAChangeAreDecoded` is expected to fail. A [later fix](bug-collector-kill-loses-waiting-frames.md) keeps them across a kill.

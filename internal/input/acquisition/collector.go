@@ -7,6 +7,7 @@
 package acquisition
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,8 @@ type Collector struct {
 	queue     *queue
 	stations  *stationRegistry
 	channels  *channelRegistry
+	// enqueueMutex is held while batches are in neither their receiver nor queue.
+	enqueueMutex sync.Mutex
 	// Batches are made at multiples of BatchInterval after createdAt.
 	createdAt time.Time
 	// uncleanStopCount is 1 if the previous collector of the spool was killed or failed.
@@ -221,6 +224,8 @@ func (c *Collector) limitHeldFrames(now time.Time) {
 
 // enqueueBatches moves the frames of all receivers to the queue.
 func (c *Collector) enqueueBatches(isFinal bool) {
+	c.enqueueMutex.Lock()
+	defer c.enqueueMutex.Unlock()
 	now := time.Now()
 	var batches []batch
 	var owners []*receiver
@@ -257,11 +262,21 @@ func (c *Collector) removeAcknowledged(ctx context.Context) {
 func (c *Collector) mirrorBatches(ctx context.Context, m *mirror, hasBatch task.Signal) {
 	var failures throttledLog
 	for task.System.Wait(ctx, hasBatch) {
-		_, heldSince := c.measureHeldFrames(time.Now())
-		if err := m.update(heldSince); err != nil {
+		if err := c.updateMirrors(m); err != nil {
 			failures.logError(c.options.Logger, "cannot write to the spool: a kill would lose the frames in memory", err)
 		}
 	}
+}
+
+// updateMirrors removes released frames from a heldFile only after the update of m, so that a kill between the two loses none.
+func (c *Collector) updateMirrors(m *mirror) error {
+	heldBytes, heldSince := c.measureHeldFrames(time.Now())
+	updates := c.listHeldUpdates(heldBytes+c.queue.getUsage().memoryBytes <= c.queue.getFreeSpoolBytes())
+	err := m.update(heldSince)
+	for _, update := range updates {
+		err = cmp.Or(err, update.receiver.heldFile.applyUpdate(c.options.Spool, update))
+	}
+	return err
 }
 
 func (c *Collector) spoolBacklog(ctx context.Context) {

@@ -131,14 +131,6 @@ func TestFramesOfADeviceThatAnswersOnceJustBeforeAChangeAreDecoded(t *testing.T)
 	expectedfailure.RequireFailure(t, err, "the frames are decoded as --BB")
 }
 
-func TestFramesOfAPermanentChangeBitReachTheSpoolBeforeAKill(t *testing.T) {
-	var err error
-	if actual, _ := collectSessions(t, "|A1.1."); actual != "AA" {
-		err = fmt.Errorf("frames are only in memory: %s", actual)
-	}
-	expectedfailure.RequireFailure(t, err, "frames are only in memory")
-}
-
 func TestSessionWithUnconfirmedFramesResetsTheBackoff(t *testing.T) {
 	t.Parallel()
 	const sessionCount = 20

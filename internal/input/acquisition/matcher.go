@@ -43,6 +43,10 @@ type configMatcher struct {
 	held      []dataFrame
 	heldBytes int
 	pending   *observation
+	// releaseCount increases whenever frames leave held, or current changes.
+	releaseCount int
+	// isOverflowing is set from a rejection by rejectOldest until the next evaluation.
+	isOverflowing bool
 	// hasDeferredFrames is set from deferUnconfirmedFrames until the next evaluation.
 	hasDeferredFrames bool
 	// followsUnconfirmed is that of the next observation.
@@ -186,9 +190,25 @@ func (m *configMatcher) evaluateObservation(isLast bool) {
 	}
 }
 
+func (m *configMatcher) newEvaluation(frameCount int) *evaluation {
+	return &evaluation{observation: m.pending, previous: m.current, anchor: m.anchor, frames: m.held[:frameCount], reorderWindow: m.reorderWindow}
+}
+
+// selectRestartConfig returns the configuration that precedes the held frames after a kill, or nil.
+// That is the pending one only if its evaluation would assign it to all of them.
+func (m *configMatcher) selectRestartConfig() *configuration {
+	if m.pending != nil && m.pending.config != m.current {
+		configs, _ := m.newEvaluation(len(m.held)).assignConfigs(false)
+		if !slices.ContainsFunc(configs, func(config *configuration) bool { return config != m.pending.config }) {
+			return m.pending.config
+		}
+	}
+	return m.current
+}
+
 // evaluateFrames applies the pending observation to the first frameCount held frames. The others wait for the next one.
 func (m *configMatcher) evaluateFrames(frameCount int, isLast bool) {
-	e := evaluation{observation: m.pending, previous: m.current, anchor: m.anchor, frames: m.held[:frameCount], reorderWindow: m.reorderWindow}
+	e := m.newEvaluation(frameCount)
 	configs, decidedCount := e.assignConfigs(isLast)
 	var remaining []dataFrame
 	for index := range m.held {
@@ -206,11 +226,13 @@ func (m *configMatcher) evaluateFrames(frameCount int, isLast bool) {
 	m.anchor = nil
 	if last := e.segments[decidedCount-1]; last.config == e.config {
 		anchor := *last.newest
+		anchor.Body = bytes.Clone(anchor.Body) // addFrame overwrites it, and a heldUpdate can refer to the original.
 		if m.anchor = &anchor; e.isChange && m.current != nil {
 			m.changeFrame = last.earliest.Frame
 		}
 	}
 	m.current, m.held, m.pending, m.hasDeferredFrames, m.followsUnconfirmed = e.config, remaining, nil, false, false
+	m.releaseCount, m.isOverflowing = m.releaseCount+1, false
 }
 
 // rejectOldest gives up the held frames, from the oldest, for as long as shouldReject is true.
@@ -224,6 +246,7 @@ func (m *configMatcher) rejectOldest(shouldReject func(*dataFrame) bool) {
 		m.heldBytes -= len(m.held[0].Body) + frameOverheadBytes
 		m.held[0] = dataFrame{}
 		m.held, m.anchor = m.held[1:], nil
+		m.releaseCount, m.isOverflowing = m.releaseCount+1, true
 	}
 }
 

@@ -40,6 +40,8 @@ type overlapTracker struct {
 	recovery killRecovery
 	// arrivalTime is the collector's own time at the current frame.
 	arrivalTime int64
+	// isRestored is dataFrame.isRestored of the current frame.
+	isRestored bool
 	// previousTime and previousArrival are those of the last frame that was no copy.
 	previousTime, previousArrival int64
 	// jumpTimes holds the last times to which the clock jumped over used ones, or from which it returned. No frame is missing in the gap before such a time.
@@ -54,10 +56,11 @@ type overlapTracker struct {
 
 // killRecovery is the state of the first second after a kill.
 type killRecovery struct {
-	// savedTimes is usedTimes before frames, of which the first arrived at firstArrival.
-	savedTimes   [maxOverlapNumber + 1]timeSet
-	frames       []assignedTime
-	firstArrival int64
+	// savedTimes is usedTimes before frames. The first restoredCount of those are restored, and the next arrived at firstArrival.
+	savedTimes    [maxOverlapNumber + 1]timeSet
+	frames        []assignedTime
+	firstArrival  int64
+	restoredCount int
 }
 
 // unconfirmedJump is a jump over unused times to frameTime. sequenceTime is the time that the next frame would have without it.
@@ -135,19 +138,29 @@ func (t *overlapTracker) recoverFromKill(frameTime, maxGap int64) {
 	case len(recovery.frames) == 0:
 		recovery.savedTimes, recovery.firstArrival = t.usedTimes, t.arrivalTime
 		t.addUnsavedTimes(frameTime, t.downtime)
-	case time.Duration(t.arrivalTime-recovery.firstArrival) > udpReorderWindow || len(recovery.frames) == recentFrameCount:
+	case t.isRestored:
+	case len(recovery.frames) == recovery.restoredCount: // Only this frame shows the clock after the downtime, which is no jump.
+		recovery.firstArrival, t.previousArrival = t.arrivalTime, 0
+		t.reviseUnsavedTimes(frameTime, maxGap)
+	case time.Duration(t.arrivalTime-recovery.firstArrival) > udpReorderWindow || len(recovery.frames) == recovery.restoredCount+recentFrameCount:
 		t.downtime, t.recovery = 0, killRecovery{}
 	case !slices.ContainsFunc(recovery.frames, func(earlier assignedTime) bool { return frameTime-earlier.frameTime <= maxGap }):
-		assumedTimes := t.assumedTimes
-		t.addUnsavedTimes(frameTime, t.downtime+time.Duration(t.arrivalTime-recovery.firstArrival))
-		for _, earlier := range recovery.frames {
-			if times := &t.usedTimes[earlier.overlapNumber]; !times.containsTime(earlier.frameTime) {
-				*times = times.addTime(earlier.frameTime, maxGap)
-			}
-			if assumedTimes.containsTime(earlier.frameTime) && !t.usedTimes[0].containsTime(earlier.frameTime) { // writeBacklog can have stored it.
-				t.usedTimes[0] = t.usedTimes[0].addTime(earlier.frameTime, maxGap)
-				t.addAssumedTime(earlier.frameTime, maxGap)
-			}
+		t.reviseUnsavedTimes(frameTime, maxGap)
+	}
+}
+
+// reviseUnsavedTimes repeats addUnsavedTimes for frameTime, and keeps the times of recovery.frames.
+func (t *overlapTracker) reviseUnsavedTimes(frameTime, maxGap int64) {
+	recovery := &t.recovery
+	assumedTimes := t.assumedTimes
+	t.addUnsavedTimes(frameTime, t.downtime+time.Duration(t.arrivalTime-recovery.firstArrival))
+	for _, earlier := range recovery.frames {
+		if times := &t.usedTimes[earlier.overlapNumber]; !times.containsTime(earlier.frameTime) {
+			*times = times.addTime(earlier.frameTime, maxGap)
+		}
+		if assumedTimes.containsTime(earlier.frameTime) && !t.usedTimes[0].containsTime(earlier.frameTime) { // writeBacklog can have stored it.
+			t.usedTimes[0] = t.usedTimes[0].addTime(earlier.frameTime, maxGap)
+			t.addAssumedTime(earlier.frameTime, maxGap)
 		}
 	}
 }
@@ -276,6 +289,9 @@ func (t *overlapTracker) assignNumber(frameTime int64, body []byte, period time.
 	}
 	if t.downtime != 0 && !isExhausted {
 		t.recovery.frames = append(t.recovery.frames, assignedTime{frameTime, overlapNumber})
+		if t.isRestored {
+			t.recovery.restoredCount++
+		}
 	}
 	if overlapNumber == 0 {
 		t.addBoundaryFingerprint(frameTime, fingerprint)

@@ -45,6 +45,8 @@ type receiver struct {
 
 	// checksGaps makes the frames after a gap above maxFrameGap wait for a configuration.
 	checksGaps bool
+	// heldFile needs no mutex, because loadHeldFrames, updateMirrors and saveHeldFrames never run concurrently.
+	heldFile heldFile
 
 	mutex     sync.Mutex
 	fragments c37118.Reassembler
@@ -79,6 +81,8 @@ type receiver struct {
 	overlaps       overlapTracker
 	batches        []batch
 	lastBatchBytes int
+	// takenReleaseCount is matcher.releaseCount at the last takeBatches.
+	takenReleaseCount int
 }
 
 func newReceiver(device Device, logger *slog.Logger, counters *deviceCounters) *receiver {
@@ -255,7 +259,7 @@ func (r *receiver) followsBreak(frame c37118.Frame, now time.Time) bool {
 
 func (r *receiver) receiveData(frame c37118.Frame, now time.Time) {
 	neededConfig, neededConfirmation := r.matcher.needsConfig(), r.matcher.needsConfirmation()
-	r.matcher.addFrame(dataFrame{frame, now, r.followsBreak(frame, now)})
+	r.matcher.addFrame(dataFrame{Frame: frame, arrival: now, followsBreak: r.followsBreak(frame, now)})
 	r.matcher.rejectOldest(func(*dataFrame) bool { return r.matcher.heldBytes > maxHeldBytes })
 	r.isStreaming, r.lastDataAt = r.isStarted, now
 	r.hasBreak, r.lastSeconds, r.lastArrival = false, frame.Seconds, now
@@ -270,7 +274,7 @@ func (r *receiver) acceptFrame(frame *dataFrame, config *configuration) {
 	r.timeline.checkFraction(frame.Frame, config.TimeBase)
 	r.timeline.addFrame(frame.Seconds, frameTime, config.FramePeriod(), frame.arrival)
 	r.counters.add(receivedFrames, 1)
-	r.overlaps.arrivalTime = frame.arrival.UnixNano()
+	r.overlaps.arrivalTime, r.overlaps.isRestored = frame.arrival.UnixNano(), frame.isRestored
 	overlapNumber, isExhausted := r.overlaps.assignNumber(frameTime, frame.Body, config.FramePeriod())
 	if isExhausted {
 		r.counters.recordProblem(overwritingFrames, 1, "the frame at "+formatTime(frameTime))
@@ -343,6 +347,9 @@ func (r *receiver) restoreHeldFrames(content []byte, now time.Time) {
 		r.receiveFrame(frame, now)
 		r.matcher.evaluateObservation(false) // The configuration is not known to describe the frames that follow it.
 	}))
+	for index := range r.matcher.held {
+		r.matcher.held[index].isRestored = true
+	}
 	r.hasBreak = true
 }
 
@@ -421,6 +428,6 @@ func (r *receiver) takeBatches(now time.Time, isFinal bool) []batch {
 			batches[0].frames = bytes.Clone(batches[0].frames)
 		}
 	}
-	r.batches = nil
+	r.batches, r.takenReleaseCount = nil, r.matcher.releaseCount
 	return batches
 }

@@ -57,6 +57,8 @@ type dataFrame struct {
 	arrival time.Time
 	// followsBreak is set after a reconnection or a long gap, either of which can hide a configuration change.
 	followsBreak bool
+	// isRestored is set if an earlier process received the frame.
+	isRestored bool
 }
 
 // isOvertaken reports whether frame precedes other by so little that the network, and not the clock, can be the cause.

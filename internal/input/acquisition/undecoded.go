@@ -20,7 +20,7 @@ const (
 	undecodedSuffix = ".undecoded"
 	beforeSuffix    = ".before"
 	afterSuffix     = ".after"
-	// heldSuffix ends the name of a file of the frames that waited for a configuration at a stop.
+	// heldSuffix ends the name of a file of the frames that wait for a configuration.
 	heldSuffix = ".held"
 	// undecodedShareDivisor limits the part of the spool that a faulty device can fill with undecoded frames.
 	undecodedShareDivisor = 10
@@ -144,6 +144,9 @@ func (c *Collector) saveHeldFrames() (result error) {
 	for _, r := range c.receivers {
 		content := r.encodeHeldFrames()
 		if content == nil {
+			if r.heldFile.exists {
+				result = errors.Join(result, removeIfExists(c.options.Spool, formatHeldName(r.device)))
+			}
 			continue
 		}
 		err := errFullSpool
@@ -165,9 +168,8 @@ func (c *Collector) loadHeldFrames() {
 		content, err := vfs.ReadFile(c.options.Spool, name)
 		if err == nil {
 			r.restoreHeldFrames(content, time.Now())
-			err = c.options.Spool.Remove(name)
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if r.heldFile = (heldFile{exists: err == nil, isUnreadable: err != nil && !errors.Is(err, fs.ErrNotExist)}); r.heldFile.isUnreadable {
 			r.logger.Error("cannot recover the frames that waited for a configuration", "file", name, "error", err)
 		}
 	}
