@@ -279,6 +279,11 @@ func TestColumnWithASlashNamesTheStatusStreamOfItsRow(t *testing.T) {
 		"Time,Signal,Value,Status\n2024-01-31T12:00:00Z,bus,1,0\n2024-01-31T12:00:00Z,bus/df/dt,1,0\n": {
 			"bus": "column Status", "bus/df/dt": "bus/df/dt/Status",
 		},
+		"Time,Signal,Value,Status\n2024-01-31T12:00:00Z,VA,1,\n2024-01-31T12:00:00Z,STAT,0,\n2024-01-31T12:00:01Z,STAT,,\n": {
+			"VA": "column Status", "STAT": "column Status",
+		},
+		"Time,Signal,Value,Status\n2024-01-31T12:00:00Z,VA,1,\n2024-01-31T12:00:00Z,STAT,,\n":        {},
+		"Time,Signal,Value,Status\n2024-01-31T12:00:00Z,VA,1,\n2024-01-31T12:00:00Z,STAT,n/a,0\n":    {"STAT": "column Status"},
 		"Time,V A/B\n2024-01-31T12:00:00Z,1\n":                                                       {},
 		"Time,Signal,Value,Status\n2024-01-31T12:00:00Z,VA,1,0\n2024-01-31T12:00:00Z,STAT,32768,0\n": {"VA": "column Status", "STAT": "column Status"},
 	} {

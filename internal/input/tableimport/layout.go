@@ -50,7 +50,8 @@ type layout struct {
 	unitIndex   int       // The column with the unit of each key, or -1.
 	guard       *keyGuard // May be nil.
 
-	sampleKeys map[string]bool // The keys of the rows of the sample.
+	// sampleKeys has the keys of the rows of the sample, and sampleStreamKeys those with a value in a generic column.
+	sampleKeys, sampleStreamKeys map[string]bool
 
 	cellWidths []int // The result of measureCellWidths, or nil if short rows are allowed.
 
@@ -91,10 +92,7 @@ func detectLayout(survey survey, options Options) (*layout, error) {
 		return nil, err
 	}
 	result.selectUnitColumn()
-	result.sampleKeys = map[string]bool{}
-	for _, row := range result.sample.data {
-		result.sampleKeys[string(appendKey(nil, row, result.keys))] = true
-	}
+	result.recordSampleKeys()
 	for offset, column := range result.values {
 		result.values[offset].isNumeric = survey.fields != nil && survey.fields[column.index].Kind.IsNumeric()
 	}
