@@ -51,7 +51,15 @@ var (
 	bracketedWordsPattern = regexp.MustCompile(`[(\[](\pL[\pL ]*)[)\]]`)
 	timeQualifierPattern  = regexp.MustCompile(`(?i)^(?:(?:[ymdhsf]+|[uµμn]s|\pL*sec(?:ond)?s?|min(?:ute)?s?|hours?|days?|ticks|` +
 		`iso|text|string|serial|excel|unix|epoch|date|time|stamp|gps|[np]tp|soc|pmu|pdc|device|server|source|start|end|elapsed|rel(?:ative)?|z(?:ulu)?|` +
-		`since|from|of|trigger|offset|abs(?:olute)?|recorded|irig|interval|beginning|ending) ?)+$`)
+		`since|from|of|trigger|offset|abs(?:olute)?|recorded|irig|interval|beginning|ending|` +
+		`format|years?|months?|hrs?|sek(?:unden)?|milli|micro|nano|period|index|sample|event|record|measurement|created|received) ?)+$`)
+	// These words are common in the name of the times, but can name a zone if they are alone in brackets, as in "(AT)".
+	commonWordPattern = regexp.MustCompile(`(?i)^(?:ts?|th+|in|at|[ap]m|rfc|mon|clock|reading|log)$`)
+	// A proper noun names a zone in brackets that have punctuation, or after "Time in".
+	// That does not apply to brackets with a number, such as "(Feeder 1)", or with a format such as "(Jj/Mm/Aaaa)".
+	headerRemarkPattern = regexp.MustCompile(`[(\[][^\d()\[\]]+[)\]]|(?i:time|stamp)s? in \D+$`)
+	dateFormatPattern   = regexp.MustCompile(`\pL+/\pL+/\pL+|\pL+(?::\pL+)+|\b\pL{1,4}[-.]\pL{1,3}[-.]\pL{1,4}\b`)
+	properNounPattern   = regexp.MustCompile(`(?:^|\PL)(\p{Lu}\p{Ll}+)`)
 )
 
 // parseZone returns the time zone that text mentions, or nil if it mentions none.
@@ -119,10 +127,33 @@ func parseHeaderZone(text string) (*time.Location, error) {
 			return parseRequiredZone(text)
 		}
 	}
-	if mentionsLocation(text) {
+	if mentionsLocation(text) || hasProperNounInRemark(text) {
 		return parseRequiredZone(text)
 	}
 	return parseZone(text)
+}
+
+func isUnknownWord(word string) bool {
+	return !timeQualifierPattern.MatchString(word) && !commonWordPattern.MatchString(word)
+}
+
+// hasProperNounInRemark reports whether text is a name such as "Time (St. Louis)" or "Time in Houston".
+func hasProperNounInRemark(text string) bool {
+	remarks := dateFormatPattern.ReplaceAllString(strings.Join(headerRemarkPattern.FindAllString(text, -1), " "), " ")
+	return slices.ContainsFunc(properNounPattern.FindAllStringSubmatch(remarks, -1), func(match []string) bool { return isUnknownWord(match[1]) })
+}
+
+// listZoneWarnings reports times that are read as UTC although their name has an unknown word. No rule distinguishes "Houston Time" from "Arrival Time".
+func (p *timeParser) listZoneWarnings(header row) []string {
+	if !p.usesFileZone || p.zoneIndex >= 0 || p.hasStatedZone {
+		return nil
+	}
+	for _, index := range []int{p.index, p.clockIndex} {
+		if index >= 0 && slices.ContainsFunc(nameWordPattern.FindAllString(header.cell(index), -1), isUnknownWord) {
+			return []string{fmt.Sprintf("column %.64q names no known time zone, so its times were read as UTC; --time-zone selects the zone", header.cell(index))}
+		}
+	}
+	return nil
 }
 
 // mentionsLocation reports whether text names a region, or a city of the IANA database.
@@ -213,7 +244,7 @@ func (p *timeParser) detectZone(sample sample) (err error) {
 		if p.dates.Location, err = parse(text); err != nil {
 			return fmt.Errorf("line %d: %w", row.line, err)
 		}
-		if p.dates.Location != nil {
+		if p.hasStatedZone = p.dates.Location != nil; p.hasStatedZone {
 			break
 		}
 	}

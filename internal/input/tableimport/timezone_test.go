@@ -78,6 +78,46 @@ func TestLocationInTheNameOfTheTimesIsRefused(t *testing.T) {
 	}
 }
 
+func TestUnlistedLocationInARemarkOnTheTimesIsRefused(t *testing.T) {
+	for _, name := range []string{
+		"Time (Wellington)", "Time (St. Louis)", `"Time (Austin, TX)"`, "Time [Winston-Salem]", "Time (dd/mm/yyyy Houston)", "Time (Xi'an)",
+		"Time (America/Houston)", "Time in Houston", "Timestamp in São Luís", "Time (AT)", "Time (HT)",
+	} {
+		checkError(t, name+",a|@0,1", Options{}, "--time-zone")
+		checkPoints(t, name+",a|2024-01-31 06:00,1", Options{Location: time.FixedZone("", -6*3600)}, "a 0:1")
+	}
+}
+
+func TestUnknownWordInTheNameOfTheTimesGetsAWarning(t *testing.T) {
+	listWarnings := func(file string, options Options) []string {
+		points, summary, err := readStreams(expandFile(file), options)
+		require.NoError(t, err, file)
+		require.Equal(t, "a 0:1 ", points, file)
+		return summary.Warnings
+	}
+	for _, name := range []string{"Houston Time", "time_houston", "HoustonTime", "Time - Houston", "Sample time Berlin", "Zeit München", "北京时间"} {
+		warnings := listWarnings(name+",a|@0,1", Options{})
+		require.Len(t, warnings, 1, name)
+		require.Regexp(t, name+".* read as UTC.*--time-zone", warnings[0])
+		require.Empty(t, listWarnings(name+",a|@0,1", Options{Location: time.UTC}), name)
+		require.Empty(t, listWarnings(name+",a|@0Z,1", Options{}), name)
+		require.Empty(t, listWarnings(name+",a|1706702400,1", Options{}), name)
+		require.Empty(t, listWarnings("Time zone: UTC|"+name+",a|@0,1", Options{}), name)
+	}
+	for _, name := range []string{
+		"", "t", "ts", "_time", "TIMESTAMP", "DateTime", "Date/Time", "Timestamps", "Sample Time", "created_at", "Houston Time UTC",
+		"Time (ISO 8601)", "Time (RFC3339)", "Time (yyyy-MM-ddTHH:mm:ss.fff)", "Time (%Y-%m-%d %H:%M)", "Date (DD-Mon-YYYY)", "Time (AM/PM)",
+		"Time (24-Hour)", "Date (Year-Month-Day)", "Time (PMU 1)", "Time in Seconds", "Time (millis)", "Time (nanos)", "Time (sample)",
+	} {
+		require.Empty(t, listWarnings(name+",a|@0,1", Options{}), name)
+	}
+	for _, name := range []string{
+		"Zeit (TT.MM.JJJJ)", "Zeit (Std:Min)", "Date (Jj/Mm/Aaaa)", "Time (Feeder 1)", "Time (10-Minute Mean)", "Time - Plot 0", "Time in file",
+	} {
+		checkPoints(t, name+",a|@0,1", Options{}, "a 0:1")
+	}
+}
+
 func TestUnusualSpellingOfAZoneIsAppliedOrRefused(t *testing.T) {
 	for _, header := range []string{"TimestampNZST,a", "TIMENZST,a", "NZSTTime,a", "Time zone,UTC,Temperature,-7|t,a", "Time zone,EST,Temperature:,-7|t,a"} {
 		checkError(t, header+"|@0,1", Options{}, "--time-zone")
