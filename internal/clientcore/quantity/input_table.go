@@ -190,7 +190,7 @@ func (q *Quantity) ListWarnings() (warnings []series.Warning) {
 	}
 	if q.rotatingCount > 0 {
 		message := fmt.Sprintf("%.64q omits %d resampled values of a phasor that rotates too fast for its parts to be resampled, where it passes near zero, "+
-			"has lost frames or its parts have no times in common; use a higher rate or interpolation=previous", q.Stream.Name, q.rotatingCount)
+			"has lost frames or a surge near a gap, or its parts have no times in common; use a higher rate or interpolation=previous", q.Stream.Name, q.rotatingCount)
 		warnings = append(warnings, series.Warning{Code: series.WarningRotatingPhasor, Name: q.Stream.Name, Count: q.rotatingCount, Message: message})
 	}
 	if len(warnings) > 0 || q.unpairedCount == 0 {

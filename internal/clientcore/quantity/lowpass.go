@@ -2,6 +2,7 @@ package quantity
 
 import (
 	"math"
+	"math/cmplx"
 	"slices"
 
 	"github.com/phasordb/phasordb/series"
@@ -19,6 +20,8 @@ const (
 	// The slope at a result is fitted to the samples within slopeRadius.
 	slopeRadius         = 2
 	filterStepsInPeriod = 128
+	// truncationStepsInPeriod is the resolution of the distance from a result to an end of its run.
+	truncationStepsInPeriod = 16
 	// The lower bits of a sum are rounding errors, which would turn the 0 of a ramp into 3e-14.
 	sumPrecisionBits = 40
 )
@@ -114,6 +117,20 @@ func (s *filterSum) computeValue(isTruncated bool) float64 {
 	return s.reference + math.Ldexp(math.Round(math.Ldexp(change, sumPrecisionBits-exponent)), exponent-sumPrecisionBits)
 }
 
+// computeRotationError returns the relative error of the filtered parts of a steady phasor that rotates by radiansPerPeriod.
+// It omits the limit to the range of the samples, which reduces the error only at some angles.
+func (u *filterUse) computeRotationError(radiansPerPeriod float64) float64 {
+	const stepCount = filterRadius * truncationStepsInPeriod
+	realSum, imaginarySum := filterSum{reference: 1}, filterSum{}
+	for step := int(u.missingBefore) - stepCount; step <= stepCount-int(u.missingAfter); step++ {
+		distance := float64(step) / truncationStepsInPeriod
+		sine, cosine := math.Sincos(radiansPerPeriod * distance)
+		realSum.addSample(1, distance, cosine)
+		imaginarySum.addSample(1, distance, sine)
+	}
+	return cmplx.Abs(complex(realSum.computeValue(false)-1, imaginarySum.computeValue(false)))
+}
+
 // lowPassFilter computes the results within one run of two or more finite samples that are less than a period apart.
 type lowPassFilter struct {
 	rate   Rate
@@ -171,11 +188,17 @@ func (f *lowPassFilter) accumulateLast(nextDistance int64) {
 func (f *lowPassFilter) emitResults(minDistance int64) {
 	for len(f.sums) > 0 && f.last.Time-f.sums[0].time >= minDistance {
 		sum := &f.sums[0]
-		isTruncated := min(uint64(sum.time-f.startTime), uint64(f.last.Time-sum.time)) < uint64(f.getRadius())
-		point := series.Point{Time: sum.time, Value: f.angles.rewrapAngle(sum.computeValue(isTruncated))}
-		f.emit(sample{Point: point, filterUse: filterUse{isFiltered: true, isTruncated: isTruncated}})
+		use := filterUse{isFiltered: true, missingBefore: f.countMissingSteps(f.startTime, sum.time), missingAfter: f.countMissingSteps(sum.time, f.last.Time)}
+		point := series.Point{Time: sum.time, Value: f.angles.rewrapAngle(sum.computeValue(use.isTruncated()))}
+		f.emit(sample{Point: point, filterUse: use})
 		f.sums = slices.Delete(f.sums, 0, 1)
 	}
+}
+
+// countMissingSteps returns the part of the filter's radius that exceeds the distance from start to end, rounded up to truncationStepsInPeriod.
+func (f *lowPassFilter) countMissingSteps(start, end int64) uint8 {
+	radius := uint64(f.getRadius())
+	return uint8(math.Ceil(float64(radius-min(radius, uint64(end-start))) / float64(max(radius, 1)) * filterRadius * truncationStepsInPeriod))
 }
 
 // endRun emits the remaining results up to the last sample.

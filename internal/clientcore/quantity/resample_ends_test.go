@@ -76,10 +76,7 @@ func TestResamplingKeepsTheRealPowerOfAFaultNearAGap(t *testing.T) {
 	t.Parallel()
 	const radiansPerRow = 2 * math.Pi * 0.04
 	scenario := phasorScenario{10e9, 100e6, 0}
-	source := scenario.buildSource(func(periods float64) complex128 {
-		return complex(100, -900*math.Exp(-math.Pow(20*(periods-30), 4))) * cmplx.Rect(1, radiansPerRow*periods)
-	})
-	actual, warnings := scenario.scanParts(t, scenario.addDropout(source))
+	actual, warnings := scenario.scanParts(t, scenario.addDropout(scenario.buildFaultSource(30, radiansPerRow)))
 	require.Empty(t, warnings)
 	require.Len(t, actual[0], 40)
 	for row, value := range actual[0] {
@@ -87,23 +84,81 @@ func TestResamplingKeepsTheRealPowerOfAFaultNearAGap(t *testing.T) {
 	}
 }
 
+// buildFaultSource has a real power of 100, and a reactive fault of 0.1 periods at faultRow.
+func (s phasorScenario) buildFaultSource(faultRow, radiansPerRow float64) memorySource {
+	return s.buildSource(func(periods float64) complex128 {
+		return complex(100, -900*math.Exp(-math.Pow(20*(periods-faultRow), 4))) * cmplx.Rect(1, radiansPerRow*periods)
+	})
+}
+
+// scanFault returns the parts of buildFaultSource with a dropout, and an error if a row differs by over 15 from that without the dropout.
+func scanFault(t *testing.T, faultRow, radiansPerRow float64) ([]map[int64]float64, []series.Warning, error) {
+	scenario, maxError := phasorScenario{10e9, 100e6, 0}, 0.0
+	source := scenario.buildFaultSource(faultRow, radiansPerRow)
+	expected, _, err := scenario.scanRows(t, source, 15, 55, `"x"`, `"y"`)
+	require.NoError(t, err)
+	actual, warnings := scenario.scanParts(t, scenario.addDropout(source))
+	for row, value := range actual[0] {
+		maxError = max(maxError, math.Hypot(value-expected[0][row], actual[1][row]-expected[1][row]))
+	}
+	if maxError <= 15 {
+		return actual, warnings, nil
+	}
+	return actual, warnings, fmt.Errorf("the phasor has an error of %.1f", maxError)
+}
+
 func TestResamplingKeepsTheRealPowerOfARotatingFaultNearAGap(t *testing.T) {
 	t.Parallel()
 	const radiansPerRow, faultRow = 2 * math.Pi * 0.2, 30
 	scenario := phasorScenario{10e9, 100e6, 0}
-	source := scenario.buildSource(func(periods float64) complex128 {
-		return complex(100, -900*math.Exp(-math.Pow(20*(periods-faultRow), 4))) * cmplx.Rect(1, radiansPerRow*periods)
-	})
-	checkPower := func(source memorySource) error {
+	source := scenario.buildFaultSource(faultRow, radiansPerRow)
+	requirePower := func(source memorySource) {
 		actual, warnings := scenario.scanParts(t, source)
 		require.Empty(t, warnings)
 		require.Len(t, actual[0], 40)
-		power := real(complex(actual[0][faultRow], actual[1][faultRow]) * cmplx.Rect(1, -radiansPerRow*faultRow))
-		if math.Abs(power-100) <= 5 {
-			return nil
-		}
-		return fmt.Errorf("the real power is %.1f, expected 100", power)
+		require.InDelta(t, 100, real(complex(actual[0][faultRow], actual[1][faultRow])*cmplx.Rect(1, -radiansPerRow*faultRow)), 5)
 	}
-	require.NoError(t, checkPower(source))
-	expectedfailure.RequireFailure(t, checkPower(scenario.addDropout(source)), "the real power is")
+	requirePower(source)
+	requirePower(scenario.addDropout(source))
+}
+
+func TestResamplingOmitsOnlyTheRowsOfARotatingFaultBesideAGap(t *testing.T) {
+	t.Parallel()
+	actual, warnings, err := scanFault(t, 34, 2*math.Pi*0.2)
+	require.NoError(t, err)
+	for row := int64(15); row < 55; row++ {
+		if row < 34 || row > 36 {
+			require.Contains(t, actual[0], row)
+		}
+	}
+	require.Len(t, warnings, 1)
+	require.Equal(t, series.WarningRotatingPhasor, warnings[0].Code)
+	require.EqualValues(t, 40-len(actual[0]), warnings[0].Count)
+}
+
+func TestResamplingKeepsAFaultJustBeforeAGap(t *testing.T) {
+	t.Parallel()
+	_, _, err := scanFault(t, 34.85, 2*math.Pi*0.04)
+	expectedfailure.RequireFailure(t, err, "the phasor has an error")
+}
+
+func TestResamplingKeepsAFaultThatRotatesAtTheEdgeOfThePassband(t *testing.T) {
+	t.Parallel()
+	_, _, err := scanFault(t, 30, 2*math.Pi*0.3)
+	expectedfailure.RequireFailure(t, err, "the phasor has an error")
+}
+
+func TestResamplingKeepsAnAngleSwingNearAFaultAndAGap(t *testing.T) {
+	t.Parallel()
+	scenario := phasorScenario{10e9, 100e6, 0}
+	swing := func(periods float64) complex128 { return cmplx.Rect(100, 0.8*periods+math.Sin(0.9*periods)) }
+	actual, _ := scenario.scanParts(t, scenario.addDropout(scenario.buildSource(func(periods float64) complex128 {
+		if periods == 38.5 {
+			return 3 * swing(periods)
+		}
+		return swing(periods)
+	})))
+	for row := int64(37); row < 45; row++ {
+		require.InDelta(t, 0, cmplx.Abs(complex(actual[0][row], actual[1][row])-swing(float64(row))), 4, "row %d", row)
+	}
 }

@@ -285,6 +285,19 @@ func TestResamplingKeepsAReactiveStepOfSeveralSamples(t *testing.T) {
 	}))
 }
 
+func TestResamplingDistinguishesAnArcOfSparseSamplesFromALine(t *testing.T) {
+	t.Parallel()
+	scenario := phasorScenario{1e9, 10e9, 0}
+	for _, direction := range []float64{1, -1} {
+		require.NoError(t, scenario.measureError(t, "rectangular", func(seconds float64) complex128 {
+			return cmplx.Rect(100+seconds/10, direction*0.04*seconds)
+		}))
+		require.NoError(t, scenario.measureError(t, "rectangular", func(seconds float64) complex128 {
+			return complex(100, direction*(4*math.Abs(seconds-40)-60))
+		}))
+	}
+}
+
 func TestResamplingFollowsAWanderingFrequencyOfSparseSamples(t *testing.T) {
 	t.Parallel()
 	err := phasorScenario{1e9, 10e9, 0}.measureError(t, "rectangular", func(seconds float64) complex128 {

@@ -31,14 +31,24 @@ type sample struct {
 }
 
 type filterUse struct {
-	// isFiltered marks a result of the low-pass filter, and isTruncated one that is less than filterRadius from an end of its run.
-	isFiltered, isTruncated bool
+	// isFiltered marks a result of the low-pass filter.
+	isFiltered bool
+	// missingBefore and missingAfter are the results of countMissingSteps for the start and the end of its run.
+	missingBefore, missingAfter uint8
+}
+
+func (u *filterUse) isTruncated() bool { return u.missingBefore > 0 || u.missingAfter > 0 }
+
+// isSlopeTruncated reports whether the result is within slopeRadius of an end of its run.
+func (u *filterUse) isSlopeTruncated() bool {
+	return max(u.missingBefore, u.missingAfter) > (filterRadius-slopeRadius)*truncationStepsInPeriod
 }
 
 // addSample ignores nil.
 func (u *filterUse) addSample(source *sample) {
 	if source != nil {
-		u.isFiltered, u.isTruncated = u.isFiltered || source.isFiltered, u.isTruncated || source.isTruncated
+		u.isFiltered = u.isFiltered || source.isFiltered
+		u.missingBefore, u.missingAfter = max(u.missingBefore, source.missingBefore), max(u.missingAfter, source.missingAfter)
 	}
 }
 

@@ -27,6 +27,10 @@ const (
 	maxRectangularError = 0.01
 	// Below this fraction of its RMS, a phasor is too close to zero for its magnitude and its angle to be smooth.
 	minPolarMagnitude = 0.5
+	// A magnitude above this multiple of the RMS is a surge, such as a fault current.
+	minSurgeMagnitude = 1.5
+	// A row at a surge is omitted if either form can be wrong, and they differ by more than this fraction of the RMS.
+	maxSurgeDifference = 0.07
 )
 
 // pathSummary describes consecutive steps, each of which is the straight line between two samples of a phasor.
@@ -43,12 +47,14 @@ type pathSummary struct {
 	minMagnitude, minStoredMagnitude, maxMagnitude float64
 	// radians is the change of the unwrapped angle.
 	radians float64
+	// first and last are the phasors at start and end.
+	first, last complex128
 }
 
 func summarizeStep(start, end int64, from, to complex128) pathSummary {
 	first, second := cmplx.Abs(from), cmplx.Abs(to)
 	step := pathSummary{
-		start: start, end: end, stepCount: 1, duration: float64(end - start), correlation: to * cmplx.Conj(from),
+		start: start, end: end, stepCount: 1, duration: float64(end - start), correlation: to * cmplx.Conj(from), first: from, last: to,
 		energy: (first*first + second*second) / 2, minMagnitude: min(first, second), maxMagnitude: max(first, second),
 	}
 	step.minStoredMagnitude, step.radians = step.minMagnitude, cmplx.Phase(step.correlation)
@@ -69,7 +75,7 @@ func summarizeStep(start, end int64, from, to complex128) pathSummary {
 func mergePaths(paths ...pathSummary) pathSummary {
 	total := paths[0]
 	for _, next := range paths[1:] {
-		total.end = next.end
+		total.end, total.last = next.end, next.last
 		total.stepCount += next.stepCount
 		total.duration += next.duration
 		total.correlation += next.correlation
@@ -110,6 +116,11 @@ func (s pathSummary) computeChordDeficit() float64 {
 }
 
 func (s pathSummary) isFarFromZero() bool { return s.minMagnitude >= minPolarMagnitude*s.computeRMS() }
+
+// hasSurgeIn reports whether the magnitude rises within part, which is a section of s, and falls again before the end of s.
+func (s pathSummary) hasSurgeIn(part pathSummary) bool {
+	return part.maxMagnitude > minSurgeMagnitude*max(s.computeRMS(), cmplx.Abs(s.first), cmplx.Abs(s.last))
+}
 
 func (s pathSummary) exceedsPassband(rate Rate, radiansPerPeriod float64) bool {
 	maxRadians := radiansPerPeriod * s.duration / rate.getPeriod()
@@ -248,22 +259,28 @@ func (t *trajectory) selectForm(rowTime int64, use filterUse, hasPolar bool, rec
 		return resampledRectangular
 	}
 	path, localPath := mergePaths(window...), mergePaths(neighbors...)
+	isPolarUsable := hasPolar && path.isFarFromZero()
 	var isRotating, isErrorNegligible bool
 	if use.isFiltered {
-		rectangularMagnitude, polarMagnitude, radiansPerPeriod := cmplx.Abs(rectangular), cmplx.Abs(polar), passbandRadians
-		if use.isTruncated && (!hasPolar || !path.isFarFromZero() || cmplx.Abs(rectangular-polar) <= t.boundTruncationError(window)*polarMagnitude) {
-			radiansPerPeriod = truncatedPassbandRadians
+		rectangularMagnitude, polarMagnitude, difference := cmplx.Abs(rectangular), cmplx.Abs(polar), cmplx.Abs(rectangular-polar)
+		exceedsPassband := func(radiansPerPeriod float64) bool {
+			return path.isCoherent() && t.sumRotatingEnergy(window, radiansPerPeriod) > minRotatingEnergy*path.energy
 		}
-		isRotating = math.Abs(rectangularMagnitude-polarMagnitude) > maxMagnitudeRanges*findMaxMagnitudeRange(window) ||
-			path.isCoherent() && t.sumRotatingEnergy(window, radiansPerPeriod) > minRotatingEnergy*path.energy
+		isRotating = math.Abs(rectangularMagnitude-polarMagnitude) > maxMagnitudeRanges*findMaxMagnitudeRange(window) || exceedsPassband(passbandRadians)
+		if !isRotating && use.isTruncated() && exceedsPassband(truncatedPassbandRadians) {
+			if isPolarUsable {
+				return t.selectTruncatedForm(window, localPath, use, difference, polarMagnitude)
+			}
+			isRotating = true
+		}
 		isErrorNegligible = localPath.computeRMS() < maxRectangularError*path.maxMagnitude && !localPath.exceedsPassband(t.rate, passbandRadians) &&
 			rectangularMagnitude <= maxOvershoot*path.maxMagnitude
 	} else {
-		isRotating = path.isCoherent() && path.isArc() || countChords(window, path) > 1
+		isRotating = path.isCoherent() && path.isArc() || countChords(window, path) > 1 || isPolarUsable && continuesArc(neighbors, rowTime)
 		isErrorNegligible = 1-math.Cos(path.computeStepRadians()/2) < maxRectangularError || localPath.maxMagnitude == 0
 	}
 	switch {
-	case isRotating && hasPolar && path.isFarFromZero():
+	case isRotating && isPolarUsable:
 		return resampledPolar
 	case isRotating && !isErrorNegligible:
 		return resampledNone
@@ -272,18 +289,41 @@ func (t *trajectory) selectForm(rowTime int64, use filterUse, hasPolar bool, rec
 	}
 }
 
-// boundTruncationError returns twice the relative error r*r/4 that a truncated filter can cause in parts that rotate by r radians per period.
-// If the two forms differ by more, the polar one has the larger error, as when a fault changes both the magnitude and the angle.
-func (t *trajectory) boundTruncationError(window []pathSummary) (bound float64) {
-	const minBlockCount = 3 // The two jumps of the angle at a fault are no rotation.
-	for index := range max(len(window)-minBlockCount+1, 1) {
-		radians := math.Inf(1)
-		for _, block := range window[index:min(index+minBlockCount, len(window))] {
-			radians = min(radians, math.Abs(block.radians)*t.rate.getPeriod()/block.duration)
-		}
-		bound = max(bound, radians*radians/2)
+// selectTruncatedForm selects the form of a row whose parts rotate too fast only for a truncated filter.
+// That filter causes a relative error of at most r*r/4 at r radians per period. If the difference of the two forms exceeds twice its error,
+// the polar one has the larger error, as when a fault changes both the magnitude and the angle.
+func (t *trajectory) selectTruncatedForm(window []pathSummary, localPath pathSummary, use filterUse, difference, polarMagnitude float64) resampledForm {
+	path := mergePaths(window...)
+	radians, isSteady := t.measureRotation(window)
+	switch {
+	case math.IsNaN(difference) || difference > radians*radians/2*polarMagnitude:
+		return resampledRectangular
+	case !isSteady || !path.hasSurgeIn(path): // computeRotationError omits the error that a changing rotation causes.
+		return resampledPolar
+	case !use.isSlopeTruncated() && difference > 2*(use.computeRotationError(radians)+maxRectangularError)*path.computeRMS():
+		return resampledRectangular
+	case path.hasSurgeIn(localPath) && difference > maxSurgeDifference*path.computeRMS():
+		return resampledNone
+	default:
+		return resampledPolar
 	}
-	return bound
+}
+
+// measureRotation returns the fastest sustained rotation in window in radians per period, and whether it varies by at most truncatedPassbandRadians.
+func (t *trajectory) measureRotation(window []pathSummary) (maxRadians float64, isSteady bool) {
+	const minBlockCount = 3 // The two jumps of the angle at a fault are no rotation.
+	minMedian, maxMedian := math.Inf(1), math.Inf(-1)
+	for index := range max(len(window)-minBlockCount+1, 1) {
+		minRadians, rotations := math.Inf(1), make([]float64, 0, minBlockCount)
+		for _, block := range window[index:min(index+minBlockCount, len(window))] {
+			radians := block.radians * t.rate.getPeriod() / block.duration
+			minRadians, rotations = min(minRadians, math.Abs(radians)), append(rotations, radians)
+		}
+		slices.Sort(rotations)
+		median := rotations[len(rotations)/2]
+		maxRadians, minMedian, maxMedian = max(maxRadians, minRadians), min(minMedian, median), max(maxMedian, median)
+	}
+	return maxRadians, maxMedian-minMedian <= truncatedPassbandRadians
 }
 
 // findMaxMagnitudeRange returns the largest range of the magnitudes in a block. As in the filter, a pulse counts in proportion to its duration,
@@ -308,6 +348,27 @@ func countChords(window []pathSummary, path pathSummary) (count int) {
 		}
 	}
 	return count
+}
+
+// continuesArc reports whether the block of rowTime and an adjacent one of window are chords of an arc around zero.
+// The direction of such chords turns by their mean change of the angle, and that of a straight path does not turn.
+func continuesArc(window []pathSummary, rowTime int64) bool {
+	const minNeighborFraction = 0.25 // The direction of a much shorter chord, such as one beside a jump, can be that of noise.
+	index := slices.IndexFunc(window, func(block pathSummary) bool { return block.start < rowTime && rowTime < block.end })
+	if index < 0 {
+		return false
+	}
+	block := window[index]
+	return slices.ContainsFunc(window, func(neighbor pathSummary) bool {
+		expected, actual := (block.radians+neighbor.radians)/2, cmplx.Phase((neighbor.last-neighbor.first)*cmplx.Conj(block.last-block.first))
+		if neighbor.end == block.start {
+			actual = -actual
+		} else if neighbor.start != block.end {
+			return false
+		}
+		return math.Abs(neighbor.radians) > minNeighborFraction*math.Abs(block.radians) &&
+			math.Abs(math.Remainder(actual-expected, math.Pi)) < math.Abs(math.Remainder(expected, math.Pi))/2
+	})
 }
 
 // sumRotatingEnergy returns the energy of window that rotates outside the passband.
