@@ -1,10 +1,13 @@
-# A starting node joins a journal group whose replicas are down
+# A starting node joined a journal group whose replicas were down
 
-**Found by** an independent tester (a model). The node commits nothing until the group returns, although another group runs. No acknowledged write is lost.
+**Found by** an independent tester (a model). The node committed nothing until the group returned, although another group ran. No acknowledged write was lost.
 
-**Cause.** `placement.ChooseGroup` knows only the cluster state, which does not say whether a replica runs.
+**Cause.** `placement.ChooseGroup` knew only the cluster state, which does not say whether a replica runs.
 
-**Open.** No fix was tried. A node would have to probe the groups before each journal, which delays every rejoin if a machine is silent, and makes nodes that
-start before their replicas crowd into one group. `--journal-group` selects a running group.
+**Fix.** Before it opens a journal, a node with a choice asks the group of its rank for a majority. If that fails for 5 s while at least half of the groups run, it joins one of those.
+If fewer run, it keeps the group of its rank: that is also how the start of a whole cluster looks, and all nodes would join the first group to answer.
+On real processes, 2 of 4 nodes joined the stopped group before, and none does now. The coordinator had moved two nodes back 3 s after that group returned.
 
-**Test.** `TestStartingNodesAvoidAGroupWhoseReplicasAreDown`, an expected failure.
+**Cost.** With several groups, each journal opens one round trip later, or 5 s later if its group is down. Nodes that started without a group move to it until it has 75% of its share.
+
+**Tests.** `TestStartingNodesAvoidAGroupWhoseReplicasAreDown`, `TestNodesThatStartBeforeTheirReplicasSpreadEvenlyOverTheGroups`.

@@ -1,11 +1,11 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/cluster"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestNodesThatStartTogetherSpreadEvenlyOverTheGroups(t *testing.T) {
@@ -13,19 +13,23 @@ func TestNodesThatStartTogetherSpreadEvenlyOverTheGroups(t *testing.T) {
 	settings := MakeDefaultSettings()
 	settings.GroupCount, settings.NodeCount, settings.RangeCount = 4, 20, 20
 	script := func(c *Cluster) {
-		for _, node := range c.Nodes {
-			node.Disable()
-			node.Crash(0)
-		}
-		c.Sleep(time.Second)
-		c.WaitForState("every group is available", func(state *cluster.State) bool {
-			return len(state.ListAvailableGroups()) == settings.GroupCount
-		})
+		c.stopNodesAndWaitForGroups()
 		c.requireEvenStart(12)
 		c.requireEvenStart(settings.NodeCount)
 	}
 	getScenario := func(uint64) Scenario { return Scenario{settings, script} }
 	runSeeds(t, *firstSeed, (*scenarioSeedCount+2)/3, getScenario, map[string]int{})
+}
+
+func (c *Cluster) stopNodesAndWaitForGroups() {
+	for _, node := range c.Nodes {
+		node.Disable()
+		node.Crash(0)
+	}
+	c.Sleep(time.Second)
+	c.WaitForState("every group is available", func(state *cluster.State) bool {
+		return len(state.ListAvailableGroups()) == c.Settings.GroupCount
+	})
 }
 
 // requireEvenStart starts those of the first nodeCount nodes that are not running.
@@ -54,12 +58,7 @@ func TestStartingNodesAvoidAGroupWhoseReplicasAreDown(t *testing.T) {
 	settings := MakeDefaultSettings()
 	settings.GroupCount, settings.NodeCount = 2, 4
 	script := func(c *Cluster) {
-		for _, node := range c.Nodes {
-			node.Disable()
-			node.Crash(0)
-		}
-		c.Sleep(time.Second)
-		c.WaitForState("every group is available", func(state *cluster.State) bool { return len(state.ListAvailableGroups()) == 2 })
+		c.stopNodesAndWaitForGroups()
 		failedGroup := c.Replicas[0].ID.Group
 		for _, replica := range c.Replicas {
 			if replica.ID.Group == failedGroup {
@@ -75,11 +74,37 @@ func TestStartingNodesAvoidAGroupWhoseReplicasAreDown(t *testing.T) {
 				c.Fail(check, "node %s has a journal in group %s", journal.Node, failedGroup)
 			}
 		}
+		if openCount := len(c.GetState().ListOpenJournals()); openCount != settings.NodeCount {
+			c.Fail(check, "%d of %d nodes have an open journal", openCount, settings.NodeCount)
+		}
 	}
-	scenario := Scenario{settings, script}
-	var err error
-	if violation := scenario.Run(*firstSeed, nil).Violation; violation != nil {
-		err = violation
+	getScenario := func(uint64) Scenario { return Scenario{settings, script} }
+	runSeeds(t, *firstSeed, (*scenarioSeedCount+2)/3, getScenario, map[string]int{})
+}
+
+func TestNodesThatStartBeforeTheirReplicasSpreadEvenlyOverTheGroups(t *testing.T) {
+	t.Parallel()
+	for name, downtimes := range map[string][]time.Duration{
+		"all groups start late":      {7 * time.Second, 7 * time.Second, 7 * time.Second},
+		"one group starts early":     {0, 7 * time.Second, 7 * time.Second},
+		"one group starts 3 s later": {0, 0, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			settings := MakeDefaultSettings()
+			settings.GroupCount, settings.NodeCount = len(downtimes), 2*len(downtimes)
+			script := func(c *Cluster) {
+				c.stopNodesAndWaitForGroups()
+				groups := c.GetState().ListAvailableGroups()
+				for _, replica := range c.Replicas {
+					if downtime := downtimes[slices.Index(groups, replica.ID.Group)]; downtime > 0 {
+						replica.Crash(downtime)
+					}
+				}
+				c.requireEvenStart(settings.NodeCount)
+			}
+			getScenario := func(uint64) Scenario { return Scenario{settings, script} }
+			runSeeds(t, *firstSeed, (*scenarioSeedCount+2)/3, getScenario, map[string]int{})
+		})
 	}
-	expectedfailure.RequireFailure(t, err, check)
 }

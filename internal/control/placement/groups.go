@@ -27,11 +27,10 @@ func (p Planner) PlanDrains(state *cluster.State) map[cluster.JournalID][]cluste
 // Rank is the index of a node among NodeCount nodes, in an order on which they agree.
 type Rank struct{ Index, NodeCount int }
 
-// ChooseGroup returns the available journal group for a new journal, or the empty string. Nodes that
+// ChooseGroup returns one of groups for a new journal, or the empty string if there is none. Nodes that
 // start together do not see each other's journals, so their ranks select the groups in turn. A group
 // that already has its share of the nodes is replaced by the one with the fewest open journals.
-func ChooseGroup(state *cluster.State, rank Rank) string {
-	groups := state.ListAvailableGroups()
+func ChooseGroup(state *cluster.State, groups []string, rank Rank) string {
 	if len(groups) == 0 {
 		return ""
 	}

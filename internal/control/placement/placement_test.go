@@ -165,7 +165,7 @@ func TestChooseGroupReturnsTheLeastUsedAvailableGroup(t *testing.T) {
 		state.Replicas[replica.ID] = replica
 	}
 	for index := range 4 {
-		if actual := ChooseGroup(state, Rank{Index: index, NodeCount: 2}); actual != "idle" {
+		if actual := ChooseGroup(state, state.ListAvailableGroups(), Rank{Index: index, NodeCount: 2}); actual != "idle" {
 			t.Errorf("index=%d gives the group %q, expected idle", index, actual)
 		}
 	}

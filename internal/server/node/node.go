@@ -307,8 +307,9 @@ func (n *Node) tryCreateJournal(ctx context.Context) (*cluster.Journal, error) {
 	id := cluster.JournalID(max(n.scheduler.Random().Uint64(), 1))
 	journal := cluster.Journal{ID: id, Node: n.config.Name, Address: n.config.Address, Draining: n.next.Draining}
 	rank := n.readRank(ctx)
+	runningGroup := n.findRunningGroup(ctx, rank)
 	state, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
-		journal.Group = n.chooseGroup(state, rank)
+		journal.Group = n.chooseGroup(state, rank, runningGroup)
 		return state.IsGroupAvailable(journal.Group)
 	})
 	if err != nil {
@@ -334,14 +335,16 @@ func (n *Node) tryCreateJournal(ctx context.Context) (*cluster.Journal, error) {
 	return state.Journals[id], nil
 }
 
-func (n *Node) chooseGroup(state *cluster.State, rank placement.Rank) string {
+func (n *Node) chooseGroup(state *cluster.State, rank placement.Rank, runningGroup string) string {
 	switch {
 	case n.config.JournalGroup != "":
 		return n.config.JournalGroup
 	case state.IsGroupAvailable(n.next.Group):
 		return n.next.Group
+	case state.IsGroupAvailable(runningGroup):
+		return runningGroup
 	default:
-		return placement.ChooseGroup(state, rank)
+		return placement.ChooseGroup(state, state.ListAvailableGroups(), rank)
 	}
 }
 
