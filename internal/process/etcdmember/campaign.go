@@ -2,6 +2,7 @@ package etcdmember
 
 import (
 	"context"
+	"expvar"
 	"log/slog"
 	"slices"
 	"time"
@@ -46,6 +47,19 @@ type campaigner struct {
 	// minCampaignTime is several round trips.
 	minCampaignTime time.Duration
 	measureSyncTime func() time.Duration
+	readRaftStatus  func() raft.Status
+}
+
+// readRaftStatus returns the status of the member that this process started last. etcd exports it in no other way.
+func readRaftStatus() raft.Status {
+	return expvar.Get("raft.status").(expvar.Func).Value().(raft.Status)
+}
+
+// hasUnappliedEntries is true while a resumed member replays its log. etcd compacts those
+// entries before it reports them as applied, and Raft panics if a campaign scans them in between.
+func (c *campaigner) hasUnappliedEntries() bool {
+	status := c.readRaftStatus()
+	return status.ID == uint64(c.server.MemberID()) && status.Applied < status.GetCommit()
 }
 
 // replaceLeader campaigns once, after the survivors before this member, unless termContext ends first.
@@ -67,7 +81,7 @@ func (c *campaigner) runPreVotes(ctx context.Context) {
 		for attempt := 1; c.server.Leader() == 0 && ctx.Err() == nil; attempt++ {
 			campaignTime := max(c.minCampaignTime, syncsPerCampaign*c.measureSyncTime())
 			backoff := retry.Backoff{Initial: 2 * campaignTime, Max: 8 * campaignTime}
-			if backoff.Wait(ctx, task.System, attempt) && c.server.Leader() == 0 {
+			if backoff.Wait(ctx, task.System, attempt) && c.server.Leader() == 0 && !c.hasUnappliedEntries() {
 				// Raft takes the message of its timer only from a local sender. It fails only when the member stops.
 				_ = c.sendMessage(ctx, raftpb.MsgHup, raft.LocalAppendThread)
 			}

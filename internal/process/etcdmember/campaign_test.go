@@ -48,6 +48,16 @@ func newSurvivor(t *testing.T, id, lastIndex uint64, latency time.Duration) *sur
 	return &survivor{id: id, latency: latency, node: node, storage: storage}
 }
 
+func (s *survivor) newCampaigner() *campaigner {
+	return &campaigner{server: s, minCampaignTime: 2 * campaignDelay, measureSyncTime: func() time.Duration { return 0 }, readRaftStatus: s.readStatus}
+}
+
+func (s *survivor) readStatus() raft.Status {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.node.Status()
+}
+
 func (s *survivor) MemberID() types.ID { return types.ID(s.id) }
 
 func (s *survivor) Leader() types.ID {
@@ -95,7 +105,7 @@ func TestSurvivorsElectALeaderEvenIfTheirCampaignsOverlap(t *testing.T) {
 					termContexts[member], member.onLeader = context.WithCancel(t.Context())
 				}
 				for member, termContext := range termContexts {
-					c := &campaigner{server: member, minCampaignTime: 2 * campaignDelay, measureSyncTime: func() time.Duration { return 0 }}
+					c := member.newCampaigner()
 					go c.replaceLeader(termContext, failedLeaderID, []types.ID{1, 2}, exitReason)
 					go c.runPreVotes(t.Context())
 				}
@@ -105,4 +115,36 @@ func TestSurvivorsElectALeaderEvenIfTheirCampaignsOverlap(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCampaignWaitsUntilCompactedEntriesAreReportedAsApplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lastIndex uint64 = 3
+		first, second := newSurvivor(t, 1, lastIndex, time.Millisecond), newSurvivor(t, 2, lastIndex, time.Millisecond)
+		first.peer, second.peer = second, first
+		first.onLeader, second.onLeader = func() {}, func() {}
+		require.NoError(t, first.node.Step(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(failedLeaderID)), Term: new(uint64(failedLeaderTerm)), Commit: new(lastIndex),
+		}))
+		require.NoError(t, first.node.ForgetLeader())
+		ready := first.node.Ready()
+		require.NoError(t, first.storage.Compact(lastIndex-1))
+
+		go first.newCampaigner().runPreVotes(t.Context())
+		time.Sleep(5 * time.Second)
+		first.mutex.Lock()
+		first.node.Advance(ready)
+		first.mutex.Unlock()
+		time.Sleep(time.Second)
+		require.Equal(t, first.MemberID(), first.Leader())
+	})
+}
+
+// The test is not parallel, because the status is that of the last member of the process.
+func TestRaftStatusDescribesTheRunningMember(t *testing.T) {
+	config := makeConfigs(t, "a")[0]
+	startMembers(t, config)
+	status := readRaftStatus()
+	require.Equal(t, raft.StateLeader, status.RaftState)
+	require.Positive(t, status.Applied)
 }

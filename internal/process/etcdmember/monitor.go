@@ -54,7 +54,7 @@ func (m *leaderMonitor) getSuspect() uint64 {
 // startCampaigner precedes run, because server becomes ready only once it has a leader.
 func (m *leaderMonitor) startCampaigner(ctx context.Context, server *etcdserver.EtcdServer) {
 	m.server = server
-	m.campaigner = &campaigner{server: server, minCampaignTime: m.readTimeout, measureSyncTime: m.meter.measureLatency}
+	m.campaigner = &campaigner{server: server, minCampaignTime: m.readTimeout, measureSyncTime: m.meter.measureLatency, readRaftStatus: readRaftStatus}
 	go m.campaigner.runPreVotes(ctx)
 }
 
