@@ -1,7 +1,9 @@
 package etcdmember
 
 import (
+	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"testing"
@@ -10,7 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/phasordb/phasordb/internal/process/access"
+	"github.com/phasordb/phasordb/test/clustertest/testport"
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
@@ -44,6 +50,60 @@ func TestMembersWithSwappedAddressesDoNotBothResume(t *testing.T) {
 		checkError = errors.New("both resume with outdated peer URLs")
 	}
 	expectedfailure.RequireFailure(t, checkError, "both resume")
+}
+
+// Both resume, and the membership keeps their former URLs. They then reach a, but not each other.
+// The failure needs one of them to remain the leader, which the load of the machine can prevent.
+func TestTwoMembersThatMoveAtOnceBecomeReady(t *testing.T) {
+	t.Parallel()
+	configs := makeConfigs(t, "a", "b", "c")
+	stops, peers := startMembers(t, configs...), maps.Clone(configs[0].Peers)
+	for index := 1; index < len(configs); index++ {
+		stops[index]()
+		configs[index].PeerListen, configs[index].Peers = testport.ReserveAddress(t), peers
+		peers[configs[index].Name] = configs[index].PeerListen
+	}
+	startMovedMember := func(config Config) error {
+		ctx, cancel := context.WithCancelCause(t.Context())
+		defer time.AfterFunc(5*time.Second, func() { cancel(errMovedMemberNotReady) }).Stop()
+		stop, err := Start(ctx, config, access.Policy{}, func(error) {})
+		if err != nil {
+			stop = func() {}
+		}
+		t.Cleanup(func() { stopMember(t, config, stop) })
+		return err
+	}
+	var starts errgroup.Group
+	for _, config := range configs[1:] {
+		starts.Go(func() error { return startMovedMember(config) })
+	}
+	err := starts.Wait()
+	if err == nil {
+		err = readUnderMovedLeader(t, configs[0], configs[1], configs[2])
+	}
+	expectedfailure.AllowFailure(t, err, errMovedMemberNotReady.Error())
+}
+
+var errMovedMemberNotReady = errors.New("a moved member is not ready")
+
+// readUnderMovedLeader asks unmoved to transfer the leadership to leader, and then reads through follower.
+func readUnderMovedLeader(t *testing.T, unmoved, leader, follower Config) error {
+	connect := func(config Config) *clientv3.Client {
+		client, err := clientv3.New(clientv3.Config{Endpoints: []string{config.ClientListen}, Logger: zap.NewNop()})
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = client.Close() })
+		return client
+	}
+	client := connect(unmoved)
+	if status, err := client.Status(newRequestContext(t.Context()), leader.ClientListen); err == nil {
+		_, _ = client.MoveLeader(newRequestContext(t.Context()), status.Header.MemberId) // It fails if a moved member leads already.
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if _, err := connect(follower).Get(ctx, "key"); err != nil {
+		return errors.Join(errMovedMemberNotReady, err)
+	}
+	return nil
 }
 
 // Member b has resumed at the former address of a, and its membership still lists a there.
