@@ -5,6 +5,8 @@ package faulttest
 import (
 	"context"
 	"encoding/csv"
+	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"os"
@@ -56,12 +58,18 @@ func (s *scenario) importEvents(paths []string) map[string]series.Points {
 	s.t.Helper()
 	expected := map[string]series.Points{}
 	for _, path := range paths {
-		prefix := filepath.Base(path)
-		_, err := s.runCommand("import", path, "--prefix", prefix, "--url", s.cluster.URL())
-		s.require(err)
-		for column, points := range s.readColumns(path) {
-			expected[prefix+"/"+column] = points
-		}
+		maps.Copy(expected, s.importFile(path, filepath.Base(path)))
+	}
+	return expected
+}
+
+func (s *scenario) importFile(path, prefix string) map[string]series.Points {
+	s.t.Helper()
+	_, err := s.runCommand("import", path, "--prefix", prefix, "--url", s.cluster.URL())
+	s.require(err)
+	expected := map[string]series.Points{}
+	for column, points := range s.readColumns(path) {
+		expected[prefix+"/"+column] = points
 	}
 	return expected
 }
@@ -78,6 +86,31 @@ func (s *scenario) findUnflushedOwner(streams map[string]series.Points) string {
 	}
 	s.t.Fatal("every imported stream was flushed before the fault")
 	return ""
+}
+
+// importUnflushedEvents adds the events of path to expected under new names, until a range that has some has not been flushed since.
+// Takeovers after wrong suspicions can have flushed all earlier events.
+func (s *scenario) importUnflushedEvents(path string, expected map[string]series.Points) {
+	s.t.Helper()
+	s.waitUntil(recoveryTimeout, func(ctx context.Context) error {
+		before, err := s.config.ReadState(ctx)
+		if err != nil {
+			return err
+		}
+		imported := s.importFile(path, fmt.Sprint("unflushed-", len(expected)))
+		maps.Copy(expected, imported)
+		after, err := s.config.ReadState(ctx)
+		if err != nil {
+			return err
+		}
+		for name := range imported {
+			index := series.RangeOf(series.IDFromName(name), len(after.Ranges))
+			if slices.Equal(before.Ranges[index].Root, after.Ranges[index].Root) {
+				return nil
+			}
+		}
+		return errors.New("every imported stream was flushed before the fault")
+	})
 }
 
 func (s *scenario) requireSameBits(expected map[string]series.Points) {
@@ -131,7 +164,7 @@ func TestImportedEventsSurviveAReplacementACrashAndARestoreUnderLoad(t *testing.
 	s.requireSameBits(expected)
 	s.restart(replica1)
 
-	t.Logf("%s has unflushed events", s.findUnflushedOwner(expected))
+	s.importUnflushedEvents(paths[0], expected)
 	s.runWithTimeout(s.cluster.WipeAndRestoreConfigStore)
 	s.loadConfigStore()
 	s.requireSameBits(expected)
