@@ -100,6 +100,15 @@ func TestMembersThatAreAllSlowerThanTheElectionTimeoutCommit(t *testing.T) {
 	members := startTestMembers(t, electionTimeout)
 	for _, member := range members {
 		member.syncDelay.Store(int64(10 * electionTimeout))
+	}
+	// Until now, the load of the machine could start an election, which would drop the first proposal.
+	for _, member := range members {
+		require.Eventually(t, func() bool {
+			_, err := member.client.Get(newRequestContext(t.Context()), "key")
+			return err == nil
+		}, time.Minute, retryDelay)
+	}
+	for _, member := range members {
 		member.proxy.SetResponseDelay(3 * electionTimeout)
 	}
 	for range 3 {

@@ -46,7 +46,7 @@ func startMember(t *testing.T, config Config) error {
 	t.Cleanup(cancel)
 	stop, err := Start(ctx, config, access.Policy{}, func(error) {})
 	if err == nil {
-		t.Cleanup(stop)
+		t.Cleanup(func() { stopMember(t, config, stop) }) // etcd ends the process if its directory is removed before it has stopped.
 	}
 	return err
 }
