@@ -222,6 +222,11 @@ func promote(ctx context.Context, server *etcdserver.EtcdServer) error {
 	return nil
 }
 
+func abortEtcd(member *embed.Etcd) {
+	member.Server.HardStop() // Close alone would first wait until the member is ready.
+	member.Close()
+}
+
 func closeEtcd(member *embed.Etcd) {
 	// Close transfers the leadership, and waits for peers that may be stopping too.
 	closed := make(chan struct{})

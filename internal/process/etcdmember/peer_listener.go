@@ -3,6 +3,7 @@ package etcdmember
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"log"
 	"log/slog"
@@ -20,11 +21,11 @@ import (
 
 // listenForPeers binds --peer-listen.
 func (s *starter) listenForPeers() (net.Listener, error) {
+	timeouts := etcdtransport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
 	if s.identity == nil {
-		return etcdtransport.NewListener(s.PeerListen, peerScheme, &s.settings.PeerTLSInfo)
+		return etcdtransport.NewListenerWithOpts(s.PeerListen, peerScheme, etcdtransport.WithTLSInfo(&s.settings.PeerTLSInfo), timeouts)
 	}
-	listener, err := etcdtransport.NewListenerWithOpts(s.PeerListen, "http", etcdtransport.WithSkipTLSInfoCheck(true),
-		etcdtransport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	listener, err := etcdtransport.NewListenerWithOpts(s.PeerListen, "http", etcdtransport.WithSkipTLSInfoCheck(true), timeouts)
 	if err != nil {
 		return nil, err
 	}
@@ -60,12 +61,9 @@ func servePeers(listener net.Listener, handler http.Handler, logOutput io.Writer
 	}
 }
 
-// launchEtcd is embed.StartEtcd. With certificates, it serves the peers itself until
-// s.stopPeerServer, because etcd's listener accepts any number of connections that present none.
+// launchEtcd is embed.StartEtcd. It serves the peers itself until s.stopPeerServer, because etcd's listener accepts
+// any number of connections without a certificate, and passes on Raft messages before the member's ID can be checked.
 func (s *starter) launchEtcd(settings embed.Config) (*embed.Etcd, error) {
-	if s.identity == nil {
-		return embed.StartEtcd(&settings)
-	}
 	s.stopPeerServer()
 	listener, err := s.listenForPeers()
 	if err != nil {
@@ -77,6 +75,17 @@ func (s *starter) launchEtcd(settings embed.Config) (*embed.Etcd, error) {
 		_ = listener.Close()
 		return nil, err
 	}
-	s.stopPeerServer = servePeers(listener, etcdhttp.NewPeerHandler(member.GetLogger(), member.Server), log.Writer())
+	// A joining etcd takes its ID from the first member that answers, and one that lags can list a removed ID
+	// at this address. Raft would panic at a deposed leader's heartbeat for that ID, because the log is empty.
+	if id := uint64(member.Server.MemberID()); !settings.IsNewCluster() && id != s.unusedID {
+		abortEtcd(member)
+		_ = listener.Close()
+		return nil, fmt.Errorf("a member lists this one with the ID %x, expected %x", id, s.unusedID)
+	}
+	logOutput := io.Discard // As in etcd, whose handler closes a connection with a panic.
+	if s.identity != nil {
+		logOutput = log.Writer() // It names refused certificates.
+	}
+	s.stopPeerServer = servePeers(listener, etcdhttp.NewPeerHandler(member.GetLogger(), member.Server), logOutput)
 	return member, nil
 }

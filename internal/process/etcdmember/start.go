@@ -40,17 +40,11 @@ func (s *starter) startEtcd(ctx context.Context) (*embed.Etcd, error) {
 			return member, err
 		}
 		if err == nil {
-			// etcd takes its ID from the first member that answers. One that lags can list a removed learner at this address.
-			id := uint64(member.Server.MemberID())
-			if id == s.unusedID && !hasMissedAnnouncement(ctx, member.Server) {
+			if !hasMissedAnnouncement(ctx, member.Server) {
 				return member, nil
 			}
-			member.Server.HardStop() // Close alone would first wait until the member is ready.
-			member.Close()
-			if id == s.unusedID {
-				return s.launchEtcd(*settings)
-			}
-			err = fmt.Errorf("a member lists this one with the ID %x, expected %x", id, s.unusedID)
+			abortEtcd(member)
+			return s.launchEtcd(*settings)
 		}
 		slog.Warn("the etcd member could not join; retrying", "error", err)
 	}
