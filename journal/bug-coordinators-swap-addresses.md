@@ -11,3 +11,6 @@ Tests: `TestJoinRemovesItsOwnEntryBeforeAnotherVoterAtItsAddress` and `TestJoinA
 **If all three stop (open).** If the two have the newest logs, both resume, and each has its own address for the other. They elect no leader: 2 of 2 runs.
 `TestMembersWithSwappedAddressesDoNotBothResume` is an expected failure. Resuming the third instead breaks the [order of the logs](coordinator-rejoin.md).
 A fix must override the stored peer URLs until a quorum can change them, and was not built.
+
+**If two stop and move to new addresses (open).** Both resume, and the membership keeps their former URLs. They reach the third, but not each other, so one is not ready while the other leads.
+`TestTwoMembersThatMoveAtOnceBecomeReady` is an expected failure. No fix was built: a resumed member would have to update its URL through the third, and also the keys that tell a move from a replacement.
