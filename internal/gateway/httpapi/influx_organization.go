@@ -133,7 +133,7 @@ func (g *organizationGuard) confirmNewStreams(ctx context.Context) error {
 	return nil
 }
 
-// checkOwners sets isRefused for the streams of other organizations, for new fields of their series, and for streams
+// checkOwners sets isRefused for the streams of other organizations, for new fields of series in which only those own one of streams, and for streams
 // without space for the tag. It returns the other new streams, and the other stored ones that have no organization.
 func (g *organizationGuard) checkOwners(
 	ctx context.Context, streams []series.Stream, isRefused map[series.StreamID]bool,
@@ -154,7 +154,7 @@ func (g *organizationGuard) checkOwners(
 		}
 		return nil, nil, nil
 	}
-	isForeignSeries := map[string]bool{}
+	isForeignSeries, isOwnSeries := map[string]bool{}, map[string]bool{}
 	for index, stream := range streams {
 		isOwner := false
 		switch tags := cmp.Or(stored[index], &streams[index]).Tags; {
@@ -167,12 +167,12 @@ func (g *organizationGuard) checkOwners(
 		case tags[organizationTag] == "":
 			untagged = append(untagged, stream)
 		default:
-			isOwner = true
+			isOwner, isOwnSeries[getSeriesPrefix(stream)] = true, true
 		}
 		g.recentOwners.recordOwner(stream.ID, g.organization, isOwner)
 	}
 	refuseForeignSeries := func(stream series.Stream) bool {
-		isRefused[stream.ID] = isForeignSeries[getSeriesPrefix(stream)]
+		isRefused[stream.ID] = isForeignSeries[getSeriesPrefix(stream)] && !isOwnSeries[getSeriesPrefix(stream)]
 		return isRefused[stream.ID]
 	}
 	return slices.DeleteFunc(missing, refuseForeignSeries), slices.DeleteFunc(untagged, refuseForeignSeries), nil

@@ -262,3 +262,27 @@ func TestOrganizationThatCannotBeATagIsInvalid(t *testing.T) {
 	_, err := owners.claimStreams(t.Context(), "\xff", "m/f")
 	require.True(t, series.HasCode(err, series.CodeInvalid), "err=%v", err)
 }
+
+func TestOwnerAddsFieldsToASeriesWithAFieldOfAnotherOrganization(t *testing.T) {
+	owners := &fakeOwners{byName: map[string]string{"m/own": "south", "m/foreign": "north"}}
+	owners.createStreams = owners.storeStreams
+	owners.requireAccepted(t, []string{"m/own", "m/foreign", "m/new"}, "m/own", "m/new")
+}
+
+func TestLoneNewFieldOfAnotherOrganizationsSeriesIsRefused(t *testing.T) {
+	owners := &fakeOwners{byName: map[string]string{"m/v": "north"}}
+	owners.createStreams = owners.storeStreams
+	accepted, err := owners.claimForSouth(t.Context(), "m/f")
+	require.NoError(t, err)
+	if len(accepted) > 0 {
+		err = fmt.Errorf("org=south has claimed %q", accepted)
+	}
+	expectedfailure.RequireFailure(t, err, "org=south has claimed")
+}
+
+func (f *fakeOwners) storeStreams(_ context.Context, streams []series.Stream) error {
+	for _, stream := range streams {
+		f.byName[stream.Name] = stream.Tags[organizationTag]
+	}
+	return nil
+}
