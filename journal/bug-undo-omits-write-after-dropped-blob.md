@@ -4,5 +4,4 @@
 - **Symptom.** While a stream was damaged, 2 was written, then 3, and then the points were deleted. `verify --drop-damaged` gave up the write of 2. The undo succeeded, and restored none of the 100 points with 3.
 - **Cause.** The span of the dropped blob was removed from the whole undo record, which also has the later blobs.
 - **Fix.** The record has a permanent deletion of the span at the position of the dropped blob.
-- **Limit.** A flush applies about 8 MiB of deferred blobs. The undo of a deletion that a later flush applies restores the values that the repair has exposed, as that of a deletion after the repair does.
 - **Test.** `TestUndoRestoresTheWritesThatFollowADroppedDeferredWrite`.

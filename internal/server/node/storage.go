@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -119,6 +120,13 @@ func (n *Node) DropDamage(ctx context.Context, request *pb.DropDamageRequest) (*
 	}
 	if request.DamageDigest != 0 && request.DamageDigest != verified.ComputeDigest() {
 		return nil, series.Errorf(series.CodeDataLoss, "the damage of range %d has changed since it was reported; verify it again", request.Range)
+	}
+	if verified.HasDeferredDamage() {
+		// The repair records what an undo must omit only for the deletions that the root has.
+		err := inc.flusher.Flush(inc.ctx)
+		if _, isPartial := errors.AsType[tree.SkippedRangesError](err); err != nil && !isPartial {
+			return nil, err
+		}
 	}
 	resume := inc.changeLog.Suspend(request.Range)
 	err = inc.flusher.DropDamage(inc.ctx, request.Range, verified)

@@ -1,6 +1,8 @@
 package treewalk
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/phasordb/phasordb/internal/storage/tree/blobio"
@@ -36,6 +38,11 @@ type Damage struct {
 	// UndoRecord is the UndoRecord.Deltas of the record that retains the blob, if any.
 	UndoRecord treeformat.Pointer
 	Err        error
+}
+
+// HasDeferredDamage reports whether a deferred blob or the list of those is damaged.
+func (v *Verification) HasDeferredDamage() bool {
+	return slices.ContainsFunc(v.Damages, func(damage Damage) bool { return damage.Kind == DamagedDeferredBlob })
 }
 
 // ComputeDigest identifies the list of damaged blobs. It is never zero.
