@@ -2,13 +2,10 @@ package tree
 
 import (
 	"bytes"
-	"fmt"
 	"log"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // The test is not parallel, because it redirects the output of the default logger.
@@ -27,9 +24,9 @@ func TestHintsOfACollectedSnapshotLogNoDamage(t *testing.T) {
 	t.Cleanup(func() { log.SetOutput(previousWriter) })
 	log.SetOutput(&output)
 	require.NoError(t, r.store.HintDifferences(t.Context(), "reclaimer", [][]byte{snapshotRoot}, [][]byte{r.state.Root}))
-	var checkError error
-	if output.Len() > 0 {
-		checkError = fmt.Errorf("HintDifferences logged %q", output.String())
-	}
-	expectedfailure.RequireFailure(t, checkError, "ERROR a part of an undo log is damaged")
+	require.Empty(t, output.String())
+
+	_, err := r.store.ListDeletions(t.Context(), RangeState{Root: snapshotRoot})
+	require.Error(t, err)
+	require.Contains(t, output.String(), "ERROR a part of an undo log is damaged", "other readers still log it")
 }

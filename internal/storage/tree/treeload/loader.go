@@ -15,6 +15,8 @@ type Loader struct {
 	Ctx   context.Context
 	// SkipsCache keeps the nodes and leaves that this loader reads out of the cache.
 	SkipsCache bool
+	// ExpectsMissingObjects suppresses the log entries about damage, for a root whose objects may be collected.
+	ExpectsMissingObjects bool
 	// Prefetched holds nodes that are already parsed.
 	Prefetched map[treeformat.Pointer][]treeformat.Entry
 	// NeedsLeaves, if not nil, selects the nodes of height 1 that are read together with their leaves.

@@ -18,7 +18,9 @@ func LoadUndoBlob[Value any](l *Loader, blob *treeformat.Pointer, parse func([]b
 	}
 	value, copyError := LoadParsed(l, treeformat.LocateSecondCopy(blob), parse)
 	if series.HasCode(copyError, series.CodeDataLoss) {
-		slog.Error("a part of an undo log is damaged, so its deletions and the earlier ones cannot be undone", "error", err)
+		if !l.ExpectsMissingObjects {
+			slog.Error("a part of an undo log is damaged, so its deletions and the earlier ones cannot be undone", "error", err)
+		}
 		return value, nil
 	}
 	return value, copyError

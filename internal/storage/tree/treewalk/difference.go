@@ -238,6 +238,7 @@ func samplePointBytes(l *treeload.Loader, node *treeformat.Entry) (pointBytes fl
 func (s *Walker) HintDifferences(ctx context.Context, objectPrefix string, roots, bases [][]byte) error {
 	var hints GarbageHints
 	walk := NewDifferenceWalk(ctx, s, s, hints.AddObjectOf)
+	walk.loader.ExpectsMissingObjects, walk.baseLoader.ExpectsMissingObjects = true, true
 	err := s.Executor.ForEach(len(roots), treeload.MaxConcurrentRanges, func(index int) error {
 		if _, err := walk.visitRoot(roots[index], bases[index]); ignoreDamage(err) != nil {
 			return err
