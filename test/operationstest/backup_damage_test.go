@@ -4,7 +4,6 @@ package operationstest
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,7 +20,6 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/clustertest"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func TestBackupOfADamagedLeafFailsUntilItIsRepaired(t *testing.T) {
@@ -255,11 +253,7 @@ func TestLaterBackupAddsAnOmittedCopyOfACatalog(t *testing.T) {
 	verification, err = opened.Verify(t.Context(), client.VerifyOptions{})
 	require.NoError(t, err)
 	requirePointCount(t, opened, "a", 1000)
-	var checkError error
-	for _, damage := range verification.Damages {
-		checkError = errors.Join(checkError, errors.New(damage.Message))
-	}
-	expectedfailure.RequireFailure(t, checkError, objectName)
+	require.Empty(t, verification.Damages)
 }
 
 func TestLossOfTheFirstCopyOfACatalogBlocksABackupOnlyIfATreeIsMissing(t *testing.T) {

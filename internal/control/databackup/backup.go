@@ -158,6 +158,9 @@ func (r *run) updateDestination(ctx context.Context, sourceID series.SnapshotID)
 	r.next.Settings.StoredUndoPeriod = state.Settings.StoredUndoPeriod
 	copyError := r.copySnapshots(ctx, state, source)
 	if copyError == nil {
+		copyError = r.addOmittedCatalogs(ctx)
+	}
+	if copyError == nil {
 		copyError = copyAuditLog(ctx, r.Scheduler, r.Objects, r.destination)
 	}
 	if copyError == nil {

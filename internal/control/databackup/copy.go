@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/phasordb/phasordb/internal/control/snapshot"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -14,6 +15,8 @@ import (
 
 // maxConcurrentCopies bounds the memory of a call, because an object has up to 24 MiB.
 const maxConcurrentCopies = 4
+
+const maxConcurrentPresenceChecks = 32
 
 // CopyRanges implements peer.Node.
 func (s *Service) CopyRanges(ctx context.Context, request *pb.CopyRangesRequest) (*pb.CopyRangesResponse, error) {
@@ -95,4 +98,39 @@ func (s *Service) copyObjects(ctx context.Context, source TreeStore, destination
 		return nil, err
 	}
 	return &pb.CopyRangesResponse{CopiedObjectCount: objectCount.Load(), CopiedBytes: sizeBytes.Load()}, nil
+}
+
+// addOmittedCatalogs copies those copies of the catalogs of r.next that the destination lacks. An earlier
+// backup may have omitted one, and CopyRanges copies nothing that a root shares with its base.
+func (r *run) addOmittedCatalogs(ctx context.Context) error {
+	names := tree.ListCatalogCopyObjects(r.next.ListRoots())
+	for _, record := range r.next.ListSnapshots() {
+		roots, err := snapshot.ReadManifest(ctx, r.destination, record.ID)
+		if err != nil {
+			return err
+		}
+		names = append(names, sortUnique(tree.ListCatalogCopyObjects(roots))...)
+	}
+	names = sortUnique(names)
+	err := r.Scheduler.ForEach(ctx, len(names), maxConcurrentPresenceChecks, func(ctx context.Context, index int) error {
+		isCopied, err := hasObject(ctx, r.destination, names[index])
+		if isCopied {
+			names[index] = ""
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	missing := slices.DeleteFunc(names, func(name string) bool { return name == "" })
+	if err := r.writeInventory(ctx, r.destination, formatRunName(r.next), missing); err != nil {
+		return err
+	}
+	return r.countCopies(r.copyObjects(ctx, r.NewTreeStore(r.Objects), r.destination, missing, missing))
+}
+
+// sortUnique sorts names in place, and removes the duplicates.
+func sortUnique(names []string) []string {
+	slices.Sort(names)
+	return slices.Compact(names)
 }
