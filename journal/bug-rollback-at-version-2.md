@@ -16,9 +16,6 @@ A checkpoint has the retention A. In one history, the operator then sets B. In t
 Both leave the same keys and revisions, so no starting server can tell them apart. In the second, a lost change that no comparison covers stays lost, such as a snapshot that
 a node of the second release created. `TestRollbackThatLeavesNoEvidenceAtFormatVersion2` is an expected failure. `finalize` ends this case.
 
-After 2,048 new writers, a version vector has none of a checkpoint's writers, with or without a rollback (`TestRollbackThatPrecedesEveryRetainedWriter`, an expected failure).
-Refusing both would also refuse an intact cluster with an old checkpoint, and keeping every writer would let each checkpoint grow without a bound. Neither was tried.
-
 ## The simulation
 
 The random search again draws the rollbacks that only a record reveals, and requires rollbacks at both of its format versions. On a rolled-back state it accepts only a refusal as an exit.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/phasordb/phasordb/series"
 )
 
 // CompareVersions orders two states of one history by age. After a rollback of etcd, a higher
@@ -55,6 +57,27 @@ func (s *State) CheckSucceeds(earlier *State) error {
 	}
 	if revision := s.Writers.findMissingRevision(earlier.Writers); revision != 0 && !s.IsPartial {
 		return fmt.Errorf("the config store went backward: it lacks the change that had the revision %d", revision)
+	}
+	return nil
+}
+
+// CheckKeepsAcknowledged completes CheckSucceeds where the version vector proves nothing. stored must be the newest checkpoint
+// of the object store: that has each acknowledged change of a setting or a snapshot, so any difference can be a rollback.
+func (s *State) CheckKeepsAcknowledged(stored *State) error {
+	if s.Generation != stored.Generation || !s.Writers.mayHaveRemovedNewestWriter(stored.Writers) {
+		return nil
+	}
+	newError := func(record string) error {
+		return fmt.Errorf("the config store may have gone backward: it lacks %s of revision %d, which precedes its %d newest writers",
+			record, stored.Revision, MaxWriterCount)
+	}
+	if !s.hasSameSettings(stored) {
+		return newError("the settings")
+	}
+	for _, snapshot := range stored.ListSnapshots() {
+		if snapshot.IsComplete() && !series.IsBackupSnapshotName(snapshot.Name) && s.FindSnapshot(snapshot.ID) == nil {
+			return newError(fmt.Sprintf("the snapshot %q", snapshot.Name))
+		}
 	}
 	return nil
 }

@@ -12,8 +12,7 @@ func (s *State) findRevertedRecord(earlier *State) string {
 		return ""
 	}
 	isUnchanged := func(revision int64) bool { return revision <= earlier.Revision }
-	hasSameSettings := s.Settings.Retention == earlier.Settings.Retention && s.GetUndoPeriod() == earlier.GetUndoPeriod()
-	if isUnchanged(s.Settings.Revision) && !hasSameSettings {
+	if isUnchanged(s.Settings.Revision) && !s.hasSameSettings(earlier) {
 		return "the settings"
 	}
 	for _, snapshot := range s.ListSnapshots() {
@@ -42,4 +41,8 @@ func (s *State) findRevertedRecord(earlier *State) string {
 		}
 	}
 	return ""
+}
+
+func (s *State) hasSameSettings(other *State) bool {
+	return s.Settings.Retention == other.Settings.Retention && s.GetUndoPeriod() == other.GetUndoPeriod()
 }

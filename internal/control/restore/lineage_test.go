@@ -3,6 +3,7 @@ package restore
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -96,4 +97,17 @@ func TestCheckpointOfAnotherRestoreWithTheSameGenerationIsNoAncestor(t *testing.
 	base.GenerationID, base.Revision = 12, stored.Revision+1
 	require.ErrorContains(t, base.CheckSucceeds(stored), "of another restore")
 	require.Equal(t, base.GenerationID, findCommonAncestor(base, stored).GenerationID)
+}
+
+func TestLostSettingIsARiskAfterEveryWriterIsReplaced(t *testing.T) {
+	stored, rolledBack := makeVersionedState(cluster.NewestFormatVersion, 10), makeVersionedState(cluster.NewestFormatVersion, 20)
+	stored.Writers[1], rolledBack.Settings.Retention = stored.Revision, time.Hour
+	for index := range cluster.WriterID(cluster.MaxWriterCount) {
+		rolledBack.Writers[2+index] = rolledBack.Revision
+	}
+	r := newRestorerWithCheckpoint(t, stored)
+	r.config.AcceptsDataLoss = false
+	r.offerState(candidate{state: rolledBack, source: "the backup"})
+	require.NoError(t, r.readObjectStore(t.Context()))
+	require.ErrorContains(t, r.planResult(t.Context(), nil), "lacks the settings")
 }

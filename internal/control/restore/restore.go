@@ -318,6 +318,10 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 		risks = append(risks, "the object store has no checkpoint, so objects that the restored state needs may have been collected")
 	} else if r.stored == nil && cluster.CompareVersions(r.storedVersion, base) > 0 {
 		risks = append(risks, "the newest checkpoint is unreadable, so objects that the restored state needs may have been collected")
+	} else if r.stored != nil {
+		if err := base.CheckKeepsAcknowledged(r.stored); err != nil {
+			risks = append(risks, fmt.Sprintf("the state of %s may not continue that of the object store: %v", r.result.Source, err))
+		}
 	}
 	verified, rootRisks, err := r.verifyRoots(ctx, base, cmp.Or(r.stored, base))
 	if err != nil {

@@ -7,6 +7,7 @@ package storeidentity
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -114,13 +115,14 @@ func CheckContents(ctx context.Context, dependencies Dependencies) error {
 		// Only a confirmed node replaces it, so it must not block the check.
 		return checkLaterRoots(ctx, dependencies, state, cluster.NewState(state.ClusterID, len(state.Ranges)))
 	}
-	if err == nil && state.CheckSucceeds(saved) != nil { // The mirror may be behind.
+	checkDescent := func() error { return cmp.Or(state.CheckSucceeds(saved), state.CheckKeepsAcknowledged(saved)) }
+	if err == nil && checkDescent() != nil { // The mirror may be behind.
 		state, err = dependencies.ConfigStore.ReadState(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	if err := state.CheckSucceeds(saved); err != nil {
+	if err := checkDescent(); err != nil {
 		return fmt.Errorf("%w: compare with object %q: %w; %s", ErrWrongStore, newest.Name, err, advice)
 	}
 	return checkLaterRoots(ctx, dependencies, state, saved)

@@ -181,3 +181,17 @@ func TestOriginalStoreIsRefusedAfterAFlushToItsCopy(t *testing.T) {
 	c.flush(t, copied)
 	require.ErrorIs(t, c.addNode(1, original).Attempt(t.Context()), ErrWrongStore)
 }
+
+func TestLostSnapshotIsRefusedAfterEveryWriterIsReplaced(t *testing.T) {
+	c, objects := newTestCluster(t)
+	c.state.FormatVersion, c.state.Revision, c.state.Writers[1] = cluster.NewestFormatVersion, 10, 10
+	c.state.Snapshots["report"] = &cluster.Snapshot{Snapshot: series.Snapshot{Name: "report", ID: 1}, Revision: 10}
+	require.NoError(t, checkpoint.Save(t.Context(), objects, c.state))
+	c.state.Revision, c.state.Writers = 20, cluster.VersionVector{}
+	for index := range cluster.WriterID(cluster.MaxWriterCount) {
+		c.state.Writers[2+index] = c.state.Revision
+	}
+	require.NoError(t, CheckContents(t.Context(), c.makeDependencies(objects)))
+	clear(c.state.Snapshots)
+	require.ErrorIs(t, CheckContents(t.Context(), c.makeDependencies(objects)), ErrWrongStore)
+}
