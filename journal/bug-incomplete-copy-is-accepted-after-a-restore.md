@@ -5,8 +5,8 @@
 
 **Cause.** The [recorded locations](bug-interrupted-store-copy-is-accepted.md) belong to one generation, and without any, no location counted as new.
 
-**Fix.** A restore without a loss, which has found every root, records its own location for the new generation.
+**Fix.** A restore that has found every root records its own location for the new generation.
 
-**Limit.** A restore that accepts a loss records none, because nodes must then start without some roots, however they spell the URL.
+**Limit.** A restore that accepts the loss of a root records none, because nodes must then start without it, however they spell the URL.
 
-**Test.** `TestInterruptedCopyIsRefusedAtTheFirstStartAfterARestore`.
+**Tests.** `TestInterruptedCopyIsRefusedAtTheFirstStartAfterARestore`, `TestInterruptedCopyIsRefusedAfterAnAcceptedLossOfNoRoot`.

@@ -60,7 +60,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := restore.Config{ReplicaAddresses: c.Replica, StoreLocationDigest: storeidentity.DigestLocation(c.ObjectStore),
+	config := restore.Config{ReplicaAddresses: c.Replica, StoreLocationDigest: digestStoreLocation(c.ObjectStore),
 		ReplicaTimeout: c.ReplicaTimeout, MayReplace: c.Replace, AcceptsDataLoss: c.AcceptDataLoss}
 	if c.Backup != "" {
 		data, err := os.ReadFile(c.Backup)

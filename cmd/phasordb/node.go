@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/control/storeidentity"
 	"github.com/phasordb/phasordb/internal/process/roles"
 	"github.com/phasordb/phasordb/internal/process/server"
 	"github.com/phasordb/phasordb/internal/server/node"
@@ -41,7 +40,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	c.Server.memoryLimitBytes = max(2*int64(c.BufferLimit+c.CacheSize), minNodeMemoryBytes)
 	return c.Server.run(ctx, func(ctx context.Context, env *server.Environment) error {
 		return roles.RunNode(ctx, env, objects, node.Config{
-			Name: cmp.Or(c.Name, env.Address), JournalGroup: c.JournalGroup, StoreLocationDigest: storeidentity.DigestLocation(c.ObjectStore),
+			Name: cmp.Or(c.Name, env.Address), JournalGroup: c.JournalGroup, StoreLocationDigest: digestStoreLocation(c.ObjectStore),
 			FlushInterval: c.FlushInterval, FlushQuotaPercent: c.FlushQuotaPercent,
 			BufferLimitBytes: int64(c.BufferLimit), CacheBytes: int64(c.CacheSize),
 		})

@@ -117,12 +117,25 @@ func TestInterruptedCopyWithTheNewestCheckpointIsRefused(t *testing.T) {
 }
 
 func TestInterruptedCopyIsRefusedAtTheFirstStartAfterARestore(t *testing.T) {
+	requireRefusalAfterRestore(t, func(c *testCluster) (string, error) { return c.runRestore("--replace") })
+}
+
+func TestInterruptedCopyIsRefusedAfterAnAcceptedLossOfNoRoot(t *testing.T) {
+	requireRefusalAfterRestore(t, func(c *testCluster) (string, error) {
+		require.NoError(t, os.WriteFile(filepath.Join(c.GetObjectDirectory(), "unreported-loss"), []byte("damaged"), 0o600))
+		output, err := c.runRestore("--replace", "--accept-data-loss")
+		require.Contains(t, output, "Acknowledged writes may be missing")
+		return output, err
+	})
+}
+
+func requireRefusalAfterRestore(t *testing.T, runRestore func(*testCluster) (string, error)) {
 	c := startCluster(t, localcluster.Config{NodeCount: 1, Restart: true})
 	writes, original := startLoad(t, c.URL()), localcluster.NodeName(0)
 	writes.waitForFrames(10)
 	c.flushAndWaitForCheckpoint(writes)
 	c.Apply(c.Kill, original)
-	_, err := c.runRestore("--replace")
+	_, err := runRestore(c)
 	require.NoError(t, err)
 	c.requireRefusalOfACopyWithoutRoots(t)
 	c.Apply(c.Restart, original)

@@ -104,6 +104,8 @@ type restorer struct {
 	hasFenced             bool
 	// hasFormerReplica reports that a replica with a checkpoint of this cluster has answered.
 	hasFormerReplica bool
+	// hasAllRoots reports that the object store has every root of result.Base.
+	hasAllRoots bool
 	// ancestor is result.Base, or its common ancestor with stored if the object store lacks some of its roots.
 	// The result continues no later data backup.
 	ancestor *cluster.State
@@ -155,8 +157,8 @@ func Run(ctx context.Context, dependencies Dependencies, config Config) (*Result
 	if err := r.registerSavedNodes(ctx, dependencies.ConfigStore); err != nil {
 		slog.Warn("the status will not list the nodes that do not return", "error", err)
 	}
-	// After an accepted loss, nodes must start without some roots, even if they spell the URL differently.
-	if digest := config.StoreLocationDigest; digest != "" && len(r.result.Risks) == 0 {
+	// After an accepted loss of roots, nodes must start without them, even if they spell the URL differently.
+	if digest := config.StoreLocationDigest; digest != "" && r.hasAllRoots {
 		if err := replacement.AddStoreLocation(ctx, r.result.State, digest); err != nil {
 			return nil, err
 		}
@@ -327,8 +329,8 @@ func (r *restorer) planResult(ctx context.Context, answers []answer) error {
 	if err != nil {
 		return fmt.Errorf("verify the roots of the restored state: %w", err)
 	}
-	r.ancestor = base
-	if len(rootRisks) > 0 {
+	r.ancestor, r.hasAllRoots = base, len(rootRisks) == 0
+	if !r.hasAllRoots {
 		r.ancestor = findCommonAncestor(base, cmp.Or(r.stored, base))
 	}
 	placeholder := cluster.JournalID(max(r.scheduler.Random().Uint64(), 1))

@@ -60,7 +60,7 @@ func TestMissingRootIsAcceptedOnlyAtTheLocationThatTheClusterUses(t *testing.T) 
 const originalStoreURL = "s3://original/data"
 
 // checkIncompleteCopyIsRefused flushes two streams in turn, and starts a node at copyURL on a copy without missingObject.
-func checkIncompleteCopyIsRefused(t *testing.T, copyURL, missingObject string) error {
+func checkIncompleteCopyIsRefused(t *testing.T, copyURL, missingObject string, recordedURLs ...string) error {
 	c, complete := newTestCluster(t)
 	for _, name := range []string{"first", "last"} {
 		buffer, stream := new(memtable.Buffer), series.Named(name)
@@ -79,8 +79,11 @@ func checkIncompleteCopyIsRefused(t *testing.T, copyURL, missingObject string) e
 	require.NoError(t, incomplete.Delete(t.Context(), []string{missingObject}))
 	require.True(t, series.HasCode(tree.NewPresenceCheck(incomplete).CheckChanges(t.Context(), c.state.Ranges[0].Root, nil), series.CodeDataLoss))
 
-	node := c.addNode(1, incomplete)
-	node.dependencies.Locations, node.dependencies.LocationDigest = memoryLocations{DigestLocation(originalStoreURL): true}, DigestLocation(copyURL)
+	node, locations := c.addNode(1, incomplete), memoryLocations{}
+	for _, recorded := range recordedURLs {
+		locations[DigestLocation(recorded)] = true
+	}
+	node.dependencies.Locations, node.dependencies.LocationDigest = locations, DigestLocation(copyURL)
 	if err := node.Attempt(t.Context()); err == nil {
 		return fmt.Errorf("a copy without %s was accepted", missingObject)
 	} else if !errors.Is(err, ErrWrongStore) {
@@ -90,10 +93,15 @@ func checkIncompleteCopyIsRefused(t *testing.T, copyURL, missingObject string) e
 }
 
 func TestIncompleteCopyAtTheSameURLIsRefused(t *testing.T) {
-	require.NoError(t, checkIncompleteCopyIsRefused(t, "s3://copy/data", "last-0"))
-	expectedfailure.RequireFailure(t, checkIncompleteCopyIsRefused(t, originalStoreURL, "last-0"), "was accepted")
+	require.NoError(t, checkIncompleteCopyIsRefused(t, "s3://copy/data", "last-0", originalStoreURL))
+	expectedfailure.RequireFailure(t, checkIncompleteCopyIsRefused(t, originalStoreURL, "last-0", originalStoreURL), "was accepted")
 }
 
 func TestCopyWithoutAnObjectBelowTheRootsIsRefused(t *testing.T) {
-	expectedfailure.RequireFailure(t, checkIncompleteCopyIsRefused(t, "s3://copy/data", "first-0"), "was accepted")
+	expectedfailure.RequireFailure(t, checkIncompleteCopyIsRefused(t, "s3://copy/data", "first-0", originalStoreURL), "was accepted")
+}
+
+// No location is recorded before the first start after an upgrade, or after a restore that accepted the loss of a root.
+func TestIncompleteCopyIsRefusedWithoutARecordedLocation(t *testing.T) {
+	expectedfailure.RequireFailure(t, checkIncompleteCopyIsRefused(t, "s3://copy/data", "last-0"), "was accepted")
 }

@@ -71,8 +71,13 @@ func Open(storeURL *url.URL) (*Store, error) {
 	return store, nil
 }
 
+// GetConfiguredEndpoint returns the endpoint that the parameters of a URL or the environment select, or the empty string for Amazon S3.
+func GetConfiguredEndpoint(parameters url.Values) string {
+	return cmp.Or(parameters.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
+}
+
 func newClient(parameters url.Values, timeout time.Duration) (*minio.Client, error) {
-	endpointText := cmp.Or(parameters.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint)
+	endpointText := cmp.Or(GetConfiguredEndpoint(parameters), defaultEndpoint)
 	endpoint, err := url.Parse(endpointText)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("the endpoint is invalid, expected http://HOST[:PORT] or https://HOST[:PORT]")
