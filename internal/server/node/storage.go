@@ -19,7 +19,12 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-const maxRelocatedObjects = 4096
+const (
+	maxRelocatedObjects = 4096
+	// repairReplayTimeout bounds the wait of a repair for a replay, which may itself need that repair.
+	repairReplayTimeout      = 10 * time.Second
+	repairReplayPollInterval = 20 * time.Millisecond
+)
 
 // GetPins implements peer.Node.
 func (n *Node) GetPins(ctx context.Context, request *pb.GetPinsRequest) (*pb.GetPinsResponse, error) {
@@ -122,9 +127,7 @@ func (n *Node) DropDamage(ctx context.Context, request *pb.DropDamageRequest) (*
 		return nil, series.Errorf(series.CodeDataLoss, "the damage of range %d has changed since it was reported; verify it again", request.Range)
 	}
 	if verified.HasDeferredDamage() {
-		// The repair records what an undo must omit only for the deletions that the root has.
-		err := inc.flusher.Flush(inc.ctx)
-		if _, isPartial := errors.AsType[tree.SkippedRangesError](err); err != nil && !isPartial {
+		if err := inc.flushBeforeRepair(ctx, request.Range); err != nil {
 			return nil, err
 		}
 	}
@@ -134,6 +137,25 @@ func (n *Node) DropDamage(ctx context.Context, request *pb.DropDamageRequest) (*
 		n.applyDeferred(ctx)
 	}
 	return &pb.DropDamageResponse{}, err
+}
+
+// flushBeforeRepair stores the unflushed mutations of the range index, as far as its damage permits.
+// A repair records what an undo must omit only for the deletions that the root has.
+func (inc *incarnation) flushBeforeRepair(ctx context.Context, index uint32) error {
+	for startTime := inc.scheduler.Now(); inc.scheduler.Since(startTime) < repairReplayTimeout; {
+		record := inc.configStore.Snapshot().Ranges[index]
+		if len(record.Pending) == 0 || inc.committer.GetRangeStatus(cluster.RangeEpoch{Range: index, Epoch: record.Epoch}).Failure != "" {
+			break
+		}
+		if !inc.scheduler.Sleep(ctx, repairReplayPollInterval) {
+			return ctx.Err()
+		}
+	}
+	err := inc.flusher.Flush(inc.ctx)
+	if _, isPartial := errors.AsType[tree.SkippedRangesError](err); isPartial {
+		return nil
+	}
+	return err
 }
 
 // verifyOwnRange reads all of a range, so it must not delay flushes.
