@@ -6,6 +6,7 @@ import socket
 import threading
 import urllib.parse
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
@@ -142,6 +143,28 @@ def test_retryable_error_is_raised_after_retry_seconds(server: ScriptedServer) -
     with pytest.raises(phasordb.PhasorDBError, match="overloaded") as failure:
         phasordb.Client(server.url, retry_seconds=0).list_streams()
     assert failure.value.retryable
+
+
+def test_silent_node_leaves_retry_seconds_for_the_next_one(server: ScriptedServer) -> None:
+    server.replies = ["", format_reply(200, '{"point_count": 1}')]
+    with socket.create_server(("127.0.0.1", 0)) as silent_listener:
+        urls = [server.url, f"http://127.0.0.1:{silent_listener.getsockname()[1]}"]
+        assert phasordb.Client(urls, timeout_seconds=10, retry_seconds=5).write_table(TABLE) == 1
+
+
+def test_timeouts_end_after_retry_seconds() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as silent_listener:
+        url = f"http://127.0.0.1:{silent_listener.getsockname()[1]}"
+        with pytest.raises(phasordb.PhasorDBError, match="timed out"):
+            phasordb.Client(url, timeout_seconds=0.1, retry_seconds=0.05).write_table(TABLE)
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="a known issue: the write waits for timeout_seconds")
+def test_write_leaves_a_silent_node_within_30_seconds(server: ScriptedServer) -> None:
+    server.replies = [format_reply(200, '{"point_count": 1}')]
+    with ThreadPoolExecutor() as executor, socket.create_server(("127.0.0.1", 0)) as silent_listener:
+        client = phasordb.Client([f"http://127.0.0.1:{silent_listener.getsockname()[1]}", server.url])
+        assert executor.submit(client.write_table, TABLE).result(timeout=30) == 1
 
 
 def test_snapshot_creation_is_not_repeated(server: ScriptedServer) -> None:

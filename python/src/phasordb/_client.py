@@ -5,7 +5,6 @@ import os
 import pathlib
 import urllib.parse
 from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Literal, NotRequired, TypedDict, Unpack, cast
 
 import pandas as pd
@@ -26,6 +25,7 @@ from ._parameters import (
 )
 from ._subscription import Subscription
 from ._transport import Transport
+from ._upload import send_parts
 
 STREAMS_PER_PAGE = 1000
 TIME_TYPE = "datetime64[ns, UTC]"
@@ -152,10 +152,9 @@ class Client:
         self._check_units({key: unit for key, unit in stated_units.items() if self._written_units.get(key) != unit})
         parts = list(_write.split_table(table))
         # The later of two equal times must win, so parts that may share a time are sent in order.
-        thread_count = _write.CONCURRENT_REQUEST_COUNT if _write.has_increasing_times(table) else 1
+        max_thread_count = _write.CONCURRENT_REQUEST_COUNT if _write.has_increasing_times(table) else 1
         try:
-            with ThreadPoolExecutor(thread_count) as executor:
-                point_count = sum(executor.map(self._write_part, parts))
+            point_count = send_parts(self._write_part, parts, max_thread_count)
         except PhasorDBError as error:
             error.may_be_stored |= len(parts) > 1
             raise

@@ -37,6 +37,11 @@ def parse_error(body: bytes) -> PhasorDBError | None:
         return None
 
 
+def is_timeout(error: PhasorDBError) -> bool:
+    """Report whether translate_network_errors raised `error` because a node was silent."""
+    return isinstance(getattr(error.__cause__, "reason", error.__cause__), TimeoutError)
+
+
 @contextlib.contextmanager
 def translate_network_errors() -> Iterator[None]:
     """Raise the failures of a connection as PhasorDBError."""

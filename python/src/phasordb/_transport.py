@@ -14,7 +14,7 @@ from os import PathLike
 from typing import TypeVar
 
 from ._attempts import ATTEMPT_HEADER, TIME_HEADER, AttemptSequence
-from ._errors import PhasorDBError, parse_error, translate_network_errors
+from ._errors import PhasorDBError, is_timeout, parse_error, translate_network_errors
 
 FORM_TYPE = "application/x-www-form-urlencoded"
 ARROW_TYPE = "application/vnd.apache.arrow.stream"
@@ -132,7 +132,7 @@ class Transport:
         """Call `attempt` with the URL of a node, and after each retryable error with that of the next one."""
         deadline = None
         backoff_seconds = MIN_BACKOFF_SECONDS
-        may_be_stored = False
+        may_be_stored = has_timed_out = False
         while True:
             url_index = self._url_index
             try:
@@ -145,6 +145,9 @@ class Transport:
                 if not error.retryable:
                     raise
                 self._url_index = (url_index + 1) % len(self._urls)
+                # One silent node must not use up the time for the others.
+                if is_timeout(error) and not has_timed_out:
+                    deadline, has_timed_out = None, True
                 deadline = deadline or time.monotonic() + self._retry_seconds
                 if not is_idempotent or time.monotonic() >= deadline:
                     raise
