@@ -4,8 +4,10 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/test/eventclient"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 // subscribe returns a subscription and its first cursor.
@@ -42,6 +45,30 @@ func readUntil(t *testing.T, subscription *eventclient.Subscription, text string
 		received.WriteString(event.Type + string(event.Data))
 	}
 	return received.String()
+}
+
+// checkCursorWithinLargeWrite fails if connections that end after 3 MB could never deliver one write.
+func checkCursorWithinLargeWrite(t *testing.T, s *testServer) error {
+	const firstTime, pointCount, connectionBytes = 1_800_000_000_000_000_000, 200_000, 3_000_000
+	subscription, cursor := s.subscribe(t, "prefix=backfill", "")
+	times := make([]string, pointCount)
+	for index := range times {
+		times[index] = strconv.Itoa(firstTime + index)
+	}
+	s.writeStream(t, "backfill", "", strings.Join(times, ","), strings.Repeat("1,", pointCount-1)+"1")
+	for byteCount := 0; ; {
+		event, err := subscription.ReadEvent()
+		require.NoError(t, err)
+		if byteCount += len(event.Data); byteCount > connectionBytes {
+			return fmt.Errorf("received %d bytes without a new cursor", byteCount)
+		}
+		if event.ID != cursor {
+			cursor, byteCount = event.ID, 0
+		}
+		if strings.Contains(string(event.Data), times[pointCount-1]) {
+			return nil
+		}
+	}
 }
 
 func TestSubscribe(t *testing.T) {
@@ -96,6 +123,10 @@ func TestSubscribe(t *testing.T) {
 		s.expectReply(t, "PATCH /v1/streams?tag=bay=2", `{"tags":{"bay":null}}`, `{"stream_count":1}`)
 		resumed, _ := s.subscribe(t, "stream=retagged", cursor)
 		readUntil(t, resumed, `{"name":"retagged","times":[1],"values":[1]}`)
+	})
+
+	t.Run("CursorAdvancesWithinALargeWrite", func(t *testing.T) {
+		expectedfailure.AllowFailure(t, checkCursorWithinLargeWrite(t, s), "without a new cursor")
 	})
 
 	t.Run("invalid requests", func(t *testing.T) {
