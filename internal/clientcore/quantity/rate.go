@@ -32,6 +32,11 @@ func ParseRate(text string) (Rate, error) {
 	return Rate{}, invalidf("rate=%.32q, expected samples per second such as 30, 0.1 or 1/60: a ratio of integers from 1 to %d", text, maxRateTerm)
 }
 
+// Hertz returns the samples per second.
+func (r Rate) Hertz() float64 {
+	return float64(r.sampleCount) / time.Duration(r.cycleNanoseconds).Seconds()
+}
+
 // getPeriod returns the nanoseconds between two samples.
 func (r Rate) getPeriod() float64 { return float64(r.cycleNanoseconds) / float64(r.sampleCount) }
 

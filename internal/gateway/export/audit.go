@@ -13,6 +13,9 @@ func (r *Request) ReadAuditLog(ctx context.Context) ([]series.AuditEntry, error)
 	if err := CheckParameters(r.Parameters, []string{"start", "end", "action", "actor", "stream", "id", "limit"}); err != nil {
 		return nil, err
 	}
+	if err := checkServerTimes(r.Parameters, "start", "end"); err != nil {
+		return nil, err
+	}
 	interval, err := r.parseInterval()
 	if err != nil {
 		return nil, err

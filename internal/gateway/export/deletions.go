@@ -42,7 +42,7 @@ func parseDeletionFilter(parameters url.Values) (filter series.DeletionFilter, _
 			return filter, invalidf("since: %v", err)
 		}
 	}
-	return filter, nil
+	return filter, checkServerTimes(parameters, "since")
 }
 
 // UndoDeletions undoes and returns the result of ListDeletions, which must not be empty.

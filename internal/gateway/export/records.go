@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/clientcore/quantity"
 	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/series"
@@ -80,8 +82,17 @@ func (r *Request) writePoints(ctx context.Context, timestamp int64, direction se
 	return writer.Finish()
 }
 
+// parseExpectedRate returns the parameter rate, which is any number, or a ratio as for a resampling.
+func (r *Request) parseExpectedRate() (float64, error) {
+	if text := r.Parameters.Get("rate"); strings.Contains(text, "/") {
+		rate, err := quantity.ParseRate(text)
+		return rate.Hertz(), err
+	}
+	return r.parseNumber("rate")
+}
+
 func (r *Request) writeCompleteness(ctx context.Context) error {
-	rate, err := r.parseNumber("rate")
+	rate, err := r.parseExpectedRate()
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package export
 
 import (
 	"context"
+	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
@@ -58,15 +59,29 @@ func (r *Request) checkTimeUnit(ctx context.Context, streams []series.Stream) er
 }
 
 // findDoubtfulTime returns the name of a parameter that lacks a time_unit and is in 1970 as nanoseconds, or "".
-// Unix times in coarser units and dates such as 20240131 are such numbers.
 func (r *Request) findDoubtfulTime() string {
 	for _, name := range []string{"start", "end", "time", "trigger"} {
-		number, err := strconv.ParseInt(r.Parameters.Get(name), 10, 64)
-		if err == nil && number >= minDoubtfulTime && number < endOf1970 && r.Parameters.Get("time_unit") == "" {
+		if isDoubtfulTime(r.Parameters.Get(name)) && r.Parameters.Get("time_unit") == "" {
 			return name
 		}
 	}
 	return ""
+}
+
+// isDoubtfulTime reports whether text is in 1970 as nanoseconds, as Unix times in coarser units and dates such as 20240131 are.
+func isDoubtfulTime(text string) bool {
+	number, err := strconv.ParseInt(text, 10, 64)
+	return err == nil && number >= minDoubtfulTime && number < endOf1970
+}
+
+// checkServerTimes refuses a doubtful time in the parameters with the given names, which refer to the servers' clocks.
+func checkServerTimes(parameters url.Values, names ...string) error {
+	for _, name := range names {
+		if text := parameters.Get(name); isDoubtfulTime(text) {
+			return invalidf("%s=%s is in 1970 as Unix nanoseconds; pass nanoseconds, or a date such as 2024-01-31", name, text)
+		}
+	}
+	return nil
 }
 
 func (r *Request) describeDoubtfulTime(name string) error {

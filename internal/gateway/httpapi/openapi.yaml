@@ -768,7 +768,7 @@ components:
       in: query
       required: true
       schema: {type: number}
-      description: The nominal points per second.
+      description: The nominal points per second. A ratio such as 1/60 is also accepted.
     max_gaps:
       name: max_gaps
       in: query

@@ -211,4 +211,6 @@ func testCompletenessAtUnalignedBounds(t *testing.T, s *testServer) {
 		_, reply := s.send(t, escapeQuery(query+bounds), "")
 		assert.Contains(t, reply, fmt.Sprintf(`"expected":%d,"received":%d,"non_finite":0,"gap_count":%d`, expected[0], expected[1], expected[2]), bounds)
 	}
+	_, reply := s.send(t, escapeQuery("completeness?stream=c&rate=25/2&start=100&end=2000000100"), "")
+	assert.Contains(t, reply, `"expected":25,`)
 }

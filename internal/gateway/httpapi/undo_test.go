@@ -37,7 +37,7 @@ func TestUnflushedDeletionsAreUndoneAfterTheirNodeCrashed(t *testing.T) {
 
 	s.expectReply(t, "GET /v1/deletions", "", `{"deletions":[]}`)
 	s.requireStatus(t, "POST /v1/deletions/undo?stream=a", "", http.StatusNotFound)
-	for _, parameters := range []string{"", "deletion=xyz", "since=never", "start=1"} {
+	for _, parameters := range []string{"", "deletion=xyz", "since=never", "since=1799504366", "since=20240131", "start=1"} {
 		s.requireStatus(t, "POST /v1/deletions/undo?"+parameters, "", http.StatusBadRequest)
 	}
 }
