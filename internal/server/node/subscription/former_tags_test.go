@@ -3,10 +3,12 @@ package subscription
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/phasordb/phasordb/internal/cluster"
+	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
 )
@@ -71,6 +73,44 @@ func TestCatchUpByTagReportsADeletionOnlyForTheTagsThatItDiscards(t *testing.T) 
 				for bay, m := range mirrors {
 					require.Equal(t, bay != "never", m.receiveUntil(isDeletion), "bay=%s", bay)
 				}
+			})
+		})
+	}
+}
+
+func TestSlowSubscriberReceivesTheDeletionOfAStreamThatRegainedItsTag(t *testing.T) {
+	for index := range 8 {
+		isRecreated, isFlushed, hasMark := index&1 != 0, index&2 != 0, index&4 != 0
+		t.Run(fmt.Sprintf("isRecreated=%t,isFlushed=%t,hasMark=%t", isRecreated, isFlushed, hasMark), func(t *testing.T) {
+			runWithRange(t, func(t *testing.T, r *testRange) {
+				stream := makeTaggedStream("a", "1")
+				stream.Tags["site"] = "north"
+				m := r.newMirror(series.StreamFilter{Tags: stream.Tags})
+				r.write(stream, 0, 1, 1)
+				r.updateTags(makeTaggedStream("a", "2"))
+				m.receiveAll()
+				require.Equal(t, content{"a": makeValues(0, 1, 1)}, m.content)
+				synctest.Wait()
+				m.onResponse = func(response *pb.SubscribeResponse) { // It blocks the sender.
+					if response.Progress == nil {
+						return
+					}
+					m.onResponse = nil
+					r.updateTags(makeTaggedStream("a", "1"))
+					if hasMark {
+						r.deleteStreamWithMark(stream)
+					} else {
+						r.deleteStream(stream)
+					}
+					if isRecreated {
+						r.write(makeTaggedStream("a", "3"), 5, 6, 1)
+					}
+					if isFlushed {
+						r.beginFlush()()
+					}
+				}
+				m.receiveAll()
+				require.Empty(t, m.content)
 			})
 		})
 	}

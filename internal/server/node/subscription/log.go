@@ -299,6 +299,13 @@ func (l *Log) hasTagUpdate(id series.StreamID, after stamp.Stamp, isRelevant fun
 	})
 }
 
+// hasStreamDeletion reports whether an entry after a stamp deletes a stream.
+func (l *Log) hasStreamDeletion(id series.StreamID, after stamp.Stamp) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.tagUpdates[id], func(update tagUpdate) bool { return after.Before(update.stamp) && update.deletesStream })
+}
+
 // isLive requires the mutex.
 func (l *Log) isLive(index uint32, after stamp.Stamp) bool {
 	status := &l.ranges[index]

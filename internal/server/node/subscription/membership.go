@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -50,10 +51,19 @@ func (s *sender) selectMatchingStreams(ctx context.Context, group *rangeGroup, c
 	if err := s.loadStoredMetadata(ctx, candidates); err != nil {
 		return err
 	}
+	// The stored tags of these are missing or belong to a successor, so only the history shows whether they have matched.
+	deletedLater := slices.DeleteFunc(slices.Clone(candidates), func(stream series.Stream) bool {
+		return !s.selection.dependsOnTags() || group.deleted[stream.ID] != nil || !s.Log.hasStreamDeletion(stream.ID, position)
+	})
 	candidates = s.omitDeselectedStreams(candidates, position)
-	matched, err := s.findFormerMatches(ctx, candidates, position)
+	matched, deleted, err := s.findFormerMatches(ctx, slices.Concat(candidates, deletedLater), position)
 	if err != nil {
 		return err
+	}
+	for _, stream := range deletedLater {
+		if message := cmp.Or(matched[stream.ID], deleted[stream.ID]); message != nil {
+			group.deleted[stream.ID] = message
+		}
 	}
 	for _, stream := range candidates {
 		if s.selection.matches(stream) || matched[stream.ID] != nil {
@@ -72,10 +82,11 @@ func (s *session) omitDeselectedStreams(streams []series.Stream, position stamp.
 	})
 }
 
-// findFormerMatches returns a set that has those of streams that no longer match, but may have matched after position.
+// findFormerMatches returns sets that have those of streams that no longer match, but may have matched after position.
+// deleted has the ones that may have matched only before a deletion.
 func (s *session) findFormerMatches(
 	ctx context.Context, streams []series.Stream, position stamp.Stamp,
-) (map[series.StreamID]*pb.Stream, error) {
+) (matched, deleted map[series.StreamID]*pb.Stream, _ error) {
 	var starts []rangeStart
 	isListed := map[uint32]bool{}
 	for _, stream := range streams {
@@ -85,15 +96,16 @@ func (s *session) findFormerMatches(
 		}
 	}
 	if len(starts) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	listings, err := s.listRanges(ctx, s.Log.senderSnapshots, starts)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var matched []series.Stream
+	var matchedStreams, deletedStreams []series.Stream
 	for _, listing := range listings {
-		matched = append(matched, listing.selected...)
+		matchedStreams = append(matchedStreams, listing.selected...)
+		deletedStreams = append(append(deletedStreams, listing.deleted...), listing.recreated...)
 	}
-	return indexStreams(matched), nil
+	return indexStreams(matchedStreams), indexStreams(deletedStreams), nil
 }
