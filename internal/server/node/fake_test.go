@@ -163,6 +163,9 @@ func decodeMessage[Message pb.Message](encoded []byte, message Message) Message 
 // fakeJournal is a journal group of one replica.
 type fakeJournal struct {
 	peer.Network
+	// readClock, unless nil, replaces time.Now on the replica.
+	readClock func() time.Time
+
 	mutex    sync.Mutex
 	behavior journalBehavior
 	// stream is the newest connection, and lastSequence and lastRound are what it has received.
@@ -245,15 +248,21 @@ func (*fakeJournal) DialLoop(context.Context, string, string) (transport.Stream,
 }
 
 // fakeReplica adds a clock to the replica of a test, which may be nil.
-type fakeReplica struct{ peer.Replica }
+type fakeReplica struct {
+	peer.Replica
+	readClock func() time.Time
+}
 
 func (j *fakeJournal) Replica(address string) peer.Replica {
 	if j.Network == nil {
-		return fakeReplica{}
+		return fakeReplica{nil, j.readClock}
 	}
-	return fakeReplica{j.Network.Replica(address)}
+	return fakeReplica{j.Network.Replica(address), j.readClock}
 }
 
-func (fakeReplica) GetReplicaStatus(context.Context, *pb.GetReplicaStatusRequest) (*pb.ReplicaStatus, error) {
+func (r fakeReplica) GetReplicaStatus(context.Context, *pb.GetReplicaStatusRequest) (*pb.ReplicaStatus, error) {
+	if r.readClock != nil {
+		return &pb.ReplicaStatus{Time: r.readClock().UnixNano()}, nil
+	}
 	return &pb.ReplicaStatus{Time: time.Now().UnixNano()}, nil
 }

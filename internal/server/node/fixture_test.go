@@ -40,12 +40,16 @@ func runWithNode(t *testing.T, test func(*testing.T, *fixture)) {
 }
 
 func runWithNodeAtVersion(t *testing.T, version cluster.FormatVersion, test func(*testing.T, *fixture)) {
+	runWithJournal(t, version, new(fakeJournal), test)
+}
+
+func runWithJournal(t *testing.T, version cluster.FormatVersion, journal *fakeJournal, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		state := cluster.NewState(1, 1)
 		state.FormatVersion = version
 		replicaID := cluster.ReplicaID{Group: "a"}
 		state.Replicas[replicaID] = &cluster.Replica{ID: replicaID, GroupSize: 1}
-		f := &fixture{t: t, journal: new(fakeJournal), configStore: &fakeConfigStore{state: state}, authorizer: ingest.Unrestricted}
+		f := &fixture{t: t, journal: journal, configStore: &fakeConfigStore{state: state}, authorizer: ingest.Unrestricted}
 		f.startNode()
 		f.journalID = f.configStore.Snapshot().ListJournals()[0].ID
 		f.commitStep(cluster.Step{Range: f.getRange().Transfer(f.journalID, 0)})

@@ -30,6 +30,7 @@ type incarnation struct {
 	// nextGroup receives the journal group to which the node is asked to move.
 	nextGroup *mailbox[string]
 
+	clock       *groupClock
 	health      *health.Monitor
 	writer      *writer.Writer
 	buffers     *writebuffer.Set
@@ -56,6 +57,8 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 		OnSealed: inc.stop, MakeHealthReport: inc.health.MakeReport, MaxSegmentBytes: n.config.MaxSegmentBytes,
 		WrapCompletions: n.channels.GroupResponses, IsRecorded: n.addresses.isRecorded,
 	})
+	memberCount := len(n.configStore.Snapshot().ListMembers(journal.Group))
+	inc.clock = newGroupClock(n.scheduler, memberCount)
 	n.connectComponents(inc)
 
 	n.scheduler.Go(inc.followState)
@@ -70,8 +73,9 @@ func (n *Node) startIncarnation(journal *cluster.Journal) *incarnation {
 	n.scheduler.Go(func() { inc.replayer.Run(inc.ctx) })
 	n.scheduler.Go(func() { n.runGarbageCollector(inc.ctx, journal.ID, inc.storeGate) })
 	n.scheduler.Go(func() { n.snapshots.DeleteAbandoned(inc.ctx, journal.ID) })
-	for member := range n.configStore.Snapshot().ListMembers(journal.Group) {
+	for member := range memberCount {
 		n.scheduler.Go(func() { n.holdPresence(inc.ctx, journal, member) })
+		n.scheduler.Go(func() { n.runClockSampler(inc.ctx, inc.clock, journal.Group, member) })
 	}
 	return inc
 }
@@ -86,13 +90,15 @@ func (n *Node) connectComponents(inc *incarnation) {
 		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, JournalClosed: inc.ctx.Done(),
 		Buffers: inc.buffers, GetState: getState, NodeName: n.config.Name, Admission: n.admission, Slices: group.NewSliceReader(n.groups),
 		UsesWholeQuota: float64(n.config.FlushQuotaPercent) > 100*admission.RefusalWatermark,
+		GetLatestTime:  inc.clock.getLatestTime, ClockReady: inc.clock.ready,
 	})
 	inc.storeGate = storegate.New(n.identity, id, inc.ctx.Done())
 	inc.flushHealth = flush.NewHealth(n.scheduler)
 	inc.committer = flush.NewCommitter(flush.CommitterConfig{
 		Scheduler: n.scheduler, JournalID: id, Trees: n.trees, StoreGate: inc.storeGate, Pins: n.pins,
 		Health: inc.flushHealth, UpdateState: n.configStore.Update, EncodeMarks: inc.sequencer.EncodeMarks,
-		TakeStamp: func() stamp.Stamp { return inc.changeLog.TakeFlushStamp(getState()) },
+		TakeStamp:       func() stamp.Stamp { return inc.changeLog.TakeFlushStamp(getState(), inc.clock.getLatestTime()) },
+		GetEarliestTime: inc.clock.getEarliestTime,
 	})
 	inc.flusher = flush.NewFlusher(flush.FlusherConfig{
 		Scheduler: n.scheduler, JournalID: id, Journal: inc.writer, Buffers: inc.buffers, Committer: inc.committer,

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"maps"
 
 	"github.com/phasordb/phasordb/internal/storage/stamp"
@@ -17,8 +18,9 @@ func (f *flush) recordChanges(update *RangeUpdate, stored treeformat.ChangeHisto
 	if mark := update.lostCatalog; mark != nil { // A cursor that follows all of the lost history stays valid.
 		stored = treeformat.ChangeHistory{Marks: []treeformat.VersionMark{*mark}, Horizon: mark.Version}
 	}
+	now := min(update.Stamp.Time, cmp.Or(update.EarliestTime, update.Stamp.Time))
 	history := treeformat.ChangeHistory{
-		Marks:            treeformat.AppendMark(stored.Marks, treeformat.VersionMark{Version: update.version, Stamp: update.Stamp}),
+		Marks:            treeformat.AppendMark(stored.Marks, treeformat.VersionMark{Version: update.version, Stamp: update.Stamp}, now),
 		Deletions:        map[series.StreamID]treeformat.StreamDeletions{},
 		Horizon:          stored.Horizon,
 		EmbedsFormerTags: !update.PermitsVersion3,
@@ -43,7 +45,7 @@ func (f *flush) recordChanges(update *RangeUpdate, stored treeformat.ChangeHisto
 	for id, name := range update.lostIdentities {
 		history.Deletions[id] = treeformat.StreamDeletions{StreamVersion: update.version, Name: name}
 	}
-	cutoffTime := update.Stamp.Time - int64(treeformat.DeletedStreamLifetime)
+	cutoffTime := now - int64(treeformat.DeletedStreamLifetime)
 	cutoff := history.FindVersion(func(marked stamp.Stamp) bool { return marked.Time < cutoffTime })
 	history.ForgetDeletedStreams(updated, cutoff)
 	formerTags, err := f.recordFormerTags(update, stored.FormerTags)

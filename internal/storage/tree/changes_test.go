@@ -201,7 +201,8 @@ func TestMarksResolveAStampWithinHalfOfItsAge(t *testing.T) {
 	const flushCount = 2 * 365 * 288
 	var history treeformat.ChangeHistory
 	for count := uint64(1); count <= flushCount; count++ {
-		history.Marks = treeformat.AppendMark(history.Marks, treeformat.VersionMark{Version: treeformat.Version(count), Stamp: makeFlushStamp(count)})
+		history.Marks = treeformat.AppendMark(history.Marks, treeformat.VersionMark{Version: treeformat.Version(count), Stamp: makeFlushStamp(count)},
+			makeFlushStamp(count).Time)
 	}
 	if sizeBytes := len(history.AppendBinary(nil)); sizeBytes > 512 {
 		t.Errorf("the marks of two years have %d bytes, expected at most 512", sizeBytes)
@@ -241,6 +242,42 @@ func TestAForgottenDeletionExpiresOlderCursors(t *testing.T) {
 	checkSlices(t, "changes of the deleted stream", actual, []series.Interval{series.AllTime}, isEqual)
 	if other, _ := r.openChanges(testIDs[1], since); other.DeletesStream {
 		t.Error("the other stream is reported as deleted")
+	}
+}
+
+func TestStampsOfAFastClockExpireNoCursor(t *testing.T) {
+	r := newTestRange(t, tinyShape)
+	r.describe(testIDs[0], "a")
+	for index := range 3 {
+		r.write(testIDs[1], makeSamples(0, 1+index))
+		r.flush(Maintenance{})
+	}
+	cursor, expected := makeFlushStamp(r.flushCount), r.getVersion()
+	r.deleteStream(testIDs[0])
+	r.flush(Maintenance{})
+	r.write(testIDs[1], makeSamples(100, 1))
+	r.takeBuffers(false)
+	const flushCount = 100
+	for range flushCount {
+		r.flushCount++
+		update := RangeUpdate{RangeState: r.state, Range: 7, Epoch: 1, Sequence: r.flushCount, PermitsVersion2: true, Stamp: makeFlushStamp(r.flushCount)}
+		update.EarliestTime = update.Stamp.Time
+		update.Stamp.Time += int64(10 * treeformat.DeletedStreamLifetime)
+		roots, err := r.store.Flush(t.Context(), fmt.Sprint("0000000000000002/", r.flushCount), []RangeUpdate{update})
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.state.Root = roots[0]
+	}
+	if actual, err := r.store.ResolveStamp(t.Context(), r.state.Root, cursor); err != nil || actual.Since == 0 || actual.Since > expected {
+		t.Errorf("ResolveStamp returned %+v, %v, expected a version from 1 to %d", actual, err, expected)
+	}
+	_, stored, err := r.store.LoadRoot(t.Context(), r.state.Root)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if markCount := len(stored.History.Marks); markCount > flushCount/3 {
+		t.Errorf("the history has %d marks, expected at most %d", markCount, flushCount/3)
 	}
 }
 

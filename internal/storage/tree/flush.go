@@ -53,6 +53,8 @@ type RangeUpdate struct {
 	DefersOnDamage bool
 	// Stamp follows all of Deltas. It is stored only with PermitsVersion2.
 	Stamp stamp.Stamp
+	// EarliestTime, unless 0, is a Unix time in nanoseconds that has passed even if Stamp is from a fast clock.
+	EarliestTime int64
 	// Undone holds the deletions whose undo Deltas complete.
 	Undone DeletionSet
 	Maintenance

@@ -45,6 +45,8 @@ type CommitterConfig struct {
 	Health    *Health
 	// TakeStamp returns a stamp that follows every mutation so far.
 	TakeStamp func() stamp.Stamp
+	// GetEarliestTime, unless nil, returns tree.RangeUpdate.EarliestTime.
+	GetEarliestTime func() int64
 	// EncodeMarks, unless nil, returns cluster.Flush.Marks.
 	EncodeMarks func(base *cluster.Range) []byte
 	// UpdateState is the config store's Update.
@@ -118,6 +120,10 @@ func (c *Committer) flushTrees(
 	hold := c.config.Pins.NewHold(c.config.JournalID)
 	defer hold.Release()
 	inputs, now := make([]tree.RangeUpdate, len(updates)), c.config.TakeStamp()
+	var earliestTime int64
+	if c.config.GetEarliestTime != nil {
+		earliestTime = c.config.GetEarliestTime()
+	}
 	for position, update := range updates {
 		state := hold.PinRange(update.Base.Index)
 		inputs[position] = tree.RangeUpdate{
@@ -125,6 +131,7 @@ func (c *Committer) flushTrees(
 			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Undone: update.Undone,
 			PermitsVersion2: state.Permits(cluster.FormatVersion2), PermitsVersion3: state.Permits(cluster.FormatVersion3), Stamp: now,
 			PermitsVersion4: state.Permits(cluster.FormatVersion4),
+			EarliestTime:    earliestTime,
 			IsInherited:     len(update.Base.Pending) > 0,
 			DefersOnDamage:  state.Permits(cluster.FormatVersion4) && !update.IsUndo && work.Maintenance == tree.Maintenance{},
 		}

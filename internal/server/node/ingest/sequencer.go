@@ -17,6 +17,7 @@ import (
 var (
 	errSuperseded      = series.Errorf(series.CodeNotOwner, "the producer has a newer connection")
 	errWindowFull      = series.Errorf(series.CodeUnavailable, "the node's journal group has not committed its earlier writes")
+	errClockNotReady   = series.Errorf(series.CodeUnavailable, "the node has not yet read the clocks of its journal group, which a deletion needs")
 	errBuffersReserved = series.Errorf(series.CodeUnavailable, "the node's free buffer space is reserved for its earlier writes")
 )
 
@@ -35,6 +36,10 @@ type SequencerConfig struct {
 	UsesWholeQuota bool
 	// GetState returns the latest state, which can be ahead of ApplyChanges.
 	GetState func() *cluster.State
+	// GetLatestTime, unless nil, returns a Unix time in nanoseconds that is not in the past even if the node's clock is slow.
+	GetLatestTime func() int64
+	// ClockReady, unless nil, is closed when GetLatestTime is valid. Deletions wait for it.
+	ClockReady <-chan struct{}
 }
 
 // Sequencer holds the ranges that a journal owns, and orders their writes with
@@ -124,6 +129,9 @@ func (s *Sequencer) appendPortion(
 	for _, pending := range next.mutations {
 		if err := s.checkServed(pending.layout); err != nil {
 			return nil, err
+		}
+		if s.mustWaitForClock(pending.mutation.Kind) {
+			return s.config.ClockReady, errClockNotReady
 		}
 		if pending.isChecked && s.tagChecks[from] == nil {
 			return nil, errTagCheckOutdated
@@ -234,9 +242,17 @@ func (s *Sequencer) makeEntries(mutations []pendingMutation) ([]protocol.Entry, 
 	return entries, bound
 }
 
+func (s *Sequencer) mustWaitForClock(kind pb.Mutation_Kind) bool {
+	isDeletion := kind == pb.Mutation_KIND_DELETE_INTERVAL || kind == pb.Mutation_KIND_DELETE_STREAM
+	return isDeletion && s.config.ClockReady != nil && !task.TryReceive(s.config.ClockReady)
+}
+
 // markDeletion makes a deletion one that can be undone.
 func (s *Sequencer) markDeletion(deletion *pb.Mutation) {
 	deletion.DeletionTime = max(s.config.Scheduler.Now().UnixNano(), 1)
+	if s.config.GetLatestTime != nil {
+		deletion.DeletionTime = max(deletion.DeletionTime, s.config.GetLatestTime())
+	}
 	if deletion.DeletionId == 0 {
 		deletion.DeletionId = s.config.Scheduler.Random().Uint64()
 	}

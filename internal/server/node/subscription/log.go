@@ -31,6 +31,8 @@ const (
 	wakeUpInterval       = 4 * admission.MessageCost
 	// A Log keeps recording for idleTimeout after its last session, so that a subscriber can return.
 	idleTimeout = 2 * time.Minute
+	// maxFlushStampLag limits how much earlier a range forgets the changes that a node with a slow clock has flushed.
+	maxFlushStampLag = time.Hour
 	// The memory that a Log keeps alive for a mutation apart from its encoding, and for each column of a layout.
 	entryBytes  = 256
 	columnBytes = 48
@@ -111,13 +113,16 @@ func (l *Log) Run(ctx context.Context) {
 }
 
 // TakeFlushStamp returns a stamp that follows every mutation so far of the ranges
-// that the journal owns in state, which can be ahead of ApplyChanges.
-func (l *Log) TakeFlushStamp(state *cluster.State) stamp.Stamp {
+// that the journal owns in state, which can be ahead of ApplyChanges. Its time is at most maxFlushStampLag before latestTime.
+func (l *Log) TakeFlushStamp(state *cluster.State, latestTime int64) stamp.Stamp {
 	var epochSum uint64
 	for _, r := range state.Ranges {
 		epochSum += r.Epoch
 	}
-	now := l.takeStamp()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.clock.Time = max(l.clock.Time, latestTime-int64(maxFlushStampLag))
+	now := l.advanceClock()
 	now.EpochSum = max(now.EpochSum, epochSum)
 	return now
 }

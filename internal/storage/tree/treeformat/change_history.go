@@ -59,12 +59,16 @@ type tombstone struct {
 	version Version
 }
 
-// AppendMark returns a new list. It omits each mark whose neighbors are closer than half of their age.
-func AppendMark(marks []VersionMark, added VersionMark) (result []VersionMark) {
+// AppendMark returns a new list. It omits each mark whose neighbors are closer than half of their age at the time now.
+func AppendMark(marks []VersionMark, added VersionMark, now int64) (result []VersionMark) {
 	for index, mark := range marks {
 		if index > 0 && index+1 < len(marks) {
 			previousTime, nextTime := result[len(result)-1].Stamp.Time, marks[index+1].Stamp.Time
-			if nextTime-previousTime <= (added.Stamp.Time-nextTime)/2 {
+			age := now - nextTime
+			if min(previousTime, nextTime) > now { // The marks of a fast clock must not accumulate.
+				age = added.Stamp.Time - nextTime
+			}
+			if nextTime-previousTime <= age/2 {
 				continue
 			}
 		}
