@@ -67,7 +67,7 @@ type nodeHealth struct {
 	// Unlike flushFailingSince, it is not reset by a stall of the peer.
 	provenFailureTime time.Duration
 
-	revision int64 // The newest revision of the node's ranges.
+	revision int64 // The newest revision of the node's replays.
 	pending  []*cluster.Range
 	// slowRevision is the value of revision when the replay was found to be slow, or 0.
 	slowRevision int64
@@ -218,11 +218,15 @@ func (m *HealthMonitor) trackRanges(now time.Time, state *cluster.State) {
 			m.nodes[id] = &nodeHealth{}
 		}
 	}
+	wasPending := map[uint32]bool{}
 	for _, node := range m.nodes {
+		for _, r := range node.pending {
+			wasPending[r.Index] = true
+		}
 		node.pending = nil
 	}
 	for _, r := range state.Ranges {
-		if node := m.nodes[r.Owner]; node != nil {
+		if node := m.nodes[r.Owner]; node != nil && (len(r.Pending) > 0 || wasPending[r.Index]) {
 			if r.GetLastRevision() > node.revision {
 				node.revision, node.replayProgressAt = r.GetLastRevision(), now
 			}

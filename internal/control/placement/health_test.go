@@ -191,3 +191,21 @@ func TestOverloadedObjectStoreIsBlamedOnNoNode(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFlushOfAPendingRangeIsProgressOfAReplay(t *testing.T) {
+	for flushedIndex, expectedCount := range []int{0, 1} {
+		m := newTestMonitor()
+		m.state.Ranges[1].Owner = 1
+		m.startReplay(0)
+		var moved []*cluster.Range
+		for revision := range int64(4) {
+			m.state.Ranges[flushedIndex] = m.state.Ranges[flushedIndex].Advance(nil, uint64(revision))
+			m.state.Ranges[flushedIndex].FlushRevision = 2 + revision
+			diagnosis, _ := m.observeFor(stalledReplayTimeout / 3)
+			moved = append(moved, diagnosis.SlowReplays[1]...)
+		}
+		if len(moved) != expectedCount {
+			t.Errorf("%d ranges move with flushes of range %d, expected %d", len(moved), flushedIndex, expectedCount)
+		}
+	}
+}

@@ -139,11 +139,35 @@ func (p *plan) spreadByOwner(ranges []*cluster.Range, targetCount, rangeLimit in
 	return moves
 }
 
-// Evacuate spreads ranges of the node source over other nodes.
+// Evacuate spreads ranges of the node source over other nodes. The source may be unable to reach
+// another journal group, so a replay from one goes to the nodes that write to it, if there are any.
 func (p Planner) Evacuate(state *cluster.State, source cluster.JournalID, ranges []*cluster.Range) []cluster.Move {
 	plan := p.newPlan(state)
 	plan.candidates = slices.DeleteFunc(plan.candidates, func(c *candidate) bool { return c.id == source })
-	return plan.spread(slices.Clone(ranges), survivorCount, len(state.Ranges)+1)
+	getGroup := func(id cluster.JournalID) string {
+		if journal := state.Journals[id]; journal != nil {
+			return journal.Group
+		}
+		return ""
+	}
+	byGroup := map[string][]*cluster.Range{}
+	for _, r := range ranges {
+		var preferredGroup string
+		if len(r.Pending) > 0 && getGroup(r.Pending[0].Journal) != getGroup(source) {
+			preferredGroup = getGroup(r.Pending[0].Journal)
+		}
+		byGroup[preferredGroup] = append(byGroup[preferredGroup], r)
+	}
+	var moves []cluster.Move
+	candidates := plan.candidates
+	for _, group := range slices.Sorted(maps.Keys(byGroup)) {
+		plan.candidates = slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return getGroup(c.id) != group })
+		if len(plan.candidates) == 0 {
+			plan.candidates = candidates
+		}
+		moves = append(moves, plan.spread(byGroup[group], survivorCount, len(state.Ranges)+1)...)
+	}
+	return moves
 }
 
 // ListOrphans returns the ranges that can be reassigned: their owner's journal

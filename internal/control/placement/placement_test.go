@@ -201,3 +201,17 @@ func TestEachSourceHandsItsRangesToFewTargets(t *testing.T) {
 		require.LessOrEqual(t, len(targets), 3)
 	}
 }
+
+func TestEvacuatePrefersTheJournalGroupOfTheReplay(t *testing.T) {
+	state := makeState(4, 2)
+	for id, journal := range state.Journals {
+		journal.Group = fmt.Sprint("group-", id%2)
+	}
+	state.Journals[1].State = cluster.Sealed
+	state.Ranges[0], state.Ranges[1] = state.Ranges[0].Transfer(2, 9), state.Ranges[1].Transfer(3, 9)
+	for expected, planner := range map[cluster.JournalID]Planner{3: {}, 4: {Excluded: map[cluster.JournalID]bool{3: true}}} {
+		moves := planner.Evacuate(state, 2, state.Ranges[:1])
+		require.Len(t, moves, 1)
+		require.Equal(t, expected, moves[0].Target)
+	}
+}
