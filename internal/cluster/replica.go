@@ -22,6 +22,11 @@ func (s *State) IsGroupDrained(group string) bool {
 	return s.ListMembers(group) != nil && !s.IsGroupAvailable(group)
 }
 
+// IsGroupDraining reports whether the drain of a complete group has begun, and the group still holds a journal.
+func (s *State) IsGroupDraining(group string) bool {
+	return s.ListMembers(group) != nil && !s.IsGroupAvailable(group) && !s.IsGroupDrained(group)
+}
+
 // SetGroupDraining starts or cancels the drain of a journal group.
 func SetGroupDraining(group string, isDraining bool) Decision {
 	return func(state *State) (steps []Step, _ error) {

@@ -54,6 +54,42 @@ func TestSealedNodeRejoinsWithoutACheckpointAfterAnUnobservedRestartOfAReplica(t
 	})
 }
 
+func TestSealedNodeJoinsADrainingGroupInAnObjectStoreOutage(t *testing.T) {
+	for name, test := range map[string]struct {
+		refusesPuts, isDrained bool
+		expectedGroups         []string
+	}{
+		"Outage":            {refusesPuts: true, expectedGroups: []string{"a"}},
+		"NoOutage":          {expectedGroups: []string{"b"}},
+		"OutageAfterADrain": {refusesPuts: true, isDrained: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithNode(t, func(t *testing.T, f *fixture) {
+				f.refusesPuts.Store(test.refusesPuts)
+				f.commitStep(cluster.Step{Replica: &cluster.Replica{ID: cluster.ReplicaID{Group: "b"}, GroupSize: 1}})
+				_, err := f.configStore.Update(t.Context(), cluster.SetGroupDraining("a", true))
+				require.NoError(t, err)
+				sealed := *f.configStore.Snapshot().Journals[f.journalID]
+				sealed.State = cluster.Sealed
+				if test.isDrained {
+					f.commitStep(cluster.Step{DeleteJournal: &sealed})
+				} else {
+					f.commitStep(cluster.Step{Journal: &sealed})
+				}
+				time.Sleep(5 * time.Second)
+				var actualGroups []string
+				for _, journal := range f.configStore.Snapshot().ListOpenJournals() {
+					actualGroups = append(actualGroups, journal.Group)
+				}
+				f.refusesPuts.Store(false)
+				time.Sleep(5 * time.Second)
+				require.Equal(t, test.expectedGroups, actualGroups)
+				require.Len(t, f.configStore.Snapshot().ListOpenJournals(), 1)
+			})
+		})
+	}
+}
+
 func (f *fixture) makeReplicaRestart() cluster.Step {
 	return cluster.Step{Replica: new(*f.configStore.Snapshot().ListReplicas()[0])}
 }

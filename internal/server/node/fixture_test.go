@@ -33,6 +33,20 @@ type fixture struct {
 	authorizer  ingest.Authorizer
 	// stop ends the context of Run.
 	stop context.CancelFunc
+	// refusesPuts makes the writes to the object store fail.
+	refusesPuts atomic.Bool
+}
+
+type refusingStore struct {
+	objectstore.Store
+	refusesPuts *atomic.Bool
+}
+
+func (s refusingStore) Put(ctx context.Context, name string, data []byte) error {
+	if s.refusesPuts.Load() {
+		return series.Errorf(series.CodeUnavailable, "the object store refuses writes")
+	}
+	return s.Store.Put(ctx, name, data)
 }
 
 func runWithNode(t *testing.T, test func(*testing.T, *fixture)) {
@@ -59,7 +73,7 @@ func runWithJournal(t *testing.T, version cluster.FormatVersion, journal *fakeJo
 
 func (f *fixture) startNode() {
 	ctx, stop := context.WithCancel(f.t.Context())
-	objects := memory.New()
+	objects := refusingStore{memory.New(), &f.refusesPuts}
 	opened, err := Open(ctx, Dependencies{
 		Scheduler: task.System, Network: f.journal, ConfigStore: f.configStore, Objects: objects,
 		NewTreeStore: func(objects objectstore.Store, cacheBytes int64) TreeStore {

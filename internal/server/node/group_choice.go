@@ -21,7 +21,7 @@ const (
 func (n *Node) findRunningGroup(ctx context.Context, rank placement.Rank) string {
 	state := n.configStore.Snapshot()
 	groups := state.ListAvailableGroups()
-	if n.config.JournalGroup != "" || state.IsGroupAvailable(n.next.Group) || len(groups) < 2 {
+	if n.config.JournalGroup != "" || n.mayJoinGroup(state, n.next.Group) || len(groups) < 2 {
 		return ""
 	}
 	ctx, cancel := n.scheduler.WithTimeout(ctx, groupStartTimeout)

@@ -310,13 +310,13 @@ func (n *Node) tryCreateJournal(ctx context.Context) (*cluster.Journal, error) {
 	runningGroup := n.findRunningGroup(ctx, rank)
 	state, err := n.configStore.WaitUntil(ctx, func(state *cluster.State) bool {
 		journal.Group = n.chooseGroup(state, rank, runningGroup)
-		return state.IsGroupAvailable(journal.Group)
+		return n.mayJoinGroup(state, journal.Group)
 	})
 	if err != nil {
 		return nil, err
 	}
 	if err := n.announceGroup(ctx, state, journal.Group); err != nil {
-		n.next.Group = n.findAnnouncedGroup(state)
+		n.next.Group = n.findAnnouncedGroup(ctx, state)
 		return nil, err
 	}
 	n.announcedGroup, n.announcedRevision = journal.Group, state.Revision
@@ -339,7 +339,7 @@ func (n *Node) chooseGroup(state *cluster.State, rank placement.Rank, runningGro
 	switch {
 	case n.config.JournalGroup != "":
 		return n.config.JournalGroup
-	case state.IsGroupAvailable(n.next.Group):
+	case n.mayJoinGroup(state, n.next.Group):
 		return n.next.Group
 	case state.IsGroupAvailable(runningGroup):
 		return runningGroup

@@ -138,11 +138,22 @@ func (n *Node) announceGroup(ctx context.Context, state *cluster.State, group st
 }
 
 // findAnnouncedGroup returns a group in which a journal can open while the object store is down, or the empty string.
-func (n *Node) findAnnouncedGroup(state *cluster.State) string {
+func (n *Node) findAnnouncedGroup(ctx context.Context, state *cluster.State) string {
 	for _, journal := range state.ListJournals() {
 		if state.IsGroupAvailable(journal.Group) {
 			return journal.Group
 		}
 	}
+	for _, replica := range state.ListReplicas() {
+		if group := replica.ID.Group; replica.ID.Member == 0 && state.IsGroupDraining(group) && n.isGroupRunning(ctx, group) {
+			return group
+		}
+	}
 	return n.announcedGroup
+}
+
+// mayJoinGroup also accepts the result of findAnnouncedGroup until its drain has finished. No state in between
+// shows that group as drained, because the creation of a journal fails if any was deleted after state.
+func (n *Node) mayJoinGroup(state *cluster.State, group string) bool {
+	return state.IsGroupAvailable(group) || (n.config.JournalGroup == "" && group == n.next.Group && state.IsGroupDraining(group))
 }
