@@ -12,14 +12,19 @@ func (s *State) IsGroupAvailable(group string) bool {
 }
 
 // IsGroupDrained reports whether a group is draining and holds no journal, so
-// that its replicas are no longer needed.
+// that its replicas are no longer needed. The group may be incomplete.
 func (s *State) IsGroupDrained(group string) bool {
 	for _, journal := range s.Journals {
 		if journal.Group == group {
 			return false
 		}
 	}
-	return s.ListMembers(group) != nil && !s.IsGroupAvailable(group)
+	for id, member := range s.Replicas {
+		if id.Group == group && member.Draining {
+			return true
+		}
+	}
+	return false
 }
 
 // IsGroupDraining reports whether the drain of a complete group has begun, and the group still holds a journal.
@@ -30,9 +35,9 @@ func (s *State) IsGroupDraining(group string) bool {
 // SetGroupDraining starts or cancels the drain of a journal group.
 func SetGroupDraining(group string, isDraining bool) Decision {
 	return func(state *State) (steps []Step, _ error) {
-		members := state.ListMembers(group)
-		if members == nil {
-			return nil, fmt.Errorf("journal group %q does not exist, or some of its members have never started", group)
+		members := slices.DeleteFunc(state.ListReplicas(), func(member *Replica) bool { return member.ID.Group != group })
+		if len(members) == 0 {
+			return nil, fmt.Errorf("journal group %q does not exist", group)
 		}
 		for _, member := range members {
 			if next := *member; next.Draining != isDraining {

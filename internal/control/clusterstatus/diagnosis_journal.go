@@ -64,7 +64,8 @@ func (o *observation) diagnoseGroups(problems *problemList, status series.Cluste
 func diagnoseGroup(problems *problemList, name string, group groupSummary) {
 	switch {
 	case group.registeredCount < group.size:
-		problems.add(warning, "journal_group_incomplete", "Start the remaining members with `phasordb journal`.",
+		problems.add(warning, "journal_group_incomplete", "Start the remaining members with `phasordb journal`. "+
+			"If the group is the result of a wrong --group, stop its replicas and run `phasordb drain --group "+name+"`.",
 			"journal group %s has %d of %d members, so no node uses it", name, group.registeredCount, group.size)
 	case !group.isMajority(group.reachableCount):
 		problems.add(critical, "journal_majority_unreachable",

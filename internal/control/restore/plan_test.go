@@ -208,6 +208,27 @@ func TestDiskOfALaterFormatVersionIsNotTakenForLost(t *testing.T) {
 	require.ErrorIs(t, checkFormatVersions([]answer{{}, {disk: found}}), configstore.ErrUnsupportedVersion)
 }
 
+func TestIncompleteGroupIsNeededUntilItIsDrained(t *testing.T) {
+	base, disks := newTestCluster()
+	id := cluster.ReplicaID{Group: "mistyped", Member: 2}
+	base.Replicas[id] = &cluster.Replica{ID: id, GroupSize: 3, Address: id.String(), DiskID: 9}
+	listRisks := func() []string {
+		_, risks := planState(base, makeAnswers(disks), 1, placeholder)
+		return risks
+	}
+	expected := []string{describeSilentReplica(base.Replicas[id])}
+	require.Equal(t, expected, listRisks())
+
+	steps, err := cluster.SetGroupDraining(id.Group, true)(base)
+	require.NoError(t, err)
+	require.Len(t, steps, 1)
+	base.Replicas[id] = steps[0].Replica
+	require.Empty(t, listRisks())
+
+	base.Journals[77] = &cluster.Journal{ID: 77, Group: id.Group}
+	require.Equal(t, expected, listRisks(), "with a journal in the group")
+}
+
 func TestPlanKeepsADrainedGroupOnlyIfAReplicaAnswers(t *testing.T) {
 	base, disks := newTestCluster()
 	id := cluster.ReplicaID{Group: "drained"}
