@@ -82,6 +82,7 @@ func Connect(ctx context.Context, urls string, options Options) (*Client, error)
 	c := &Client{dialer: transport.NewDialer(tlsConfig, options.Token), queryServices: new(sync.Map), callPacers: new(sync.Map)}
 	c.dialer.SetDialFunc(options.DialContext)
 	c.dialer.DetectGateway(ctx)
+	c.dialer.DetectMismatchObserver(ctx)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.routes = newRouteWatcher(c.dialer, seeds)
 	c.probeLimiter = sharedProbeLimiter

@@ -89,6 +89,18 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	})
 }
 
+func summarizeRestore(result *restore.Result) string {
+	switch {
+	case len(result.Risks) > 0:
+		return "Garbage collection is suspended until you delete the object clusters/config-restored. Run 'phasordb verify'."
+	case len(result.Base.Replicas) == 0:
+		return "That state names no journal replica, as in a data backup, so writes that were acknowledged after it are absent.\n" +
+			"A data backup has its own cluster ID: restart the collectors and other clients that are to use it."
+	default:
+		return "Every acknowledged write is accounted for."
+	}
+}
+
 // reportRestore prints result, and adds it to the audit log.
 func reportRestore(ctx context.Context, objects objectstore.Store, result *restore.Result) {
 	fmt.Printf("Restored cluster %016x as generation %d, from revision %d in %s and from the journals.\n",
@@ -99,11 +111,7 @@ func reportRestore(ctx context.Context, objects objectstore.Store, result *resto
 	if previous := result.DisabledRetention; previous != 0 {
 		fmt.Printf("Retention is off, because a later change of it may be lost. Its last known value is %s.\n", textformat.FormatDuration(previous))
 	}
-	if len(result.Risks) == 0 {
-		fmt.Println("Every acknowledged write is accounted for.")
-	} else {
-		fmt.Println("Garbage collection is suspended until you delete the object clusters/config-restored. Run 'phasordb verify'.")
-	}
+	fmt.Println(summarizeRestore(result))
 	if err := audit.RecordRestore(ctx, objects, result.State, len(result.Risks) > 0); err != nil {
 		fmt.Fprintln(os.Stderr, "warning: the audit log lacks this restore:", err)
 	}

@@ -8,11 +8,13 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/input/acquisition"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
@@ -50,9 +52,9 @@ func (c *collectCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("open the spool (--spool-dir): %w", err)
 	}
 	defer spool.Close()
-	cluster := &acquisition.Cluster{Connect: c.connect}
-	defer cluster.Close()
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	cluster := c.newDestination(logger)
+	defer cluster.Close()
 	collector, err := acquisition.New(acquisition.Options{
 		Devices: devices, Destination: cluster, Logger: logger,
 		Spool: spool, SpoolDelay: time.Second, MaxSpoolBytes: int64(c.SpoolSize), MaxMemoryBytes: int64(c.MemorySize),
@@ -76,6 +78,24 @@ func (c *collectCommand) Run(ctx context.Context) error {
 		}()
 	}
 	return collector.Run(ctx)
+}
+
+// newDestination returns a destination that logs at most once a minute that a server belongs to another cluster.
+func (c *collectCommand) newDestination(logger *slog.Logger) *acquisition.Cluster {
+	var mutex sync.Mutex
+	var loggedAt time.Time
+	logMismatch := func(address, message string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Since(loggedAt) >= time.Minute {
+			loggedAt = time.Now()
+			logger.Error("a server of another cluster answers; if that cluster replaces the original, restart the collector with its spool",
+				"address", address, "error", message)
+		}
+	}
+	return &acquisition.Cluster{Connect: func(ctx context.Context) (*client.Client, error) {
+		return c.connect(transport.WithMismatchObserver(ctx, logMismatch))
+	}}
 }
 
 func (c *collectCommand) listenForMetrics() (listener net.Listener, policy access.Policy, err error) {

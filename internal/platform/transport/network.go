@@ -37,6 +37,8 @@ type Dialer struct {
 	multiplexer  *multiplexer
 	getClusterID func() uint64
 	isGateway    bool
+	// observeMismatch may be nil.
+	observeMismatch MismatchObserver
 
 	forwardingDialers sync.Map // From the address of a forwarder to *Dialer.
 }
@@ -107,7 +109,11 @@ func (d *Dialer) TLSConfig() *tls.Config { return d.tlsConfig }
 // Do implements connect.HTTPClient.
 func (d *Dialer) Do(request *http.Request) (*http.Response, error) {
 	d.setHeaders(request)
-	return sendRequest(d.pool, request)
+	response, err := sendRequest(d.pool, request)
+	if err == nil {
+		d.reportMismatch(request.URL.Host, response)
+	}
+	return response, err
 }
 
 // Close closes the idle connections.
