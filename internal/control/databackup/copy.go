@@ -92,7 +92,8 @@ func (s *Service) copyObjects(ctx context.Context, source TreeStore, destination
 		}
 		objectCount.Add(1)
 		sizeBytes.Add(uint64(len(data)))
-		return destination.Put(ctx, names[index], data)
+		// The uploads of all nodes share the link to the destination.
+		return destination.Put(objectstore.WithSlowTransfers(ctx), names[index], data)
 	})
 	if err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ func (s *Service) verifyCopy(ctx context.Context, destination objectstore.Store,
 	copiedTrees := s.NewTreeStore(destination)
 	isCopiedAgain := map[string]bool{}
 	for {
-		damages, err := copiedTrees.FindDamagedObjects(ctx, roots, request.Bases)
+		damages, err := copiedTrees.FindDamagedObjects(objectstore.WithSlowTransfers(ctx), roots, request.Bases)
 		if err != nil || len(damages) == 0 {
 			return err
 		}
@@ -34,7 +34,7 @@ func (s *Service) verifyCopy(ctx context.Context, destination objectstore.Store,
 
 // replaceSharedObjects copies those objects again in which previousRoots have damage, and from which r.next may need other blobs.
 func (r *run) replaceSharedObjects(ctx context.Context, previousRoots [][]byte) error {
-	damages, err := r.NewTreeStore(r.destination).FindDamagedObjects(ctx, previousRoots, r.next.ListRoots())
+	damages, err := r.NewTreeStore(r.destination).FindDamagedObjects(objectstore.WithSlowTransfers(ctx), previousRoots, r.next.ListRoots())
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (s *Service) replaceObject(ctx context.Context, destination objectstore.Sto
 	if err := s.checkReplaceable(ctx, destination, destinationURL, name); err != nil {
 		return err
 	}
-	return destination.Put(ctx, name, data)
+	return destination.Put(objectstore.WithSlowTransfers(ctx), name, data)
 }
 
 // checkReplaceable fails if the previous backup may need the object name, whose copy in the source can have damage in other blobs.

@@ -40,7 +40,7 @@ func Open(storeURL *url.URL) (*Store, error) {
 	if err := s3utils.CheckValidBucketName(storeURL.Host); err != nil {
 		return nil, fmt.Errorf("bucket %q: %w", storeURL.Host, err)
 	}
-	store := &Store{bucket: storeURL.Host, timeout: defaultTimeout}
+	store := &Store{bucket: storeURL.Host, timeout: defaultTimeout, slowReads: make(chan struct{}, maxSlowReads)}
 	if prefix := strings.Trim(storeURL.Path, "/"); prefix != "" {
 		if err := objectstore.ValidateName(prefix); err != nil {
 			return nil, err

@@ -38,6 +38,8 @@ type Store struct {
 	timeout time.Duration
 	hedger  *hedger
 	retries *retry.Budget
+	// slowReads has an element for each running read with objectstore.WithSlowTransfers.
+	slowReads chan struct{}
 }
 
 // computeTimeLimit returns the limit of one request of byteCount bytes, with its retries.
@@ -52,14 +54,14 @@ func (s *Store) Put(ctx context.Context, name string, data []byte) error {
 	if err := objectstore.ValidateName(name); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.computeTimeLimit(len(data)))
+	ctx, progress, cancel := withTransferTimeout(ctx, s.computeTimeLimit(len(data)))
 	defer cancel()
 	// The server verifies the digest. That also covers an abandoned attempt, which
 	// net/http can continue to send while the caller reuses data.
 	digest := md5.Sum(data)
 	err := s.runWithRetries(ctx, func(bool) error {
 		_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)),
-			base64.StdEncoding.EncodeToString(digest[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
+			base64.StdEncoding.EncodeToString(digest[:]), "", minio.PutObjectOptions{DisableContentSha256: true, Progress: progress})
 		return err
 	})
 	if err != nil {
@@ -74,11 +76,26 @@ func (s *Store) ReadAt(ctx context.Context, name string, offset int64, length in
 	if err := cmp.Or(objectstore.ValidateName(name), objectstore.ValidateRead(name, offset, length, math.MaxInt64)); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.computeTimeLimit(length))
+	isSlow := objectstore.AllowsSlowTransfers(ctx)
+	if isSlow {
+		select {
+		case s.slowReads <- struct{}{}:
+			defer func() { <-s.slowReads }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	ctx, progress, cancel := withTransferTimeout(ctx, s.computeTimeLimit(length))
 	defer cancel()
-	read := func(ctx context.Context) ([]byte, error) { return s.readRange(ctx, s.prefix+name, offset, length) }
+	read := func(ctx context.Context) ([]byte, error) {
+		return s.readRange(ctx, s.prefix+name, offset, length, progress)
+	}
 	var data []byte
 	err := s.runWithRetries(ctx, func(isRetry bool) (err error) {
+		if isSlow { // A hedged request would share the same link.
+			data, err = read(ctx)
+			return err
+		}
 		data, err = s.hedger.runRead(ctx, objectstore.IsHighPriority(ctx) && !isRetry, length, read)
 		return err
 	})
@@ -88,7 +105,7 @@ func (s *Store) ReadAt(ctx context.Context, name string, offset int64, length in
 	return data, nil
 }
 
-func (s *Store) readRange(ctx context.Context, key string, offset int64, length int) ([]byte, error) {
+func (s *Store) readRange(ctx context.Context, key string, offset int64, length int, progress io.Reader) ([]byte, error) {
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+int64(length)-1); err != nil {
 		return nil, err
@@ -111,7 +128,7 @@ func (s *Store) readRange(ctx context.Context, key string, offset int64, length 
 		return nil, objectstore.ErrOutOfRange
 	}
 	data := make([]byte, length)
-	if _, err := io.ReadFull(body, data); err != nil {
+	if _, err := io.ReadFull(progressReader{body, progress}, data); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInterrupted, err)
 	}
 	return data, nil
