@@ -27,6 +27,9 @@ func (s *nodeService) ForwardLoop(source transport.Stream, address string) {
 	s.runTunnel(source, address, (*nodeService).ServeLoop)
 }
 
+// GetEndpoint serves network.Endpoint.ForwardToNode.
+func (s *nodeService) GetEndpoint() *network.Endpoint { return s.endpoint }
+
 // runTunnel is the model of transport.Forwarder.
 func (s *nodeService) runTunnel(source transport.Stream, owner string, serve streamHandler) {
 	target, err := network.DialStream(context.Background(), s.endpoint, owner, serve)

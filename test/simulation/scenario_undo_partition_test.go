@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 	"github.com/phasordb/phasordb/test/simulation/network"
 )
 
@@ -34,5 +35,5 @@ func TestScenarioUndoSucceedsOnANodeThatCannotReachTheOwner(t *testing.T) {
 			return nil
 		})
 	})
-	expectedfailure.AllowFailure(t, err, failure)
+	require.NoError(t, err)
 }

@@ -30,6 +30,10 @@ func (n dialerNetwork) Node(address string) Node {
 	}
 }
 
+func (n dialerNetwork) ForwardToNode(forwarder, address string) Node {
+	return dialerNetwork{n.dialer.ForwardThrough(forwarder)}.Node(address)
+}
+
 func (n dialerNetwork) DialAppends(ctx context.Context, address string) (transport.Stream, error) {
 	conn, err := n.dialer.DialFramed(ctx, address, transport.AppendPath)
 	if err != nil {

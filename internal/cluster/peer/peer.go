@@ -15,6 +15,8 @@ import (
 type Network interface {
 	Replica(address string) Replica
 	Node(address string) Node
+	// ForwardToNode is Node, with calls that pass through the node at forwarder.
+	ForwardToNode(forwarder, address string) Node
 	// DialAppends opens a writer's stream to a replica. It closes when ctx ends.
 	DialAppends(ctx context.Context, address string) (transport.Stream, error)
 	// DialLoop opens a stream to the node at address, through the node at forwarder. It closes when ctx ends.

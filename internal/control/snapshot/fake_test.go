@@ -117,6 +117,10 @@ func (n fakeNode) CaptureRanges(ctx context.Context, request *pb.CaptureRangesRe
 	return response, n.cluster.beforeCapture(ctx, n.address, request)
 }
 
+func (fakeNode) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.NodeStatus, error) {
+	return &pb.NodeStatus{}, nil
+}
+
 func (n fakeNode) HandOff(_ context.Context, request *pb.HandOffRequest) (*pb.HandOffResponse, error) {
 	c := n.cluster
 	c.mutex.Lock()

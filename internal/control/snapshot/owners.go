@@ -27,7 +27,8 @@ var ownerBackoff = retry.Backoff{Initial: 25 * time.Millisecond, Max: 100 * time
 // OwnerCall is work on ranges of one owner, whose indexes ascend. A failed call is repeated.
 type OwnerCall func(ctx context.Context, owner peer.Node, indexes []uint32) error
 
-// CallOwners returns nil once call has succeeded for each of the ascending indexes. It retries through takeovers.
+// CallOwners returns nil once call has succeeded for each of the ascending indexes. It retries through takeovers,
+// and passes through another node if the path to an owner fails.
 func (d *Dependencies) CallOwners(ctx context.Context, indexes []uint32, call OwnerCall) error {
 	nodeCounts := map[cluster.Location]int{}
 	for _, journal := range d.ConfigStore.Snapshot().ListOpenJournals() {
@@ -49,6 +50,7 @@ type ownerCalls struct {
 }
 
 func (c *ownerCalls) completeRanges(ctx context.Context, indexes []uint32) (err error) {
+	var path ownerPath
 	for attemptIndex := range maxOwnerAttempts {
 		state := c.ConfigStore.Snapshot()
 		byOwner := map[cluster.JournalID][]uint32{}
@@ -62,7 +64,7 @@ func (c *ownerCalls) completeRanges(ctx context.Context, indexes []uint32) (err 
 				return c.completeRanges(ctx, byOwner[owners[position]])
 			})
 		}
-		err = c.callOwner(ctx, state, owners[0], indexes)
+		err = c.callOwner(ctx, state, owners[0], indexes, &path)
 		if err == nil || !series.AsError(err).Retryable() || !ownerBackoff.Wait(ctx, c.Scheduler, attemptIndex+1) {
 			break
 		}
@@ -70,8 +72,9 @@ func (c *ownerCalls) completeRanges(ctx context.Context, indexes []uint32) (err 
 	return err
 }
 
-// callOwner abandons the call once the owner is fenced, because that may be paused.
-func (c *ownerCalls) callOwner(ctx context.Context, state *cluster.State, owner cluster.JournalID, indexes []uint32) error {
+// callOwner abandons the call once the owner is fenced, because that may be paused, or once another path replaces its own.
+// It updates path, which is that of the previous attempt.
+func (c *ownerCalls) callOwner(ctx context.Context, state *cluster.State, owner cluster.JournalID, indexes []uint32, path *ownerPath) error {
 	if !state.IsOpen(owner) {
 		return series.Errorf(series.CodeUnavailable, "range %d has no owner", indexes[0])
 	}
@@ -85,5 +88,18 @@ func (c *ownerCalls) callOwner(ctx context.Context, state *cluster.State, owner 
 		_, _ = c.ConfigStore.WaitUntil(ctx, func(state *cluster.State) bool { return !state.IsOpen(owner) })
 		cancel()
 	})
-	return transport.FromRPCError(c.call(ctx, c.Network.Node(state.Journals[owner].Address), indexes))
+	if address := state.Journals[owner].Address; path.owner != address {
+		*path = ownerPath{owner: address}
+	} else {
+		*path = c.selectPath(ctx, *path)
+	}
+	current := *path
+	monitor := task.StartCalls(c.Scheduler, 1, func(int) ownerPath {
+		defer cancel()
+		return c.waitForPathChange(ctx, current)
+	})
+	err := c.call(ctx, c.getOwner(current), indexes)
+	cancel()
+	_, *path = monitor.Next()
+	return transport.FromRPCError(err)
 }

@@ -20,11 +20,23 @@ type loopForwarder interface {
 	ForwardLoop(source transport.Stream, address string)
 }
 
+// callForwarder has the endpoint from which a node forwards calls.
+type callForwarder interface {
+	GetEndpoint() *Endpoint
+}
+
 // Replica implements peer.Network.
-func (e *Endpoint) Replica(address string) peer.Replica { return remoteServer{e, address} }
+func (e *Endpoint) Replica(address string) peer.Replica {
+	return remoteServer{from: e, address: address}
+}
 
 // Node implements peer.Network.
-func (e *Endpoint) Node(address string) peer.Node { return remoteServer{e, address} }
+func (e *Endpoint) Node(address string) peer.Node { return remoteServer{from: e, address: address} }
+
+// ForwardToNode implements peer.Network.
+func (e *Endpoint) ForwardToNode(forwarder, address string) peer.Node {
+	return remoteServer{from: e, address: address, forwarder: forwarder}
+}
 
 // DialAppends implements peer.Network. The result is a *Stream.
 func (e *Endpoint) DialAppends(ctx context.Context, address string) (transport.Stream, error) {
@@ -63,6 +75,19 @@ func (e *Endpoint) HoldPresence(ctx context.Context, address string, journal clu
 type remoteServer struct {
 	from    *Endpoint
 	address string
+	// forwarder is empty for direct calls.
+	forwarder string
+}
+
+func callNode[Request, Response any](ctx context.Context, r remoteServer,
+	method func(peer.Node, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	if r.forwarder == "" {
+		return Call(ctx, r.from, r.address, method, request)
+	}
+	return Call(ctx, r.from, r.forwarder, func(forwarder callForwarder, ctx context.Context, request *Request) (*Response, error) {
+		return Call(ctx, forwarder.GetEndpoint(), r.address, method, request)
+	}, request)
 }
 
 func (r remoteServer) Seal(ctx context.Context, request *pb.SealRequest) (*pb.SealResponse, error) {
@@ -104,81 +129,81 @@ func (r remoteServer) WatchWriters(
 }
 
 func (r remoteServer) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRequest) (*pb.NodeStatus, error) {
-	return Call(ctx, r.from, r.address, peer.Node.GetNodeStatus, request)
+	return callNode(ctx, r, peer.Node.GetNodeStatus, request)
 }
 
 func (r remoteServer) Flush(ctx context.Context, request *pb.FlushRequest) (*pb.FlushResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.Flush, request)
+	return callNode(ctx, r, peer.Node.Flush, request)
 }
 
 func (r remoteServer) HandOff(ctx context.Context, request *pb.HandOffRequest) (*pb.HandOffResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.HandOff, request)
+	return callNode(ctx, r, peer.Node.HandOff, request)
 }
 
 func (r remoteServer) ChangeGroup(ctx context.Context, request *pb.ChangeGroupRequest) (*pb.ChangeGroupResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.ChangeGroup, request)
+	return callNode(ctx, r, peer.Node.ChangeGroup, request)
 }
 
 func (r remoteServer) GetPins(ctx context.Context, request *pb.GetPinsRequest) (*pb.GetPinsResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.GetPins, request)
+	return callNode(ctx, r, peer.Node.GetPins, request)
 }
 
 func (r remoteServer) Relocate(ctx context.Context, request *pb.RelocateRequest) (*pb.RelocateResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.Relocate, request)
+	return callNode(ctx, r, peer.Node.Relocate, request)
 }
 
 func (r remoteServer) VerifyRange(ctx context.Context, request *pb.VerifyRangeRequest) (*pb.VerifyRangeResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.VerifyRange, request)
+	return callNode(ctx, r, peer.Node.VerifyRange, request)
 }
 
 func (r remoteServer) DropDamage(ctx context.Context, request *pb.DropDamageRequest) (*pb.DropDamageResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.DropDamage, request)
+	return callNode(ctx, r, peer.Node.DropDamage, request)
 }
 
 func (r remoteServer) MeasureStore(
 	ctx context.Context, request *pb.MeasureStoreRequest,
 ) (*pb.MeasureStoreResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.MeasureStore, request)
+	return callNode(ctx, r, peer.Node.MeasureStore, request)
 }
 
 func (r remoteServer) FindProbe(ctx context.Context, request *pb.FindProbeRequest) (*pb.FindProbeResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.FindProbe, request)
+	return callNode(ctx, r, peer.Node.FindProbe, request)
 }
 
 func (r remoteServer) SetRetention(
 	ctx context.Context, request *pb.SetRetentionRequest,
 ) (*pb.SetRetentionResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.SetRetention, request)
+	return callNode(ctx, r, peer.Node.SetRetention, request)
 }
 
 func (r remoteServer) CaptureRanges(
 	ctx context.Context, request *pb.CaptureRangesRequest,
 ) (*pb.CaptureRangesResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.CaptureRanges, request)
+	return callNode(ctx, r, peer.Node.CaptureRanges, request)
 }
 
 func (r remoteServer) UndoDeletions(
 	ctx context.Context, request *pb.UndoDeletionsRequest,
 ) (*pb.UndoDeletionsResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.UndoDeletions, request)
+	return callNode(ctx, r, peer.Node.UndoDeletions, request)
 }
 
 func (r remoteServer) UndoOwnDeletions(
 	ctx context.Context, request *pb.UndoDeletionsRequest,
 ) (*pb.UndoDeletionsResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.UndoOwnDeletions, request)
+	return callNode(ctx, r, peer.Node.UndoOwnDeletions, request)
 }
 
 func (r remoteServer) SetUndoPeriod(
 	ctx context.Context, request *pb.SetUndoPeriodRequest,
 ) (*pb.SetUndoPeriodResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.SetUndoPeriod, request)
+	return callNode(ctx, r, peer.Node.SetUndoPeriod, request)
 }
 
 func (r remoteServer) BackUpData(ctx context.Context, request *pb.BackUpDataRequest) (*pb.BackUpDataResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.BackUpData, request)
+	return callNode(ctx, r, peer.Node.BackUpData, request)
 }
 
 func (r remoteServer) CopyRanges(ctx context.Context, request *pb.CopyRangesRequest) (*pb.CopyRangesResponse, error) {
-	return Call(ctx, r.from, r.address, peer.Node.CopyRanges, request)
+	return callNode(ctx, r, peer.Node.CopyRanges, request)
 }
