@@ -171,6 +171,13 @@ def test_subscription_delivers_points_and_resumes_from_a_cursor(client: phasordb
     assert (change.name, change.whole_stream) == (name, True)
 
 
+@pytest.mark.usefixtures("client")
+def test_large_write_with_an_unknown_token_is_unauthorized(name: str) -> None:
+    table = pa.table({"time": range(500_000), name: [1.0] * 500_000})
+    with pytest.raises(phasordb.PhasorDBError, match="unauthorized"):
+        phasordb.Client(token="unknown", retry_seconds=2).write_table(table)
+
+
 def test_wrong_credentials_are_not_retryable(client: phasordb.Client, monkeypatch: pytest.MonkeyPatch) -> None:
     with pytest.raises(phasordb.PhasorDBError) as failure:
         phasordb.Client(token="unknown").list_streams()

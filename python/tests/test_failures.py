@@ -193,6 +193,11 @@ def test_subscription_resumes_from_the_last_complete_event(server: ScriptedServe
     assert server.request_bodies == [b"prefix=", b"prefix=&cursor=A", b"prefix=&cursor=C"]
 
 
+def test_list_of_urls_can_have_spaces(server: ScriptedServer) -> None:
+    server.replies = ["", format_reply(200, '{"point_count": 1}')]
+    assert phasordb.Client(f"{server.url}, {server.url}").write_table(TABLE) == 1
+
+
 def test_token_needs_tls(server: ScriptedServer) -> None:
     with pytest.raises(ValueError, match="https"):
         phasordb.Client(server.url, token="secret")

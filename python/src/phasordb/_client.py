@@ -89,7 +89,7 @@ class Client:
         if url is None:
             url = os.environ.get("PHASORDB_URL") or "http://127.0.0.1:8420"
         self._transport = Transport(
-            url.split(",") if isinstance(url, str) else url,
+            [part.strip() for part in url.split(",")] if isinstance(url, str) else url,
             load_token() if token is None else token,
             tls_ca or os.environ.get("PHASORDB_TLS_CA"),
             timeout_seconds,

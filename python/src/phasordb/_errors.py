@@ -37,6 +37,11 @@ def parse_error(body: bytes) -> PhasorDBError | None:
         return None
 
 
+def is_interrupted_upload(error: Exception) -> bool:
+    """Report whether a connection was closed before the end of the body, until which urllib raises URLError."""
+    return isinstance(error, urllib.error.URLError) and isinstance(error.reason, CLOSED_CONNECTION_ERRORS)
+
+
 def is_timeout(error: PhasorDBError) -> bool:
     """Report whether translate_network_errors raised `error` because a node was silent."""
     return isinstance(getattr(error.__cause__, "reason", error.__cause__), TimeoutError)
@@ -53,6 +58,5 @@ def translate_network_errors() -> Iterator[None]:
             raise PhasorDBError("tls", f"{cause}; pass the cluster's ca.crt as tls_ca") from error
         if isinstance(cause, ssl.SSLError) and cause.errno == ssl.SSL_ERROR_SSL:
             raise PhasorDBError("tls", f"{cause}; check that the server uses TLS") from error
-        # urllib raises URLError only until it has sent the whole body, and a node stores nothing of a partial one.
-        was_sent = not (isinstance(error, urllib.error.URLError) and isinstance(cause, CLOSED_CONNECTION_ERRORS))
+        was_sent = not is_interrupted_upload(error)  # A node stores nothing of a partial body.
         raise PhasorDBError("unavailable", repr(cause), retryable=True, may_be_stored=was_sent) from error

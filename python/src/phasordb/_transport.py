@@ -1,5 +1,6 @@
 """HTTP requests with credentials, retries and failover between nodes."""
 
+import contextlib
 import http.client
 import io
 import random
@@ -14,7 +15,7 @@ from os import PathLike
 from typing import TypeVar
 
 from ._attempts import ATTEMPT_HEADER, TIME_HEADER, AttemptSequence
-from ._errors import PhasorDBError, is_timeout, parse_error, translate_network_errors
+from ._errors import PhasorDBError, is_interrupted_upload, is_timeout, parse_error, translate_network_errors
 
 FORM_TYPE = "application/x-www-form-urlencoded"
 ARROW_TYPE = "application/vnd.apache.arrow.stream"
@@ -156,7 +157,18 @@ class Transport:
 
     def _open(self, method: str, url: str, body: bytes | None, headers: Mapping[str, str]) -> http.client.HTTPResponse:
         request = urllib.request.Request(url, body, {**self._headers, **headers}, method=method)
-        reply: http.client.HTTPResponse = self._opener.open(request, timeout=self._timeout_seconds)
+        try:
+            reply: http.client.HTTPResponse = self._opener.open(request, timeout=self._timeout_seconds)
+        except OSError as error:
+            # A node that refuses a token closes the connection, and urllib reads no reply during an upload.
+            if not (body and request.type == "https" and is_interrupted_upload(error)):
+                raise
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                reply = self._open(method, url, b"", {})
+                if reply.status in (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN):
+                    return reply
+                reply.close()
+            raise
         return reply
 
     def open_reply(self, method: str, url: str, body: bytes | None, content_type: str) -> http.client.HTTPResponse:
