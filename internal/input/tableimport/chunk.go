@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/phasordb/phasordb/internal/formats/columnar"
 	"github.com/phasordb/phasordb/internal/input/importer"
@@ -107,6 +108,11 @@ func (c *chunk) appendRow(row row) error {
 		return c.rejectOrSkip(fmt.Errorf("line %d: the row has %d of %d cells, so its last cell %.64q may be truncated; "+
 			"if the file omits empty cells, pass --allow-short-rows",
 			row.line, len(row.cells), len(c.layout.sample.header.cells), row.cell(len(row.cells)-1)))
+	}
+	for _, index := range c.layout.unnamedIndexes {
+		if cell := row.cell(index); isValue(cell) && !strings.EqualFold(cell, "NaN") {
+			return newUnnamedColumnError(row.line, index)
+		}
 	}
 	if err := c.applyGuard(timedRow{row, c.times[0]}); err != nil {
 		return err

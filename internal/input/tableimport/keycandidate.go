@@ -192,6 +192,9 @@ func (c keyCandidate) mayIdentifyDistinctTimes(rowCount int) bool {
 	return c.distinctCount > 1 && 2*c.distinctCount <= rowCount && !c.isTimePart() && (c.hasIdentifierName() || isAlternating || isSignalNumber)
 }
 
+// isInfluxField reports whether the column names the signals in a CSV file of InfluxDB.
+func (c keyCandidate) isInfluxField() bool { return c.Name == "_field" }
+
 func (c keyCandidate) isAnnotation() bool {
 	return wordNamePattern.MatchString(c.Name) || annotationNamePattern.MatchString(c.normalizedName)
 }

@@ -36,7 +36,7 @@ func newKeyGuard(layout *layout, candidates []keyCandidate, rows []timedRow) *ke
 	}
 	for _, candidate := range candidates {
 		first := slices.IndexFunc(rows, func(row timedRow) bool { return !isMissing(row.cell(candidate.index)) })
-		isIdentifier := candidate.isKeyByName() || len(layout.keys) == 0 && candidate.distinctCount == 1 && candidate.hasIdentifierName()
+		isIdentifier := candidate.isKeyByName() || candidate.isInfluxField() || len(layout.keys) == 0 && candidate.distinctCount == 1 && candidate.hasIdentifierName()
 		if isIdentifier && first >= 0 {
 			guard.identifiers = append(guard.identifiers, candidate.Column)
 			guard.reference = append(guard.reference, rows[first].cell(candidate.index))

@@ -53,7 +53,8 @@ type layout struct {
 	// sampleKeys has the keys of the rows of the sample, and sampleStreamKeys those with a value in a generic column.
 	sampleKeys, sampleStreamKeys map[string]bool
 
-	cellWidths []int // The result of measureCellWidths, or nil if short rows are allowed.
+	cellWidths     []int // The result of measureCellWidths, or nil if short rows are allowed.
+	unnamedIndexes []int // The columns that have no name, and are empty in the sample.
 
 	metadata map[int]csvw.Column // By the index of the column.
 	// resemblesExport is set if an export can have written the sample, and isExport if its metadata confirms that.
@@ -136,8 +137,9 @@ func (l *layout) classifyColumns(options Options) error {
 		case column.Name == "" && index == 0 && valueCount > 0 && isRowNumbers(data):
 			continue
 		case column.Name == "" && valueCount > 0:
-			return fmt.Errorf("line %d: column %d has values but no name; add a name, or pass --exclude ''", header.line, index+1)
+			return newUnnamedColumnError(header.line, index)
 		case column.Name == "":
+			l.unnamedIndexes = append(l.unnamedIndexes, index)
 			continue
 		case isRepeated:
 			return fmt.Errorf("line %d: columns %d and %d are both named %q", header.line, earlier+1, index+1, column.Name)
@@ -158,6 +160,10 @@ func (l *layout) classifyColumns(options Options) error {
 		l.values = append(l.values, column)
 	}
 	return nil
+}
+
+func newUnnamedColumnError(line, columnIndex int) error {
+	return fmt.Errorf("line %d: column %d has values but no name; add a name, or pass --exclude ''", line, columnIndex+1)
 }
 
 // findParser returns the index in l.times of the last time column up to columnIndex, or 0.

@@ -39,6 +39,24 @@ func TestUnclosedQuoteDiscardsNoRowOfLaterChunks(t *testing.T) {
 	}
 }
 
+func TestLateValueOfAnUnnamedColumnIsRefused(t *testing.T) {
+	text := "t,a," + formatRows(2000, "%d,1,") + fmt.Sprint("|", noon/1e9+2000, ",1,")
+	checkError(t, text+"5", Options{}, "line 2002: column 3 has values but no name")
+	for lastCell, options := range map[string]Options{"5": {Exclude: []string{""}}, "note": {}, "NaN": {}} {
+		_, summary, err := readStreams(expandFile(text+lastCell), options)
+		require.NoError(t, err)
+		require.EqualValues(t, 2001, summary.Points)
+	}
+}
+
+func TestInfluxFieldsWithDistinctTimesAreNotMerged(t *testing.T) {
+	const text = "_time,_value,_field,_measurement|@0,50.1,freq,pmu|@1,50.2,freq,pmu|@2,230.1,volt,pmu|@3,230.2,volt,pmu"
+	checkError(t, text, Options{}, `--key-column "_field"`)
+	checkPoints(t, text, Options{KeyColumns: []string{"_field"}}, "freq 0:50.1 1000:50.2 volt 2000:230.1 3000:230.2")
+	lateField := "_time,_value,_field,_measurement" + formatRows(2000, "%d,50.1,freq,pmu") + fmt.Sprint("|", noon/1e9+2000, ",230.1,volt,pmu")
+	checkError(t, lateField, Options{}, `--key-column "_field"`)
+}
+
 func TestTruncatedInnerRowIsRefused(t *testing.T) {
 	const text = "t,a,b|@0,7200.5,1|@1,72|@2,7200.5,3"
 	checkError(t, text, Options{}, "--allow-short-rows")
