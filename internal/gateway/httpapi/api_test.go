@@ -28,7 +28,7 @@ func TestAPI(t *testing.T) {
 		"InfluxClient": testInfluxClient, "BatchOfShortAndLongStreams": testBatchOfShortAndLongStreams,
 		"LargestValidWritesAreNotRefused": testLargestValidWritesAreNotRefused,
 		"InfluxPartialWrites":             testInfluxPartialWrites, "InfluxOrganizations": testInfluxOrganizations, "InfluxPolicies": testInfluxPolicies,
-		"InfluxPrecisions": testInfluxPrecisions,
+		"InfluxPrecisions": testInfluxPrecisions, "MisplacedParametersAreRefused": testMisplacedParametersAreRefused,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, server) })
 	}
@@ -171,6 +171,23 @@ func testInvalidWritesStoreNothing(t *testing.T, s *testServer) {
 		}
 	}
 	s.expectReply(t, "GET /v1/streams?prefix=invalid", "", `{"match_count":0,"streams":[]}`)
+}
+
+func testMisplacedParametersAreRefused(t *testing.T, s *testServer) {
+	s.writeStream(t, "misplaced", "", "1", "1")
+	for line, body := range map[string]string{
+		"GET /v1/latest?stream=misplaced":          `{"snapshot":"a"}`,
+		"GET /v1/raw?stream=misplaced":             "start=2",
+		"POST /v1/deletions/undo?stream=misplaced": `{"since":"now-1h"}`,
+		"DELETE /v1/streams?stream=misplaced":      "start=2&end=3",
+		"POST /v1/write?time_unit=ms":              `{"streams":[{"name":"misplaced","times":[2],"values":[2]}]}`,
+	} {
+		if status, reply := s.send(t, line, body); status != http.StatusBadRequest || !strings.Contains(reply, "URL") {
+			t.Errorf("%s returned %d %s, expected 400", line, status, reply)
+		}
+	}
+	s.requireStatus(t, "GET /v1/raw?stream=misplaced", "{}", http.StatusOK)
+	s.expectPoints(t, "misplaced", "misplaced,1,1")
 }
 
 func testInvalidQueriesNameTheCause(t *testing.T, s *testServer) {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -53,7 +54,7 @@ func parseDeletion(request *http.Request, accepted []string) (url.Values, []seri
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := export.CheckParameters(parameters, accepted); err != nil {
+	if err := cmp.Or(refuseUnreadBody(request), export.CheckParameters(parameters, accepted)); err != nil {
 		return nil, nil, err
 	}
 	streams, err := export.ParseStreams(parameters)

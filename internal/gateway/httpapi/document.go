@@ -48,10 +48,17 @@ func getDocumentMemory(request *http.Request) *export.Memory {
 
 // readDocument decodes the JSON body of a request of bufferBody, and rejects unknown members.
 func readDocument(request *http.Request, document any) error {
-	if parameters, err := parseURLParameters(request); err != nil || len(parameters) > 0 {
-		return series.Errorf(series.CodeInvalid, "this request takes a JSON body, and no parameters in its URL")
+	if err := refuseURLParameters(request); err != nil {
+		return err
 	}
 	return decodeDocument(request, document)
+}
+
+func refuseURLParameters(request *http.Request) error {
+	if parameters, err := parseURLParameters(request); err != nil || len(parameters) > 0 {
+		return series.Errorf(series.CodeInvalid, "this request takes a body, and no parameters in its URL")
+	}
+	return nil
 }
 
 // decodeDocument is readDocument for a request that also has parameters.

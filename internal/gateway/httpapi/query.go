@@ -101,8 +101,22 @@ func parseParameters(response http.ResponseWriter, request *http.Request, lease 
 		return err
 	}
 	request.Body = io.NopCloser(bytes.NewReader(form))
+	return parseForm(request)
+}
+
+// parseForm sets request.Form from the URL and the buffered body.
+func parseForm(request *http.Request) error {
 	if err := request.ParseForm(); err != nil {
 		return series.Errorf(series.CodeInvalid, "parse the parameters: %v", err)
+	}
+	return refuseUnreadBody(request)
+}
+
+// refuseUnreadBody fails if the rest of a buffered body can have parameters, which would be ignored.
+func refuseUnreadBody(request *http.Request) error {
+	if rest, _ := io.ReadAll(io.LimitReader(request.Body, minDocumentRequestBytes)); len(bytes.Trim(rest, "{} \t\r\n")) > 0 {
+		return series.Errorf(series.CodeInvalid, "a %s request with Content-Type %.64q takes no body; pass the parameters in the URL, "+
+			"or those of a POST as application/x-www-form-urlencoded", request.Method, request.Header.Get("Content-Type"))
 	}
 	return nil
 }

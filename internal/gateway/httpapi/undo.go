@@ -27,8 +27,8 @@ type deletionDocument struct {
 // newDeletionsHandler replies with the deletions that run returns.
 func (a *api) newDeletionsHandler(run func(context.Context, *client.Client, url.Values) ([]series.Deletion, error)) handlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) error {
-		if err := request.ParseForm(); err != nil {
-			return series.Errorf(series.CodeInvalid, "parse the parameters: %v", err)
+		if err := parseForm(request); err != nil {
+			return err
 		}
 		deletions, err := run(request.Context(), a.client, request.Form)
 		if err != nil {

@@ -15,6 +15,9 @@ import (
 const maxUnconfinedBytes = 128 << 10
 
 func (a *api) handleWrite(response http.ResponseWriter, request *http.Request) error {
+	if err := refuseURLParameters(request); err != nil {
+		return err
+	}
 	parse := parseWriteRequest
 	mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")) // Any other type, or none, means JSON.
 	if mediaType == table.Formats["arrow"].MediaType {
