@@ -33,6 +33,7 @@ and needs a second path for streams without common times. It was not implemented
 
 **Still open.** Another independent tester (a model) measured up to 4.5% between samples 10 s apart with a wandering frequency.
 A single chord looks like a jump of the angle, and a varying magnitude hides shallow ones. `TestResamplingFollowsAWanderingFrequencyOfSparseSamples` is an expected failure.
-A row now also takes the polar form if its chord and an adjacent one turn as those of an arc do (`TestResamplingDistinguishesAnArcOfSparseSamplesFromALine`).
-With 0.3% noise, that lowered the error from 2.3% to 0.4% for samples 4 s apart, and the rows with errors above 1% from 149 to 50 of 13,336 for samples 10 s apart. Their maximum is still 4.4%.
+An attempt also took the polar form if a row's chord and an adjacent one turned as those of an arc do.
+With 0.3% noise, that lowered the error from 2.3% to 0.4% for samples 4 s apart, and the rows with errors above 1% from 149 to 50 of 13,336 for samples 10 s apart. Their maximum was still 4.4%.
+It was reverted, because it [distorted short faults](bug-interpolation-takes-a-pulse-for-an-arc.md). The arcs of `TestResamplingDistinguishesAnArcOfSparseSamplesFromALine` are therefore expected failures.
 Where the rotation stops or reverses, the three or four samples of a window can also be those of a straight path or of a step of the reactive current, for which the polar form would distort the real power.

@@ -289,12 +289,29 @@ func TestResamplingDistinguishesAnArcOfSparseSamplesFromALine(t *testing.T) {
 	t.Parallel()
 	scenario := phasorScenario{1e9, 10e9, 0}
 	for _, direction := range []float64{1, -1} {
-		require.NoError(t, scenario.measureError(t, "rectangular", func(seconds float64) complex128 {
+		expectedfailure.RequireFailure(t, scenario.measureError(t, "rectangular", func(seconds float64) complex128 {
 			return cmplx.Rect(100+seconds/10, direction*0.04*seconds)
-		}))
+		}), "part has an error")
 		require.NoError(t, scenario.measureError(t, "rectangular", func(seconds float64) complex128 {
 			return complex(100, direction*(4*math.Abs(seconds-40)-60))
 		}))
+	}
+}
+
+func TestInterpolationKeepsTheRealPartOfAReactivePulse(t *testing.T) {
+	t.Parallel()
+	scenario := phasorScenario{10e6, 20e6, 0}
+	for _, valueAfterPulse := range []complex128{100, 100.1 + 0.1i, 100.1 - 0.1i, 99.9 + 0.1i, 99.9 - 0.1i} {
+		actual, _ := scenario.scanParts(t, scenario.buildSource(func(periods float64) complex128 {
+			if periods == 36 {
+				return 100 - 200i
+			}
+			return newStepEnvelope(100, valueAfterPulse)(periods)
+		}))
+		require.Len(t, actual[0], 40)
+		for row, value := range actual[0] {
+			require.InDelta(t, 100, value, 0.2, "row=%d valueAfterPulse=%v", row, valueAfterPulse)
+		}
 	}
 }
 

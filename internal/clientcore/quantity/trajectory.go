@@ -47,14 +47,14 @@ type pathSummary struct {
 	minMagnitude, minStoredMagnitude, maxMagnitude float64
 	// radians is the change of the unwrapped angle.
 	radians float64
-	// first and last are the phasors at start and end.
-	first, last complex128
+	// firstMagnitude and lastMagnitude are those at start and end.
+	firstMagnitude, lastMagnitude float64
 }
 
 func summarizeStep(start, end int64, from, to complex128) pathSummary {
 	first, second := cmplx.Abs(from), cmplx.Abs(to)
 	step := pathSummary{
-		start: start, end: end, stepCount: 1, duration: float64(end - start), correlation: to * cmplx.Conj(from), first: from, last: to,
+		start: start, end: end, stepCount: 1, duration: float64(end - start), correlation: to * cmplx.Conj(from), firstMagnitude: first, lastMagnitude: second,
 		energy: (first*first + second*second) / 2, minMagnitude: min(first, second), maxMagnitude: max(first, second),
 	}
 	step.minStoredMagnitude, step.radians = step.minMagnitude, cmplx.Phase(step.correlation)
@@ -75,7 +75,7 @@ func summarizeStep(start, end int64, from, to complex128) pathSummary {
 func mergePaths(paths ...pathSummary) pathSummary {
 	total := paths[0]
 	for _, next := range paths[1:] {
-		total.end, total.last = next.end, next.last
+		total.end, total.lastMagnitude = next.end, next.lastMagnitude
 		total.stepCount += next.stepCount
 		total.duration += next.duration
 		total.correlation += next.correlation
@@ -119,7 +119,7 @@ func (s pathSummary) isFarFromZero() bool { return s.minMagnitude >= minPolarMag
 
 // hasSurgeIn reports whether the magnitude rises within part, which is a section of s, and falls again before the end of s.
 func (s pathSummary) hasSurgeIn(part pathSummary) bool {
-	return part.maxMagnitude > minSurgeMagnitude*max(s.computeRMS(), cmplx.Abs(s.first), cmplx.Abs(s.last))
+	return part.maxMagnitude > minSurgeMagnitude*max(s.computeRMS(), s.firstMagnitude, s.lastMagnitude)
 }
 
 func (s pathSummary) exceedsPassband(rate Rate, radiansPerPeriod float64) bool {
@@ -276,7 +276,7 @@ func (t *trajectory) selectForm(rowTime int64, use filterUse, hasPolar bool, rec
 		isErrorNegligible = localPath.computeRMS() < maxRectangularError*path.maxMagnitude && !localPath.exceedsPassband(t.rate, passbandRadians) &&
 			rectangularMagnitude <= maxOvershoot*path.maxMagnitude
 	} else {
-		isRotating = path.isCoherent() && path.isArc() || countChords(window, path) > 1 || isPolarUsable && continuesArc(neighbors, rowTime)
+		isRotating = path.isCoherent() && path.isArc() || countChords(window, path) > 1
 		isErrorNegligible = 1-math.Cos(path.computeStepRadians()/2) < maxRectangularError || localPath.maxMagnitude == 0
 	}
 	switch {
@@ -348,27 +348,6 @@ func countChords(window []pathSummary, path pathSummary) (count int) {
 		}
 	}
 	return count
-}
-
-// continuesArc reports whether the block of rowTime and an adjacent one of window are chords of an arc around zero.
-// The direction of such chords turns by their mean change of the angle, and that of a straight path does not turn.
-func continuesArc(window []pathSummary, rowTime int64) bool {
-	const minNeighborFraction = 0.25 // The direction of a much shorter chord, such as one beside a jump, can be that of noise.
-	index := slices.IndexFunc(window, func(block pathSummary) bool { return block.start < rowTime && rowTime < block.end })
-	if index < 0 {
-		return false
-	}
-	block := window[index]
-	return slices.ContainsFunc(window, func(neighbor pathSummary) bool {
-		expected, actual := (block.radians+neighbor.radians)/2, cmplx.Phase((neighbor.last-neighbor.first)*cmplx.Conj(block.last-block.first))
-		if neighbor.end == block.start {
-			actual = -actual
-		} else if neighbor.start != block.end {
-			return false
-		}
-		return math.Abs(neighbor.radians) > minNeighborFraction*math.Abs(block.radians) &&
-			math.Abs(math.Remainder(actual-expected, math.Pi)) < math.Abs(math.Remainder(expected, math.Pi))/2
-	})
 }
 
 // sumRotatingEnergy returns the energy of window that rotates outside the passband.
