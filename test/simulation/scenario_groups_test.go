@@ -108,3 +108,31 @@ func TestNodesThatStartBeforeTheirReplicasSpreadEvenlyOverTheGroups(t *testing.T
 		})
 	}
 }
+
+func TestNodePartitionedFromItsGroupDoesNotRejoinInAnother(t *testing.T) {
+	t.Parallel()
+	const partitionTime = 10 * time.Second
+	settings := MakeDefaultSettings()
+	settings.GroupCount, settings.NodeCount = 2, 4
+	script := func(c *Cluster) {
+		c.stopNodesAndWaitForGroups()
+		c.requireEvenStart(settings.NodeCount)
+		c.WaitUntilServing()
+		node, journals := c.FindOwner(0), c.GetState().ListOpenJournals()
+		group := journals[slices.IndexFunc(journals, func(journal *cluster.Journal) bool { return journal.Node == node.Name })].Group
+		for _, replica := range c.Replicas {
+			if replica.ID.Group == group {
+				node.Host.BlockLink(replica.Host, partitionTime)
+				replica.Host.BlockLink(node.Host, partitionTime)
+			}
+		}
+		c.Sleep(partitionTime)
+		for _, journal := range c.GetState().ListOpenJournals() {
+			if journal.Node == node.Name && journal.Group != group {
+				c.Fail("a partitioned node stays in its group", "node %s has a journal in %s, expected %s", node.Name, journal.Group, group)
+			}
+		}
+	}
+	getScenario := func(uint64) Scenario { return Scenario{settings, script} }
+	runSeeds(t, *firstSeed, (*scenarioSeedCount+2)/3, getScenario, map[string]int{})
+}

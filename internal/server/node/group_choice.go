@@ -19,6 +19,11 @@ const (
 // It returns the empty string if the node has no choice, or if fewer than half of the groups run: during the
 // start of a whole cluster, all nodes would otherwise join the first group that answers.
 func (n *Node) findRunningGroup(ctx context.Context, rank placement.Rank) string {
+	// A group that has sealed this node's journal runs, so the node itself is cut off if it gets no answer.
+	// In another group, it would receive ranges that it cannot replay.
+	if n.current.Load() != nil {
+		return ""
+	}
 	state := n.configStore.Snapshot()
 	groups := state.ListAvailableGroups()
 	if n.config.JournalGroup != "" || n.mayJoinGroup(state, n.next.Group) || len(groups) < 2 {
