@@ -14,3 +14,7 @@ A fix must override the stored peer URLs until a quorum can change them, and was
 
 **If two stop and move to new addresses (open).** Both resume, and the membership keeps their former URLs. They reach the third, but not each other, so one is not ready while the other leads.
 `TestTwoMembersThatMoveAtOnceBecomeReady` is an expected failure. No fix was built: a resumed member would have to update its URL through the third, and also the keys that tell a move from a replacement.
+
+**If one resumes at the former address of the other, on a busy core (open).** The other was not ready after 30 s in 3 of 6 runs, because the requests of its join timed out.
+The running two send its messages to that address, and etcd reconnects after each rejection. Without certificates, the TLS handshakes raise their CPU time 7 times, and 5 times with 8e01133.
+A prototype that delays each rejection by 0.5 s was ready within 9 s in 5 of 5 runs. It is not included, because it changes the peer server of every coordinator, and has had no fault tests.
