@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -110,7 +111,55 @@ func Save(ctx context.Context, objects objectstore.Store, state *cluster.State) 
 	return deleteObsolete(ctx, objects, state)
 }
 
-// NewSaver returns a Save that uploads no state unless it is newer than the last one,
+// SaveInHistory is Save for a running node, which can miss a rollback of etcd. It fails if state has diverged from
+// the newest checkpoint of its generation, which is the evidence that the objects of the lost flushes are in use.
+func SaveInHistory(ctx context.Context, objects objectstore.Store, state *cluster.State) error {
+	if err := checkStoredHistory(ctx, objects, state); err != nil {
+		return fmt.Errorf("save a checkpoint: %w", err)
+	}
+	return Save(ctx, objects, state)
+}
+
+func checkStoredHistory(ctx context.Context, objects objectstore.Store, state *cluster.State) error {
+	var missingName string
+	for {
+		entries, err := List(ctx, objects)
+		newest, isFound := FindNewest(slices.DeleteFunc(entries, func(entry Entry) bool {
+			return entry.Version.ClusterID != state.ClusterID || entry.Version.Generation != state.Generation
+		}))
+		if err != nil || !isFound {
+			return err
+		}
+		stored, err := Read(ctx, objects, newest)
+		switch isMissing := errors.Is(err, objectstore.ErrNotFound); {
+		case isMissing && newest.Name != missingName:
+			missingName = newest.Name // A newer one has replaced it, unless the next listing has it too.
+			continue
+		case isMissing, errors.Is(err, ErrDamaged):
+			return nil // Only a Save replaces it.
+		case err == nil:
+			err = checkSameHistory(state, stored)
+		}
+		if err != nil {
+			return fmt.Errorf("compare with object %q: %w", newest.Name, err)
+		}
+		return nil
+	}
+}
+
+// checkSameHistory fails unless the newer of state and saved descends from the other.
+func checkSameHistory(state, saved *cluster.State) error {
+	newer, older := state, saved
+	if state.Revision < saved.Revision {
+		newer, older = saved, state
+	}
+	if err := newer.CheckSucceeds(older); err != nil {
+		return fmt.Errorf("%w; after a rollback of etcd, run 'phasordb restore --replace'", err)
+	}
+	return nil
+}
+
+// NewSaver returns a SaveInHistory that uploads no state unless it is newer than the last one,
 // but checks for a later generation on every call. It is safe for concurrent use.
 func NewSaver(scheduler task.Scheduler, objects objectstore.Store) func(context.Context, *cluster.State) error {
 	mutex := scheduler.NewMutex()
@@ -119,14 +168,14 @@ func NewSaver(scheduler task.Scheduler, objects objectstore.Store) func(context.
 		mutex.Lock()
 		defer mutex.Unlock()
 		if saved != nil {
+			if err := checkSameHistory(state, saved); err != nil {
+				return fmt.Errorf("save a checkpoint: %w", err)
+			}
 			if state.Revision <= saved.Revision {
 				return deleteObsolete(ctx, objects, state)
 			}
-			if err := state.CheckSucceeds(saved); err != nil {
-				return fmt.Errorf("save a checkpoint: %w", err)
-			}
 		}
-		err := Save(ctx, objects, state)
+		err := SaveInHistory(ctx, objects, state)
 		if err == nil {
 			saved = state
 		}

@@ -91,3 +91,38 @@ func TestSaveKeepsTheCheckpointOfAnEarlierGeneration(t *testing.T) {
 	newest, _ := FindNewest(entries)
 	require.Equal(t, formatName(restored), newest.Name)
 }
+
+// newWrittenState returns a state whose last transaction is one of writer.
+func newWrittenState(writer cluster.WriterID, revision int64) *cluster.State {
+	state := newTestState(revision)
+	state.FormatVersion, state.Writers = cluster.FormatVersion3, cluster.VersionVector{writer: revision}
+	return state
+}
+
+func TestSaverRefusesAStateOfARolledBackHistory(t *testing.T) {
+	for _, revision := range []int64{19, 20, 21} {
+		objects := memory.New()
+		save := NewSaver(task.System, objects)
+		require.NoError(t, save(t.Context(), newWrittenState(1, 20)))
+		rolledBack := newWrittenState(2, revision)
+		require.ErrorContains(t, NewSaver(task.System, objects)(t.Context(), rolledBack), "went backward")
+		require.ErrorContains(t, save(t.Context(), rolledBack), "went backward")
+		entries, err := List(t.Context(), objects)
+		require.NoError(t, err)
+		require.Len(t, entries, 1)
+		stored, err := Read(t.Context(), objects, entries[0])
+		require.NoError(t, err)
+		require.Equal(t, newWrittenState(1, 20), stored)
+	}
+}
+
+func TestSaveInHistoryAcceptsAnyOrderAndReplacesADamagedCheckpoint(t *testing.T) {
+	objects := memory.New()
+	require.NoError(t, objects.Put(t.Context(), formatName(newTestState(5)), []byte("damaged")))
+	for _, revision := range []int64{10, 30, 20, 30} {
+		require.NoError(t, SaveInHistory(t.Context(), objects, newWrittenState(1, revision)))
+	}
+	entries, err := List(t.Context(), objects)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}

@@ -256,5 +256,5 @@ func (n *Node) saveCompleteState(ctx context.Context, state *cluster.State) erro
 	if err != nil {
 		return err
 	}
-	return checkpoint.Save(ctx, n.objects, state)
+	return checkpoint.SaveInHistory(ctx, n.objects, state)
 }
