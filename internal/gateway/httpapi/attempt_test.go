@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -85,6 +86,7 @@ func formatPointWrite(name string, value int) string {
 func TestAbandonedRequests(t *testing.T) {
 	server := startTestServer(t, localcluster.Config{NodeCount: 3})
 	t.Run("SharedTableEntry", func(t *testing.T) { testRequestsThatShareATableEntrySucceed(t, server) })
+	t.Run("MaxAttemptNumber", func(t *testing.T) { testMaxAttemptNumberLetsOtherRequestsRetry(t, server) })
 	t.Run("InvalidHeader", func(t *testing.T) { testInvalidAttemptHeaderIsRefused(t, server) })
 	t.Run("EndedRequest", func(t *testing.T) { testWriteOfAnEndedRequestIsNotSent(t, server) })
 	t.Run("ClosedConnection", func(t *testing.T) { testPausedNodeIgnoresTheRequestsOfClosedConnections(t, server) })
@@ -235,6 +237,18 @@ func testRequestsThatShareATableEntrySucceed(t *testing.T, s *testServer) {
 	stamp := first.sendUntilStored(t)
 	s.newFencedRequest(100+1<<16, stamp, "POST /v1/write", formatPointWrite("shared", 2)).sendUntilStored(t)
 	s.expectReply(t, "GET /v1/raw?stream=shared", "", `{"times":[1],"values":[2]}`)
+}
+
+func testMaxAttemptNumberLetsOtherRequestsRetry(t *testing.T, s *testServer) {
+	maxNumber := strconv.FormatUint(math.MaxUint64, 10)
+	stamp := s.newFencedRequest(7000, "", "POST /v1/write", formatPointWrite("max", 1)).sendUntilStored(t)
+	request := s.newFencedRequest(7001+1<<16, stamp, "POST /v1/write", formatPointWrite("max", 2))
+	request.sendAttempt(t, fmt.Sprintf("request=7001&number=%s&retry=1&stamp=%s", maxNumber, stamp))
+	var err error
+	if _, refusal := request.sendAttempt(t, request.parameters.Encode()); refusal.Get("number") == maxNumber {
+		err = fmt.Errorf("no retry can follow the attempt number %s", maxNumber)
+	}
+	expectedfailure.AllowFailure(t, err, "no retry can follow") // A move of the range between the requests hides it.
 }
 
 func testInvalidAttemptHeaderIsRefused(t *testing.T, s *testServer) {
