@@ -7,8 +7,10 @@
   replicas had noticed, which ended its pins. The other nodes replaced the object store's checkpoint by one of the rolled-back history.
   The collector then deleted the objects of the lost flush, whose records the replicas had freed.
 - **Fix.** A node saves a checkpoint only if that and the newest stored one have the same history. The collector saves one before it deletes anything.
-  The same case then restored without a refusal or a loss in 6 of 6 runs.
+  The same case then restored without a refusal or a loss in 8 of 8 runs.
 - **Test.** `TestSaverRefusesAStateOfARolledBackHistory`.
 - **Cost.** Each checkpoint of a node needs another listing, and a read of the previous checkpoint. While that read fails, so do checkpoints and garbage collection.
-- **Limit.** The comparison needs a checkpoint of the lost history, which a node saves directly after each flush. If none of the lost changes has an intact one,
-  the store has no evidence. We did not run that case. A node that starts after the rollback changes nothing in the store, so the manual says to stop the nodes first.
+- **Open.** The comparison needs an intact checkpoint of the lost history, which a node saves directly after each flush. With those uploads failing from the snapshot
+  until the rollback, 3 of 3 runs still lost data. Only the replicas then have the evidence, and no request lets a collector compare its state with theirs.
+  `TestSaverRefusesARollbackOfAFlushWithoutACheckpoint` is the expected failure. A node that starts after the rollback changes nothing in the store,
+  so the manual says to stop the nodes first.

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"encoding/hex"
+	"errors"
 	"reflect"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/phasordb/phasordb/internal/control/configstore"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/objectstore/memory"
+	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func newTestState(revision int64) *cluster.State {
@@ -125,4 +127,18 @@ func TestSaveInHistoryAcceptsAnyOrderAndReplacesADamagedCheckpoint(t *testing.T)
 	entries, err := List(t.Context(), objects)
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
+}
+
+func TestSaverRefusesARollbackOfAFlushWithoutACheckpoint(t *testing.T) {
+	save := NewSaver(task.System, memory.New())
+	require.NoError(t, save(t.Context(), newWrittenState(1, 10)))
+	// Only the replicas have saved flushed.
+	flushed, rolledBack := newWrittenState(1, 11), newWrittenState(2, 12)
+	rolledBack.Writers[1] = 10
+	require.Error(t, rolledBack.CheckSucceeds(flushed))
+	var err error
+	if save(t.Context(), rolledBack) == nil {
+		err = errors.New("the collector may delete by the rolled-back state")
+	}
+	expectedfailure.RequireFailure(t, err, "may delete")
 }
