@@ -63,6 +63,21 @@ func (s *Store) ResolveStamp(ctx context.Context, root []byte, after stamp.Stamp
 	return StampVersions{Since: since, Committed: stored.History.FindVersionBefore(since)}, nil
 }
 
+// FindFlushedDeletions returns the streams of which root records a deletion of any kind after since.
+func (s *Store) FindFlushedDeletions(ctx context.Context, root []byte, since treeformat.Version) (map[series.StreamID]bool, error) {
+	_, stored, err := s.LoadRoot(ctx, root)
+	if err != nil {
+		return nil, err
+	}
+	hasDeletion := map[series.StreamID]bool{}
+	for id, deletions := range stored.History.Deletions {
+		if deletions.GetNewestVersion() > since {
+			hasDeletion[id] = true
+		}
+	}
+	return hasDeletion, nil
+}
+
 // ListDeletedStreams returns the streams that were deleted after since, in the order of their IDs. They may
 // exist again. They have no tags, and no name if that is unknown. state must have no pending mutations.
 func (s *Store) ListDeletedStreams(ctx context.Context, state treeread.RangeState, since treeformat.Version) (streams []series.Stream, _ error) {

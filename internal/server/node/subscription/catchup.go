@@ -53,7 +53,7 @@ func (s *session) offerChanges(ctx context.Context, scans []*rangeScan) error {
 
 // listStreamScans omits what an interrupted catch-up has delivered.
 func listStreamScans(listing *rangeListing) (scans []*streamScan) {
-	for _, stream := range slices.Concat(listing.selected, listing.recreated) {
+	for _, stream := range slices.Concat(listing.selected, listing.recreated, listing.deselected) {
 		scans = append(scans, &streamScan{id: stream.ID, stream: newStreamMessage(stream), listing: listing, remaining: series.AllTime})
 	}
 	for _, stream := range listing.deleted {

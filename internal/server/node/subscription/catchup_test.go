@@ -321,3 +321,25 @@ func TestDeletionBeforeFormatVersion4ReachesItsSubscriberAfterALaterOne(t *testi
 		require.True(t, m.receiveUntil(isDeletion))
 	})
 }
+
+func TestPointsFollowARepeatedDeletionOfAStreamThatLostItsTagBeforeTheCursor(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		stream := makeTaggedStream("a", "1")
+		m := r.newMirror(series.StreamFilter{Tags: stream.Tags})
+		r.write(stream, 0, 5, 1)
+		r.beginFlush()()
+		r.deleteInterval(stream, series.Interval{Start: 0, End: 5})
+		r.write(stream, 0, 5, 2)
+		r.updateTags(makeTaggedStream("a", "2"))
+		commitFlush := r.beginFlush()
+		r.write(makeTaggedStream("b", "1"), 0, 1, 1)
+		m.receiveAll()
+		require.Equal(t, makeValues(0, 5, 2), m.content["a"])
+
+		r.forceCatchUps()
+		require.True(t, m.receiveUntil(isDeletion))
+		commitFlush()
+		m.receiveAll()
+		require.Equal(t, makeValues(0, 5, 2), m.content["a"])
+	})
+}

@@ -20,6 +20,8 @@ type rangeListing struct {
 	deleted []series.Stream
 	// recreated holds such streams if they exist again. They are not in deleted, because their points must follow the deletion.
 	recreated []series.Stream
+	// deselected holds the other streams that may have matched, and had a deletion, after versions.Committed. Only a catch-up reads them.
+	deselected []series.Stream
 }
 
 func (s *session) listRanges(ctx context.Context, permits task.Semaphore, starts []rangeStart) ([]*rangeListing, error) {
@@ -48,6 +50,10 @@ func (s *session) listRange(ctx context.Context, start rangeStart, state tree.Ra
 	}
 	// An earlier catch-up can have sent a deletion after versions.Committed, and have ended before the points that follow it.
 	candidates, err := s.listDeletedStreams(ctx, state, listing.versions.Committed, listing.selected)
+	if err != nil {
+		return nil, err
+	}
+	listing.deselected, err = s.listDeselectedStreams(ctx, state, listing.versions.Committed, slices.Concat(listing.selected, candidates))
 	if err != nil || len(candidates) == 0 {
 		return listing, err
 	}
@@ -76,6 +82,22 @@ func (s *session) listDeletedStreams(
 		return deleted, nil
 	}
 	return s.Trees.OmitUnmatchedDeletions(ctx, state, since, s.selection.filter, deleted)
+}
+
+// listDeselectedStreams returns the streams, apart from omitted, that may have matched and have a flushed deletion after since.
+func (s *session) listDeselectedStreams(
+	ctx context.Context, state tree.RangeState, since tree.Version, omitted []series.Stream,
+) ([]series.Stream, error) {
+	if !s.selection.dependsOnTags() {
+		return nil, nil
+	}
+	hasDeletion, err := s.Trees.FindFlushedDeletions(ctx, state.Root, since)
+	if err != nil || len(hasDeletion) == 0 {
+		return nil, err
+	}
+	matched, err := s.listSelectedStreams(ctx, state, since)
+	byID := indexStreams(omitted)
+	return slices.DeleteFunc(matched, func(stream series.Stream) bool { return byID[stream.ID] != nil || !hasDeletion[stream.ID] }), err
 }
 
 func (s *session) listSelectedStreams(ctx context.Context, state tree.RangeState, since tree.Version) ([]series.Stream, error) {
