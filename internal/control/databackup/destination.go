@@ -31,9 +31,10 @@ func (s *Service) openDestination(ctx context.Context, destinationURL string) (o
 	return destination, nil
 }
 
+// hasObject counts an empty object as absent: only damage produces one, and a new copy loses nothing.
 func hasObject(ctx context.Context, objects objectstore.Store, name string) (bool, error) {
 	_, err := objects.ReadAt(ctx, name, 0, 1)
-	if errors.Is(err, objectstore.ErrNotFound) {
+	if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrOutOfRange) {
 		return false, nil
 	}
 	return err == nil, err

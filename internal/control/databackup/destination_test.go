@@ -90,3 +90,13 @@ func TestBackupOfABackupAtTheSameURLHasANewClusterID(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, []uint64{original.ClusterID, first.ClusterID}, second.ClusterID)
 }
+
+func TestEmptyObjectCountsAsAbsent(t *testing.T) {
+	objects := memory.New()
+	for _, content := range []string{"", "\n"} {
+		require.NoError(t, objects.Put(t.Context(), "object", []byte(content)))
+		isPresent, err := hasObject(t.Context(), objects, "object")
+		require.NoError(t, err)
+		require.Equal(t, content != "", isPresent)
+	}
+}
