@@ -19,6 +19,9 @@ import (
 // campaignDelay separates the campaigns of the members. The first loses if its log is not the newest.
 const campaignDelay = 50 * time.Millisecond
 
+// That delay is at least minCampaignTime / campaignDelayDivisor, because a split vote costs a multiple of minCampaignTime.
+const campaignDelayDivisor = 4
+
 // syncsPerCampaign exceeds the syncs of the candidate and of a voter.
 const syncsPerCampaign = 3
 
@@ -66,7 +69,7 @@ func (c *campaigner) hasUnappliedEntries() bool {
 // It skips the pre-vote, which a follower refuses while it receives heartbeats.
 func (c *campaigner) replaceLeader(termContext context.Context, leader types.ID, survivors []types.ID, reason string) {
 	for range slices.Index(survivors, c.server.MemberID()) {
-		task.System.Sleep(termContext, max(campaignDelay, syncsPerCampaign*c.measureSyncTime()))
+		task.System.Sleep(termContext, max(campaignDelay, c.minCampaignTime/campaignDelayDivisor, syncsPerCampaign*c.measureSyncTime()))
 	}
 	if termContext.Err() == nil {
 		err := c.sendMessage(termContext, raftpb.MsgTimeoutNow, uint64(leader)) // As a leader that transfers its role.

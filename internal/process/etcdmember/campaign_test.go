@@ -117,6 +117,25 @@ func TestSurvivorsElectALeaderEvenIfTheirCampaignsOverlap(t *testing.T) {
 	}
 }
 
+func TestLongElectionTimeoutSeparatesSlowCampaigns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency = 2 * campaignDelay
+		first, second := newSurvivor(t, 1, 1, latency), newSurvivor(t, 2, 1, latency)
+		first.peer, second.peer = second, first
+		termContexts := map[*survivor]context.Context{}
+		for _, member := range []*survivor{first, second} {
+			termContexts[member], member.onLeader = context.WithCancel(t.Context())
+		}
+		for member, termContext := range termContexts {
+			c := member.newCampaigner()
+			c.minCampaignTime = 5 * time.Second / readTimeoutDivisor
+			go c.replaceLeader(termContext, failedLeaderID, []types.ID{1, 2}, silenceReason)
+		}
+		time.Sleep(time.Second)
+		require.Equal(t, []types.ID{1, 1}, []types.ID{first.Leader(), second.Leader()})
+	})
+}
+
 func TestCampaignWaitsUntilCompactedEntriesAreReportedAsApplied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const lastIndex uint64 = 3
