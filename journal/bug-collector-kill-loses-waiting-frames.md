@@ -13,3 +13,6 @@
   Saving that configuration regardless passed `TestFramesBeforeTheFirstConfigurationAreDecodedAfterAKill`, but decoded the frames before a change with the configuration after it.
   Restored frames within 3 s of the saved times [need a comparison](bug-collector-diverts-backlog-after-kill.md), and otherwise go to `overlap1`: `TestRestoredFramesStayInTheirStreamsWithoutReadAccess`.
   Both tests are expected to fail.
+- **Also open.** An independent tester (a model) killed the collector again, 0 to 1.5 s after it had released 1.5 s of restored frames. They went to `overlap1` in 5 of 5 runs, in 3 of them as a copy. After 3 s, none did.
+  Their spooled batch names `overlap1`, and only the killed process knew that its times were assumed. No fix was tried, because saving those times changes the spool's format.
+  `TestRestoredFramesStayInTheirStreamsAfterASecondKill` is expected to fail.

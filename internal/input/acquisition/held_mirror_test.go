@@ -209,3 +209,25 @@ func TestFramesBeforeTheFirstConfigurationAreDecodedAfterAKill(t *testing.T) {
 	})
 	expectedfailure.RequireFailure(t, err, "the frames are stored as ---AA, and 3 are undecoded")
 }
+
+func TestDowntimeAfterRestoredFramesIsNoClockJump(t *testing.T) {
+	simulateKills(t, "tcp", func(t *testing.T, s *killSimulation) {
+		s.runScript("A00")
+		time.Sleep(2 * maxClockStep)
+		s.runScript("KA0A0.")
+		require.Equal(t, "AAAA", s.sendFrames())
+		require.Zero(t, s.receivers[0].counters.totals[clockJumps].Load())
+	})
+}
+
+func TestRestoredFramesStayInTheirStreamsAfterASecondKill(t *testing.T) {
+	var err error
+	simulateKills(t, "tcp", func(_ *testing.T, s *killSimulation) {
+		s.runScript("A0A0S|A" + strings.Repeat("0", 10) + "K.A0A0SKA0A0")
+		s.sendFrames()
+		if count := len(s.destination.getPoints("site/overlap1/PMU/status")); count > 0 {
+			err = fmt.Errorf("%d frames are in overlap1", count)
+		}
+	})
+	expectedfailure.RequireFailure(t, err, "10 frames are in overlap1")
+}

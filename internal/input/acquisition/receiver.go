@@ -273,6 +273,9 @@ func (r *receiver) acceptFrame(frame *dataFrame, config *configuration) {
 	frameTime := r.clock.ConvertTime(frame.Frame, config.TimeBase)
 	r.timeline.checkFraction(frame.Frame, config.TimeBase)
 	r.timeline.addFrame(frame.Seconds, frameTime, config.FramePeriod(), frame.arrival)
+	if frame.isRestored {
+		r.timeline.lastArrival = time.Time{} // The original arrival is unknown, so any step forward can be a downtime.
+	}
 	r.counters.add(receivedFrames, 1)
 	r.overlaps.arrivalTime, r.overlaps.isRestored = frame.arrival.UnixNano(), frame.isRestored
 	overlapNumber, isExhausted := r.overlaps.assignNumber(frameTime, frame.Body, config.FramePeriod())
