@@ -9,6 +9,6 @@ The sender consulted the history only if a later update removed the tag.
 **Fix.** The change log also indexes the deletions of streams. If one follows the entry, the sender consults the history as a catch-up does,
 and forwards the deletion of a stream that may have matched.
 
-**Cost.** One listing of the range for each such entry.
+**Cost.** One listing of the range for [all such entries so far](bug-deletions-stall-tag-subscriber.md).
 
 **Test.** `TestSlowSubscriberReceivesTheDeletionOfAStreamThatRegainedItsTag`.

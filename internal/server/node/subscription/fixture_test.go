@@ -39,6 +39,7 @@ type testRange struct {
 	root                   []byte
 	unflushed              testRecords
 	flushCount             int
+	listingCount           int
 	isVersion2, isVersion3 bool
 	// A restore returns to savedRoot, which lacks the flushed records in unsaved.
 	savedRoot []byte
@@ -205,6 +206,9 @@ func (r *testRange) takeSnapshots(count int) ([]tree.RangeState, func(), error) 
 }
 
 func (r *testRange) SnapshotRanges(_ context.Context, ranges []uint32) ([]tree.RangeState, func(), error) {
+	r.mutex.Lock()
+	r.listingCount++
+	r.mutex.Unlock()
 	return r.takeSnapshots(len(ranges))
 }
 

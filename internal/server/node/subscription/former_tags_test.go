@@ -115,3 +115,35 @@ func TestSlowSubscriberReceivesTheDeletionOfAStreamThatRegainedItsTag(t *testing
 		})
 	}
 }
+
+func TestSlowSubscriberListsARangeOnceForManyDeletions(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		selected := makeTaggedStream("selected", "1")
+		selected.Tags["site"] = "north"
+		m := r.newMirror(series.StreamFilter{Tags: selected.Tags})
+		for range 2 { // The listing of the first iteration precedes the deletions of the second.
+			r.write(selected, 0, 1, 1)
+			r.updateTags(makeTaggedStream("selected", "2"))
+			m.receiveAll()
+			require.Len(t, m.content, 1)
+			synctest.Wait()
+			m.onResponse = func(response *pb.SubscribeResponse) { // It blocks the sender.
+				if response.Progress == nil {
+					return
+				}
+				m.onResponse = nil
+				r.mutex.Lock()
+				r.listingCount = 0
+				r.mutex.Unlock()
+				for _, name := range []string{"a", "b", "c", "d", "e", "selected"} {
+					r.updateTags(makeTaggedStream(name, "1"))
+					r.deleteStream(series.Named(name))
+				}
+			}
+			m.receiveAll()
+			synctest.Wait()
+			require.Empty(t, m.content)
+			require.Equal(t, 1, r.listingCount)
+		}
+	})
+}

@@ -1,8 +1,8 @@
 package subscription
 
 import (
-	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/phasordb/phasordb/internal/cluster"
@@ -51,25 +51,61 @@ func (s *sender) selectMatchingStreams(ctx context.Context, group *rangeGroup, c
 	if err := s.loadStoredMetadata(ctx, candidates); err != nil {
 		return err
 	}
-	// The stored tags of these are missing or belong to a successor, so only the history shows whether they have matched.
-	deletedLater := slices.DeleteFunc(slices.Clone(candidates), func(stream series.Stream) bool {
-		return !s.selection.dependsOnTags() || group.deleted[stream.ID] != nil || !s.Log.hasStreamDeletion(stream.ID, position)
-	})
-	candidates = s.omitDeselectedStreams(candidates, position)
-	matched, deleted, err := s.findFormerMatches(ctx, slices.Concat(candidates, deletedLater), position)
-	if err != nil {
+	if err := s.selectLaterDeletions(ctx, group, candidates, position); err != nil {
 		return err
 	}
-	for _, stream := range deletedLater {
-		if message := cmp.Or(matched[stream.ID], deleted[stream.ID]); message != nil {
-			group.deleted[stream.ID] = message
-		}
+	candidates = s.omitDeselectedStreams(candidates, position)
+	matched, _, err := s.findFormerMatches(ctx, candidates, position)
+	if err != nil {
+		return err
 	}
 	for _, stream := range candidates {
 		if s.selection.matches(stream) || matched[stream.ID] != nil {
 			group.selected[stream.ID] = newStreamMessage(stream)
 			delete(group.recreated, stream.ID)
 			s.builder.invalidateProjections()
+		}
+	}
+	return nil
+}
+
+// deletionListing holds the streams that may have matched after start, and that the Log deletes between start and end.
+type deletionListing struct {
+	start, end stamp.Stamp
+	streams    map[series.StreamID]*pb.Stream
+}
+
+// selectLaterDeletions adds those of candidates to group.deleted that may match between position and their deletion.
+// Their stored tags are missing or belong to a successor, so that takes a listing, which serves all deletions that precede it.
+func (s *sender) selectLaterDeletions(ctx context.Context, group *rangeGroup, candidates []series.Stream, position stamp.Stamp) error {
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(stream series.Stream) bool {
+		return !s.selection.dependsOnTags() || s.selection.matches(stream) || group.deleted[stream.ID] != nil ||
+			!s.Log.hasStreamDeletion(stream.ID, position)
+	})
+	unlisted := slices.DeleteFunc(slices.Clone(candidates), func(stream series.Stream) bool {
+		listing := s.deletionListings[series.RangeOf(stream.ID, len(s.Log.ranges))]
+		return listing != nil && !position.Before(listing.start) && !s.Log.hasStreamDeletion(stream.ID, listing.end)
+	})
+	if len(unlisted) > 0 {
+		end := s.Log.takeStamp()
+		matched, deleted, err := s.findFormerMatches(ctx, unlisted, position)
+		if err != nil {
+			return err
+		}
+		maps.Copy(deleted, matched)
+		listing := &deletionListing{start: position, end: end, streams: map[series.StreamID]*pb.Stream{}}
+		for id, message := range deleted {
+			if s.Log.hasStreamDeletion(id, position) {
+				listing.streams[id] = message
+			}
+		}
+		for _, stream := range unlisted {
+			s.deletionListings[series.RangeOf(stream.ID, len(s.Log.ranges))] = listing
+		}
+	}
+	for _, stream := range candidates {
+		if message := s.deletionListings[series.RangeOf(stream.ID, len(s.Log.ranges))].streams[stream.ID]; message != nil {
+			group.deleted[stream.ID] = message
 		}
 	}
 	return nil

@@ -30,12 +30,14 @@ type sender struct {
 	closedSequence uint64
 	// pageCount is the number of pages of the Log since the last offer.
 	pageCount int
+	// deletionListings holds the newest one of each range, by index.
+	deletionListings map[uint32]*deletionListing
 }
 
 func newSender(s *session, send func(*pb.SubscribeResponse) error) *sender {
 	return &sender{
 		session: s, send: send, builder: newResponseBuilder(s.Limits.ResponseBytes),
-		buffer: make([]logEntry, s.Limits.PageEntries), isHeartbeatDue: true,
+		buffer: make([]logEntry, s.Limits.PageEntries), isHeartbeatDue: true, deletionListings: map[uint32]*deletionListing{},
 	}
 }
 
