@@ -122,15 +122,16 @@ func TestLongElectionTimeoutSeparatesSlowCampaigns(t *testing.T) {
 		const latency = 2 * campaignDelay
 		first, second := newSurvivor(t, 1, 1, latency), newSurvivor(t, 2, 1, latency)
 		first.peer, second.peer = second, first
-		termContexts := map[*survivor]context.Context{}
+		var campaigns []func()
 		for _, member := range []*survivor{first, second} {
-			termContexts[member], member.onLeader = context.WithCancel(t.Context())
-		}
-		for member, termContext := range termContexts {
+			var termContext context.Context
+			termContext, member.onLeader = context.WithCancel(t.Context())
 			c := member.newCampaigner()
 			c.minCampaignTime = 5 * time.Second / readTimeoutDivisor
-			go c.replaceLeader(termContext, failedLeaderID, []types.ID{1, 2}, silenceReason)
+			campaigns = append(campaigns, func() { c.replaceLeader(termContext, failedLeaderID, []types.ID{1, 2}, silenceReason) })
 		}
+		go campaigns[0]()
+		go campaigns[1]()
 		time.Sleep(time.Second)
 		require.Equal(t, []types.ID{1, 1}, []types.ID{first.Leader(), second.Leader()})
 	})
