@@ -8,3 +8,6 @@
 it repeats the call through that tunnel. A silent path delays the call by about 7 s.
 
 **Test.** `TestScenarioUndoSucceedsOnANodeThatCannotReachTheOwner`.
+
+**Open.** Another independent tester (a model) saw 4 undos without a reply for 45 s, when the partition began at about the time of the request. The two that were checked had taken effect.
+The hop from a client or gateway to its random node ends only if that node loses its ranges. No fix was tried. `TestUndoLeavesANodeWhosePathBecomesSilent` is an expected failure.
