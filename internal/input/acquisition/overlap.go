@@ -61,6 +61,8 @@ type killRecovery struct {
 	frames        []assignedTime
 	firstArrival  int64
 	restoredCount int
+	// spooledTimes holds the unsaved times of the frames in the spool. They are exact, so addUnsavedTimes does not extend them.
+	spooledTimes [maxOverlapNumber + 1]timeSet
 }
 
 // unconfirmedJump is a jump over unused times to frameTime. sequenceTime is the time that the next frame would have without it.
@@ -175,6 +177,9 @@ func (t *overlapTracker) addUnsavedTimes(firstTime int64, downtime time.Duration
 			}
 			return end + int64(maxUnsavedDuration)
 		})
+		if !t.isRestored { // A restored frame can be a copy of a spooled one.
+			t.usedTimes[number] = t.usedTimes[number].mergeTimes(t.recovery.spooledTimes[number])
+		}
 	}
 	t.assumedTimes = t.usedTimes[0].subtractTimes(t.recovery.savedTimes[0])
 	for _, earlier := range t.recovery.frames {
@@ -249,10 +254,13 @@ func (t *overlapTracker) addMissedTime(frameTime, maxGap int64) {
 	}
 }
 
+// computeMaxGap returns the longest gap, in nanoseconds, in which no frame is missing. period is 0 if the rate is unknown.
+func computeMaxGap(period time.Duration) int64 { return int64(cmp.Or(period, time.Second) * 3 / 2) }
+
 // assignNumber returns the overlap number of a frame, and whether the frame would overwrite another because every
 // number is in use. period is 0 if the rate is unknown.
 func (t *overlapTracker) assignNumber(frameTime int64, body []byte, period time.Duration) (overlapNumber int, isExhausted bool) {
-	maxGap := int64(cmp.Or(period, time.Second) * 3 / 2)
+	maxGap := computeMaxGap(period)
 	if t.historyEnd != 0 {
 		// The margin admits frames that the first one has overtaken.
 		t.usedTimes[0] = t.usedTimes[0].addTimesBefore(min(t.historyEnd, frameTime) - int64(maxClockStep))

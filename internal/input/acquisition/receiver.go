@@ -390,11 +390,11 @@ func (r *receiver) getSource(config *configuration, overlapNumber int) string {
 func (r *receiver) copyUsedTimes() (usedTimes []timeSet) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, times := range r.overlaps.usedTimes {
-		if len(times) == 0 {
+	for number, times := range r.overlaps.usedTimes {
+		if times = times.mergeTimes(r.overlaps.recovery.spooledTimes[number]); len(times) == 0 {
 			break
 		}
-		usedTimes = append(usedTimes, slices.Clone(times))
+		usedTimes = append(usedTimes, times)
 	}
 	return usedTimes
 }

@@ -74,6 +74,9 @@ func (c *Collector) loadUsedTimes() error {
 			r.overlaps.downtime = max(min(c.createdAt.Sub(savedAt), c.createdAt.Sub(c.killedAt)), 1)
 		}
 	}
+	if c.uncleanStopCount > 0 {
+		c.loadSpooledTimes()
+	}
 	return nil
 }
 

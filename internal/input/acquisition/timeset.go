@@ -113,6 +113,16 @@ func (s timeSet) subtractTimes(removed timeSet) (difference timeSet) {
 	return difference
 }
 
+// mergeTimes returns the union of s and added, which aliases neither.
+func (s timeSet) mergeTimes(added timeSet) timeSet {
+	if len(added) == 0 {
+		return slices.Clone(s)
+	}
+	bounds := slices.Concat(s, added.subtractTimes(s))
+	slices.Sort(bounds)
+	return bounds.extendIntervals(func(end int64) int64 { return end }) // This joins adjacent intervals.
+}
+
 // addTimesBefore adds every time before end.
 func (s timeSet) addTimesBefore(end int64) timeSet {
 	later := s[s.countBounds(end):]
