@@ -11,3 +11,5 @@
 - **Fix.** After a kill, `loadSpooledTimes` reads the newest spool files, and `addUnsavedTimes` adds the times that `times.json` lacks. The reproduction lost nothing in 3 of 3 runs, and 60 frames without the change.
   Frames restored from a `.held` file ignore these times, because they can be copies of spooled frames.
 - **Test.** `TestStepIntoSpooledFramesWithUnsavedTimesOverwritesNothing`, which restarts on the killed collector's spool, once and twice.
+- **Open.** An independent tester (a model) showed that restored frames can therefore still replace spooled ones: 25 frames in 2 of 2 runs, as before the fix. No test shows that case.
+- **Cost.** After a kill of the second release, which writes no `times.json`, the start reads the whole spool: 0.55 s for 405 MB from the page cache.
