@@ -66,11 +66,14 @@ linters:
             - github.com/phasordb/phasordb/internal/platform
         client:
           list-mode: lax
-          files: ["${base-path}/client/**", "${base-path}/internal/clientcore/**", "!$test"]
+          files: ["${base-path}/client/**", "${base-path}/internal/{route,producer,subscriber,query}/**", "!$test"]
           deny: *project
           allow:
             - github.com/phasordb/phasordb/client$
-            - github.com/phasordb/phasordb/internal/clientcore
+            - github.com/phasordb/phasordb/internal/route
+            - github.com/phasordb/phasordb/internal/producer
+            - github.com/phasordb/phasordb/internal/subscriber
+            - github.com/phasordb/phasordb/internal/query
             - github.com/phasordb/phasordb/series
             - github.com/phasordb/phasordb/internal/pb
             - github.com/phasordb/phasordb/internal/platform
@@ -114,13 +117,14 @@ linters:
             - github.com/phasordb/phasordb/internal/formats
             - github.com/phasordb/phasordb/client$
             - github.com/phasordb/phasordb/internal/journal/record
-            - github.com/phasordb/phasordb/internal/clientcore/quantity
+            - github.com/phasordb/phasordb/internal/query/quantity
         input:
           list-mode: lax
-          files: ["${base-path}/internal/input/**", "!$test"]
+          files: ["${base-path}/internal/{collector,importer}/**", "!$test"]
           deny: *project
           allow:
-            - github.com/phasordb/phasordb/internal/input
+            - github.com/phasordb/phasordb/internal/collector
+            - github.com/phasordb/phasordb/internal/importer
             - github.com/phasordb/phasordb/series
             - github.com/phasordb/phasordb/internal/pb
             - github.com/phasordb/phasordb/internal/platform

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/platform/fencing"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -14,14 +14,14 @@ type Ack struct {
 	done chan struct{}
 
 	// The Writer's mutex guards these fields from the submission until done is closed.
-	write       writequeue.Write
+	write       producer.Write
 	completedAt time.Time
 }
 
 // newAck returns the Ack of an empty write.
 func (w *Writer) newAck() *Ack {
 	ack := &Ack{done: make(chan struct{})}
-	ack.write = writequeue.MakeWrite(w.routing.Load(), ack)
+	ack.write = producer.MakeWrite(w.routing.Load(), ack)
 	return ack
 }
 

@@ -3,8 +3,8 @@ package client
 import (
 	"sync"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/journal/record"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -19,24 +19,24 @@ type layoutCache struct {
 	limitBytes int64
 
 	mutex     sync.Mutex
-	layouts   map[series.StreamID]*writequeue.Layout
+	layouts   map[series.StreamID]*producer.Layout
 	sizeBytes int64
 }
 
 func newLayoutCache(rangeCount int, limitBytes int64) *layoutCache {
 	return &layoutCache{rangeCount: rangeCount, limitBytes: max(limitBytes, minLayoutCacheBytes),
-		layouts: map[series.StreamID]*writequeue.Layout{}}
+		layouts: map[series.StreamID]*producer.Layout{}}
 }
 
 // getLayout returns the layout that has stream as its only column.
-func (c *layoutCache) getLayout(stream series.Stream) *writequeue.Layout {
+func (c *layoutCache) getLayout(stream series.Stream) *producer.Layout {
 	c.mutex.Lock()
 	layout := c.layouts[stream.ID]
 	c.mutex.Unlock()
 	if layout != nil && layout.HasMetadata(0, stream) {
 		return layout
 	}
-	layout = writequeue.NewLayout([]series.Stream{stream}, c.rangeCount)
+	layout = producer.NewLayout([]series.Stream{stream}, c.rangeCount)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.sizeBytes >= c.limitBytes {

@@ -6,15 +6,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/route"
 )
 
-func (c *Client) sendProbe(ctx context.Context, probe *pathselect.Probe) (isAnswered bool) {
+func (c *Client) sendProbe(ctx context.Context, probe *route.Probe) (isAnswered bool) {
 	if !c.probeLimiter.waitForStart(ctx) {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, pathselect.ProbeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, route.ProbeTimeout)
 	defer cancel()
 	dialer := c.dialer.ForwardThrough(probe.Forwarder)
 	if probe.IsPadded {
@@ -23,7 +23,7 @@ func (c *Client) sendProbe(ctx context.Context, probe *pathselect.Probe) (isAnsw
 	return dialer.ProbePath(ctx, probe.Owner) == nil
 }
 
-// queryEndpoint has the addresses of an owner, and of its forwarder or pathselect.Direct.
+// queryEndpoint has the addresses of an owner, and of its forwarder or route.Direct.
 type queryEndpoint struct{ owner, forwarder string }
 
 // queryPath is a snapshot of the path to an owner.
@@ -38,14 +38,14 @@ type queryPaths struct {
 	client *Client
 
 	mutex           sync.Mutex
-	selector        *pathselect.Selector
+	selector        *route.Selector
 	table           *routeTable // The one whose owners the selector has.
 	isTickScheduled bool
 	hasChanged      task.Broadcast
 }
 
 func newQueryPaths(client *Client) *queryPaths {
-	return &queryPaths{client: client, selector: pathselect.New(rand.Uint64())}
+	return &queryPaths{client: client, selector: route.New(rand.Uint64())}
 }
 
 func (p *queryPaths) getPath(owner string) queryPath {
@@ -64,7 +64,7 @@ func (p *queryPaths) waitForChange(ctx context.Context, path queryPath) {
 
 // releaseEndpoint follows each call, which may have opened a tunnel after the change of its path closed the idle ones.
 func (p *queryPaths) releaseEndpoint(endpoint queryEndpoint) {
-	if endpoint.forwarder != pathselect.Direct && p.getPath(endpoint.owner).endpoint != endpoint {
+	if endpoint.forwarder != route.Direct && p.getPath(endpoint.owner).endpoint != endpoint {
 		p.client.dialer.ForwardThrough(endpoint.forwarder).Close()
 	}
 }
@@ -79,7 +79,7 @@ func (p *queryPaths) reportLate(owner string) {
 	p.applyEvent(func() { p.selector.ReportLate(time.Now(), owner) })
 }
 
-func (p *queryPaths) runProbe(probe *pathselect.Probe) {
+func (p *queryPaths) runProbe(probe *route.Probe) {
 	isAnswered := p.client.sendProbe(p.client.ctx, probe)
 	p.applyEvent(func() { p.selector.HandleProbeResult(time.Now(), probe, isAnswered) })
 }
@@ -105,18 +105,18 @@ func (p *queryPaths) applyEvent(event func()) {
 	event()
 	for _, output := range p.selector.TakeEvents() {
 		switch output.Kind {
-		case pathselect.StartProbe:
+		case route.StartProbe:
 			go p.runProbe(output.Probe)
-		case pathselect.PathChanged:
+		case route.PathChanged:
 			p.hasChanged.Notify()
-			if output.PreviousForwarder != pathselect.Direct {
+			if output.PreviousForwarder != route.Direct {
 				go p.client.dialer.ForwardThrough(output.PreviousForwarder).Close() // It releases the idle tunnels.
 			}
-		case pathselect.PathConfirmed:
+		case route.PathConfirmed:
 		}
 	}
 	if !p.isTickScheduled && p.selector.NeedsTicks() {
 		p.isTickScheduled = true
-		time.AfterFunc(pathselect.TickInterval, p.runTick)
+		time.AfterFunc(route.TickInterval, p.runTick)
 	}
 }

@@ -13,11 +13,11 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/route"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -88,7 +88,7 @@ func (f *forwardingFixture) dialConnection(ctx context.Context, network, address
 }
 
 func (f *forwardingFixture) isDirect() bool {
-	return f.client.queryPaths.getPath(f.owners[0].Address).endpoint.forwarder == pathselect.Direct
+	return f.client.queryPaths.getPath(f.owners[0].Address).endpoint.forwarder == route.Direct
 }
 
 func (f *forwardingFixture) restoreDirectPath() {

@@ -6,8 +6,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/clientcore/quantity"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
 )
 

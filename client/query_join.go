@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/joinrule"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/query/joinrule"
 	"github.com/phasordb/phasordb/series"
 )
 

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/clientcore/joinrule"
+	"github.com/phasordb/phasordb/internal/query/joinrule"
 	"github.com/phasordb/phasordb/series"
 )
 

@@ -9,9 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/producer"
 )
 
 func TestConcurrencyOfQueriesToOneNodeRisesGradually(t *testing.T) {
@@ -21,9 +21,9 @@ func TestConcurrencyOfQueriesToOneNodeRisesGradually(t *testing.T) {
 		c.probeLimiter = newProbeLimiter(func() {})
 		c.queryPaths = newQueryPaths(c)
 		c.dialer.SetDialFunc(func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed })
-		c.routes.current.Store(&routeTable{routes: writequeue.NewRouteTable([]writequeue.Route{
-			{Owner: &writequeue.Owner{Address: "a.invalid:1"}},
-			{Owner: &writequeue.Owner{Address: "b.invalid:1"}},
+		c.routes.current.Store(&routeTable{routes: producer.NewRouteTable([]producer.Route{
+			{Owner: &producer.Owner{Address: "a.invalid:1"}},
+			{Owner: &producer.Owner{Address: "b.invalid:1"}},
 		})})
 		var sentCount atomic.Int64
 		responses := make(chan struct{})

@@ -7,12 +7,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/retry"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -133,7 +133,7 @@ func (r *routedCall) attempt(ctx context.Context, table *routeTable, indexes []i
 // of the call moves. The former owner may be paused or cut off.
 func (r *routedCall) waitUntilObsolete(ctx context.Context, table *routeTable, indexes []int, path queryPath) {
 	endpoint, startedAt := path.endpoint, time.Now()
-	late := time.NewTicker(min(path.lateLatency, writequeue.StaleRouteTimeout))
+	late := time.NewTicker(min(path.lateLatency, producer.StaleRouteTimeout))
 	defer late.Stop()
 	for current := table; path.endpoint == endpoint; {
 		select {
@@ -141,7 +141,7 @@ func (r *routedCall) waitUntilObsolete(ctx context.Context, table *routeTable, i
 			return
 		case <-late.C:
 			r.client.queryPaths.reportLate(endpoint.owner)
-			if time.Since(startedAt) >= writequeue.StaleRouteTimeout {
+			if time.Since(startedAt) >= producer.StaleRouteTimeout {
 				r.client.routes.suspect()
 			}
 		case <-path.superseded:

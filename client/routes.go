@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/retry"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/producer"
+	"github.com/phasordb/phasordb/internal/route"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -43,7 +43,7 @@ var (
 // routeTable is an immutable map from range to owner.
 type routeTable struct {
 	clusterID uint64
-	routes    *writequeue.RouteTable
+	routes    *producer.RouteTable
 	// superseded is closed when a newer table exists.
 	superseded chan struct{}
 }
@@ -53,7 +53,7 @@ func (t *routeTable) addressOf(rangeIndex uint32) string {
 	return t.routes.GetRoute(rangeIndex).Owner.Address
 }
 
-func makeOwner(owner *writequeue.Owner) Owner { return Owner{owner.Node, owner.Address} }
+func makeOwner(owner *producer.Owner) Owner { return Owner{owner.Node, owner.Address} }
 
 func (t *routeTable) listOwners() []Owner {
 	var owners []Owner
@@ -70,7 +70,7 @@ func (t *routeTable) merge(update *pb.RouteUpdate) (*routeTable, error) {
 		if update.RangeCount == 0 {
 			return nil, series.Errorf(series.CodeUnavailable, "routing table has no ranges")
 		}
-		unassigned := writequeue.NewUnassignedTable(int(update.RangeCount))
+		unassigned := producer.NewUnassignedTable(int(update.RangeCount))
 		merged = &routeTable{update.ClusterId, unassigned, make(chan struct{})}
 	}
 	if update.ClusterId != merged.clusterID {
@@ -92,7 +92,7 @@ type routeWatcher struct {
 
 	// mutex orders the updates of current, and guards the fields below.
 	mutex   sync.Mutex
-	sources [routeSourceCount]pathselect.Node // The node that each follower has chosen last.
+	sources [routeSourceCount]route.Node // The node that each follower has chosen last.
 	// endWatches has the function that ends the watch of each follower, or nil.
 	endWatches [routeSourceCount]context.CancelFunc
 	// receivedAt is the time of the last update or heartbeat of any source.
@@ -156,7 +156,7 @@ func (w *routeWatcher) chooseSource(follower int, prefersSeparation bool) string
 	nodes := w.getTable().routes.ListNodes()
 	for _, seed := range w.seeds {
 		if !containsAddress(nodes, seed) {
-			nodes = append(nodes, pathselect.Node{Address: seed})
+			nodes = append(nodes, route.Node{Address: seed})
 		}
 	}
 	rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
@@ -164,15 +164,15 @@ func (w *routeWatcher) chooseSource(follower int, prefersSeparation bool) string
 	defer w.mutex.Unlock()
 	if prefersSeparation {
 		others := slices.Concat(w.sources[:follower], w.sources[follower+1:])
-		countShared := func(candidate pathselect.Node) (count int) {
+		countShared := func(candidate route.Node) (count int) {
 			for _, other := range others {
-				count += pathselect.CountSharedDomains(candidate, other)
+				count += route.CountSharedDomains(candidate, other)
 			}
 			return count
 		}
-		slices.SortStableFunc(nodes, func(a, b pathselect.Node) int { return countShared(a) - countShared(b) })
+		slices.SortStableFunc(nodes, func(a, b route.Node) int { return countShared(a) - countShared(b) })
 	}
-	index := slices.IndexFunc(nodes, func(node pathselect.Node) bool { return !containsAddress(w.sources[:], node.Address) })
+	index := slices.IndexFunc(nodes, func(node route.Node) bool { return !containsAddress(w.sources[:], node.Address) })
 	if index >= 0 {
 		w.sources[follower] = nodes[index]
 	} else if w.sources[follower].Address == "" {
@@ -181,8 +181,8 @@ func (w *routeWatcher) chooseSource(follower int, prefersSeparation bool) string
 	return w.sources[follower].Address
 }
 
-func containsAddress(nodes []pathselect.Node, address string) bool {
-	return slices.ContainsFunc(nodes, func(node pathselect.Node) bool { return node.Address == address })
+func containsAddress(nodes []route.Node, address string) bool {
+	return slices.ContainsFunc(nodes, func(node route.Node) bool { return node.Address == address })
 }
 
 // isSearching reports whether all sources are silent. An overload that only delays them leaves that rare.

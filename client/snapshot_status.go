@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/clientcore/quantity"
+	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
 )
 

@@ -5,13 +5,13 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
-	"github.com/phasordb/phasordb/internal/clientcore/subscriber"
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/pb/pbconnect"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/producer"
+	"github.com/phasordb/phasordb/internal/route"
+	"github.com/phasordb/phasordb/internal/subscriber"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -71,7 +71,7 @@ func (s *Subscription) Next(ctx context.Context) (series.ChangeBatch, error) {
 // Close ends the subscription. Next then fails with ErrClosed.
 func (s *Subscription) Close() { s.close() }
 
-func (c *Client) watchRoutes() (*writequeue.RouteTable, <-chan struct{}) {
+func (c *Client) watchRoutes() (*producer.RouteTable, <-chan struct{}) {
 	table := c.routes.getTable()
 	return table.routes, table.superseded
 }
@@ -83,7 +83,7 @@ func (c *Client) subscribeToOwner(
 	defer c.queryPaths.releaseEndpoint(path.endpoint)
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if path.endpoint.forwarder != pathselect.Direct { // Nothing else ends a call whose tunnel works.
+	if path.endpoint.forwarder != route.Direct { // Nothing else ends a call whose tunnel works.
 		go func() {
 			defer cancel()
 			c.queryPaths.waitForChange(callContext, path)

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
@@ -46,13 +46,13 @@ type Writer struct {
 
 	// A call encodes its points with layouts and routing, and without the mutex.
 	layouts   *layoutCache
-	routing   atomic.Pointer[writequeue.Routing]
+	routing   atomic.Pointer[producer.Routing]
 	hasRounds atomic.Bool
 
 	mutex          sync.Mutex
-	queue          *writequeue.Queue
-	connections    map[*writequeue.Session]*writeConnection
-	aggregators    map[*writequeue.Aggregator]*writeConnection
+	queue          *producer.Queue
+	connections    map[*producer.Session]*writeConnection
+	aggregators    map[*producer.Aggregator]*writeConnection
 	gathered       gatheredFrames
 	hasBufferSpace task.Broadcast
 	failedAck      *Ack // Of the last write that failed.
@@ -69,7 +69,7 @@ func (c *Client) NewWriterWithContext(ctx context.Context, options WriterOptions
 	if options.MaxBufferedBytes <= 0 {
 		options.MaxBufferedBytes = defaultMaxBufferedBytes
 	}
-	config := writequeue.Config{
+	config := producer.Config{
 		Producer:     rand.Uint64(),
 		RetryTimeout: options.RetryTimeout,
 		FailWhenFull: options.FailWhenFull,
@@ -79,9 +79,9 @@ func (c *Client) NewWriterWithContext(ctx context.Context, options WriterOptions
 		client:           c,
 		maxBufferedBytes: options.MaxBufferedBytes,
 		layouts:          newLayoutCache(table.routes.CountRanges(), options.MaxBufferedBytes),
-		queue:            writequeue.New(config, table.routes),
-		connections:      map[*writequeue.Session]*writeConnection{},
-		aggregators:      map[*writequeue.Aggregator]*writeConnection{},
+		queue:            producer.New(config, table.routes),
+		connections:      map[*producer.Session]*writeConnection{},
+		aggregators:      map[*producer.Aggregator]*writeConnection{},
 	}
 	w.ctx, w.cancel = context.WithCancel(security.WithCaller(c.ctx, security.GetCaller(ctx)))
 	w.routing.Store(w.queue.GetRouting())
@@ -93,7 +93,7 @@ func (c *Client) NewWriterWithContext(ctx context.Context, options WriterOptions
 // writes send each timestamp once and no stream IDs.
 type StreamSet struct {
 	writer *Writer
-	layout *writequeue.Layout
+	layout *producer.Layout
 }
 
 // NewStreamSet validates streams, which must be distinct.
@@ -111,7 +111,7 @@ func (w *Writer) NewStreamSet(streams []series.Stream) (*StreamSet, error) {
 		}
 		seen[stream.ID] = true
 	}
-	return &StreamSet{w, writequeue.NewLayout(streams, w.client.RangeCount())}, nil
+	return &StreamSet{w, producer.NewLayout(streams, w.client.RangeCount())}, nil
 }
 
 // Write writes one frame for each timestamp. values[frame*streamCount+column]

@@ -4,21 +4,21 @@ import (
 	"errors"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/multiplex"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/series"
 )
 
 // aggregatorProtocol is the connectionProtocol that carries many sessions through one node.
 type aggregatorProtocol struct {
 	writer     *Writer
-	aggregator *writequeue.Aggregator
-	batch      writequeue.Batch
+	aggregator *producer.Aggregator
+	batch      producer.Batch
 }
 
-func (w *Writer) connectAggregator(aggregator *writequeue.Aggregator) *writeConnection {
+func (w *Writer) connectAggregator(aggregator *producer.Aggregator) *writeConnection {
 	target := dialTarget{w.client.dialer, aggregator.Address, transport.AggregatePath, aggregator.StartAt}
 	return w.startConnection(target, &aggregatorProtocol{writer: w, aggregator: aggregator})
 }

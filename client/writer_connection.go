@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -77,7 +77,7 @@ func (c *writeConnection) sendRequests(ctx context.Context) {
 	for task.System.Wait(ctx, c.hasRequest) {
 		// What is encoded ahead of the socket is wasted if the node refuses.
 		pollDelay := minBacklogPollDelay
-		for c.conn.BacklogBytes() > writequeue.TargetRequestBytes {
+		for c.conn.BacklogBytes() > producer.TargetRequestBytes {
 			if !task.System.Sleep(ctx, pollDelay) {
 				return
 			}

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/producer"
+	"github.com/phasordb/phasordb/internal/route"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -102,26 +102,26 @@ func (w *Writer) executeActions(canSendInline bool) (idleConnections []*writeCon
 	actions := w.queue.TakeActions()
 	for _, action := range actions {
 		switch action.Kind {
-		case writequeue.OpenSession:
+		case producer.OpenSession:
 			w.connections[action.Session] = w.connectSession(action.Session)
-		case writequeue.SendRequest:
+		case producer.SendRequest:
 			isQuick := action.Session.HasSmallRequest() || action.Session.CountQueuedParts() <= maxInlineQueueLength
 			scheduleSend(w.connections[action.Session], isQuick)
-		case writequeue.CloseSession:
+		case producer.CloseSession:
 			w.connections[action.Session].cancel()
 			delete(w.connections, action.Session)
-		case writequeue.OpenAggregator:
+		case producer.OpenAggregator:
 			w.aggregators[action.Aggregator] = w.connectAggregator(action.Aggregator)
-		case writequeue.SendBatch:
+		case producer.SendBatch:
 			scheduleSend(w.aggregators[action.Aggregator], true)
-		case writequeue.CloseAggregator:
+		case producer.CloseAggregator:
 			w.aggregators[action.Aggregator].cancel()
 			delete(w.aggregators, action.Aggregator)
-		case writequeue.CompleteWrite:
+		case producer.CompleteWrite:
 			w.completeWrite(action.Write.Token.(*Ack))
-		case writequeue.RefreshRoutes:
+		case producer.RefreshRoutes:
 			w.client.routes.suspect()
-		case writequeue.StartProbe:
+		case producer.StartProbe:
 			go w.runProbe(action.Probe)
 		}
 	}
@@ -138,7 +138,7 @@ func (w *Writer) executeActions(canSendInline bool) (idleConnections []*writeCon
 	return idleConnections
 }
 
-func (w *Writer) runProbe(probe *pathselect.Probe) {
+func (w *Writer) runProbe(probe *route.Probe) {
 	isAnswered := w.client.sendProbe(w.ctx, probe)
 	if w.ctx.Err() == nil {
 		w.applyEvent(func() { w.queue.HandleProbeResult(time.Now(), probe, isAnswered) })
@@ -156,7 +156,7 @@ func (w *Writer) completeWrite(ack *Ack) {
 
 // forwardEvents passes route changes and ticks to the queue until the Writer is closed.
 func (w *Writer) forwardEvents(table *routeTable) {
-	ticker := time.NewTicker(writequeue.TickInterval)
+	ticker := time.NewTicker(producer.TickInterval)
 	defer ticker.Stop()
 	for {
 		select {

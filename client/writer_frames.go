@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 )
@@ -29,16 +29,16 @@ type gatheredFrames struct {
 // gatheredSet has the calls of one StreamSet, which share one Ack.
 type gatheredSet struct {
 	ack    *Ack
-	layout *writequeue.Layout
+	layout *producer.Layout
 	frames batch.Frames
 }
 
-func (g *gatheredFrames) findSet(layout *writequeue.Layout) int {
+func (g *gatheredFrames) findSet(layout *producer.Layout) int {
 	return slices.IndexFunc(g.sets, func(set gatheredSet) bool { return set.layout == layout })
 }
 
 // sharesStream reports whether a gathered set has a stream of layout.
-func (g *gatheredFrames) sharesStream(layout *writequeue.Layout) bool {
+func (g *gatheredFrames) sharesStream(layout *producer.Layout) bool {
 	if len(g.sets) == 0 {
 		return false
 	}
@@ -60,7 +60,7 @@ func (g *gatheredFrames) sharesStream(layout *writequeue.Layout) bool {
 }
 
 // addSet reuses the memory of an earlier round, and returns the index of the new set.
-func (g *gatheredFrames) addSet(ack *Ack, layout *writequeue.Layout) int {
+func (g *gatheredFrames) addSet(ack *Ack, layout *producer.Layout) int {
 	index := len(g.sets)
 	g.sets = slices.Grow(g.sets, 1)[:index+1]
 	set := &g.sets[index]
@@ -69,7 +69,7 @@ func (g *gatheredFrames) addSet(ack *Ack, layout *writequeue.Layout) int {
 }
 
 // gatherFrames copies frames. It requires the mutex.
-func (w *Writer) gatherFrames(now time.Time, layout *writequeue.Layout, frames batch.Frames) *Ack {
+func (w *Writer) gatherFrames(now time.Time, layout *producer.Layout, frames batch.Frames) *Ack {
 	gathered := &w.gathered
 	index := gathered.findSet(layout)
 	canJoin := index >= 0 || (len(gathered.sets) < maxGatheredSets && !gathered.sharesStream(layout))
@@ -97,10 +97,10 @@ func (w *Writer) submitGatheredFrames(now time.Time) {
 	if len(gathered.sets) == 0 {
 		return
 	}
-	writes := make([]*writequeue.Write, 0, maxGatheredSets)
+	writes := make([]*producer.Write, 0, maxGatheredSets)
 	for index, set := range gathered.sets {
 		write := &set.ack.write
-		*write = writequeue.MakeWrite(w.queue.GetRouting(), set.ack)
+		*write = producer.MakeWrite(w.queue.GetRouting(), set.ack)
 		write.AddFrames(set.layout, set.frames)
 		writes = append(writes, write)
 		gathered.sets[index] = gatheredSet{frames: set.frames.Slice(0, 0)}

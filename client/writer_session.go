@@ -3,20 +3,20 @@ package client
 import (
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/series"
 )
 
 // sessionProtocol is the connectionProtocol of a session that has its own connection to the owner.
 type sessionProtocol struct {
 	writer  *Writer
-	session *writequeue.Session
-	request writequeue.Request
+	session *producer.Session
+	request producer.Request
 }
 
-func (w *Writer) connectSession(session *writequeue.Session) *writeConnection {
+func (w *Writer) connectSession(session *producer.Session) *writeConnection {
 	target := dialTarget{w.client.dialer.ForwardThrough(session.Forwarder), session.Address, transport.WritePath, session.StartAt}
 	return w.startConnection(target, &sessionProtocol{writer: w, session: session})
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/input/acquisition"
+	"github.com/phasordb/phasordb/internal/collector"
 	"github.com/phasordb/phasordb/internal/platform/transport"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/process/access"
@@ -43,7 +43,7 @@ func (c *collectCommand) Run(ctx context.Context) error {
 	if err := c.validateURL(ctx); err != nil {
 		return err
 	}
-	devices, err := acquisition.LoadDevices(c.File)
+	devices, err := collector.LoadDevices(c.File)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (c *collectCommand) Run(ctx context.Context) error {
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
 	cluster := c.newDestination(logger)
 	defer cluster.Close()
-	collector, err := acquisition.New(acquisition.Options{
+	instance, err := collector.New(collector.Options{
 		Devices: devices, Destination: cluster, Logger: logger,
 		Spool: spool, SpoolDelay: time.Second, MaxSpoolBytes: int64(c.SpoolSize), MaxMemoryBytes: int64(c.MemorySize),
 		BatchInterval: c.BatchInterval, SilenceTimeout: c.SilenceTimeout, ConfirmationTimeout: 2 * time.Second, DrainTimeout: 5 * time.Second,
@@ -68,7 +68,7 @@ func (c *collectCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("--metrics-listen: %w", err)
 		}
-		prometheus.MustRegister(collector)
+		prometheus.MustRegister(instance)
 		mux := http.NewServeMux()
 		mux.Handle("GET /metrics", promhttp.Handler())
 		go func() {
@@ -77,11 +77,11 @@ func (c *collectCommand) Run(ctx context.Context) error {
 			}
 		}()
 	}
-	return collector.Run(ctx)
+	return instance.Run(ctx)
 }
 
 // newDestination returns a destination that logs at most once a minute that a server belongs to another cluster.
-func (c *collectCommand) newDestination(logger *slog.Logger) *acquisition.Cluster {
+func (c *collectCommand) newDestination(logger *slog.Logger) *collector.Cluster {
 	var mutex sync.Mutex
 	var loggedAt time.Time
 	logMismatch := func(address, message string) {
@@ -93,7 +93,7 @@ func (c *collectCommand) newDestination(logger *slog.Logger) *acquisition.Cluste
 				"address", address, "error", message)
 		}
 	}
-	return &acquisition.Cluster{Connect: func(ctx context.Context) (*client.Client, error) {
+	return &collector.Cluster{Connect: func(ctx context.Context) (*client.Client, error) {
 		return c.connect(transport.WithMismatchObserver(ctx, logMismatch))
 	}}
 }

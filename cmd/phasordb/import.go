@@ -12,12 +12,12 @@ import (
 	"unicode/utf8"
 
 	"github.com/phasordb/phasordb/client"
+	"github.com/phasordb/phasordb/internal/collector"
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/gateway/export"
-	"github.com/phasordb/phasordb/internal/input/acquisition"
-	"github.com/phasordb/phasordb/internal/input/importer"
-	"github.com/phasordb/phasordb/internal/input/importfile"
-	"github.com/phasordb/phasordb/internal/input/tableimport"
+	"github.com/phasordb/phasordb/internal/importer"
+	"github.com/phasordb/phasordb/internal/importer/importfile"
+	"github.com/phasordb/phasordb/internal/importer/tableimport"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -158,7 +158,7 @@ func (c *importCommand) importFile(
 	allPoints *importer.PointIndex,
 ) (summary importer.Summary, err error) {
 	file, err := importfile.Open(ctx, path, importfile.Options{
-		Table: options, Capture: acquisition.CaptureOptions{Prefix: c.Prefix, IDCode: c.IDCode}, Catalog: streamCatalog{connection},
+		Table: options, Capture: collector.CaptureOptions{Prefix: c.Prefix, IDCode: c.IDCode}, Catalog: streamCatalog{connection},
 		UseTimestamps: c.UseTimestamps, IgnoreTimeCode: c.IgnoreTimeCode,
 		StartProgress: func(size int64) io.WriteCloser { return newProgressBar(size, path) },
 	})
@@ -204,7 +204,7 @@ func (c *importCommand) checkFlags(format importfile.Format) error {
 	return nil
 }
 
-// streamCatalog is the acquisition.Catalog of a connection.
+// streamCatalog is the collector.Catalog of a connection.
 type streamCatalog struct{ connection *client.Client }
 
 func (c streamCatalog) DescribeStreams(ctx context.Context, ids []series.StreamID) ([]*series.Stream, error) {

@@ -70,7 +70,7 @@ func TestMetricsFollowFaultsAndCoverTheAlertRules(t *testing.T) {
 	require.NoError(t, err)
 	for _, name := range regexp.MustCompile(`\b(phasordb|etcd)_\w+`).FindAllString(string(rules), -1) {
 		if strings.HasPrefix(name, "phasordb_collect_") {
-			continue // Package acquisition checks these.
+			continue // Package collector checks these.
 		}
 		// Only a server with TLS has a certificate.
 		if !regexp.MustCompile(`\n`+name+`[ {]`).MatchString(exported.String()) && !strings.Contains(name, "certificate") {

@@ -3,10 +3,10 @@ package simulation
 import (
 	"context"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/multiplex"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/server/node/aggregator"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/simulation/network"
@@ -39,7 +39,7 @@ func (s *nodeService) serveChannels(stream transport.Stream) {
 	s.ServeChannels(stream, func(channel *multiplex.Channel, _ *pb.ChannelCaller) { s.serveWriteStream(channel) })
 }
 
-func (p *producer) openAggregator(opened *writequeue.Aggregator) {
+func (p *producerClient) openAggregator(opened *producer.Aggregator) {
 	ctx, cancel := context.WithCancel(context.Background())
 	connection := &aggregatorConnection{cancel: cancel, channels: map[uint64]*writeConnection{}}
 	p.aggregators[opened] = connection
@@ -50,7 +50,7 @@ func (p *producer) openAggregator(opened *writequeue.Aggregator) {
 	})
 }
 
-func (p *producer) receiveBatches(ctx context.Context, opened *writequeue.Aggregator, connection *aggregatorConnection) (err error) {
+func (p *producerClient) receiveBatches(ctx context.Context, opened *producer.Aggregator, connection *aggregatorConnection) (err error) {
 	connection.stream, err = network.DialStream(ctx, p.endpoint, opened.Address, (*nodeService).serveProducer)
 	if err != nil {
 		return err
@@ -69,8 +69,8 @@ func (p *producer) receiveBatches(ctx context.Context, opened *writequeue.Aggreg
 	})
 }
 
-func (p *producer) sendBatch(target *writequeue.Aggregator) {
-	var batch writequeue.Batch
+func (p *producerClient) sendBatch(target *producer.Aggregator) {
+	var batch producer.Batch
 	hasBatch := p.queue.TakeBatch(p.scheduler.Now(), target, &batch)
 	if !hasBatch {
 		return
@@ -93,7 +93,7 @@ func (p *producer) sendBatch(target *writequeue.Aggregator) {
 	p.executeActions()
 }
 
-func (p *producer) recordFrame(channel *writeConnection, frame []byte) {
+func (p *producerClient) recordFrame(channel *writeConnection, frame []byte) {
 	if channel.hello == nil {
 		channel.hello = new(pb.WriteHello)
 		p.cluster.requireNoError(pb.Unmarshal(frame, channel.hello))

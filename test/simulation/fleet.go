@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 	"github.com/phasordb/phasordb/series"
@@ -29,7 +29,7 @@ func MakeFleetSettings() Settings {
 
 // sensors are the streams of one producer that only cause load. The checker ignores them.
 type sensors struct {
-	layout *writequeue.Layout
+	layout *producer.Layout
 	values []float64
 }
 
@@ -38,10 +38,10 @@ func newSensors(producerIndex int, settings Settings) *sensors {
 	for index := range streams {
 		streams[index] = series.Named(fmt.Sprintf("%d/%d", producerIndex, index))
 	}
-	return &sensors{writequeue.NewLayout(streams, settings.RangeCount), make([]float64, len(streams))}
+	return &sensors{producer.NewLayout(streams, settings.RangeCount), make([]float64, len(streams))}
 }
 
-func (s *sensors) addFrame(c *Cluster, write *writequeue.Write) {
+func (s *sensors) addFrame(c *Cluster, write *producer.Write) {
 	if len(s.values) == 0 {
 		return
 	}

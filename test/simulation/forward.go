@@ -4,17 +4,17 @@ import (
 	"context"
 	"encoding/binary"
 
-	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/route"
 	"github.com/phasordb/phasordb/test/simulation/network"
 )
 
 type streamHandler = func(*nodeService, transport.Stream)
 
 // dialOwner opens a stream that the node at owner passes to serve.
-func (p *producer) dialOwner(ctx context.Context, owner, forwarder string, serve streamHandler) (*network.Stream, error) {
-	if forwarder == pathselect.Direct {
+func (p *producerClient) dialOwner(ctx context.Context, owner, forwarder string, serve streamHandler) (*network.Stream, error) {
+	if forwarder == route.Direct {
 		return network.DialStream(ctx, p.endpoint, owner, serve)
 	}
 	return network.DialStream(ctx, p.endpoint, forwarder, func(s *nodeService, source transport.Stream) {
@@ -53,8 +53,8 @@ func copyFrames(output, input transport.Stream) {
 	}
 }
 
-func (p *producer) runProbe(probe *pathselect.Probe) {
-	ctx, cancel := p.scheduler.WithTimeout(context.Background(), pathselect.ProbeTimeout)
+func (p *producerClient) runProbe(probe *route.Probe) {
+	ctx, cancel := p.scheduler.WithTimeout(context.Background(), route.ProbeTimeout)
 	defer cancel()
 	stream, err := p.dialOwner(ctx, probe.Owner, probe.Forwarder, func(_ *nodeService, accepted transport.Stream) {
 		accepted.Send(&pb.WriteResponse{})

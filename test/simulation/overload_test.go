@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/simulation/network"
@@ -22,7 +22,7 @@ func startBackfill(c *Cluster, writeCount, blockBytes int) (countCompleted func(
 		frames.Times = append(frames.Times, firstTime+index)
 		frames.Values = append(frames.Values, c.random.NormFloat64())
 	}
-	layout := writequeue.NewLayout([]series.Stream{bulkStream}, c.Settings.RangeCount)
+	layout := producer.NewLayout([]series.Stream{bulkStream}, c.Settings.RangeCount)
 	var writes []*clientWrite
 	c.ClientHosts[0].addServer("backfill", func(ctx context.Context, endpoint *network.Endpoint) {
 		greedy := newProducer(c.workload, c.Settings.ProducerCount, endpoint)
@@ -32,7 +32,7 @@ func startBackfill(c *Cluster, writeCount, blockBytes int) (countCompleted func(
 				frames.Times[index] += int64(len(frames.Times))
 			}
 			write := new(clientWrite)
-			write.queued = writequeue.MakeWrite(greedy.queue.GetRouting(), write)
+			write.queued = producer.MakeWrite(greedy.queue.GetRouting(), write)
 			write.queued.AddFrames(layout, frames)
 			writes = append(writes, write)
 			greedy.queue.Submit(greedy.scheduler.Now(), &write.queued)

@@ -4,26 +4,26 @@ import (
 	"context"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/pathselect"
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/producer"
+	"github.com/phasordb/phasordb/internal/route"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/simulation/network"
 )
 
-// producer executes the actions of a writequeue.Queue, as a client.Writer does. It watches the routes of every node.
-type producer struct {
+// producer executes the actions of a producer.Queue, as a client.Writer does. It watches the routes of every node.
+type producerClient struct {
 	cluster   *Cluster
 	workload  *workload
 	index     int
 	endpoint  *network.Endpoint
 	scheduler task.Scheduler
 
-	queue        *writequeue.Queue
-	connections  map[*writequeue.Session]*writeConnection
-	aggregators  map[*writequeue.Aggregator]*aggregatorConnection
+	queue        *producer.Queue
+	connections  map[*producer.Session]*writeConnection
+	aggregators  map[*producer.Aggregator]*aggregatorConnection
 	counts       map[uint64]*countedMutations // By the first generation.
 	pendingCount int
 }
@@ -51,23 +51,23 @@ type sentMutation struct {
 	isResent bool
 }
 
-func newProducer(w *workload, index int, endpoint *network.Endpoint) *producer {
+func newProducer(w *workload, index int, endpoint *network.Endpoint) *producerClient {
 	config := w.cluster.Settings.Queue
 	config.Producer = w.cluster.random.Uint64()
-	return &producer{
+	return &producerClient{
 		cluster: w.cluster, workload: w, index: index, endpoint: endpoint, scheduler: endpoint.Process.GetScheduler(),
-		queue: writequeue.New(config, writequeue.NewUnassignedTable(w.cluster.Settings.RangeCount)), connections: map[*writequeue.Session]*writeConnection{},
-		counts: map[uint64]*countedMutations{}, aggregators: map[*writequeue.Aggregator]*aggregatorConnection{},
+		queue: producer.New(config, producer.NewUnassignedTable(w.cluster.Settings.RangeCount)), connections: map[*producer.Session]*writeConnection{},
+		counts: map[uint64]*countedMutations{}, aggregators: map[*producer.Aggregator]*aggregatorConnection{},
 	}
 }
 
-func (p *producer) run(ctx context.Context) {
-	p.cluster.watchRoutes(ctx, p.endpoint, func(routes *writequeue.RouteTable) {
+func (p *producerClient) run(ctx context.Context) {
+	p.cluster.watchRoutes(ctx, p.endpoint, func(routes *producer.RouteTable) {
 		p.queue.SetRoutes(p.scheduler.Now(), routes)
 		p.executeActions()
 	})
 	p.scheduler.Go(func() {
-		p.scheduler.Repeat(ctx, writequeue.TickInterval, func() {
+		p.scheduler.Repeat(ctx, producer.TickInterval, func() {
 			p.queue.Tick(p.scheduler.Now())
 			p.executeActions()
 		})
@@ -84,44 +84,44 @@ func (p *producer) run(ctx context.Context) {
 }
 
 // drawWriteDelay is often shorter than a round trip, so that writes are pipelined.
-func (p *producer) drawWriteDelay() time.Duration {
+func (p *producerClient) drawWriteDelay() time.Duration {
 	interval := p.cluster.Settings.WriteInterval
 	return p.cluster.loop.DrawDuration(0, choose(p.cluster.random, time.Millisecond, 3*interval, 3*interval))
 }
 
-func (p *producer) executeActions() {
+func (p *producerClient) executeActions() {
 	for _, action := range p.queue.TakeActions() {
 		switch action.Kind {
-		case writequeue.OpenSession:
+		case producer.OpenSession:
 			p.openSession(action.Session)
-		case writequeue.SendRequest:
+		case producer.SendRequest:
 			p.scheduler.Go(func() { p.sendRequest(action.Session) })
-		case writequeue.StartProbe:
+		case producer.StartProbe:
 			p.scheduler.Go(func() { p.runProbe(action.Probe) })
-		case writequeue.CloseSession:
+		case producer.CloseSession:
 			p.connections[action.Session].cancel()
 			delete(p.connections, action.Session)
-		case writequeue.OpenAggregator:
+		case producer.OpenAggregator:
 			p.openAggregator(action.Aggregator)
-		case writequeue.SendBatch:
+		case producer.SendBatch:
 			p.scheduler.Go(func() { p.sendBatch(action.Aggregator) })
-		case writequeue.CloseAggregator:
+		case producer.CloseAggregator:
 			p.aggregators[action.Aggregator].cancel()
 			delete(p.aggregators, action.Aggregator)
-		case writequeue.CompleteWrite:
+		case producer.CompleteWrite:
 			p.pendingCount--
 			p.workload.completeWrite(action.Write.Token.(*clientWrite))
 		}
 	}
 }
 
-func (p *producer) openSession(session *writequeue.Session) {
+func (p *producerClient) openSession(session *producer.Session) {
 	ctx, cancel := context.WithCancel(context.Background())
 	connection := &writeConnection{cancel: cancel, hello: session.Hello, decoder: newMutationDecoder(p.workload.streams)}
 	p.connections[session] = connection
 	p.cluster.count("sessions")
 	p.workload.forwarders[session.Address] = session.Forwarder
-	if session.Forwarder != pathselect.Direct {
+	if session.Forwarder != route.Direct {
 		p.cluster.count("forwarded sessions")
 		p.cluster.Log("producer%d connects to %s through %s", p.index, session.Address, session.Forwarder)
 	}
@@ -133,7 +133,7 @@ func (p *producer) openSession(session *writequeue.Session) {
 	})
 }
 
-func (p *producer) runSession(ctx context.Context, session *writequeue.Session, connection *writeConnection) (err error) {
+func (p *producerClient) runSession(ctx context.Context, session *producer.Session, connection *writeConnection) (err error) {
 	connection.stream, err = p.dialOwner(ctx, session.Address, session.Forwarder, (*nodeService).serveWriteStream)
 	if err != nil {
 		return err
@@ -151,7 +151,7 @@ func (p *producer) runSession(ctx context.Context, session *writequeue.Session, 
 }
 
 // checkResponse passes the mutations that response acknowledges to the checker.
-func (p *producer) checkResponse(connection *writeConnection, response *pb.WriteResponse) {
+func (p *producerClient) checkResponse(connection *writeConnection, response *pb.WriteResponse) {
 	hello := connection.hello
 	switch {
 	case connection.counted != nil:
@@ -172,8 +172,8 @@ func (p *producer) checkResponse(connection *writeConnection, response *pb.Write
 	}
 }
 
-func (p *producer) sendRequest(session *writequeue.Session) {
-	var request writequeue.Request
+func (p *producerClient) sendRequest(session *producer.Session) {
+	var request producer.Request
 	hasRequest := p.queue.TakeRequest(session, &request)
 	if !hasRequest {
 		return
@@ -184,7 +184,7 @@ func (p *producer) sendRequest(session *writequeue.Session) {
 	p.executeActions()
 }
 
-func (p *producer) recordRequest(connection *writeConnection, message *pb.WriteRequest) {
+func (p *producerClient) recordRequest(connection *writeConnection, message *pb.WriteRequest) {
 	connection.decoder.defineLayouts(message.Layouts)
 	for _, mutation := range message.Mutations {
 		parts, err := connection.decoder.decodeMutation(mutation)

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/transport"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/test/simulation/network"
 )
 
@@ -17,8 +17,8 @@ const (
 )
 
 // watchRoutes starts tasks that watch every node, and pass each newer table to apply.
-func (c *Cluster) watchRoutes(ctx context.Context, endpoint *network.Endpoint, apply func(*writequeue.RouteTable)) {
-	scheduler, routes := endpoint.Process.GetScheduler(), writequeue.NewUnassignedTable(c.Settings.RangeCount)
+func (c *Cluster) watchRoutes(ctx context.Context, endpoint *network.Endpoint, apply func(*producer.RouteTable)) {
+	scheduler, routes := endpoint.Process.GetScheduler(), producer.NewUnassignedTable(c.Settings.RangeCount)
 	applyUpdate := func(update *pb.RouteUpdate) error {
 		merged, err := routes.Merge(update)
 		if err == nil && merged != routes {

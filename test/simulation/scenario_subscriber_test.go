@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/subscriber"
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/server/node/subscription"
+	"github.com/phasordb/phasordb/internal/subscriber"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/simulation/network"
 )
@@ -27,8 +27,8 @@ func makeCatchUpSettings() Settings {
 }
 
 // startSoleWriter returns the writer of a stream that the workload does not have.
-func startSoleWriter(ctx context.Context, c *Cluster, endpoint *network.Endpoint, layout *writequeue.Layout) *undoClient {
-	writer := &undoClient{producer: newProducer(c.workload, c.Settings.ProducerCount, endpoint), layout: layout}
+func startSoleWriter(ctx context.Context, c *Cluster, endpoint *network.Endpoint, layout *producer.Layout) *undoClient {
+	writer := &undoClient{producerClient: newProducer(c.workload, c.Settings.ProducerCount, endpoint), layout: layout}
 	writer.pendingCount = c.Settings.MaxPendingWrites // It draws no other writes.
 	writer.scheduler.Go(func() { writer.run(ctx) })
 	return writer
@@ -63,8 +63,8 @@ func runWithRepeatedDeletion(t *testing.T, prepare func(*Cluster), interrupt fun
 		c.FindOwner(0).Host.BlockLink(c.ClientHosts[0], 1500*time.Millisecond)
 		c.ClientHosts[0].BlockLink(c.FindOwner(0).Host, 1500*time.Millisecond)
 		c.requireNoError(c.runCommand("backfill", time.Second, func(ctx context.Context, endpoint *network.Endpoint) error {
-			writer := startSoleWriter(ctx, c, endpoint, writequeue.NewLayout([]series.Stream{bulkStream}, 1))
-			writer.waitForWrite(ctx, writer.submitWrite(func(write *writequeue.Write) {
+			writer := startSoleWriter(ctx, c, endpoint, producer.NewLayout([]series.Stream{bulkStream}, 1))
+			writer.waitForWrite(ctx, writer.submitWrite(func(write *producer.Write) {
 				write.AddDescription(writer.layout)
 				for range evictingWriteCount {
 					write.AddTagUpdate(writer.layout, false)
@@ -155,18 +155,18 @@ func resumeAfterLossOfTag(ctx context.Context, c *Cluster, endpoint *network.End
 	if err != nil {
 		return err
 	}
-	makeLayout := func(bay string) *writequeue.Layout {
+	makeLayout := func(bay string) *producer.Layout {
 		stream := series.Named("tagged")
 		stream.Tags = map[string]string{"bay": bay}
-		return writequeue.NewLayout([]series.Stream{stream}, c.Settings.RangeCount)
+		return producer.NewLayout([]series.Stream{stream}, c.Settings.RangeCount)
 	}
 	writer := startSoleWriter(ctx, c, endpoint, makeLayout(initialBay))
 	if initialBay != "1" {
 		writer.waitForWrite(ctx, writer.submitWrite(writer.addPoints))
-		writer.waitForWrite(ctx, writer.submitWrite(func(write *writequeue.Write) { write.AddTagUpdate(makeLayout("1"), false) }))
+		writer.waitForWrite(ctx, writer.submitWrite(func(write *producer.Write) { write.AddTagUpdate(makeLayout("1"), false) }))
 	}
 	writer.waitForWrite(ctx, writer.submitWrite(writer.addPoints))
-	writer.waitForWrite(ctx, writer.submitWrite(func(write *writequeue.Write) { write.AddTagUpdate(makeLayout("2"), false) }))
+	writer.waitForWrite(ctx, writer.submitWrite(func(write *producer.Write) { write.AddTagUpdate(makeLayout("2"), false) }))
 	runAsOperator(ctx, c, endpoint, interrupt)
 	resumed, err := subscriber.Start(ctx, config)
 	if err != nil {
@@ -226,7 +226,7 @@ func (u *undoClient) restoreAfterDeliveredUndo(ctx context.Context) error {
 	const deletionID = 1
 	c := u.cluster
 	u.waitForWrite(ctx, u.submitWrite(u.addPoints))
-	u.waitForWrite(ctx, u.submitWrite(func(write *writequeue.Write) {
+	u.waitForWrite(ctx, u.submitWrite(func(write *producer.Write) {
 		write.AddDeletion(u.layout, pb.Mutation_KIND_DELETE_STREAM, nil, deletionID)
 	}))
 	runAsOperator(ctx, c, u.endpoint, flushOwner)

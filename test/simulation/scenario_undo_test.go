@@ -7,15 +7,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
 func (u *undoClient) deleteStream(ctx context.Context, deletionID uint64) {
-	u.waitForWrite(ctx, u.submitWrite(func(write *writequeue.Write) {
+	u.waitForWrite(ctx, u.submitWrite(func(write *producer.Write) {
 		write.AddDeletion(u.layout, pb.Mutation_KIND_DELETE_STREAM, nil, deletionID)
 	}))
 }
@@ -45,7 +45,7 @@ func TestScenarioUndoRestoresNoPointWhoseReplacementHasExpired(t *testing.T) {
 	runScript(t, settings, func(c *Cluster) {
 		c.runUndoClient(func(u *undoClient, ctx context.Context) error {
 			// A query that returns this point fails, because it precedes every model.Content.
-			addExpiringPoint := func(write *writequeue.Write) {
+			addExpiringPoint := func(write *producer.Write) {
 				frames := u.workload.drawFrames(1, 1)
 				frames.Times[0] -= int64(48 * time.Hour)
 				write.AddFrames(u.layout, frames)
@@ -86,7 +86,7 @@ func TestScenarioUndoKeepsTheTagsThatAQueryHasReturned(t *testing.T) {
 			c.runUndoClient(func(u *undoClient, ctx context.Context) error {
 				writeWithUnit := func(unit string) {
 					u.stream.Tags = map[string]string{"unit": unit}
-					u.layout = writequeue.NewLayout([]series.Stream{u.stream}, c.Settings.RangeCount)
+					u.layout = producer.NewLayout([]series.Stream{u.stream}, c.Settings.RangeCount)
 					u.waitForWrite(ctx, u.submitWrite(u.addPoints))
 				}
 				writeWithUnit("V")

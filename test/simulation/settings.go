@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/server/node"
 	"github.com/phasordb/phasordb/internal/server/replica"
 )
@@ -31,7 +31,7 @@ type Settings struct {
 	// SensorCount is the number of further streams, which no check covers, in every write of a producer.
 	SensorCount int
 	// Queue is the template for the producers' queues.
-	Queue writequeue.Config
+	Queue producer.Config
 
 	// StepCost is the CPU time of each step of a task, and UploadedByteCost that of each byte that a node flushes.
 	StepCost, UploadedByteCost time.Duration
@@ -72,7 +72,7 @@ func drawSettings(random *rand.Rand) Settings {
 		StreamCount:          choose(random, 2, 3, 6),
 		WriteInterval:        choose[time.Duration](random, 40, 100, 300) * time.Millisecond,
 		MaxPendingWrites:     choose(random, 1, 4, 16),
-		Queue: writequeue.Config{
+		Queue: producer.Config{
 			RetryTimeout:    choose(random, 0, 0, 300*time.Millisecond, 2*time.Second),
 			FailWhenFull:    choose(random, false, false, true),
 			AlwaysAggregate: choose(random, false, true),

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/subscriber"
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/producer"
+	"github.com/phasordb/phasordb/internal/subscriber"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/simulation/model"
 	"github.com/phasordb/phasordb/test/simulation/network"
@@ -49,10 +49,10 @@ func (c *Cluster) startSubscriber(batchCounts ...int) *subscriberClient {
 // makeSubscriberConfig returns once there are routes, or ctx has ended.
 func (c *Cluster) makeSubscriberConfig(ctx context.Context, endpoint *network.Endpoint) subscriber.Config {
 	scheduler := endpoint.Process.GetScheduler()
-	var routes *writequeue.RouteTable
+	var routes *producer.RouteTable
 	var routesChanged task.Broadcast
 	hasRoutes := routesChanged.Next()
-	c.watchRoutes(ctx, endpoint, func(changed *writequeue.RouteTable) {
+	c.watchRoutes(ctx, endpoint, func(changed *producer.RouteTable) {
 		routes = changed
 		routesChanged.Notify()
 	})
@@ -63,7 +63,7 @@ func (c *Cluster) makeSubscriberConfig(ctx context.Context, endpoint *network.En
 			c.Log("the subscription to %s fails: %v", address, failure)
 			c.count("subscription retries: " + string(failure.Code))
 		},
-		WatchRoutes: func() (*writequeue.RouteTable, <-chan struct{}) { return routes, routesChanged.Next() },
+		WatchRoutes: func() (*producer.RouteTable, <-chan struct{}) { return routes, routesChanged.Next() },
 		Subscribe: func(ctx context.Context, address string, request *pb.SubscribeRequest, consume func(*pb.SubscribeResponse) error) error {
 			return network.CallStream(ctx, endpoint, address, (*nodeService).Subscribe, request, consume)
 		},

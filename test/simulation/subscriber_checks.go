@@ -6,9 +6,9 @@ import (
 	"sort"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/subscriber"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/stamp"
+	"github.com/phasordb/phasordb/internal/subscriber"
 	"github.com/phasordb/phasordb/test/simulation/model"
 	"github.com/phasordb/phasordb/test/simulation/virtual"
 )

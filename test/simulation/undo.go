@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/storage/tree"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/simulation/model"
@@ -23,9 +23,9 @@ var undoOperation = fault{"undone deletion", func(c *Cluster) bool {
 
 // undoClient is the only writer of its stream, and retries without a limit, so it knows the content exactly.
 type undoClient struct {
-	*producer
+	*producerClient
 	stream series.Stream
-	layout *writequeue.Layout
+	layout *producer.Layout
 	// expected has all writes, and no deletion.
 	expected model.Content
 }
@@ -36,11 +36,11 @@ func (c *Cluster) UndoDeletion() { c.runUndoClient((*undoClient).deleteAndUndo) 
 // runUndoClient runs script with the client of a new stream.
 func (c *Cluster) runUndoClient(script func(*undoClient, context.Context) error) {
 	err := c.runCommand("undo", time.Hour, func(ctx context.Context, endpoint *network.Endpoint) error {
-		u := &undoClient{producer: newProducer(c.workload, c.Settings.ProducerCount, endpoint)}
+		u := &undoClient{producerClient: newProducer(c.workload, c.Settings.ProducerCount, endpoint)}
 		// No subscriber selects a name without digits.
 		u.stream = series.Named(strings.Map(func(digit rune) rune { return digit - '0' + 'a' }, fmt.Sprint(c.random.Uint64())))
-		u.layout = writequeue.NewLayout([]series.Stream{u.stream}, c.Settings.RangeCount)
-		u.queue = writequeue.New(writequeue.Config{Producer: c.random.Uint64()}, writequeue.NewUnassignedTable(c.Settings.RangeCount))
+		u.layout = producer.NewLayout([]series.Stream{u.stream}, c.Settings.RangeCount)
+		u.queue = producer.New(producer.Config{Producer: c.random.Uint64()}, producer.NewUnassignedTable(c.Settings.RangeCount))
 		u.pendingCount = c.Settings.MaxPendingWrites // It draws no other writes.
 		u.scheduler.Go(func() { u.run(ctx) })
 		return script(u, ctx)
@@ -53,7 +53,7 @@ func (c *Cluster) runUndoClient(script func(*undoClient, context.Context) error)
 func (u *undoClient) deleteAndUndo(ctx context.Context) error {
 	c := u.cluster
 	deletionID := c.random.Uint64()
-	for _, add := range []func(*writequeue.Write){u.addPoints, u.addPoints, u.drawDeletion(deletionID), u.addPoints} {
+	for _, add := range []func(*producer.Write){u.addPoints, u.addPoints, u.drawDeletion(deletionID), u.addPoints} {
 		u.waitForWrite(ctx, u.submitWrite(add))
 		u.scheduler.Sleep(ctx, choose(c.random, 0, c.loop.DrawDuration(0, time.Second)))
 	}
@@ -82,23 +82,23 @@ func (u *undoClient) checkContent(ctx context.Context) error {
 	return err
 }
 
-func (u *undoClient) addPoints(write *writequeue.Write) {
+func (u *undoClient) addPoints(write *producer.Write) {
 	frames := u.workload.drawFrames(1, 12)
 	write.AddFrames(u.layout, frames)
 	u.expected.Apply(model.Mutation{Times: makeTimeSet(frames.Times), Value: uint32(frames.Values[0])})
 }
 
-func (u *undoClient) drawDeletion(id uint64) func(*writequeue.Write) {
+func (u *undoClient) drawDeletion(id uint64) func(*producer.Write) {
 	kind, interval := pb.Mutation_KIND_DELETE_INTERVAL, &pb.Interval{Start: firstTime + 8, End: firstTime + 40}
 	if u.cluster.loop.DrawChance(0.5) {
 		kind, interval = pb.Mutation_KIND_DELETE_STREAM, nil
 	}
-	return func(write *writequeue.Write) { write.AddDeletion(u.layout, kind, interval, id) }
+	return func(write *producer.Write) { write.AddDeletion(u.layout, kind, interval, id) }
 }
 
-func (u *undoClient) submitWrite(add func(*writequeue.Write)) *clientWrite {
+func (u *undoClient) submitWrite(add func(*producer.Write)) *clientWrite {
 	write := new(clientWrite)
-	write.queued = writequeue.MakeWrite(u.queue.GetRouting(), write)
+	write.queued = producer.MakeWrite(u.queue.GetRouting(), write)
 	add(&write.queued)
 	u.pendingCount++
 	u.queue.Submit(u.scheduler.Now(), &write.queued)

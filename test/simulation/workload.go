@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/storage/batch"
 	"github.com/phasordb/phasordb/series"
 	"github.com/phasordb/phasordb/test/simulation/model"
@@ -43,7 +43,7 @@ type workload struct {
 
 // clientWrite is one call of a producer.
 type clientWrite struct {
-	queued        writequeue.Write
+	queued        producer.Write
 	producerIndex int
 	// modelWrites has an element for each of streams.
 	streams     []*stream
@@ -56,7 +56,7 @@ type clientWrite struct {
 // streamSet is a list of streams that a producer writes together.
 type streamSet struct {
 	streams []*stream
-	layout  *writequeue.Layout
+	layout  *producer.Layout
 }
 
 func startWorkload(c *Cluster, streams []*stream) *workload {
@@ -111,16 +111,16 @@ func (w *workload) drawStreamSets() (sets []streamSet) {
 		for _, member := range members {
 			columns = append(columns, member.Stream)
 		}
-		sets = append(sets, streamSet{members, writequeue.NewLayout(columns, w.cluster.Settings.RangeCount)})
+		sets = append(sets, streamSet{members, producer.NewLayout(columns, w.cluster.Settings.RangeCount)})
 	}
 	return sets
 }
 
 // drawWrite returns a write of one or two mutations, which the model records as submitted.
-func (w *workload) drawWrite(producerIndex int, sets []streamSet, routing *writequeue.Routing) *clientWrite {
+func (w *workload) drawWrite(producerIndex int, sets []streamSet, routing *producer.Routing) *clientWrite {
 	random := w.cluster.random
 	write := &clientWrite{producerIndex: producerIndex, submittedAt: w.cluster.Now()}
-	write.queued = writequeue.MakeWrite(routing, write)
+	write.queued = producer.MakeWrite(routing, write)
 	w.writes = append(w.writes, write)
 	submit := func(target *stream, mutation model.Mutation) {
 		write.streams = append(write.streams, target)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"maps"
 
-	"github.com/phasordb/phasordb/internal/clientcore/quantity"
+	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
 )
 

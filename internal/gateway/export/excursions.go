@@ -4,8 +4,8 @@ import (
 	"context"
 	"math"
 
-	"github.com/phasordb/phasordb/internal/clientcore/quantity"
 	"github.com/phasordb/phasordb/internal/formats/table"
+	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
 )
 

@@ -10,9 +10,9 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/clientcore/quantity"
 	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/formats/textformat"
+	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
 )
 

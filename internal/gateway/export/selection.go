@@ -8,7 +8,7 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/phasordb/phasordb/internal/clientcore/quantity"
+	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
 )
 

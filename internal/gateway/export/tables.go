@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/clientcore/quantity"
 	"github.com/phasordb/phasordb/internal/formats/table"
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/platform/budget"
+	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
 )
 

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/phasordb/phasordb/client"
-	"github.com/phasordb/phasordb/internal/clientcore/quantity"
+	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
 )
 

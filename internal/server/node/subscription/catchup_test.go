@@ -10,13 +10,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/internal/clientcore/subscriber"
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/producer"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/tree"
+	"github.com/phasordb/phasordb/internal/subscriber"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -285,8 +285,8 @@ func TestSubscriptionThatExceedsTheRequestLimitFails(t *testing.T) {
 			Subscribe: func(context.Context, string, *pb.SubscribeRequest, func(*pb.SubscribeResponse) error) error {
 				return series.Errorf(series.CodeUnavailable, "the connection was reset")
 			},
-			WatchRoutes: func() (*writequeue.RouteTable, <-chan struct{}) {
-				return writequeue.NewRouteTable([]writequeue.Route{{Owner: &writequeue.Owner{Address: "node"}}}), nil
+			WatchRoutes: func() (*producer.RouteTable, <-chan struct{}) {
+				return producer.NewRouteTable([]producer.Route{{Owner: &producer.Owner{Address: "node"}}}), nil
 			},
 		})
 		require.NoError(t, err)

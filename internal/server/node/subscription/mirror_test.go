@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/internal/clientcore/subscriber"
-	"github.com/phasordb/phasordb/internal/clientcore/writequeue"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/internal/producer"
+	"github.com/phasordb/phasordb/internal/subscriber"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -53,8 +53,8 @@ func (m *testMirror) receiveUntil(isLast func(series.Change) bool) (isInterrupte
 	defer cancel()
 	s, err := subscriber.Start(ctx, subscriber.Config{
 		Scheduler: task.System, Filter: m.filter, Cursor: m.cursor, Subscribe: m.call, OnFailure: func(string, *series.Error) {},
-		WatchRoutes: func() (*writequeue.RouteTable, <-chan struct{}) {
-			return writequeue.NewRouteTable([]writequeue.Route{{Owner: &writequeue.Owner{Address: "node"}}}), nil
+		WatchRoutes: func() (*producer.RouteTable, <-chan struct{}) {
+			return producer.NewRouteTable([]producer.Route{{Owner: &producer.Owner{Address: "node"}}}), nil
 		},
 	})
 	require.NoError(t, err)

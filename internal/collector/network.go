@@ -1,0 +1,210 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/formats/c37118"
+	"github.com/phasordb/phasordb/internal/platform/retry"
+	"github.com/phasordb/phasordb/internal/platform/task"
+)
+
+var reconnectBackoff = retry.Backoff{Initial: 50 * time.Millisecond, Max: 2 * time.Second}
+
+const (
+	// udpBufferBytes is requested from the kernel, to absorb pauses of this process.
+	udpBufferBytes = 8 << 20
+	tcpReadBytes   = 16 << 10
+	// maxReadDelay bounds the time for which frames stay in the kernel's buffer, whatever the batch interval.
+	maxReadDelay = 100 * time.Millisecond
+	// A socket counts as drained after drainFailureCount reads that failed, as by waiting for drainReadTimeout.
+	// One is too few, because a deadline can pass before its read starts. maxDrainDuration ends a continuous flow.
+	drainFailureCount = 3
+	drainReadTimeout  = time.Millisecond
+	maxDrainDuration  = time.Second
+)
+
+// listener is a local UDP socket that one or more devices send to.
+type listener struct {
+	conn      *net.UDPConn
+	receivers map[uint16]*receiver
+	// first receives the datagrams with an unknown IDCODE, and reports them.
+	first *receiver
+}
+
+func openListener(address string, first *receiver) (*listener, error) {
+	conn, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, fmt.Errorf("device %q: %w", first.device.Name, err)
+	}
+	l := &listener{conn.(*net.UDPConn), map[uint16]*receiver{}, first}
+	_ = l.conn.SetReadBuffer(udpBufferBytes) // The default size also works.
+	return l, nil
+}
+
+// interruptReader makes the reader of conn drain it and return.
+func interruptReader(conn net.Conn) {
+	_ = conn.SetReadDeadline(time.Now()) // It fails only if conn is closed, which also ends the reader.
+}
+
+// drainSocket calls read until the kernel has no more data for conn, which closing it would discard.
+func drainSocket(conn net.Conn, read func() (int, error)) {
+	deadline := time.Now().Add(maxDrainDuration)
+	for failureCount := 0; failureCount < drainFailureCount && time.Now().Before(deadline); {
+		_ = conn.SetReadDeadline(time.Now().Add(drainReadTimeout)) // The read reports a closed connection.
+		if _, err := read(); err != nil {
+			failureCount++
+		}
+	}
+}
+
+// receiveDatagrams runs until interruptReader.
+func (l *listener) receiveDatagrams() {
+	var splitter c37118.Splitter
+	buffer := make([]byte, c37118.MaxFrameBytes)
+	read := func() (int, error) {
+		size, err := l.conn.Read(buffer)
+		r := l.receivers[c37118.PeekIDCode(buffer[:size])]
+		if r == nil {
+			r = l.first
+		}
+		r.receiveBytes(&splitter, buffer[:size], time.Now())
+		r.counters.add(corruptBytes, splitter.Reset())
+		return size, err
+	}
+	for {
+		if _, err := read(); errors.Is(err, os.ErrDeadlineExceeded) {
+			drainSocket(l.conn, read)
+			return
+		} else if err != nil {
+			l.first.counters.recordProblem(connectionFailures, 1, err.Error())
+			time.Sleep(reconnectBackoff.Initial)
+		}
+	}
+}
+
+// runSessions keeps one device streaming until ctx ends. The caller has started the first session of r.
+func (c *Collector) runSessions(ctx context.Context, r *receiver) {
+	for failureCount := 1; ; failureCount++ {
+		previousArrival := r.getLastArrival()
+		err := c.runSession(ctx, r)
+		if ctx.Err() != nil {
+			return
+		}
+		r.counters.recordProblem(connectionFailures, 1, err.Error())
+		if r.getLastArrival().After(previousArrival) {
+			failureCount = 1
+		}
+		if !reconnectBackoff.Wait(ctx, task.System, failureCount) {
+			return
+		}
+		r.startSession(time.Now())
+	}
+}
+
+// runSession connects to a device and sends it commands, until the connection
+// fails, the device is silent or ctx ends.
+func (c *Collector) runSession(ctx context.Context, r *receiver) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	network, address := r.device.splitAddress()
+	var sendFrame func([]byte) (int, error)
+	switch {
+	case network == "":
+		sendFrame = io.Discard.Write
+	case network == "udp" && r.device.Listen != "":
+		remote, err := net.ResolveUDPAddr(network, address)
+		if err != nil {
+			return err
+		}
+		sendFrame = func(frame []byte) (int, error) { return c.listeners[r.device.Listen].conn.WriteToUDP(frame, remote) }
+	default:
+		conn, err := (&net.Dialer{Timeout: c.options.SilenceTimeout}).DialContext(ctx, network, address)
+		if err != nil {
+			return err
+		}
+		sendFrame = func(frame []byte) (int, error) {
+			_ = conn.SetWriteDeadline(time.Now().Add(c.options.SilenceTimeout)) // Write reports a closed connection.
+			return conn.Write(frame)
+		}
+		isFinished := make(chan struct{})
+		go func() {
+			defer close(isFinished)
+			cancel(c.readConnection(conn, r))
+		}()
+		defer func() {
+			interruptReader(conn)
+			<-isFinished
+			conn.Close()
+		}()
+	}
+	return c.sendCommands(ctx, r, sendFrame)
+}
+
+func (c *Collector) sendCommands(ctx context.Context, r *receiver, sendFrame func([]byte) (int, error)) error {
+	checkInterval := min(commandInterval, c.options.SilenceTimeout) / 2
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for {
+		for _, command := range r.selectCommands(time.Now()) {
+			_, err := sendFrame(c37118.EncodeCommand(command, r.device.IDCode, uint32(time.Now().Unix())))
+			if err != nil {
+				return err
+			}
+		}
+		// After a pause of this process, the frames are still in the socket. The second check follows their reading.
+		if now := time.Now(); r.checkSilence(now, c.options.SilenceTimeout) != nil && task.System.Sleep(ctx, checkInterval) {
+			if err := r.checkSilence(now, c.options.SilenceTimeout); err != nil {
+				return err
+			}
+		}
+		if err := r.checkHeldFrames(time.Now()); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			// No stop command is sent, because a concentrator can apply it to all its receivers.
+			return context.Cause(ctx)
+		case <-ticker.C:
+		case <-r.hasCommand:
+		}
+	}
+}
+
+// readConnection passes the data of conn to r, and returns the error that ends it.
+func (c *Collector) readConnection(conn net.Conn, r *receiver) error {
+	var splitter c37118.Splitter
+	buffer := make([]byte, tcpReadBytes)
+	udpConn, isUDP := conn.(*net.UDPConn)
+	if isUDP {
+		buffer = make([]byte, c37118.MaxFrameBytes)
+		_ = udpConn.SetReadBuffer(udpBufferBytes) // The default size also works.
+	}
+	read := func() (int, error) {
+		size, err := conn.Read(buffer)
+		if r.receiveBytes(&splitter, buffer[:size], time.Now()); isUDP {
+			r.counters.add(corruptBytes, splitter.Reset())
+		}
+		return size, err
+	}
+	for {
+		size, err := read()
+		if err != nil {
+			drainSocket(conn, read)
+			if r.counters.add(corruptBytes, splitter.Reset()); errors.Is(err, io.EOF) {
+				return errors.New("the device closed the connection")
+			}
+			return err
+		}
+		if !isUDP && size < len(buffer) {
+			// Waking for each frame costs far more than decoding it, so the kernel
+			// buffers the frames until shortly before the next batch.
+			time.Sleep(min(c.computeDelayUntilBatch(c.options.BatchInterval/5), maxReadDelay, c.options.SilenceTimeout/4))
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package producer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/route"
+)
+
+const (
+	// If more than half of the links are late, and more than maxIndependentLateLinks, the
+	// cause is probably shared. Only those without any progress are probed then.
+	maxIndependentLateLinks = 4
+
+	// Each probe opens connections, so probes of busy owners would add to an overload. A probe that finds
+	// the path intact raises the tolerated wait above the one that caused it. See journal/flow-control.md.
+	maxToleratedWait = 4 * time.Second
+	// The tolerated wait loses 1/toleranceDecayDivisor at each tick, which halves it in a second.
+	toleranceDecayDivisor = 72
+)
+
+// HandleProbeResult processes the outcome of a StartProbe.
+func (q *Queue) HandleProbeResult(now time.Time, probe *route.Probe, isAnswered bool) {
+	q.paths.HandleProbeResult(now, probe, isAnswered)
+	q.applyPathEvents(now)
+}
+
+// checkPaths reports the late links to the selector.
+func (q *Queue) checkPaths(now time.Time) {
+	q.toleratedWait -= q.toleratedWait / toleranceDecayDivisor
+	lateLatency, stallTimeout := max(q.paths.GetLateLatency(), q.toleratedWait), max(StaleRouteTimeout, q.toleratedWait)
+	isStalled := func(l *link) bool { return now.Sub(l.progressAt) > stallTimeout }
+	isInOutage := q.isInOutage()
+	var lateLinks []*link
+	for _, l := range q.links {
+		isWaiting := l.parts.length > 0 && l.address != noAddress && (!isInOutage || !l.isDisconnected)
+		if isWaiting && q.needsProbes(now, l) && !l.isNodeFull(now) && (now.Sub(l.timedSince) > lateLatency || isStalled(l)) {
+			lateLinks = append(lateLinks, l)
+		}
+	}
+	isCauseShared := len(lateLinks) > max(maxIndependentLateLinks, len(q.links)/2) || stallTimeout > StaleRouteTimeout
+	slices.SortStableFunc(lateLinks, func(a, b *link) int { return a.progressAt.Compare(b.progressAt) })
+	for _, l := range lateLinks {
+		if isCauseShared && !isStalled(l) {
+			continue
+		}
+		l.reportedWait = stallTimeout
+		if !isCauseShared {
+			l.reportedWait = min(lateLatency, stallTimeout)
+		}
+		if now.Sub(l.progressAt) > l.reportedWait && !l.stoppedAt.Equal(l.progressAt) {
+			l.stoppedAt = l.progressAt
+			q.paths.ResetRaceDelay(l.address)
+		}
+		q.paths.ReportLate(now, l.address)
+	}
+	q.paths.Tick(now)
+	q.applyPathEvents(now)
+}
+
+// measureLatency follows an acknowledgement. It times one part of l after another.
+func (q *Queue) measureLatency(now time.Time, l *link) {
+	if isReleased := l.timedPart.payload == nil; isReleased {
+		q.paths.RecordLatency(now.Sub(l.timedSince))
+		l.timedPart, l.timedSince = l.parts.last, now
+	}
+}
+
+func (q *Queue) applyPathEvents(now time.Time) {
+	for _, event := range q.paths.TakeEvents() {
+		l := q.getLink(event.Probe.Owner)
+		if l.aggregator != nil && event.Kind != route.StartProbe {
+			q.recordAnsweredProbe(now, l, event.Probe)
+			continue
+		}
+		switch event.Kind {
+		case route.StartProbe:
+			q.addAction(Action{Kind: StartProbe, Probe: event.Probe})
+		case route.PathChanged:
+			if l.awaitsLargeTransfer() {
+				continue
+			}
+			if now.Sub(l.timedSince) <= q.paths.GetLateLatency() && !l.isStalled(now) {
+				l.hasHadSession = false // The owner keeps up, so a small window would only delay writes.
+			}
+			q.replaceSession(now, l)
+		case route.PathConfirmed:
+			if !event.WasOvertaken {
+				q.toleratedWait = min(max(q.toleratedWait, l.reportedWait*3/2), maxToleratedWait)
+			}
+			if !l.awaitsLargeTransfer() && q.isConnectionStuck(now, l, event.Probe) {
+				q.replaceSession(now, l)
+			}
+		}
+	}
+}
+
+// isConnectionStuck reports whether the session of l waits for a lost packet, on a path that has answered probe.
+func (q *Queue) isConnectionStuck(now time.Time, l *link, probe *route.Probe) bool {
+	s := l.session
+	if s == nil {
+		return false
+	}
+	if !s.isHandshakeComplete {
+		return probe.HasOvertaken(now, s.StartAt) // It has sent no mutation, so a new one is cheap.
+	}
+	// A slow commit looks the same, so half of the owners must have responded meanwhile, and each further session gets twice the time.
+	stalledTime := now.Sub(l.progressAt)
+	minStalledTime := 2 * max(q.paths.GetLateLatency(), s.StartAt.Sub(l.progressAt))
+	if l.sentCount == 0 || stalledTime < minStalledTime || !probe.HasOvertaken(now, l.progressAt) {
+		return false
+	}
+	respondedCount := 0
+	for _, other := range q.links {
+		if other.parts.length == 0 || other.progressAt.After(l.progressAt.Add(q.paths.GetLateLatency())) {
+			respondedCount++
+		}
+	}
+	return 2*respondedCount >= len(q.links)
+}
+
+// replaceSession connects again without a delay.
+func (q *Queue) replaceSession(now time.Time, l *link) {
+	q.endSession(now, l)
+	l.reconnectAt = now
+	q.scheduleLink(now, l)
+}

@@ -1,0 +1,107 @@
+package producer
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/platform/fencing"
+	"github.com/phasordb/phasordb/internal/storage/batch"
+	"github.com/phasordb/phasordb/series"
+)
+
+// Limits that keep the definition of a shard within those of a node.
+const (
+	maxShardColumns = 1 << 14
+	maxShardBytes   = 4 << 20
+)
+
+// Write is a list of mutations that have one outcome. Each call of an Add
+// method is atomic for each stream, up to batch.MaxPoints points of it.
+// A Write must not be copied after such a call.
+type Write struct {
+	// Token identifies the write to the driver.
+	Token any
+	// Attempt may be nil. Set it before any call of an Add method.
+	Attempt *fencing.Attempt
+
+	// Submit takes over routing and parts.
+	routing *Routing
+	parts   partList
+
+	// With an Attempt, these cover all point blocks, including the omitted ones.
+	blockDigest uint64
+	blockCount  uint32
+
+	blockBytes   int64
+	offset       int64   // In the leadWindow.
+	links        linkSet // Those that have had a part of it.
+	submittedAt  time.Time
+	pendingCount int
+	mayBeStored  bool
+	isCanceled   bool
+	isRefused    bool // An owner has refused its Attempt.
+	failure      *series.Error
+}
+
+// MakeWrite returns an empty Write that is encoded for routing. An outdated routing only costs time.
+func MakeWrite(routing *Routing, token any) Write { return Write{Token: token, routing: routing} }
+
+// AddFrames encodes frames, which have the columns of layout. It does not retain them.
+func (w *Write) AddFrames(layout *Layout, frames batch.Frames) {
+	for _, s := range layout.getShards(w.routing) {
+		w.addShardFrames(s, frames)
+	}
+}
+
+// addShardFrames divides frames that exceed one block by column, which keeps them
+// atomic for each stream. It divides them by time only if a single column exceeds a block.
+func (w *Write) addShardFrames(s *shard, frames batch.Frames) {
+	frameCount, framesPerBlock := len(frames.Times), batch.MaxPoints/len(s.columns)
+	hasTooManyPoints := frameCount > framesPerBlock && frameCount <= batch.MaxPoints
+	if hasTooManyPoints || len(s.columns) > maxShardColumns || s.sizeBytes > maxShardBytes {
+		halves := s.getHalves()
+		w.addShardFrames(&halves[0], frames)
+		w.addShardFrames(&halves[1], frames)
+		return
+	}
+	for start := 0; start < frameCount; start += framesPerBlock {
+		end := min(start+framesPerBlock, frameCount)
+		w.addPayload(s, &payload{block: batch.Encode(frames.Slice(start, end), s.columns)})
+	}
+}
+
+// AddDeletion adds a deletion from the only stream of layout. interval is nil for KIND_DELETE_STREAM.
+// id is random. It makes the retries of the deletion one deletion to undo.
+func (w *Write) AddDeletion(layout *Layout, kind pb.Mutation_Kind, interval *pb.Interval, id uint64) {
+	w.addPayload(layout.getShards(w.routing)[0], &payload{kind: kind, interval: interval, deletionID: id})
+}
+
+func (w *Write) addPayload(s *shard, content *payload) {
+	if w.Attempt != nil && content.block != nil {
+		w.blockCount++
+		w.blockDigest, content.requestIndex = s.hashStream(w.blockDigest, xxhash.Sum64(content.block)), w.blockCount
+	}
+	if s.isOmitted(w.Attempt) {
+		return
+	}
+	content.shard, content.referenceCount = s, 1
+	w.blockBytes += int64(len(content.block))
+	w.parts.pushBack(&part{payload: content, shard: s, write: w})
+}
+
+// Err returns nil if the write is durable, and otherwise a *series.Error. Call it after CompleteWrite.
+func (w *Write) Err() error {
+	var failure series.Error
+	switch {
+	case w.failure != nil:
+		failure = *w.failure
+	case w.isRefused:
+		failure = *series.AsError(fencing.ErrAttemptRefused)
+	default:
+		return nil
+	}
+	failure.MayBeStored = w.mayBeStored
+	return &failure
+}

@@ -1,0 +1,272 @@
+// Package route decides whether a client reaches an owner directly or through a forwarder.
+//
+// A late response only starts probes, which the owner answers without a commit. The path changes
+// only if another path answers and the current one does not. A slow, paused or dead
+// owner answers on all paths or on none, so it causes no resend.
+//
+// The package has no I/O, goroutine or clock, and equal calls give equal events.
+package route
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Direct is the forwarder of the path that has none.
+	Direct = ""
+	// TickInterval is the period at which the driver calls Tick.
+	TickInterval = 20 * time.Millisecond
+	// ProbeTimeout is the time after which the driver reports a probe as failed.
+	ProbeTimeout = 2 * time.Second
+
+	// A response is late after lateFactor times the typical latency, and at least minLateLatency.
+	minLateLatency = 50 * time.Millisecond
+	lateFactor     = 3
+	// A new sample has the weight 1/latencySmoothing in the typical latency.
+	latencySmoothing = 16
+	// A race opens up to 33 connections, so racing for all owners would overload a busy cluster further.
+	// Each owner that needs a forwarder permits one more race than baseRaceLimit.
+	baseRaceLimit = 5
+	// The late nodes of a host share the result of one race, if they are reported within raceResultLifetime.
+	raceResultLifetime = 250 * time.Millisecond
+)
+
+// Node is an owner, and a possible forwarder.
+type Node struct {
+	Address string
+	Host    string
+}
+
+// Probe is a request on a new connection to Owner through Forwarder. Both are addresses.
+type Probe struct {
+	Owner     string
+	Forwarder string
+	// IsPadded asks for packets of the full size in both directions.
+	IsPadded bool
+
+	startedAt time.Time
+}
+
+// EventKind says what the driver must do.
+type EventKind int
+
+const (
+	// StartProbe sends Probe, and passes its outcome to HandleProbeResult.
+	StartProbe EventKind = iota
+	// PathChanged moves the traffic for Probe.Owner to the path of Probe.
+	PathChanged
+	// PathConfirmed reports that the current path to Probe.Owner has answered.
+	PathConfirmed
+)
+
+// Event is an output of a Selector.
+type Event struct {
+	Kind              EventKind
+	Probe             *Probe
+	PreviousForwarder string // Only for PathChanged.
+	WasOvertaken      bool   // Only for PathConfirmed: an alternative answered first.
+}
+
+// GetAge returns the time since p was started.
+func (p *Probe) GetAge(now time.Time) time.Duration { return now.Sub(p.startedAt) }
+
+// HasOvertaken reports whether p, which is answered at now, was much faster than
+// a connection attempt that began at startedAt and is still incomplete.
+func (p *Probe) HasOvertaken(now, startedAt time.Time) bool {
+	return now.Sub(startedAt) >= max(minLateLatency, lateFactor*now.Sub(p.startedAt))
+}
+
+// Selector holds the path to each owner. It is not safe for concurrent use.
+type Selector struct {
+	// IsCrowded means that hundreds of other clients may probe the same owners at the same time.
+	IsCrowded bool
+
+	nodes []Node
+	// formerNodes have lost their ranges, the latest first. A quarantined rack may be the only one that reaches an owner.
+	formerNodes    []Node
+	nextNodeIndex  uint64 // Where the search for a forwarder starts, modulo the number of nodes.
+	typicalLatency time.Duration
+	paths          []*path // Of the owners that were ever late, in that order.
+	pathsByOwner   map[string]*path
+	events         []Event
+}
+
+// path is the state for one owner.
+type path struct {
+	owner     Node
+	forwarder string
+	// hasForwarderLeft means that the forwarder has lost its ranges since its selection, so it is degraded or stopping.
+	hasForwarderLeft bool
+	recovery         recovery
+	padding          padding
+
+	race       *race // Nil between races.
+	nextRaceAt time.Time
+	raceDelay  time.Duration
+	// raceWonAt is the last time at which an alternative won a race.
+	raceWonAt time.Time
+	// overtakenAt is the last time at which the path was kept although an alternative had answered first.
+	overtakenAt time.Time
+}
+
+// New returns a Selector without nodes. Clients with different seeds prefer different forwarders.
+func New(seed uint64) *Selector {
+	return &Selector{nextNodeIndex: seed, pathsByOwner: map[string]*path{}}
+}
+
+// SetNodes replaces the owners, and discards the paths to all other addresses.
+func (s *Selector) SetNodes(nodes []Node) {
+	previous := s.nodes
+	s.nodes = nodes
+	s.formerNodes = slices.DeleteFunc(slices.Concat(previous, s.formerNodes), func(node Node) bool { return s.findNode(node.Address) >= 0 })
+	s.formerNodes = s.formerNodes[:min(len(s.formerNodes), len(nodes))]
+	s.paths = slices.DeleteFunc(s.paths, func(p *path) bool { return s.findNode(p.owner.Address) < 0 })
+	clear(s.pathsByOwner)
+	for _, p := range s.paths {
+		s.pathsByOwner[p.owner.Address] = p
+		wasOwner := slices.ContainsFunc(previous, func(node Node) bool { return node.Address == p.forwarder })
+		if wasOwner && s.findNode(p.forwarder) < 0 {
+			p.hasForwarderLeft = true
+		}
+	}
+}
+
+func (s *Selector) findNode(address string) int {
+	return slices.IndexFunc(s.nodes, func(node Node) bool { return node.Address == address })
+}
+
+// GetForwarder returns the address through which owner is reached, or Direct.
+func (s *Selector) GetForwarder(owner string) string {
+	if p := s.pathsByOwner[owner]; p != nil {
+		return p.forwarder
+	}
+	return Direct
+}
+
+// RecordLatency takes the time that any owner needed for a response.
+func (s *Selector) RecordLatency(latency time.Duration) {
+	s.typicalLatency += (latency - s.typicalLatency) / latencySmoothing
+}
+
+// GetLateLatency returns the wait for a response after which the driver calls ReportLate.
+func (s *Selector) GetLateLatency() time.Duration {
+	return max(minLateLatency, lateFactor*s.typicalLatency)
+}
+
+// ReportLate starts a race of the paths to owner, unless one has just ended, or too many are running.
+func (s *Selector) ReportLate(now time.Time, owner string) {
+	p := s.pathsByOwner[owner]
+	if p == nil {
+		index := s.findNode(owner)
+		if index < 0 {
+			return
+		}
+		p = &path{owner: s.nodes[index]}
+		s.pathsByOwner[owner] = p
+		s.paths = append(s.paths, p)
+	}
+	p.padding.recordLateness(now)
+	if neighbor := s.findReroutedNeighbor(now, p); neighbor != nil {
+		p.recovery.forwardedLatency = neighbor.recovery.forwardedLatency
+		p.padding.isEnabled = neighbor.padding.isEnabled
+		s.changePath(now, p, &Probe{Owner: owner, Forwarder: neighbor.forwarder, startedAt: now})
+	} else if p.canStartRace(now) && !s.isAtRaceLimit() {
+		s.choosePadding(now, p)
+		p.startRace(now, s.startProbe(now, p, p.forwarder))
+	}
+}
+
+// findReroutedNeighbor returns the path to another node of the same host whose race has just found a forwarder, or nil.
+func (s *Selector) findReroutedNeighbor(now time.Time, p *path) *path {
+	if p.forwarder != Direct {
+		return nil
+	}
+	for _, other := range s.paths {
+		isRerouted := other.forwarder != Direct && other.forwarder != p.owner.Address && now.Sub(other.raceWonAt) < raceResultLifetime
+		if isRerouted && other.owner.Host == p.owner.Host {
+			return other
+		}
+	}
+	return nil
+}
+
+// ResetRaceDelay lets the next ReportLate start a race. It is for an owner that has stopped
+// responding, about which the races during its earlier slowness have shown nothing.
+func (s *Selector) ResetRaceDelay(owner string) {
+	if p := s.pathsByOwner[owner]; p != nil {
+		p.nextRaceAt = time.Time{}
+	}
+}
+
+func (s *Selector) isAtRaceLimit() bool {
+	raceCount, limit := 0, baseRaceLimit
+	for _, p := range s.paths {
+		if p.race != nil {
+			raceCount++
+		}
+		if p.forwarder != Direct {
+			limit++
+		}
+	}
+	return raceCount >= limit
+}
+
+// NeedsTicks reports whether Tick can have an effect before the next ReportLate.
+func (s *Selector) NeedsTicks() bool {
+	return slices.ContainsFunc(s.paths, (*path).isSuspected)
+}
+
+func (p *path) isSuspected() bool { return p.race != nil || p.forwarder != Direct }
+
+// Tick applies the timeouts.
+func (s *Selector) Tick(now time.Time) {
+	for _, p := range s.paths {
+		if p.forwarder != Direct {
+			s.probeRecovery(now, p)
+			if p.canStartRace(now) && p.hasForwarderLeft {
+				p.startRace(now, nil)
+			}
+		}
+		if p.race != nil {
+			s.advanceRace(now, p)
+		}
+	}
+}
+
+// HandleProbeResult processes the outcome of a probe.
+func (s *Selector) HandleProbeResult(now time.Time, probe *Probe, isAnswered bool) {
+	switch p := s.pathsByOwner[probe.Owner]; {
+	case p == nil:
+	case probe == p.recovery.probe:
+		s.handleRecoveryResult(now, p, isAnswered)
+	case p.race != nil:
+		s.handleRaceResult(now, p, probe, isAnswered)
+	}
+}
+
+// TakeEvents returns the events since its last call, in order.
+func (s *Selector) TakeEvents() []Event {
+	events := s.events
+	s.events = nil
+	return events
+}
+
+func (s *Selector) startProbe(now time.Time, p *path, forwarder string) *Probe {
+	probe := &Probe{Owner: p.owner.Address, Forwarder: forwarder, IsPadded: p.padding.isEnabled, startedAt: now}
+	s.events = append(s.events, Event{Kind: StartProbe, Probe: probe})
+	return probe
+}
+
+// changePath selects the path of probe.
+func (s *Selector) changePath(now time.Time, p *path, probe *Probe) {
+	if p.forwarder == Direct {
+		p.recovery.start(now)
+	} else if probe.Forwarder == Direct {
+		p.recovery.finish(now)
+	}
+	s.events = append(s.events, Event{Kind: PathChanged, Probe: probe, PreviousForwarder: p.forwarder})
+	p.forwarder, p.raceDelay = probe.Forwarder, 0
+	p.hasForwarderLeft = false
+	p.endRace(now)
+}
