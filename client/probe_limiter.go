@@ -20,7 +20,7 @@ const (
 var sharedProbeLimiter = newProbeLimiter(waitInRunQueue)
 
 // probeLimiter slows probes down while the process lacks CPU time. At a fixed rate, their
-// TLS handshakes would sustain that shortage. See journal/connection-storms.md.
+// TLS handshakes would sustain that shortage. See journal/decisions/connection-storms.md.
 type probeLimiter struct {
 	rate        *rate.Limiter
 	turnPermits task.Semaphore

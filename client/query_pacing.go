@@ -16,7 +16,7 @@ const (
 // callPacer limits how fast the concurrency of the calls to one node rises. Each
 // additional call needs a connection, and a burst of TLS handshakes delays the
 // node's writes and heartbeats. A fixed limit would let the calls that wait for
-// a replay block all others. See journal/query-admission.md.
+// a replay block all others. See journal/decisions/query-admission.md.
 type callPacer struct {
 	mutex             sync.Mutex
 	runningCount      int

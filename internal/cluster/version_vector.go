@@ -15,7 +15,7 @@ type WriterID uint64
 //
 // Invariant: a transaction commits only in a history that has the previous transaction of its writer. A state
 // therefore has every change of another state if no writer has a lower revision in it. A rollback of etcd
-// cannot imitate that, however far it advances. journal/config-store-restore.md has the alternatives.
+// cannot imitate that, however far it advances. journal/decisions/config-store-restore.md has the alternatives.
 type VersionVector map[WriterID]int64
 
 // ComputeHorizon returns the revision below which a writer may be removed.

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// This file decides which links use an aggregator. See journal/aggregation.md.
+// This file decides which links use an aggregator. See journal/decisions/aggregation.md.
 const (
 	// Aggregation starts when a node advertises startAggregationInterval, if the Queue has minAggregatedLinks.
 	// It ends when all have advertised less than half of that for stopAggregationDelay.
@@ -28,7 +28,7 @@ const (
 	bulkPointInterval = 50 * time.Microsecond
 	bulkBurst         = 10 * time.Second
 	// So does a Queue that exceeds one point in each largeProducerPointInterval over all links. A cluster
-	// carries only a few such producers for each aggregator, which would save no messages. See journal/scale.md.
+	// carries only a few such producers for each aggregator, which would save no messages. See journal/decisions/scale.md.
 	largeProducerPointInterval = 4 * time.Microsecond
 	// A Queue with direct connections keeps them for minMeasuredRounds, which show whether it is large.
 	// It then aggregates unless it exceeds that rate by maxSmallExcess.

@@ -3,7 +3,7 @@ package producer
 import "time"
 
 // A message costs a node as much as several hundred points, so small parts wait and share requests.
-// See journal/request-pacing.md.
+// See journal/decisions/request-pacing.md.
 const (
 	// A link never delays minRequestPoints.
 	minRequestPoints = 1024

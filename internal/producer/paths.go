@@ -13,7 +13,7 @@ const (
 	maxIndependentLateLinks = 4
 
 	// Each probe opens connections, so probes of busy owners would add to an overload. A probe that finds
-	// the path intact raises the tolerated wait above the one that caused it. See journal/flow-control.md.
+	// the path intact raises the tolerated wait above the one that caused it. See journal/decisions/flow-control.md.
 	maxToleratedWait = 4 * time.Second
 	// The tolerated wait loses 1/toleranceDecayDivisor at each tick, which halves it in a second.
 	toleranceDecayDivisor = 72

@@ -5,7 +5,7 @@
 //
 //	expectedfailure.RequireFailure(t, checkRangesAreServed(cluster), "ranges have no owner")
 //
-// The README's known issues list each such test. The fix replaces the call by require.NoError.
+// docs/known-issues.md lists each such test. The fix replaces the call by require.NoError.
 package expectedfailure
 
 import "strings"

@@ -7,7 +7,7 @@ import (
 
 const (
 	// A request nests this many full transactions, or more smaller ones, so that a takeover
-	// is one revision for every mirror and client. See journal/control-plane-cost.md.
+	// is one revision for every mirror and client. See journal/decisions/control-plane-cost.md.
 	maxRequestTransactions = 8
 	// A stock etcd allows 1.5 MiB in a request, and 128 comparisons and operations in a
 	// transaction, less the operations of its parent. The parent has two comparisons, and one for each writer.

@@ -18,7 +18,7 @@ const (
 	// the total at twice the optimum, whether or not the node would have recovered.
 	takeoverCost = 150 * time.Millisecond
 	// Above baseCostBytesPerSecond for each node, the backlog and the replay of a takeover raise its
-	// cost in proportion, by up to maxCostFactor. journal/scale.md has the measurements.
+	// cost in proportion, by up to maxCostFactor. journal/decisions/scale.md has the measurements.
 	baseCostBytesPerSecond = 2 << 20
 	maxCostFactor          = 4
 	// A host that joins the takeover of another adds only about this part of takeoverCost.

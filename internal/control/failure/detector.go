@@ -1,7 +1,7 @@
 // Package failure decides which nodes lose their ranges, and which receive none. It performs no I/O and reads no clock.
 //
 // Invariant: a node that runs is judged only against the other nodes that share a path with it, so
-// the failure of something that they share seals none. journal/failure-detection.md has the measurements.
+// the failure of something that they share seals none. journal/decisions/failure-detection.md has the measurements.
 package failure
 
 import (

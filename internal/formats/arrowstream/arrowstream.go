@@ -3,7 +3,7 @@
 //
 // Invariant: nothing is allocated in proportion to a length in the input before a
 // Budget has accepted it. The reader of the Arrow library lacks that property; see
-// journal/arrow-writes.md.
+// journal/decisions/arrow-writes.md.
 package arrowstream
 
 import (

@@ -8,7 +8,7 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// The estimated memory of the parts of a query. See journal/request-memory.md.
+// The estimated memory of the parts of a query. See journal/decisions/request-memory.md.
 const (
 	// selectedStreamBytes covers a cursor, a page, and the copies of the metadata in responses.
 	selectedStreamBytes = 512

@@ -30,7 +30,7 @@ const (
 	queueTimeout = 10 * time.Second
 )
 
-// The memory of the requests in progress. See journal/request-memory.md.
+// The memory of the requests in progress. See journal/decisions/request-memory.md.
 var (
 	writeMemory = budget.Config{
 		Purpose: "HTTP writes", LimitBytes: 128 << 20, SmallBytes: 2 << 20, StallTimeout: time.Second, QueueTimeout: queueTimeout,

@@ -20,7 +20,7 @@ const (
 )
 
 // These limits correspond to fullRecordBytes, MaxWindowBytes and MaxSegmentBytes,
-// for mutations that compress very well. See journal/decoded-size.md.
+// for mutations that compress very well. See journal/decisions/decoded-size.md.
 var (
 	fullRecordSize = record.DecodedSize{PointCount: 1 << 19, MemoryBytes: 4 << 20}
 	maxWindowSize  = record.DecodedSize{PointCount: 16 << 20, MemoryBytes: 64 << 20}

@@ -3,7 +3,7 @@ package protocol
 import "time"
 
 // A record costs six messages whatever its size, so concurrent small writes share one record in
-// each interval. The writers of a group then cut 8,000 records a second. See journal/request-pacing.md.
+// each interval. The writers of a group then cut 8,000 records a second. See journal/decisions/request-pacing.md.
 const (
 	recordIntervalPerWriter = 125 * time.Microsecond
 	maxRecordInterval       = 10 * time.Millisecond

@@ -11,7 +11,7 @@ import (
 )
 
 // A record without a segment file is always in the shared log, and in memory while there is
-// space. Evicting it costs nothing unless it is needed again. See journal/replica-memory.md.
+// space. Evicting it costs nothing unless it is needed again. See journal/decisions/replica-memory.md.
 const (
 	// DefaultProcessMemoryBytes is the default size of a replica's process.
 	DefaultProcessMemoryBytes = 2 << 30

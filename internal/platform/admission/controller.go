@@ -5,7 +5,7 @@
 //   - A Window shares a journal among the producers of writes.
 //   - Space and Pressure decide when writes are refused, and when a node flushes.
 //
-// See journal/admission.md.
+// See journal/decisions/admission.md.
 package admission
 
 import (

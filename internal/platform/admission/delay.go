@@ -4,7 +4,7 @@ import (
 	"time"
 )
 
-// journal/flow-control.md describes the design.
+// journal/decisions/flow-control.md describes the design.
 const (
 	// targetQueueDelay is what a full window may add to the delay of a commit.
 	targetQueueDelay = 20 * time.Millisecond

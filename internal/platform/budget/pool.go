@@ -6,7 +6,7 @@
 //   - Large leases leave a quarter of the limit to small ones.
 //   - While a lease waits for memory, leases whose peers have stalled are revoked.
 //
-// See journal/request-memory.md.
+// See journal/decisions/request-memory.md.
 package budget
 
 import (

@@ -1,7 +1,7 @@
 // Package multiplex carries many framed streams, as channels, in the batches of one.
 //
 // Invariant: a channel delivers a prefix of its frames, in order, and a channel
-// whose receiver waits delays no other. See journal/aggregation.md.
+// whose receiver waits delays no other. See journal/decisions/aggregation.md.
 package multiplex
 
 import (

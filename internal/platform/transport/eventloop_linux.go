@@ -22,13 +22,13 @@ const (
 
 // eventLoop serves the sockets that are ready, one after another, on one
 // goroutine. The runtime's poller would wake a goroutine and a thread for each
-// of them, which costs more than a small message. See journal/write-path-wakeups.md.
+// of them, which costs more than a small message. See journal/decisions/write-path-wakeups.md.
 type eventLoop struct {
 	poller *poller
 	// isRelay marks the loops of Conn.MoveToRelayLoop.
 	isRelay bool
 	// sockets maps an int32 descriptor to its *socket. The loop takes no lock that opening or closing
-	// a socket holds, because many reconnects would then stop all connections. See journal/overload-collapse.md.
+	// a socket holds, because many reconnects would then stop all connections. See journal/decisions/overload-collapse.md.
 	sockets sync.Map
 	// socketCount is guarded by the mutex of eventLoops.
 	socketCount int

@@ -28,7 +28,7 @@ const (
 
 // poller waits for the events of an epoll instance. While it is idle, it waits in the runtime's
 // poller. That runs the scheduler and several system calls for each wake-up, so while it is busy, it
-// blocks in epoll_wait itself and keeps its processor. See journal/single-frames.md.
+// blocks in epoll_wait itself and keeps its processor. See journal/decisions/single-frames.md.
 type poller struct {
 	descriptor int
 	// gate is a second epoll instance, through which the runtime watches descriptor while the poller is idle.

@@ -11,7 +11,7 @@ import (
 
 // recordConn is the connection below TLS. Once it carries a framed stream, its
 // writes never block, so that a sender can encrypt and send a small frame
-// without a goroutine. See journal/security.md.
+// without a goroutine. See journal/decisions/security.md.
 type recordConn struct {
 	net.Conn
 	// framed reads and writes the TLS records. It is nil until the upgrade.

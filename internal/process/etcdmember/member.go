@@ -4,7 +4,7 @@
 // cannot tell an intact disk from an old one, so if the other members have a
 // quorum, it discards its disk and joins them as a learner with a new ID. If
 // they have none, it waits for all of them, and only the majority with the
-// newest logs resumes from its disks. journal/coordinator-rejoin.md has the proof.
+// newest logs resumes from its disks. journal/decisions/coordinator-rejoin.md has the proof.
 package etcdmember
 
 import (

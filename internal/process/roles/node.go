@@ -29,7 +29,7 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// maxApplyWorkers bounds node.Config.ApplyWorkerCount. See journal/deferred-apply.md.
+// maxApplyWorkers bounds node.Config.ApplyWorkerCount. See journal/decisions/deferred-apply.md.
 const maxApplyWorkers = 4
 
 // RunNode runs a storage node on objects. It sets config.Address, config.Location and config.ApplyWorkerCount.

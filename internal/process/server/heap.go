@@ -24,7 +24,7 @@ const (
 // live heap of a server is a sawtooth that falls at each flush. By default the
 // runtime returns the difference to the kernel and faults it in again, which on
 // a virtual machine costs more than storing the points. The heap is mostly free
-// of pointers, so a low GOGC at the peak is cheap. See journal/heap-goal.md.
+// of pointers, so a low GOGC at the peak is cheap. See journal/decisions/heap-goal.md.
 func holdHeapGoal(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return

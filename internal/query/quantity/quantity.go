@@ -1,5 +1,5 @@
 // Package quantity computes phasor quantities from stored streams when they are
-// queried. docs/quantities.md defines them, and journal/phasor-quantities.md has the design.
+// queried. docs/quantities.md defines them, and journal/decisions/phasor-quantities.md has the design.
 package quantity
 
 import (

@@ -38,7 +38,7 @@ type Config struct {
 	RangeCount int
 	// IgnoreLoad places ranges by count. It is off because hot ranges then stay
 	// together. Turn it on so that a backfill of more than a minute moves no
-	// ranges (journal/benchmark-design.md).
+	// ranges (journal/decisions/benchmark-design.md).
 	IgnoreLoad bool
 }
 

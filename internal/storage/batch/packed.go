@@ -14,7 +14,7 @@ import (
 // value (4 bytes), and the zigzag difference of each later value's bits from its
 // predecessor's, in width bits each, filled up to a whole byte. It halves the
 // bytes of sensor data on the network and in the journal. See
-// journal/point-block-encoding.md.
+// journal/decisions/point-block-encoding.md.
 const (
 	minPackedFrames = 4
 	// The padding lets both directions access 8 bytes at any bit position.

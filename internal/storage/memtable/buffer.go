@@ -23,7 +23,7 @@ const (
 )
 
 // SizeBytes includes what a flush needs for a mutation where that exceeds the
-// mutation itself, so that a limit on the buffers also bounds their flush. See journal/bounded-flush.md.
+// mutation itself, so that a limit on the buffers also bounds their flush. See journal/decisions/bounded-flush.md.
 const (
 	// minStreamBytes covers the Buffer, its Delta, their map entries and the stream's catalog entry.
 	minStreamBytes = 1024

@@ -11,7 +11,7 @@ import (
 )
 
 // ChunkPoints is the number of points in a full chunk, and so in a typical leaf
-// of the tree. It is not part of a stored format. See journal/write-buffer.md.
+// of the tree. It is not part of a stored format. See journal/decisions/write-buffer.md.
 const ChunkPoints = 1024
 
 // Chunk is an immutable compressed run of points with strictly increasing times.

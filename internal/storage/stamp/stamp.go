@@ -1,4 +1,4 @@
-// Package stamp defines the logical time of changes. See journal/subscriptions.md.
+// Package stamp defines the logical time of changes. See journal/decisions/subscriptions.md.
 //
 // Invariant: the stamps of one range never decrease, through any change of its owner and
 // with any clocks. Clocks affect only how close the stamps of different nodes are.

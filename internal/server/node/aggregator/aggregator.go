@@ -1,5 +1,5 @@
 // Package aggregator relays the write sessions of small producers, so that an
-// owner receives one message for all of them. See journal/aggregation.md.
+// owner receives one message for all of them. See journal/decisions/aggregation.md.
 //
 // Invariant: a route joins one channel of a producer to one channel of one connection to an owner,
 // and ends with either. Frames are never decoded, reordered, retried or sent on another route.

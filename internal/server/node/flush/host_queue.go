@@ -22,7 +22,7 @@ const (
 )
 
 // hostQueue lets one node of a host flush at a time, because each flush can use half of the host's processors
-// and all of its link. It is advisory: flushes that overlap are only slower. See journal/flush-queue.md.
+// and all of its link. It is advisory: flushes that overlap are only slower. See journal/decisions/flush-queue.md.
 type hostQueue struct {
 	scheduler task.Scheduler
 	network   peer.Network

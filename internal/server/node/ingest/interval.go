@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// The request interval keeps a node near 1,000 small requests a second. See journal/request-pacing.md.
+// The request interval keeps a node near 1,000 small requests a second. See journal/decisions/request-pacing.md.
 const (
 	// Up to maxUnpacedProducers get no interval, so that they keep the lowest latency.
 	maxUnpacedProducers = 12

@@ -1,6 +1,6 @@
 // Package query serves the read path of a storage node. Each call takes a
 // snapshot, computes a bounded page, and releases the snapshot, so a slow or
-// dead client holds only its response. See journal/query-pages.md.
+// dead client holds only its response. See journal/decisions/query-pages.md.
 package query
 
 import (

@@ -7,7 +7,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 )
 
-// The backlog of the clients grows with the size of a takeover. See journal/large-takeovers.md.
+// The backlog of the clients grows with the size of a takeover. See journal/decisions/large-takeovers.md.
 const (
 	minStartDelay      = 40 * time.Millisecond
 	maxStartDelay      = 400 * time.Millisecond

@@ -28,7 +28,7 @@ const (
 	replayedDeletionBytes = 96
 )
 
-// replayStepSize ends a step whose blocks compress very well. See journal/decoded-size.md.
+// replayStepSize ends a step whose blocks compress very well. See journal/decisions/decoded-size.md.
 var replayStepSize = record.DecodedSize{PointCount: 64 << 20, MemoryBytes: 48 << 20}
 
 // replayStep is the size of the blocks that the concurrent reads of one step have received or begun.

@@ -9,7 +9,7 @@ import (
 
 // Committed mutations wait in a queue until each stream has a run of them, or
 // until a reader needs them. That takes the buffers off the path of an
-// acknowledgement. See journal/deferred-apply.md.
+// acknowledgement. See journal/decisions/deferred-apply.md.
 const (
 	minApplyBytes       = 256 << 10
 	applyBytesPerColumn = 512

@@ -11,7 +11,7 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 )
 
-// See journal/cold-zoom.md.
+// See journal/decisions/cold-zoom.md.
 const (
 	// maxConcurrentHedges bounds the load that hedging adds to a slow server.
 	maxConcurrentHedges = 64

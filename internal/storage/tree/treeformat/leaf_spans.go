@@ -11,7 +11,7 @@ import (
 // The leaf spans of a node of height 1 are the byte ranges that its leaves occupy,
 // as pointers without a checksum. With them in the node's entry, a query reads the
 // node and its leaves in one round trip, and the garbage collector reads neither.
-// See journal/cold-zoom.md.
+// See journal/decisions/cold-zoom.md.
 const (
 	// leafSpansMarker precedes the spans of an entry. No pointer starts with it.
 	leafSpansMarker = 0

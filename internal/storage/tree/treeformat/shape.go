@@ -10,7 +10,7 @@ import (
 const MaxEdgeHeight = 2
 
 // Shape is the policy by which Flush builds trees. Readers do not depend on it.
-// See journal/tree-shape.md.
+// See journal/decisions/tree-shape.md.
 type Shape struct {
 	LeafPoints int // The points in a new leaf.
 	// A chunk with fewer than MinChunkPoints is encoded again with its neighbors.

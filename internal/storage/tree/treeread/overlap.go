@@ -12,7 +12,7 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-// See journal/bounded-flush.md.
+// See journal/decisions/bounded-flush.md.
 const (
 	// MaxOverlapDepth is the most runs of an overlay that a cursor keeps decoded at once.
 	MaxOverlapDepth = 32
