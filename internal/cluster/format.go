@@ -16,11 +16,12 @@ const (
 	FormatVersion2
 	FormatVersion3
 	FormatVersion4
+	FormatVersion5
 
 	// OldestServedFormatVersion is the version to which a starting server raises an older cluster, so servers never test for it.
 	OldestServedFormatVersion = FormatVersion2
 	// NewestFormatVersion is the version of a new cluster, and the result of a finalization.
-	NewestFormatVersion = FormatVersion4
+	NewestFormatVersion = FormatVersion5
 )
 
 // IsSupported reports whether this program can open a cluster of version v.
