@@ -30,6 +30,9 @@ func (r *run) completeReport() {
 	report.Workload, report.Seed, report.StartedAt = r.workload.Name, r.options.Seed, r.start
 	report.DurationMs, report.ServerCores = toMilliseconds(r.end.Sub(r.start)), r.serverCores
 	report.NodeCount, report.StreamCount = r.nodeCount, r.load.CountStreams()
+	if r.fleet != nil {
+		r.reportDevices(&results)
+	}
 
 	report.CheckedPoints, report.CheckedWindows, report.LiveQueries = results.CheckedPoints, results.CheckedWindows, len(results.Reads)
 	report.LostPoints, report.DuplicatePoints = results.LostPoints, results.DuplicatePoints

@@ -78,6 +78,8 @@ type Report struct {
 	// DeliveryReport is nil without subscriptions.
 	*DeliveryReport
 	*load.ChangeTimes
+	// DeviceReport is nil without devices.
+	*DeviceReport
 	// ScheduleReport is nil without episodes.
 	*ScheduleReport
 

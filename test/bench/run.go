@@ -22,6 +22,7 @@ import (
 	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/internal/platform/task"
+	"github.com/phasordb/phasordb/test/bench/devices"
 	"github.com/phasordb/phasordb/test/bench/fault"
 	"github.com/phasordb/phasordb/test/bench/host"
 	"github.com/phasordb/phasordb/test/bench/load"
@@ -77,6 +78,7 @@ type run struct {
 	options  Options
 	load     *load.Load
 	prober   *probe.Prober
+	fleet    *devices.Fleet // It is nil without devices.
 	// victims maps the name of a victim to the names of its nodes.
 	victims   map[string][]string
 	nodeCount int
@@ -117,6 +119,13 @@ func Run(ctx context.Context, w workload.Workload, options Options) (report *Rep
 	if err := r.calibrate(ctx); err != nil {
 		return nil, err
 	}
+	err = r.startDevices(ctx, prefix)
+	if r.fleet != nil {
+		defer r.fleet.Close()
+	}
+	if err != nil {
+		return nil, err
+	}
 	if !options.Start.IsZero() {
 		if err := checkStart(options.Start); err != nil {
 			return nil, err
@@ -126,6 +135,9 @@ func Run(ctx context.Context, w workload.Workload, options Options) (report *Rep
 	r.measure(ctx)
 	slog.Info("reading every stream back")
 	r.load.Verify(ctx)
+	if r.fleet != nil {
+		r.recordError(r.fleet.Verify(ctx))
+	}
 	verifyContext, cancel := context.WithTimeout(ctx, phaseTimeout)
 	defer cancel()
 	r.report.Results, err = r.prober.Verify(verifyContext)
@@ -202,6 +214,8 @@ func (r *run) measure(ctx context.Context) {
 	stop := make(chan struct{})
 	var loading sync.WaitGroup
 	loading.Go(func() { r.load.Run(ctx, r.start, r.report.CapacityPointsPerSecond, stop) })
+	var deviceError error
+	loading.Go(func() { deviceError = r.runDevices(ctx, stop) })
 	if r.options.Schedule != nil {
 		r.runEpisodes(ctx)
 	} else {
@@ -211,6 +225,7 @@ func (r *run) measure(ctx context.Context) {
 	close(stop)
 	loading.Wait()
 	r.end = time.Now()
+	r.recordError(deviceError)
 	r.prober.Stop()
 	r.report.MaxServerQueueMs = r.getMaxQueueMs(ctx)
 

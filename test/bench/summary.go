@@ -57,6 +57,11 @@ func (r *Report) WriteSummary(output io.Writer) {
 			r.MaxDeliveryStallMs, r.DeliveryP50Ms, r.DeliveryP99Ms, r.DeliveryFromSendP99Ms)
 		printLine("", "delivered_points=%d repeated_points=%d", r.DeliveredPoints, r.RepeatedPoints)
 	}
+	if r.DeviceReport != nil {
+		printLine("devices", "max_frame_age_ms=%.0f frame_age_p50_ms=%.0f frame_age_p99_ms=%.0f max_device_send_lag_ms=%.0f",
+			r.MaxFrameAgeMs, r.FrameAgeP50Ms, r.FrameAgeP99Ms, r.MaxDeviceSendLagMs)
+		printLine("", "device_points=%d conflicting_frames=%d collector_cores=%.2f", r.DevicePoints, r.ConflictingFrames, r.CollectorCores)
+	}
 	if r.ChangeTimes != nil {
 		printLine("changes", "snapshot_ms=%.0f changes_one_stream_ms=%.2f changes_all_streams_ms=%.1f",
 			r.SnapshotMs, r.ChangesOneStreamMs, r.ChangesAllStreamsMs)

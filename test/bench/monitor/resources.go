@@ -88,7 +88,7 @@ type Resources struct {
 func (m *Monitor) GetResources(ctx context.Context, processes []localcluster.Process) Resources {
 	result := Resources{Roles: map[localcluster.Role]RoleResources{}}
 	for _, process := range processes {
-		if gauges := m.getGauges(ctx, process); gauges != nil {
+		if gauges := m.GetGauges(ctx, process); gauges != nil {
 			sum := result.Roles[process.Role]
 			result.Roles[process.Role] = RoleResources{
 				sum.ProcessCount + 1, sum.RSSBytes + gauges["process_resident_memory_bytes"],
@@ -108,8 +108,8 @@ func (m *Monitor) GetResources(ctx context.Context, processes []localcluster.Pro
 	return result
 }
 
-// getGauges returns nil if process does not answer.
-func (m *Monitor) getGauges(ctx context.Context, process localcluster.Process) (gauges map[string]int64) {
+// GetGauges returns nil if process does not answer.
+func (m *Monitor) GetGauges(ctx context.Context, process localcluster.Process) (gauges map[string]int64) {
 	m.get(ctx, process, "/metrics", func(response *http.Response) {
 		parser := expfmt.NewTextParser(model.UTF8Validation)
 		families, err := parser.TextToMetricFamilies(response.Body)

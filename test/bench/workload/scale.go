@@ -14,7 +14,7 @@ const (
 	minQueryRate     = 10
 )
 
-// Scale returns w with the numbers of nodes, ranges, streams, collectors, exports and
+// Scale returns w with the numbers of nodes, ranges, streams, collectors, devices, exports and
 // queries, and the journal sizes, multiplied by factor. Enough nodes remain for its faults.
 // The bandwidth of a link keeps its proportion to the streams of a host.
 func (w Workload) Scale(factor float64) Workload {
@@ -57,6 +57,10 @@ func (w Workload) Scale(factor float64) Workload {
 	for index, victim := range w.Victims {
 		w.Victims[index].PreloadJournalBytes = Size(scale(int(victim.PreloadJournalBytes), 1))
 	}
+	if w.Devices != nil {
+		w.Devices = new(*w.Devices)
+		w.Devices.Count, w.Devices.SteppingCount = scale(w.Devices.Count, 2), scale(w.Devices.SteppingCount, 1)
+	}
 	w.Exports.Concurrency = scale(w.Exports.Concurrency, 1)
 	w.Capacity *= factor
 	w.Queries.PerSecond = max(w.Queries.PerSecond*factor, min(w.Queries.PerSecond, minQueryRate))
@@ -78,6 +82,14 @@ func (w Workload) WithDuration(duration time.Duration) Workload {
 		w.Episodes = new(*w.Episodes)
 		shorten(&w.Episodes.Control)
 		w.Episodes.Control = max(w.Episodes.Control, Duration(PreparationTime))
+	}
+	if w.Devices != nil {
+		w.Devices = new(*w.Devices)
+		w.Devices.Kills = slices.Clone(w.Devices.Kills)
+		for index := range w.Devices.Kills {
+			shorten(&w.Devices.Kills[index].Delay)
+			shorten(&w.Devices.Kills[index].Duration)
+		}
 	}
 	w.Phases = slices.Clone(w.Phases)
 	for index := range w.Phases {

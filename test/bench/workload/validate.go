@@ -43,6 +43,7 @@ func (w *Workload) setDefaults() {
 			w.Victims[index].Count = cmp.Or(victim.Count, 1)
 		}
 	}
+	w.Devices.setDefaults()
 	w.updateFaults((*Fault).setDefaults)
 }
 
@@ -104,7 +105,7 @@ func (w *Workload) validate() error {
 			return fmt.Errorf("fault %d: a random fault needs a positive delay", index)
 		}
 	}
-	return errors.Join(w.Queries.validate(), w.validatePhases(), w.validateBackground(), w.validateEpisodes(), w.Cluster.S3.validate())
+	return errors.Join(w.Queries.validate(), w.validatePhases(), w.validateBackground(), w.validateEpisodes(), w.Cluster.S3.validate(), w.Devices.validate())
 }
 
 func (w *Workload) validatePhases() error {

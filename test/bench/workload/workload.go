@@ -21,8 +21,10 @@ type Workload struct {
 	MaxStall Duration `json:"max_stall"`
 	Cluster  Cluster  `json:"cluster"`
 	Groups   []Group  `json:"groups"`
-	Queries  Queries  `json:"queries"`
-	Victims  []Victim `json:"victims"`
+	// Devices, if not nil, send through collector processes beside the groups.
+	Devices *Devices `json:"devices"`
+	Queries Queries  `json:"queries"`
+	Victims []Victim `json:"victims"`
 	// Faults run in order.
 	Faults []Fault `json:"faults"`
 	// RandomFaults are drawn one at a time after Faults, until Duration has passed.
