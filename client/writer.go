@@ -117,6 +117,15 @@ func (w *Writer) NewStreamSet(streams []series.Stream) (*StreamSet, error) {
 // Write writes one frame for each timestamp. values[frame*streamCount+column]
 // is the value of the stream with the index column.
 func (s *StreamSet) Write(ctx context.Context, times []int64, values []float64) (*Ack, error) {
+	return s.WriteRun(ctx, series.RunID{}, times, values)
+}
+
+// WriteRun is Write for frames that must not replace those of another producer. Where runs have
+// different values for a stream and time, all are kept, and queries prefer that of the lowest run.
+// The caller must not give one run two values for a stream and time. A zero run makes it an ordinary write.
+//
+// Until the cluster has format version 5, the write is refused with series.CodeUnavailable, and retried.
+func (s *StreamSet) WriteRun(ctx context.Context, run series.RunID, times []int64, values []float64) (*Ack, error) {
 	frames := batch.Frames{Times: times, Values: values, ColumnCount: s.layout.GetColumnCount()}
 	if len(values) != len(times)*frames.ColumnCount {
 		return nil, series.Errorf(series.CodeInvalid, "write has %d values, expected %d times x %d streams", len(values), len(times), frames.ColumnCount)
@@ -125,9 +134,10 @@ func (s *StreamSet) Write(ctx context.Context, times []int64, values []float64) 
 		return nil, err
 	}
 	if s.writer.hasRounds.Load() && len(values) <= maxGatheredPoints/2 {
-		return s.writer.applyCall(ctx, func(now time.Time) *Ack { return s.writer.gatherFrames(now, s.layout, frames) })
+		return s.writer.applyCall(ctx, func(now time.Time) *Ack { return s.writer.gatherFrames(now, s.layout, run, frames) })
 	}
 	ack := s.writer.newAck()
+	ack.write.Run = run
 	ack.write.AddFrames(s.layout, frames)
 	return s.writer.submitWrite(ctx, ack)
 }

@@ -26,10 +26,11 @@ type gatheredFrames struct {
 	indexedCount int
 }
 
-// gatheredSet has the calls of one StreamSet, which share one Ack.
+// gatheredSet has the calls of one StreamSet and run, which share one Ack.
 type gatheredSet struct {
 	ack    *Ack
 	layout *producer.Layout
+	run    series.RunID
 	frames batch.Frames
 }
 
@@ -60,25 +61,25 @@ func (g *gatheredFrames) sharesStream(layout *producer.Layout) bool {
 }
 
 // addSet reuses the memory of an earlier round, and returns the index of the new set.
-func (g *gatheredFrames) addSet(ack *Ack, layout *producer.Layout) int {
+func (g *gatheredFrames) addSet(ack *Ack, layout *producer.Layout, run series.RunID) int {
 	index := len(g.sets)
 	g.sets = slices.Grow(g.sets, 1)[:index+1]
 	set := &g.sets[index]
-	set.ack, set.layout, set.frames.ColumnCount = ack, layout, layout.GetColumnCount()
+	set.ack, set.layout, set.run, set.frames.ColumnCount = ack, layout, run, layout.GetColumnCount()
 	return index
 }
 
 // gatherFrames copies frames. It requires the mutex.
-func (w *Writer) gatherFrames(now time.Time, layout *producer.Layout, frames batch.Frames) *Ack {
+func (w *Writer) gatherFrames(now time.Time, layout *producer.Layout, run series.RunID, frames batch.Frames) *Ack {
 	gathered := &w.gathered
 	index := gathered.findSet(layout)
-	canJoin := index >= 0 || (len(gathered.sets) < maxGatheredSets && !gathered.sharesStream(layout))
+	canJoin := (index >= 0 && gathered.sets[index].run == run) || (index < 0 && len(gathered.sets) < maxGatheredSets && !gathered.sharesStream(layout))
 	if !canJoin || gathered.pointCount+len(frames.Values) > maxGatheredPoints {
 		w.submitGatheredFrames(now)
 		index = -1
 	}
 	if index < 0 {
-		index = gathered.addSet(w.newAck(), layout)
+		index = gathered.addSet(w.newAck(), layout, run)
 	}
 	set := &gathered.sets[index]
 	set.frames.Times = append(set.frames.Times, frames.Times...)
@@ -101,6 +102,7 @@ func (w *Writer) submitGatheredFrames(now time.Time) {
 	for index, set := range gathered.sets {
 		write := &set.ack.write
 		*write = producer.MakeWrite(w.queue.GetRouting(), set.ack)
+		write.Run = set.run
 		write.AddFrames(set.layout, set.frames)
 		writes = append(writes, write)
 		gathered.sets[index] = gatheredSet{frames: set.frames.Slice(0, 0)}

@@ -32,6 +32,9 @@ const (
 	// Sets the tags that the layout gives each stream, and removes those with an
 	// empty value. It creates a stream that does not exist. It needs format version 2.
 	Mutation_KIND_UPDATE_TAGS Mutation_Kind = 4
+	// Adds points to the run `run`, and replaces no point of another run. It needs format version 5.
+	// It is a kind because older servers refuse an unknown kind, but would ignore an unknown field.
+	Mutation_KIND_RUN_POINTS Mutation_Kind = 5
 )
 
 // Enum value maps for Mutation_Kind.
@@ -42,6 +45,7 @@ var (
 		2: "KIND_DELETE_STREAM",
 		3: "KIND_DESCRIBE",
 		4: "KIND_UPDATE_TAGS",
+		5: "KIND_RUN_POINTS",
 	}
 	Mutation_Kind_value = map[string]int32{
 		"KIND_POINTS":          0,
@@ -49,6 +53,7 @@ var (
 		"KIND_DELETE_STREAM":   2,
 		"KIND_DESCRIBE":        3,
 		"KIND_UPDATE_TAGS":     4,
+		"KIND_RUN_POINTS":      5,
 	}
 )
 
@@ -697,7 +702,7 @@ type Mutation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Kind   Mutation_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=phasordb.v1.Mutation_Kind" json:"kind,omitempty"`
 	Layout uint64                 `protobuf:"varint,2,opt,name=layout,proto3" json:"layout,omitempty"`
-	// KIND_POINTS: a point block, as specified in docs/internals/formats/journal.md.
+	// KIND_POINTS and KIND_RUN_POINTS: a point block, as specified in docs/internals/formats/journal.md.
 	Points []byte `protobuf:"bytes,3,opt,name=points,proto3" json:"points,omitempty"`
 	// KIND_DELETE_INTERVAL.
 	Interval *Interval `protobuf:"bytes,4,opt,name=interval,proto3" json:"interval,omitempty"`
@@ -713,6 +718,8 @@ type Mutation struct {
 	// KIND_UPDATE_TAGS: the node refuses the update if one of its tags has another value.
 	// Releases up to 8e01133 ignore it. No journal record has it.
 	OnlyAddsTags bool `protobuf:"varint,9,opt,name=only_adds_tags,json=onlyAddsTags,proto3" json:"only_adds_tags,omitempty"`
+	// KIND_RUN_POINTS: a nonzero series.RunID, of 16 bytes.
+	Run []byte `protobuf:"bytes,10,opt,name=run,proto3" json:"run,omitempty"`
 	// Both kinds of deletion: a random number, which a retry repeats. The node chooses one if it is 0.
 	DeletionId uint64 `protobuf:"fixed64,14,opt,name=deletion_id,json=deletionId,proto3" json:"deletion_id,omitempty"`
 	// Set by the node from format version 2, in Unix nanoseconds. A deletion without it cannot be undone.
@@ -812,6 +819,13 @@ func (x *Mutation) GetOnlyAddsTags() bool {
 		return x.OnlyAddsTags
 	}
 	return false
+}
+
+func (x *Mutation) GetRun() []byte {
+	if x != nil {
+		return x.Run
+	}
+	return nil
 }
 
 func (x *Mutation) GetDeletionId() uint64 {
@@ -1295,7 +1309,7 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x06Column\x12+\n" +
 	"\x06stream\x18\x01 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\x12\x14\n" +
 	"\x05range\x18\x02 \x01(\rR\x05range\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xa5\x04\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xcd\x04\n" +
 	"\bMutation\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.phasordb.v1.Mutation.KindR\x04kind\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x16\n" +
@@ -1305,16 +1319,19 @@ const file_phasordb_v1_write_proto_rawDesc = "" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12+\n" +
 	"\x06resend\x18\a \x01(\v2\x13.phasordb.v1.ResendR\x06resend\x122\n" +
 	"\arequest\x18\b \x01(\v2\x18.phasordb.v1.RequestMarkR\arequest\x12$\n" +
-	"\x0eonly_adds_tags\x18\t \x01(\bR\fonlyAddsTags\x12\x1f\n" +
+	"\x0eonly_adds_tags\x18\t \x01(\bR\fonlyAddsTags\x12\x10\n" +
+	"\x03run\x18\n" +
+	" \x01(\fR\x03run\x12\x1f\n" +
 	"\vdeletion_id\x18\x0e \x01(\x06R\n" +
 	"deletionId\x12#\n" +
-	"\rdeletion_time\x18\x0f \x01(\x10R\fdeletionTime\"r\n" +
+	"\rdeletion_time\x18\x0f \x01(\x10R\fdeletionTime\"\x87\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vKIND_POINTS\x10\x00\x12\x18\n" +
 	"\x14KIND_DELETE_INTERVAL\x10\x01\x12\x16\n" +
 	"\x12KIND_DELETE_STREAM\x10\x02\x12\x11\n" +
 	"\rKIND_DESCRIBE\x10\x03\x12\x14\n" +
-	"\x10KIND_UPDATE_TAGS\x10\x04\"M\n" +
+	"\x10KIND_UPDATE_TAGS\x10\x04\x12\x13\n" +
+	"\x0fKIND_RUN_POINTS\x10\x05\"M\n" +
 	"\x06Resend\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
 	"\x12committed_sequence\x18\x02 \x01(\x04R\x11committedSequence\"\x89\x04\n" +

@@ -1419,6 +1419,37 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnlyAddsTags = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 14:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeletionId", wireType)

@@ -561,6 +561,13 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x71
 	}
+	if len(m.Run) > 0 {
+		i -= len(m.Run)
+		copy(dAtA[i:], m.Run)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Run)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.OnlyAddsTags {
 		i--
 		if m.OnlyAddsTags {
@@ -1265,6 +1272,10 @@ func (m *Mutation) SizeVT() (n int) {
 	}
 	if m.OnlyAddsTags {
 		n += 2
+	}
+	l = len(m.Run)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DeletionId != 0 {
 		n += 9

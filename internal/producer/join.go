@@ -34,7 +34,7 @@ func (j *joiner) addPart(p *part) (predecessor *part) {
 	pointCount := p.countPoints()
 	canJoin := p.payload.block != nil && p.write.Attempt == nil && p.firstShard == nil && (pointCount < minRequestPoints || p.isDivided())
 	if canJoin {
-		if open := j.findOpenMutation(p.shard); open != nil && open.pointCount+pointCount <= maxJoinedPoints {
+		if open := j.findOpenMutation(p.shard); open != nil && open.last.payload.run == p.payload.run && open.pointCount+pointCount <= maxJoinedPoints {
 			predecessor, open.last = open.last, p
 			open.pointCount += pointCount
 			return predecessor

@@ -3,6 +3,7 @@ package producer
 import (
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/batch"
+	"github.com/phasordb/phasordb/series"
 )
 
 // partOverheadBytes is the memory of a part besides its point block.
@@ -17,6 +18,7 @@ type payload struct {
 	deletionID     uint64
 	requestIndex   uint32 // Among the point blocks of a Write with an Attempt.
 	onlyAddsTags   bool
+	run            series.RunID
 	block          []byte
 	shard          *shard // The columns of block.
 }

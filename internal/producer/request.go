@@ -142,6 +142,9 @@ func (r *Request) BuildMessage() *pb.WriteRequest {
 		mutation.Interval = entry.payload.interval
 		mutation.DeletionId = entry.payload.deletionID
 		mutation.OnlyAddsTags = entry.payload.onlyAddsTags
+		if mutation.Kind == pb.Mutation_KIND_RUN_POINTS {
+			mutation.Run = entry.payload.run[:]
+		}
 		mutation.Points = buildBlock(r.entries[start:end])
 		if entry.attempt != nil {
 			r.addToAttemptSpan(entry.attempt.Message)

@@ -16,6 +16,9 @@ const (
 	// resend of the whole link.
 	initialWindowBytes   = 16 << 10
 	unlimitedWindowBytes = 1 << 60
+
+	// unknownRunKindMessage is the refusal of KIND_RUN_POINTS by release 0.4.0. An upgrade ends it, so it is retryable.
+	unknownRunKindMessage = "mutation has the unknown kind 5"
 )
 
 // Session is one write connection to a node, or one channel of an Aggregator. Its exported fields do not change.
@@ -230,6 +233,9 @@ func (l *link) checkCounts(response *pb.WriteResponse) *series.Error {
 
 func (q *Queue) handleRefusal(now time.Time, l *link, response *pb.WriteResponse) {
 	refusal := response.Refusal.ToSeries()
+	if refusal.Code == series.CodeInvalid && refusal.Message == unknownRunKindMessage {
+		refusal.Code, refusal.Message = series.CodeUnavailable, "a write to a run needs format version 5; upgrade node "+l.address
+	}
 	if staysOpen := response.AcceptedCount != nil; staysOpen && !q.isPermanent(refusal) {
 		s := l.session
 		s.followsRefusal, s.dictionary = true, dictionary{} // The node discards definitions too.

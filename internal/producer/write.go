@@ -25,6 +25,8 @@ type Write struct {
 	Token any
 	// Attempt may be nil. Set it before any call of an Add method.
 	Attempt *fencing.Attempt
+	// Run is zero for ordinary points. Set it before any call of AddFrames.
+	Run series.RunID
 
 	// Submit takes over routing and parts.
 	routing *Routing
@@ -68,7 +70,11 @@ func (w *Write) addShardFrames(s *shard, frames batch.Frames) {
 	}
 	for start := 0; start < frameCount; start += framesPerBlock {
 		end := min(start+framesPerBlock, frameCount)
-		w.addPayload(s, &payload{block: batch.Encode(frames.Slice(start, end), s.columns)})
+		content := &payload{block: batch.Encode(frames.Slice(start, end), s.columns)}
+		if !w.Run.IsZero() {
+			content.kind, content.run = pb.Mutation_KIND_RUN_POINTS, w.Run
+		}
+		w.addPayload(s, content)
 	}
 }
 

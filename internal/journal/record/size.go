@@ -50,7 +50,7 @@ func measureLayout(columnCount int) DecodedSize {
 // MeasureMutation returns the cost of applying a valid mutation to columnCount columns.
 func MeasureMutation(mutation *pb.Mutation, columnCount int) DecodedSize {
 	switch mutation.Kind {
-	case pb.Mutation_KIND_POINTS:
+	case pb.Mutation_KIND_POINTS, pb.Mutation_KIND_RUN_POINTS:
 		pointCount, cloneBytes := batch.Measure(mutation.Points, columnCount)
 		return DecodedSize{PointCount: pointCount, MemoryBytes: pointMutationBytes + cloneBytes}
 	case pb.Mutation_KIND_DESCRIBE, pb.Mutation_KIND_UPDATE_TAGS:

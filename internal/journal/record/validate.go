@@ -16,8 +16,12 @@ func (v *Validator) Validate(mutation *pb.Mutation, columnCount int) (pointCount
 	if columnCount == 0 {
 		return 0, series.Errorf(series.CodeInvalid, "mutation uses layout %d, which is undefined or empty", mutation.Layout)
 	}
+	if needsRun := mutation.Kind == pb.Mutation_KIND_RUN_POINTS; needsRun && mutation.GetRunID().IsZero() || !needsRun && len(mutation.Run) > 0 {
+		return 0, series.Errorf(series.CodeInvalid,
+			"mutation of kind %v has run=%.32x, expected a nonzero run ID exactly with KIND_RUN_POINTS", mutation.Kind, mutation.Run)
+	}
 	switch mutation.Kind {
-	case pb.Mutation_KIND_POINTS:
+	case pb.Mutation_KIND_POINTS, pb.Mutation_KIND_RUN_POINTS:
 		err := v.block.Parse(mutation.Points, columnCount)
 		return v.block.PointCount(), err
 	case pb.Mutation_KIND_DELETE_INTERVAL:

@@ -22,6 +22,7 @@ var kindVersions = [...]cluster.FormatVersion{
 	pb.Mutation_KIND_DELETE_STREAM:   cluster.FormatVersion1,
 	pb.Mutation_KIND_DESCRIBE:        cluster.FormatVersion1,
 	pb.Mutation_KIND_UPDATE_TAGS:     cluster.FormatVersion2,
+	pb.Mutation_KIND_RUN_POINTS:      cluster.FormatVersion5,
 }
 
 func newUnknownKindError(kind pb.Mutation_Kind) error {

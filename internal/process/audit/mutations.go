@@ -24,7 +24,7 @@ type WriteAuthorizer struct {
 // CheckPermission refuses a kind of mutation whose scope the caller lacks.
 func (a *WriteAuthorizer) CheckPermission(kind pb.Mutation_Kind) error {
 	scope := security.ScopeDelete
-	if kind == pb.Mutation_KIND_POINTS || kind == pb.Mutation_KIND_DESCRIBE || kind == pb.Mutation_KIND_UPDATE_TAGS {
+	if kind.HasPoints() || kind == pb.Mutation_KIND_DESCRIBE || kind == pb.Mutation_KIND_UPDATE_TAGS {
 		scope = security.ScopeWrite
 	}
 	err := a.Caller.RequireScope(scope)

@@ -41,7 +41,7 @@ func selectPortion(mutations []pendingMutation, maxCostBytes int64) (selected po
 		switch kind := pending.mutation.Kind; {
 		case kind == pb.Mutation_KIND_DELETE_STREAM:
 			followsStreamDeletion = true
-		case kind == pb.Mutation_KIND_POINTS && followsStreamDeletion:
+		case kind.HasPoints() && followsStreamDeletion:
 			// The node may journal the metadata of the whole layout again.
 			decoded.Add(record.MeasureMutation(pending.layout.makeDescription(), columnCount))
 		}

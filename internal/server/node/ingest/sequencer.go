@@ -224,7 +224,7 @@ func (s *Sequencer) makeEntries(mutations []pendingMutation) ([]protocol.Entry, 
 			pending.mutation.Number, pending.mutation.Request = pending.number, pending.request
 		}
 		switch pending.mutation.Kind {
-		case pb.Mutation_KIND_POINTS:
+		case pb.Mutation_KIND_POINTS, pb.Mutation_KIND_RUN_POINTS:
 			description := pending.layout.describe(s.version)
 			if description != nil {
 				add(pending.layout, description)

@@ -29,6 +29,8 @@ const (
 	maxJoinedMutations = 128
 )
 
+var errRunsNeedVersion5 = series.Errorf(series.CodeUnavailable, "a write to a run needs format version 5; finalize the upgrade of the cluster")
+
 // session is one connection of a producer. It accepts mutations in order, and none that
 // was sent between a refused one and its retry, so that a retry cannot be overtaken.
 type session struct {
@@ -92,7 +94,7 @@ type pendingMutation struct {
 
 // isSlow reports whether journaling the mutation can take too long for the event loop.
 func (p pendingMutation) isSlow() bool {
-	return p.mutation.Kind != pb.Mutation_KIND_POINTS || p.layout.memoryBytes > maxLoopLayoutBytes
+	return !p.mutation.Kind.HasPoints() || p.layout.memoryBytes > maxLoopLayoutBytes
 }
 
 func (s *Server) newSession(stream transport.Stream, hello *pb.WriteHello, authorizer Authorizer) *session {
@@ -292,6 +294,9 @@ func (s *session) validateMutation(validator *record.Validator, received *pb.Mut
 	}
 	if onlyAddsTags && received.Kind != pb.Mutation_KIND_UPDATE_TAGS {
 		return pendingMutation{}, series.Errorf(series.CodeInvalid, "a mutation of kind %v has only_adds_tags", received.Kind)
+	}
+	if received.Kind == pb.Mutation_KIND_RUN_POINTS && !s.sequencer.config.GetState().Permits(cluster.FormatVersion5) {
+		return pendingMutation{}, errRunsNeedVersion5
 	}
 	if received.Kind == pb.Mutation_KIND_UPDATE_TAGS || received.Kind == pb.Mutation_KIND_DESCRIBE {
 		// A request can be validated twice, so it is not modified.
