@@ -13,7 +13,7 @@ import (
 const maxDecodedRequestBytes = 128 << 20
 
 // maxDescribedStreams is the most mutations that a request can have, so it limits only those of layouts with several columns.
-const maxDescribedStreams = maxDecodedRequestBytes / 256
+const maxDescribedStreams = maxDecodedRequestBytes / 288
 
 // messageCost is the memory that the write path needs for a message, apart from its strings and bytes.
 type messageCost struct {
@@ -29,7 +29,7 @@ var (
 	streamCost   = &messageCost{sizeBytes: 320, fields: []*messageCost{3: tagCost}}
 	columnCost   = &messageCost{sizeBytes: 192, fields: []*messageCost{1: streamCost}}
 	layoutCost   = &messageCost{sizeBytes: 384, fields: []*messageCost{2: columnCost}}
-	mutationCost = &messageCost{sizeBytes: 256, fields: []*messageCost{5: streamCost}}
+	mutationCost = &messageCost{sizeBytes: 288, fields: []*messageCost{5: streamCost}}
 	attemptCost  = &messageCost{sizeBytes: 256}
 	requestCost  = &messageCost{fields: []*messageCost{2: layoutCost, 3: mutationCost, 5: attemptCost}}
 
