@@ -41,3 +41,14 @@ func AllowFailure(t Reporter, checkError error, expectedMessage string) {
 		t.Errorf("the check failed with %q, expected the failure %q", checkError, expectedMessage)
 	}
 }
+
+// RequireIntermittentFailure is RequireFailure for a bug that shows only in some runs. It repeats check while that passes, at most maxAttemptCount times.
+func RequireIntermittentFailure(t Reporter, maxAttemptCount int, check func(attempt int) error, expectedMessage string) {
+	t.Helper()
+	var checkError error
+	for attempt := 0; attempt < maxAttemptCount && checkError == nil; attempt++ {
+		t.Logf("attempt %d of at most %d", attempt+1, maxAttemptCount)
+		checkError = check(attempt)
+	}
+	RequireFailure(t, checkError, expectedMessage)
+}

@@ -32,3 +32,17 @@ func TestOnlyTheNamedFailureIsAccepted(t *testing.T) {
 		require.Equal(t, test.failsAllow, allowing.hasFailed, name)
 	}
 }
+
+func TestIntermittentFailureMustOccurInSomeAttempt(t *testing.T) {
+	failInThirdAttempt := func(attempt int) error {
+		if attempt == 2 {
+			return errors.New("3 ranges have no owner")
+		}
+		return nil
+	}
+	for maxAttemptCount, expected := range map[int]bool{2: true, 3: false, 4: false} {
+		reporter := &recordingReporter{TB: t}
+		RequireIntermittentFailure(reporter, maxAttemptCount, failInThirdAttempt, "no owner")
+		require.Equal(t, expected, reporter.hasFailed, "maxAttemptCount=%d", maxAttemptCount)
+	}
+}

@@ -74,29 +74,31 @@ func startWithoutClientDescriptors(t *testing.T) (*clustertest.Cluster, *transpo
 	return limited, dialer
 }
 
-func TestConcurrentHTTPDeletionsSucceedWhileClientsHoldAllOfTheirDescriptors(t *testing.T) {
+func TestKnownIssueDeletionsAtDescriptorLimit(t *testing.T) {
 	const deletionCount = descriptorLimit / 8
 	t.Parallel()
 	limited, dialer := startWithoutClientDescriptors(t)
 	url := limited.GetProcess("node-0").HTTPURL + "/v1/streams?stream=a&stream=b&stream=c&stream=d"
-	deletions, ctx := errgroup.WithContext(t.Context())
-	for range deletionCount {
-		request, err := http.NewRequestWithContext(ctx, http.MethodDelete, url, nil)
-		require.NoError(t, err)
-		deletions.Go(func() error {
-			response, err := dialer.Do(request)
-			if err != nil {
-				return fmt.Errorf("a deletion failed: %w", err)
-			}
-			defer response.Body.Close()
-			if response.StatusCode == http.StatusServiceUnavailable {
-				return fmt.Errorf("a deletion failed: %s", response.Status)
-			}
-			assert.Equal(t, http.StatusOK, response.StatusCode)
-			return nil
-		})
-	}
-	expectedfailure.AllowFailure(t, deletions.Wait(), "a deletion failed")
+	expectedfailure.RequireIntermittentFailure(t, 20, func(int) error {
+		deletions, ctx := errgroup.WithContext(t.Context())
+		for range deletionCount {
+			request, err := http.NewRequestWithContext(ctx, http.MethodDelete, url, nil)
+			require.NoError(t, err)
+			deletions.Go(func() error {
+				response, err := dialer.Do(request)
+				if err != nil {
+					return fmt.Errorf("a deletion failed: %w", err)
+				}
+				defer response.Body.Close()
+				if response.StatusCode == http.StatusServiceUnavailable {
+					return fmt.Errorf("a deletion failed: %s", response.Status)
+				}
+				assert.Equal(t, http.StatusOK, response.StatusCode)
+				return nil
+			})
+		}
+		return deletions.Wait()
+	}, "a deletion failed")
 }
 
 func TestHTTPWritesSucceedWhileClientsHoldAllOfTheirDescriptors(t *testing.T) {
@@ -134,7 +136,7 @@ func (c throttledConn) Write(data []byte) (writtenBytes int, _ error) {
 	return writtenBytes, nil
 }
 
-func TestWriteLeavesASaturatedPathThatDelaysNoProbe(t *testing.T) {
+func TestKnownIssueWriteStaysOnSaturatedPath(t *testing.T) {
 	const bytesPerSecond, burstBytes, runCount, runPoints = 256 << 10, 32 << 10, 128, 1 << 14
 	t.Parallel()
 	clustertest.ReserveCPUs(t, clustertest.LightLoadCPUCount)
@@ -149,23 +151,25 @@ func TestWriteLeavesASaturatedPathThatDelaysNoProbe(t *testing.T) {
 		}
 		return throttledConn{conn, rate.NewLimiter(bytesPerSecond, burstBytes)}, nil
 	}
-	producer, err := client.Connect(t.Context(), started.URL(), client.Options{DialContext: dial})
-	require.NoError(t, err)
-	defer producer.Close()
-
-	ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
-	defer cancel()
-	writer, random := producer.NewWriter(client.WriterOptions{}), makeRandom(t, 0)
-	for run := range int64(runCount) {
-		var points series.Points
-		for index := range int64(runPoints) {
-			points.Times, points.Values = append(points.Times, run*runPoints+index), append(points.Values, random.Float64())
-		}
-		_, err = writer.Write(ctx, client.Run{Stream: stream, Points: points})
-		require.NoError(t, err)
-	}
 	// A forwarder can win a race by chance.
-	expectedfailure.AllowFailure(t, writer.Flush(ctx), "deadline exceeded")
+	expectedfailure.RequireIntermittentFailure(t, 10, func(int) error {
+		producer, err := client.Connect(t.Context(), started.URL(), client.Options{DialContext: dial})
+		require.NoError(t, err)
+		defer producer.Close()
+
+		ctx, cancel := context.WithTimeout(t.Context(), recoveryTimeout)
+		defer cancel()
+		writer, random := producer.NewWriter(client.WriterOptions{}), makeRandom(t, 0)
+		for run := range int64(runCount) {
+			var points series.Points
+			for index := range int64(runPoints) {
+				points.Times, points.Values = append(points.Times, run*runPoints+index), append(points.Values, random.Float64())
+			}
+			_, err = writer.Write(ctx, client.Run{Stream: stream, Points: points})
+			require.NoError(t, err)
+		}
+		return writer.Flush(ctx)
+	}, "deadline exceeded")
 }
 
 // queuedLink counts the bytes that a client sends, and delays each of its reads by delayNanoseconds, as a full queue does.
@@ -195,7 +199,7 @@ func (c queuedConn) Read(data []byte) (int, error) {
 	return count, err
 }
 
-func TestDelayedWriterLetsTheQueueOfANarrowLinkDrain(t *testing.T) {
+func TestKnownIssueProbesFillNarrowLink(t *testing.T) {
 	const linkBytesPerSecond, measuredSeconds = 64_000 / 8, 6
 	t.Parallel()
 	clustertest.ReserveCPUs(t, clustertest.LightLoadCPUCount)
@@ -215,17 +219,21 @@ func TestDelayedWriterLetsTheQueueOfANarrowLinkDrain(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
-	writeFrame(0)
-	require.NoError(t, writer.Flush(t.Context()))
+	// A lack of CPU time slows the probes down.
+	expectedfailure.RequireIntermittentFailure(t, 10, func(int) error {
+		link.delayNanoseconds.Store(0)
+		writeFrame(0)
+		require.NoError(t, writer.Flush(t.Context()))
 
-	link.sentBytes.Store(0)
-	link.delayNanoseconds.Store(int64(time.Second))
-	for second := range int64(measuredSeconds) {
-		writeFrame(second + 1)
-		time.Sleep(time.Second)
-	}
-	if bytesPerSecond := link.sentBytes.Load() / measuredSeconds; bytesPerSecond >= linkBytesPerSecond {
-		err = fmt.Errorf("the client sends %d bytes/s, which sustains the queue of a link of %d bytes/s", bytesPerSecond, linkBytesPerSecond)
-	}
-	expectedfailure.AllowFailure(t, err, "sustains the queue") // A lack of CPU time slows the probes down.
+		link.sentBytes.Store(0)
+		link.delayNanoseconds.Store(int64(time.Second))
+		for second := range int64(measuredSeconds) {
+			writeFrame(second + 1)
+			time.Sleep(time.Second)
+		}
+		if bytesPerSecond := link.sentBytes.Load() / measuredSeconds; bytesPerSecond >= linkBytesPerSecond {
+			return fmt.Errorf("the client sends %d bytes/s, which sustains the queue of a link of %d bytes/s", bytesPerSecond, linkBytesPerSecond)
+		}
+		return nil
+	}, "sustains the queue")
 }

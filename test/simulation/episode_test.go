@@ -1,3 +1,5 @@
+//go:build e2e
+
 package simulation
 
 import (
@@ -14,9 +16,6 @@ var (
 	episodesPerSeed  = flag.Int("episodes-per-seed", 3, "the number of consecutive episodes in one cluster")
 	maxEpisodeTime   = flag.Duration("max-episode-time", 6*time.Second, "the duration to which longer episodes are scaled down")
 )
-
-// maxEpisodeStall is the goal for a cluster on one host.
-const maxEpisodeStall = 500 * time.Millisecond
 
 func TestEpisodesOfRandomFaultsStayWithinTheStallBound(t *testing.T) {
 	t.Parallel()

@@ -85,3 +85,6 @@ func TestScenarioFailedForwarderIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// maxEpisodeStall is the goal for a cluster on one host.
+const maxEpisodeStall = 500 * time.Millisecond

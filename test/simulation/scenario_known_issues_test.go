@@ -1,3 +1,5 @@
+//go:build e2e
+
 package simulation
 
 import (
@@ -11,14 +13,7 @@ const lastingFaultDuration = 3 * time.Minute
 
 // findViolation runs script on a serving cluster with the default settings, for one seed.
 func findViolation(script func(*Cluster)) error {
-	scenario := Scenario{Settings: MakeDefaultSettings(), Script: func(c *Cluster) {
-		c.WaitUntilServing()
-		script(c)
-	}}
-	if violation := scenario.Run(*firstSeed, nil).Violation; violation != nil {
-		return violation
-	}
-	return nil
+	return findScriptViolation(MakeDefaultSettings(), script)
 }
 
 func blockBothLinks(first, second *Host, duration time.Duration) {

@@ -1,3 +1,5 @@
+//go:build e2e
+
 package simulation
 
 import (
@@ -137,11 +139,15 @@ func TestScenarioBackupCanUndoADeletion(t *testing.T) {
 
 // findScriptViolation runs script with one seed.
 func findScriptViolation(settings Settings, script func(*Cluster)) error {
+	return findSeedViolation(settings, *firstSeed, script)
+}
+
+func findSeedViolation(settings Settings, seed uint64, script func(*Cluster)) error {
 	scenario := Scenario{Settings: settings, Script: func(c *Cluster) {
 		c.WaitUntilServing()
 		script(c)
 	}}
-	if violation := scenario.Run(*firstSeed, nil).Violation; violation != nil {
+	if violation := scenario.Run(seed, nil).Violation; violation != nil {
 		return violation
 	}
 	return nil

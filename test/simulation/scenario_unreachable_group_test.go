@@ -1,3 +1,5 @@
+//go:build e2e
+
 package simulation
 
 import (
@@ -9,12 +11,12 @@ import (
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
-func TestScenarioRebalancingAvoidsNodesThatCannotReachTheJournalGroup(t *testing.T) {
+func TestKnownIssueHandoffToNodeWithoutJournalGroup(t *testing.T) {
 	t.Parallel()
 	const check = "no range stays in replay"
 	settings := MakeDefaultSettings()
 	settings.GroupCount, settings.NodeCount = 2, 2
-	err := findScriptViolation(settings, func(c *Cluster) {
+	script := func(c *Cluster) {
 		c.WaitForState("both groups have a node", func(state *cluster.State) bool {
 			open := state.ListOpenJournals()
 			return len(open) == 2 && open[0].Group != open[1].Group
@@ -38,6 +40,6 @@ func TestScenarioRebalancingAvoidsNodesThatCannotReachTheJournalGroup(t *testing
 				return
 			}
 		}
-	})
-	expectedfailure.AllowFailure(t, err, check)
+	}
+	expectedfailure.RequireIntermittentFailure(t, 10, func(attempt int) error { return findSeedViolation(settings, *firstSeed+uint64(attempt), script) }, check)
 }

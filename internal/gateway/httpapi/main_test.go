@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -97,4 +98,13 @@ func (s *testServer) requireStatus(t *testing.T, line, body string, expected int
 	actual, reply := s.send(t, line, body)
 	require.Equal(t, expected, actual, "%s %s returned %s", line, body, reply)
 	return reply
+}
+
+// formatList joins the results of format for the indexes below count with commas.
+func formatList(format string, count int) string {
+	elements := make([]string, count)
+	for index := range elements {
+		elements[index] = fmt.Sprintf(format, index)
+	}
+	return strings.Join(elements, ",")
 }

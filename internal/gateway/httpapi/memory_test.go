@@ -1,3 +1,5 @@
+//go:build e2e
+
 package httpapi
 
 import (
@@ -18,15 +20,6 @@ import (
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/series"
 )
-
-// formatList joins the results of format for the indexes below count with commas.
-func formatList(format string, count int) string {
-	elements := make([]string, count)
-	for index := range elements {
-		elements[index] = fmt.Sprintf(format, index)
-	}
-	return strings.Join(elements, ",")
-}
 
 func TestParsersStopAtTheLimitsOfTags(t *testing.T) {
 	line := "m," + formatList("k%d=v", series.MaxTagCount) + " " + formatList("f%d=1", maxStreamsPerWrite)

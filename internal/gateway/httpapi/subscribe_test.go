@@ -48,14 +48,14 @@ func readUntil(t *testing.T, subscription *eventclient.Subscription, text string
 }
 
 // checkCursorWithinLargeWrite fails if connections that end after 3 MB could never deliver one write.
-func checkCursorWithinLargeWrite(t *testing.T, s *testServer) error {
+func checkCursorWithinLargeWrite(t *testing.T, s *testServer, name string) error {
 	const firstTime, pointCount, connectionBytes = 1_800_000_000_000_000_000, 200_000, 3_000_000
-	subscription, cursor := s.subscribe(t, "prefix=backfill", "")
+	subscription, cursor := s.subscribe(t, "prefix="+name, "")
 	times := make([]string, pointCount)
 	for index := range times {
 		times[index] = strconv.Itoa(firstTime + index)
 	}
-	s.writeStream(t, "backfill", "", strings.Join(times, ","), strings.Repeat("1,", pointCount-1)+"1")
+	s.writeStream(t, name, "", strings.Join(times, ","), strings.Repeat("1,", pointCount-1)+"1")
 	for byteCount := 0; ; {
 		event, err := subscription.ReadEvent()
 		require.NoError(t, err)
@@ -125,8 +125,10 @@ func TestSubscribe(t *testing.T) {
 		readUntil(t, resumed, `{"name":"retagged","times":[1],"values":[1]}`)
 	})
 
-	t.Run("CursorAdvancesWithinALargeWrite", func(t *testing.T) {
-		expectedfailure.AllowFailure(t, checkCursorWithinLargeWrite(t, s), "without a new cursor")
+	t.Run("KnownIssueCursorWithinLargeWrite", func(t *testing.T) {
+		expectedfailure.RequireIntermittentFailure(t, 10, func(attempt int) error {
+			return checkCursorWithinLargeWrite(t, s, fmt.Sprintf("backfill-%d", attempt))
+		}, "without a new cursor")
 	})
 
 	t.Run("invalid requests", func(t *testing.T) {

@@ -40,7 +40,7 @@ func (c *silentConn) Close() error {
 	return c.Conn.Close()
 }
 
-func TestUndoLeavesANodeWhosePathBecomesSilent(t *testing.T) {
+func TestKnownIssueUndoWaitsOnSilentPath(t *testing.T) {
 	s := startTestServer(t, localcluster.Config{NodeCount: 3})
 	var silentAddress atomic.Value
 	connection, err := client.Connect(t.Context(), s.cluster.URL(), client.Options{
@@ -55,12 +55,14 @@ func TestUndoLeavesANodeWhosePathBecomesSilent(t *testing.T) {
 	require.NotEmpty(t, owners)
 	silentAddress.Store(owners[0].Address)
 
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	var calls sync.WaitGroup
-	for range 24 { // Each call starts at a random node. Any reply ends it.
-		calls.Go(func() { _ = connection.UndoDeletions(ctx, nil) })
-	}
-	calls.Wait()
-	expectedfailure.AllowFailure(t, ctx.Err(), "deadline exceeded")
+	expectedfailure.RequireIntermittentFailure(t, 3, func(int) error {
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		var calls sync.WaitGroup
+		for range 24 { // Each call starts at a random node. Any reply ends it.
+			calls.Go(func() { _ = connection.UndoDeletions(ctx, nil) })
+		}
+		calls.Wait()
+		return ctx.Err()
+	}, "deadline exceeded")
 }

@@ -1,3 +1,5 @@
+//go:build e2e
+
 package etcdmember
 
 import (
@@ -54,8 +56,15 @@ func TestMembersWithSwappedAddressesDoNotBothResume(t *testing.T) {
 
 // Both resume, and the membership keeps their former URLs. They then reach a, but not each other.
 // The failure needs one of them to remain the leader, which the load of the machine can prevent.
-func TestTwoMembersThatMoveAtOnceBecomeReady(t *testing.T) {
+func TestKnownIssueTwoMembersMoveAtOnce(t *testing.T) {
 	t.Parallel()
+	expectedfailure.RequireIntermittentFailure(t, 20, func(int) (err error) {
+		t.Run("Attempt", func(t *testing.T) { err = moveTwoMembers(t) })
+		return err
+	}, errMovedMemberNotReady.Error())
+}
+
+func moveTwoMembers(t *testing.T) error {
 	configs := makeConfigs(t, "a", "b", "c")
 	stops, peers := startMembers(t, configs...), maps.Clone(configs[0].Peers)
 	for index := 1; index < len(configs); index++ {
@@ -81,7 +90,7 @@ func TestTwoMembersThatMoveAtOnceBecomeReady(t *testing.T) {
 	if err == nil {
 		err = readUnderMovedLeader(t, configs[0], configs[1], configs[2])
 	}
-	expectedfailure.AllowFailure(t, err, errMovedMemberNotReady.Error())
+	return err
 }
 
 var errMovedMemberNotReady = errors.New("a moved member is not ready")

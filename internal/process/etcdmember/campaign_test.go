@@ -159,12 +159,3 @@ func TestCampaignWaitsUntilCompactedEntriesAreReportedAsApplied(t *testing.T) {
 		require.Equal(t, first.MemberID(), first.Leader())
 	})
 }
-
-// The test is not parallel, because the status is that of the last member of the process.
-func TestRaftStatusDescribesTheRunningMember(t *testing.T) {
-	config := makeConfigs(t, "a")[0]
-	startMembers(t, config)
-	status := readRaftStatus()
-	require.Equal(t, raft.StateLeader, status.RaftState)
-	require.Positive(t, status.Applied)
-}

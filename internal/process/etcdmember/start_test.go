@@ -1,3 +1,5 @@
+//go:build e2e
+
 package etcdmember
 
 import (
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/raft/v3"
 
 	"github.com/phasordb/phasordb/internal/platform/security"
 	"github.com/phasordb/phasordb/internal/process/access"
@@ -108,4 +111,13 @@ func TestMemberJoinsThroughAQuorumThatItsPeersDoNotList(t *testing.T) {
 	joining := makeConfigs(t, "c")[0]
 	joining.Peers["a"] = configs[0].PeerListen
 	require.NoError(t, startMember(t, joining))
+}
+
+// The test is not parallel, because the status is that of the last member of the process.
+func TestRaftStatusDescribesTheRunningMember(t *testing.T) {
+	config := makeConfigs(t, "a")[0]
+	startMembers(t, config)
+	status := readRaftStatus()
+	require.Equal(t, raft.StateLeader, status.RaftState)
+	require.Positive(t, status.Applied)
 }
