@@ -14,3 +14,21 @@ func (x *Mutation) GetRunID() (id series.RunID) {
 	}
 	return id
 }
+
+// NewConflict returns the message of conflict.
+func NewConflict(conflict series.Conflict) *Conflict {
+	message := &Conflict{Interval: NewInterval(conflict.Interval), Count: conflict.Count, Runs: make([][]byte, len(conflict.Runs))}
+	for index := range conflict.Runs {
+		message.Runs[index] = conflict.Runs[index][:]
+	}
+	return message
+}
+
+// ToSeries is the inverse of NewConflict.
+func (c *Conflict) ToSeries() series.Conflict {
+	conflict := series.Conflict{Interval: c.Interval.ToSeries(), Count: c.Count, Runs: make([]series.RunID, len(c.Runs))}
+	for index, run := range c.Runs {
+		copy(conflict.Runs[index][:], run)
+	}
+	return conflict
+}

@@ -70,6 +70,56 @@ func (QueryRequest_Nearest_Direction) EnumDescriptor() ([]byte, []int) {
 	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{0, 3, 0}
 }
 
+// A node of release 0.4.0 always returns the metadata. Its cluster has no conflicts.
+type QueryRequest_Describe_Subject int32
+
+const (
+	QueryRequest_Describe_SUBJECT_METADATA      QueryRequest_Describe_Subject = 0 // Page.stream. It ignores the interval.
+	QueryRequest_Describe_SUBJECT_CONFLICTS     QueryRequest_Describe_Subject = 1 // Page.conflicts.
+	QueryRequest_Describe_SUBJECT_HAS_CONFLICTS QueryRequest_Describe_Subject = 2 // Page.has_conflicts.
+)
+
+// Enum value maps for QueryRequest_Describe_Subject.
+var (
+	QueryRequest_Describe_Subject_name = map[int32]string{
+		0: "SUBJECT_METADATA",
+		1: "SUBJECT_CONFLICTS",
+		2: "SUBJECT_HAS_CONFLICTS",
+	}
+	QueryRequest_Describe_Subject_value = map[string]int32{
+		"SUBJECT_METADATA":      0,
+		"SUBJECT_CONFLICTS":     1,
+		"SUBJECT_HAS_CONFLICTS": 2,
+	}
+)
+
+func (x QueryRequest_Describe_Subject) Enum() *QueryRequest_Describe_Subject {
+	p := new(QueryRequest_Describe_Subject)
+	*p = x
+	return p
+}
+
+func (x QueryRequest_Describe_Subject) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (QueryRequest_Describe_Subject) Descriptor() protoreflect.EnumDescriptor {
+	return file_phasordb_v1_query_proto_enumTypes[1].Descriptor()
+}
+
+func (QueryRequest_Describe_Subject) Type() protoreflect.EnumType {
+	return &file_phasordb_v1_query_proto_enumTypes[1]
+}
+
+func (x QueryRequest_Describe_Subject) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use QueryRequest_Describe_Subject.Descriptor instead.
+func (QueryRequest_Describe_Subject) EnumDescriptor() ([]byte, []int) {
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{0, 6, 0}
+}
+
 type QueryRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Targets []*QueryRequest_Target `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"` // At most 128.
@@ -306,14 +356,19 @@ func (x *QueryResponse) GetPages() []*Page {
 type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the result continues. Repeat the query with this interval.
-	Remainder     *Interval           `protobuf:"bytes,1,opt,name=remainder,proto3" json:"remainder,omitempty"`
-	Chunks        []*Chunk            `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	Windows       *WindowColumns      `protobuf:"bytes,3,opt,name=windows,proto3" json:"windows,omitempty"`
-	Excursions    []*Excursion        `protobuf:"bytes,4,rep,name=excursions,proto3" json:"excursions,omitempty"`
-	Completeness  *CompletenessReport `protobuf:"bytes,5,opt,name=completeness,proto3" json:"completeness,omitempty"`
-	Stream        *Stream             `protobuf:"bytes,6,opt,name=stream,proto3" json:"stream,omitempty"`     // The result of Describe, if the stream exists.
-	Warnings      []*Warning          `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"` // They concern the whole interval of the target.
-	Changes       []*Interval         `protobuf:"bytes,14,rep,name=changes,proto3" json:"changes,omitempty"`
+	Remainder    *Interval           `protobuf:"bytes,1,opt,name=remainder,proto3" json:"remainder,omitempty"`
+	Chunks       []*Chunk            `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	Windows      *WindowColumns      `protobuf:"bytes,3,opt,name=windows,proto3" json:"windows,omitempty"`
+	Excursions   []*Excursion        `protobuf:"bytes,4,rep,name=excursions,proto3" json:"excursions,omitempty"`
+	Completeness *CompletenessReport `protobuf:"bytes,5,opt,name=completeness,proto3" json:"completeness,omitempty"`
+	Stream       *Stream             `protobuf:"bytes,6,opt,name=stream,proto3" json:"stream,omitempty"`     // The result of Describe, if the stream exists.
+	Warnings     []*Warning          `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"` // They concern the whole interval of the target.
+	// Runs have different values at a time of the target's interval. It is set if this page depends on such a time.
+	HasConflicts bool        `protobuf:"varint,8,opt,name=has_conflicts,json=hasConflicts,proto3" json:"has_conflicts,omitempty"`
+	Conflicts    []*Conflict `protobuf:"bytes,9,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// Confirms Raw.run. A node of release 0.4.0 ignores that, and has only ordinary writes.
+	IsRunSelected bool        `protobuf:"varint,10,opt,name=is_run_selected,json=isRunSelected,proto3" json:"is_run_selected,omitempty"`
+	Changes       []*Interval `protobuf:"bytes,14,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,9 +452,91 @@ func (x *Page) GetWarnings() []*Warning {
 	return nil
 }
 
+func (x *Page) GetHasConflicts() bool {
+	if x != nil {
+		return x.HasConflicts
+	}
+	return false
+}
+
+func (x *Page) GetConflicts() []*Conflict {
+	if x != nil {
+		return x.Conflicts
+	}
+	return nil
+}
+
+func (x *Page) GetIsRunSelected() bool {
+	if x != nil {
+		return x.IsRunSelected
+	}
+	return false
+}
+
 func (x *Page) GetChanges() []*Interval {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+// Consecutive times at which the same runs have different values.
+type Conflict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Interval      *Interval              `protobuf:"bytes,1,opt,name=interval,proto3" json:"interval,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"` // The times with different values.
+	Runs          [][]byte               `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`    // The 16-byte IDs, the preferred one first.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Conflict) Reset() {
+	*x = Conflict{}
+	mi := &file_phasordb_v1_query_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Conflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Conflict) ProtoMessage() {}
+
+func (x *Conflict) ProtoReflect() protoreflect.Message {
+	mi := &file_phasordb_v1_query_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
+func (*Conflict) Descriptor() ([]byte, []int) {
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Conflict) GetInterval() *Interval {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
+func (x *Conflict) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Conflict) GetRuns() [][]byte {
+	if x != nil {
+		return x.Runs
 	}
 	return nil
 }
@@ -417,7 +554,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[3]
+	mi := &file_phasordb_v1_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +566,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[3]
+	mi := &file_phasordb_v1_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +579,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{3}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Warning) GetCode() string {
@@ -486,7 +623,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[4]
+	mi := &file_phasordb_v1_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +635,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[4]
+	mi := &file_phasordb_v1_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +648,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{4}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Chunk) GetCount() uint32 {
@@ -558,7 +695,7 @@ type WindowColumns struct {
 
 func (x *WindowColumns) Reset() {
 	*x = WindowColumns{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[5]
+	mi := &file_phasordb_v1_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +707,7 @@ func (x *WindowColumns) String() string {
 func (*WindowColumns) ProtoMessage() {}
 
 func (x *WindowColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[5]
+	mi := &file_phasordb_v1_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +720,7 @@ func (x *WindowColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowColumns.ProtoReflect.Descriptor instead.
 func (*WindowColumns) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{5}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WindowColumns) GetStart() []int64 {
@@ -654,7 +791,7 @@ type Excursion struct {
 
 func (x *Excursion) Reset() {
 	*x = Excursion{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[6]
+	mi := &file_phasordb_v1_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +803,7 @@ func (x *Excursion) String() string {
 func (*Excursion) ProtoMessage() {}
 
 func (x *Excursion) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[6]
+	mi := &file_phasordb_v1_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +816,7 @@ func (x *Excursion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excursion.ProtoReflect.Descriptor instead.
 func (*Excursion) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{6}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Excursion) GetFirst() int64 {
@@ -723,7 +860,7 @@ type CompletenessReport struct {
 
 func (x *CompletenessReport) Reset() {
 	*x = CompletenessReport{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[7]
+	mi := &file_phasordb_v1_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +872,7 @@ func (x *CompletenessReport) String() string {
 func (*CompletenessReport) ProtoMessage() {}
 
 func (x *CompletenessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[7]
+	mi := &file_phasordb_v1_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +885,7 @@ func (x *CompletenessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompletenessReport.ProtoReflect.Descriptor instead.
 func (*CompletenessReport) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{7}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompletenessReport) GetExpected() uint64 {
@@ -808,7 +945,7 @@ type ListStreamsRequest struct {
 
 func (x *ListStreamsRequest) Reset() {
 	*x = ListStreamsRequest{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[8]
+	mi := &file_phasordb_v1_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +957,7 @@ func (x *ListStreamsRequest) String() string {
 func (*ListStreamsRequest) ProtoMessage() {}
 
 func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[8]
+	mi := &file_phasordb_v1_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +970,7 @@ func (x *ListStreamsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsRequest.ProtoReflect.Descriptor instead.
 func (*ListStreamsRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{8}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListStreamsRequest) GetRanges() []uint32 {
@@ -917,7 +1054,7 @@ type ListStreamsResponse struct {
 
 func (x *ListStreamsResponse) Reset() {
 	*x = ListStreamsResponse{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[9]
+	mi := &file_phasordb_v1_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1066,7 @@ func (x *ListStreamsResponse) String() string {
 func (*ListStreamsResponse) ProtoMessage() {}
 
 func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[9]
+	mi := &file_phasordb_v1_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1079,7 @@ func (x *ListStreamsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsResponse.ProtoReflect.Descriptor instead.
 func (*ListStreamsResponse) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{9}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListStreamsResponse) GetStreams() []*Stream {
@@ -978,7 +1115,7 @@ type MeasureSnapshotRequest struct {
 
 func (x *MeasureSnapshotRequest) Reset() {
 	*x = MeasureSnapshotRequest{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[10]
+	mi := &file_phasordb_v1_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1127,7 @@ func (x *MeasureSnapshotRequest) String() string {
 func (*MeasureSnapshotRequest) ProtoMessage() {}
 
 func (x *MeasureSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[10]
+	mi := &file_phasordb_v1_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1140,7 @@ func (x *MeasureSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*MeasureSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{10}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MeasureSnapshotRequest) GetSnapshot() uint64 {
@@ -1037,7 +1174,7 @@ type QueryRequest_Target struct {
 
 func (x *QueryRequest_Target) Reset() {
 	*x = QueryRequest_Target{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[11]
+	mi := &file_phasordb_v1_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1186,7 @@ func (x *QueryRequest_Target) String() string {
 func (*QueryRequest_Target) ProtoMessage() {}
 
 func (x *QueryRequest_Target) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[11]
+	mi := &file_phasordb_v1_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,13 +1220,15 @@ type QueryRequest_Raw struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller can decode Chunk.block.
 	AcceptsBlocks bool `protobuf:"varint,1,opt,name=accepts_blocks,json=acceptsBlocks,proto3" json:"accepts_blocks,omitempty"`
+	// If set, the 16-byte ID of the only run whose points are returned. Zeros denote the ordinary writes.
+	Run           []byte `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryRequest_Raw) Reset() {
 	*x = QueryRequest_Raw{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[12]
+	mi := &file_phasordb_v1_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1240,7 @@ func (x *QueryRequest_Raw) String() string {
 func (*QueryRequest_Raw) ProtoMessage() {}
 
 func (x *QueryRequest_Raw) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[12]
+	mi := &file_phasordb_v1_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,6 +1263,13 @@ func (x *QueryRequest_Raw) GetAcceptsBlocks() bool {
 	return false
 }
 
+func (x *QueryRequest_Raw) GetRun() []byte {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
 // The non-empty windows, anchored at the start of the interval.
 type QueryRequest_Windows struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1137,7 +1283,7 @@ type QueryRequest_Windows struct {
 
 func (x *QueryRequest_Windows) Reset() {
 	*x = QueryRequest_Windows{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[13]
+	mi := &file_phasordb_v1_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1295,7 @@ func (x *QueryRequest_Windows) String() string {
 func (*QueryRequest_Windows) ProtoMessage() {}
 
 func (x *QueryRequest_Windows) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[13]
+	mi := &file_phasordb_v1_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1338,7 @@ type QueryRequest_Nearest struct {
 
 func (x *QueryRequest_Nearest) Reset() {
 	*x = QueryRequest_Nearest{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[14]
+	mi := &file_phasordb_v1_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1350,7 @@ func (x *QueryRequest_Nearest) String() string {
 func (*QueryRequest_Nearest) ProtoMessage() {}
 
 func (x *QueryRequest_Nearest) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[14]
+	mi := &file_phasordb_v1_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1404,7 @@ type QueryRequest_Excursions struct {
 
 func (x *QueryRequest_Excursions) Reset() {
 	*x = QueryRequest_Excursions{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[15]
+	mi := &file_phasordb_v1_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1416,7 @@ func (x *QueryRequest_Excursions) String() string {
 func (*QueryRequest_Excursions) ProtoMessage() {}
 
 func (x *QueryRequest_Excursions) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[15]
+	mi := &file_phasordb_v1_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1470,7 @@ type QueryRequest_Completeness struct {
 
 func (x *QueryRequest_Completeness) Reset() {
 	*x = QueryRequest_Completeness{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[16]
+	mi := &file_phasordb_v1_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1482,7 @@ func (x *QueryRequest_Completeness) String() string {
 func (*QueryRequest_Completeness) ProtoMessage() {}
 
 func (x *QueryRequest_Completeness) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[16]
+	mi := &file_phasordb_v1_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,14 +1513,15 @@ func (x *QueryRequest_Completeness) GetMaxGaps() uint32 {
 }
 
 type QueryRequest_Describe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state         protoimpl.MessageState        `protogen:"open.v1"`
+	Subject       QueryRequest_Describe_Subject `protobuf:"varint,1,opt,name=subject,proto3,enum=phasordb.v1.QueryRequest_Describe_Subject" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryRequest_Describe) Reset() {
 	*x = QueryRequest_Describe{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[17]
+	mi := &file_phasordb_v1_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1533,7 @@ func (x *QueryRequest_Describe) String() string {
 func (*QueryRequest_Describe) ProtoMessage() {}
 
 func (x *QueryRequest_Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[17]
+	mi := &file_phasordb_v1_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,6 +1549,13 @@ func (*QueryRequest_Describe) Descriptor() ([]byte, []int) {
 	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{0, 6}
 }
 
+func (x *QueryRequest_Describe) GetSubject() QueryRequest_Describe_Subject {
+	if x != nil {
+		return x.Subject
+	}
+	return QueryRequest_Describe_SUBJECT_METADATA
+}
+
 // Disjoint intervals that cover every write and deletion after a snapshot.
 type QueryRequest_Changes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1412,7 +1566,7 @@ type QueryRequest_Changes struct {
 
 func (x *QueryRequest_Changes) Reset() {
 	*x = QueryRequest_Changes{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[18]
+	mi := &file_phasordb_v1_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1578,7 @@ func (x *QueryRequest_Changes) String() string {
 func (*QueryRequest_Changes) ProtoMessage() {}
 
 func (x *QueryRequest_Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[18]
+	mi := &file_phasordb_v1_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1611,7 @@ type CompletenessReport_Gap struct {
 
 func (x *CompletenessReport_Gap) Reset() {
 	*x = CompletenessReport_Gap{}
-	mi := &file_phasordb_v1_query_proto_msgTypes[19]
+	mi := &file_phasordb_v1_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1623,7 @@ func (x *CompletenessReport_Gap) String() string {
 func (*CompletenessReport_Gap) ProtoMessage() {}
 
 func (x *CompletenessReport_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_phasordb_v1_query_proto_msgTypes[19]
+	mi := &file_phasordb_v1_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1636,7 @@ func (x *CompletenessReport_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompletenessReport_Gap.ProtoReflect.Descriptor instead.
 func (*CompletenessReport_Gap) Descriptor() ([]byte, []int) {
-	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{7, 0}
+	return file_phasordb_v1_query_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *CompletenessReport_Gap) GetInterval() *Interval {
@@ -1503,8 +1657,7 @@ var File_phasordb_v1_query_proto protoreflect.FileDescriptor
 
 const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\x86\n" +
-	"\n" +
+	"\x17phasordb/v1/query.proto\x12\vphasordb.v1\x1a\x18phasordb/v1/common.proto\x1a\x1aphasordb/v1/snapshot.proto\x1a\x16phasordb/v1/undo.proto\"\xb2\v\n" +
 	"\fQueryRequest\x12:\n" +
 	"\atargets\x18\x01 \x03(\v2 .phasordb.v1.QueryRequest.TargetR\atargets\x12\x1d\n" +
 	"\n" +
@@ -1521,9 +1674,10 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\achanges\x18\x0e \x01(\v2!.phasordb.v1.QueryRequest.ChangesH\x00R\achanges\x1aS\n" +
 	"\x06Target\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\fR\x06stream\x121\n" +
-	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x1a,\n" +
+	"\binterval\x18\x02 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x1a>\n" +
 	"\x03Raw\x12%\n" +
-	"\x0eaccepts_blocks\x18\x01 \x01(\bR\racceptsBlocks\x1aS\n" +
+	"\x0eaccepts_blocks\x18\x01 \x01(\bR\racceptsBlocks\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\fR\x03run\x1aS\n" +
 	"\aWindows\x12\x14\n" +
 	"\x05width\x18\x01 \x01(\x03R\x05width\x122\n" +
 	"\x15uses_arithmetic_means\x18\x02 \x01(\bR\x13usesArithmeticMeans\x1a\xe0\x01\n" +
@@ -1543,14 +1697,18 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\x12uses_stored_values\x18\x04 \x01(\bR\x10usesStoredValues\x1a=\n" +
 	"\fCompleteness\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12\x19\n" +
-	"\bmax_gaps\x18\x02 \x01(\rR\amaxGaps\x1a\n" +
-	"\n" +
-	"\bDescribe\x1a\x1f\n" +
+	"\bmax_gaps\x18\x02 \x01(\rR\amaxGaps\x1a\xa3\x01\n" +
+	"\bDescribe\x12D\n" +
+	"\asubject\x18\x01 \x01(\x0e2*.phasordb.v1.QueryRequest.Describe.SubjectR\asubject\"Q\n" +
+	"\aSubject\x12\x14\n" +
+	"\x10SUBJECT_METADATA\x10\x00\x12\x15\n" +
+	"\x11SUBJECT_CONFLICTS\x10\x01\x12\x19\n" +
+	"\x15SUBJECT_HAS_CONFLICTS\x10\x02\x1a\x1f\n" +
 	"\aChanges\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05sinceB\x06\n" +
 	"\x04kind\"8\n" +
 	"\rQueryResponse\x12'\n" +
-	"\x05pages\x18\x01 \x03(\v2\x11.phasordb.v1.PageR\x05pages\"\xaa\x03\n" +
+	"\x05pages\x18\x01 \x03(\v2\x11.phasordb.v1.PageR\x05pages\"\xac\x04\n" +
 	"\x04Page\x123\n" +
 	"\tremainder\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\tremainder\x12*\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x12.phasordb.v1.ChunkR\x06chunks\x124\n" +
@@ -1560,8 +1718,16 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"excursions\x12C\n" +
 	"\fcompleteness\x18\x05 \x01(\v2\x1f.phasordb.v1.CompletenessReportR\fcompleteness\x12+\n" +
 	"\x06stream\x18\x06 \x01(\v2\x13.phasordb.v1.StreamR\x06stream\x120\n" +
-	"\bwarnings\x18\a \x03(\v2\x14.phasordb.v1.WarningR\bwarnings\x12/\n" +
-	"\achanges\x18\x0e \x03(\v2\x15.phasordb.v1.IntervalR\achanges\"a\n" +
+	"\bwarnings\x18\a \x03(\v2\x14.phasordb.v1.WarningR\bwarnings\x12#\n" +
+	"\rhas_conflicts\x18\b \x01(\bR\fhasConflicts\x123\n" +
+	"\tconflicts\x18\t \x03(\v2\x15.phasordb.v1.ConflictR\tconflicts\x12&\n" +
+	"\x0fis_run_selected\x18\n" +
+	" \x01(\bR\risRunSelected\x12/\n" +
+	"\achanges\x18\x0e \x03(\v2\x15.phasordb.v1.IntervalR\achanges\"g\n" +
+	"\bConflict\x121\n" +
+	"\binterval\x18\x01 \x01(\v2\x15.phasordb.v1.IntervalR\binterval\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x12\n" +
+	"\x04runs\x18\x03 \x03(\fR\x04runs\"a\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1641,75 +1807,80 @@ func file_phasordb_v1_query_proto_rawDescGZIP() []byte {
 	return file_phasordb_v1_query_proto_rawDescData
 }
 
-var file_phasordb_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_phasordb_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_phasordb_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_phasordb_v1_query_proto_goTypes = []any{
 	(QueryRequest_Nearest_Direction)(0), // 0: phasordb.v1.QueryRequest.Nearest.Direction
-	(*QueryRequest)(nil),                // 1: phasordb.v1.QueryRequest
-	(*QueryResponse)(nil),               // 2: phasordb.v1.QueryResponse
-	(*Page)(nil),                        // 3: phasordb.v1.Page
-	(*Warning)(nil),                     // 4: phasordb.v1.Warning
-	(*Chunk)(nil),                       // 5: phasordb.v1.Chunk
-	(*WindowColumns)(nil),               // 6: phasordb.v1.WindowColumns
-	(*Excursion)(nil),                   // 7: phasordb.v1.Excursion
-	(*CompletenessReport)(nil),          // 8: phasordb.v1.CompletenessReport
-	(*ListStreamsRequest)(nil),          // 9: phasordb.v1.ListStreamsRequest
-	(*ListStreamsResponse)(nil),         // 10: phasordb.v1.ListStreamsResponse
-	(*MeasureSnapshotRequest)(nil),      // 11: phasordb.v1.MeasureSnapshotRequest
-	(*QueryRequest_Target)(nil),         // 12: phasordb.v1.QueryRequest.Target
-	(*QueryRequest_Raw)(nil),            // 13: phasordb.v1.QueryRequest.Raw
-	(*QueryRequest_Windows)(nil),        // 14: phasordb.v1.QueryRequest.Windows
-	(*QueryRequest_Nearest)(nil),        // 15: phasordb.v1.QueryRequest.Nearest
-	(*QueryRequest_Excursions)(nil),     // 16: phasordb.v1.QueryRequest.Excursions
-	(*QueryRequest_Completeness)(nil),   // 17: phasordb.v1.QueryRequest.Completeness
-	(*QueryRequest_Describe)(nil),       // 18: phasordb.v1.QueryRequest.Describe
-	(*QueryRequest_Changes)(nil),        // 19: phasordb.v1.QueryRequest.Changes
-	(*CompletenessReport_Gap)(nil),      // 20: phasordb.v1.CompletenessReport.Gap
-	nil,                                 // 21: phasordb.v1.ListStreamsRequest.TagsEntry
-	(*Interval)(nil),                    // 22: phasordb.v1.Interval
-	(*Stream)(nil),                      // 23: phasordb.v1.Stream
-	(*ListDeletionsRequest)(nil),        // 24: phasordb.v1.ListDeletionsRequest
-	(*SnapshotCost)(nil),                // 25: phasordb.v1.SnapshotCost
-	(*ListDeletionsResponse)(nil),       // 26: phasordb.v1.ListDeletionsResponse
+	(QueryRequest_Describe_Subject)(0),  // 1: phasordb.v1.QueryRequest.Describe.Subject
+	(*QueryRequest)(nil),                // 2: phasordb.v1.QueryRequest
+	(*QueryResponse)(nil),               // 3: phasordb.v1.QueryResponse
+	(*Page)(nil),                        // 4: phasordb.v1.Page
+	(*Conflict)(nil),                    // 5: phasordb.v1.Conflict
+	(*Warning)(nil),                     // 6: phasordb.v1.Warning
+	(*Chunk)(nil),                       // 7: phasordb.v1.Chunk
+	(*WindowColumns)(nil),               // 8: phasordb.v1.WindowColumns
+	(*Excursion)(nil),                   // 9: phasordb.v1.Excursion
+	(*CompletenessReport)(nil),          // 10: phasordb.v1.CompletenessReport
+	(*ListStreamsRequest)(nil),          // 11: phasordb.v1.ListStreamsRequest
+	(*ListStreamsResponse)(nil),         // 12: phasordb.v1.ListStreamsResponse
+	(*MeasureSnapshotRequest)(nil),      // 13: phasordb.v1.MeasureSnapshotRequest
+	(*QueryRequest_Target)(nil),         // 14: phasordb.v1.QueryRequest.Target
+	(*QueryRequest_Raw)(nil),            // 15: phasordb.v1.QueryRequest.Raw
+	(*QueryRequest_Windows)(nil),        // 16: phasordb.v1.QueryRequest.Windows
+	(*QueryRequest_Nearest)(nil),        // 17: phasordb.v1.QueryRequest.Nearest
+	(*QueryRequest_Excursions)(nil),     // 18: phasordb.v1.QueryRequest.Excursions
+	(*QueryRequest_Completeness)(nil),   // 19: phasordb.v1.QueryRequest.Completeness
+	(*QueryRequest_Describe)(nil),       // 20: phasordb.v1.QueryRequest.Describe
+	(*QueryRequest_Changes)(nil),        // 21: phasordb.v1.QueryRequest.Changes
+	(*CompletenessReport_Gap)(nil),      // 22: phasordb.v1.CompletenessReport.Gap
+	nil,                                 // 23: phasordb.v1.ListStreamsRequest.TagsEntry
+	(*Interval)(nil),                    // 24: phasordb.v1.Interval
+	(*Stream)(nil),                      // 25: phasordb.v1.Stream
+	(*ListDeletionsRequest)(nil),        // 26: phasordb.v1.ListDeletionsRequest
+	(*SnapshotCost)(nil),                // 27: phasordb.v1.SnapshotCost
+	(*ListDeletionsResponse)(nil),       // 28: phasordb.v1.ListDeletionsResponse
 }
 var file_phasordb_v1_query_proto_depIdxs = []int32{
-	12, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
-	13, // 1: phasordb.v1.QueryRequest.raw:type_name -> phasordb.v1.QueryRequest.Raw
-	14, // 2: phasordb.v1.QueryRequest.windows:type_name -> phasordb.v1.QueryRequest.Windows
-	15, // 3: phasordb.v1.QueryRequest.nearest:type_name -> phasordb.v1.QueryRequest.Nearest
-	16, // 4: phasordb.v1.QueryRequest.excursions:type_name -> phasordb.v1.QueryRequest.Excursions
-	17, // 5: phasordb.v1.QueryRequest.completeness:type_name -> phasordb.v1.QueryRequest.Completeness
-	18, // 6: phasordb.v1.QueryRequest.describe:type_name -> phasordb.v1.QueryRequest.Describe
-	19, // 7: phasordb.v1.QueryRequest.changes:type_name -> phasordb.v1.QueryRequest.Changes
-	3,  // 8: phasordb.v1.QueryResponse.pages:type_name -> phasordb.v1.Page
-	22, // 9: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
-	5,  // 10: phasordb.v1.Page.chunks:type_name -> phasordb.v1.Chunk
-	6,  // 11: phasordb.v1.Page.windows:type_name -> phasordb.v1.WindowColumns
-	7,  // 12: phasordb.v1.Page.excursions:type_name -> phasordb.v1.Excursion
-	8,  // 13: phasordb.v1.Page.completeness:type_name -> phasordb.v1.CompletenessReport
-	23, // 14: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
-	4,  // 15: phasordb.v1.Page.warnings:type_name -> phasordb.v1.Warning
-	22, // 16: phasordb.v1.Page.changes:type_name -> phasordb.v1.Interval
-	20, // 17: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
-	21, // 18: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
-	23, // 19: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
-	23, // 20: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
-	22, // 21: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
-	0,  // 22: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
-	22, // 23: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
-	1,  // 24: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
-	9,  // 25: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
-	11, // 26: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
-	24, // 27: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
-	2,  // 28: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
-	10, // 29: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
-	25, // 30: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
-	26, // 31: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
-	28, // [28:32] is the sub-list for method output_type
-	24, // [24:28] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	14, // 0: phasordb.v1.QueryRequest.targets:type_name -> phasordb.v1.QueryRequest.Target
+	15, // 1: phasordb.v1.QueryRequest.raw:type_name -> phasordb.v1.QueryRequest.Raw
+	16, // 2: phasordb.v1.QueryRequest.windows:type_name -> phasordb.v1.QueryRequest.Windows
+	17, // 3: phasordb.v1.QueryRequest.nearest:type_name -> phasordb.v1.QueryRequest.Nearest
+	18, // 4: phasordb.v1.QueryRequest.excursions:type_name -> phasordb.v1.QueryRequest.Excursions
+	19, // 5: phasordb.v1.QueryRequest.completeness:type_name -> phasordb.v1.QueryRequest.Completeness
+	20, // 6: phasordb.v1.QueryRequest.describe:type_name -> phasordb.v1.QueryRequest.Describe
+	21, // 7: phasordb.v1.QueryRequest.changes:type_name -> phasordb.v1.QueryRequest.Changes
+	4,  // 8: phasordb.v1.QueryResponse.pages:type_name -> phasordb.v1.Page
+	24, // 9: phasordb.v1.Page.remainder:type_name -> phasordb.v1.Interval
+	7,  // 10: phasordb.v1.Page.chunks:type_name -> phasordb.v1.Chunk
+	8,  // 11: phasordb.v1.Page.windows:type_name -> phasordb.v1.WindowColumns
+	9,  // 12: phasordb.v1.Page.excursions:type_name -> phasordb.v1.Excursion
+	10, // 13: phasordb.v1.Page.completeness:type_name -> phasordb.v1.CompletenessReport
+	25, // 14: phasordb.v1.Page.stream:type_name -> phasordb.v1.Stream
+	6,  // 15: phasordb.v1.Page.warnings:type_name -> phasordb.v1.Warning
+	5,  // 16: phasordb.v1.Page.conflicts:type_name -> phasordb.v1.Conflict
+	24, // 17: phasordb.v1.Page.changes:type_name -> phasordb.v1.Interval
+	24, // 18: phasordb.v1.Conflict.interval:type_name -> phasordb.v1.Interval
+	22, // 19: phasordb.v1.CompletenessReport.gaps:type_name -> phasordb.v1.CompletenessReport.Gap
+	23, // 20: phasordb.v1.ListStreamsRequest.tags:type_name -> phasordb.v1.ListStreamsRequest.TagsEntry
+	25, // 21: phasordb.v1.ListStreamsRequest.after:type_name -> phasordb.v1.Stream
+	25, // 22: phasordb.v1.ListStreamsResponse.streams:type_name -> phasordb.v1.Stream
+	24, // 23: phasordb.v1.QueryRequest.Target.interval:type_name -> phasordb.v1.Interval
+	0,  // 24: phasordb.v1.QueryRequest.Nearest.direction:type_name -> phasordb.v1.QueryRequest.Nearest.Direction
+	1,  // 25: phasordb.v1.QueryRequest.Describe.subject:type_name -> phasordb.v1.QueryRequest.Describe.Subject
+	24, // 26: phasordb.v1.CompletenessReport.Gap.interval:type_name -> phasordb.v1.Interval
+	2,  // 27: phasordb.v1.QueryService.Query:input_type -> phasordb.v1.QueryRequest
+	11, // 28: phasordb.v1.QueryService.ListStreams:input_type -> phasordb.v1.ListStreamsRequest
+	13, // 29: phasordb.v1.QueryService.MeasureSnapshot:input_type -> phasordb.v1.MeasureSnapshotRequest
+	26, // 30: phasordb.v1.QueryService.ListDeletions:input_type -> phasordb.v1.ListDeletionsRequest
+	3,  // 31: phasordb.v1.QueryService.Query:output_type -> phasordb.v1.QueryResponse
+	12, // 32: phasordb.v1.QueryService.ListStreams:output_type -> phasordb.v1.ListStreamsResponse
+	27, // 33: phasordb.v1.QueryService.MeasureSnapshot:output_type -> phasordb.v1.SnapshotCost
+	28, // 34: phasordb.v1.QueryService.ListDeletions:output_type -> phasordb.v1.ListDeletionsResponse
+	31, // [31:35] is the sub-list for method output_type
+	27, // [27:31] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_phasordb_v1_query_proto_init() }
@@ -1729,14 +1900,14 @@ func file_phasordb_v1_query_proto_init() {
 		(*QueryRequest_Describe_)(nil),
 		(*QueryRequest_Changes_)(nil),
 	}
-	file_phasordb_v1_query_proto_msgTypes[6].OneofWrappers = []any{}
+	file_phasordb_v1_query_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_phasordb_v1_query_proto_rawDesc), len(file_phasordb_v1_query_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   21,
+			NumEnums:      2,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
