@@ -53,6 +53,9 @@ type Client struct {
 	snapshot series.Snapshot
 	// usesArithmeticMeans is set in a result of WithArithmeticMeans.
 	usesArithmeticMeans bool
+	// run is set in a result of WithRun, and observeConflict in one of WithConflictObserver.
+	run             *series.RunID
+	observeConflict func(series.StreamID)
 }
 
 // Owner identifies a storage node.

@@ -48,6 +48,10 @@ func (c *cursor) popPage() *pb.Page {
 // fetchPages appends the next page to each cursor. A page ends at a time and
 // the next one starts there, so a retry on any owner neither skips nor repeats.
 func (c *Client) fetchPages(ctx context.Context, query *pb.QueryRequest, cursors []*cursor, pageBytes int) error {
+	query, err := c.selectRun(query)
+	if err != nil {
+		return err
+	}
 	call := routedCall{client: c, ranges: make([]uint32, len(cursors))}
 	for index, current := range cursors {
 		call.ranges[index] = series.RangeOf(current.id, c.RangeCount())
@@ -66,6 +70,7 @@ func (c *Client) fetchPages(ctx context.Context, query *pb.QueryRequest, cursors
 		}
 		for position, page := range response.Pages {
 			current := cursors[indexes[position]]
+			c.interpretRuns(current.id, page)
 			current.pages, current.remainder, current.isStarted = append(current.pages, page), page.Remainder, true
 			current.bufferedBytes += page.SizeVT()
 		}

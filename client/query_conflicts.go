@@ -1,0 +1,150 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/phasordb/phasordb/internal/pb"
+	"github.com/phasordb/phasordb/internal/storage/tree/intervalset"
+	"github.com/phasordb/phasordb/series"
+)
+
+// WithConflictObserver returns a Client that calls observe when a query of points has covered a time at which runs
+// have different values. That costs no further read. observe is called before the result is returned, possibly
+// concurrently and repeatedly. The result shares the connections of c, and is closed with c.
+func (c *Client) WithConflictObserver(observe func(series.StreamID)) *Client {
+	view := *c
+	view.observeConflict = observe
+	return &view
+}
+
+// WithRun returns a Client whose raw queries and joins return exactly the points of run, whether or not they
+// are preferred. The zero run has the ordinary writes. Other queries of points fail with series.CodeInvalid.
+// The result shares the connections of c, and is closed with c.
+func (c *Client) WithRun(run series.RunID) *Client {
+	view := *c
+	view.run = &run
+	return &view
+}
+
+// selectRun returns query, restricted to the run of WithRun.
+func (c *Client) selectRun(query *pb.QueryRequest) (*pb.QueryRequest, error) {
+	switch {
+	case c.run == nil || query.GetDescribe() != nil:
+		return query, nil
+	case query.GetRaw() == nil:
+		return nil, series.Errorf(series.CodeInvalid, "only raw queries can select a run (run=%s)", c.run)
+	default:
+		return &pb.QueryRequest{Kind: &pb.QueryRequest_Raw_{Raw: &pb.QueryRequest_Raw{AcceptsBlocks: true, Run: c.run[:]}}}, nil
+	}
+}
+
+// interpretRuns completes a received page of the stream id.
+func (c *Client) interpretRuns(id series.StreamID, page *pb.Page) {
+	if page.HasConflicts && c.observeConflict != nil {
+		c.observeConflict(id)
+	}
+	// A node of release 0.4.0 ignores the run. It serves only at format version 4, where all points are ordinary.
+	if c.run != nil && !c.run.IsZero() && !page.IsRunSelected {
+		page.Chunks, page.Remainder = nil, nil
+	}
+}
+
+func newConflictQuery(subject pb.QueryRequest_Describe_Subject) *pb.QueryRequest {
+	return &pb.QueryRequest{Kind: &pb.QueryRequest_Describe_{Describe: &pb.QueryRequest_Describe{Subject: subject}}}
+}
+
+// HasConflicts reports, for each of ids, whether runs have different values at a time in interval. Summaries usually answer it.
+func (c *Client) HasConflicts(ctx context.Context, ids []series.StreamID, interval series.Interval) ([]bool, error) {
+	pages, err := c.fetchSinglePages(ctx, newConflictQuery(pb.QueryRequest_Describe_SUBJECT_HAS_CONFLICTS), ids, interval)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]bool, len(ids))
+	for index, page := range pages {
+		results[index] = page.HasConflicts
+	}
+	return results, nil
+}
+
+// Conflicts returns, for each of ids and in time order, where runs have different values in interval.
+func (c *Client) Conflicts(ctx context.Context, ids []series.StreamID, interval series.Interval) ([][]series.Conflict, error) {
+	return collectParts(c.ScanConflicts(ctx, ids, interval), len(ids))
+}
+
+// ScanConflicts yields the result of Conflicts as ScanWindows does.
+func (c *Client) ScanConflicts(ctx context.Context, ids []series.StreamID, interval series.Interval) iter.Seq2[Part[[]series.Conflict], error] {
+	pages := c.scanPages(ctx, newConflictQuery(pb.QueryRequest_Describe_SUBJECT_CONFLICTS), ids, interval)
+	return convertPages(pages, func(page *pb.Page) (conflicts []series.Conflict, _ error) {
+		for _, conflict := range page.Conflicts {
+			conflicts = append(conflicts, conflict.ToSeries())
+		}
+		return conflicts, nil
+	})
+}
+
+// PreferRun makes queries return the values of run wherever it is part of a conflict of one of ids in interval.
+// It returns the number of points that it has written: it copies them to a new run that ranks before all others,
+// so every version stays readable. Pass all channels of a device together, so that they keep returning the same frames.
+// After an error, a part may be preferred, and the call can be repeated.
+func (c *Client) PreferRun(ctx context.Context, ids []series.StreamID, interval series.Interval, run series.RunID) (pointCount uint64, _ error) {
+	if c.snapshot.ID != 0 {
+		return 0, series.Errorf(series.CodeInvalid, "snapshot %q is read-only", c.snapshot.Name)
+	}
+	intervals, lowest, err := c.findConflictsOfRun(ctx, ids, interval, run)
+	if err != nil || len(intervals) == 0 {
+		return 0, err
+	}
+	streams, err := c.Describe(ctx, ids)
+	if err != nil {
+		return 0, err
+	}
+	writer := c.NewWriterWithContext(ctx, WriterOptions{MaxBufferedBytes: maxPreferenceBytes, FailWhenFull: true})
+	defer writer.Close()
+	preference := run.MakePreference(time.Now(), lowest)
+	for _, copied := range intervals {
+		for part, err := range c.WithRun(run).ScanRaw(ctx, ids, copied) {
+			if err == nil && streams[part.StreamIndex] != nil {
+				err = writeRun(ctx, writer, *streams[part.StreamIndex], preference, part.Data)
+				pointCount += uint64(len(part.Data.Times))
+			}
+			if err != nil {
+				return 0, err
+			}
+		}
+	}
+	return pointCount, writer.Flush(ctx)
+}
+
+// maxPreferenceBytes bounds the unacknowledged writes of PreferRun.
+const maxPreferenceBytes = 8 << 20
+
+// findConflictsOfRun returns the union of the conflicts that run is part of, and the lowest run of any conflict.
+func (c *Client) findConflictsOfRun(ctx context.Context, ids []series.StreamID, interval series.Interval, run series.RunID,
+) (intervals []series.Interval, lowest series.RunID, _ error) {
+	for part, err := range c.ScanConflicts(ctx, ids, interval) {
+		if err != nil {
+			return nil, lowest, err
+		}
+		for _, conflict := range part.Data {
+			if conflict.Runs[0].Compare(lowest) < 0 {
+				lowest = conflict.Runs[0]
+			}
+			if slices.Contains(conflict.Runs, run) {
+				intervals = append(intervals, conflict.Interval)
+			}
+		}
+		intervals = intervalset.Merge(intervals)
+	}
+	return intervals, lowest, nil
+}
+
+func writeRun(ctx context.Context, writer *Writer, stream series.Stream, run series.RunID, points series.Points) error {
+	set, err := writer.NewStreamSet([]series.Stream{stream})
+	if err == nil {
+		_, err = set.WriteRun(ctx, run, points.Times, points.Values)
+	}
+	return err
+}
