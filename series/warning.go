@@ -8,8 +8,7 @@ const (
 	WarningBadStatus       WarningCode = "bad_status"       // The result omits the samples that a status stream flags.
 	WarningNotEvaluated    WarningCode = "not_evaluated"    // A search had no value to compare with its threshold.
 	WarningUnpairedPoints  WarningCode = "unpaired_points"  // A quantity omits the times at which only some of its streams have a point.
-	WarningLostFrames      WarningCode = "lost_frames"      // Resampling omits the values near lost frames that it cannot estimate.
-	WarningRotatingPhasor  WarningCode = "rotating_phasor"  // Resampling omits the values of a rectangular phasor whose rotation it cannot follow.
+	WarningLostFrames      WarningCode = "lost_frames"      // The low-pass filter omits the rows whose windows lack regular samples.
 	WarningMeanOmitted     WarningCode = "mean_omitted"     // Windows of an angle have no mean, because it would read too many points.
 	WarningPartialSnapshot WarningCode = "partial_snapshot" // The interval exceeds that of the snapshot.
 	WarningTagsChanged     WarningCode = "tags_changed"     // A stream counts as changed because of its tags.

@@ -13,6 +13,11 @@ import (
 
 const maxQuantityCount = 256
 
+var resamplingMethods = map[string]quantity.Method{
+	"auto": quantity.MethodAuto, "mean": quantity.MethodMean, "lowpass": quantity.MethodLowPass,
+	"linear": quantity.MethodLinear, "previous": quantity.MethodPrevious,
+}
+
 // dataset is the streams and the quantities that a query of points selects.
 type dataset struct {
 	// streams describes the results: the stored streams, and then the quantities.
@@ -46,7 +51,7 @@ func (r *Request) beginScan(ctx context.Context, data *dataset) (context.Context
 		}
 		r.addWarning(series.Warning{Code: series.WarningPartialSnapshot, Message: series.AsError(err).Message})
 	}
-	isFiltered := data.reader.Resampling != nil && !data.reader.Resampling.HoldsPrevious
+	isFiltered := data.reader.Resampling != nil && data.reader.Resampling.Method == quantity.MethodLowPass
 	if isFiltered || slices.ContainsFunc(data.quantities, (*quantity.Quantity).HasSeveralStreams) {
 		r.expectLateWarnings()
 	}
@@ -91,7 +96,7 @@ func (r *Request) selectDataset(ctx context.Context, mustExist bool) (data datas
 		if err := r.reserveMemory(ctx, quantity.ResamplingBytes); err != nil {
 			return data, err
 		}
-		if err := data.reader.Resampling.PrepareQuantities(ctx, r.Client, data.quantities); err != nil {
+		if err := data.reader.Resampling.CheckQuantities(data.quantities); err != nil {
 			return data, err
 		}
 	}
@@ -153,18 +158,16 @@ func (r *Request) keepsStoredColumns() bool { return r.Parameters.Get("apply_to"
 
 // parseResampling returns nil without the parameter rate.
 func (r *Request) parseResampling() (_ *quantity.Resampling, err error) {
-	interpolation := cmp.Or(r.Parameters.Get("interpolation"), "linear")
+	method, isMethod := resamplingMethods[cmp.Or(r.Parameters.Get("interpolation"), "auto")]
 	switch {
 	case !r.Parameters.Has("rate") && r.Parameters.Has("interpolation"):
 		return nil, invalidf("the parameter interpolation requires rate")
 	case !r.Parameters.Has("rate"):
 		return nil, nil
-	case r.Parameters.Has("tolerance"):
-		return nil, invalidf("expected at most one of the parameters rate and tolerance")
-	case interpolation != "linear" && interpolation != "previous":
-		return nil, invalidf("interpolation=%.32q, expected linear or previous", interpolation)
+	case !isMethod:
+		return nil, invalidf("interpolation=%.32q, expected auto, mean, lowpass, linear or previous", r.Parameters.Get("interpolation"))
 	}
-	resampling := &quantity.Resampling{HoldsPrevious: interpolation == "previous"}
+	resampling := &quantity.Resampling{Method: method}
 	if resampling.Rate, err = quantity.ParseRate(r.Parameters.Get("rate")); err != nil {
 		return nil, err
 	}

@@ -76,7 +76,7 @@ func (r *Request) reportOmittedMeans(streams []series.Stream, parts windowParts)
 
 // checkAngleUnits refuses to interpolate or average an angle without a unit, if the result depends on that unit.
 func (r *Request) checkAngleUnits(ctx context.Context, data *dataset) error {
-	interpolates := data.reader.Resampling != nil && !data.reader.Resampling.HoldsPrevious
+	interpolates := data.reader.Resampling != nil && data.reader.Resampling.Method != quantity.MethodPrevious
 	averages := r.hasAnyParameter("width", "max_windows") && r.Parameters.Get("mean") != "arithmetic"
 	ids := quantity.ListAnglesWithoutUnit(data.quantities)
 	if len(ids) == 0 || !interpolates && !averages {

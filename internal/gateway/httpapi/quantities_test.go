@@ -189,17 +189,20 @@ func testResampling(t *testing.T, s *testServer) {
 	s.writeStream(t, "Digital 1", "", "0,2000", "0,15")
 	const both = "join?prefix=r/&rate=1000000"
 	s.expectRows(t, map[string]string{
-		"raw?stream=Digital 1&rate=1000000": "0,0 1000,0 2000,15",
-		both:                                "0,,0 1000,175,10 2000,-175,20 9000,,90",
-		both + "&start=1000&end=1001":       "1000,175,10",
-		both + "&interpolation=previous&end=3000":                "0,,0 1000,170,8 2000,170,20",
-		both + "&max_gap=7us&start=7000":                         "7000,,70 8000,,80 9000,,90",
-		`raw?quantity=unwrap("r/angle") + "r/fast"&rate=1000000`: "1000,185 2000,205",
+		"raw?stream=Digital 1&rate=1000000":       "0,0 1000,0 2000,15",
+		both:                                      "0,,2 1000,175,10 2000,-175,18 9000,,92",
+		both + "&interpolation=linear":            "0,,0 1000,175,10 2000,-175,20 9000,,90",
+		both + "&interpolation=mean":              "0,170,2 1000,170,10 2000,-170,18 3000,-170, 9000,,92",
+		both + "&start=1000&end=1001":             "1000,175,10",
+		both + "&interpolation=previous&end=3000": "0,,0 1000,170,8 2000,170,20",
+		both + "&max_gap=7us&start=7000":          "7000,,70 8000,,80 9000,,92",
+		`raw?quantity=unwrap("r/angle") + "r/fast"&rate=1000000&tolerance=500&max_gap=2us`: "1000,187.5 2000,210",
 	})
 	s.expectRefusals(t, map[string]string{
-		"join?prefix=r/&rate=0":               "expected samples per second",
-		"join?prefix=r/&interpolation=linear": "requires rate",
-		both + "&tolerance=1":                 "at most one of",
+		"join?prefix=r/&rate=0":                                  "expected samples per second",
+		"join?prefix=r/&interpolation=linear":                    "requires rate",
+		both + "&interpolation=cubic":                            "expected auto, mean",
+		`raw?quantity=unwrap("r/angle") + "r/fast"&rate=1000000`: "pass a tolerance",
 	})
 }
 

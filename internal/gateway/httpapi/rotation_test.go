@@ -47,7 +47,8 @@ func testResampledRectangularPhasors(t *testing.T, s *testServer) {
 		`raw?quantity=magnitude("rotating/V")` + threeMinutes:                                            steady,
 		`raw?quantity=magnitude(rectangular("rotating/x", "rotating/y"))` + threeMinutes:                 steady,
 		`raw?quantity=magnitude(rectangular("rotating/V.real", -"rotating/V.imaginary"))` + threeMinutes: steady,
-		computedPart + "&interpolation=previous":                                                         steady,
+		computedPart:                             steady,
+		computedPart + "&interpolation=previous": steady,
 
 		`raw?quantity=real_power("rotating/V", "rotating/I")` + threeMinutes: formatThreeMinutes("50", "50", "50"),
 		"excursions?prefix=rotating/V.&below=99&rate=1/60":                   "",
@@ -55,10 +56,14 @@ func testResampledRectangularPhasors(t *testing.T, s *testServer) {
 		"raw?stream=rotating/V.imaginary" + threeMinutes:                     formatThreeMinutes("0", "-95.106", "-58.779"),
 
 		`raw?quantity=magnitude("rotating/V")&rate=2&end=1970-01-01T00:00:01Z`: "0,100 500000000,100",
-		`excursions?stream=rotating/lone.real&above=1` + threeMinutes:          "",
+		`raw?stream=rotating/lone.real` + threeMinutes:                         formatThreeMinutes("100", "30.902", "-80.902"),
 	})
-	s.expectRefusals(t, map[string]string{computedPart: "pass two streams to rectangular()"})
-	assert.Contains(t, s.fetchWarningHeader(t, `raw?quantity=magnitude("rotating/late")`+threeMinutes), "no times in common")
+	s.expectRefusals(t, map[string]string{
+		`raw?quantity=magnitude("rotating/late")` + threeMinutes:          "no time in common; pass a tolerance",
+		"raw?stream=rotating/V.real&interpolation=mean" + threeMinutes:    "pass interpolation=previous",
+		"raw?stream=rotating/V.real&interpolation=lowpass" + threeMinutes: "pass interpolation=previous",
+		"raw?stream=rotating/V.real&interpolation=linear" + threeMinutes:  "pass interpolation=previous",
+	})
 	_, stored := s.send(t, escapeQuery("join?prefix=rotating/I."), "")
 	_, resampled := s.send(t, escapeQuery("join?prefix=rotating/I.&rate=1"), "")
 	assert.Equal(t, stored, resampled)
@@ -71,20 +76,20 @@ func testResampledUnwrap(t *testing.T, s *testServer) {
 	s.writeRotation(t, "turns/reverse", `"unit":"deg"`, 0.25, 0, 0, func(radians float64) float64 { return -computeDegrees(radians) })
 	s.writeRotation(t, "turns/V.real", `"unit":"V"`, 0, 0, 0, math.Cos)
 	s.writeRotation(t, "turns/V.imaginary", `"unit":"V"`, 0, 0, 0, math.Sin)
-	s.writeStream(t, "turns/sparse", `"unit":"deg"`, "0,30000000000", "0,0")
+	const paired = threeMinutes + "&tolerance=300ms" // The delay of 0.25 s adds 2.7 degrees.
 	ramp := formatThreeMinutes("0", "648", "1296")
 	s.expectRows(t, map[string]string{
-		`raw?quantity=unwrap("turns/a")` + threeMinutes:                                    ramp,
-		`raw?quantity=unwrap("turns/a")&interpolation=previous` + threeMinutes:             ramp,
-		`raw?quantity=unwrap(angle("turns/V"))` + threeMinutes:                             ramp,
-		`raw?quantity=unwrap(angle_difference("turns/a", "turns/gap"))` + threeMinutes:     formatThreeMinutes("0", "0", "0"),
-		`raw?quantity=unwrap(angle_difference("turns/a", "turns/reverse"))` + threeMinutes: formatThreeMinutes("0", "1296", "2592"),
+		`raw?quantity=unwrap("turns/a")` + threeMinutes:                                ramp,
+		`raw?quantity=unwrap("turns/a")&interpolation=previous` + threeMinutes:         ramp,
+		`raw?quantity=unwrap(angle("turns/V"))` + threeMinutes:                         ramp,
+		`raw?quantity=unwrap(angle_difference("turns/a", "turns/gap"))` + threeMinutes: formatThreeMinutes("0", "0", "0"),
+		`raw?quantity=unwrap(angle_difference("turns/a", "turns/reverse"))` + paired:   formatThreeMinutes("2.7", "1298.7", "2594.7"),
 
-		`join?stream=turns/a&quantity=unwrap("turns/a") - unwrap("turns/reverse")` + threeMinutes: formatThreeMinutes("0,0", "-72,1296", "-144,2592"),
-
-		`raw?quantity=unwrap("turns/a" - "turns/sparse")&rate=0.1&max_gap=1m`: "0,0 10000000000,108 20000000000,216 30000000000,324",
+		`join?stream=turns/a&quantity=unwrap("turns/a") - unwrap("turns/reverse")` + paired: formatThreeMinutes("0,2.7", "-72,1298.7", "-144,2594.7"),
+		`raw?quantity=unwrap(unwrap("turns/a"))` + threeMinutes:                             ramp,
+		`raw?quantity=unwrap("turns/a")&interpolation=lowpass` + threeMinutes:               ramp,
 	})
-	s.expectRefusals(t, map[string]string{`raw?quantity=unwrap(unwrap("turns/a"))` + threeMinutes: "unwrap() within unwrap()"})
+	s.expectRefusals(t, map[string]string{`raw?quantity=unwrap("turns/a" - "turns/reverse")` + threeMinutes: "pass a tolerance"})
 }
 
 func testMeanOfComputedAngles(t *testing.T, s *testServer) {

@@ -95,10 +95,11 @@ type pairedScan struct {
 	results *pairingQueue
 }
 
-// scanPairedRows is ScanRows with a Tolerance.
-func (r Reader) scanPairedRows(ctx context.Context, quantities []*Quantity, interval series.Interval) iter.Seq2[series.Rows, error] {
+// scanPairedRows is scanStoredRows with a Tolerance.
+func (r Reader) scanPairedRows(ctx context.Context, table *inputTable, interval series.Interval) iter.Seq2[series.Rows, error] {
 	return func(yield func(series.Rows, error) bool) {
-		s := pairedScan{reader: r, table: newInputTable(quantities), results: newPairingQueue(len(quantities), r.Tolerance)}
+		quantities := table.quantities
+		s := pairedScan{reader: r, table: table, results: newPairingQueue(len(quantities), r.Tolerance)}
 		if r.JoinsResultsExactly {
 			s.results = newPairingQueue(len(quantities), 0)
 		}
@@ -117,12 +118,7 @@ func (r Reader) scanPairedRows(ctx context.Context, quantities []*Quantity, inte
 				return
 			}
 		}
-		if !s.yieldResults(ctx, series.Rows{Columns: make([]series.Cells, len(s.table.ids))}, series.EndOfTime, yield) {
-			return
-		}
-		if err := s.table.checkAlignment(); err != nil {
-			yield(series.Rows{}, err)
-		}
+		s.yieldResults(ctx, series.Rows{Columns: make([]series.Cells, len(s.table.ids))}, series.EndOfTime, yield)
 	}
 }
 
@@ -156,9 +152,7 @@ func (s *pairedScan) evaluateBatch(ctx context.Context, rows series.Rows, knownT
 	for index, cells := range rows.Columns {
 		stored.Columns[index].Present = slices.Clone(cells.Present)
 	}
-	if s.reader.StatusMask != 0 {
-		s.reader.excludeSamples(s.table, rows)
-	}
+	s.reader.excludeSamples(s.table, rows)
 	err := admission.Run(ctx, len(s.inputs), func(_ context.Context, index int) error {
 		q, queue, storedInputs := s.table.quantities[index], s.inputs[index], s.table.selectColumns(stored, index)
 		for column, cells := range s.table.selectColumns(rows, index) {

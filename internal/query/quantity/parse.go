@@ -174,7 +174,6 @@ func (c *compiler) compileCall(ctx context.Context, name string, nodes []ast.Exp
 	if !slices.Contains(called.argumentCounts, len(nodes)) {
 		return term{}, invalidf("%s has %d arguments, expected %s(%s)", name, len(nodes), name, called.usage)
 	}
-	firstInput := len(c.quantity.inputs)
 	arguments, err := c.compileArguments(ctx, name, nodes, called.takesPhasors)
 	if err != nil {
 		return term{}, err
@@ -183,11 +182,8 @@ func (c *compiler) compileCall(ctx context.Context, name string, nodes []ast.Exp
 	if err != nil {
 		return term{}, series.AsError(err).WithPrefix("%s", name)
 	}
-	switch name {
-	case "unwrap":
-		c.quantity.addUnwrapCall(result.unwrapCall, firstInput)
-	case "rectangular":
-		c.quantity.pairArguments(arguments, firstInput)
+	if name == "unwrap" {
+		c.quantity.unwrappers = append(c.quantity.unwrappers, result.unwrapper)
 	}
 	return result, nil
 }

@@ -3,9 +3,11 @@
 package quantity
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/phasordb/phasordb/internal/storage/angle"
@@ -33,15 +35,12 @@ type Quantity struct {
 	result term
 	// choices are the phasors that are stored in both forms. Either form suffices for a point.
 	choices []formChoice
-	// unwrapCalls are ordered by the ends of their arguments.
-	unwrapCalls     []*unwrapCall
-	computedPhasors []computedPhasor
+	// unwrappers has the state of each call of unwrap().
+	unwrappers []*unwrapper
 	// unpairedCount is the number of rows of the last complete scan that had only some of the inputs.
 	unpairedCount uint64
-	// uncertainCount is the number of values of the inputs that the last complete scan with resampling omitted.
-	uncertainCount uint64
-	// rotatingCount is the number of values of rectangular parts that it omitted because of their rotation.
-	rotatingCount uint64
+	// unfilteredCount is the number of rows that the last complete scan with MethodLowPass omitted.
+	unfilteredCount uint64
 }
 
 // input is a stored stream that a quantity reads.
@@ -60,9 +59,6 @@ type input struct {
 	// parentStatus is set instead of status for a status stream at a shorter prefix or below the name, which may be that of another device.
 	// With hasStatusColumn, both can be set.
 	parentStatus series.Stream
-	// otherPart is the stream with which the input forms a rectangular phasor, and isImaginary says which part the input is.
-	otherPart   series.Stream
-	isImaginary bool
 }
 
 func (i *input) hasStatus() bool { return i.status.Name != "" }
@@ -95,6 +91,8 @@ func (q *Quantity) getFullTurn() float64 {
 		return q.result.input.fullTurn
 	case q.result.isUnwrapped:
 		return 0
+	case q.result.unit == "" && len(q.result.summands) > 0: // A sum of streams that are angles by their names wraps too.
+		return slices.MinFunc(q.result.summands, func(left, right *input) int { return cmp.Compare(left.fullTurn, right.fullTurn) }).fullTurn
 	default:
 		return angle.FindFullTurn(q.result.unit)
 	}
@@ -125,7 +123,7 @@ func ListInputIDs(quantities []*Quantity) []series.StreamID {
 	isListed := map[series.StreamID]bool{{}: true} // An unset ID is omitted.
 	for _, q := range quantities {
 		for _, input := range q.inputs {
-			for _, id := range []series.StreamID{input.stream.ID, input.status.ID, input.otherPart.ID} {
+			for _, id := range []series.StreamID{input.stream.ID, input.status.ID} {
 				if !isListed[id] {
 					isListed[id] = true
 					ids = append(ids, id)

@@ -40,6 +40,9 @@ func (r Rate) Hertz() float64 {
 // getPeriod returns the nanoseconds between two samples.
 func (r Rate) getPeriod() float64 { return float64(r.cycleNanoseconds) / float64(r.sampleCount) }
 
+// doubleRate returns the rate whose times are those of r and the midpoints between them.
+func (r Rate) doubleRate() Rate { return Rate{2 * r.sampleCount, r.cycleNanoseconds} }
+
 // findNextTime returns the first sample time at or after earliest. Sample times are rounded to the nearest nanosecond.
 func (r Rate) findNextTime(earliest int64) int64 {
 	if earliest > maxSampleTime {

@@ -18,10 +18,10 @@ const (
 	maxBatchCells  = 256 << 10
 )
 
-// Reader scans quantities. It joins their inputs, excludes samples by their status, resamples, and then evaluates.
+// Reader scans quantities. It joins their inputs, excludes samples by their status, evaluates, and then resamples.
 type Reader struct {
 	Source Source
-	// Tolerance pairs the inputs of each quantity, and then the results. It cannot be combined with Resampling.
+	// Tolerance pairs the inputs of each quantity, and then the results.
 	Tolerance time.Duration
 	// JoinsResultsExactly limits Tolerance to the inputs of each quantity.
 	JoinsResultsExactly bool
@@ -36,20 +36,41 @@ type Reader struct {
 // ScanRows yields a table with one column for each of quantities, in bounded memory. The rows are valid
 // until the next iteration. If the result is incomplete, the last element is an error.
 func (r Reader) ScanRows(ctx context.Context, quantities []*Quantity, interval series.Interval) iter.Seq2[series.Rows, error] {
-	if r.Tolerance > 0 {
-		return r.scanPairedRows(ctx, quantities, interval)
+	if r.Resampling != nil {
+		return r.scanResampledRows(ctx, quantities, interval)
 	}
 	return func(yield func(series.Rows, error) bool) {
-		table := newInputTable(quantities)
+		table := newInputTable(quantities, interval)
+		for rows, err := range r.scanStoredRows(ctx, table, interval) {
+			if !yield(rows, err) || err != nil {
+				return
+			}
+		}
+		if err := table.checkAlignment(); err != nil {
+			yield(series.Rows{}, err)
+		}
+	}
+}
+
+// scanStoredRows yields the quantities of table at the stored times, and records their alignments.
+func (r Reader) scanStoredRows(ctx context.Context, table *inputTable, interval series.Interval) iter.Seq2[series.Rows, error] {
+	if r.Tolerance > 0 {
+		return r.scanPairedRows(ctx, table, interval)
+	}
+	return func(yield func(series.Rows, error) bool) {
+		quantities := table.quantities
 		results := series.Rows{Columns: make([]series.Cells, len(quantities))}
 		batchRowCount := selectBatchRowCount(ctx, len(quantities))
-		for rows, err := range r.scanInputs(ctx, table, interval) {
+		for rows, err := range r.Source.Join(ctx, table.ids, interval, 0) {
+			if err == nil {
+				table.recordAlignment(rows)
+				r.excludeSamples(table, rows)
+			}
 			for start := 0; start < len(rows.Times) && err == nil; start += batchRowCount {
 				end := min(start+batchRowCount, len(rows.Times))
 				results.Times = append(results.Times[:0], rows.Times[start:end]...)
 				err = admission.Run(ctx, len(quantities), func(_ context.Context, index int) error {
-					columns := append(table.selectColumns(rows, index), table.selectReferences(rows, index)...)
-					quantities[index].evaluateRows(columns, start, end, &results.Columns[index])
+					quantities[index].evaluateRows(table.selectColumns(rows, index), start, end, &results.Columns[index])
 					return nil
 				})
 				if err == nil && !yield(removeEmptyRows(results), nil) {
@@ -83,37 +104,10 @@ func selectBatchRowCount(ctx context.Context, columnCount int) int {
 	return max(budget.ScaleBatch(ctx, maxBatchCells)/columnCount, kernelRowCount)
 }
 
-func (r Reader) scanInputs(ctx context.Context, table *inputTable, interval series.Interval) iter.Seq2[series.Rows, error] {
-	if r.Resampling == nil {
-		return r.joinInputs(ctx, table, interval)
-	}
-	table.addDerivedColumns(r.Resampling)
-	return r.Resampling.resampleRows(ctx, r.joinInputs(ctx, table, r.Resampling.addMargins(interval, table.quantities)), table, interval)
-}
-
-func (r Reader) joinInputs(ctx context.Context, table *inputTable, interval series.Interval) iter.Seq2[series.Rows, error] {
-	return func(yield func(series.Rows, error) bool) {
-		for rows, err := range r.Source.Join(ctx, table.ids, interval, 0) {
-			if err == nil && r.Resampling == nil {
-				table.recordAlignment(rows)
-			}
-			if err == nil && r.StatusMask != 0 {
-				r.excludeSamples(table, rows)
-			}
-			if !yield(rows, err) || err != nil {
-				return
-			}
-		}
-		if err := table.checkAlignment(); err != nil {
-			yield(series.Rows{}, err)
-		}
-	}
-}
-
 // excludeSamples keeps the status words themselves, and each sample in a row without one.
 func (r Reader) excludeSamples(table *inputTable, rows series.Rows) {
 	for index, input := range table.inputs {
-		if input == nil || !input.hasStatus() || table.isStatus[input.stream.ID] {
+		if r.StatusMask == 0 || input == nil || !input.hasStatus() || table.isStatus[input.stream.ID] {
 			continue
 		}
 		cells, statuses := rows.Columns[index], rows.Columns[table.indexes[columnKey{id: input.status.ID}]]
@@ -126,7 +120,7 @@ func (r Reader) excludeSamples(table *inputTable, rows series.Rows) {
 	}
 }
 
-// evaluateRows replaces result by the values of q in the rows [start, end) of its inputs, which any references follow.
+// evaluateRows replaces result by the values of q in the rows [start, end) of its inputs.
 func (q *Quantity) evaluateRows(inputs []series.Cells, start, end int, result *series.Cells) {
 	result.Values = slices.Grow(result.Values[:0], end-start)
 	columns := make([][]float64, len(inputs))
@@ -137,7 +131,6 @@ func (q *Quantity) evaluateRows(inputs []series.Cells, start, end int, result *s
 		result.Values = append(result.Values, q.result.computeReals(columns)...)
 	}
 	result.Present = slices.Grow(result.Present[:0], end-start)[:end-start]
-	inputs = inputs[:len(q.inputs)]
 	isComplete := !slices.ContainsFunc(inputs, func(cells series.Cells) bool { return slices.Contains(cells.Present[start:end], false) })
 	for row := range result.Present {
 		if result.Present[row] = isComplete || q.hasInputs(inputs, start+row); !result.Present[row] {

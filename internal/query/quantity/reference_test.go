@@ -163,35 +163,15 @@ func (c referenceCase) checkPairing(t *testing.T, tolerance time.Duration) {
 	require.InDeltaSlice(t, expected.Values, actual.Values, 1e-9*c.apparentPower, c.power.text)
 }
 
-func (c referenceCase) checkResampling(t *testing.T, rate int) {
-	reader := Reader{Resampling: &Resampling{Rate: Rate{int64(rate), 1e9}}}
+// checkResampling compares the resampled power with the interpolation of that at the stored times.
+func (c referenceCase) checkResampling(t *testing.T, random *rand.Rand) {
+	reader := Reader{Tolerance: 600 * time.Microsecond}
+	stored, _ := c.scanPower(t, reader, series.AllTime)
+	reader.Resampling = &Resampling{Rate: Rate{chooseOne[int64](random, 5, 25, 30, 50, 100), 1e9}, Method: MethodLinear, MaxGap: 250 * time.Millisecond}
 	actual, _ := c.scanPower(t, reader, series.AllTime)
-	for index, rowTime := range actual.Times { // A time that is rounded to milliseconds moves an angle by up to 0.001 radians.
-		require.InDelta(t, c.power.compute(float64(rowTime)/1e9), actual.Values[index], 0.005*c.apparentPower, "time=%d", rowTime)
-	}
-	for index := range 4 * rate {
-		tick, hasRow := index*ticksPerSecond/rate, slices.Contains(actual.Times, roundFrameTime(index, float64(rate), 1))
-		if distance := max(c.voltage.measureDistance(tick), c.current.measureDistance(tick)); distance <= ticksPerSecond/15 {
-			require.True(t, hasRow, "index=%d", index)
-		}
-	}
-	if start, end := len(actual.Times)/3, len(actual.Times)/2; start < end {
-		part, _ := c.scanPower(t, reader, series.Interval{Start: actual.Times[start], End: actual.Times[end]})
-		require.Equal(t, actual.Slice(start, end), part)
-	}
-}
-
-// measureDistance returns the ticks between the good frames before and after tick.
-func (d referenceDevice) measureDistance(tick int) (distance int) {
-	for _, direction := range []int{-1, 1} {
-		for other := tick + direction; distance < ticksPerSecond; other += direction {
-			distance++
-			if _, exists := d.storedTimes[other]; exists && !d.isFlagged[other] {
-				break
-			}
-		}
-	}
-	return distance
+	expected := resampleByDefinition(stored, *reader.Resampling, 0)
+	require.Equal(t, expected.Times, actual.Times)
+	require.InDeltaSlice(t, expected.Values, actual.Values, 1e-9*c.apparentPower)
 }
 
 func TestGeneratedQuantitiesEqualTheReference(t *testing.T) {
@@ -201,7 +181,7 @@ func TestGeneratedQuantitiesEqualTheReference(t *testing.T) {
 			c := generateCase(random)
 			c.checkPairing(t, 0)
 			c.checkPairing(t, 600*time.Microsecond)
-			c.checkResampling(t, chooseOne(random, 5, 25, 30, 50, 100))
+			c.checkResampling(t, random)
 		})
 	}
 }

@@ -90,7 +90,10 @@ func TestStatusColumnOfAnotherKeyDoesNotExcludeSamples(t *testing.T) {
 
 func TestOtherPartOfARectangularPhasorIsListed(t *testing.T) {
 	t.Parallel()
-	source := phasorScenario{1e9, 1e9, 0}.buildSource(phasorEnvelopes["steady"])
+	source := newEmptySource(1)
+	for _, name := range []string{"rectangular.real", "rectangular.imaginary", "polar.angle", "x"} {
+		source.addStream(name, nil, map[int64]float64{})
+	}
 	ids, err := ListOtherPartIDs(t.Context(), source, []series.Stream{series.Named("rectangular.real"), series.Named("x")})
 	require.NoError(t, err)
 	require.Equal(t, []series.StreamID{series.IDFromName("rectangular.imaginary")}, ids)

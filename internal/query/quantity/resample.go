@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
-	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/internal/storage/gaprule"
 	"github.com/phasordb/phasordb/series"
 )
@@ -21,63 +20,59 @@ const (
 	defaultMaxDistance = 10 * time.Second
 	// maxPendingSamples bounds the samples that wait for the next sample of another stream.
 	maxPendingSamples = 2 << 20
-	// samplesPerBlock is the memory of a pathSummary, in samples.
-	samplesPerBlock = 3
 	// ResamplingBytes is the memory of maxPendingSamples.
 	ResamplingBytes = 24 * maxPendingSamples
 )
 
-// Resampling converts streams to a common rate.
+// Method is the function that gives a row its value from the samples around it.
+type Method int
+
+// The methods. docs/quantities.md defines them.
+const (
+	MethodAuto Method = iota // MethodMean for a row with at least two samples, and otherwise MethodLinear.
+	MethodMean
+	MethodLowPass
+	MethodLinear
+	MethodPrevious
+)
+
+// Resampling converts quantities to a common rate.
+//
+// Invariant: a quantity is computed only at the times of its stored samples, and a row depends only on those values.
 type Resampling struct {
-	Rate Rate
-	// HoldsPrevious selects the previous sample instead of linear interpolation and the low-pass filter.
-	HoldsPrevious bool
+	Rate   Rate
+	Method Method
 	// MaxGap is the largest distance between two samples across which a value is computed.
 	// With 0, it is 10 sample periods as gaprule measures them, and at most the larger of defaultMaxDistance and the period of Rate.
 	MaxGap time.Duration
 }
 
-// PrepareQuantities must precede a scan of quantities with r. It fails for one that r cannot resample.
-func (r *Resampling) PrepareQuantities(ctx context.Context, source Source, quantities []*Quantity) error {
+// CheckQuantities fails for a quantity that the Method would distort.
+func (r *Resampling) CheckQuantities(quantities []*Quantity) error {
 	for _, q := range quantities {
-		if q.hasNestedUnwrap() {
-			return invalidf("quantity %.64q has unwrap() within unwrap(), whose turns rate cannot count; remove one of the calls", q.Stream.Name)
+		if r.Method != MethodAuto && r.Method != MethodPrevious && q.isRectangularPart() {
+			return invalidf("%.64q is a part of a rectangular phasor, which any combination of samples shortens while it rotates; "+
+				"pass interpolation=previous, or select the magnitude() and the angle() of the phasor", q.Stream.Name)
 		}
 	}
-	if r.HoldsPrevious {
-		return nil
-	}
-	return findOtherParts(ctx, source, quantities)
+	return nil
 }
 
-func (r *Resampling) getMaxDistance() int64 {
-	return int64(cmp.Or(r.MaxGap, max(defaultMaxDistance, time.Duration(r.Rate.getPeriod()))))
+// selectMethod returns MethodPrevious if a combination of samples of q has no meaning.
+func (r *Resampling) selectMethod(q *Quantity, statusIDs map[series.StreamID]bool) Method {
+	hasMeasurement := slices.ContainsFunc(q.inputs, func(i *input) bool { return !isBitField(i.stream) && !statusIDs[i.stream.ID] })
+	if !hasMeasurement || q.isRectangularPart() {
+		return MethodPrevious
+	}
+	return r.Method
 }
 
-// getNeighborDistance bounds the distance of the samples that decide whether a distance is a gap, and that estimate lost frames.
-func (r *Resampling) getNeighborDistance() int64 {
-	return max(r.getMaxDistance(), int64(2*gaprule.GapFactor*r.Rate.getPeriod()))
-}
-
-func (r *Resampling) newTrajectory() trajectory {
-	return trajectory{rate: r.Rate, maxDistance: r.getMaxDistance(), radius: max(r.getMaxDistance(), int64(filterRadius*r.Rate.getPeriod()))}
-}
-
-// addMargins returns the interval of the samples that can determine a value in interval.
-func (r *Resampling) addMargins(interval series.Interval, quantities []*Quantity) series.Interval {
-	margin := max(r.getMaxDistance(), int64((filterRadius+gaprule.GapFactor+1)*r.Rate.getPeriod()))
-	margin += min(r.getNeighborDistance(), math.MaxInt64-margin)
-	hasTrajectory := func(q *Quantity) bool {
-		return len(q.computedPhasors) > 0 || slices.ContainsFunc(q.inputs, (*input).hasOtherPart)
-	}
-	if slices.ContainsFunc(quantities, hasTrajectory) { // Beyond its radius, it needs the rest of a block, one step and a held sample.
-		margin += min(r.getMaxDistance(), math.MaxInt64-margin)
-		margin += min(int64(r.Rate.getPeriod())+1, math.MaxInt64-margin)
-	}
-	return series.Interval{
-		Start: max(interval.Start, series.MinTime+margin) - margin,
-		End:   min(interval.End, series.EndOfTime-margin) + margin,
-	}
+// isRectangularPart reports whether q is the real or the imaginary part of a phasor, or a sum of such parts.
+func (q *Quantity) isRectangularPart() bool {
+	return slices.ContainsFunc(q.result.summands, func(i *input) bool {
+		kind := i.stream.Tags["kind"]
+		return kind == "real" || kind == "imaginary" || FindOtherPart(i.stream.Name) != ""
+	})
 }
 
 // bitFieldNamePattern matches names such as "Digital 1", "PMU_STAT" and "Status Flags".
@@ -91,35 +86,57 @@ func isBitField(stream series.Stream) bool {
 	return stream.Tags["unit"] == "" && bitFieldNamePattern.MatchString(path.Base(stream.Name))
 }
 
-type resampler struct {
-	*Resampling
-	table  *inputTable
-	queues []*sampleQueue
-	// checks has one element for each quantity.
-	checks [][]*rotationCheck
-	// nextTime is the time of the next row.
-	nextTime int64
-	rows     series.Rows
+func (r *Resampling) getMaxDistance() int64 {
+	return int64(cmp.Or(r.MaxGap, max(defaultMaxDistance, time.Duration(r.Rate.getPeriod()))))
 }
 
-// resampleRows converts batches, which have the columns of table and cover addMargins(interval).
-func (r *Resampling) resampleRows(ctx context.Context, batches iter.Seq2[series.Rows, error], table *inputTable, interval series.Interval,
-) iter.Seq2[series.Rows, error] {
+// getNeighborDistance bounds the distance of the samples that decide whether a distance is a gap.
+func (r *Resampling) getNeighborDistance() int64 {
+	return max(r.getMaxDistance(), int64(2*gaprule.GapFactor*r.Rate.getPeriod()))
+}
+
+// getRadius bounds the distance between a row and the samples that it combines, apart from its two neighbors.
+func (r *Resampling) getRadius() int64 {
+	if r.Method == MethodLowPass {
+		return int64(filterRadius*r.Rate.getPeriod()) + maxTimeError
+	}
+	return int64(r.Rate.getPeriod()/2) + 1 + maxTimeError
+}
+
+// addMargins returns the interval of the samples that can determine a value in interval.
+func (r *Resampling) addMargins(interval series.Interval) series.Interval {
+	margin := r.getRadius()
+	margin += min(r.getMaxDistance(), math.MaxInt64-margin)
+	margin += min(r.getNeighborDistance(), math.MaxInt64-margin)
+	return series.Interval{
+		Start: max(interval.Start, series.MinTime+margin) - margin,
+		End:   min(interval.End, series.EndOfTime-margin) + margin,
+	}
+}
+
+// scanResampledRows is ScanRows with a Resampling.
+func (r Reader) scanResampledRows(ctx context.Context, quantities []*Quantity, interval series.Interval) iter.Seq2[series.Rows, error] {
 	return func(yield func(series.Rows, error) bool) {
-		s := r.newResampler(table, interval.Start)
-		defer table.recordOmittedRows(s.queues)
+		r.JoinsResultsExactly = true
+		scanned, table := r.Resampling.addMargins(interval), newInputTable(quantities, interval)
+		if err := r.subtractMarginTurns(ctx, quantities, series.Interval{Start: scanned.Start, End: min(interval.Start, series.EndOfTime-1) + 1}); err != nil {
+			yield(series.Rows{}, err)
+			return
+		}
+		s, batchRowCount := r.Resampling.newResampler(table, interval.Start), selectBatchRowCount(ctx, len(quantities))
 		yieldRowsBefore := func(end int64) bool {
 			for end = min(end, interval.End); s.nextTime < end; {
 				err := admission.Run(ctx, 1, func(context.Context, int) error {
-					return cmp.Or(s.computeRows(end, selectBatchRowCount(ctx, len(s.queues))), ctx.Err())
+					s.computeRows(end, batchRowCount)
+					return ctx.Err()
 				})
-				if !yield(s.rows, err) || err != nil {
+				if !yield(removeEmptyRows(s.rows), err) || err != nil {
 					return false
 				}
 			}
 			return true
 		}
-		for rows, err := range splitBatches(batches, selectBatchRowCount(ctx, len(s.queues))) {
+		for rows, err := range splitBatches(r.scanStoredRows(ctx, table, scanned), batchRowCount) {
 			if err == nil {
 				err = s.enqueueRows(ctx, rows)
 			}
@@ -127,18 +144,30 @@ func (r *Resampling) resampleRows(ctx context.Context, batches iter.Seq2[series.
 				yield(series.Rows{}, err)
 				return
 			}
-			if !yieldRowsBefore(s.findDeterminedEnd(rows.Times[len(rows.Times)-1])) || s.nextTime >= interval.End {
+			end := s.findDeterminedEnd()
+			if !yieldRowsBefore(end) {
 				return
+			}
+			if end >= interval.End {
+				break
 			}
 		}
 		for _, queue := range s.queues {
 			queue.advanceTime(series.EndOfTime)
 		}
-		yieldRowsBefore(interval.End)
+		if !yieldRowsBefore(interval.End) {
+			return
+		}
+		for index, q := range quantities {
+			q.unfilteredCount = s.queues[index].unfilteredCount
+		}
+		if err := table.checkAlignment(); err != nil {
+			yield(series.Rows{}, err)
+		}
 	}
 }
 
-// splitBatches limits each batch to maxRowCount rows.
+// splitBatches limits each batch to maxRowCount rows, and omits the empty ones.
 func splitBatches(batches iter.Seq2[series.Rows, error], maxRowCount int) iter.Seq2[series.Rows, error] {
 	return func(yield func(series.Rows, error) bool) {
 		for rows, err := range batches {
@@ -160,74 +189,27 @@ func splitBatches(batches iter.Seq2[series.Rows, error], maxRowCount int) iter.S
 	}
 }
 
+// resampler merges the rows of one sampleQueue for each quantity.
+type resampler struct {
+	*Resampling
+	queues []*sampleQueue
+	// nextTime is the time of the next row.
+	nextTime int64
+	rows     series.Rows
+}
+
 func (r *Resampling) newResampler(table *inputTable, start int64) *resampler {
-	s := &resampler{Resampling: r, table: table, nextTime: r.Rate.findNextTime(start)}
-	for _, input := range table.inputs {
-		queue := s.addQueue()
-		queue.holdsPrevious = true
-		if input != nil {
-			queue.fullTurn = input.fullTurn
-			queue.holdsPrevious = r.HoldsPrevious || isBitField(input.stream) || table.isStatus[input.stream.ID]
-		}
-	}
-	for _, pair := range table.pairs {
-		pair.trajectory = r.newTrajectory()
-		s.addQueue()
-		s.addQueue().fullTurn = angle.RadiansPerTurn
-	}
-	for range table.referenceColumns {
-		queue := s.addQueue()
-		queue.keepsUncertainRows = true
-		// Rows that are denser than a reference show the turns better than it does.
-		queue.maxDistance = min(queue.maxDistance, uint64(r.Rate.getPeriod()))
-	}
-	s.checks = make([][]*rotationCheck, len(table.quantities))
-	for index, q := range table.quantities {
-		for _, phasor := range q.listCheckedPhasors() {
-			if !r.HoldsPrevious {
-				s.checks[index] = append(s.checks[index], &rotationCheck{phasor, table, index, r.newTrajectory()})
-			}
-		}
+	s := &resampler{Resampling: r, nextTime: r.Rate.findNextTime(start)}
+	for _, q := range table.quantities {
+		s.queues = append(s.queues, r.newSampleQueue(q, r.selectMethod(q, table.isStatus)))
 	}
 	s.rows.Columns = make([]series.Cells, len(s.queues))
 	return s
 }
 
-func (s *resampler) addQueue() *sampleQueue {
-	queue := &sampleQueue{rate: s.Rate, maxDistance: uint64(s.getMaxDistance()), hasMaxGap: s.MaxGap > 0, holdsPrevious: s.HoldsPrevious}
-	queue.buffer.maxDistance = uint64(s.getNeighborDistance())
-	s.queues = append(s.queues, queue)
-	return queue
-}
-
 func (s *resampler) enqueueRows(ctx context.Context, rows series.Rows) error {
-	addCells := func(column int, cells series.Cells) { s.queues[column].addCells(rows.Times, cells, s.nextTime) }
-	var tasks []func()
-	for column, cells := range rows.Columns {
-		tasks = append(tasks, func() { addCells(column, cells) })
-	}
-	for _, pair := range s.table.pairs {
-		tasks = append(tasks, func() {
-			magnitudes, angles := pair.convertToPolar(rows)
-			addCells(pair.magnitudeColumn, magnitudes)
-			addCells(pair.magnitudeColumn+1, angles)
-			pair.extendTrajectory(rows, s.nextTime)
-		})
-	}
-	for index, q := range s.table.quantities {
-		if len(q.unwrapCalls)+len(s.checks[index]) > 0 { // The calls of one quantity can share kernels.
-			tasks = append(tasks, func() {
-				for _, check := range s.checks[index] {
-					check.extendTrajectory(rows, s.nextTime)
-				}
-				for _, call := range q.unwrapCalls {
-					addCells(s.table.referenceColumns[call], call.computeReference(s.table.selectColumns(rows, index)))
-				}
-			})
-		}
-	}
-	err := admission.Run(ctx, len(tasks), func(_ context.Context, index int) error {
-		tasks[index]()
+	err := admission.Run(ctx, len(s.queues), func(_ context.Context, index int) error {
+		s.queues[index].addCells(rows.Times, rows.Columns[index], s.nextTime)
 		return nil
 	})
 	if err != nil {
@@ -235,10 +217,7 @@ func (s *resampler) enqueueRows(ctx context.Context, rows series.Rows) error {
 	}
 	pendingCount := 0
 	for _, queue := range s.queues {
-		pendingCount += max(len(queue.samples)-len(rows.Times), 0)
-	}
-	for _, pair := range s.table.pairs {
-		pendingCount += samplesPerBlock * max(len(pair.trajectory.blocks)-len(rows.Times), 0)
+		pendingCount += max(len(queue.samples)+len(queue.filtered)-2*len(rows.Times), 0)
 	}
 	if pendingCount > maxPendingSamples {
 		return series.Errorf(series.CodeTooLarge, "resampling holds %d samples during a gap of another stream, limit is %d; reduce max_gap=%v",
@@ -247,41 +226,28 @@ func (s *resampler) enqueueRows(ctx context.Context, rows series.Rows) error {
 	return nil
 }
 
-// findDeterminedEnd returns the time before which no sample after lastTime can change a value.
-func (s *resampler) findDeterminedEnd(lastTime int64) int64 {
-	end := lastTime + 1
+// findDeterminedEnd returns the time before which no further sample can change a row.
+func (s *resampler) findDeterminedEnd() int64 {
+	end := series.EndOfTime
 	for _, queue := range s.queues {
-		end = min(end, queue.findDeterminedEnd(lastTime))
-	}
-	for _, pair := range s.table.pairs {
-		end = min(end, pair.trajectory.findDeterminedEnd(lastTime))
+		end = min(end, queue.determinedEnd)
 	}
 	return end
 }
 
-// computeRows replaces s.rows by the next rows before end. It skips the intervals in which no stream has a value.
-func (s *resampler) computeRows(end int64, maxRowCount int) error {
+// computeRows replaces s.rows by the next rows before end. It skips the intervals in which no quantity has a value.
+func (s *resampler) computeRows(end int64, maxRowCount int) {
 	s.rows = truncateRows(s.rows, 0)
-	checks := slices.Concat(s.checks...)
 	for s.nextTime < end && len(s.rows.Times) < maxRowCount {
 		s.rows.Times = append(s.rows.Times, s.nextTime)
 		earliest := end
-		for index := range s.queues {
-			value, isPresent, nextTime := s.queues[index].interpolateValue(s.nextTime)
+		for index, queue := range s.queues {
+			value, isPresent, nextTime := queue.takeValue(s.nextTime)
 			cells := &s.rows.Columns[index]
 			cells.Values = append(cells.Values, value)
 			cells.Present = append(cells.Present, isPresent)
 			earliest = min(earliest, nextTime)
 		}
-		for _, pair := range s.table.pairs {
-			pair.correctLastRow(s.rows, s.queues)
-		}
-		for _, check := range checks {
-			if err := check.checkLastRow(s.rows, s.queues); err != nil {
-				return err
-			}
-		}
 		s.nextTime = s.Rate.findNextTime(earliest)
 	}
-	return nil
 }

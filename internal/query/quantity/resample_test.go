@@ -2,7 +2,8 @@ package quantity
 
 import (
 	"math"
-	"math/cmplx"
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +13,8 @@ import (
 
 // resampleSignal samples signal, a function of seconds, at 3,000 times of inputRate, and resamples those to outputRate.
 // It omits a sample at which signal is NaN.
-func resampleSignal(t *testing.T, unit string, inputRate float64, outputRate string, interval series.Interval, signal func(float64) float64,
+func resampleSignal(t *testing.T, method Method, unit string, inputRate float64, outputRate string, interval series.Interval,
+	signal func(float64) float64,
 ) (result series.Points) {
 	stream := series.Stream{ID: series.IDFromName("signal"), Tags: map[string]string{"unit": unit}}
 	values := map[int64]float64{}
@@ -24,7 +26,7 @@ func resampleSignal(t *testing.T, unit string, inputRate float64, outputRate str
 	rate, err := ParseRate(outputRate)
 	require.NoError(t, err)
 	source := memorySource{batchRowCount: 77, values: map[series.StreamID]map[int64]float64{stream.ID: values}}
-	for points, err := range (Reader{Source: source, Resampling: &Resampling{Rate: rate}}).ScanPoints(t.Context(), FromStream(stream), interval) {
+	for points, err := range (Reader{Source: source, Resampling: &Resampling{Rate: rate, Method: method}}).ScanPoints(t.Context(), FromStream(stream), interval) {
 		require.NoError(t, err)
 		result.Times = append(result.Times, points.Times...)
 		result.Values = append(result.Values, points.Values...)
@@ -32,7 +34,7 @@ func resampleSignal(t *testing.T, unit string, inputRate float64, outputRate str
 	return result
 }
 
-func TestALowerRateKeepsLowFrequenciesAndRemovesThoseThatWouldAlias(t *testing.T) {
+func TestLowPassKeepsLowFrequenciesAndRemovesThoseThatWouldAlias(t *testing.T) {
 	for _, test := range []struct {
 		inputRate, outputRate float64
 		text                  string
@@ -44,11 +46,11 @@ func TestALowerRateKeepsLowFrequenciesAndRemovesThoseThatWouldAlias(t *testing.T
 			computeTone := func(fraction, seconds float64) float64 {
 				return math.Cos(2 * math.Pi * fraction * test.outputRate * seconds)
 			}
-			actual := resampleSignal(t, "V", test.inputRate, test.text, series.AllTime, func(seconds float64) float64 {
+			actual := resampleSignal(t, MethodLowPass, "V", test.inputRate, test.text, series.AllTime, func(seconds float64) float64 {
 				return computeTone(0.3, seconds) + computeTone(fraction, seconds)
 			})
-			require.Len(t, actual.Times, int(2999*test.outputRate/test.inputRate)+1)
-			for index := filterRadius; index < len(actual.Times)-filterRadius; index++ {
+			require.Len(t, actual.Times, int(2999*test.outputRate/test.inputRate)+1-2*filterRadius)
+			for index := range actual.Times {
 				expected := computeTone(0.3, float64(actual.Times[index])/1e9)
 				require.InDelta(t, expected, actual.Values[index], 0.01, "rate=%s fraction=%v index=%d", test.text, fraction, index)
 			}
@@ -56,100 +58,102 @@ func TestALowerRateKeepsLowFrequenciesAndRemovesThoseThatWouldAlias(t *testing.T
 	}
 }
 
-func TestALowerRateKeepsARotatingAngleExactlyAtWrapsLostFramesAndGaps(t *testing.T) {
+func TestALowerRateKeepsARotatingAngleExactlyAtWrapsAndGaps(t *testing.T) {
 	for _, lowest := range []float64{-180, 0} {
 		computeAngle := func(seconds float64) float64 { return math.Mod(101*seconds+0.01, 360) + lowest }
-		actual := resampleSignal(t, "deg", 120, "7", series.AllTime, func(seconds float64) float64 {
-			if seconds > 10 && seconds < 12 || int(math.Round(seconds*120))%17 == 5 {
+		actual := resampleSignal(t, MethodAuto, "deg", 120, "6", series.AllTime, func(seconds float64) float64 {
+			if seconds > 10 && seconds < 12 {
 				return math.NaN()
 			}
 			return computeAngle(seconds)
 		})
-		require.Len(t, actual.Times, 25*7-13)
+		require.Len(t, actual.Times, 25*6-11)
 		for index, rowTime := range actual.Times {
 			require.InDelta(t, computeAngle(float64(rowTime)/1e9), actual.Values[index], 1e-6, "index=%d", index)
 		}
 	}
 }
 
-func TestAFilteredValueDoesNotDependOnTheInterval(t *testing.T) {
-	signal := func(seconds float64) float64 { return math.Sin(seconds * seconds) }
-	whole := resampleSignal(t, "V", 10, "0.5", series.AllTime, signal)
-	require.Equal(t, whole.Slice(50, 52), resampleSignal(t, "V", 10, "0.5", series.Interval{Start: 100e9, End: 104e9}, signal))
-}
-
 func TestALowerRateKeepsTheIntegersOfARamp(t *testing.T) {
-	actual := resampleSignal(t, "V", 1, "1/60", series.AllTime, func(seconds float64) float64 { return seconds })
-	require.Equal(t, []float64{0, 60, 120}, actual.Values[:3])
+	for _, method := range []Method{MethodAuto, MethodMean, MethodLowPass, MethodLinear} {
+		actual := resampleSignal(t, method, "V", 1, "1/60", series.Interval{Start: 600e9, End: 780e9}, func(seconds float64) float64 { return seconds })
+		require.Equal(t, []float64{600, 660, 720}, actual.Values, "method=%d", method)
+	}
 }
 
-// generateWanderingPhasor returns both forms and the unwrapped angle of a phasor whose frequency varies, with lost frames and gaps.
-func generateWanderingPhasor(batchRowCount int) memorySource {
-	source := memorySource{batchRowCount: batchRowCount, values: map[series.StreamID]map[int64]float64{}, streams: map[series.StreamID]series.Stream{}}
-	addPoint := func(name, unit string, second int64, value float64) {
-		id := series.IDFromName(name)
-		if source.values[id] == nil {
-			source.streams[id], source.values[id] = series.Stream{Name: name, Tags: map[string]string{"unit": unit}}, map[int64]float64{}
-		}
-		source.values[id][second*1e9] = value
-	}
-	angles := newUnwrapper(2 * math.Pi)
-	for second := range int64(3000) {
-		if second%1000 > 850 || second%311 == 7 {
-			continue
-		}
-		phasor := cmplx.Rect(100+math.Sin(float64(second)/200), 0.2*float64(second)+8*math.Sin(float64(second)/15))
-		addPoint("r.real", "V", second, real(phasor))
-		addPoint("r.imaginary", "V", second, imag(phasor))
-		addPoint("x", "V", second, real(phasor))
-		addPoint("y", "V", second, imag(phasor))
-		addPoint("p.magnitude", "V", second, cmplx.Abs(phasor))
-		addPoint("p.angle", "rad", second, cmplx.Phase(phasor))
-		addPoint("unwrapped", "", second, angles.unwrapAngle(cmplx.Phase(phasor)))
-	}
-	return source
+func TestMeanOfTheLargestValuesIsFinite(t *testing.T) {
+	actual := resampleSignal(t, MethodMean, "V", 1, "1/60", series.Interval{Start: 600e9, End: 601e9}, func(seconds float64) float64 {
+		return math.Copysign(math.MaxFloat64, seconds-585.5)
+	})
+	require.InEpsilon(t, math.MaxFloat64/60*29, actual.Values[0], 1e-12)
 }
 
-func TestResamplingDoesNotDependOnTheFormOfAPhasorOrOnWraps(t *testing.T) {
-	for _, rate := range []Rate{{1, 60e9}, {1, 7e9}, {3, 2e9}} {
-		for _, batchRowCount := range []int{1, 500} {
-			source, resampling := generateWanderingPhasor(batchRowCount), &Resampling{Rate: rate}
-			scanValues := func(text string) (values []float64) {
-				parsed, err := Parse(t.Context(), source, text)
-				require.NoError(t, err)
-				require.NoError(t, resampling.PrepareQuantities(t.Context(), source, []*Quantity{parsed}))
-				for points, err := range (Reader{Source: source, Resampling: resampling}).ScanPoints(t.Context(), parsed, series.AllTime) {
-					require.NoError(t, err)
-					values = append(values, points.Values...)
-				}
-				require.NotEmpty(t, values)
-				return values
+func TestLowPassOmitsAndCountsTheRowsNearALostFrame(t *testing.T) {
+	source, values := newEmptySource(7), map[int64]float64{}
+	for index := range 3000 { // A step at frame 1,470 precedes the lost frame, and a tone is in the stopband.
+		values[roundFrameTime(index, 60, 1)] = 10*float64(min(index/1470, 1)) + math.Cos(2*math.Pi*float64(index)/3)
+	}
+	delete(values, roundFrameTime(1500, 60, 1))
+	reader, q := Reader{Source: source, Resampling: &Resampling{Rate: Rate{30, 1e9}, Method: MethodLowPass}}, FromStream(source.addStream("V", nil, values))
+	actual := collectColumns(t, reader, series.Interval{Start: 24.9e9, End: 26e9}, q)[0]
+	require.Equal(t, roundFrameTime(761, 30, 1), actual.Times[0])
+	require.InDeltaSlice(t, slices.Repeat([]float64{10}, 19), actual.Values, 0.005)
+	require.Len(t, q.ListWarnings(), 1)
+	require.EqualValues(t, 14, q.ListWarnings()[0].Count)
+}
+
+func TestASlightlyLowerRateIsFiltered(t *testing.T) {
+	for _, rates := range [][2]float64{{60, 55}, {50, 48}, {60, 59}} {
+		tone := func(seconds float64) float64 { return math.Cos(math.Pi * (rates[0] + rates[1]) / 2 * seconds) }
+		actual := resampleSignal(t, MethodLowPass, "V", rates[0], strconv.Itoa(int(rates[1])), series.Interval{Start: 10e9, End: 20e9}, tone)
+		require.Less(t, slices.Max(actual.Values), 0.005, "rates=%v", rates)
+	}
+}
+
+func TestResamplingAtTheOwnRateKeepsEveryFrameWithARoundedTime(t *testing.T) {
+	for _, rate := range []int64{30, 60, 120, 240} {
+		for _, resolution := range []float64{1, 1e9 / 16777215, 1e3, 1e5, 1e6} {
+			source := newEmptySource(7)
+			words, expected := map[int64]float64{}, []float64{}
+			for index := 2; index < 200; index++ {
+				words[roundFrameTime(index, float64(rate), resolution)] = float64(index % 2)
+				expected = append(expected, float64(index%2))
 			}
-			realParts, imaginaryParts, isInterpolated := scanValues(`"x"`), scanValues(`"y"`), rate.getPeriod() < 1e9
-			rectangular, polar := scanValues(`magnitude("r")`), scanValues(`magnitude("p")`)
-			for text, equivalent := range map[string]string{
-				`magnitude("r")`: `magnitude("p")`, `unwrap("p.angle")`: `"unwrapped"`, `unwrap(rad(angle("r")))`: `"unwrapped"`,
-			} {
-				actual, expected := scanValues(text), scanValues(equivalent)
-				require.Len(t, actual, len(expected), "%s rate=%v", text, rate)
-				startTurns := math.Round((actual[0] - expected[0]) / (2 * math.Pi)) // unwrap() starts at a wrapped value.
-				for index := range expected {
-					expected[index] += startTurns * 2 * math.Pi
-					if !isInterpolated {
-						continue
-					}
-					// An interpolated row can instead be on the straight line between two samples, if that is within 1% of the arc.
-					if chord := complex(realParts[index], imaginaryParts[index]); cmplx.Abs(chord) > 0.99*polar[index] &&
-						math.Abs(cmplx.Abs(chord)-rectangular[index]) < 1e-9 {
-						if text == `magnitude("r")` {
-							expected[index] = cmplx.Abs(chord)
-						} else {
-							expected[index] += math.Remainder(cmplx.Phase(chord)-expected[index], 2*math.Pi)
-						}
-					}
-				}
-				require.InDeltaSlice(t, expected, actual, 1e-3, "%s rate=%v", text, rate)
+			reader := Reader{Source: source, Resampling: &Resampling{Rate: Rate{rate, 1e9}}}
+			digital, analog := source.addStream("digital", nil, words), source.addStream("analog", nil, words)
+			columns := collectColumns(t, reader, series.AllTime, FromStream(digital), FromStream(analog))
+			require.Equal(t, expected, columns[0].Values, "rate=%d resolution=%v", rate, resolution)
+			for _, value := range columns[1].Values { // A filter would leave 0.5.
+				require.Greater(t, math.Abs(value-0.5), 0.3, "rate=%d resolution=%v", rate, resolution)
 			}
 		}
 	}
+}
+
+func TestAChangeOfTheSampleRateIsNoGap(t *testing.T) {
+	source, values := newEmptySource(7), map[int64]float64{5e9: 1, 8e9: 1}
+	for index := range 480 {
+		values[roundFrameTime(index, 4800, 1)], values[roundFrameTime(5+index%50, 50, 1)] = 1, 1
+	}
+	stream := source.addStream("V", nil, values)
+	var counts []uint64
+	for _, run := range collectResults(t, Reader{Source: source}.ScanExcursions(t.Context(), FromStream(stream), series.AllTime, series.Threshold{})) {
+		counts = append(counts, run.Count)
+	}
+	require.Equal(t, []uint64{530, 1, 1}, counts)
+	reader := Reader{Source: source, Resampling: &Resampling{Rate: Rate{100, 1e9}}}
+	require.Len(t, collectColumns(t, reader, series.AllTime, FromStream(stream))[0].Times, 109+2)
+}
+
+func TestAFlaggedFrameAddsNoOvershootToAnExcursion(t *testing.T) {
+	source, values := newEmptySource(7), map[int64]float64{}
+	for index := range 240 {
+		values[roundFrameTime(index, 60, 1)] = float64(index / 120)
+	}
+	source.addStream("V", nil, values)
+	source.addStream("status", nil, map[int64]float64{roundFrameTime(123, 60, 1): 0x8000, roundFrameTime(200, 60, 1): 0x8000})
+	reader := Reader{Source: source, StatusMask: BadStatusMask, Resampling: &Resampling{Rate: Rate{30, 1e9}}}
+	runs := collectResults(t, reader.ScanExcursions(t.Context(), parseQuantity(t, source, `"V"`), series.AllTime, series.Threshold{Value: 0.5}))
+	require.Len(t, runs, 2)
+	require.Equal(t, 1.0, runs[0].Extreme)
 }

@@ -29,7 +29,7 @@ func (r Reader) checkParentStatuses(ctx context.Context, quantities []*Quantity,
 		return nil
 	}
 	if r.Resampling != nil {
-		interval = r.Resampling.addMargins(interval, quantities)
+		interval = r.Resampling.addMargins(interval)
 	}
 	counts, err := r.countExcludedWords(ctx, statusIDs, interval)
 	if err != nil {

@@ -21,8 +21,8 @@ type term struct {
 	derived *derivedUnit
 	// summands are the streams that the term adds or subtracts, and that therefore have its unit.
 	summands []*input
-	// unwrapCall is set if the term is a call of unwrap().
-	unwrapCall *unwrapCall
+	// unwrapper is set if the term is a call of unwrap().
+	unwrapper *unwrapper
 }
 
 func newConstant(value float64) term {

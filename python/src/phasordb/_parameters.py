@@ -42,7 +42,7 @@ class QuantityQuery(Query, total=False):
 
 class PointQuery(QuantityQuery, total=False):
     rate: float
-    interpolation: Literal["linear", "previous"]
+    interpolation: Literal["auto", "mean", "lowpass", "linear", "previous"]
     max_gap: Duration
 
 
