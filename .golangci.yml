@@ -78,6 +78,7 @@ linters:
             - github.com/phasordb/phasordb/internal/pb
             - github.com/phasordb/phasordb/internal/platform
             - github.com/phasordb/phasordb/internal/storage
+            - github.com/phasordb/phasordb/internal/formats/textformat
             - github.com/phasordb/phasordb/internal/journal/record
         control:
           list-mode: lax

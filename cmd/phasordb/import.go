@@ -42,8 +42,9 @@ type importCommand struct {
 	TimeZone    string         `group:"Detected by default:" placeholder:"ZONE" help:"The zone of times, and of a --time-origin, without an offset, such as America/Los_Angeles or +08:00. It is UTC unless the header states one."`
 	Subsecond   string         `group:"Detected by default:" placeholder:"COLUMN=FIRST..LAST" help:"A column whose numbers divide each second, such as Sample=1..10."`
 	KeyColumn   []string       `group:"Detected by default:" xor:"layout" sep:"none" placeholder:"COLUMN" help:"A column that identifies the device or signal of each row. Repeatable."`
+	SimilarKeys string         `group:"Detected by default:" enum:",merge,distinct" default:"" placeholder:"RULE" help:"Whether keys that differ only in spelling, as North and NORTH do, are one device (merge) or several (distinct)."`
 	Wide        bool           `group:"Detected by default:" xor:"layout" help:"Detect no key column and no subsecond column: each column of numbers is one stream."`
-	Radix       map[string]int `group:"Detected by default:" mapsep:"none" placeholder:"COLUMN=16" help:"Read a column as hexadecimal words (16) or as decimal numbers (10). Repeatable."`
+	Radix       map[string]int `group:"Detected by default:" mapsep:"none" placeholder:"COLUMN=16" help:"Read a column as hexadecimal words (16) or as decimal numbers (10). The name * selects all status and digital words. Repeatable."`
 
 	TimeOrigin string `placeholder:"TIME" help:"The instant from which numeric times count. The default is 1970-01-01."`
 	Encoding   string `placeholder:"NAME" help:"The encoding of a file without a byte order mark, such as windows-1252. The default is UTF-8."`
@@ -58,7 +59,7 @@ func (c *importCommand) parseOptions() (options tableimport.Options, err error) 
 	options = tableimport.Options{
 		DecimalMark: c.DecimalMark, Encoding: c.Encoding, TimeColumn: c.TimeColumn, TimeUnit: textformat.Units[c.TimeUnit],
 		DateOrder: textformat.DateOrder(c.DateOrder), Exclude: c.Exclude, Radixes: c.Radix, SkipInvalid: c.SkipInvalid,
-		KeyColumns: c.KeyColumn, IsWide: c.Wide, AllowShortRows: c.AllowShortRows,
+		KeyColumns: c.KeyColumn, IsWide: c.Wide, AllowShortRows: c.AllowShortRows, SimilarKeys: tableimport.SimilarKeys(c.SimilarKeys),
 	}
 	if c.TimeUnit == "ticks" {
 		options.TimeUnit = tableimport.Tick
@@ -195,7 +196,7 @@ func (c *importCommand) checkFlags(format importfile.Format) error {
 		{"id-code", c.IDCode != 0, isCapture}, {"use-timestamps", c.UseTimestamps, format == importfile.COMTRADE},
 		{"ignore-time-code", c.IgnoreTimeCode, format == importfile.COMTRADE}, {"allow-short-rows", c.AllowShortRows, isTable},
 		{"separator", c.Separator != "", isTable}, {"decimal-mark", c.DecimalMark != "", isTable}, {"wide", c.Wide, isTable},
-		{"date-order", c.DateOrder != "", !isCapture}, {"encoding", c.Encoding != "", !isCapture},
+		{"date-order", c.DateOrder != "", !isCapture}, {"encoding", c.Encoding != "", !isCapture}, {"similar-keys", c.SimilarKeys != "", isTable},
 	} {
 		if flag.isSet && !flag.hasEffect {
 			return fmt.Errorf("--%s does not apply to %s", flag.name, format)

@@ -52,7 +52,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	parsed := kong.Parse(&commands{}, kong.Name("phasordb"), kong.Description("A distributed time-series store for synchrophasor data."),
-		kong.Vars{"version": formatVersion()},
+		kong.Vars{"version": formatVersion()}, kong.OptionFunc(registerNumberMappers),
 		kong.BindTo(ctx, (*context.Context)(nil)), kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))
 	parsed.FatalIfErrorf(checkRepeatedFlags(parsed))
 	parsed.FatalIfErrorf(parsed.Run())

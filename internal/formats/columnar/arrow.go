@@ -141,7 +141,9 @@ func findArrowKind(dataType arrow.DataType) Kind {
 		return Integer
 	case arrow.IsUnsignedInteger(id):
 		return Unsigned
-	case arrow.IsBaseBinary(id), arrow.IsDecimal(id), id == arrow.STRING_VIEW,
+	case arrow.IsDecimal(id):
+		return Decimal
+	case arrow.IsBaseBinary(id), id == arrow.STRING_VIEW,
 		id == arrow.DATE32, id == arrow.DATE64, id == arrow.TIME32, id == arrow.TIME64:
 		return Text
 	case id == arrow.EXTENSION && dataType.(arrow.ExtensionType).ExtensionName() == "arrow.uuid":
@@ -202,6 +204,9 @@ func appendArrowCell(vector *Vector, cells arrow.Array, row int) error {
 	case interface{ ValueString(int) string }: // For binary cells, ValueStr returns base64.
 		vector.appendText(strings.Clone(cells.ValueString(row)))
 	default:
+		if vector.kind == Decimal {
+			return vector.appendDecimal(cells.ValueStr(row))
+		}
 		vector.appendText(strings.Clone(cells.ValueStr(row)))
 	}
 	return nil

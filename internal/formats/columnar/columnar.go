@@ -21,20 +21,23 @@ const (
 // Kind is the representation of the cells of a column.
 type Kind int
 
-// The kinds. A decimal number is Text.
+// The kinds.
 const (
 	Unsupported Kind = iota // For example a list. Its cells are read as null.
 	Float
 	Integer
 	Unsigned
 	Boolean // The number 0 or 1.
+	Decimal // A number that also has an exact text.
 	Text
 	Instant   // Unix nanoseconds.
 	WallClock // A date and time without a time zone, as if it were in UTC.
 )
 
 // IsNumeric reports whether Vector.GetNumber applies.
-func (k Kind) IsNumeric() bool { return k == Float || k == Integer || k == Unsigned || k == Boolean }
+func (k Kind) IsNumeric() bool {
+	return k == Float || k == Integer || k == Unsigned || k == Boolean || k == Decimal
+}
 
 // Field describes a column.
 type Field struct {
@@ -62,6 +65,17 @@ func (v *Vector) appendText(text string) {
 
 func (v *Vector) appendFloat(value float64) { v.appendWord(math.Float64bits(value)) }
 
+// appendDecimal appends the nearest float64 to text, which has a decimal point.
+func (v *Vector) appendDecimal(text string) error {
+	value, ok := textformat.ParseFloat(text)
+	if !ok {
+		return fmt.Errorf("the decimal %.64q is outside the range of float64", text)
+	}
+	v.texts = append(v.texts, text)
+	v.appendFloat(value)
+	return nil
+}
+
 func (v *Vector) appendBoolean(value bool) {
 	if value {
 		v.appendWord(1)
@@ -81,9 +95,10 @@ func (v *Vector) appendTime(count int64, unit time.Duration) error {
 }
 
 func (v *Vector) appendNull() {
-	if v.kind == Text {
+	if v.kind == Text || v.kind == Decimal {
 		v.texts = append(v.texts, "")
-	} else {
+	}
+	if v.kind != Text {
 		v.words = append(v.words, 0)
 	}
 	v.present = append(v.present, false)
@@ -110,7 +125,7 @@ func (v *Vector) FormatCell(row int) string {
 	}
 	var buffer [32]byte
 	switch v.kind {
-	case Text:
+	case Text, Decimal:
 		return v.texts[row]
 	case Float:
 		value := math.Float64frombits(v.words[row])

@@ -58,13 +58,12 @@ func selectParquetConverter(column *parquet.Column) (Kind, parquetConverter) {
 			return Unsupported, nil
 		}
 		divisor := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(logicalType.Scale)), nil)
-		return Text, func(vector *Vector, value parquet.Value) error {
+		return Decimal, func(vector *Vector, value parquet.Value) error {
 			unscaled := getUnscaledDecimal(value)
 			if unscaled.BitLen() > maxDecimalBits {
 				return fmt.Errorf("a decimal has %d bits, the limit is %d", unscaled.BitLen(), maxDecimalBits)
 			}
-			vector.appendText(new(big.Rat).SetFrac(unscaled, divisor).FloatString(int(logicalType.Scale)))
-			return nil
+			return vector.appendDecimal(new(big.Rat).SetFrac(unscaled, divisor).FloatString(int(logicalType.Scale)))
 		}
 	case *format.UUIDType:
 		return Text, convertWith((*Vector).appendText, func(value parquet.Value) string {

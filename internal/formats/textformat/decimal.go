@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"strconv"
+	"strings"
 )
 
 // maxMantissaDigits is the number of decimal digits that always fit in a uint64.
@@ -17,7 +18,7 @@ var powersOfFive = func() (powers [maxMantissaDigits + 1]uint64) {
 	return powers
 }()
 
-// ParseFloat has the result of strconv.ParseFloat. It has its own path for plain
+// ParseFloat has the result of strconv.ParseFloat, but refuses the underscores of Go's syntax. It has its own path for plain
 // decimals, because strconv takes its slowest one for a float32 that is printed
 // with all of its digits, which is the usual form of a sensor's value.
 func ParseFloat[T string | []byte](text T) (float64, bool) {
@@ -33,7 +34,7 @@ func ParseFloat[T string | []byte](text T) (float64, bool) {
 	}
 	if index < len(digits) || digitCount == 0 || digitCount > maxMantissaDigits {
 		value, err := strconv.ParseFloat(string(text), 64)
-		return value, err == nil
+		return value, err == nil && !strings.Contains(string(text), "_")
 	}
 	// mantissa / 10^n = mantissa / 5^n / 2^n. The quotient of the normalized
 	// operands has 63 or 64 bits; with a sticky bit, it rounds correctly to 53.
@@ -65,4 +66,12 @@ func accumulateDigits[T string | []byte](number uint64, text T, index int) (resu
 		number = number*10 + uint64(text[index]-'0')
 	}
 	return number, index
+}
+
+// ParseWord parses an unsigned integer of at most bitSize bits: decimal, or with the prefix 0x, 0b or 0o. It refuses
+// underscores, and a leading zero, which can mean octal, decimal or hexadecimal.
+func ParseWord(text string, bitSize int) (uint64, bool) {
+	isPadded := len(text) > 1 && text[0] == '0' && text[1]-'0' <= 9 && strings.Trim(text, "0") != ""
+	value, err := strconv.ParseUint(text, 0, bitSize)
+	return value, err == nil && !isPadded && !strings.Contains(text, "_")
 }

@@ -4,12 +4,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"testing"
 )
 
 func compareWithStrconv(t *testing.T, text string) {
 	expected, err := strconv.ParseFloat(text, 64)
-	if actual, ok := ParseFloat([]byte(text)); ok != (err == nil) || ok && math.Float64bits(actual) != math.Float64bits(expected) {
+	if actual, ok := ParseFloat([]byte(text)); ok != (err == nil && !strings.Contains(text, "_")) || ok && math.Float64bits(actual) != math.Float64bits(expected) {
 		t.Fatalf("ParseFloat(%q) = %v, %t, expected %v, %v", text, actual, ok, expected, err)
 	}
 	expectedInteger, err := strconv.ParseInt(text, 10, 64)
@@ -40,4 +41,17 @@ func FuzzParsersAgreeWithStrconv(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(compareWithStrconv)
+}
+
+func TestGoSyntaxIsRefused(t *testing.T) {
+	for _, text := range []string{"1_0", "1_000.5", "1e1_0", "0x_1p4"} {
+		if value, ok := ParseFloat(text); ok {
+			t.Errorf("ParseFloat(%q) returned %v, expected an error", text, value)
+		}
+	}
+	for text, expected := range map[string]int{"0": 0, "0000": 0, "400": 400, "0x0400": 1024, "0b11": 3, "0400": -1, "1_0": -1, "0x1_0": -1, "65536": -1} {
+		if value, ok := ParseWord(text, 16); ok != (expected >= 0) || ok && int(value) != expected {
+			t.Errorf("ParseWord(%q) returned %d, %v, expected %d", text, value, ok, expected)
+		}
+	}
 }

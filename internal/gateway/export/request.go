@@ -158,8 +158,8 @@ func (r *Request) parseCount(name string, defaultValue, minimum, maximum int) (i
 }
 
 func (r *Request) parseNumber(name string) (float64, error) {
-	number, err := strconv.ParseFloat(r.Parameters.Get(name), 64)
-	if err != nil {
+	number, ok := textformat.ParseFloat(r.Parameters.Get(name))
+	if !ok {
 		return 0, invalidf("%s=%.32q, expected a number", name, r.Parameters.Get(name))
 	}
 	return number, nil

@@ -2,8 +2,8 @@ package export
 
 import (
 	"context"
-	"strconv"
 
+	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/query/quantity"
 	"github.com/phasordb/phasordb/series"
 )
@@ -16,8 +16,8 @@ func (r *Request) parseStatusMask() (uint32, error) {
 	case text == "bad", !r.Parameters.Has("exclude_status"):
 		return quantity.BadStatusMask, nil
 	default:
-		mask, err := strconv.ParseUint(text, 0, 32)
-		if err != nil {
+		mask, ok := textformat.ParseWord(text, 32)
+		if !ok {
 			return 0, invalidf("exclude_status=%.32q, expected bad, or a bit mask such as 0xC000, or none", text)
 		}
 		return uint32(mask), nil

@@ -257,7 +257,7 @@ func describeChannels(stream series.Stream, columns []table.Column) (channels []
 
 // parsePositiveTag returns 0 unless text is a finite, positive number.
 func parsePositiveTag(text string) float64 {
-	if number, err := strconv.ParseFloat(text, 64); err == nil && number > 0 && !math.IsInf(number, 0) {
+	if number, ok := textformat.ParseFloat(text); ok && number > 0 && !math.IsInf(number, 0) {
 		return number
 	}
 	return 0

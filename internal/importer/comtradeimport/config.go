@@ -126,8 +126,8 @@ func (p *configParser) parseNumber(index int, description string, defaultValue f
 	if p.getField(index) == "" {
 		return defaultValue
 	}
-	number, err := strconv.ParseFloat(p.getField(index), 64)
-	if err != nil || math.IsNaN(number) || math.IsInf(number, 0) {
+	number, ok := textformat.ParseFloat(p.getField(index))
+	if !ok || math.IsNaN(number) || math.IsInf(number, 0) {
 		p.failf("%s %.64q is not a number", description, p.getField(index))
 		return 0
 	}
@@ -175,7 +175,7 @@ func (p *configParser) readChannels(result *config) {
 		if !(math.Abs(skew) <= float64(time.Hour)) {
 			p.failf("the skew of %s µs exceeds one hour", p.getField(7))
 		}
-		maxSample, _ := strconv.ParseFloat(p.getField(9), 64) // No value depends on a malformed range.
+		maxSample, _ := textformat.ParseFloat(p.getField(9)) // No value depends on a malformed range.
 		result.analogs = append(result.analogs, channel{
 			id: p.parseName(1), phase: p.parseName(2), circuit: p.parseName(3), unit: p.parseName(4),
 			multiplier: p.parseNumber(5, "the multiplier", 1), offset: p.parseNumber(6, "the offset", 0), maxSample: maxSample,

@@ -300,3 +300,30 @@ func TestColumnWithASlashNamesTheStatusStreamOfItsRow(t *testing.T) {
 		require.Equal(t, expected, actual, file)
 	}
 }
+
+func TestTextOptionsSkipTypedCells(t *testing.T) {
+	var parquetFile, arrowFile strings.Builder
+	require.NoError(t, parquet.Write(&parquetFile, []struct {
+		Time float64 `parquet:"t"`
+		F    int32   `parquet:"f,decimal(3:9)"`
+		Stat int32   `parquet:"stat,decimal(0:9)"`
+		Text string  `parquet:"text"`
+	}{{1.001, 49950, 8000, "10,5"}}))
+	schema := arrow.NewSchema([]arrow.Field{
+		{Name: "t", Type: arrow.PrimitiveTypes.Float64}, {Name: "f", Type: &arrow.Decimal128Type{Precision: 9, Scale: 3}},
+		{Name: "stat", Type: &arrow.Decimal256Type{Precision: 9}}, {Name: "text", Type: arrow.BinaryTypes.String},
+	}, nil)
+	record, _, err := array.RecordFromJSON(memory.DefaultAllocator, schema, strings.NewReader(`[{"t": 1.001, "f": "49.950", "stat": "8000", "text": "10,5"}]`))
+	require.NoError(t, err)
+	writer := ipc.NewWriter(&arrowFile, ipc.WithSchema(schema))
+	require.NoError(t, writer.Write(record))
+	require.NoError(t, writer.Close())
+	for _, file := range []string{parquetFile.String(), arrowFile.String()} {
+		for _, options := range []tableimport.Options{{}, {DecimalMark: ","}, {Radixes: map[string]int{tableimport.AllWords: 16}}} {
+			options.TimeUnit, options.TimeOrigin = time.Second, new(noon)
+			require.Equal(t, "f 1001:49.95 stat 1001:8000 text 1001:10.5\n", describeOutcome(importFiles(t, Options{Table: options}, "file", file)))
+		}
+		_, err := importFiles(t, Options{Table: tableimport.Options{TimeUnit: time.Second, Radixes: map[string]int{"stat": 16}}}, "file", file)
+		require.ErrorContains(t, err, "whose type is numeric")
+	}
+}

@@ -30,6 +30,7 @@ func (r *streamRun) appendPoint(timestamp int64, value float64) {
 type chunk struct {
 	layout      *layout
 	skipInvalid bool
+	similarKeys SimilarKeys
 
 	// The input is either text or cells, and follows lineOffset lines.
 	text       []byte
@@ -37,16 +38,17 @@ type chunk struct {
 	lineOffset int
 
 	// The state of parse.
-	parsers    []timeParser // Copies, because each caches the layout of its last date.
-	times      []int64      // Those of the current row, by parser.
-	key        []byte
-	keyOffsets map[string]int // The index in runs of the first run of each key.
+	parsers []timeParser // Copies, because each caches the layout of its last date.
+	times   []int64      // Those of the current row, by parser.
+	key     []byte
+	// The index in runs of the first run of each key, by its spelling and by the result of identifyKey.
+	keyOffsets, identityOffsets map[string]int
 
 	// The results of parse.
 	runs        []streamRun // For each key, one for each element of layout.values.
 	batch       importer.Batch
-	first, last timedRow           // Set only if the layout has a guard.
-	secondEnds  map[string][]int64 // By key, the time of the last row of each second. Set only for a detected sample rate.
+	first, last timedRow // Set only if the layout has a guard.
+	keys        []chunkKey
 	warnings    []string
 	err         error
 	done        chan struct{}
@@ -57,11 +59,17 @@ func (c *chunk) parse(appendRows func(*chunk) error) {
 	defer close(c.done)
 	c.parsers = slices.Clone(c.layout.times)
 	c.times = make([]int64, len(c.parsers))
-	c.keyOffsets = make(map[string]int, len(c.keyOffsets))
-	c.runs, c.secondEnds = c.runs[:0], map[string][]int64{}
+	c.keyOffsets, c.identityOffsets = make(map[string]int, len(c.keyOffsets)), make(map[string]int, len(c.keyOffsets))
+	c.runs, c.keys = c.runs[:0], c.keys[:0]
 	c.first, c.last = timedRow{}, timedRow{}
 	c.batch, c.warnings = importer.Batch{Runs: c.batch.Runs[:0]}, nil
 	c.err = appendRows(c)
+	c.buildBatch()
+}
+
+// buildBatch converts c.runs to c.batch.Runs.
+func (c *chunk) buildBatch() {
+	c.batch.Runs = c.batch.Runs[:0]
 	for _, run := range c.runs {
 		c.batch.Runs = append(c.batch.Runs, importer.Run{
 			Name: run.Name, Unit: cmp.Or(run.rowUnit, run.Unit), Kind: run.kind, Key: run.key, Points: run.points,
@@ -74,8 +82,8 @@ func (c *chunk) parse(appendRows func(*chunk) error) {
 	}
 }
 
-func (c *chunk) appendTextRows(separator rune) error {
-	rows := newRowReader(c.text, separator)
+func (c *chunk) appendTextRows(dialect dialect) error {
+	rows := newRowReader(c.text, dialect)
 	rows.lineCount = c.lineOffset
 	hasLineEnd := bytes.HasSuffix(c.text, []byte("\n")) || bytes.HasSuffix(c.text, []byte("\r"))
 	for {
@@ -85,7 +93,7 @@ func (c *chunk) appendTextRows(separator rune) error {
 		} else if err != nil {
 			return err
 		}
-		if err := c.checkQuotedLines(next, rows.rowText, separator); err != nil {
+		if err := c.checkQuotedLines(next, rows.rowText, dialect); err != nil {
 			return err
 		}
 		if next.line < c.layout.sample.data[0].line {
@@ -119,7 +127,6 @@ func (c *chunk) appendRow(row row) error {
 	}
 	c.batch.RowCount++
 	offset := c.findOrAddKey(row)
-	c.recordSecondEnd(c.runs[offset].key)
 	return c.appendValues(row, c.runs[offset:offset+len(c.layout.values)])
 }
 
@@ -188,8 +195,11 @@ func (c *chunk) findOrAddKey(row row) int {
 	if offset, exists := c.keyOffsets[string(c.key)]; exists {
 		return offset
 	}
-	key, offset := string(c.key), len(c.runs)
-	c.keyOffsets[key] = offset
+	key := string(c.key)
+	offset, exists := c.registerKey(key, row.line)
+	if c.keyOffsets[key] = offset; exists {
+		return offset
+	}
 	for _, column := range c.layout.values {
 		c.runs = appendEmptyRun(c.runs, key, c.layout.describeStream(column, key, row))
 	}

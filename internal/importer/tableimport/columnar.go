@@ -36,7 +36,7 @@ func NewColumnarReader(table *columnar.Reader, options Options) (*Reader, error)
 	for _, field := range table.Fields {
 		options.Metadata = append(options.Metadata, csvw.Column{Title: field.Name, Unit: field.Unit, Tags: field.Tags})
 	}
-	reader, err := newReader(survey{head: formatSample(table.Fields, first, tail), separator: ',', fields: table.Fields}, options)
+	reader, err := newReader(survey{head: formatSample(table.Fields, first, tail), dialect: dialect{separator: ',', quote: `"`}, fields: table.Fields}, options)
 	unsupported := describeUnsupportedFields(table.Fields)
 	if err != nil {
 		return nil, errors.New(strings.Join(append([]string{err.Error()}, unsupported...), "\n"))
@@ -112,7 +112,7 @@ func (l *layout) checkColumnarOptions(options Options) error {
 	}
 	for _, column := range l.values {
 		for name, radix := range options.Radixes {
-			if radix == 16 && column.isNumeric && (name == column.Name || column.isGeneric && !l.hasValueColumn(name)) {
+			if radix == 16 && name != AllWords && column.isNumeric && (name == column.Name || column.isGeneric && !l.hasValueColumn(name)) {
 				return fmt.Errorf("--radix %q does not apply to column %q, whose type is numeric", name+"=16", column.Name)
 			}
 		}

@@ -63,7 +63,7 @@ func (l *layout) detectDecimalMark(separator rune) error {
 		ambiguousMarks = ","
 	}
 	for offset := range l.values {
-		if len(markedCells[offset]) == 0 {
+		if len(markedCells[offset]) == 0 && !l.values[offset].isNumeric {
 			l.values[offset].ambiguousMarks = ambiguousMarks
 		}
 	}

@@ -66,22 +66,6 @@ func (l *layout) applyMetadata(columns []csvw.Column, survey survey) {
 	}
 }
 
-// selectRadix is detectRadix, except that an export is decimal whatever the names of its streams.
-func (l *layout) selectRadix(column Column) int {
-	if l.isExport {
-		return 10
-	}
-	isHexadecimal := func(row row) bool {
-		cell := row.cell(column.index)
-		return !isMissing(cell) && (strings.ContainsAny(cell, "abcdefABCDEF") || len(cell) > 1 && cell[0] == '0')
-	}
-	radix, mayBeExported := detectRadix(column, l.sample.data), l.resemblesExport || strings.Contains(column.Name, "/")
-	if radix == 16 && mayBeExported && !slices.ContainsFunc(l.sample.data, isHexadecimal) {
-		return ambiguousRadix
-	}
-	return radix
-}
-
 // checkPossibleExport returns an error if a detected key or part of the time can also be a stream of an export.
 func (l *layout) checkPossibleExport(survey survey, options Options) error {
 	parser, part := l.times[0], l.times[0].subsecond

@@ -10,7 +10,7 @@ import (
 // that row is stored in the streams of another device or signal.
 type keyGuard struct {
 	keys []Column
-	// identifiers have the name of a key, and had only the cell that they have in reference.
+	// identifiers may be keys, but had only the cell that they have in reference.
 	identifiers []Column
 	reference   []string
 	// texts must not differ between consecutive rows with the same time.
@@ -36,8 +36,7 @@ func newKeyGuard(layout *layout, candidates []keyCandidate, rows []timedRow) *ke
 	}
 	for _, candidate := range candidates {
 		first := slices.IndexFunc(rows, func(row timedRow) bool { return !isMissing(row.cell(candidate.index)) })
-		isIdentifier := candidate.isKeyByName() || candidate.isInfluxField() || len(layout.keys) == 0 && candidate.distinctCount == 1 && candidate.hasIdentifierName()
-		if isIdentifier && first >= 0 {
+		if candidate.distinctCount == 1 && candidate.mayIdentify() && first >= 0 {
 			guard.identifiers = append(guard.identifiers, candidate.Column)
 			guard.reference = append(guard.reference, rows[first].cell(candidate.index))
 		} else if !candidate.isAnnotation() && guard.isConstant(candidate.Column, rows) {

@@ -3,11 +3,13 @@ package tableimport
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 )
 
 // This file detects the long layout, in which key columns say to which device or signal a row belongs.
+// A column is a key only if its name says so, or if rows would otherwise overwrite each other. A column that may be one is an error.
 
 // appendKey appends the cells of row in columns, separated by slashes.
 func appendKey(buffer []byte, row row, columns []Column) []byte {
@@ -55,15 +57,6 @@ func countConflicts(rows []timedRow, keys []Column) conflicts {
 	return result
 }
 
-func countMaxRowsPerTime(rows []timedRow) (maxCount int) {
-	counts := make(map[int64]int, len(rows))
-	for _, row := range rows {
-		counts[row.time]++
-		maxCount = max(maxCount, counts[row.time])
-	}
-	return maxCount
-}
-
 // isSystematic reports whether count rows are too many to be accidents such as a leap second.
 func (c conflicts) isSystematic(count int) bool { return count > 0 && 5*count >= c.rowCount }
 
@@ -77,31 +70,34 @@ func (c conflicts) isResolvedBy(next conflicts) bool {
 
 // detectKeys returns the key columns in file order, or none for the wide layout.
 func detectKeys(candidates []keyCandidate, rows []timedRow) []Column {
-	var keys, possibleKeys []Column
+	var keys, possibleKeys, units []Column
 	isLong := false
-	maxRowsPerTime := countMaxRowsPerTime(rows)
-	hasOneTime := maxRowsPerTime == len(rows)
+	hasOneTime := !slices.ContainsFunc(rows, func(row timedRow) bool { return row.time != rows[0].time })
 	for _, candidate := range candidates {
-		if candidate.isKeyByName() {
+		switch {
+		case candidate.isKeyByName():
 			keys = append(keys, candidate.Column)
 			isLong = isLong || candidate.distinctCount > 1
-		} else if candidate.mayIdentify(maxRowsPerTime) && (candidate.isRecurring || hasOneTime) {
+		case !candidate.isKeyByTimes(hasOneTime):
+		case candidate.isUnit(): // Signals can differ in their units too, but any other column is a better name for them.
+			units = append(units, candidate.Column)
+		default:
 			possibleKeys = append(possibleKeys, candidate.Column)
 		}
 	}
-	if extended := extendKeys(keys, possibleKeys, rows); extended != nil {
+	if extended := extendKeys(keys, append(possibleKeys, units...), rows); extended != nil {
 		keys, isLong = extended, true
 	}
-	if isLong {
-		slices.SortFunc(keys, func(a, b Column) int { return cmp.Compare(a.index, b.index) })
-		return keys
+	if !isLong {
+		return nil
 	}
-	for _, candidate := range candidates {
-		if candidate.alternatesSources(len(rows)) {
-			return []Column{candidate.Column}
+	for _, candidate := range candidates { // A column such as "Measurement" qualifies the other keys.
+		if candidate.isText && candidate.hasSourceName() && candidate.mayIdentify() && candidate.distinctCount == 1 && !slices.Contains(keys, candidate.Column) {
+			keys = append(keys, candidate.Column)
 		}
 	}
-	return nil
+	slices.SortFunc(keys, func(a, b Column) int { return cmp.Compare(a.index, b.index) })
+	return keys
 }
 
 // extendKeys greedily adds elements of possibleKeys to keys. It returns nil unless that resolves the conflicts of rows.
@@ -116,12 +112,7 @@ func extendKeys(keys, possibleKeys []Column, rows []timedRow) []Column {
 		var added *Column
 		for _, column := range possibleKeys {
 			next := countConflicts(rows, append(slices.Clip(keys), column))
-			order := cmp.Compare(next.repeatCount, best.repeatCount)
-			if !initial.isSystematic(initial.repeatCount) {
-				order = cmp.Compare(next.overlapCount, best.overlapCount)
-			}
-			// Signals can differ in their units too, but any other column is a better name for them.
-			if order < 0 || order == 0 && added != nil && unitNamePattern.MatchString(normalizeName(added.Name)) {
+			if next.repeatCount < best.repeatCount || !initial.isSystematic(initial.repeatCount) && next.overlapCount < best.overlapCount {
 				added, best = &column, next
 			}
 		}
@@ -136,54 +127,62 @@ func extendKeys(keys, possibleKeys []Column, rows []timedRow) []Column {
 	return keys
 }
 
-// checkDetectedKeys returns an error if keys may describe the rows of one device, whose streams they would split.
-func checkDetectedKeys(candidates []keyCandidate, keys []Column, rows []timedRow) error {
-	var varyingKeys []keyCandidate
-	for _, candidate := range candidates {
-		if candidate.distinctCount > 1 && slices.Contains(keys, candidate.Column) {
-			varyingKeys = append(varyingKeys, candidate)
-		}
-	}
-	if len(varyingKeys) == 0 || slices.ContainsFunc(varyingKeys, keyCandidate.isUnambiguousKey) {
-		return nil
-	}
-	if countConflicts(rows, keys).overlapCount < countConflicts(rows, nil).overlapCount {
-		return nil
-	}
-	name := varyingKeys[0].Name
-	return fmt.Errorf("column %q can describe one device or distinguish several; %s", name, adviseOnKey(nil, name))
-}
-
-// checkUndecidedColumns returns an error if one of the columns of integers in candidates, which are not
-// keys, may distinguish rows that would be stored in one stream.
-func checkUndecidedColumns(candidates []keyCandidate, keys []Column, rows []timedRow) error {
+// checkTimeParts returns an error if one of candidates, which are not keys, may divide the second.
+func checkTimeParts(candidates []keyCandidate, keys []Column, rows []timedRow) error {
 	remaining := countConflicts(rows, keys)
 	for _, candidate := range candidates {
-		if candidate.isText || candidate.isAnnotation() || candidate.distinctCount < 2 {
+		if candidate.isText || !candidate.isTimePart() || !remaining.isSystematic(remaining.repeatCount) ||
+			countConflicts(rows, append(slices.Clip(keys), candidate.Column)).repeatCount == remaining.repeatCount {
 			continue
 		}
-		hasIDName := len(keys) == 0 && sourceIDPattern.MatchString(candidate.normalizedName)
-		if hasIDName && candidate.isRecurring {
-			return fmt.Errorf("column %q can number the rows or identify devices; %s",
-				candidate.Name, adviseOnKey(keys, candidate.Name))
+		first, last := int64(math.MaxInt64), int64(math.MinInt64)
+		for _, row := range rows {
+			if number, isInteger := parseInteger(row.cell(candidate.index)); isInteger {
+				first, last = min(first, number), max(last, number)
+			}
 		}
-		if !remaining.isSystematic(remaining.repeatCount) {
-			continue
-		}
-		next := countConflicts(rows, append(slices.Clip(keys), candidate.Column))
-		isSuspectByName := (candidate.isTimePart() || hasIDName) && next.repeatCount < remaining.repeatCount
-		isSuspectByCells := (candidate.isSawtooth || 2*candidate.distinctCount <= len(rows)) && next.repeatCount == 0
-		if isSuspectByName || isSuspectByCells {
-			return fmt.Errorf("rows with the same time differ in column %q, and would overwrite each other; "+
-				"if it divides the second, pass --subsecond %q; %s",
-				candidate.Name, candidate.Name+"=FIRST..LAST", adviseOnKey(keys, candidate.Name))
+		return fmt.Errorf("rows with the same time differ in column %q, whose first rows have the numbers %d..%d; "+
+			"if it divides the second, pass --subsecond %q with its whole range, and otherwise --exclude %[1]q",
+			candidate.Name, first, last, candidate.Name+"=FIRST..LAST")
+	}
+	return nil
+}
+
+// checkUndecidedColumns returns an error if one of candidates, which are not keys, may distinguish rows that would be stored in one stream.
+func checkUndecidedColumns(candidates []keyCandidate, keys []Column, rows []timedRow) error {
+	remaining := countConflicts(rows, keys)
+	addKey := func(candidate keyCandidate) conflicts {
+		return countConflicts(rows, append(slices.Clip(keys), candidate.Column))
+	}
+	for _, candidate := range candidates {
+		if candidate.distinctCount > 1 && candidate.mayIdentify() && addKey(candidate).keyCount > remaining.keyCount {
+			return fmt.Errorf("column %q can describe one device or distinguish several; %s", candidate.Name, adviseOnKey(keys, candidate.Name))
 		}
 	}
 	for _, candidate := range candidates {
-		isUnit := candidate.isText && unitNamePattern.MatchString(candidate.normalizedName)
-		if !isUnit && candidate.mayIdentifyDistinctTimes(len(rows)) &&
-			countConflicts(rows, append(slices.Clip(keys), candidate.Column)).keyCount > remaining.keyCount {
-			return fmt.Errorf("column %q can describe one device or distinguish several; %s", candidate.Name, adviseOnKey(keys, candidate.Name))
+		if !candidate.isText && !candidate.isAnnotation() && remaining.isSystematic(remaining.repeatCount) &&
+			(2*candidate.distinctCount <= len(rows) || isSawtooth(candidate.Column, rows)) && addKey(candidate).repeatCount == 0 {
+			return fmt.Errorf("rows with the same time differ in column %q, and would overwrite each other; "+
+				"if it divides the second, pass --subsecond %q; %s", candidate.Name, candidate.Name+"=FIRST..LAST", adviseOnKey(keys, candidate.Name))
+		}
+	}
+	return nil
+}
+
+// checkRepeatedTimes returns an error if so many rows would replace other values that the times or the keys must be incomplete.
+func (l *layout) checkRepeatedTimes(rows []timedRow) error {
+	const maxAccidentCount = 10
+	all := countConflicts(rows, l.keys)
+	if all.repeatCount <= maxAccidentCount || len(l.times) > 1 {
+		return nil
+	}
+	for _, column := range l.values {
+		filled := slices.DeleteFunc(slices.Clone(rows), func(row timedRow) bool { return isMissing(row.cell(column.index)) })
+		replacedCount := countConflicts(filled, l.keys).repeatCount - countConflicts(filled, append(slices.Clip(l.keys), column)).repeatCount
+		if replacedCount > maxAccidentCount && all.isSystematic(replacedCount) {
+			return fmt.Errorf("%d of the first %d rows repeat a time with another value of column %q; if the times are rounded, "+
+				"save them with all digits; if a column identifies the device or signal of a row, pass --key-column; "+
+				"to keep only the last row of each time, pass%s", replacedCount, len(rows), column.Name, formatLayoutFlags(l.keys))
 		}
 	}
 	return nil
@@ -191,12 +190,17 @@ func checkUndecidedColumns(candidates []keyCandidate, keys []Column, rows []time
 
 // adviseOnKey returns the flags that decide whether the column called name is a key in addition to keys.
 func adviseOnKey(keys []Column, name string) string {
+	return fmt.Sprintf("if it identifies the device or signal of a row, pass%s, and otherwise%s",
+		formatLayoutFlags(append(slices.Clip(keys), Column{Name: name})), formatLayoutFlags(keys))
+}
+
+// formatLayoutFlags returns the flags that select keys, each after a space.
+func formatLayoutFlags(keys []Column) string {
 	var flags strings.Builder
 	for _, key := range keys {
 		fmt.Fprintf(&flags, " --key-column %q", key.Name)
 	}
-	return fmt.Sprintf("if it identifies the device or signal of a row, pass%s --key-column %q, and otherwise%s",
-		flags.String(), name, cmp.Or(flags.String(), " --wide"))
+	return cmp.Or(flags.String(), " --wide")
 }
 
 // selectKeys moves the key columns out of the values and the texts, and sets the guard for the columns that remain.
@@ -204,47 +208,37 @@ func (l *layout) selectKeys(survey survey, options Options) error {
 	if options.IsWide {
 		return nil
 	}
-	if len(options.KeyColumns) > 0 {
-		for _, name := range options.KeyColumns {
-			column, err := l.sample.findColumn("--key-column", name)
-			if err != nil {
-				return err
-			}
-			l.keys = append(l.keys, column)
+	for _, name := range options.KeyColumns {
+		column, err := l.sample.findColumn("--key-column", name)
+		if err != nil {
+			return err
 		}
-		l.removeKeyColumns()
-		return nil
+		l.keys = append(l.keys, column)
 	}
 	candidates := listKeyCandidates(l.texts, l.sample.data, l.hasGenericColumn())
 	if len(l.values) > 1 {
 		candidates = append(candidates, listKeyCandidates(l.values, l.sample.data, l.hasGenericColumn())...)
 	}
-	if len(candidates) > 0 {
-		rows := l.times[0].parseRows(survey.readRows(l.sample.data[0].line))
+	firstRows := l.times[0].parseRows(l.sample.data)
+	rows := firstRows
+	if len(candidates) > 0 && len(options.KeyColumns) == 0 {
+		rows = l.times[0].parseRows(survey.readRows(l.sample.data[0].line))
 		for index := range candidates {
 			candidates[index].measureCells(rows)
 		}
 		l.keys = detectKeys(candidates, rows)
-		if err := checkDetectedKeys(candidates, l.keys, rows); err != nil {
-			return err
-		}
-		l.removeKeyColumns()
-		candidates = slices.DeleteFunc(candidates, func(candidate keyCandidate) bool {
-			return l.isKey(candidate.Column) || len(l.values) == 1 && l.values[0].index == candidate.index
-		})
-		if err := checkUndecidedColumns(candidates, l.keys, rows); err != nil {
-			return err
-		}
 	}
-	l.guard = newKeyGuard(l, candidates, l.times[0].parseRows(l.sample.data))
-	return nil
+	l.values, l.texts = slices.DeleteFunc(l.values, l.isKey), slices.DeleteFunc(l.texts, l.isKey)
+	candidates = slices.DeleteFunc(candidates, func(candidate keyCandidate) bool {
+		return l.isKey(candidate.Column) || len(l.values) == 1 && l.values[0].index == candidate.index
+	})
+	if err := checkTimeParts(candidates, l.keys, rows); err != nil || len(options.KeyColumns) > 0 {
+		return err
+	}
+	l.guard = newKeyGuard(l, candidates, firstRows)
+	return cmp.Or(checkUndecidedColumns(candidates, l.keys, rows), l.checkRepeatedTimes(firstRows))
 }
 
 func (l *layout) isKey(column Column) bool {
 	return slices.ContainsFunc(l.keys, func(key Column) bool { return key.index == column.index })
-}
-
-func (l *layout) removeKeyColumns() {
-	l.values = slices.DeleteFunc(l.values, l.isKey)
-	l.texts = slices.DeleteFunc(l.texts, l.isKey)
 }

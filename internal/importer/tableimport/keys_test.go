@@ -14,8 +14,8 @@ func TestLongLayoutIsReadWithAnyNamesOrderAndSeparator(t *testing.T) {
 	textIDs, numericIDs := [2]string{"north-1", "PPA:7"}, [2]string{"4", "009"}
 	for name, idPairs := range map[string][][2]string{
 		"ID": {textIDs, numericIDs}, "DeviceID": {textIDs, numericIDs, {"1.1", "1.10"}, {"7", "A1"}},
-		"pmu": {textIDs, numericIDs}, "Station No.": {numericIDs}, "point_tag": {textIDs}, "Channel": {textIDs, numericIDs},
-		"Bay Nr": {numericIDs}, "Messstelle": {textIDs}, "Unit": {textIDs, numericIDs},
+		"pmu": {textIDs, numericIDs}, "Station No.": {numericIDs}, "point_tag": {textIDs}, "Channel": {textIDs},
+		"Bay Nr": {numericIDs}, "Messstelle": {textIDs}, "Unit": {textIDs},
 	} {
 		for _, ids := range idPairs {
 			for _, rowOrder := range [][]int{{0, 1, 2, 3, 4, 5}, {0, 3, 1, 4, 2, 5}} {
@@ -44,19 +44,18 @@ func TestLongLayoutIsReadWithAnyNamesOrderAndSeparator(t *testing.T) {
 
 func TestKeyColumnsAreDetected(t *testing.T) {
 	for name, test := range map[string][2]string{
-		"distinct times":   {"t,Signal,Value|@0,a,1|@1,b,2|@2,a,3", "a 0:1 2000:3 b 1000:2"},
-		"later block":      {"t,Device ID,f|@0,4,1|@1,4,2|@2,9,3", "4/f 0:1 1000:2 9/f 2000:3"},
-		"IDs as floats":    {"t,PMU,f|@0,4.0,1|@0,10.0,2", "4/f 0:1 10/f 0:2"},
-		"skewed clocks":    {"t,PMU,f|@0,4,1|@0.1,9,2|@1,4,3", "4/f 0:1 1000:3 9/f 100:2"},
-		"alternating text": {"t,Ort,Value|@0,a,1|@1,b,2|@2,a,3|@3,b,4", "a 0:1 2000:3 b 1000:2 3000:4"},
-		"one time":         {"t,ID,Value|@0,1,5.5|@0,2,6.5|@0,3,7.5", "1 0:5.5 2 0:6.5 3 0:7.5"},
-		"shifted blocks":   {"t,Ort,f|@0,a,1|@2,a,2|@4,a,3|@1,b,4|@3,b,5|@5,b,6", "a/f 0:1 2000:2 4000:3 b/f 1000:4 3000:5 5000:6"},
-		"two keys":         {"t,pmu,Größe,Value|@0,1,f,1|@0,1,v,2|@0,2,f,3|@0,2,v,4", "1/f 0:1 1/v 0:2 2/f 0:3 2/v 0:4"},
-		"constant device":  {"t,Device,Signal,Value|@0,x,f,1|@0,x,v,2", "x/f 0:1 x/v 0:2"},
-		"quality":          {"t,Tag,Value,Quality|@0,a,1,192|@0,b,2,0", "a 0:1 a/Quality 0:192 b 0:2 b/Quality 0:0"},
-		"unit first":       {"t,Unit,Größe,Value|@0,Hz,f,1|@0,V,v,2", "f 0:1 v 0:2"},
-		"query output":     {"name,time,value|'=a/b,@0,1|c,@0,2", "=a/b 0:1 c 0:2"},
-		"row IDs and key":  {"id,t,Tag,Value|1,@0,a,5|2,@0,b,6|3,@1,a,7", "a/id 0:1 1000:3 a 0:5 1000:7 b/id 0:2 b 0:6"},
+		"distinct times":  {"t,Signal,Value|@0,a,1|@1,b,2|@2,a,3", "a 0:1 2000:3 b 1000:2"},
+		"later block":     {"t,Device ID,f|@0,4,1|@1,4,2|@2,9,3", "4/f 0:1 1000:2 9/f 2000:3"},
+		"IDs as floats":   {"t,PMU,f|@0,4.0,1|@0,10.0,2", "4/f 0:1 10/f 0:2"},
+		"skewed clocks":   {"t,PMU ID,f|@0,4,1|@0.1,9,2|@1,4,3", "4/f 0:1 1000:3 9/f 100:2"},
+		"one time":        {"t,ID,Value|@0,1,5.5|@0,2,6.5|@0,3,7.5", "1 0:5.5 2 0:6.5 3 0:7.5"},
+		"shifted blocks":  {"t,Ort,f|@0,a,1|@2,a,2|@4,a,3|@1,b,4|@3,b,5|@5,b,6", "a/f 0:1 2000:2 4000:3 b/f 1000:4 3000:5 5000:6"},
+		"two keys":        {"t,pmu,Größe,Value|@0,1,f,1|@0,1,v,2|@0,2,f,3|@0,2,v,4", "1/f 0:1 1/v 0:2 2/f 0:3 2/v 0:4"},
+		"constant device": {"t,Device,Signal,Value|@0,x,f,1|@0,x,v,2", "x/f 0:1 x/v 0:2"},
+		"quality":         {"t,Tag,Value,Quality|@0,a,1,192|@0,b,2,0", "a 0:1 a/Quality 0:192 b 0:2 b/Quality 0:0"},
+		"unit first":      {"t,Unit,Größe,Value|@0,Hz,f,1|@0,V,v,2", "f 0:1 v 0:2"},
+		"query output":    {"name,time,value|'=a/b,@0,1|c,@0,2", "=a/b 0:1 c 0:2"},
+		"row IDs and key": {"id,t,Tag,Value|1,@0,a,5|2,@0,b,6|3,@1,a,7", "a/id 0:1 1000:3 a 0:5 1000:7 b/id 0:2 b 0:6"},
 
 		"one device":      {"t,TermID,f|@0,1,5|@1,1,6", "TermID 0:1 1000:1 f 0:5 1000:6"},
 		"one signal":      {"t,Signal,Value|@0,a,5|@1,a,6", "Value 0:5 1000:6"},
@@ -78,7 +77,7 @@ func TestUndecidedKeyColumnIsNamedAndFlagsDecideIt(t *testing.T) {
 	checkPoints(t, text, Options{KeyColumns: []string{"Gerät"}}, "4/f 0:1.5 1000:3.5 9/f 0:2.5 1000:4.5")
 	checkPoints(t, text, Options{IsWide: true}, "Gerät 0:4 0:9 1000:4 1000:9 f 0:1.5 0:2.5 1000:3.5 1000:4.5")
 	checkError(t, text, Options{KeyColumns: []string{"x"}}, `--key-column "x": the header on line 1 has no such column`)
-	checkError(t, "t,ID,f|@0,1,1|@1,2,1|@2,3,1|@3,1,1|@4,2,1|@5,3,1", Options{}, `column "ID" can number the rows`)
+	checkError(t, "t,ID,f|@0,1,1|@1,2,1|@2,3,1|@3,1,1|@4,2,1|@5,3,1", Options{}, `column "ID" can describe one device or distinguish several`)
 	checkError(t, "t,Tag,Value|@0,a,1|@0,b,2|@1,,3", Options{}, `line 4: the key column "Tag" is blank`)
 	checkError(t, "t,Tag,Value|@0,a,1|@0,S\xfcd,2", Options{}, "--encoding")
 }
@@ -173,4 +172,65 @@ func TestNumberedSignalsWithDistinctTimesAreNotMerged(t *testing.T) {
 func TestMeasurementsUnderTheNameOfADeviceAreNoKeys(t *testing.T) {
 	checkError(t, "t,Value,PMU|@0,1.5,50.01|@1,2.5,50.02|@2,3.5,50.01|@3,4.5,50.03|@4,5.5,50.04", Options{}, `--key-column "PMU", and otherwise --wide`)
 	checkPoints(t, "t,PMU,Value|@0,1.1,1.5|@0,1.2,2.5|@1,1.1,3.5|@1,1.2,4.5", Options{}, "1.1 0:1.5 1000:3.5 1.2 0:2.5 1000:4.5")
+}
+
+func TestUncertainKey(t *testing.T) {
+	for name, test := range map[string]struct{ column, text, keyed string }{
+		"skewed clocks":    {"PMU", "t,PMU,f|@0,4,1|@0.1,9,2|@1,4,3", "4/f 0:1 1000:3 9/f 100:2"},
+		"alternating text": {"Ort", "t,Ort,Value|@0,a,1|@1,b,2|@2,a,3|@3,b,4", "a 0:1 2000:3 b 1000:2 3000:4"},
+		"blocks of text":   {"Ort", "t,Ort,f|@0,a,1|@1,a,2|@2,b,3", "a/f 0:1 1000:2 b/f 2000:3"},
+		"numbered channel": {"Channel", "t,Channel,f|@0,4,1.5|@0,9,2.5|@1,4,3.5|@1,9,4.5", "4/f 0:1.5 1000:3.5 9/f 0:2.5 1000:4.5"},
+		"numbered unit":    {"Unit", "t,Unit,f|@0,4,1.5|@0,9,2.5|@1,4,3.5|@1,9,4.5", "4/f 0:1.5 1000:3.5 9/f 0:2.5 1000:4.5"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkError(t, test.text, Options{}, fmt.Sprintf("--key-column %q, and otherwise --wide", test.column))
+			checkPoints(t, test.text, Options{KeyColumns: []string{test.column}}, test.keyed)
+		})
+	}
+	t.Run("late text", func(t *testing.T) {
+		padding := strings.Repeat(" ", sampleBytes/sampleRowCount)
+		checkError(t, "t,Ort,f"+formatRows(2*sampleRowCount, "%d,a,0.5"+padding)+"|1706709999,b,0.5", Options{}, `--key-column "Ort"`)
+	})
+}
+
+func TestRoundedTimes(t *testing.T) {
+	text := "t,f"
+	for index := range 30 {
+		text += fmt.Sprintf("|@%d,49.%d1", index/10, index)
+	}
+	checkError(t, text, Options{}, `27 of the first 30 rows repeat a time with another value of column "f"`)
+	for _, test := range []struct {
+		text    string
+		options Options
+	}{
+		{text, Options{IsWide: true}},
+		{"t,f" + formatRows(30, "%d,0.5") + formatRows(30, "%d,0.5"), Options{}},
+		{"t,f,g" + formatRows(30, "%d,0.5,") + formatRows(30, "%d,,1.5"), Options{}},
+	} {
+		if _, err := readAll(expandFile(test.text), test.options); err != nil {
+			t.Errorf("file %.60q gave %v, expected no error", test.text, err)
+		}
+	}
+}
+
+func TestKeySpellings(t *testing.T) {
+	const rows = "t,Station,f|@0,%[1]s,1|@0,South,5|%[3]s@1,%[2]s,2|@2,%[1]s,3"
+	for name, padding := range map[string]string{"one chunk": "", "two chunks": strings.Repeat(strings.Repeat(" ", chunkBytes/10)+"|", 11)} {
+		t.Run(name, func(t *testing.T) {
+			for _, other := range []string{"NORTH 1", "North 1.", "Ｎｏｒｔｈ 1", "North\u200b 1", "North\u00a01", "north_1", "Nörth-1"} {
+				text := fmt.Sprintf(rows, "North 1", other, padding)
+				checkError(t, text, Options{}, `differs only in spelling from "North 1" on line 2`)
+				checkPoints(t, text, Options{SimilarKeys: MergeKeys}, "North 1/f 0:1 1000:2 2000:3 South/f 0:5")
+				checkPoints(t, text, Options{SimilarKeys: DistinctKeys}, "North 1/f 0:1 2000:3 South/f 0:5 "+other+"/f 1000:2")
+			}
+			for _, mode := range []SimilarKeys{"", MergeKeys, DistinctKeys} {
+				checkPoints(t, fmt.Sprintf(rows, "Süd", "Su\u0308d", padding), Options{SimilarKeys: mode}, "Süd/f 0:1 1000:2 2000:3 South/f 0:5")
+			}
+		})
+	}
+	t.Run("different keys", func(t *testing.T) {
+		for _, pair := range [][2]string{{"V+", "V-"}, {"V", "V-"}, {"a1.1", "a11"}, {"A/B", "AB"}, {"-5x", "5x"}} {
+			checkPoints(t, fmt.Sprintf(rows, pair[0], pair[1], ""), Options{}, pair[0]+"/f 0:1 2000:3 South/f 0:5 "+pair[1]+"/f 1000:2")
+		}
+	})
 }

@@ -17,8 +17,9 @@ import (
 
 var (
 	genericNamePattern = regexp.MustCompile(`(?i)^_?(?:value|val|reading) *(?:[(\[].*[)\]])?$`)
-	// A column of cells such as "1.5 V" or "(1.5)" is an error, and not text to ignore.
-	decoratedNumberPattern = regexp.MustCompile(`^[-+(]?\d+([.,]\d+\D{1,6}|[ %°)]\D{0,5})$`)
+	// A column of cells such as "1.5 V", "(1.5)", "1_000" or "‘1.5’" is an error, and not text to ignore.
+	decoratedNumberPattern = regexp.MustCompile(`^[-+(]?\d+([.,]\d+\D{1,6}|[ %°)]\D{0,5})$|^[-+]?\d{1,3}(_\d+)+(\.\d+)?$|` +
+		"^['`\\p{Pi}„][-+]?[\\d.,]+['`\\p{Pi}\\p{Pf}]$")
 )
 
 // Column is a column of a file.
@@ -63,7 +64,7 @@ type layout struct {
 
 // detectLayout analyzes the first rows of a file.
 func detectLayout(survey survey, options Options) (*layout, error) {
-	rows, err := readRows(survey.head, survey.separator, sampleRowCount)
+	rows, err := readRows(survey.head, survey.dialect, sampleRowCount)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +84,7 @@ func detectLayout(survey survey, options Options) (*layout, error) {
 	if result.times, err = newTimeParsers(result.sample, timeIndexes, options); err != nil {
 		return nil, err
 	}
-	if err := result.classifyColumns(options); err != nil {
+	if err := result.classifyColumns(survey, options); err != nil {
 		return nil, err
 	}
 	if err := result.selectKeys(survey, options); err != nil {
@@ -94,23 +95,22 @@ func detectLayout(survey survey, options Options) (*layout, error) {
 	}
 	result.selectUnitColumn()
 	result.recordSampleKeys()
-	for offset, column := range result.values {
-		result.values[offset].isNumeric = survey.fields != nil && survey.fields[column.index].Kind.IsNumeric()
-	}
 	if !options.AllowShortRows {
 		result.cellWidths = result.sample.measureCellWidths()
 	}
 	if result.decimalMark == "" {
 		err = result.detectDecimalMark(survey.separator)
 	}
-	for index := range result.times {
-		result.times[index].decimalMark = result.decimalMark
+	for index, parser := range result.times {
+		if !survey.isNumeric(parser.index) {
+			result.times[index].decimalMark = result.decimalMark
+		}
 	}
 	return result, err
 }
 
 // classifyColumns sets the values and the texts.
-func (l *layout) classifyColumns(options Options) error {
+func (l *layout) classifyColumns(survey survey, options Options) error {
 	header, data := l.sample.header, l.sample.data
 	indexes := map[string]int{}
 	for _, column := range l.sample.listColumns(options.Exclude) {
@@ -119,9 +119,8 @@ func (l *layout) classifyColumns(options Options) error {
 		if l.times[column.parserIndex].usesColumn(index) {
 			continue
 		}
-		if column.radix = options.Radixes[column.Name]; column.radix == 0 {
-			column.radix = l.selectRadix(column)
-		}
+		column.isNumeric = survey.isNumeric(index)
+		column.radix = l.selectRadix(column)
 		var valueCount, textCount int
 		for _, row := range data {
 			if cell := row.cell(index); isValue(cell) || decoratedNumberPattern.MatchString(cell) {
@@ -180,7 +179,7 @@ func (l *layout) checkColumns(options Options) error {
 		}
 	}
 	for name := range options.Radixes {
-		if len(l.keys) == 0 && !l.hasValueColumn(name) {
+		if name != AllWords && len(l.keys) == 0 && !l.hasValueColumn(name) {
 			return fmt.Errorf("--radix %q: the header on line %d has no such column of values", name, l.sample.header.line)
 		}
 	}
@@ -221,8 +220,8 @@ func (l *layout) describeStream(column Column, key string, row row) Column {
 	stream.Name = cleanName(key)
 	if column.isGeneric {
 		stream.Unit = cmp.Or(findUnit(stream.Name), column.Unit)
-		if column.radix == 10 && l.radixes[column.Name] == 0 && wordNamePattern.MatchString(key) {
-			stream.radix = presumedDecimal
+		if column.radix == 10 && !column.isNumeric && l.radixes[column.Name] == 0 && wordNamePattern.MatchString(key) {
+			stream.radix = cmp.Or(l.radixes[AllWords], presumedDecimal)
 		}
 	} else {
 		stream.Name += "/" + column.Name

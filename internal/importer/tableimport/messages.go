@@ -40,5 +40,5 @@ func (l *layout) listWarnings() (warnings []string) {
 				"--key-column makes it part of the stream names", column.Name))
 		}
 	}
-	return append(warnings, l.times[0].listZoneWarnings(l.sample.header)...)
+	return warnings
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
-	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -55,8 +54,10 @@ func findGroupSeparator(cell string) string {
 
 // approximateSeconds returns the length of cell units, or 0 if cell is not a number.
 func approximateSeconds(cell string, unit time.Duration) float64 {
-	number, _ := strconv.ParseFloat(normalizeNumericTime(cell), 64)
-	return number * unit.Seconds()
+	if number, ok := textformat.ParseFloat(normalizeNumericTime(cell)); ok {
+		return number * unit.Seconds()
+	}
+	return 0
 }
 
 func isPlausible(unixSeconds float64) bool {

@@ -2,59 +2,71 @@ package tableimport
 
 import (
 	"fmt"
-	"math/bits"
 	"regexp"
 	"strconv"
 	"strings"
 )
 
+// AllWords is the name in Options.Radixes for all columns with a name such as "Status" or "Digital 1".
+const AllWords = "*"
+
 const (
 	// ambiguousRadix marks a column whose sample is valid in both radixes. Its
 	// cells are accepted only while both give the same value.
 	ambiguousRadix = -1
-	// presumedDecimal marks a column of status words whose sample is decimal. Its
-	// cells are accepted unless they have a form such as 0800, 8000 or 21e0.
+	// presumedDecimal marks a column of status words whose sample does not show a radix.
+	// Its cells are accepted unless they have the form of a hexadecimal word, such as 0800, 2048 or 21e0.
 	presumedDecimal = -2
 )
 
 var (
 	// Exporters print status and digital words with 4 or 8 hexadecimal digits.
-	wordPattern     = regexp.MustCompile(`^(?:[[:xdigit:]]{4}){1,2}$`)
-	digitsPattern   = regexp.MustCompile(`^[[:xdigit:]]{1,8}$`)
-	wordNamePattern = regexp.MustCompile(`(?i)(?:^|\PL)(?:stat|dig)(?:$|\PL)|status|digital|flag|quality|word`)
-	hexNamePattern  = regexp.MustCompile(`(?i)(?:^|\PL)hex(?:adecimal)?(?:$|\PL)`)
+	wordPattern   = regexp.MustCompile(`^(?:[[:xdigit:]]{4}){1,2}$`)
+	digitsPattern = regexp.MustCompile(`^[[:xdigit:]]{1,8}$`)
+	// A 16-bit word has 5 digits, or a fraction, only in decimal.
+	decimalWordPattern = regexp.MustCompile(`^(?:[1-6]\d{4}|\d+[.,]\d+)$`)
+	wordNamePattern    = regexp.MustCompile(`(?i)(?:^|\PL)(?:stat|dig)(?:$|\PL)|status|digital|flag|quality|word`)
+	hexNamePattern     = regexp.MustCompile(`(?i)(?:^|\PL)hex(?:adecimal)?(?:$|\PL)`)
 )
 
-// detectRadix returns the radix of the cells of column that lack the prefix 0x.
-func detectRadix(column Column, rows []row) int {
-	isNamed := wordNamePattern.MatchString(column.Name)
-	decimalRadix, letters := 10, "abcdfABCDF" // E is also an exponent, but not in a status word.
-	if isNamed {
-		decimalRadix, letters = presumedDecimal, "abcdefABCDEF"
-	}
-	isPadded, hasOnlyWords, hasLeadingZero, hasLetter, cellCount := true, true, false, false, 0
-	for _, row := range rows {
-		cell := row.cell(column.index)
-		if isMissing(cell) {
-			continue
-		}
-		if !digitsPattern.MatchString(cell) {
-			return decimalRadix
-		}
-		cellCount++
-		isPadded = isPadded && wordPattern.MatchString(cell)
-		hasOnlyWords = hasOnlyWords && (cell == "0" || wordPattern.MatchString(cell))
-		hasLeadingZero = hasLeadingZero || cell[0] == '0'
-		hasLetter = hasLetter || strings.ContainsAny(cell, letters)
-	}
-	isExported := strings.Contains(column.Name, "/") // A stream name: export writes a STAT of 0x0800 as 2048.
+// selectRadix returns the radix of the cells of column that lack the prefix 0x.
+func (l *layout) selectRadix(column Column) int {
+	isNamed, hasHexName := wordNamePattern.MatchString(column.Name), hexNamePattern.MatchString(column.Name)
 	switch {
-	case hexNamePattern.MatchString(column.Name) || hasOnlyWords && isNamed && hasLetter:
+	case l.radixes[column.Name] != 0:
+		return l.radixes[column.Name]
+	case l.isExport || column.isNumeric:
+		return 10
+	case (isNamed || hasHexName) && l.radixes[AllWords] != 0:
+		return l.radixes[AllWords]
+	}
+	letters := "abcdfABCDF" // E is also an exponent, but not in a status word.
+	if isNamed || hasHexName {
+		letters += "eE"
+	}
+	isPadded, hasOnlyWords, hasOnlyDigits, hasLeadingZero, hasLetter, hasDecimalWord := true, true, true, false, false, false
+	for _, row := range l.sample.data {
+		if cell := row.cell(column.index); !isMissing(cell) {
+			hasOnlyDigits = hasOnlyDigits && digitsPattern.MatchString(cell)
+			isPadded = isPadded && wordPattern.MatchString(cell)
+			hasOnlyWords = hasOnlyWords && (cell == "0" || wordPattern.MatchString(cell))
+			hasLeadingZero = hasLeadingZero || len(cell) > 1 && cell[0] == '0'
+			hasLetter = hasLetter || strings.ContainsAny(cell, letters)
+			hasDecimalWord = hasDecimalWord || decimalWordPattern.MatchString(cell)
+		}
+	}
+	isStreamName := strings.Contains(column.Name, "/")
+	switch {
+	case hasOnlyDigits && hasHexName && (l.resemblesExport || isStreamName) && !hasLetter && !hasLeadingZero:
+		return ambiguousRadix // An export is decimal whatever the names of its streams.
+	case hasOnlyDigits && hasHexName, hasOnlyWords && isNamed && hasLetter:
 		return 16
-	case isPadded && cellCount > 0 && !hasLetter && (isNamed && !isExported || hasLeadingZero):
+	case isPadded && hasLeadingZero && !hasLetter:
 		return ambiguousRadix
+	case !isNamed, l.resemblesExport && isStreamName, hasDecimalWord && !hasLetter:
+		return 10
 	default:
-		return decimalRadix
+		return presumedDecimal
 	}
 }
 
@@ -67,15 +79,9 @@ func parseHexadecimal(cell string) (float64, bool) {
 	return float64(word), err == nil
 }
 
-// resemblesHexadecimal reports whether a decimal number has a leading zero or the letter E, or is a whole word
-// that sets fewer flags in hexadecimal, as 8000 does and 2048 does not.
+// resemblesHexadecimal reports whether a decimal number has a leading zero, the letter E, or the length of a word.
 func resemblesHexadecimal(cell string) bool {
-	if len(cell) < 2 || !digitsPattern.MatchString(cell) {
-		return false
-	}
-	decimal, _ := strconv.ParseUint(cell, 10, 64)
-	word, _ := strconv.ParseUint(cell, 16, 64)
-	return cell[0] == '0' || strings.ContainsAny(cell, "eE") || wordPattern.MatchString(cell) && bits.OnesCount64(word) < bits.OnesCount64(decimal)
+	return len(cell) > 1 && digitsPattern.MatchString(cell) && (cell[0] == '0' || strings.ContainsAny(cell, "eE") || wordPattern.MatchString(cell))
 }
 
 // parseCell is parseValue in the radix of the column. It returns an error if the value depends on an unknown radix.
@@ -87,7 +93,8 @@ func (c *Column) parseCell(cell, decimalMark string) (value float64, ok bool, er
 	value, ok = parseValue(cell, decimalMark)
 	if c.radix == ambiguousRadix || c.radix == presumedDecimal && ok && resemblesHexadecimal(cell) {
 		if word, isWord := parseHexadecimal(cell); isWord && (!ok || word != value) {
-			return 0, false, fmt.Errorf("%q may be a hexadecimal word; pass --radix %q or --radix %q", cell, c.Name+"=16", c.Name+"=10")
+			return 0, false, fmt.Errorf("%q may be a hexadecimal word; pass --radix %q or --radix %q, with %s as the name for all status and digital words",
+				cell, c.Name+"=16", c.Name+"=10", AllWords)
 		}
 	}
 	return value, ok, nil

@@ -38,10 +38,12 @@ type Options struct {
 	Location  *time.Location
 	Exclude   []string // Names of columns to ignore.
 	// KeyColumns names the columns that identify the device or signal of a row.
-	KeyColumns []string
+	KeyColumns  []string
+	SimilarKeys SimilarKeys
 	// IsWide turns off the detection of key columns and of a Subsecond.
 	IsWide bool
-	// Radixes maps the name of a column, or of a stream without its prefix, to 10 or 16.
+	// Radixes maps the name of a column, or of a stream without its prefix, to 10 or 16. The name AllWords stands for
+	// every other column of status or digital words.
 	Radixes map[string]int
 	// Metadata describes the columns with its titles. IsExport is set if an export wrote it.
 	Metadata []csvw.Column
@@ -69,8 +71,8 @@ type Reader struct {
 
 	unusedRadixes map[string]int // The elements of Options.Radixes that have named no stream.
 	warnings      []string
-	keyRates      map[string]*keyRate
-	rowUnits      map[string]string // By stream name.
+	firstKeys     map[string]chunkKey // By chunkKey.folded.
+	rowUnits      map[string]string   // By stream name.
 }
 
 // NewCSVReader detects the layout of input.
@@ -87,7 +89,7 @@ func NewCSVReader(input io.Reader, options Options) (*Reader, error) {
 		next.text, next.lineOffset, err = source.appendChunk(next.text[:0])
 		return err
 	}
-	reader.appendRows = func(next *chunk) error { return next.appendTextRows(source.separator) }
+	reader.appendRows = func(next *chunk) error { return next.appendTextRows(source.dialect) }
 	return reader, nil
 }
 
@@ -98,7 +100,7 @@ func newReader(survey survey, options Options) (*Reader, error) {
 	}
 	return &Reader{
 		layout: layout, options: options, unusedRadixes: maps.Clone(options.Radixes),
-		keyRates: map[string]*keyRate{}, rowUnits: map[string]string{},
+		firstKeys: map[string]chunkKey{}, rowUnits: map[string]string{},
 	}, nil
 }
 
@@ -121,7 +123,7 @@ func (r *Reader) Read() (importer.Batch, error) {
 	if err := cmp.Or(boundaryError, next.err); err != nil {
 		return importer.Batch{}, err
 	}
-	if err := cmp.Or(r.checkSampleRates(next.secondEnds), r.checkUnits(next.runs)); err != nil {
+	if err := cmp.Or(r.unifyKeys(next), r.checkUnits(next.runs)); err != nil {
 		return importer.Batch{}, err
 	}
 	r.warnings = append(r.warnings, next.warnings...)
@@ -129,7 +131,7 @@ func (r *Reader) Read() (importer.Batch, error) {
 		delete(r.unusedRadixes, run.Name)
 	}
 	for name := range r.unusedRadixes {
-		if r.isExhausted() && !r.layout.hasValueColumn(name) {
+		if name != AllWords && r.isExhausted() && !r.layout.hasValueColumn(name) {
 			return importer.Batch{}, fmt.Errorf("--radix %q matches no column and no signal", name)
 		}
 	}
@@ -138,8 +140,7 @@ func (r *Reader) Read() (importer.Batch, error) {
 
 // HasUnconfirmedLayout reports whether an error of Read can mean that earlier rows have wrong streams, times or values.
 func (r *Reader) HasUnconfirmedLayout() bool {
-	subsecond := r.layout.times[0].subsecond
-	return r.layout.guard != nil || subsecond != nil && subsecond.isRateDetected || len(r.layout.keys) > 0 && len(r.options.Radixes) > 0
+	return r.layout.guard != nil || len(r.layout.keys) > 0 && len(r.options.Radixes) > 0
 }
 
 // isExhausted reports whether no chunk follows the current one.
@@ -148,7 +149,7 @@ func (r *Reader) isExhausted() bool { return len(r.pending) == 0 && errors.Is(r.
 func (r *Reader) startChunk() error {
 	next := r.spare
 	if r.spare = nil; next == nil {
-		next = &chunk{layout: r.layout, skipInvalid: r.options.SkipInvalid}
+		next = &chunk{layout: r.layout, skipInvalid: r.options.SkipInvalid, similarKeys: r.options.SimilarKeys}
 	}
 	if err := r.loadChunk(next); err != nil {
 		return err

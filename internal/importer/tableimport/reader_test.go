@@ -92,31 +92,35 @@ func TestVariantsOfAFileGiveTheSamePoints(t *testing.T) {
 		text    string
 		options Options
 	}{
-		"clean":             {text: cleanFile},
-		"byte order mark":   {text: "\ufeff" + editCleanFile("\n", "\r\n")},
-		"UTF-16":            {text: utf16File},
-		"carriage returns":  {text: editCleanFile("\n", "\r")},
-		"decimal commas":    {text: editCleanFile(",", ";", "1234.5", "1.234,5", ".", ",")},
-		"thousands commas":  {text: editCleanFile("1234.5", `"1,234.5"`, "-2", "\u22122")},
-		"separator hint":    {text: "sep=|\n" + editCleanFile(",", "|")},
-		"padding":           {text: editCleanFile(",", " , ", "\n", ",\n\n,,\n")},
-		"titles":            {text: "Report,,\n# Exported, today\nRate,30\nStart,2024-01-01\n" + cleanFile},
-		"units row":         {text: editCleanFile("b\n", "b\nUTC,V,A\n")},
-		"commented header":  {text: "# " + cleanFile},
-		"unnamed time":      {text: editCleanFile("time", "")},
-		"text column":       {text: editCleanFile("b\n", "b,note\n", "\n", ",ok\n")},
-		"row numbers":       {text: ",time,a,b\n0,2024-01-31 12:00:00.5,1234.5,-2\n1,2024-01-31 12:00:01,0.25,0x1\n"},
-		"time last":         {text: "a,b,when\n1234.5,-2,2024-01-31T13:00:00.5+01:00\n0.25,TRUE,2024-01-31T12:00:01Z\n"},
-		"date and clock":    {text: editCleanFile("time", "Date,Time", "2024-01-31 ", "1/31/2024,")},
-		"day first":         {text: editCleanFile("2024-01-31", "31/01/2024")},
-		"Unix seconds":      {text: withTimes("1706702400.5", "1706702401")},
-		"Unix nanoseconds":  {text: withTimes("1706702400500000000", "1706702401000000000")},
-		"grouped seconds":   {text: withTimes(`"1,706,702,400.5"`, `"1,706,702,401"`)},
-		"grouped by points": {text: withTimes("1.706.702.400.500", "1.706.702.401.000")},
-		"grouped by spaces": {text: withTimes("1 706 702 400.5", "1\u202f706\u202f702\u202f401")},
-		"relative seconds":  {withTimes("0.5", "1"), Options{TimeUnit: time.Second, TimeOrigin: &origin}},
-		"local time":        {editCleanFile(" 12:", " 14:"), Options{Location: time.FixedZone("", 7200)}},
-		"skipped total row": {cleanFile + "Total,1,2\n", Options{SkipInvalid: true}},
+		"clean":               {text: cleanFile},
+		"byte order mark":     {text: "\ufeff" + editCleanFile("\n", "\r\n")},
+		"UTF-16":              {text: utf16File},
+		"carriage returns":    {text: editCleanFile("\n", "\r")},
+		"decimal commas":      {text: editCleanFile(",", ";", "1234.5", "1.234,5", ".", ",")},
+		"thousands commas":    {text: editCleanFile("1234.5", `"1,234.5"`, "-2", "\u22122")},
+		"separator hint":      {text: "sep=|\n" + editCleanFile(",", "|")},
+		"padding":             {text: editCleanFile(",", " , ", "\n", ",\n\n,,\n")},
+		"titles":              {text: "Report,,\n# Exported, today\nRate,30\nStart,2024-01-01\n" + cleanFile},
+		"units row":           {text: editCleanFile("b\n", "b\nUTC,V,A\n")},
+		"commented header":    {text: "# " + cleanFile},
+		"unnamed time":        {text: editCleanFile("time", "")},
+		"text column":         {text: editCleanFile("b\n", "b,note\n", "\n", ",ok\n")},
+		"row numbers":         {text: ",time,a,b\n0,2024-01-31 12:00:00.5,1234.5,-2\n1,2024-01-31 12:00:01,0.25,0x1\n"},
+		"time last":           {text: "a,b,when\n1234.5,-2,2024-01-31T13:00:00.5+01:00\n0.25,TRUE,2024-01-31T12:00:01Z\n"},
+		"date and clock":      {text: editCleanFile("time", "Date,Time", "2024-01-31 ", "1/31/2024,")},
+		"day first":           {text: editCleanFile("2024-01-31", "31/01/2024")},
+		"Unix seconds":        {text: withTimes("1706702400.5", "1706702401")},
+		"Unix nanoseconds":    {text: withTimes("1706702400500000000", "1706702401000000000")},
+		"grouped seconds":     {text: withTimes(`"1,706,702,400.5"`, `"1,706,702,401"`)},
+		"grouped by points":   {text: withTimes("1.706.702.400.500", "1.706.702.401.000")},
+		"grouped by spaces":   {text: withTimes("1 706 702 400.5", "1\u202f706\u202f702\u202f401")},
+		"relative seconds":    {withTimes("0.5", "1"), Options{TimeUnit: time.Second, TimeOrigin: &origin}},
+		"local time":          {editCleanFile(" 12:", " 14:"), Options{Location: time.FixedZone("", 7200)}},
+		"single quotes":       {text: "'time','a','b'\n'2024-01-31 12:00:00.5','1,234.5','-2'\n'2024-01-31 12:00:01',0.25,1\n"},
+		"single-quoted times": {text: withTimes("'2024-01-31 12:00:00.5'", "'2024-01-31 12:00:01'")},
+		"text markers":        {text: withTimes("'2024-01-31 12:00:00.5", `="2024-01-31 12:00:01"`)},
+		"quoted formulas":     {text: withTimes(`"=""1706702400.5"""`, `"=""1706702401"""`)},
+		"skipped total row":   {cleanFile + "Total,1,2\n", Options{SkipInvalid: true}},
 	} {
 		if actual, err := readAll(variant.text, variant.options); err != nil || actual != cleanPoints {
 			t.Errorf("%s: actual %q, %v, expected %q", name, actual, err, cleanPoints)
@@ -133,23 +137,28 @@ func TestBlankCellsYieldNoPointAndNaNIsStored(t *testing.T) {
 
 func TestAmbiguousFilesGetAnErrorThatNamesTheCause(t *testing.T) {
 	for text, expected := range map[string]string{
-		"":                                             "expected a header",
-		"a,b\n1,2\n":                                   "no time column",
-		cleanFile[9:]:                                  "line 1: expected a header",
-		withTimes("0.5", "1"):                          "--time-origin",
-		cleanFile + "Total,1,2\n":                      `line 4: "Total"`,
-		"time;a\n2024-01-31;1,234":                     "--decimal-mark",
-		withTimes("1.7067E+18", "1.7067E+18"):          "exponent",
-		withTimes("noon", "2024-01-31 12:00:01"):       `line 2: "noon"`,
-		editCleanFile("2024-01-31", "01/02/2024"):      "--date-order",
-		editCleanFile("1234.5", "#DIV/0!"):             `line 2, column "a"`,
-		editCleanFile("0.25", "0,25"):                  "line 3: the row has 4 cells",
-		editCleanFile("-2", "-2 V", ",1\n", ",1 V\n"):  `"-2 V" is not a number`,
-		editCleanFile(",b", ",a"):                      "both named",
-		editCleanFile(",b", ",\xb0C"):                  "--encoding",
-		"start,end,a\n2024-01-30,2024-01-31,1":         "--time-column",
-		"t,note,a\n2024-01-31,x,1\n2024-01-31,y,2":     "would overwrite",
-		cleanFile + strings.Repeat("9", maxRowBytes*2): "line 4 is longer",
+		"":                                                    "expected a header",
+		"a,b\n1,2\n":                                          "no time column",
+		cleanFile[9:]:                                         "line 1: expected a header",
+		withTimes("0.5", "1"):                                 "--time-origin",
+		cleanFile + "Total,1,2\n":                             `line 4: "Total"`,
+		"time;a\n2024-01-31;1,234":                            "--decimal-mark",
+		withTimes("1.7067E+18", "1.7067E+18"):                 "exponent",
+		withTimes("noon", "2024-01-31 12:00:01"):              `line 2: "noon"`,
+		editCleanFile("2024-01-31", "01/02/2024"):             "--date-order",
+		editCleanFile("1234.5", "#DIV/0!"):                    `line 2, column "a"`,
+		editCleanFile("0.25", "0,25"):                         "line 3: the row has 4 cells",
+		editCleanFile("-2", "-2 V", ",1\n", ",1 V\n"):         `"-2 V" is not a number`,
+		editCleanFile("-2", "1_0"):                            `"1_0" is not a number`,
+		editCleanFile("-2", "1_0", ",1\n", ",2_0\n"):          `"1_0" is not a number`,
+		editCleanFile("-2", "‘2’", ",1\n", ",‘1’\n"):          `"‘2’" is not a number`,
+		withTimes("`2024-01-31 12:00`", "`2024-01-31 12:01`"): "enclosed in quotes",
+		withTimes("[1706702400]", "[1706702401]"):             "enclosed in quotes or brackets",
+		editCleanFile(",b", ",a"):                             "both named",
+		editCleanFile(",b", ",\xb0C"):                         "--encoding",
+		"start,end,a\n2024-01-30,2024-01-31,1":                "--time-column",
+		"t,note,a\n2024-01-31,x,1\n2024-01-31,y,2":            "would overwrite",
+		cleanFile + strings.Repeat("9", maxRowBytes*2):        "line 4 is longer",
 	} {
 		if actual, err := readAll(text, Options{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("file %.80q: actual %q, %v, expected an error with %q", text, actual, err, expected)
@@ -189,8 +198,11 @@ func TestStatusWordsAreReadInTheirRadixOrRefused(t *testing.T) {
 		{"Voltage", "0", "21e3", 0, "500:0 1000:21000"},
 		{"b (hex)", "800", "10", 0, "500:2048 1000:16"},
 		{"Status", "0000", "0001", 0, "500:0 1000:1"},
-		{"Status", "0", "2048", 0, "500:0 1000:2048"},
-		{"north/PMU/status", "2048", "2048", 0, "500:2048 1000:2048"},
+		{"Status", "0", "2048", 0, "--radix"},
+		{"Status", "0", "2048", 10, "500:0 1000:2048"},
+		{"Status", "32768", "2048", 0, "500:32768 1000:2048"},
+		{"Quality", "192", "0", 0, "500:192 1000:0"},
+		{"north/PMU/status", "2048", "2048", 0, "--radix"},
 		{"Voltage", "7200", "7201", 0, "500:7200 1000:7201"},
 		{"Status", "0800", "0x10", 16, "500:2048 1000:16"},
 		{"Status", "0800", "0010", 10, "500:800 1000:10"},
@@ -209,6 +221,17 @@ func TestStatusWordsAreReadInTheirRadixOrRefused(t *testing.T) {
 			t.Errorf("%+v: actual %q, %v", test, actual, err)
 		}
 	}
+}
+
+func TestRadixOfAllWords(t *testing.T) {
+	options := Options{Radixes: map[string]int{AllWords: 16, "Digital 2": 10}}
+	checkPoints(t, "t,Status,Digital 1,Digital 2,V|@0,8000,10,10,7200", options, "Status 0:32768 Digital 1 0:16 Digital 2 0:10 V 0:7200")
+	checkPoints(t, "t,Signal,Value|@0,V,7200|@0,STAT,8000", Options{Radixes: map[string]int{AllWords: 16}}, "V 0:7200 STAT 0:32768")
+	checkPoints(t, "time,north/STAT|2024-01-31T12:00:00.000000000Z,2048", Options{}, "north/STAT 0:2048") // An export.
+}
+
+func TestSingleQuotedKeys(t *testing.T) {
+	checkPoints(t, "ts,Station,f|'@0','a, b',1|'@0','O''Hare',2", Options{}, "a, b/f 0:1 O'Hare/f 0:2")
 }
 
 // Rows have a padded cell, so that few of them fill several chunks.

@@ -4,19 +4,20 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // This file finds the rows of a CSV file that are truncated, or that a quote has merged.
 
 // checkQuotedLines returns an error if several lines of text, which is that of merged, are data rows by themselves.
 // Two ditto marks have the syntax of one quoted cell.
-func (c *chunk) checkQuotedLines(merged row, text []byte, separator rune) error {
+func (c *chunk) checkQuotedLines(merged row, text []byte, dialect dialect) error {
 	if index := bytes.IndexByte(text, '\n'); index < 0 || index == len(text)-1 {
 		return nil
 	}
 	parser, rowCount := c.parsers[0], 0
 	for line := range bytes.Lines(text) {
-		next, err := newRowReader(line, separator).read()
+		next, err := newRowReader(line, dialect).read()
 		if err != nil || len(next.cells) < 2 {
 			continue
 		}
@@ -25,7 +26,8 @@ func (c *chunk) checkQuotedLines(merged row, text []byte, separator rune) error 
 			rowCount++
 		}
 		if rowCount > 1 {
-			return fmt.Errorf(`line %d: a quote starts a cell that contains the following rows; remove it, or write it as """"`, merged.line)
+			return fmt.Errorf("line %d: a quote starts a cell that contains the following rows; remove it, or write it as %s",
+				merged.line, strings.Repeat(dialect.quote, 4))
 		}
 	}
 	return nil

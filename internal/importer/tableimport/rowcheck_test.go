@@ -102,27 +102,6 @@ func TestDecimalMarkThatTheSampleLacksIsNotGuessed(t *testing.T) {
 	checkPoints(t, "t,a|@0,49.950", Options{}, "a 0:49.95")
 }
 
-func TestSampleNumbersOfALowerRateAreRefused(t *testing.T) {
-	formatSeconds := func(device string, counts ...int) string {
-		var text strings.Builder
-		for second, count := range counts {
-			for number := range count {
-				fmt.Fprintf(&text, "|@%d,%d,%s,0.5", second, number, device)
-			}
-		}
-		return text.String()
-	}
-	north := "t,SampleNumber,Device,f" + formatSeconds("north", 6, 6, 6)
-	for _, counts := range [][]int{{3, 3}, {6, 3, 3, 3, 3}} {
-		checkError(t, north+formatSeconds("south", counts...), Options{}, `does not reach 5 in the rows of "south"`)
-	}
-	for _, counts := range [][]int{{6, 5, 6, 2}, {1, 1, 1, 1, 1}} {
-		if _, err := readAll(expandFile(north+formatSeconds("south", counts...)), Options{}); err != nil {
-			t.Errorf("seconds with %v rows gave %v, expected no error", counts, err)
-		}
-	}
-}
-
 func TestCommentWithSeparatorsIsIgnored(t *testing.T) {
 	checkPoints(t, "t,a|@0,1|# restarted, by hand, at 3|#datatype,long|@1,2", Options{}, "a 0:1 1000:2")
 	for _, cell := range []string{"#REF!", "#N/A", "########"} {

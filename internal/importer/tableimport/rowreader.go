@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/phasordb/phasordb/internal/formats/textformat"
 )
 
 // rowReader splits text into rows. As in a spreadsheet, a quoted part ends at its closing quote, and any other quote is
@@ -14,6 +16,7 @@ import (
 type rowReader struct {
 	text      []byte
 	separator []byte
+	quote     string
 	offset    int
 	// lineCount is the number of lines of the file that precede offset.
 	lineCount int
@@ -25,8 +28,8 @@ type rowReader struct {
 	mayContinue bool
 }
 
-func newRowReader(text []byte, separator rune) *rowReader {
-	return &rowReader{text: text, separator: []byte(string(separator))}
+func newRowReader(text []byte, dialect dialect) *rowReader {
+	return &rowReader{text: text, separator: []byte(string(dialect.separator)), quote: dialect.quote}
 }
 
 // read returns the next row, whose cells are valid until the next call, or io.EOF.
@@ -67,7 +70,7 @@ func (r *rowReader) readCells() {
 	rest, end := r.readLine()
 	for hasNext := true; hasNext; {
 		var quoted, unquoted string
-		if trimmed := strings.TrimLeftFunc(rest, r.isPadding); strings.HasPrefix(trimmed, `"`) {
+		if trimmed := strings.TrimLeftFunc(rest, r.isPadding); strings.HasPrefix(trimmed, r.quote) {
 			start := end - len(trimmed) + 1
 			switch closing := r.findClosingQuote(start); {
 			case closing < 0:
@@ -78,24 +81,40 @@ func (r *rowReader) readCells() {
 				quoted, r.offset = strings.ReplaceAll(string(r.text[start:closing]), "\r\n", "\n"), closing+1
 				rest, end = r.readLine()
 			}
-			quoted = strings.ReplaceAll(quoted, `""`, `"`)
+			quoted = strings.ReplaceAll(quoted, r.quote+r.quote, r.quote)
 		}
 		unquoted, rest, hasNext = strings.Cut(rest, separator)
-		r.cells = append(r.cells, quoted+unquoted)
+		r.cells = append(r.cells, unwrapTextCell(quoted+unquoted))
 	}
+}
+
+// unwrapTextCell removes the marks that keep a spreadsheet from rounding a time or a number: '12:00:00.033 and ="12:00:00.033".
+func unwrapTextCell(cell string) string {
+	var text string
+	switch {
+	case len(cell) < 2:
+	case cell[0] == '\'' && textformat.UnescapeCell(cell) == cell && !strings.HasSuffix(cell, "'"):
+		text = cell[1:]
+	case cell[0] == '=' && len(cell) > 3 && cell[1] == '"' && strings.HasSuffix(cell, `"`):
+		text = cell[2 : len(cell)-1]
+	}
+	if text != "" && (isTimeLike(text) || clockPattern.MatchString(text)) {
+		return text
+	}
+	return cell
 }
 
 // findClosingQuote returns the offset of the first quote from offset on that is not doubled, or -1.
 func (r *rowReader) findClosingQuote(offset int) int {
 	for {
-		distance := bytes.IndexByte(r.text[offset:], '"')
+		distance := bytes.IndexByte(r.text[offset:], r.quote[0])
 		if distance < 0 {
 			return -1
 		}
-		if offset += distance; !bytes.HasPrefix(r.text[offset:], []byte(`""`)) {
+		if offset += distance; offset+1 == len(r.text) || r.text[offset+1] != r.quote[0] {
 			return offset
 		}
-		offset += len(`""`)
+		offset += 2
 	}
 }
 

@@ -24,11 +24,16 @@ const (
 	sampleRowCount = 1000
 	// The separator is detected in fewer rows, because each candidate parses them.
 	separatorSampleRowCount = 100
+	quoteSampleBytes        = 64 << 10
 	maxRowBytes             = sampleBytes / 4
 	chunkBytes              = 2 * maxRowBytes
 )
 
-var separatorHintPattern = regexp.MustCompile(`^"?sep=(.)"?\r?\n`)
+var (
+	separatorHintPattern = regexp.MustCompile(`^"?sep=(.)"?\r?\n`)
+	// singleQuotedNumberPattern matches a cell such as '1.5' or '2024-01-31 12:00:00'.
+	singleQuotedNumberPattern = regexp.MustCompile(`(?m)(?:^|[,;|\t]) *'(?:[-+]?\d[^'\n]*|\pL{3,9} \d\d?,? \d{4}[^'\n]*)' *(?:\r?$|[,;|\t])`)
+)
 
 // row is a record that is neither blank nor a comment.
 type row struct {
@@ -62,8 +67,8 @@ func isNonBlank(cell string) bool { return strings.TrimSpace(cell) != "" }
 
 // chunkSource cuts text into runs of whole rows.
 type chunkSource struct {
-	text      *bufio.Reader
-	separator rune
+	text *bufio.Reader
+	dialect
 	lineCount int
 }
 
@@ -85,10 +90,10 @@ func (s *chunkSource) appendChunk(buffer []byte) (result []byte, lineOffset int,
 // findRowStart returns the offset of the last row of text, which may be incomplete.
 func (s *chunkSource) findRowStart(text []byte) (offset int) {
 	lineStart := bytes.LastIndexByte(text, '\n') + 1
-	if quote := bytes.LastIndexByte(text[:lineStart], '"'); quote < 0 || s.isClosingQuote(text, quote) {
+	if quote := bytes.LastIndexByte(text[:lineStart], s.quote[0]); quote < 0 || s.isClosingQuote(text, quote) {
 		return lineStart
 	}
-	reader := newRowReader(text, s.separator)
+	reader := newRowReader(text, s.dialect)
 	for end := 0; end < len(text); end = reader.offset {
 		offset = end
 		if _, err := reader.read(); err != nil || reader.mayContinue {
@@ -138,16 +143,14 @@ func openRows(input io.Reader, options Options) (*chunkSource, survey, error) {
 	if hint := separatorHintPattern.FindSubmatch(sample); hint != nil {
 		separator = cmp.Or(separator, bytes.Runes(hint[1])[0])
 	}
-	if separator == 0 {
-		separator = detectSeparator(sample)
-	}
-	source := &chunkSource{text: bufio.NewReaderSize(text, chunkBytes), separator: separator}
-	return source, survey{head: sample, file: options.File, separator: separator}, nil
+	dialect := detectDialect(sample, cmp.Or(strings.Trim(string(separator), "\x00"), "\t;|,"))
+	source := &chunkSource{text: bufio.NewReaderSize(text, chunkBytes), dialect: dialect}
+	return source, survey{head: sample, file: options.File, dialect: dialect}, nil
 }
 
 // readRows returns copies of the first maxCount rows of text.
-func readRows(text []byte, separator rune, maxCount int) (rows []row, err error) {
-	for reader := newRowReader(text, separator); len(rows) < maxCount; {
+func readRows(text []byte, dialect dialect, maxCount int) (rows []row, err error) {
+	for reader := newRowReader(text, dialect); len(rows) < maxCount; {
 		next, err := reader.read()
 		if errors.Is(err, io.EOF) {
 			break
@@ -159,26 +162,36 @@ func readRows(text []byte, separator rune, maxCount int) (rows []row, err error)
 	return rows, nil
 }
 
-// detectSeparator returns the candidate that yields the most numbers and dates
-// in rows that have more than one cell.
-func detectSeparator(sample []byte) rune {
-	bestSeparator, bestScore := ',', 0
-	for _, separator := range "\t;|," {
-		reader, score := newRowReader(sample, separator), 0
-		for range separatorSampleRowCount {
-			next, err := reader.read()
-			if err != nil {
-				break
-			}
-			for index := range next.cells {
-				if cell := next.cell(index); len(next.cells) > 1 && (isValue(cell) || textformat.IsDate(cell)) {
-					score++
+// dialect is the punctuation of a CSV file.
+type dialect struct {
+	separator rune
+	quote     string // One byte.
+}
+
+// detectDialect returns the one of separators, and the quote, that yield the most numbers and dates in rows of several cells.
+func detectDialect(sample []byte, separators string) dialect {
+	characters := []rune(separators)
+	best, bestScore := dialect{separator: characters[len(characters)-1], quote: `"`}, 0
+	quotes := []string{`"`}
+	if singleQuotedNumberPattern.Match(sample[:min(len(sample), quoteSampleBytes)]) {
+		quotes = append(quotes, "'")
+	}
+	for _, quote := range quotes {
+		for _, separator := range characters {
+			candidate := dialect{separator: separator, quote: quote}
+			rows, _ := readRows(sample, candidate, separatorSampleRowCount) // The import itself reports any error.
+			score := 0
+			for _, row := range rows {
+				for index := range row.cells {
+					if cell := row.cell(index); len(row.cells) > 1 && (isValue(cell) || textformat.IsDate(cell)) {
+						score++
+					}
 				}
 			}
-		}
-		if score > bestScore {
-			bestSeparator, bestScore = separator, score
+			if score > bestScore {
+				best, bestScore = candidate, score
+			}
 		}
 	}
-	return bestSeparator
+	return best
 }

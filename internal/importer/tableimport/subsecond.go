@@ -1,9 +1,7 @@
 package tableimport
 
 import (
-	"cmp"
 	"fmt"
-	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -35,8 +33,6 @@ type Subsecond struct {
 	First, Last int64
 
 	index int
-	// isRateDetected is set if First and Last are only the extremes of the sample.
-	isRateDetected bool
 }
 
 // ParseSubsecond parses text of the form COLUMN=FIRST..LAST.
@@ -67,7 +63,8 @@ func (s *Subsecond) parseFraction(row row) (time.Duration, error) {
 	return time.Duration((scaled - s.First*scale + partCount/2) / partCount), nil
 }
 
-// detectSubsecond returns the column that completes times in whole seconds, or nil.
+// detectSubsecond returns the column that completes times in whole seconds, or nil. Its name must state its unit,
+// because the first rows of a column of sample numbers do not show the rate of the others.
 func detectSubsecond(sample sample, parser timeParser, options Options) (*Subsecond, error) {
 	if options.Subsecond != nil {
 		result := *options.Subsecond
@@ -83,27 +80,24 @@ func detectSubsecond(sample sample, parser timeParser, options Options) (*Subsec
 		}
 	}
 	for _, column := range sample.listColumns(options.Exclude) {
-		if options.IsWide || parser.usesColumn(column.index) {
+		unit := findFractionUnit(column.Name)
+		if unit == 0 || options.IsWide || parser.usesColumn(column.index) {
 			continue
 		}
-		if unit := findFractionUnit(column.Name); unit != 0 {
-			result := &Subsecond{Column: column.Name, Last: int64(time.Second/unit) - 1, index: column.index}
-			if !result.fitsMostRows(rows) {
+		result := &Subsecond{Column: column.Name, Last: int64(time.Second/unit) - 1, index: column.index}
+		if !result.fitsMostRows(rows) {
+			continue
+		}
+		if !ambiguousFractionPattern.MatchString(normalizeName(column.Name)) || result.ordersRows(rows) {
+			return result, nil
+		}
+		if unit == time.Second || hasMostlyIntegers(column, rows) {
+			// --wide cannot be combined with --key-column. If the column is a part of the time, checkTimeParts refuses it.
+			if len(options.KeyColumns) > 0 {
 				continue
 			}
-			if !ambiguousFractionPattern.MatchString(normalizeName(column.Name)) || result.ordersRows(rows) {
-				return result, nil
-			}
-			// --wide cannot be combined with --key-column, so the column is then a measurement.
-			if len(options.KeyColumns) == 0 && (unit == time.Second || hasMostlyIntegers(column, rows)) {
-				return nil, fmt.Errorf("column %q can be a part of the time or a measurement; "+
-					"if it divides the second, pass --subsecond %q, and otherwise --wide",
-					column.Name, result.formatFlag())
-			}
-		} else if counterNamePattern.MatchString(normalizeName(column.Name)) {
-			if result := detectSampleNumbers(column, rows); result != nil {
-				return result, nil
-			}
+			return nil, fmt.Errorf("column %q can be a part of the time or a measurement; "+
+				"if it divides the second, pass --subsecond %q, and otherwise --wide", column.Name, result.formatFlag())
 		}
 	}
 	return nil, nil
@@ -143,43 +137,17 @@ func hasMostlyIntegers(column Column, rows []timedRow) bool {
 	return 2*integerCount > len(rows)
 }
 
-// ordersRows reports whether the fractions change within seconds, 9 times in 10 in the same direction.
-// It is also true if all rows have the same time and fraction.
-func (s *Subsecond) ordersRows(rows []timedRow) bool {
-	stepCounts := map[int]int{}
+// ordersRows reports whether the fractions increase within some second, and decrease within none.
+func (s *Subsecond) ordersRows(rows []timedRow) (hasIncrease bool) {
 	for index := 1; index < len(rows); index++ {
 		previous, previousError := s.parseFraction(rows[index-1].row)
 		next, nextError := s.parseFraction(rows[index].row)
 		if previousError == nil && nextError == nil && rows[index].time == rows[index-1].time {
-			stepCounts[cmp.Compare(next, previous)]++
+			if next < previous {
+				return false
+			}
+			hasIncrease = hasIncrease || next > previous
 		}
 	}
-	increaseCount, decreaseCount := stepCounts[1], stepCounts[-1]
-	return increaseCount > 9*decreaseCount || decreaseCount > 9*increaseCount || stepCounts[0] == len(rows)-1
-}
-
-// detectSampleNumbers returns the range of a column that counts from 0 or 1 in each second, or nil.
-// The rate is known only if the highest number is followed by the lowest in the next second.
-func detectSampleNumbers(column Column, rows []timedRow) *Subsecond {
-	result := &Subsecond{Column: column.Name, First: math.MaxInt64, index: column.index, isRateDetected: true}
-	var numbers, times []int64
-	for _, row := range rows {
-		if number, ok := parseInteger(row.cell(column.index)); ok {
-			numbers, times = append(numbers, number), append(times, row.time)
-			result.First, result.Last = min(result.First, number), max(result.Last, number)
-		}
-	}
-	var hasIncrement, hasRestart bool
-	for index := 1; index < len(numbers); index++ {
-		switch time.Duration(times[index] - times[index-1]) {
-		case 0:
-			hasIncrement = hasIncrement || numbers[index] == numbers[index-1]+1
-		case time.Second:
-			hasRestart = hasRestart || numbers[index-1] == result.Last && numbers[index] == result.First
-		}
-	}
-	if !hasIncrement || !hasRestart || result.First < 0 || result.First > 1 {
-		return nil
-	}
-	return result
+	return hasIncrease
 }

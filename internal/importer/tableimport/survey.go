@@ -18,10 +18,15 @@ const (
 
 // survey is the text in which key columns are detected.
 type survey struct {
-	head      []byte // The decoded start of the file.
-	file      *io.SectionReader
-	separator rune
-	fields    []columnar.Field // Nil for a CSV file.
+	head []byte // The decoded start of the file.
+	file *io.SectionReader
+	dialect
+	fields []columnar.Field // Nil for a CSV file.
+}
+
+// isNumeric reports whether the column at index has a numeric type, to which no option for text applies.
+func (s survey) isNumeric(index int) bool {
+	return index < len(s.fields) && s.fields[index].Kind.IsNumeric()
 }
 
 // readRows returns the rows from firstDataLine on, in file order. A probe can start in a quoted
@@ -36,7 +41,7 @@ func (s survey) readRows(firstDataLine int) []row {
 		head = trimPartialLine(head[:surveyHeadBytes])
 	}
 	// The import itself reports any error in this text.
-	rows, _ := readRows(head, s.separator, len(head))
+	rows, _ := readRows(head, s.dialect, len(head))
 	rows = slices.DeleteFunc(rows, func(row row) bool { return row.line < firstDataLine })
 	if !isProbed {
 		return rows
@@ -46,7 +51,7 @@ func (s survey) readRows(firstDataLine int) []row {
 		end := surveyHeadBytes + (file.Size()-surveyHeadBytes)*(index+1)/surveyProbeCount
 		size, _ := file.ReadAt(buffer, end-surveyProbeBytes)
 		_, text, _ := bytes.Cut(trimPartialLine(buffer[:size]), []byte("\n"))
-		probed, _ := readRows(text, s.separator, len(text))
+		probed, _ := readRows(text, s.dialect, len(text))
 		rows = append(rows, probed...)
 	}
 	return rows

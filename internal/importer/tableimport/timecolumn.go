@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/phasordb/phasordb/internal/formats/textformat"
 )
@@ -38,15 +39,20 @@ func findTimeColumns(rows []row, name string) ([]int, error) {
 		hasName = func(cell string) bool { return strings.EqualFold(cell, name) }
 	}
 	var namedAbsolute, named, dated, epochs []int
-	var clockError error
+	var formError error
 	for index := range width {
 		var isNamed bool
 		var timeCount, dateCount, epochCount int
 		for _, row := range rows {
 			cell := row.cell(index)
 			if !isTimeLike(cell) {
-				if clockError == nil && (isNamed || name == "") && clockPattern.MatchString(cell) {
-					clockError = describeMissingDate(row.line, cell)
+				if formError == nil && (isNamed || name == "") && clockPattern.MatchString(cell) {
+					formError = describeMissingDate(row.line, cell)
+				}
+				if inner := strings.TrimFunc(cell, isEnclosing); formError == nil &&
+					(textformat.IsDate(inner) || isAbsoluteNumber(inner)) && len(row.cells) > 1 {
+					formError = fmt.Errorf("line %d: the time %.64q is enclosed in quotes or brackets that import does not read; "+
+						"remove them, or use double or single quotes", row.line, cell)
 				}
 				isNamed = isNamed || timeCount < 3 && hasName(cell) // Up to two values may be in title rows.
 				continue
@@ -82,14 +88,18 @@ func findTimeColumns(rows []row, name string) ([]int, error) {
 			return candidates, nil
 		}
 	}
-	if clockError != nil {
-		return nil, clockError
+	if formError != nil {
+		return nil, formError
 	}
 	if name != "" {
 		return nil, fmt.Errorf("--time-column %q: no column with that name contains times", name)
 	}
 	return nil, errors.New("no time column: no column contains dates such as 2024-01-31 12:00:00 or Unix times; " +
 		"name it with --time-column, or set the field separator with --separator")
+}
+
+func isEnclosing(character rune) bool {
+	return !unicode.IsLetter(character) && !unicode.IsDigit(character)
 }
 
 // describeMissingDate returns the error for a cell that has only a time of day, or a part of one.

@@ -29,8 +29,6 @@ type timeParser struct {
 	zoneCell   string // The cell of that column that gave dates.Location.
 	// usesFileZone is set if neither an option nor the times themselves state the zone.
 	usesFileZone bool
-	// hasStatedZone is set if the header or a title states it.
-	hasStatedZone bool
 
 	// For numbers.
 	unit        time.Duration // 0 if the column contains dates.

@@ -110,9 +110,19 @@ func TestNanosecondsOf1990AreNotTicksIfTheUnitIsStated(t *testing.T) {
 }
 
 func TestSampleNumbersDivideTheSecond(t *testing.T) {
-	checkPoints(t, "t,SampleNumber,a|@0,3,1|@0,4,2|@1,1,3|@1,2,4", Options{}, "a 500:1 750:2 1000:3 1250:4")
-	checkPoints(t, "frame_no;a;t|0,0;1;@0|1,0;2;@0|0,0;3;@1", Options{}, "a 0:1 500:2 1000:3")
-	checkPoints(t, "t,Sample,FDR,a|@0,1,7,1|@0,1,8,2|@0,2,7,3|@0,2,8,4|@1,1,7,5", Options{}, "7/a 0:1 500:3 1000:5 8/a 0:2 500:4")
+	for _, test := range []struct {
+		text      string
+		subsecond Subsecond
+		expected  string
+	}{
+		{"t,SampleNumber,a|@0,3,1|@0,4,2|@1,1,3|@1,2,4", Subsecond{Column: "SampleNumber", First: 1, Last: 4}, "a 500:1 750:2 1000:3 1250:4"},
+		{"frame_no;a;t|0,0;1;@0|1,0;2;@0|0,0;3;@1", Subsecond{Column: "frame_no", Last: 1}, "a 0:1 500:2 1000:3"},
+		{"t,Sample,FDR,a|@0,1,7,1|@0,1,8,2|@0,2,7,3|@0,2,8,4|@1,1,7,5", Subsecond{Column: "Sample", First: 1, Last: 2}, "7/a 0:1 500:3 1000:5 8/a 0:2 500:4"},
+	} {
+		checkError(t, test.text, Options{}, fmt.Sprintf("numbers %d..%d; if it divides the second, pass --subsecond", test.subsecond.First, test.subsecond.Last))
+		checkPoints(t, test.text, Options{Subsecond: &test.subsecond}, test.expected)
+	}
+	checkError(t, "t,Sample,FDR,a|@0,1,7,1|@0,2,7,3", Options{KeyColumns: []string{"FDR"}}, "--subsecond")
 	checkPoints(t, "t,Sample,a|@0,1,5|@1,2,6", Options{}, "Sample 0:1 1000:2 a 0:5 1000:6")
 	checkPoints(t, "t,ms,a|@0.5,500,5", Options{}, "ms 500:500 a 500:5")
 	subsecond, err := ParseSubsecond("n=1..10")
@@ -127,7 +137,7 @@ func TestLeapSecondHasTheTimeThatTheCollectorGivesIt(t *testing.T) {
 	expected := new(c37118.Clock).ConvertTime(c37118.Frame{Seconds: midnight, Fraction: 33, TimeQuality: leapPending}, 1000)
 	for _, text := range []string{
 		"t,a|2016-12-31 23:59:60.033,1", "t,a|2017-01-01T05:29:60.033+05:30,1",
-		"t (UTC-5),a|12/31/2016 6:59:60:033 PM,1", "Date,Time,ms,a|2016-12-31,23:59:60,33,1",
+		"t (UTC-5),a|12/31/2016 6:59:60:033 PM,1", "Date,Time,msec,a|2016-12-31,23:59:60,33,1",
 	} {
 		_, summary, err := readStreams(expandFile(text), Options{})
 		if err != nil || summary.First != expected {
@@ -138,7 +148,7 @@ func TestLeapSecondHasTheTimeThatTheCollectorGivesIt(t *testing.T) {
 
 func TestEachSeriesUsesItsOwnTimeColumn(t *testing.T) {
 	for _, header := range []string{
-		"Time,North,Time2,South", "t,North,t,South", "North Time,North,South Time,South", "X_1,North,X_2,South",
+		"Time,North,Time2,South", "t,North,t,South", "North Time UTC,North,South Time UTC,South", "X_1,North,X_2,South",
 	} {
 		checkPoints(t, header+"|@0,1,@5,2|@1,3,,|,,@6,4", Options{}, "North 0:1 1000:3 South 5000:2 6000:4")
 	}

@@ -40,26 +40,12 @@ var (
 	// An abbreviation has several meanings, and is also written for times at which daylight saving applies.
 	unknownZonePattern = regexp.MustCompile(`(?i:local|eastern|central|mountain|pacific|(?:standard|daylight) time|` +
 		`(?:utc|gmt) ?[-+] ?\d|(?:^|(?:offset|zone)\W+)[-+]?[1-9][\d.:]*$)|` +
-		`(?:^|\PL)(?i:[ECMP][SDP]?T|[CEW]ES?T|MES?Z|(?:A[CEKW]?|NZ?|[BHIJK]|SA)[SD]T|MS[KD]|` + otherZoneAbbreviations + `)(?:$|\PL)`)
-	lettersPattern = regexp.MustCompile(`[a-z]+`)
-	regionPattern  = regexp.MustCompile(`(?:^|_)(?:Nz[lt]?|New_Zealand|Wellington|A[ew]t|Uk|` +
-		`Alaska|Atlantic|Beijing|China|Hawaii|India|Japan|Korea)(?:$|_)`)
-	zoneAreas = []string{"Africa", "America", "Asia", "Atlantic", "Australia", "Europe", "Pacific"}
+		`\bAT\b|(?:^|\PL)(?i:[ECMP][SDP]?T|[CEW]ES?T|MES?Z|(?:A[CEKW]?|NZ?|[BHIJK]|SA)[SD]T|MS[KD]|` + otherZoneAbbreviations + `)(?:$|\PL)`)
 	// zoneRemarkPattern matches a title such as "All times are in EST".
-	zoneRemarkPattern = regexp.MustCompile(`(?i)\btime(?:stamp)?s (?:are|in)\b`)
-	// Words in brackets above the times name a zone, unless they are a unit, a format, or the source or role of the times.
-	bracketedWordsPattern = regexp.MustCompile(`[(\[](\pL[\pL ]*)[)\]]`)
-	timeQualifierPattern  = regexp.MustCompile(`(?i)^(?:(?:[ymdhsf]+|[uµμn]s|\pL*sec(?:ond)?s?|min(?:ute)?s?|hours?|days?|ticks|` +
-		`iso|text|string|serial|excel|unix|epoch|date|time|stamp|gps|[np]tp|soc|pmu|pdc|device|server|source|start|end|elapsed|rel(?:ative)?|z(?:ulu)?|` +
-		`since|from|of|trigger|offset|abs(?:olute)?|recorded|irig|interval|beginning|ending|` +
-		`format|years?|months?|hrs?|sek(?:unden)?|milli|micro|nano|period|index|sample|event|record|measurement|created|received) ?)+$`)
-	// These words are common in the name of the times, but can name a zone if they are alone in brackets, as in "(AT)".
-	commonWordPattern = regexp.MustCompile(`(?i)^(?:ts?|th+|in|at|[ap]m|rfc|mon|clock|reading|log)$`)
-	// A proper noun names a zone in brackets that have punctuation, or after "Time in".
-	// That does not apply to brackets with a number, such as "(Feeder 1)", or with a format such as "(Jj/Mm/Aaaa)".
-	headerRemarkPattern = regexp.MustCompile(`[(\[][^\d()\[\]]+[)\]]|(?i:time|stamp)s? in \D+$`)
-	dateFormatPattern   = regexp.MustCompile(`\pL+/\pL+/\pL+|\pL+(?::\pL+)+|\b\pL{1,4}[-.]\pL{1,3}[-.]\pL{1,4}\b`)
-	properNounPattern   = regexp.MustCompile(`(?:^|\PL)(\p{Lu}\p{Ll}+)`)
+	zoneRemarkPattern = regexp.MustCompile(`(?i)\btime(?:stamp)?s (?:are(?: in)?|in)\b(.*)`)
+	// zoneTitlePattern matches a title such as "Recorded in Central Time".
+	zoneTitlePattern      = regexp.MustCompile(`(?i)\b(?:local|eastern|central|mountain|pacific|standard|daylight|summer) time\b`)
+	bracketedWordsPattern = regexp.MustCompile(`[(\[]\pL[\pL ]*[)\]]`)
 )
 
 // parseZone returns the time zone that text mentions, or nil if it mentions none.
@@ -120,68 +106,17 @@ func parseRequiredZone(text string) (*time.Location, error) {
 	return location, err
 }
 
-// parseHeaderZone is parseZone for a cell above the times.
-func parseHeaderZone(text string) (*time.Location, error) {
-	for _, match := range bracketedWordsPattern.FindAllStringSubmatch(text, -1) {
-		if !timeQualifierPattern.MatchString(match[1]) {
-			return parseRequiredZone(text)
-		}
-	}
-	if mentionsLocation(text) || hasProperNounInRemark(text) {
-		return parseRequiredZone(text)
-	}
-	return parseZone(text)
-}
-
-func isUnknownWord(word string) bool {
-	return !timeQualifierPattern.MatchString(word) && !commonWordPattern.MatchString(word)
-}
-
-// hasProperNounInRemark reports whether text is a name such as "Time (St. Louis)" or "Time in Houston".
-func hasProperNounInRemark(text string) bool {
-	remarks := dateFormatPattern.ReplaceAllString(strings.Join(headerRemarkPattern.FindAllString(text, -1), " "), " ")
-	return slices.ContainsFunc(properNounPattern.FindAllStringSubmatch(remarks, -1), func(match []string) bool { return isUnknownWord(match[1]) })
-}
-
-// listZoneWarnings reports times that are read as UTC although their name has an unknown word. No rule distinguishes "Houston Time" from "Arrival Time".
-func (p *timeParser) listZoneWarnings(header row) []string {
-	if !p.usesFileZone || p.zoneIndex >= 0 || p.hasStatedZone {
-		return nil
-	}
-	for _, index := range []int{p.index, p.clockIndex} {
-		if index >= 0 && slices.ContainsFunc(nameWordPattern.FindAllString(header.cell(index), -1), isUnknownWord) {
-			return []string{fmt.Sprintf("column %.64q names no known time zone, so its times were read as UTC; --time-zone selects the zone", header.cell(index))}
-		}
-	}
-	return nil
-}
-
-// mentionsLocation reports whether text names a region, or a city of the IANA database.
-func mentionsLocation(text string) bool {
-	if dateCell, clockCell, isPair := strings.Cut(text, " | "); isPair {
-		return mentionsLocation(dateCell) || mentionsLocation(clockCell)
-	}
-	words := lettersPattern.FindAllString(strings.ToLower(adjoinedWordPattern.ReplaceAllString(text, " ")), -1)
-	for index, word := range words {
-		words[index] = strings.ToUpper(word[:1]) + word[1:]
-	}
-	name := strings.Join(words, "_")
-	if slices.Contains([]string{"", "North", "South", "West", "Wake"}, name) { // The database has these common words too.
-		return false
-	}
-	return regionPattern.MatchString(name) || slices.ContainsFunc(zoneAreas, func(area string) bool {
-		_, err := time.LoadLocation(area + "/" + name)
-		return err == nil
-	})
-}
-
 // mentionsZone reports whether a title or a comment states the zone of the times.
 func mentionsZone(text string) bool {
-	if !zoneRemarkPattern.MatchString(text) {
-		return zoneLabelPattern.MatchString(text)
+	if zoneLabelPattern.MatchString(text) || zoneTitlePattern.MatchString(text) {
+		return true
+	}
+	remark := zoneRemarkPattern.FindStringSubmatch(text)
+	if remark == nil {
+		return false
 	}
 	location, err := parseZone(text)
-	return location != nil || err != nil || zoneLabelPattern.MatchString(text)
+	return location != nil || err != nil || findUnknownWord(remark[1]) != ""
 }
 
 // isUTC reports whether location is nil, or has the offset 0 at all times.
@@ -230,8 +165,9 @@ func (p *timeParser) detectZone(sample sample) (err error) {
 		return nil
 	}
 	p.zoneIndex = -1
+	var unknownWordError error
 	for _, row := range slices.Backward(sample.preamble) {
-		text, parse := row.cell(p.index), parseHeaderZone
+		text, parse := row.cell(p.index), parseZone
 		if p.clockIndex >= 0 {
 			text += " | " + row.cell(p.clockIndex)
 		}
@@ -240,15 +176,20 @@ func (p *timeParser) detectZone(sample sample) (err error) {
 			if !mentionsZone(text) {
 				continue
 			}
+		} else if findUnknownWord(strings.Join(bracketedWordsPattern.FindAllString(text, -1), " ")) != "" {
+			parse = parseRequiredZone // It overrides a title.
 		}
 		if p.dates.Location, err = parse(text); err != nil {
 			return fmt.Errorf("line %d: %w", row.line, err)
+		} else if p.dates.Location != nil {
+			return nil
 		}
-		if p.hasStatedZone = p.dates.Location != nil; p.hasStatedZone {
-			break
+		if word := findUnknownWord(text); word != "" {
+			unknownWordError = fmt.Errorf("line %d: the times have no UTC offset, and the word %.64q in %.64q may name their time zone; "+
+				"pass --time-zone, for example America/Chicago, UTC-6 or UTC", row.line, word, text)
 		}
 	}
-	return nil
+	return unknownWordError
 }
 
 // selectRowZone applies the cell of row in the column of zones, if there is one.

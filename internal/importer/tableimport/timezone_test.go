@@ -73,7 +73,7 @@ func TestLocationInTheNameOfTheTimesIsRefused(t *testing.T) {
 	}
 	checkError(t, "New York Date,New York Time,a|2024-01-31,12:00:00,1", Options{}, "--time-zone")
 	checkError(t, "Auckland Date,Auckland Time,a|2024-01-31,12:00:00,1", Options{}, "--time-zone")
-	for _, name := range []string{"Sample Time", "wake_time", "event_time", "Referenzzeit", "Auckland time UTC"} {
+	for _, name := range []string{"Sample Time", "arrival_time", "eventtime", "event_time", "Referenzzeit", "Auckland time UTC"} {
 		checkPoints(t, name+",Auckland|@0,1", Options{}, "Auckland 0:1")
 	}
 }
@@ -88,30 +88,23 @@ func TestUnlistedLocationInARemarkOnTheTimesIsRefused(t *testing.T) {
 	}
 }
 
-func TestUnknownWordInTheNameOfTheTimesGetsAWarning(t *testing.T) {
-	listWarnings := func(file string, options Options) []string {
-		points, summary, err := readStreams(expandFile(file), options)
-		require.NoError(t, err, file)
-		require.Equal(t, "a 0:1 ", points, file)
-		return summary.Warnings
+func TestUnknownWordAboveTimes(t *testing.T) {
+	for _, name := range []string{
+		"Houston Time", "time_houston", "HoustonTime", "houstontime", "Time - Houston", "Sample time Berlin", "Zeit München", "北京时间", "Ortszeit", "wake_time",
+	} {
+		checkError(t, name+",a|@0,1", Options{}, "may name their time zone; pass --time-zone")
+		checkPoints(t, name+",a|@0,1", Options{Location: time.UTC}, "a 0:1")
+		for _, text := range []string{name + ",a|@0Z,1", name + ",a|1706702400,1", "Time zone: UTC|" + name + ",a|@0,1"} {
+			checkPoints(t, text, Options{}, "a 0:1")
+		}
 	}
-	for _, name := range []string{"Houston Time", "time_houston", "HoustonTime", "Time - Houston", "Sample time Berlin", "Zeit München", "北京时间"} {
-		warnings := listWarnings(name+",a|@0,1", Options{})
-		require.Len(t, warnings, 1, name)
-		require.Regexp(t, name+".* read as UTC.*--time-zone", warnings[0])
-		require.Empty(t, listWarnings(name+",a|@0,1", Options{Location: time.UTC}), name)
-		require.Empty(t, listWarnings(name+",a|@0Z,1", Options{}), name)
-		require.Empty(t, listWarnings(name+",a|1706702400,1", Options{}), name)
-		require.Empty(t, listWarnings("Time zone: UTC|"+name+",a|@0,1", Options{}), name)
+	for _, header := range []string{"Time,a|Houston,V", "Times in Houston|t,a", "Recorded in Central Time|t,a", "Time zone: UTC|Time (Berlin),a"} {
+		checkError(t, header+"|@0,1", Options{}, "--time-zone")
 	}
 	for _, name := range []string{
 		"", "t", "ts", "_time", "TIMESTAMP", "DateTime", "Date/Time", "Timestamps", "Sample Time", "created_at", "Houston Time UTC",
 		"Time (ISO 8601)", "Time (RFC3339)", "Time (yyyy-MM-ddTHH:mm:ss.fff)", "Time (%Y-%m-%d %H:%M)", "Date (DD-Mon-YYYY)", "Time (AM/PM)",
 		"Time (24-Hour)", "Date (Year-Month-Day)", "Time (PMU 1)", "Time in Seconds", "Time (millis)", "Time (nanos)", "Time (sample)",
-	} {
-		require.Empty(t, listWarnings(name+",a|@0,1", Options{}), name)
-	}
-	for _, name := range []string{
 		"Zeit (TT.MM.JJJJ)", "Zeit (Std:Min)", "Date (Jj/Mm/Aaaa)", "Time (Feeder 1)", "Time (10-Minute Mean)", "Time - Plot 0", "Time in file",
 	} {
 		checkPoints(t, name+",a|@0,1", Options{}, "a 0:1")

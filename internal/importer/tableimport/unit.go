@@ -12,6 +12,11 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
+const unitTerm = `(?:(?i:(?:[gmkµμu]|giga|mega|kilo|milli|micro)?[ -]?(?:v|a|w|va|var|hz|hertz|ohm|Ω|s|sec|second|volt|amp|ampere|watt|` +
+	`deg|degree|rad|radian|gon|turn|cycle|bar|pa|joule|siemens)(?:s|h|r|rms|ac|dc|pk|peak|pp|p|ll|ln)?|` +
+	`p\.?u\.?|per[ -]?unit|percent|[%‰]|[°º][cf]?|deg ?[cfk]|grad|celsius|fahrenheit|kelvin|℃|rpm|ppm|psi|db[a-z]?|lux|` +
+	`min|minutes?|hours?|counts?|knots?|mph|ft)|[kcmµμu]?m|[kM]?[JK]|[kM]?N·?m|[kM]N|h|ns|hPa|k?g|[mµμun][HFT]|m?l|%RH)[²³23]?`
+
 var (
 	bracketsPattern    = regexp.MustCompile(`\[[^\[\]]+\]|\([^()]+\)`)
 	bracketPairPattern = regexp.MustCompile(`(` + bracketsPattern.String() + `)[ _]*(` + bracketsPattern.String() + `)$`)
@@ -25,16 +30,33 @@ var (
 	// spelledUnitPattern matches the words for the symbols of knownUnitPattern.
 	spelledUnitPattern  = regexp.MustCompile(`(?i)^(?:percent|deg[cf]|per unit)|` + prefixedUnitPattern.String())
 	prefixedUnitPattern = regexp.MustCompile(`(?i)^(?:giga|mega|kilo|milli|micro)[ -]?(?:amp|volt|watt|var|hertz|ohm|(?:va|hz|[avw])h?\b)`)
+	// anyUnitPattern matches a unit, a quotient or product of units, and a unit with a qualifier as in "kV L-L".
+	// Other text in brackets is a label or a data type.
+	anyUnitPattern     = regexp.MustCompile(`^(?:1/)?` + unitTerm + `(?:[/·*.]` + unitTerm + `)*(?:[ _].*)?$`)
+	temperaturePattern = regexp.MustCompile(`(?i)temp`)
 	// labelPattern matches text such as "Bus 1", "Phase A", "L1" or "2".
 	labelPattern = regexp.MustCompile(`^(?:(\pL{3,}) .*|L?\d+|-)$`)
 )
 
-// findUnit returns the text in brackets at the end of name, or "" if that is a label. An angle can have only an angular
-// unit, in any brackets, because any other would keep queries from treating it as an angle.
+// findUnit returns the unit in brackets at the end of name, or "". Labels and data types can follow it.
 func findUnit(name string) string {
-	if !strings.ContainsAny(name, ")]") {
-		return ""
+	for strings.ContainsAny(name, ")]") {
+		unit := findBracketedUnit(name)
+		quantityUnits := listQuantityUnits(name)
+		isPhase := unitOrLabelPattern.MatchString(unit) && len(unit) == 1 && unit != "s" && len(quantityUnits) > 0 && !slices.Contains(quantityUnits, strings.ToUpper(unit))
+		if unit == "" || isPhase {
+			return ""
+		} else if anyUnitPattern.MatchString(unit) || temperaturePattern.MatchString(name) && (unit == "C" || unit == "F") {
+			return unit
+		}
+		name = strings.TrimRight(name[:strings.LastIndex(name, unit)-1], " _")
 	}
+	return ""
+}
+
+// findBracketedUnit returns the text in the brackets of name that has the position of a unit, or "". An angle can have only an angular
+// unit, in any brackets, because any other would keep queries from treating it as an angle.
+func findBracketedUnit(name string) string {
 	bareName := bracketsPattern.ReplaceAllString(name, " ")
 	isAngle := angle.InferFullTurn(series.Stream{Name: bareName}) != 0
 	if match := bracketPairPattern.FindStringSubmatch(name); match != nil && !isAngle {

@@ -74,3 +74,13 @@ func TestPhaseMayPrecedeAUnit(t *testing.T) {
 		require.Equal(t, expected, findUnit(name), name)
 	}
 }
+
+func TestDataTypeIsNoUnit(t *testing.T) {
+	for name, expected := range map[string]string{
+		"p(FLOAT)": "", "p [float64]": "", "p(INT32)": "", "p (avg)": "", "Status (hex)": "", "V (North)": "", "V (RMS)": "", "V (B)": "", "V (N)": "",
+		"Voltage (A)": "", "Voltage (C)": "", "p [kW](DOUBLE)": "kW", "p [kW] (avg) (FLOAT)": "kW", "Angle [rad](FLOAT)": "rad", "Temp (C)": "C",
+		"ROCOF (Hz/s)": "Hz/s", "E (MVArh)": "MVArh", "G [W/m²]": "W/m²", "Wind (km/h)": "km/h", "Latency (ms)": "ms", "I [Arms]": "Arms", "V (p.u.)": "p.u.",
+	} {
+		require.Equal(t, expected, findUnit(name), name)
+	}
+}

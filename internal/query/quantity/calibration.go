@@ -4,9 +4,9 @@ import (
 	"context"
 	"math"
 	"path"
-	"strconv"
 	"strings"
 
+	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/internal/storage/summary"
 	"github.com/phasordb/phasordb/series"
@@ -37,8 +37,8 @@ func parseCalibration(stream series.Stream) (Calibration, error) {
 		if !exists {
 			continue
 		}
-		number, err := strconv.ParseFloat(text, 64)
-		if err != nil || !summary.IsFinite(number) || key == "scale" && number == 0 {
+		number, ok := textformat.ParseFloat(text)
+		if !ok || !summary.IsFinite(number) || key == "scale" && number == 0 {
 			return c, invalidf("stream %q has the tag %s=%.32q, expected a finite number, and a scale other than 0", stream.Name, key, text)
 		}
 		*field = number

@@ -3,8 +3,8 @@ package quantity
 import (
 	"math"
 	"slices"
-	"strconv"
 
+	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/series"
 )
 
@@ -13,8 +13,8 @@ const minLevelChange = 0.05
 
 // ParseNominal returns the value of the tag "nominal", which is the base of per-unit values.
 func ParseNominal(stream series.Stream) (float64, error) {
-	nominal, err := strconv.ParseFloat(stream.Tags["nominal"], 64)
-	if err != nil || !isValidBase(nominal) {
+	nominal, ok := textformat.ParseFloat(stream.Tags["nominal"])
+	if !ok || !isValidBase(nominal) {
 		return 0, invalidf("stream %q has the tag nominal=%.32q, expected a positive number in the stream's unit",
 			stream.Name, stream.Tags["nominal"])
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/phasordb/phasordb/internal/formats/textformat"
 	"github.com/phasordb/phasordb/internal/storage/angle"
 	"github.com/phasordb/phasordb/series"
 )
@@ -19,8 +20,8 @@ func parseSide(stream series.Stream) side {
 	if stream.Tags["side"] != "secondary" || angle.InferFullTurn(stream) != 0 {
 		return side{}
 	}
-	ratio, err := strconv.ParseFloat(stream.Tags["ratio"], 64)
-	if err != nil || !isValidBase(ratio) {
+	ratio, ok := textformat.ParseFloat(stream.Tags["ratio"])
+	if !ok || !isValidBase(ratio) {
 		ratio = 0
 	}
 	return side{isSecondary: true, ratio: ratio}

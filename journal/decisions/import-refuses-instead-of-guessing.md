@@ -1,0 +1,50 @@
+# The importer refuses where it used to guess
+
+## Problem
+
+Release 0.4.0 chose between two readings of a table by the shape of its data, and exited with 0 when it chose wrongly.
+
+| Input | Reading of 0.4.0 | Mechanism |
+| --- | --- | --- |
+| `Houston Time` | UTC, with a warning | A list of words that name a zone |
+| `p(FLOAT)`, `V (avg)` | The units `FLOAT` and `avg` | A list of texts that are no unit |
+| `2048` in `Status` | Decimal, but `8000` was refused | The radix that sets fewer bits |
+| `SampleNumber` 1 to 9 in the first rows | 9 samples per second | The extremes of a sample, and a later check of the rate |
+| Text that alternates, or comes in blocks, at distinct times | A key, or ignored | Cycles, blocks and sequences of the cells |
+| `North` beside `NORTH` | Two stations | None |
+| A Parquet decimal with `--decimal-mark ,` | 49.950 became 49950 | Decimals were converted to text |
+| `1_0` | 10 | `strconv.ParseFloat` accepts Go's syntax |
+
+## Decision
+
+**Lists name what is safe.** Both lists above named the exceptions, so each unlisted word gave a wrong result, and several fixes had only extended them. They now name the words that are
+no zone, and the texts that are units. An unlisted word gives a refusal, or a stream without a unit. The city lookup, the proper-noun rule and the warning are deleted.
+
+**Names and overwritten rows decide keys; the order of the cells does not.** `docs/internals/import.md` has the table. The rate of sample numbers and the radix of a word of 4 or 8 digits need a flag.
+That deletes `samplerate.go`, the bit count, and the measures of cycles, blocks and sequences.
+
+**Typed cells are never parsed as text.** A decimal is a numeric kind, and a numeric column has no radix or decimal mark, also if it holds the times.
+
+**One parser reads users' numbers**, also in flags, parameters and tags. It refuses underscores. Integer flags and `exclude_status` also refuse leading zeros: `--id-code 0060` was 48.
+
+## Options that lost
+
+- **Warn about similar keys.** The streams would still be split. Merging them silently is wrong too, because `Va` and `VA` can be a voltage and a power. So the default refuses.
+- **Resolve spellings while chunks are parsed.** The first spelling depends on the file order, so a chunk with a new key would wait for all earlier ones. Runs are renamed afterwards instead.
+- **Normalize all names to NFC.** That would rename the streams of files that 0.4.0 imported correctly.
+- **Require `--radix` for every status above 9.** `Quality=192` is an ordinary column, and nothing in it suggests hexadecimal. Unpadded hexadecimal without letters therefore still needs the user's flag.
+- **Always try single quotes as a second dialect.** It won on files with double quotes, because splitting a quoted cell yields more numbers; two existing tests caught that. It is now tried only if a single-quoted number exists.
+- **Refuse whenever any integer column separates repeated times.** A measurement always does, so the message named the wrong column. The sawtooth test stays, but it can only cause a refusal.
+
+## Results
+
+The 88 sample and regression files give the same messages, streams, tags and points as in 0.4.0. Of 124 generated variants of a wide and a long file, three similar keys are now refused, and decomposed accents are merged.
+The package has 3841 lines instead of 3855: the spellings, the single quotes, the check for rounded times and the two lists replaced what was deleted.
+
+## What no reader can decide
+
+- **W10.** Two COMTRADE records without a rate, with samples at 0 and 4,800 s, and at 0 and 505.032704 s, have the same bytes if the writer reduces microseconds modulo 2^32. Both have the timestamps 0 and 505032704,
+  the sample numbers 1 and 2, and no end time. The second is valid, and only the first one's writer violates the standard. PhasorDB's exports choose a resolution that cannot overflow.
+- **W11.** A stream with the value 120 and the tag `scale=600`, and one with the same name and value and no tag, both download as `time,VA.magnitude` and one row with `120`. Any other program can write those bytes too.
+  The file could carry the tags only in its column names, in a comment or in converted values, and each changes what the programs of users read. Refusing all such files would refuse every table without metadata.
+  `export -o`, Parquet and Arrow carry the tags, and an import into a stream that has a calibration is refused.
