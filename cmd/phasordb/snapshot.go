@@ -44,13 +44,15 @@ func (c *createSnapshotCommand) Run(ctx context.Context) error {
 
 type listSnapshotsCommand struct {
 	connectionFlags
-	Quick bool `help:"Do not measure the whole snapshots."`
+	Names []string `arg:"" optional:"" name:"name" sep:"none" help:"List and measure only these snapshots. Otherwise whole ones are measured if they have at most 50,000 streams together."`
+	Quick bool     `help:"Do not measure the whole snapshots."`
 }
 
 func (c *listSnapshotsCommand) Run(ctx context.Context) error {
 	return c.withClient(ctx, func(connection *client.Client) error {
-		snapshots, err := connection.ListSnapshots(ctx)
-		if err == nil && !c.Quick {
+		snapshots, err := c.selectSnapshots(ctx, connection)
+		isMeasured := !c.Quick && (len(c.Names) > 0 || export.IsQuickToMeasure(snapshots))
+		if err == nil && isMeasured {
 			snapshots, err = connection.MeasureSnapshots(ctx, snapshots)
 		}
 		if err != nil {
@@ -63,14 +65,30 @@ func (c *listSnapshotsCommand) Run(ctx context.Context) error {
 			if snapshot.IsPartial {
 				kind = "partial"
 			}
-			if snapshot.IsPartial || !c.Quick {
+			if snapshot.IsPartial || isMeasured {
 				cost = fmt.Sprintf("%d\t%d\t%s", snapshot.Cost.StreamCount, snapshot.Cost.PointCount, humanize.Bytes(snapshot.Cost.SizeBytes))
+			} else if !c.Quick && snapshot.Cost.StreamCount > 0 {
+				cost = fmt.Sprintf("%d\t%d\t-", snapshot.Cost.StreamCount, snapshot.Cost.PointCount)
 			}
 			created := formatTime(snapshot.CreationTime, time.RFC3339)
 			fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", snapshot.Name, created, kind, formatInterval(snapshot.Interval), cost)
 		}
 		return output.Flush()
 	})
+}
+
+func (c *listSnapshotsCommand) selectSnapshots(ctx context.Context, connection *client.Client) (snapshots []series.Snapshot, _ error) {
+	if len(c.Names) == 0 {
+		return connection.ListSnapshots(ctx)
+	}
+	for _, name := range c.Names {
+		snapshot, err := connection.GetSnapshot(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		snapshots = append(snapshots, snapshot)
+	}
+	return snapshots, nil
 }
 
 func formatTime(nanoseconds int64, layout string) string {

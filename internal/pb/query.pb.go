@@ -1104,11 +1104,9 @@ func (x *ListStreamsResponse) GetSupportsSearch() bool {
 }
 
 type MeasureSnapshotRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot uint64                 `protobuf:"fixed64,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Ranges   []uint32               `protobuf:"varint,2,rep,packed,name=ranges,proto3" json:"ranges,omitempty"` // At most 128.
-	// Above 1, the node may estimate the size from about one in this many ranges, and omit the counts.
-	SampleDivisor uint32 `protobuf:"varint,3,opt,name=sample_divisor,json=sampleDivisor,proto3" json:"sample_divisor,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      uint64                 `protobuf:"fixed64,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Ranges        []uint32               `protobuf:"varint,2,rep,packed,name=ranges,proto3" json:"ranges,omitempty"` // At most 128.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,13 +1153,6 @@ func (x *MeasureSnapshotRequest) GetRanges() []uint32 {
 		return x.Ranges
 	}
 	return nil
-}
-
-func (x *MeasureSnapshotRequest) GetSampleDivisor() uint32 {
-	if x != nil {
-		return x.SampleDivisor
-	}
-	return 0
 }
 
 type QueryRequest_Target struct {
@@ -1784,11 +1775,10 @@ const file_phasordb_v1_query_proto_rawDesc = "" +
 	"\astreams\x18\x01 \x03(\v2\x13.phasordb.v1.StreamR\astreams\x12\x1f\n" +
 	"\vmatch_count\x18\x02 \x01(\x04R\n" +
 	"matchCount\x12'\n" +
-	"\x0fsupports_search\x18\x03 \x01(\bR\x0esupportsSearch\"s\n" +
+	"\x0fsupports_search\x18\x03 \x01(\bR\x0esupportsSearch\"R\n" +
 	"\x16MeasureSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x06R\bsnapshot\x12\x16\n" +
-	"\x06ranges\x18\x02 \x03(\rR\x06ranges\x12%\n" +
-	"\x0esample_divisor\x18\x03 \x01(\rR\rsampleDivisor2\xcb\x02\n" +
+	"\x06ranges\x18\x02 \x03(\rR\x06rangesJ\x04\b\x03\x10\x042\xcb\x02\n" +
 	"\fQueryService\x12>\n" +
 	"\x05Query\x12\x19.phasordb.v1.QueryRequest\x1a\x1a.phasordb.v1.QueryResponse\x12P\n" +
 	"\vListStreams\x12\x1f.phasordb.v1.ListStreamsRequest\x1a .phasordb.v1.ListStreamsResponse\x12Q\n" +

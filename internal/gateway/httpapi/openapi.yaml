@@ -474,7 +474,7 @@ paths:
       operationId: listSnapshots
       summary: The snapshots, from the oldest to the newest
       parameters:
-        - {name: measure, in: query, schema: {type: boolean, default: true}, description: Measure the cost of whole snapshots.}
+        - {name: measure, in: query, schema: {type: boolean}, description: "Measure the cost of whole snapshots. The default is true if they have at most 50,000 streams together."}
       responses:
         '200':
           description: The result.

@@ -108,7 +108,8 @@ func (a *api) handleListSnapshots(response http.ResponseWriter, request *http.Re
 		return series.Errorf(series.CodeInvalid, "measure=%.32q, expected true or false", parameters.Get("measure"))
 	}
 	snapshots, err := a.client.ListSnapshots(request.Context())
-	if err == nil && isMeasured {
+	hasCounts := isMeasured
+	if isMeasured = isMeasured && (parameters.Get("measure") != "" || export.IsQuickToMeasure(snapshots)); err == nil && isMeasured {
 		snapshots, err = a.client.MeasureSnapshots(request.Context(), snapshots)
 	}
 	if err != nil {
@@ -117,6 +118,9 @@ func (a *api) handleListSnapshots(response http.ResponseWriter, request *http.Re
 	documents := make([]snapshotDocument, len(snapshots))
 	for index, snapshot := range snapshots {
 		documents[index] = newSnapshotDocument(snapshot, isMeasured)
+		if cost := snapshot.Cost; hasCounts && cost.StreamCount > 0 { // The record of an old snapshot has none.
+			documents[index].StreamCount, documents[index].PointCount = &cost.StreamCount, &cost.PointCount
+		}
 	}
 	httpreply.WriteJSON(response, http.StatusOK, map[string]any{"snapshots": documents})
 	return nil

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -137,8 +136,8 @@ func TestSnapshots(t *testing.T) {
 	})
 }
 
-func TestLongListOfSnapshotsHasExactCountsAndEstimatedSizes(t *testing.T) {
-	const streamCount, listLength = 2000, 26
+func TestLongListOfSnapshotsIsMeasuredOnRequest(t *testing.T) {
+	const streamCount = 25_001
 	s, ctx := startTestServer(t, localcluster.Config{NodeCount: 1, RangeCount: 16}), t.Context()
 	writer := s.client.NewWriter(client.WriterOptions{})
 	defer writer.Close()
@@ -159,9 +158,10 @@ func TestLongListOfSnapshotsHasExactCountsAndEstimatedSizes(t *testing.T) {
 	require.Equal(t, series.SnapshotCost{StreamCount: streamCount, PointCount: streamCount}, overwritten.Cost)
 	expected, err := s.client.MeasureSnapshot(ctx, overwritten)
 	require.NoError(t, err)
-	listed, err := s.client.MeasureSnapshots(ctx, slices.Repeat([]series.Snapshot{overwritten}, listLength))
-	require.NoError(t, err)
-	require.Len(t, listed, listLength)
-	require.EqualValues(t, streamCount, listed[0].Cost.PointCount)
-	require.InEpsilon(t, expected.SizeBytes, listed[0].Cost.SizeBytes, 0.25)
+	require.NotZero(t, expected.SizeBytes)
+	counts := fmt.Sprintf(`"stream_count":%d,"point_count":%[1]d`, streamCount)
+	measured := fmt.Sprintf(`%s,"size_bytes":%d}`, counts, expected.SizeBytes)
+	for target, part := range map[string]string{"": counts + "}", "?measure=true": measured, "/version-0": measured} {
+		require.Contains(t, s.requireStatus(t, "GET /v1/snapshots"+target, "", http.StatusOK), part)
+	}
 }

@@ -35,8 +35,8 @@ func TestMeasuringSnapshotsTakesRequestsForEachSnapshotAndNotForEachStream(t *te
 	require.Less(t, objects.readCount, 5*snapshotCount)
 }
 
-func TestEstimateReadsASampleAndCountsOneLargeDeletionOnce(t *testing.T) {
-	const rangeCount, sampleCount, deletedIndex = 100, 4, 37
+func TestCountContentAgreesWithTheMeasurement(t *testing.T) {
+	const rangeCount, deletedIndex = 100, 37
 	objects := &meteredStore{Store: memory.New()}
 	f := newFleet(t, objects, rangeCount)
 	flushRoots := func() (roots [][]byte) {
@@ -64,10 +64,7 @@ func TestEstimateReadsASampleAndCountsOneLargeDeletionOnce(t *testing.T) {
 	content, err := f.store.CountContent(t.Context(), roots)
 	require.NoError(t, err)
 	require.Equal(t, series.SnapshotCost{StreamCount: expected.StreamCount, PointCount: expected.PointCount}, content)
-	sizeBytes, err := f.store.EstimateDifference(t.Context(), roots, bases, sampleCount)
-	require.NoError(t, err)
-	require.InEpsilon(t, expected.SizeBytes, sizeBytes, 0.1)
-	require.Less(t, objects.readCount, 5*sampleCount)
+	require.Less(t, objects.readCount, 20)
 }
 
 // BenchmarkMeasureSnapshots compares 100 snapshots of 10 streams with the live trees.

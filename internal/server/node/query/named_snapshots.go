@@ -10,11 +10,8 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-const (
-	// maxConcurrentMeasurements bounds the memory of the calls of MeasureSnapshot.
-	maxConcurrentMeasurements = 4
-	minSampledRanges          = 4
-)
+// maxConcurrentMeasurements bounds the memory of the calls of MeasureSnapshot.
+const maxConcurrentMeasurements = 4
 
 // NamedSnapshots is the part of *snapshot.Service that queries use.
 type NamedSnapshots interface {
@@ -87,11 +84,6 @@ func (s *service) measureRanges(ctx context.Context, source Source, request *pb.
 		return nil, err
 	}
 	defer releaseLive()
-	if request.SampleDivisor > 1 {
-		sampleCount := max(uint32(len(states))/request.SampleDivisor, minSampledRanges)
-		sizeBytes, err := s.store.EstimateDifference(ctx, listRoots(states), listRoots(liveStates), int(sampleCount))
-		return &pb.SnapshotCost{SizeBytes: sizeBytes}, err
-	}
 	costs := make([]series.SnapshotCost, len(states))
 	err = admission.RunBulk(ctx, len(states), func(ctx context.Context, index int) (err error) {
 		costs[index], err = s.store.MeasureDifference(ctx, states[index].Root, liveStates[index].Root)
@@ -102,12 +94,4 @@ func (s *service) measureRanges(ctx context.Context, source Source, request *pb.
 		total.Add(cost)
 	}
 	return pb.NewSnapshotCost(total), err
-}
-
-func listRoots(states []tree.RangeState) [][]byte {
-	roots := make([][]byte, len(states))
-	for index, state := range states {
-		roots[index] = state.Root
-	}
-	return roots
 }

@@ -12,12 +12,8 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-const (
-	// maxWalkedStreams is the number of streams of one range that a differenceWalk visits at once.
-	maxWalkedStreams = 8
-	// MeasureDifference estimates the size of an unshared subtree with more than maxMeasuredPoints.
-	maxMeasuredPoints = 1 << 24
-)
+// maxWalkedStreams is the number of streams of one range that a differenceWalk visits at once.
+const maxWalkedStreams = 8
 
 // differenceWalk visits the blobs that one root reaches and a base root does not. Its cost follows
 // their difference, and it holds the children of one node for each level. A damaged base only makes it longer.
@@ -27,8 +23,6 @@ type differenceWalk struct {
 	interval series.Interval
 	// visitBlob is called concurrently. It may receive adjacent leaves as one pointer without a checksum.
 	visitBlob func(*treeformat.Pointer) error
-	// skipsSubtree, if not nil, is asked before the descent into a subtree that no entry of the base overlaps.
-	skipsSubtree func(*treeformat.Entry) (bool, error)
 	// isQuery keeps the walk in its caller's goroutine, so that it computes only while it is admitted.
 	isQuery bool
 }
@@ -180,9 +174,6 @@ func (w *differenceWalk) visitEntry(subtree *treeformat.Entry, base []treeformat
 			err = w.visitBlob(&subtree.LeafSpans[index])
 		}
 		return false, err
-	case w.skipsSubtree != nil:
-		isSkipped, err := w.skipsSubtree(subtree)
-		return !isSkipped, err
 	default:
 		return true, nil
 	}
@@ -204,33 +195,10 @@ func (s *Walker) MeasureDifference(ctx context.Context, root, base []byte) (seri
 	})
 	walk.isQuery = true
 	walk.baseLoader.SkipsCache = false // A list compares every snapshot with the same live trees.
-	walk.skipsSubtree = func(subtree *treeformat.Entry) (bool, error) {
-		if subtree.Count <= maxMeasuredPoints {
-			return false, nil
-		}
-		pointBytes, err := samplePointBytes(walk.loader, subtree)
-		sizeBytes.Add(uint64(pointBytes * float64(subtree.Count)))
-		return true, err
-	}
 	streams, err := walk.visitRoot(root, base)
 	cost := streams.CountContent()
 	cost.SizeBytes = sizeBytes.Load()
 	return cost, err
-}
-
-// samplePointBytes returns the bytes of each point in the descendants of node, along its middle path.
-func samplePointBytes(l *treeload.Loader, node *treeformat.Entry) (pointBytes float64, _ error) {
-	for node.Height > 0 {
-		children, err := l.LoadChildren(node)
-		if err != nil {
-			return 0, err
-		}
-		for index := range children {
-			pointBytes += float64(children[index].Length) / float64(node.Count)
-		}
-		node = &children[len(children)/2]
-	}
-	return pointBytes, nil
 }
 
 // HintDifferences writes the hints of objectPrefix, which make the garbage collector examine

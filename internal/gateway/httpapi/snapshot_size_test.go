@@ -13,23 +13,11 @@ import (
 	"github.com/phasordb/phasordb/client"
 	"github.com/phasordb/phasordb/internal/dev/localcluster"
 	"github.com/phasordb/phasordb/series"
-	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
-func TestSampledSizeOfASnapshotIncludesOneLargeStream(t *testing.T) {
-	require.NoError(t, checkSampledSize(t, 0, 1))
-}
-
-func TestSampledSizeOfASnapshotIncludesOneLargeStreamAmongLargerAppends(t *testing.T) {
-	require.NoError(t, checkSampledSize(t, 1600, 1))
-}
-
-func TestSampledSizeOfASnapshotIncludesOneOverwrittenStreamAmongEquallyLargeOnes(t *testing.T) {
-	expectedfailure.RequireFailure(t, checkSampledSize(t, 140_000, 80), "the sampled size")
-}
-
-// checkSampledSize overwrites one large stream after a snapshot, and appends appendedCount points to one in streamStride others.
-func checkSampledSize(t *testing.T, appendedCount int64, streamStride int) error {
+// One large stream is overwritten after the snapshot, while others receive as many new points.
+func TestListedSnapshotSizeIsExact(t *testing.T) {
+	const appendedCount, streamStride = int64(140_000), 80
 	const streamCount, listLength = 2000, 26
 	s, ctx := startTestServer(t, localcluster.Config{NodeCount: 1, RangeCount: 16}), t.Context()
 	writer := s.client.NewWriter(client.WriterOptions{})
@@ -64,8 +52,5 @@ func checkSampledSize(t *testing.T, appendedCount int64, streamStride int) error
 	require.NoError(t, err)
 	listed, err := s.client.MeasureSnapshots(ctx, slices.Repeat(snapshots[:1], listLength))
 	require.NoError(t, err)
-	if actual := listed[0].Cost.SizeBytes; math.Abs(float64(actual)/float64(expected.SizeBytes)-1) > 0.25 {
-		return fmt.Errorf("the sampled size is %d, expected %d", actual, expected.SizeBytes)
-	}
-	return nil
+	require.Equal(t, expected, listed[0].Cost)
 }
