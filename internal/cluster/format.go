@@ -19,7 +19,7 @@ const (
 	FormatVersion5
 
 	// OldestServedFormatVersion is the version to which a starting server raises an older cluster, so servers never test for it.
-	OldestServedFormatVersion = FormatVersion2
+	OldestServedFormatVersion = FormatVersion4
 	// NewestFormatVersion is the version of a new cluster, and the result of a finalization.
 	NewestFormatVersion = FormatVersion5
 )

@@ -113,7 +113,7 @@ func (n *syntheticNode) newUpdates(work tree.Maintenance) []tree.RangeUpdate {
 	for index, root := range n.roots {
 		state := tree.RangeState{Root: root, Deltas: map[series.StreamID][]memtable.Delta{}}
 		updates[index] = tree.RangeUpdate{RangeState: state, Range: uint32(index), Maintenance: work,
-			PermitsVersion2: true, Stamp: stamp.Stamp{EpochSum: 16_384, Time: flushTime}}
+			Stamp: stamp.Stamp{EpochSum: 16_384, Time: flushTime}}
 	}
 	return updates
 }

@@ -10,7 +10,7 @@ import (
 
 func (c *Cluster) createVersion2Cluster() {
 	config := &pb.ClusterConfig{
-		FormatVersion: uint32(cluster.FormatVersion2), Id: c.random.Uint64(), RangeCount: uint32(c.Settings.RangeCount),
+		FormatVersion: uint32(cluster.OldestServedFormatVersion), Id: c.random.Uint64(), RangeCount: uint32(c.Settings.RangeCount),
 	}
 	c.Etcd.PutKey("/phasordb/state/cluster", string(pb.Marshal(config)))
 }

@@ -105,7 +105,7 @@ func TestLoadMigratesOnlyAClusterOfVersion1(t *testing.T) {
 	defer redialed.Close()
 	for _, store := range []*Store{redialed, server.Store} {
 		require.NoError(t, store.Load(t.Context()))
-		require.Equal(t, cluster.FormatVersion2, store.Snapshot().FormatVersion)
+		require.Equal(t, cluster.OldestServedFormatVersion, store.Snapshot().FormatVersion)
 		require.Equal(t, 1, migrationCount)
 	}
 }

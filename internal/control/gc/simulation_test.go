@@ -119,7 +119,6 @@ func (s *simulation) uploadFlush(node *simulatedNode, maintenance tree.Maintenan
 			continue
 		}
 		update := tree.RangeUpdate{Range: owned.Index, Maintenance: maintenance}
-		update.PermitsVersion2 = !s.isQuiet && owned.Index < rangeCount/2 // Random runs have trees with and without leaf spans.
 		update.Root, update.Deltas = owned.Root, map[series.StreamID][]memtable.Delta{}
 		for index := 0; mutate != nil && index < streamsPerRange; index++ {
 			var buffer memtable.Buffer

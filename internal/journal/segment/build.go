@@ -91,8 +91,7 @@ func transposeRecords(records []*pb.Record) (*record.Transposer[streamKey], erro
 
 // streamEncoder computes the stored delta of one stream after another.
 type streamEncoder struct {
-	transposer    *record.Transposer[streamKey]
-	formatVersion cluster.FormatVersion
+	transposer *record.Transposer[streamKey]
 	// freeBytes is what further deltas may take.
 	freeBytes int
 	// streams has the order of a segment file once it is complete.
@@ -110,7 +109,7 @@ func (e *streamEncoder) encodeStreams(shouldPause func() bool) (isComplete bool,
 			return false, nil
 		}
 		applier.Apply(stream.Sources, &buffer)
-		scratch = e.appendDelta(scratch[:0], buffer.Take())
+		scratch = buffer.Take().AppendWithReplacedTags(scratch[:0])
 		e.freeBytes -= len(scratch)
 		if e.freeBytes < 0 {
 			return false, ErrTooLarge
@@ -123,34 +122,26 @@ func (e *streamEncoder) encodeStreams(shouldPause func() bool) (isComplete bool,
 	return true, nil
 }
 
-func (e *streamEncoder) appendDelta(buffer []byte, delta memtable.Delta) []byte {
-	if e.formatVersion < cluster.FormatVersion3 {
-		return delta.AppendBinary(buffer)
-	}
-	return delta.AppendWithReplacedTags(buffer)
-}
-
 // NeverPause makes FileBuilder.Continue finish the file.
 func NeverPause() bool { return false }
 
 // Build returns the segment file for the records of a whole segment, or ErrTooLarge. The file
 // includes outline, which must be that of records, or nil for format version 1.
 func Build(journal cluster.JournalID, records []*pb.Record, outline *Outline) ([]byte, error) {
-	return NewFileBuilder(journal, records, outline, cluster.NewestFormatVersion).Continue(NeverPause)
+	return NewFileBuilder(journal, records, outline).Continue(NeverPause)
 }
 
 // FileBuilder is Build in steps. Different tasks may run them, one at a time.
 type FileBuilder struct {
-	journal       cluster.JournalID
-	records       []*pb.Record
-	outline       *Outline
-	formatVersion cluster.FormatVersion
-	encoder       *streamEncoder // Nil before the first step.
+	journal cluster.JournalID
+	records []*pb.Record
+	outline *Outline
+	encoder *streamEncoder // Nil before the first step.
 }
 
 // NewFileBuilder takes the arguments of Build, and the format version of the cluster.
-func NewFileBuilder(journal cluster.JournalID, records []*pb.Record, outline *Outline, formatVersion cluster.FormatVersion) *FileBuilder {
-	return &FileBuilder{journal: journal, records: records, outline: outline, formatVersion: formatVersion}
+func NewFileBuilder(journal cluster.JournalID, records []*pb.Record, outline *Outline) *FileBuilder {
+	return &FileBuilder{journal: journal, records: records, outline: outline}
 }
 
 // Continue returns the results of Build, or nil if shouldPause returns true before the end. Each call makes progress.
@@ -160,7 +151,7 @@ func (b *FileBuilder) Continue(shouldPause func() bool) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		b.encoder = &streamEncoder{transposer: transposer, formatVersion: b.formatVersion, freeBytes: maxDeltaBytes}
+		b.encoder = &streamEncoder{transposer: transposer, freeBytes: maxDeltaBytes}
 	}
 	isComplete, err := b.encoder.encodeStreams(shouldPause)
 	if !isComplete {

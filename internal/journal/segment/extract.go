@@ -25,7 +25,7 @@ const layoutsField protowire.Number = 1
 //
 // The caller may omit records that define no layout. If ids are given, the block has only those streams.
 func ExtractBlock(
-	records []*pb.Record, formatVersion cluster.FormatVersion, key cluster.RangeEpoch, requested span.Span, ids ...series.StreamID,
+	records []*pb.Record, key cluster.RangeEpoch, requested span.Span, ids ...series.StreamID,
 ) (block []byte, last uint64, err error) {
 	e := &extractor{key: key, ids: ids, layouts: map[uint64]*selection{}}
 	for _, stored := range records {
@@ -40,7 +40,7 @@ func ExtractBlock(
 		}
 		last = stored.Sequence
 	}
-	encoder := streamEncoder{transposer: &e.transposer, formatVersion: formatVersion, freeBytes: math.MaxInt}
+	encoder := streamEncoder{transposer: &e.transposer, freeBytes: math.MaxInt}
 	if _, err := encoder.encodeStreams(NeverPause); err != nil {
 		return nil, 0, err
 	}

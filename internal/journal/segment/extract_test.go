@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/record"
 	"github.com/phasordb/phasordb/internal/journal/span"
 	"github.com/phasordb/phasordb/internal/pb"
@@ -33,7 +32,7 @@ func TestExtractedBlocksEqualTheFileAndCanPrecedeIt(t *testing.T) {
 				deltas := map[series.StreamID][]memtable.Delta{}
 				for first := uint64(1); first <= end; {
 					requested := span.Span{First: first, Last: min(first+random.Uint64N(20), end)}
-					block, last, err := ExtractBlock(records, cluster.NewestFormatVersion, key, requested)
+					block, last, err := ExtractBlock(records, key, requested)
 					require.NoError(t, err)
 					require.Equal(t, requested.Last, last)
 					require.NoError(t, AppendDeltas(deltas, block))
@@ -52,7 +51,7 @@ func TestExtractedBlocksEqualTheFileAndCanPrecedeIt(t *testing.T) {
 	}
 }
 
-func TestBlockHasTheReplacedTagsOnlyFromFormatVersion3(t *testing.T) {
+func TestBlockHasTheReplacedTags(t *testing.T) {
 	id, key := getStreamID(0), getStreamKey(0)
 	layout := record.NewLayout([]*pb.Column{{Stream: &pb.Stream{Id: id[:]}, Range: key.Range, Epoch: key.Epoch}})
 	var builder record.Builder
@@ -61,14 +60,9 @@ func TestBlockHasTheReplacedTagsOnlyFromFormatVersion3(t *testing.T) {
 		builder.Add(layout, &pb.Mutation{Kind: pb.Mutation_KIND_UPDATE_TAGS, Streams: []*pb.Stream{update}})
 	}
 	records := []*pb.Record{builder.Cut(0, true).Encode()}
-	for formatVersion, expected := range map[cluster.FormatVersion][]memtable.Tag{
-		cluster.FormatVersion2: nil,
-		cluster.FormatVersion3: {{Key: "bay", Value: "1"}},
-	} {
-		block, _, err := ExtractBlock(records, formatVersion, key, span.Span{First: 1, Last: 1})
-		require.NoError(t, err)
-		deltas := map[series.StreamID][]memtable.Delta{}
-		require.NoError(t, AppendDeltas(deltas, block))
-		require.Equal(t, expected, deltas[id][0].ReplacedTags(), "formatVersion=%d", formatVersion)
-	}
+	block, _, err := ExtractBlock(records, key, span.Span{First: 1, Last: 1})
+	require.NoError(t, err)
+	deltas := map[series.StreamID][]memtable.Delta{}
+	require.NoError(t, AppendDeltas(deltas, block))
+	require.Equal(t, []memtable.Tag{{Key: "bay", Value: "1"}}, deltas[id][0].ReplacedTags())
 }

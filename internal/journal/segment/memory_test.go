@@ -124,7 +124,7 @@ func TestOversizedSegmentIsRefusedByBuildAndExtractedInBoundedMemory(t *testing.
 
 			var last uint64
 			requested := span.Span{First: 3, Last: uint64(len(records))}
-			allocatedBytes := journaltest.MeasureAllocatedBytes(func() { _, last, err = ExtractBlock(records, cluster.NewestFormatVersion, firstKey, requested) })
+			allocatedBytes := journaltest.MeasureAllocatedBytes(func() { _, last, err = ExtractBlock(records, firstKey, requested) })
 			require.NoError(t, err)
 			require.GreaterOrEqual(t, last, requested.First)
 			require.Less(t, allocatedBytes, 128<<20)

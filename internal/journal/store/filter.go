@@ -230,7 +230,7 @@ func (r *filteredRead) readRecords(ctx context.Context, stored *storedSegment, l
 		return record.Sequence >= remaining.First && record.Sequence <= remaining.Last
 	}
 	for slices.ContainsFunc(records, isRemaining) {
-		block, last, err := segment.ExtractBlock(records, r.store.getFormatVersion(), r.key, remaining, r.filter.ListStreams()...)
+		block, last, err := segment.ExtractBlock(records, r.key, remaining, r.filter.ListStreams()...)
 		if err != nil {
 			return series.Errorf(series.CodeDataLoss, "read %s: %v", stored.getFileName(), err)
 		}

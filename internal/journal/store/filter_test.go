@@ -181,10 +181,6 @@ func TestQueriesOfAFilteredSliceEqualThoseAfterItsReplay(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		f, replicas := newFixture(t, 1)
 		r, trees := replicas[0], tree.NewStore(memory.New(), 1<<20)
-		f.changeState(func(state *cluster.State) { state.FormatVersion = cluster.FormatVersion2 })
-		if seed%5 == 0 {
-			f.changeState(func(state *cluster.State) { state.FormatVersion = cluster.FormatVersion1 })
-		}
 		flushed := r.appendRandomSegments(random)
 		r.appendRandomSegments(random)
 		r.maintain() // The later segments have no files.
@@ -243,7 +239,6 @@ func TestFreedSegmentIsEmptyOnlyForARangeThatHasNotFlushedIt(t *testing.T) {
 func TestFilterReadsOnlyTheBlocksThatItNeeds(t *testing.T) {
 	f, replicas := newFixture(t, 1)
 	r, id := replicas[0], series.IDFromName("stream")
-	f.changeState(func(state *cluster.State) { state.FormatVersion = cluster.FormatVersion2 })
 	r.appendCommitted(f.makeRecord(true, 0), f.makeRecord(true, 0), f.makeRecord(true, 0))
 	r.maintain()
 	r.restart()

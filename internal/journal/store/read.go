@@ -165,7 +165,7 @@ func (s *Store) extractBlock(ctx context.Context, stored *storedSegment, logged 
 	if err != nil {
 		return nil, 0, series.Errorf(series.CodeUnavailable, "read %s: %v", stored.getFileName(), err)
 	}
-	block, last, err = segment.ExtractBlock(records, s.getFormatVersion(), key, remaining)
+	block, last, err = segment.ExtractBlock(records, key, remaining)
 	if err != nil {
 		return nil, 0, series.Errorf(series.CodeDataLoss, "read %s: %v", stored.getFileName(), err)
 	}

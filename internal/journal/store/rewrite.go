@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/segment"
 	"github.com/phasordb/phasordb/internal/journal/sharedlog"
 	"github.com/phasordb/phasordb/internal/platform/vfs"
@@ -153,21 +152,11 @@ func (s *Store) takeBuilder(ctx context.Context, stored *storedSegment, logged [
 	if err != nil {
 		return nil, err
 	}
-	formatVersion := s.getFormatVersion()
-	var outline *segment.Outline
-	if formatVersion >= cluster.FormatVersion2 {
-		outline, err = s.loadOutline(ctx, stored)
-		if err != nil {
-			return nil, err
-		}
+	outline, err := s.loadOutline(ctx, stored)
+	if err != nil {
+		return nil, err
 	}
-	return segment.NewFileBuilder(stored.journal.id, records, outline, formatVersion), nil
-}
-
-func (s *Store) getFormatVersion() cluster.FormatVersion {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.state.FormatVersion
+	return segment.NewFileBuilder(stored.journal.id, records, outline), nil
 }
 
 // hasSpaceFor reports whether the disk can take the file of a segment, even if

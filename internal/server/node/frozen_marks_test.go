@@ -7,13 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/journal/marks"
 )
 
-// In format version 3, as without a new root, the commit of a flush does not merge its marks.
+// A flush that commits no root does not merge its marks.
 func TestFlushMergesThePreviousMarksBeforeItsCommitCallback(t *testing.T) {
-	runWithNodeAtVersion(t, cluster.FormatVersion3, func(t *testing.T, f *fixture) {
+	runWithNode(t, func(t *testing.T, f *fixture) {
 		inc, err := f.node.getIncarnation()
 		require.NoError(t, err)
 		// No method exposes a pending merge, because every reader performs it first.
@@ -21,7 +20,7 @@ func TestFlushMergesThePreviousMarksBeforeItsCommitCallback(t *testing.T) {
 		for producerID := range uint64(marks.MaxStoredCount + 1) {
 			f.writeNumberedPoint(producerID, 1, nil, 1)
 		}
-		require.NoError(t, <-f.startFlush())
+		inc.writer.CloseSegment(inc.ingest.FreezeMarks) // This is all that such a flush does to the marks.
 		synctest.Wait()
 		require.Equal(t, 1, frozenRanges.Len())
 		frozenMarks := frozenRanges.Index(0).Elem().FieldByName("marks").FieldByName("frozen")

@@ -93,9 +93,7 @@ func (n *Node) runRetention(ctx context.Context) {
 		state := n.configStore.Snapshot()
 		settings, interval := state.Settings, n.config.FlushInterval
 		n.applyDeferred(ctx)
-		if state.Permits(cluster.FormatVersion4) {
-			n.addSecondCopies(ctx)
-		}
+		n.addSecondCopies(ctx)
 		n.expireUndoRecords(ctx, state, startTime)
 		if settings.Retention > 0 {
 			interval = min(interval, settings.Retention/minExpiriesPerRetention)
@@ -194,11 +192,8 @@ func (n *Node) readWallTime(ctx context.Context, journal *cluster.Journal) (int6
 	return slices.Min(append(clocks, n.scheduler.Now().UnixNano())), err
 }
 
-// readExpiryTime is expiryClock.readTime. It returns wallTime if the format version has no such clock.
+// readExpiryTime is expiryClock.readTime.
 func (n *Node) readExpiryTime(ctx context.Context, wallTime int64, isConfirmed bool) (int64, error) {
-	if !n.configStore.Snapshot().Permits(cluster.FormatVersion4) {
-		return wallTime, nil
-	}
 	if _, err := n.waitUntilWritable(ctx); err != nil {
 		return 0, err
 	}
@@ -222,9 +217,6 @@ func (n *Node) updateExpiryClock(ctx context.Context, journal *cluster.Journal, 
 
 // confirmTime advances the expiry clock to the wall clocks, on which an operator has chosen the retention.
 func (n *Node) confirmTime(ctx context.Context) error {
-	if !n.configStore.Snapshot().Permits(cluster.FormatVersion4) {
-		return nil
-	}
 	inc, err := n.getIncarnation()
 	if err == nil {
 		_, err = n.updateExpiryClock(ctx, inc.journal, true)
@@ -237,9 +229,6 @@ func (n *Node) confirmTime(ctx context.Context) error {
 
 // runExpiryClock keeps the stored time of the expiry clock current until inc ends.
 func (n *Node) runExpiryClock(inc *incarnation) {
-	if _, err := n.configStore.WaitUntil(inc.ctx, func(state *cluster.State) bool { return state.Permits(cluster.FormatVersion4) }); err != nil {
-		return
-	}
 	updateClock := func() {
 		lag, err := n.updateExpiryClock(inc.ctx, inc.journal, false)
 		if err != nil && inc.ctx.Err() == nil {

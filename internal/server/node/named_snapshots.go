@@ -59,9 +59,6 @@ func (n *Node) CaptureRanges(ctx context.Context, request *pb.CaptureRangesReque
 
 // countContent returns nil if it cannot count. The snapshot is still valid, and each list then counts instead.
 func (n *Node) countContent(ctx context.Context, roots [][]byte) *pb.SnapshotCost {
-	if !n.configStore.Snapshot().Permits(cluster.FormatVersion3) {
-		return nil
-	}
 	content, err := n.trees.CountContent(ctx, roots)
 	if err != nil {
 		slog.Warn("cannot count the streams and points of a new snapshot", "error", err)

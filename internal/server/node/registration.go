@@ -44,9 +44,6 @@ func (n *Node) MaintainRegistration(ctx context.Context, registration configstor
 func (n *Node) runRegistryCopy(ctx context.Context, interval time.Duration) {
 	var saved []configstore.Registration
 	n.scheduler.Repeat(ctx, interval, func() {
-		if !n.configStore.Snapshot().Permits(cluster.FormatVersion4) {
-			return
-		}
 		nodes, err := n.configStore.ListRegisteredNodes(ctx)
 		if err == nil && !slices.Equal(nodes, saved) {
 			err = checkpoint.SaveNodes(ctx, n.objects, nodes)

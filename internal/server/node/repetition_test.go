@@ -177,15 +177,3 @@ func TestRepetitionFromAClientWithASlowClockTakesEffectAtMostOnce(t *testing.T) 
 		f.requireTimes(1, 2)
 	})
 }
-
-func TestRepeatedRequestTakesEffectOnceBeforeTheFinalization(t *testing.T) {
-	runWithNodeAtVersion(t, cluster.FormatVersion3, func(t *testing.T, f *fixture) {
-		startTime := time.Now()
-		f.writeRequestPoint(1, 1, startTime, false, 1)
-		f.writeRequestPoint(1, 1, startTime, true, 2)
-		f.requireTimes(1)
-		f.flushAndTransfer()
-		f.writeRequestPoint(1, 1, startTime, true, 3)
-		expectedfailure.RequireFailure(t, f.checkSinglePoint(), "applied again")
-	})
-}

@@ -87,18 +87,6 @@ func TestOneOfManyProducersResendsAfterALongOutageAndAMove(t *testing.T) {
 	})
 }
 
-func TestResentMutationTakesEffectOnceBeforeTheFinalization(t *testing.T) {
-	runWithNodeAtVersion(t, cluster.FormatVersion3, func(t *testing.T, f *fixture) {
-		f.writeNumberedPoint(1, 5, nil, 1)
-		require.NoError(t, <-f.startFlush())
-		flushed := f.getRange()
-		require.Nil(t, flushed.Marks, "the previous release does not know that field")
-		f.commitStep(cluster.Step{Range: flushed.Transfer(f.journalID, flushed.Flushed.Sequence)})
-		f.writeNumberedPoint(1, 5, &pb.Resend{Epoch: 1}, 2)
-		expectedfailure.RequireFailure(t, f.checkSinglePoint(), "applied again")
-	})
-}
-
 func (f *fixture) checkSinglePoint() error {
 	times, err := f.queryTimes()
 	require.NoError(f.t, err)

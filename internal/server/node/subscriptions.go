@@ -31,7 +31,6 @@ func (n *Node) Subscribe(ctx context.Context, request *pb.SubscribeRequest, send
 	server := &subscription.Server{
 		Scheduler: n.scheduler, Log: inc.changeLog, Source: n, Trees: n.trees.(*tree.Store),
 		Limits:            cmp.Or(n.config.SubscriptionLimits, subscription.DefaultLimits),
-		PermitsVersion3:   func() bool { return n.configStore.Snapshot().Permits(cluster.FormatVersion3) },
 		GetClosedSequence: inc.writer.GetClosedSequence,
 		SaveRoot:          n.rootSaver.saveRoot,
 	}

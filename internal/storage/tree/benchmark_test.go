@@ -78,7 +78,6 @@ func (f *fleet) writeFrames(frameCount int) {
 func (f *fleet) takeBuffers(transform func(memtable.Delta) memtable.Delta) {
 	for index := range f.buffers {
 		update := &f.updates[index%len(f.updates)]
-		update.PermitsVersion2 = true
 		if update.Deltas == nil {
 			update.Range, update.Deltas = uint32(index), map[series.StreamID][]memtable.Delta{}
 		}

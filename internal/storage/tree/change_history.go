@@ -20,10 +20,9 @@ func (f *flush) recordChanges(update *RangeUpdate, stored treeformat.ChangeHisto
 	}
 	now := min(update.Stamp.Time, cmp.Or(update.EarliestTime, update.Stamp.Time))
 	history := treeformat.ChangeHistory{
-		Marks:            treeformat.AppendMark(stored.Marks, treeformat.VersionMark{Version: update.version, Stamp: update.Stamp}, now),
-		Deletions:        map[series.StreamID]treeformat.StreamDeletions{},
-		Horizon:          stored.Horizon,
-		EmbedsFormerTags: !update.PermitsVersion3,
+		Marks:     treeformat.AppendMark(stored.Marks, treeformat.VersionMark{Version: update.version, Stamp: update.Stamp}, now),
+		Deletions: map[series.StreamID]treeformat.StreamDeletions{},
+		Horizon:   stored.Horizon,
 	}
 	if update.losesHistory {
 		history.Horizon = update.version

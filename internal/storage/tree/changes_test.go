@@ -260,7 +260,7 @@ func TestStampsOfAFastClockExpireNoCursor(t *testing.T) {
 	const flushCount = 100
 	for range flushCount {
 		r.flushCount++
-		update := RangeUpdate{RangeState: r.state, Range: 7, Epoch: 1, Sequence: r.flushCount, PermitsVersion2: true, Stamp: makeFlushStamp(r.flushCount)}
+		update := RangeUpdate{RangeState: r.state, Range: 7, Epoch: 1, Sequence: r.flushCount, Stamp: makeFlushStamp(r.flushCount)}
 		update.EarliestTime = update.Stamp.Time
 		update.Stamp.Time += int64(10 * treeformat.DeletedStreamLifetime)
 		roots, err := r.store.Flush(t.Context(), fmt.Sprint("0000000000000002/", r.flushCount), []RangeUpdate{update})

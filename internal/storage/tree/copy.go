@@ -95,7 +95,7 @@ func (f *flush) selectStreams(encodedRoot []byte, accepts func(series.Stream) bo
 func (f *flush) copyTrees(ranges []rangeCopy, interval series.Interval) error {
 	var copies []streamCopy
 	for _, selected := range ranges {
-		update := &RangeUpdate{Range: selected.root.RangeIndex, PermitsVersion2: true}
+		update := &RangeUpdate{Range: selected.root.RangeIndex}
 		for index := range selected.streams {
 			stream := &selected.streams[index]
 			copies = append(copies, streamCopy{f.store.NewLoader(f.ctx), f.newDraftWriter(update, stream.ID), interval, stream})

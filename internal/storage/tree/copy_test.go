@@ -28,7 +28,7 @@ func (r *testRange) flushRandomly(g *generator) {
 func (r *testRange) listBlobs(encodedRoot []byte) map[treeformat.Pointer]bool {
 	root, err := treeformat.ParseRoot(encodedRoot)
 	require.NoError(r, err)
-	l, blobs := r.store.NewLoader(r.Context()), map[treeformat.Pointer]bool{root.Catalog: true, root.Metadata: true}
+	l, blobs := r.store.NewLoader(r.Context()), map[treeformat.Pointer]bool{root.Catalog: true, root.CatalogCopy: true, root.Metadata: true}
 	streams, err := l.LoadCatalog(&root)
 	require.NoError(r, err)
 	var unvisited []treeformat.Entry

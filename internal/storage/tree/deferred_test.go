@@ -14,13 +14,13 @@ import (
 	"github.com/phasordb/phasordb/test/expectedfailure"
 )
 
-// flushDeferring is the flush of a node at format version 4.
+// flushDeferring is the ordinary flush of a node.
 func (r *testRange) flushDeferring() {
 	r.Helper()
 	r.takeBuffers(false)
 	r.flushCount++
 	update := RangeUpdate{RangeState: r.state, Range: 7, Epoch: 1, Sequence: r.flushCount, Stamp: makeFlushStamp(r.flushCount),
-		PermitsVersion2: true, PermitsVersion3: true, PermitsVersion4: true, DefersOnDamage: true}
+		DefersOnDamage: true}
 	roots, err := r.store.Flush(r.Context(), fmt.Sprint("journal/", r.flushCount), []RangeUpdate{update})
 	require.NoError(r, err)
 	r.state = RangeState{Root: roots[0], Deltas: map[series.StreamID][]memtable.Delta{}}
@@ -35,6 +35,13 @@ func (r *testRange) damageBlob(blob treeformat.Pointer) (restore func()) {
 		r.objects = intact
 		r.restart()
 	}
+}
+
+// damageBothCopies is damageBlob for a blob that its second copy directly follows.
+func (r *testRange) damageBothCopies(blob treeformat.Pointer) (restore func()) {
+	restore = r.damageBlob(blob)
+	r.damageBlob(*treeformat.LocateSecondCopy(&blob))
+	return restore
 }
 
 // damageCatalog makes both copies of the catalog unreadable until restore is called.
@@ -158,16 +165,12 @@ func TestDamagedRangeFlushesWithoutAListOfDeferredBlobs(t *testing.T) {
 	r.write(id, makeRamp(0, 10))
 	r.flushDeferring()
 	r.damageBlob(r.findFirstLeaf(id).Pointer)
-	tryFlush := func(permitsVersion4 bool) error {
-		r.write(id, makeRamp(0, 10))
-		update := RangeUpdate{RangeState: r.getSnapshot(), Range: 7, DefersOnDamage: permitsVersion4}
-		_, err := r.store.Flush(t.Context(), fmt.Sprint("attempt/", permitsVersion4), []RangeUpdate{update})
-		return err
-	}
-	expectedfailure.RequireFailure(t, tryFlush(false), "flush left out 1 ranges")
+	r.write(id, makeRamp(0, 10))
 	r.flushDeferring()
 	r.damageBlob(r.parseRoot().Deferred)
-	expectedfailure.RequireFailure(t, tryFlush(true), "flush left out 1 ranges")
+	r.write(id, makeRamp(0, 10))
+	_, err := r.store.Flush(t.Context(), "attempt", []RangeUpdate{{RangeState: r.getSnapshot(), Range: 7, DefersOnDamage: true}})
+	expectedfailure.RequireFailure(t, err, "flush left out 1 ranges")
 }
 
 // newRangeWithDamagedLeaf returns a range that defers each further write of the stream id, until restore is called.

@@ -13,9 +13,6 @@ import (
 
 // recordDeletedMetadata returns the DeletedMetadata of next, the history that follows stored.
 func (f *flush) recordDeletedMetadata(update *RangeUpdate, stored, next *treeformat.ChangeHistory) ([]treeformat.FormerTag, error) {
-	if !update.PermitsVersion4 {
-		return nil, nil
-	}
 	root, err := treeformat.ParseRoot(update.Root)
 	if err != nil {
 		return nil, err

@@ -60,14 +60,13 @@ func sumHeldBytes(drafts []draft) (heldBytes int) {
 
 // draftWriter stores the drafts of one stream.
 type draftWriter struct {
-	uploader        *uploader
-	rangeIndex      uint32
-	stream          series.StreamID
-	writesLeafSpans bool
+	uploader   *uploader
+	rangeIndex uint32
+	stream     series.StreamID
 }
 
 func (f *flush) newDraftWriter(update *RangeUpdate, id series.StreamID) draftWriter {
-	return draftWriter{uploader: f.uploader, rangeIndex: update.Range, stream: id, writesLeafSpans: update.PermitsVersion2}
+	return draftWriter{uploader: f.uploader, rangeIndex: update.Range, stream: id}
 }
 
 // writeSubtrees writes subtrees, of which the first is the tallest. Of a node
@@ -101,7 +100,7 @@ func (w draftWriter) appendBlobs(blobs []newBlob, subtree *draft, height uint8) 
 	if height > 0 {
 		children := unwrapDrafts(subtree.children)
 		data = treeformat.AppendNode(make([]byte, 0, 56*len(children)), children)
-		if height == 1 && w.writesLeafSpans {
+		if height == 1 {
 			subtree.LeafSpans = treeformat.ComputeLeafSpans(children)
 		}
 	}

@@ -44,14 +44,10 @@ type RangeUpdate struct {
 	Epoch, Sequence uint64 // The position that the new root records.
 	// IsInherited marks a replay, for which nothing of Root is cached.
 	IsInherited bool
-	// PermitsVersion2 lets the flush store what format version 2 of the cluster adds.
-	PermitsVersion2 bool
-	// PermitsVersion3 and PermitsVersion4 are the same for the later format versions.
-	PermitsVersion3, PermitsVersion4 bool
-	// DefersOnDamage, which needs format version 4, stores the deltas that need damaged data beside the trees, and
+	// DefersOnDamage stores the deltas that need damaged data beside the trees, and
 	// applies those of earlier flushes once that is possible. Otherwise Deltas and Maintenance precede the deferred mutations.
 	DefersOnDamage bool
-	// Stamp follows all of Deltas. It is stored only with PermitsVersion2.
+	// Stamp follows all of Deltas.
 	Stamp stamp.Stamp
 	// EarliestTime, unless 0, is a Unix time in nanoseconds that has passed even if Stamp is from a fast clock.
 	EarliestTime int64
@@ -74,8 +70,6 @@ type RangeUpdate struct {
 	lostIdentities map[series.StreamID]string
 	// lostCatalog, if not nil, is the newest mark of the catalog that a repair gives up.
 	lostCatalog *treeformat.VersionMark
-	// undoable has, by stream, the intervals in which ExpireBefore deletes nothing.
-	undoable map[series.StreamID][]series.Interval
 }
 
 // Maintenance is work that a flush does on every stream of a range, with or
@@ -88,7 +82,7 @@ type Maintenance struct {
 	// UndoExpiry, if not nil, was planned for ForgetDeletionsBefore.
 	UndoExpiry *UndoExpiry
 	Relocation *treewalk.Relocation
-	// AddsSecondCopies rewrites a catalog or a metadata list that has one copy. It needs format version 4.
+	// AddsSecondCopies rewrites a catalog or a metadata list that has one copy.
 	AddsSecondCopies bool
 	// DropsDamage, if not nil, is the result of VerifyRange for this or an earlier root of the range.
 	// The flush gives up what remains of its damaged blobs. The update must have no deltas.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/phasordb/phasordb/internal/platform/admission"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
-	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeformat"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeload"
 	"github.com/phasordb/phasordb/internal/storage/tree/treeread"
@@ -31,12 +30,9 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 	previousVersion, _ := GetVersion(update.Root) // A repair can discard the root, and ParseRoot reports other damage.
 	var losesNames bool
 	if update.DropsDamage != nil {
-		losesNames, err = f.planRepair(&update)
-	} else {
-		err = f.findUndoableIntervals(&update)
-	}
-	if err != nil {
-		return nil, err
+		if losesNames, err = f.planRepair(&update); err != nil {
+			return nil, err
+		}
 	}
 	root, err := treeformat.ParseRoot(update.Root)
 	if err != nil {
@@ -65,13 +61,10 @@ func (f *flush) flushRange(ctx context.Context, update RangeUpdate) (_ []byte, e
 	if err != nil {
 		return nil, err
 	}
-	if isChanged && update.PermitsVersion2 {
+	if isChanged {
 		// A restore can return to an older root. It also raises the epoch sum by more than any range has versions.
 		root.Version = max(previousVersion+1, treeformat.Version(update.Stamp.EpochSum))
-		update.version, root.VersionStamp = root.Version, stamp.Stamp{}
-		if update.PermitsVersion4 {
-			root.VersionStamp = update.Stamp
-		}
+		update.version, root.VersionStamp = root.Version, update.Stamp
 	}
 	stored := storedBlob.Streams
 	ids := slices.Collect(maps.Keys(update.Deltas))
@@ -118,7 +111,7 @@ func (f *flush) appendFlushedStreams(
 	streams := make([]streamFlush, len(ids))
 	for index, id := range ids {
 		deltas := update.Deltas[id]
-		streams[index] = streamFlush{stored: stored.FindStream(id), deltas: slices.Concat(deltas, update.makeExpiryDeltas(id)), result: treeformat.CatalogStream{ID: id}, hasData: len(deltas) > 0}
+		streams[index] = streamFlush{stored: stored.FindStream(id), deltas: slices.Concat(deltas, update.makeExpiryDeltas()), result: treeformat.CatalogStream{ID: id}, hasData: len(deltas) > 0}
 	}
 	edgeNodes, err := f.prefetchEdges(ctx, streams)
 	if err != nil {
@@ -163,6 +156,16 @@ func (f *flush) appendFlushedStreams(
 		}
 	}
 	return updated, nil
+}
+
+// makeExpiryDeltas returns the deletion of the expired points of a stream, or nil.
+func (u *RangeUpdate) makeExpiryDeltas() []memtable.Delta {
+	if u.ExpireBefore == nil || *u.ExpireBefore == series.MinTime {
+		return nil
+	}
+	var buffer memtable.Buffer
+	buffer.DeleteInterval(series.Interval{Start: series.MinTime, End: *u.ExpireBefore})
+	return []memtable.Delta{buffer.Take()}
 }
 
 // prefetchEdges reads the nodes that an append to each stream replaces.
@@ -224,8 +227,8 @@ func (f *flush) writeCatalog(
 	replaceMetadata := func(streams []series.Stream) {
 		f.garbage.AddBlob(&root.Metadata)
 		if root.Metadata = (treeformat.Pointer{}); hasContent {
-			root.Metadata = f.writeRedundantBlob(longLived, update, treeformat.EncodeMetadata(streams))
-			root.Metadata.HasSecondCopy = update.PermitsVersion4
+			root.Metadata = f.writeRedundantBlob(longLived, update.Range, treeformat.EncodeMetadata(streams))
+			root.Metadata.HasSecondCopy = true
 		}
 	}
 	hasSameIdentity := func(old, current treeformat.CatalogStream) bool {
@@ -254,9 +257,8 @@ func (f *flush) writeCatalog(
 	f.garbage.AddBlob(&root.CatalogCopy)
 	if root.Catalog, root.CatalogCopy = (treeformat.Pointer{}), (treeformat.Pointer{}); hasContent {
 		data := next.Encode()
-		if root.Catalog = f.writeRangeBlob(shortLived, update.Range, data); update.PermitsVersion4 {
-			root.CatalogCopy = f.writeRangeBlob(untilNextCatalog, update.Range, data)
-		}
+		root.Catalog = f.writeRangeBlob(shortLived, update.Range, data)
+		root.CatalogCopy = f.writeRangeBlob(untilNextCatalog, update.Range, data)
 	}
 	return nil
 }

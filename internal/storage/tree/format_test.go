@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"flag"
 	"math"
 	"os"
 	"path/filepath"
@@ -18,14 +17,11 @@ import (
 	"github.com/phasordb/phasordb/series"
 )
 
-var writesFixture = flag.Bool("write-fixture", false, "write the fixture of a new format version; never rewrite an existing one")
-
 const fixtureDirectory = "testdata/v1"
 
-// buildFixture makes two flushes, and leaves a delta of the first stream.
+// buildFixture repeats the mutations of the fixture. It makes two flushes, and leaves a delta of the first stream.
 func buildFixture(r *testRange) {
 	special := []float64{math.NaN(), math.Inf(-1), 1e308, 0.1, math.Copysign(0, -1)}
-	r.version1FlushCount = 2
 	r.describe(testIDs[0], "a")
 	r.write(testIDs[0], makeRun(-200, 7, 150, func(index int) float64 { return float64(index%13) / 4 }))
 	r.write(testIDs[0], makeRun(-199, 7, 5, func(index int) float64 { return special[index] }))
@@ -60,18 +56,7 @@ func openDirectory(t testing.TB, path string) objectstore.Store {
 
 func TestStoredFixtureOfVersion1IsReadable(t *testing.T) {
 	r := newTestRange(t, tinyShape)
-	if *writesFixture {
-		r.objects = openDirectory(t, fixtureDirectory)
-		r.restart()
-	}
 	buildFixture(r)
-	if *writesFixture {
-		for name, data := range map[string][]byte{"root": r.state.Root, "delta": r.buffers[testIDs[0]].Take().AppendBinary(nil)} {
-			if err := r.objects.Put(t.Context(), name, data); err != nil {
-				t.Fatal(err)
-			}
-		}
-	}
 	copyPath := t.TempDir()
 	if err := os.CopyFS(copyPath, os.DirFS(fixtureDirectory)); err != nil {
 		t.Fatal(err)

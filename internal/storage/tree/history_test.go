@@ -89,7 +89,7 @@ func TestZoomDoesNotNeedALostLeafThatIsDeleted(t *testing.T) {
 	require.EqualValues(t, 2000, actual)
 }
 
-func TestLeafSpansAreStoredOnlyAtFormatVersion2(t *testing.T) {
+func TestFlushAddsLeafSpansToANodeOfFormatVersion1(t *testing.T) {
 	r := newTestRange(t, defaultShape)
 	r.version1FlushCount = 1
 	for flushIndex, expectedSpanCount := range []int{0, 2} {
@@ -142,7 +142,7 @@ func TestDamagedTreePreventsOnlyTheProofsThatNeedIt(t *testing.T) {
 			roots[rangeIndex] = flushed[0]
 		}
 	}
-	require.NoError(t, objects.Delete(t.Context(), []string{"range0/1-1"}))
+	require.NoError(t, objects.Delete(t.Context(), []string{"range0/1-1", "range0/1-2"}))
 	indexes := readAllIndexes(t, store)
 	getRoots := func(rangeIndex uint32) [][]byte { return roots[rangeIndex : rangeIndex+1] }
 	usages, err := store.MeasureUsage(t.Context(), indexes, getRoots, func(treewalk.Usage) bool { return false })
@@ -155,5 +155,5 @@ func TestDamagedTreePreventsOnlyTheProofsThatNeedIt(t *testing.T) {
 			unreachable = append(unreachable, name)
 		}
 	}
-	require.Equal(t, []string{"range1/0-1"}, unreachable)
+	require.Equal(t, []string{"range1/0-1", "range1/0-2"}, unreachable)
 }

@@ -37,6 +37,7 @@ func TestPresenceCheckFindsEachMissingObjectThatTheBaseDoesNotReach(t *testing.T
 		base, baseObjects := r.state.Root, r.verify().ReachableBytes
 		flushMutations()
 		reachableObjects := r.verify().ReachableBytes
+		require.NoError(r, r.objects.Delete(r.Context(), []string{r.parseRoot().CatalogCopy.Object})) // The next test covers that copy.
 		for _, info := range listObjects(r, r.objects) {
 			if baseObjects[info.Name] == 0 {
 				err := NewPresenceCheck(incompleteStore{r.objects, info.Name}).CheckChanges(r.Context(), r.state.Root, base)

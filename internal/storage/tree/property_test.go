@@ -33,7 +33,7 @@ type testRange struct {
 	buffers    map[series.StreamID]*memtable.Buffer
 	models     map[series.StreamID]*streamModel
 	flushCount uint64
-	// version1FlushCount is the number of flushes before the upgrade to format version 2.
+	// version1FlushCount is the number of flushes whose result has format version 1.
 	version1FlushCount uint64
 }
 
@@ -111,14 +111,15 @@ func (r *testRange) flush(maintenance Maintenance) {
 	r.Helper()
 	r.takeBuffers(false)
 	r.flushCount++
-	update := RangeUpdate{RangeState: r.state, Range: 7, Epoch: 1, Sequence: r.flushCount, Maintenance: maintenance,
-		PermitsVersion2: r.flushCount > r.version1FlushCount, Stamp: makeFlushStamp(r.flushCount)}
-	update.PermitsVersion3 = update.PermitsVersion2
+	update := RangeUpdate{RangeState: r.state, Range: 7, Epoch: 1, Sequence: r.flushCount, Maintenance: maintenance, Stamp: makeFlushStamp(r.flushCount)}
 	roots, err := r.store.Flush(r.Context(), fmt.Sprintf("journal/%d", r.flushCount), []RangeUpdate{update})
 	if err != nil {
 		r.Fatal(err)
 	}
 	r.state = treeread.RangeState{Root: roots[0], Deltas: map[series.StreamID][]memtable.Delta{}}
+	if r.flushCount <= r.version1FlushCount {
+		r.rewriteAsVersion1()
+	}
 	if maintenance.ExpireBefore != nil {
 		for _, model := range r.models {
 			model.deleteInterval(series.Interval{Start: series.MinTime, End: *maintenance.ExpireBefore})

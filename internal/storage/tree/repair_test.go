@@ -42,18 +42,18 @@ func TestDropsDamageKeepsEverythingThatIsReadable(t *testing.T) {
 	nodes, _ := f.store.NewLoader(ctx).LoadChildren(&top)
 	leaves, _ := f.store.NewLoader(ctx).LoadChildren(&nodes[0])
 	for name, test := range map[string]struct {
-		blob       treeformat.Pointer
-		lostPoints uint64
-		losesNames bool
+		blob, secondCopy treeformat.Pointer
+		lostPoints       uint64
+		losesNames       bool
 	}{
 		"nothing":  {},
-		"leaf":     {leaves[0].Pointer, leaves[0].Count, false},
-		"node":     {nodes[1].Pointer, nodes[1].Count, false},
-		"top":      {top.Pointer, top.Count, false},
-		"catalog":  {root.Catalog, pointCount, false},
-		"metadata": {root.Metadata, 0, true},
+		"leaf":     {leaves[0].Pointer, treeformat.Pointer{}, leaves[0].Count, false},
+		"node":     {nodes[1].Pointer, treeformat.Pointer{}, nodes[1].Count, false},
+		"top":      {top.Pointer, treeformat.Pointer{}, top.Count, false},
+		"catalog":  {root.Catalog, root.CatalogCopy, pointCount, false},
+		"metadata": {root.Metadata, *root.LocateMetadataCopy(), 0, true},
 	} {
-		store := NewStore(damagedBlobStore{objects, test.blob}, 0)
+		store := NewStore(damagedBlobStore{damagedBlobStore{objects, test.blob}, test.secondCopy}, 0)
 		var damaged treewalk.Verification
 		if err := store.VerifyRange(ctx, 0, f.updates[0].Root, &damaged); err != nil {
 			t.Fatalf("%s: %v", name, err)

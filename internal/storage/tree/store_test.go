@@ -118,7 +118,9 @@ func (r *testRange) checkHints(before *treewalk.Verification) {
 	var hinted []string
 	for info, err := range r.objects.List(r.Context(), treewalk.HintPrefix) {
 		if err == nil && strings.HasSuffix(info.Name, fmt.Sprint("/", r.flushCount)) {
-			hinted, err = r.store.ResolveHints(r.Context(), info, true)
+			var names []string
+			names, err = r.store.ResolveHints(r.Context(), info, true)
+			hinted = append(hinted, names...)
 		}
 		if err != nil {
 			r.Fatal(err)
@@ -130,6 +132,11 @@ func (r *testRange) checkHints(before *treewalk.Verification) {
 			r.Fatalf("object %q lost bytes, but the hints are %v", name, hinted)
 		}
 	}
+}
+
+// losesData ignores the damage of a blob whose other copy is intact.
+func losesData(verified *treewalk.Verification) bool {
+	return slices.ContainsFunc(verified.Damages, func(damage treewalk.Damage) bool { return damage.Kind != treewalk.DamagedRootBlobCopy })
 }
 
 func TestEveryDamagedByteGivesTheRightAnswerOrDataLoss(t *testing.T) {
@@ -156,10 +163,11 @@ func TestEveryDamagedByteGivesTheRightAnswerOrDataLoss(t *testing.T) {
 		} else if !series.HasCode(err, series.CodeDataLoss) {
 			t.Fatalf("error is %v, expected data_loss", err)
 		}
-		if damages := r.verify().Damages; (len(damages) > 0) != (err != nil) {
-			t.Fatalf("VerifyRange found %v, but the query returned %v", damages, err)
+		verified := r.verify()
+		if losesData(verified) != (err != nil) {
+			t.Fatalf("VerifyRange found %v, but the query returned %v", verified.Damages, err)
 		}
-		return err != nil
+		return len(verified.Damages) > 0
 	}
 	for _, info := range listObjects(t, r.objects) {
 		data, _ := r.objects.ReadAt(t.Context(), info.Name, 0, int(info.Size))
@@ -298,8 +306,8 @@ func TestColdFlushOfManyStreamsMakesFewRoundTrips(t *testing.T) {
 		f.store = NewStore(objects, 1<<20)
 		start := time.Now()
 		f.flush()
-		if actual := time.Since(start) / readLatency; actual > 16 || objects.putCount != 8 {
-			t.Errorf("the flush made %d round trips, and both made %d puts, expected at most 16 and 8", int(actual), objects.putCount)
+		if actual := time.Since(start) / readLatency; actual > 16 || objects.putCount != 10 {
+			t.Errorf("the flush made %d round trips, and both made %d puts, expected at most 16 and 10", int(actual), objects.putCount)
 		}
 	})
 }

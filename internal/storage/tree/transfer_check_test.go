@@ -32,8 +32,9 @@ func TestCheckOfADifferenceFindsTheDamageThatOnlyTheNewRootHas(t *testing.T) {
 			r.restart()
 			actual, err := r.store.FindDamagedObjects(ctx, [][]byte{r.state.Root}, [][]byte{base})
 			require.NoError(r, err)
-			isExpected := len(verifyRoot(r.state.Root).Damages) > 0 && len(verifyRoot(base).Damages) == 0
-			if isExpected || len(verifyRoot(r.state.Root).Damages) == 0 {
+			isLost := losesData(new(verifyRoot(r.state.Root)))
+			isExpected := isLost && !losesData(new(verifyRoot(base)))
+			if isExpected || !isLost {
 				require.Equal(r, isExpected, actual[name] != nil, "object %s", name)
 			}
 			require.NoError(r, r.objects.Put(ctx, name, intact))

@@ -98,7 +98,7 @@ func TestUndoFailsWhileAnEarlierPageOfTheUndoLogIsDamaged(t *testing.T) {
 	planned, err := r.store.PlanUndo(t.Context(), r.state.Root, requested)
 	require.NoError(t, err)
 
-	restore := r.damageBlob(pages[0])
+	restore := r.damageBothCopies(pages[0])
 	_, err = r.store.PlanUndo(t.Context(), r.state.Root, requested)
 	require.True(t, series.HasCode(err, series.CodeDataLoss), "PlanUndo returned %v", err)
 	_, err = r.store.PlanUndo(t.Context(), r.state.Root, DeletionSet{{id, 1}: true})
@@ -112,15 +112,15 @@ func TestUndoFailsWhileAnEarlierPageOfTheUndoLogIsDamaged(t *testing.T) {
 	checkRaw(t, r.openStream(id), series.AllTime, expected)
 }
 
-func TestRetentionOfFormatVersion2FailsWhileTheUndoLogIsDamaged(t *testing.T) {
+func TestRetentionFailsWhileTheUndoLogIsDamaged(t *testing.T) {
 	r, id := newTestRange(t, defaultShape), testIDs[0]
 	expected := series.Points{Times: []int64{0}, Values: []float64{2}}
 	r.write(id, series.Points{Times: []int64{0}, Values: []float64{1}})
 	pages := r.deleteAndFlush(1, id)
 	r.write(id, expected)
 	r.flush(Maintenance{})
-	restore := r.damageBlob(pages[0])
-	update := RangeUpdate{RangeState: r.state, Range: 7, Maintenance: Maintenance{ExpireBefore: new(int64(1))}, PermitsVersion2: true}
+	restore := r.damageBothCopies(pages[0])
+	update := RangeUpdate{RangeState: r.state, Range: 7, Maintenance: Maintenance{ExpireBefore: new(int64(1))}}
 	roots, err := r.store.Flush(t.Context(), "journal/expiry", []RangeUpdate{update})
 	if err == nil {
 		r.state.Root = roots[0]
@@ -176,7 +176,7 @@ func TestRetentionKeepsAnUndoLogWhoseDirectoryIsDamaged(t *testing.T) {
 	r.deleteAndFlush(1, id)
 	root, err := treeformat.ParseRoot(r.state.Root)
 	require.NoError(t, err)
-	restore := r.damageBlob(root.UndoLog.Directory)
+	restore := r.damageBothCopies(root.UndoLog.Directory)
 	r.requireRefusedFlush(Maintenance{ExpireBefore: new(int64(-1))})
 	restore()
 	r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
@@ -185,7 +185,7 @@ func TestRetentionKeepsAnUndoLogWhoseDirectoryIsDamaged(t *testing.T) {
 
 func (r *testRange) requireRefusedFlush(maintenance Maintenance) {
 	r.Helper()
-	update := RangeUpdate{RangeState: r.getSnapshot(), Range: 7, Maintenance: maintenance, PermitsVersion2: true, PermitsVersion3: true}
+	update := RangeUpdate{RangeState: r.getSnapshot(), Range: 7, Maintenance: maintenance}
 	_, err := r.store.Flush(r.Context(), "journal/refused", []RangeUpdate{update})
 	require.True(r, series.HasCode(err, series.CodeDataLoss), "error: %v", err)
 }
@@ -196,7 +196,7 @@ func TestExpiryKeepsTheLaterDeletionsOfAnUnreadableUndoLog(t *testing.T) {
 		r.write(id, makeRamp(0, 10))
 		r.deleteAndFlush(1, testIDs[1])
 		pages := r.deleteAndFlush(5, id)
-		restore := r.damageBlob(map[string]treeformat.Pointer{"directory": r.parseRoot().UndoLog.Directory, "page": pages[0]}[part])
+		restore := r.damageBothCopies(map[string]treeformat.Pointer{"directory": r.parseRoot().UndoLog.Directory, "page": pages[0]}[part])
 		r.requireRefusedFlush(Maintenance{ForgetDeletionsBefore: 2})
 		restore()
 		r.flush(Maintenance{ForgetDeletionsBefore: 2})
@@ -210,7 +210,7 @@ func TestDeletionWaitsBesideAnUnreadableUndoLog(t *testing.T) {
 	r.write(testIDs[0], points)
 	r.write(testIDs[1], points)
 	r.deleteAndFlush(1, testIDs[0])
-	restore := r.damageBlob(r.parseRoot().UndoLog.Directory)
+	restore := r.damageBothCopies(r.parseRoot().UndoLog.Directory)
 	r.getBuffer(testIDs[1]).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 2, Time: 2}, Interval: series.AllTime})
 	r.write(series.IDFromName("other"), points)
 	r.requireRefusedFlush(Maintenance{})

@@ -39,9 +39,8 @@ func (u *undoLogUpdate) editRecords() error {
 	if u.update.DropsDamage != nil {
 		e.markDamaged()
 	}
-	if u.isErasing() && e.markErased() && !u.update.PermitsVersion3 {
-		return series.Errorf(series.CodeInvalid, "the damage overlaps a deletion that can be undone, and format version 2 cannot record "+
-			"what its undo must then omit: finalize the upgrade, or end the undo period")
+	if u.isErasing() {
+		e.markErased()
 	}
 	if u.isExpiring() {
 		e.markExpired()
@@ -84,7 +83,7 @@ func (e *undoLogEdit) markStreamUndone(stream *streamUndo) {
 }
 
 // markErased adds the intervals that the update deletes permanently to UndoRecord.erased.
-func (e *undoLogEdit) markErased() (isChanged bool) {
+func (e *undoLogEdit) markErased() {
 	lostIntervals := listLostIntervals(e.update)
 	for id, log := range e.streams {
 		var intervals []series.Interval
@@ -103,11 +102,10 @@ func (e *undoLogEdit) markErased() (isChanged bool) {
 			erased := intervalset.Clip(intervalset.Merge(slices.Concat(record.Erased, intervals)), record.ComputeSpan())
 			if !slices.Equal(erased, record.Erased) && !e.isRemoved[record] {
 				record.Erased = erased
-				e.isChanged[record], isChanged = true, true
+				e.isChanged[record] = true
 			}
 		}
 	}
-	return isChanged
 }
 
 func (e *undoLogEdit) markExpired() {

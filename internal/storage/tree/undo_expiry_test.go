@@ -121,27 +121,6 @@ func TestUndoAllocatesInProportionToTheDeletionsOfAStream(t *testing.T) {
 	require.Less(t, measureAllocatedBytes(4000), 16*measureAllocatedBytes(500), "8 times the deletions")
 }
 
-func TestUndoAtFormatVersion2RestoresNoReplacedValue(t *testing.T) {
-	r, id := newTestRange(t, defaultShape), testIDs[0]
-	r.write(id, series.Points{Times: []int64{-1, 1, 2}, Values: []float64{1, 1, 1}})
-	r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.Interval{Start: 0, End: 10}})
-	r.flush(Maintenance{})
-	r.write(id, series.Points{Times: []int64{2}, Values: []float64{2}})
-	r.flush(Maintenance{})
-	maintain := func(objectPrefix string, work Maintenance) ([][]byte, error) {
-		return r.store.Flush(t.Context(), objectPrefix, []RangeUpdate{{RangeState: r.state, Range: 7, PermitsVersion2: true, Maintenance: work}})
-	}
-	restore := r.damageBlob(r.findFirstLeaf(id).Pointer)
-	_, err := maintain("repair", Maintenance{DropsDamage: r.verify()})
-	require.ErrorContains(t, err, "finalize the upgrade")
-	restore()
-	roots, err := maintain("expiry", Maintenance{ExpireBefore: new(int64(5))})
-	require.NoError(t, err)
-	r.state.Root = roots[0]
-	r.undo(DeletionSet{{id, 1}: true}, 1<<20, func() {})
-	checkRaw(t, r.openStream(id), series.AllTime, series.Points{Times: []int64{1, 2}, Values: []float64{1, 2}})
-}
-
 func TestFlushThatEndsAnUndoPeriodReadsNoDeletedTree(t *testing.T) {
 	for _, isPlanned := range []bool{false, true} {
 		r, id := newTestRange(t, tinyShape), testIDs[0]

@@ -56,7 +56,7 @@ func (f *flush) updateUndoLog(update *RangeUpdate, root *treeformat.RangeRoot) (
 	}
 	return treeformat.UndoLogRoot{
 		Directory: u.writeTwoCopies(treeformat.EncodeUndoDirectory(u.pages)), OldestTime: u.oldestTime,
-		HasSecondCopies: update.PermitsVersion4 && (root.UndoLog.HasSecondCopies || len(storedPages) == 0),
+		HasSecondCopies: root.UndoLog.HasSecondCopies || len(storedPages) == 0,
 	}, nil
 }
 
@@ -80,7 +80,7 @@ func (u *undoLogUpdate) isExpiring() bool {
 
 // isErasing reports whether the update deletes points permanently that an undo could confuse with absent ones.
 func (u *undoLogUpdate) isErasing() bool {
-	return u.update.PermitsVersion3 && u.update.ExpireBefore != nil || u.update.DropsDamage != nil
+	return u.update.ExpireBefore != nil || u.update.DropsDamage != nil
 }
 
 // draftUndoRecords returns a record without tops and deltas for each stream with a marked deletion, in the order of the IDs.
@@ -168,7 +168,7 @@ func (u *undoLogUpdate) writeBlob(data []byte) treeformat.Pointer {
 
 // writeTwoCopies stores a directory or a page, whose loss would make all earlier deletions of the range permanent.
 func (u *undoLogUpdate) writeTwoCopies(data []byte) treeformat.Pointer {
-	return u.flush.writeRedundantBlob(untilUndoExpiry, u.update, data)
+	return u.flush.writeRedundantBlob(untilUndoExpiry, u.update.Range, data)
 }
 
 func (u *undoLogUpdate) dropBlob(blob *treeformat.Pointer) {

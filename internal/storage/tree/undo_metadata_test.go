@@ -45,7 +45,7 @@ func TestDeletionThatWasFlushedWithDamagedMetadataGetsItsName(t *testing.T) {
 	r.describe(id, "name")
 	r.write(id, makeRamp(0, 10))
 	r.flush(Maintenance{})
-	restore := r.damageBlob(r.parseRoot().Metadata)
+	restore := r.damageBothCopies(r.parseRoot().Metadata)
 	r.deleteAndFlush(1, id)
 	getName := func() (string, error) {
 		deletions, err := r.store.ListDeletions(t.Context(), r.state)
@@ -70,7 +70,7 @@ func TestDeletionOfAStreamIsNotNamedWhileItsMetadataIsDamaged(t *testing.T) {
 	r.describe(id, "name")
 	r.write(id, makeRamp(0, 10))
 	r.flush(Maintenance{})
-	r.damageBlob(r.parseRoot().Metadata)
+	r.damageBothCopies(r.parseRoot().Metadata)
 	r.getBuffer(id).Delete(memtable.MarkedDeletion{Mark: memtable.Mark{ID: 1, Time: 1}, Interval: series.AllTime, DeletesStream: true})
 	for _, stage := range []string{"buffered", "deferred"} {
 		deletions, err := r.store.ListDeletions(t.Context(), r.getSnapshot())

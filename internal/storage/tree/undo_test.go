@@ -96,7 +96,7 @@ func (r *testRange) undo(requested DeletionSet, stepBytes int, afterStep func())
 		step, err := undo.PrepareStep(r.Context(), r.state.Root, stepBytes)
 		require.NoError(r, err)
 		r.flushCount++
-		update := RangeUpdate{RangeState: treeread.RangeState{Root: r.state.Root, Deltas: step.Deltas}, Range: 7, Undone: step.Undone, PermitsVersion2: true}
+		update := RangeUpdate{RangeState: treeread.RangeState{Root: r.state.Root, Deltas: step.Deltas}, Range: 7, Undone: step.Undone}
 		roots, err := r.store.Flush(r.Context(), fmt.Sprint("journal/", r.flushCount), []RangeUpdate{update})
 		require.NoError(r, err)
 		r.state.Root = roots[0]

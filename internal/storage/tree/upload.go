@@ -136,13 +136,9 @@ func (f *flush) writeRangeBlob(kind lifetime, rangeIndex uint32, data []byte) (w
 	return written
 }
 
-// writeRedundantBlob stores a blob of a whole range. From format version 4, a second copy directly follows it.
-func (f *flush) writeRedundantBlob(kind lifetime, update *RangeUpdate, data []byte) treeformat.Pointer {
-	copies := data
-	if update.PermitsVersion4 {
-		copies = slices.Concat(data, data)
-	}
-	written := f.writeRangeBlob(kind, update.Range, copies)
+// writeRedundantBlob stores a blob of a whole range. A second copy directly follows it.
+func (f *flush) writeRedundantBlob(kind lifetime, rangeIndex uint32, data []byte) treeformat.Pointer {
+	written := f.writeRangeBlob(kind, rangeIndex, slices.Concat(data, data))
 	written.Length, written.Checksum = uint32(len(data)), wire.Checksum(data)
 	return written
 }

@@ -44,9 +44,14 @@ func TestDamageOfAnUndoLogIsReportedAndDropped(t *testing.T) {
 			pages := r.deleteAndFlush(2, id)
 			root, records, err := r.store.loadUndoLog(t.Context(), r.state.Root)
 			require.NoError(t, err)
-			r.damageBlob(map[string]treeformat.Pointer{
+			blob := map[string]treeformat.Pointer{
 				"directory": root.UndoLog.Directory, "page": pages[0], "record": records[1].Deltas, "leaf": leaf.Pointer,
-			}[name])
+			}[name]
+			if test.kind == treewalk.DamagedUndoLog {
+				r.damageBothCopies(blob)
+			} else {
+				r.damageBlob(blob)
+			}
 			_, err = r.store.ListDeletions(t.Context(), r.state)
 			require.Equal(t, test.kind == treewalk.DamagedUndoLog, series.HasCode(err, series.CodeDataLoss), "error: %v", err)
 
@@ -197,6 +202,7 @@ func TestRepairOfACatalogKeepsTheIntactLeaves(t *testing.T) {
 
 func TestMaintenanceAddsTheSecondCopiesThatAnEarlierFormatLacks(t *testing.T) {
 	r, id := newTestRange(t, defaultShape), testIDs[0]
+	r.version1FlushCount = 1
 	r.describe(id, "name")
 	r.write(id, makeRamp(0, 20))
 	r.flush(Maintenance{})
@@ -204,7 +210,7 @@ func TestMaintenanceAddsTheSecondCopiesThatAnEarlierFormatLacks(t *testing.T) {
 	r.flushDeferring()
 	require.True(t, LacksSecondCopies(r.state.Root), "a write does not replace the metadata list")
 	roots, err := r.store.Flush(t.Context(), "copies", []RangeUpdate{{RangeState: r.state, Range: 7,
-		PermitsVersion2: true, PermitsVersion3: true, PermitsVersion4: true, Maintenance: Maintenance{AddsSecondCopies: true}}})
+		Maintenance: Maintenance{AddsSecondCopies: true}}})
 	require.NoError(t, err)
 	r.state.Root = roots[0]
 	require.False(t, LacksSecondCopies(r.state.Root))

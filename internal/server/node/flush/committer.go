@@ -125,15 +125,12 @@ func (c *Committer) flushTrees(
 		earliestTime = c.config.GetEarliestTime()
 	}
 	for position, update := range updates {
-		state := hold.PinRange(update.Base.Index)
+		hold.PinRange(update.Base.Index)
 		inputs[position] = tree.RangeUpdate{
 			RangeState: tree.RangeState{Root: update.Base.Root, Deltas: update.Deltas}, Maintenance: work.Maintenance,
 			Range: update.Base.Index, Epoch: update.Base.Flushed.Epoch, Sequence: update.Sequence, Undone: update.Undone,
-			PermitsVersion2: state.Permits(cluster.FormatVersion2), PermitsVersion3: state.Permits(cluster.FormatVersion3), Stamp: now,
-			PermitsVersion4: state.Permits(cluster.FormatVersion4),
-			EarliestTime:    earliestTime,
-			IsInherited:     len(update.Base.Pending) > 0,
-			DefersOnDamage:  state.Permits(cluster.FormatVersion4) && !update.IsUndo && work.Maintenance == tree.Maintenance{},
+			Stamp: now, EarliestTime: earliestTime, IsInherited: len(update.Base.Pending) > 0,
+			DefersOnDamage: !update.IsUndo && work.Maintenance == tree.Maintenance{},
 		}
 	}
 	running := c.statuses.beginFlush(updates)

@@ -218,7 +218,7 @@ func (s *Server) FreezeMarks(last uint64) {
 // EncodeMarks returns the marks for the record that a flush or a replay of base commits.
 func (s *Sequencer) EncodeMarks(base *cluster.Range) []byte {
 	owned, state := s.findOwnedRange(base), s.config.GetState()
-	if owned == nil || !state.Permits(cluster.FormatVersion4) {
+	if owned == nil {
 		return base.Marks
 	}
 	s.marks.mutex.Lock()
@@ -265,7 +265,7 @@ func (s *Sequencer) readPendingMarks(ctx context.Context, owned *ownedRange, fir
 	if base.Epoch != owned.Epoch { // The next owner may have released slices.
 		return &notOwnerError{ranges: []uint32{owned.Range}}
 	}
-	for ; len(base.Pending) > 0 && state.Permits(cluster.FormatVersion4); base = base.Advance(nil, base.Pending[0].End) {
+	for ; len(base.Pending) > 0; base = base.Advance(nil, base.Pending[0].End) {
 		epoch := base.Pending[0].Epoch
 		if epoch < firstEpoch || owned.marks.isSliceLoaded[epoch] {
 			continue

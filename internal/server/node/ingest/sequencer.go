@@ -217,12 +217,8 @@ func (s *Sequencer) makeEntries(mutations []pendingMutation) ([]protocol.Entry, 
 		entries = append(entries, protocol.Entry{Layout: layout.journaled, Mutation: mutation})
 		bound = append(bound, writebuffer.Mutation{Mutation: mutation, Columns: layout.buffers})
 	}
-	journalsNumbers := s.config.GetState().Permits(cluster.FormatVersion4)
 	for _, pending := range mutations {
-		pending.mutation.Number, pending.mutation.Resend, pending.mutation.Request = 0, nil, nil
-		if journalsNumbers {
-			pending.mutation.Number, pending.mutation.Request = pending.number, pending.request
-		}
+		pending.mutation.Number, pending.mutation.Resend, pending.mutation.Request = pending.number, nil, pending.request
 		switch pending.mutation.Kind {
 		case pb.Mutation_KIND_POINTS, pb.Mutation_KIND_RUN_POINTS:
 			description := pending.layout.describe(s.version)

@@ -40,7 +40,7 @@ func (s *session) offerChanges(ctx context.Context, scans []*rangeScan) error {
 			s.completeScan(scans[0], &page)
 			scans = scans[1:]
 		}
-		if len(scans) > 0 && scans[0].hasOffered && s.PermitsVersion3() {
+		if len(scans) > 0 && scans[0].hasOffered {
 			page.catchUps = append(page.catchUps, scans[0].describeProgress())
 		}
 		s.offeredPageCount++

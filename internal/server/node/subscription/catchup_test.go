@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/producer"
@@ -187,17 +186,6 @@ func TestInterruptedCatchUpDeliversTheLaterChangesOfEveryStream(t *testing.T) {
 	}
 }
 
-func TestCursorKeepsItsReleasedFormUntilFormatVersion3(t *testing.T) {
-	runWithRangeAtVersion(t, cluster.FormatVersion2, func(t *testing.T, r *testRange) {
-		m := r.newMirror(series.StreamFilter{})
-		expected := m.cursor
-		r.write(testStream, 0, 20, 1)
-		r.takeOver()
-		require.True(t, m.receiveUntil(acceptChangeNumber(4)))
-		require.Equal(t, expected, m.cursor)
-	})
-}
-
 func TestPointsFollowTheDeletionOfAStreamThatExistsAgainWithAnotherTag(t *testing.T) {
 	for name, interrupt := range map[string]func(*testRange){
 		"from the log":        func(*testRange) {},
@@ -296,7 +284,7 @@ func TestSubscriptionThatExceedsTheRequestLimitFails(t *testing.T) {
 }
 
 func TestCatchUpByTagOmitsARecreatedStreamThatIsNewerThanTheCursor(t *testing.T) {
-	runWithRangeAtVersion(t, cluster.FormatVersion4, func(t *testing.T, r *testRange) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
 		m := r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": "1"}})
 		r.write(makeTaggedStream("a", "2"), 0, 1, 1)
 		r.deleteStreamWithMark(testStream)
@@ -304,21 +292,7 @@ func TestCatchUpByTagOmitsARecreatedStreamThatIsNewerThanTheCursor(t *testing.T)
 		r.beginFlush()()
 		r.takeOver()
 		m.receiveAll()
-		require.NoError(t, m.checkPointCount(0))
-	})
-}
-
-func TestDeletionBeforeFormatVersion4ReachesItsSubscriberAfterALaterOne(t *testing.T) {
-	runWithRangeAtVersion(t, cluster.FormatVersion3, func(t *testing.T, r *testRange) {
-		m := r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": "1"}})
-		for _, bay := range []string{"1", "2"} {
-			r.isVersion3 = bay == "1"
-			r.write(makeTaggedStream("a", bay), 0, 1, 1)
-			r.deleteStreamWithMark(testStream)
-			r.beginFlush()()
-		}
-		r.takeOver()
-		require.True(t, m.receiveUntil(isDeletion))
+		require.Empty(t, m.content["a"])
 	})
 }
 

@@ -33,14 +33,13 @@ type testRange struct {
 	mutex sync.Mutex
 	log   *Log
 	// owner ends with the present owner.
-	owner                  context.Context
-	endOwner               context.CancelFunc
-	position               cluster.Position
-	root                   []byte
-	unflushed              testRecords
-	flushCount             int
-	listingCount           int
-	isVersion2, isVersion3 bool
+	owner        context.Context
+	endOwner     context.CancelFunc
+	position     cluster.Position
+	root         []byte
+	unflushed    testRecords
+	flushCount   int
+	listingCount int
 	// A restore returns to savedRoot, which lacks the flushed records in unsaved.
 	savedRoot []byte
 	unsaved   testRecords
@@ -82,21 +81,13 @@ func (r testRecords) ReadIdentities(context.Context) (writebuffer.Deltas, error)
 	return r.groupByStream(), nil
 }
 
-// runWithRange runs test at the format versions 3 and 4.
+// runWithRange uses steps of a few points.
 func runWithRange(t *testing.T, test func(*testing.T, *testRange)) {
-	for _, version := range []cluster.FormatVersion{cluster.FormatVersion3, cluster.FormatVersion4} {
-		t.Run(fmt.Sprint("version=", version), func(t *testing.T) { runWithRangeAtVersion(t, version, test) })
-	}
-}
-
-// runWithRangeAtVersion uses steps of a few points.
-func runWithRangeAtVersion(t *testing.T, version cluster.FormatVersion, test func(*testing.T, *testRange)) {
 	synctest.Test(t, func(t *testing.T) {
 		objects := memory.New()
 		r := &testRange{
 			t: t, objects: objects, trees: tree.NewSerialStore(task.System, objects), endOwner: func() {},
-			limits:     Limits{PageEntries: 3, ResponseBytes: 1, BatchRanges: 1, PageStreams: 2, PagePoints: 4, PageIntervals: 1},
-			isVersion2: version == cluster.FormatVersion2, isVersion3: version == cluster.FormatVersion3,
+			limits: Limits{PageEntries: 3, ResponseBytes: 1, BatchRanges: 1, PageStreams: 2, PagePoints: 4, PageIntervals: 1},
 		}
 		r.takeOver()
 		test(t, r)
@@ -164,10 +155,9 @@ func (r *testRange) beginFlush() (commit func()) {
 	r.flushCount++
 	recordCount := len(r.unflushed)
 	roots, err := r.trees.Flush(r.t.Context(), fmt.Sprint("0000000000000001/", r.flushCount), []tree.RangeUpdate{{
-		RangeState:      tree.RangeState{Root: r.root, Deltas: r.unflushed.groupByStream()},
-		Epoch:           r.unflushed.getLastEpoch(),
-		PermitsVersion2: true, PermitsVersion3: !r.isVersion2, PermitsVersion4: !r.isVersion2 && !r.isVersion3, Stamp: r.log.takeStamp(),
-		DefersOnDamage: !r.isVersion2 && !r.isVersion3,
+		RangeState: tree.RangeState{Root: r.root, Deltas: r.unflushed.groupByStream()},
+		Epoch:      r.unflushed.getLastEpoch(),
+		Stamp:      r.log.takeStamp(), DefersOnDamage: true,
 	}})
 	require.NoError(r.t, err)
 	return func() {
@@ -232,7 +222,7 @@ func (r *testRange) serve(ctx context.Context, request *pb.SubscribeRequest, sen
 	r.mutex.Lock()
 	owner, server := r.owner, &Server{
 		Scheduler: task.System, Log: r.log, Source: r, Trees: r.trees, Limits: r.limits,
-		PermitsVersion3: func() bool { return !r.isVersion2 }, GetClosedSequence: r.getClosedSequence, SaveRoot: r.saveRoot,
+		GetClosedSequence: r.getClosedSequence, SaveRoot: r.saveRoot,
 	}
 	r.mutex.Unlock()
 	return server.Serve(ctx, request, func(response *pb.SubscribeResponse) error {

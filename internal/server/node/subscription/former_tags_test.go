@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/series"
@@ -30,30 +29,27 @@ func (r *testRange) newMirrorOfBay(bay string) *testMirror {
 	return r.newMirror(series.StreamFilter{Tags: map[string]string{"bay": bay}})
 }
 
-func TestCatchUpByTagDeliversTheWritesOfAFormerMatchAtFormatVersion2(t *testing.T) {
-	for _, isFinalized := range []bool{false, true} {
-		runWithRangeAtVersion(t, cluster.FormatVersion2, func(t *testing.T, r *testRange) {
-			m, other := r.newMirrorOfBay("1"), r.newMirrorOfBay("3")
-			r.write(makeTaggedStream("a", "1"), 0, 1, 1)
-			r.updateTags(makeTaggedStream("a", "2"))
-			r.beginFlush()()
-			r.isVersion2 = !isFinalized
-			r.write(series.Named("b"), 0, 1, 1)
-			r.beginFlush()()
-			r.takeOver()
-			m.receiveAll()
-			require.Equal(t, content{"a": makeValues(0, 1, 1)}, m.content)
-			other.receiveAll()
-			require.Empty(t, other.content)
-		})
-	}
+func TestCatchUpByTagDeliversTheWritesOfAFormerMatch(t *testing.T) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
+		m, other := r.newMirrorOfBay("1"), r.newMirrorOfBay("3")
+		r.write(makeTaggedStream("a", "1"), 0, 1, 1)
+		r.updateTags(makeTaggedStream("a", "2"))
+		r.beginFlush()()
+		r.write(series.Named("b"), 0, 1, 1)
+		r.beginFlush()()
+		r.takeOver()
+		m.receiveAll()
+		require.Equal(t, content{"a": makeValues(0, 1, 1)}, m.content)
+		other.receiveAll()
+		require.Empty(t, other.content)
+	})
 }
 
 func TestCatchUpByTagReportsADeletionOnlyForTheTagsThatItDiscards(t *testing.T) {
 	for index := range 4 {
 		mark, isFlushed := memtable.Mark{Time: int64(index % 2)}, index >= 2
 		t.Run(fmt.Sprintf("canBeUndone=%t,isFlushed=%t", !mark.IsZero(), isFlushed), func(t *testing.T) {
-			runWithRangeAtVersion(t, cluster.FormatVersion4, func(t *testing.T, r *testRange) {
+			runWithRange(t, func(t *testing.T, r *testRange) {
 				mirrors := map[string]*testMirror{}
 				for _, bay := range []string{"1", "2", "3", "4", "never"} {
 					mirrors[bay] = r.newMirrorOfBay(bay)

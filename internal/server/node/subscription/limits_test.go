@@ -31,7 +31,7 @@ func TestHangingCatchUpsDelayNoLiveSubscriber(t *testing.T) {
 		behind.onRequest = func(request *pb.SubscribeRequest) { oldRequest = request }
 		behind.receiveAll()
 		hanging := &Server{Scheduler: task.System, Log: r.log, Source: hangingSource{r}, Trees: r.trees, Limits: r.limits,
-			PermitsVersion3: func() bool { return true }, GetClosedSequence: r.getClosedSequence, SaveRoot: r.saveRoot}
+			GetClosedSequence: r.getClosedSequence, SaveRoot: r.saveRoot}
 		for range 2 * maxOpenSnapshots {
 			go hanging.Serve(t.Context(), oldRequest, func(*pb.SubscribeResponse) error { return nil }) //nolint:errcheck // It ends with the test.
 		}

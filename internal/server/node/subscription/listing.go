@@ -78,7 +78,7 @@ func (s *session) listDeletedStreams(
 	deleted = slices.DeleteFunc(deleted, func(stream series.Stream) bool {
 		return byID[stream.ID] != nil || !s.selection.mayHaveMatched(stream)
 	})
-	if len(deleted) == 0 || len(s.selection.ids) > 0 || !s.PermitsVersion3() { // An earlier release records no former tags.
+	if len(deleted) == 0 || len(s.selection.ids) > 0 {
 		return deleted, nil
 	}
 	return s.Trees.OmitUnmatchedDeletions(ctx, state, since, s.selection.filter, deleted)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/storage/memtable"
 	"github.com/phasordb/phasordb/internal/storage/stamp"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -55,7 +54,7 @@ func (r *testRange) dropDamagedBlob(blob treeformat.Pointer) {
 	r.flushCount++
 	roots, err := r.trees.Flush(r.t.Context(), fmt.Sprint("0000000000000001/", r.flushCount), []tree.RangeUpdate{{
 		RangeState: tree.RangeState{Root: r.root}, Maintenance: tree.Maintenance{DropsDamage: verified},
-		PermitsVersion2: true, PermitsVersion3: true, PermitsVersion4: true, Stamp: r.log.takeStamp(),
+		Stamp: r.log.takeStamp(),
 	}})
 	require.NoError(r.t, err)
 	r.root = roots[0]
@@ -87,7 +86,7 @@ func TestMirrorRevertsTheMutationsOfADroppedDeferredBlob(t *testing.T) {
 		"deletion of the stream": func(r *testRange) { r.deleteStream(testStream) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithRangeAtVersion(t, cluster.FormatVersion4, func(t *testing.T, r *testRange) {
+			runWithRange(t, func(t *testing.T, r *testRange) {
 				m, other := r.newMirror(series.StreamFilter{}), r.newMirror(series.StreamFilter{Prefix: "other"})
 				r.write(testStream, 0, 10, 1)
 				r.beginFlush()()
@@ -110,7 +109,7 @@ func TestRepairExpiresTheCursorsIfItCannotNameTheChangedStreams(t *testing.T) {
 		"new stream": (*testRange).findDeferredBlob,
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithRangeAtVersion(t, cluster.FormatVersion4, func(_ *testing.T, r *testRange) {
+			runWithRange(t, func(_ *testing.T, r *testRange) {
 				r.write(testStream, 0, 10, 1)
 				r.beginFlush()()
 				r.write(series.Named("new"), 0, 10, 1)
@@ -124,7 +123,7 @@ func TestRepairExpiresTheCursorsIfItCannotNameTheChangedStreams(t *testing.T) {
 }
 
 func TestDroppedCatalogExpiresOnlyTheCursorsThatPrecedeIt(t *testing.T) {
-	runWithRangeAtVersion(t, cluster.FormatVersion4, func(t *testing.T, r *testRange) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
 		m, other := r.newMirror(series.StreamFilter{}), r.newMirror(series.StreamFilter{Prefix: "other"})
 		r.write(testStream, 0, 10, 1)
 		earlier := r.log.takeStamp()

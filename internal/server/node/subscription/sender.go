@@ -89,7 +89,7 @@ func (s *sender) sendIfDue() error {
 		selectedCount += len(group.selected)
 	}
 	response := s.builder.takeResponse(selectedCount)
-	response.PermitsVersion3 = s.PermitsVersion3()
+	response.PermitsVersion3 = true // A client of 0.4.0 otherwise restarts an interrupted catch-up.
 	if len(s.groups) > 0 {
 		response.Progress, response.Sequence = s.groups[0].position.ToMessage(), s.closedSequence
 	}

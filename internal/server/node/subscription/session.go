@@ -25,8 +25,6 @@ type Server struct {
 	Source    Source
 	Trees     *tree.Store
 	Limits    Limits
-	// PermitsVersion3 reports that every node can continue an interrupted catch-up.
-	PermitsVersion3 func() bool
 	// GetClosedSequence returns the end of a segment whose mutations have all been passed to Log.Append, or 0.
 	GetClosedSequence func() uint64
 	// SaveRoot returns once no restore of the config store can give a range an earlier root than its present one.

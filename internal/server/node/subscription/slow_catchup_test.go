@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/phasordb/phasordb/internal/cluster"
 	"github.com/phasordb/phasordb/internal/pb"
 	"github.com/phasordb/phasordb/internal/platform/task"
 	"github.com/phasordb/phasordb/internal/storage/tree"
@@ -26,7 +25,7 @@ func (s slowSource) SnapshotStreams(ctx context.Context, ids []series.StreamID) 
 
 func TestCatchUpOfTenSecondsOfANodeEndsWithin30Seconds(t *testing.T) {
 	const streamCount, pointCount = 640, 10 * 120
-	runWithRangeAtVersion(t, cluster.FormatVersion4, func(t *testing.T, r *testRange) {
+	runWithRange(t, func(t *testing.T, r *testRange) {
 		m := r.newMirror(series.StreamFilter{})
 		for index := range streamCount {
 			r.write(series.Named(fmt.Sprint(index)), 0, pointCount, 1)
@@ -39,7 +38,7 @@ func TestCatchUpOfTenSecondsOfANodeEndsWithin30Seconds(t *testing.T) {
 
 		server := &Server{
 			Scheduler: task.System, Log: r.log, Source: slowSource{r}, Trees: r.trees, Limits: DefaultLimits,
-			PermitsVersion3: func() bool { return true }, GetClosedSequence: r.getClosedSequence, SaveRoot: r.saveRoot,
+			GetClosedSequence: r.getClosedSequence, SaveRoot: r.saveRoot,
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()

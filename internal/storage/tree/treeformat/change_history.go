@@ -32,10 +32,8 @@ type ChangeHistory struct {
 	Horizon Version
 	// FormerTags are in the order of their versions.
 	FormerTags []FormerTag
-	// EmbedsFormerTags stores them in the list of deletions, because format version 2 has no other place.
-	EmbedsFormerTags bool
 	// DeletedMetadata has the names, under NameKey, and the tags of the streams that each version deleted, in the
-	// order of the versions. It needs format version 4, and covers only streams that are in Deletions.
+	// order of the versions. It covers only streams that are in Deletions.
 	DeletedMetadata []FormerTag
 }
 
@@ -167,9 +165,6 @@ func mergeTombstones(tombstones []tombstone, limit int) (merged []tombstone) {
 func (h *ChangeHistory) IsEmpty() bool { return len(h.Marks) == 0 }
 
 func (h *ChangeHistory) AppendBinary(buffer []byte) []byte {
-	if h.EmbedsFormerTags {
-		h = h.embedFormerTags()
-	}
 	buffer = binary.AppendUvarint(buffer, uint64(h.Horizon))
 	buffer = binary.AppendUvarint(buffer, uint64(len(h.Marks)))
 	var previous VersionMark

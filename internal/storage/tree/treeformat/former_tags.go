@@ -49,23 +49,9 @@ func (h *ChangeHistory) ForgetFormerTags(cutoff Version) {
 	}
 }
 
-// embedFormerTags returns a history in which each former tag is a tombstone of a stream that does not exist.
-// Earlier releases keep such an element for DeletedStreamLifetime, and report it to nobody. No other has a name without a StreamVersion.
-func (h *ChangeHistory) embedFormerTags() *ChangeHistory {
-	embedded := &ChangeHistory{Marks: h.Marks, Horizon: h.Horizon, Deletions: map[series.StreamID]StreamDeletions{}}
-	for _, former := range h.FormerTags {
-		encoded := string(appendFormerTags([]byte{FormatVersion}, []FormerTag{former}))
-		embedded.Deletions[series.IDFromName(NameKey+encoded)] = StreamDeletions{
-			Name: encoded, tombstones: []tombstone{{series.Interval{End: 1}, former.Version}},
-		}
-	}
-	maps.Copy(embedded.Deletions, h.Deletions)
-	return embedded
-}
-
-// extractFormerTags is the inverse of embedFormerTags. It reports an invalid element to catalog.
+// extractFormerTags decodes the former tags of format version 2, which stored each as the name of a stream
+// without a StreamVersion. It reports an invalid element to catalog.
 func (h *ChangeHistory) extractFormerTags(catalog *wire.Decoder) {
-	listedCount := len(h.FormerTags)
 	for _, id := range slices.SortedFunc(maps.Keys(h.Deletions), CompareIDs) {
 		if deletions := h.Deletions[id]; deletions.StreamVersion == 0 && deletions.Name != "" {
 			decoder := wire.NewDecoder([]byte(deletions.Name), FormatVersion)
@@ -73,7 +59,7 @@ func (h *ChangeHistory) extractFormerTags(catalog *wire.Decoder) {
 			if err := decoder.Finish(); err != nil {
 				catalog.Failf("former tag %s: %v", id, err)
 			}
-			h.FormerTags, h.EmbedsFormerTags = append(h.FormerTags, tags...), listedCount+len(h.DeletedMetadata) == 0
+			h.FormerTags = append(h.FormerTags, tags...)
 			delete(h.Deletions, id)
 		}
 	}
