@@ -14,6 +14,9 @@ import (
 var (
 	ErrNotFound   = errors.New("object not found")
 	ErrOutOfRange = errors.New("byte range is outside the object")
+	ErrExists     = errors.New("object already exists")
+	// ErrNoConditionalPut means that the store refuses or ignores the condition of PutIfAbsent.
+	ErrNoConditionalPut = errors.New("the object store does not support conditional writes")
 )
 
 // ObjectInfo describes a stored object.
@@ -31,6 +34,10 @@ type Store interface {
 	// an existing object. After an error, the object may or may not be stored.
 	Put(ctx context.Context, name string, data []byte) error
 
+	// PutIfAbsent is Put, but leaves an existing object and returns ErrExists. Of concurrent calls, at most one
+	// succeeds. After a lost reply, the existing object can be the caller's own, so only its content shows who wrote it.
+	PutIfAbsent(ctx context.Context, name string, data []byte) error
+
 	// ReadAt returns exactly length bytes at offset, in a slice that the caller
 	// owns. The error matches ErrNotFound if the object is missing, and
 	// ErrOutOfRange if the object is too short or length is not positive.
@@ -38,6 +45,8 @@ type Store interface {
 
 	// List yields the objects whose names start with prefix, in an unspecified
 	// order. An error ends the sequence. Objects may be deleted during iteration.
+	// If one object is stored before another with the same parent and a lower name
+	// is deleted, the sequence has at least one of them.
 	//
 	// A running or interrupted Put can appear as an extra entry: its name followed
 	// by a suffix without "/". Delete accepts such an entry, so that deleting
@@ -46,6 +55,22 @@ type Store interface {
 
 	// Delete removes the named objects. A missing object is not an error.
 	Delete(ctx context.Context, names []string) error
+}
+
+// CheckConditionalPut returns ErrNoConditionalPut unless store enforces the condition of PutIfAbsent.
+// It stores and deletes the object name, which must be unique.
+func CheckConditionalPut(ctx context.Context, store Store, name string) error {
+	defer func() { _ = store.Delete(ctx, []string{name}) }() // The garbage collector deletes it too.
+	// The second put can succeed because the object was collected meanwhile, so a third follows.
+	for range 3 {
+		if err := store.PutIfAbsent(ctx, name, []byte{0}); errors.Is(err, ErrExists) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: it replaced the object %q despite the header \"If-None-Match: *\"; upgrade the server, "+
+		"or let its proxy pass that header on", ErrNoConditionalPut, name)
 }
 
 // ValidateName returns an error unless name is valid UTF-8 and none of its

@@ -124,9 +124,17 @@ func (c client) sendRequest(ctx context.Context, delay time.Duration, perform fu
 }
 
 func (c client) Put(ctx context.Context, name string, data []byte) error {
+	return c.sendUpload(ctx, name, data, c.bucket.Objects.Put)
+}
+
+func (c client) PutIfAbsent(ctx context.Context, name string, data []byte) error {
+	return c.sendUpload(ctx, name, data, c.bucket.Objects.PutIfAbsent)
+}
+
+func (c client) sendUpload(ctx context.Context, name string, data []byte, put func(context.Context, string, []byte) error) error {
 	data = bytes.Clone(data)
 	uploadTime := c.route.loop.DrawDuration(0, maxUploadTime)
-	return c.sendRequest(ctx, uploadTime, func(ctx context.Context) error { return c.bucket.Objects.Put(ctx, name, data) })
+	return c.sendRequest(ctx, uploadTime, func(ctx context.Context) error { return put(ctx, name, data) })
 }
 
 func (c client) ReadAt(ctx context.Context, name string, offset int64, length int) ([]byte, error) {

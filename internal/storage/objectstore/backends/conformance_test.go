@@ -2,12 +2,15 @@ package backends_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,6 +50,8 @@ func runConformanceSuite(t *testing.T, store objectstore.Store) {
 	for name, check := range map[string]func(*testing.T, objectstore.Store){
 		"ReadAtReturnsExactRanges":         checkRanges,
 		"PutReplacesAtomically":            checkReplacement,
+		"PutIfAbsentHasOneWinner":          checkConditionalPut,
+		"ListHasAnObjectOrItsSuccessor":    checkListingOfReplacements,
 		"ListFiltersByPrefix":              checkPrefixes,
 		"ListAndDeleteSpanPages":           checkPaging,
 		"PutSurvivesDeletionOfSiblings":    checkConcurrentDeletion,
@@ -122,6 +127,50 @@ func checkReplacement(t *testing.T, store objectstore.Store) {
 	if actual, err := store.ReadAt(t.Context(), "a/b", 0, 1); err != nil || actual[0] != lastVersion {
 		t.Errorf("ReadAt returned version %v with error %v, expected %d", actual, err, lastVersion)
 	}
+}
+
+func checkConditionalPut(t *testing.T, store objectstore.Store) {
+	require.NoError(t, objectstore.CheckConditionalPut(t.Context(), store, "probe"))
+	const roundCount = 4 // SeaweedFS delays each concurrent put of a key by 1 s.
+	for round := range roundCount {
+		name, failures := fmt.Sprint("links/", round), make([]error, 3)
+		var writers sync.WaitGroup
+		for index := range failures {
+			writers.Go(func() {
+				failures[index] = store.PutIfAbsent(t.Context(), name, bytes.Repeat([]byte{byte(index)}, 10_000))
+			})
+		}
+		writers.Wait()
+		stored, err := store.ReadAt(t.Context(), name, 0, 10_000)
+		require.NoError(t, err)
+		for index, actual := range failures {
+			if index == int(stored[0]) {
+				require.NoError(t, actual)
+			} else {
+				require.ErrorIs(t, actual, objectstore.ErrExists)
+			}
+		}
+	}
+	require.Len(t, listNames(t, store, ""), roundCount)
+	require.NoError(t, store.Delete(t.Context(), []string{"links/0"}))
+	require.NoError(t, store.PutIfAbsent(t.Context(), "links/0", []byte{1}), "a deleted name is absent")
+}
+
+func checkListingOfReplacements(t *testing.T, store objectstore.Store) {
+	formatName := func(number int) string { return fmt.Sprintf("links/%04d", number) }
+	require.NoError(t, store.Put(t.Context(), formatName(0), []byte{1}))
+	writer, ctx := errgroup.WithContext(t.Context())
+	writer.Go(func() (err error) {
+		for number := 1; number < 100 && err == nil; number++ {
+			err = errors.Join(store.PutIfAbsent(ctx, formatName(number), []byte{1}), store.Delete(ctx, []string{formatName(number - 1)}))
+		}
+		return cmp.Or(err, io.EOF)
+	})
+	for ctx.Err() == nil {
+		isComplete := func(name string) bool { return len(name) == len(formatName(0)) }
+		require.True(t, slices.ContainsFunc(listNames(t, store, "links/"), isComplete))
+	}
+	require.ErrorIs(t, writer.Wait(), io.EOF)
 }
 
 func checkPrefixes(t *testing.T, store objectstore.Store) {

@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/phasordb/phasordb/internal/platform/vfs"
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
@@ -85,16 +86,39 @@ func (s *Store) openObject(name string) (*os.File, error) {
 
 // Put implements objectstore.Store.
 func (s *Store) Put(ctx context.Context, name string, data []byte) error {
+	return s.putObject(ctx, name, data, os.Rename)
+}
+
+// PutIfAbsent implements objectstore.Store.
+func (s *Store) PutIfAbsent(ctx context.Context, name string, data []byte) error {
+	return s.putObject(ctx, name, data, renameIfAbsent)
+}
+
+// renameIfAbsent uses a hard link, because a rename replaces its target.
+func renameIfAbsent(oldPath, newPath string) error {
+	switch err := os.Link(oldPath, newPath); {
+	case errors.Is(err, fs.ErrExist):
+		return objectstore.ErrExists
+	case errors.Is(err, errors.ErrUnsupported), errors.Is(err, syscall.EPERM):
+		return fmt.Errorf("%w: its file system has no hard links: %w", objectstore.ErrNoConditionalPut, err)
+	case err != nil:
+		return err
+	}
+	_ = os.Remove(oldPath) // List reports the file if this fails.
+	return nil
+}
+
+func (s *Store) putObject(ctx context.Context, name string, data []byte, rename func(oldPath, newPath string) error) error {
 	if err := errors.Join(objectstore.ValidateName(name), ctx.Err()); err != nil {
 		return err
 	}
-	if err := s.publishFile(name, data); err != nil {
+	if err := s.publishFile(name, data, rename); err != nil {
 		return fmt.Errorf("put object %q of %d bytes: %w", name, len(data), err)
 	}
 	return nil
 }
 
-func (s *Store) publishFile(name string, data []byte) error {
+func (s *Store) publishFile(name string, data []byte, rename func(oldPath, newPath string) error) error {
 	file, err := s.createTemporaryFile(name)
 	if err != nil {
 		return err
@@ -104,7 +128,7 @@ func (s *Store) publishFile(name string, data []byte) error {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		err = os.Rename(file.Name(), s.resolvePath(name))
+		err = rename(file.Name(), s.resolvePath(name))
 	}
 	if err != nil {
 		_ = os.Remove(file.Name()) // List reports the file if this fails.
@@ -179,17 +203,50 @@ func (s *Store) List(ctx context.Context, prefix string) iter.Seq2[objectstore.O
 // walkDirectory visits the objects with prefix below parent, which is empty or
 // ends with "/". It returns false if visit did.
 func (s *Store) walkDirectory(ctx context.Context, root fs.FS, parent, prefix string, visit func(objectstore.ObjectInfo) bool) (bool, error) {
+	isVisited := map[string]bool{}
+	for {
+		names, err := s.readNames(ctx, root, parent, prefix)
+		if err != nil {
+			return false, err
+		}
+		hasVanished := false
+		for _, name := range names {
+			if isVisited[name] {
+				continue
+			}
+			isVisited[name] = true
+			if strings.HasSuffix(name, "/") {
+				if proceed, err := s.walkDirectory(ctx, root, name, prefix, visit); !proceed {
+					return false, err
+				}
+				continue
+			}
+			info, err := fs.Stat(root, name)
+			if errors.Is(err, fs.ErrNotExist) {
+				hasVanished = true
+			} else if err != nil || !visit(objectstore.ObjectInfo{Name: name, Size: info.Size()}) {
+				return false, err
+			}
+		}
+		// The object that replaces a vanished one can be newer than names.
+		if !hasVanished {
+			return true, nil
+		}
+	}
+}
+
+// readNames returns the entries of parent that can match prefix. The name of a directory ends with "/".
+func (s *Store) readNames(ctx context.Context, root fs.FS, parent, prefix string) (names []string, _ error) {
 	entries, err := fs.ReadDir(root, path.Clean(parent))
 	if parent != "" && errors.Is(err, fs.ErrNotExist) {
-		return true, nil // Removed by a concurrent Delete.
+		return nil, nil // Removed by a concurrent Delete.
 	}
 	if err = errors.Join(err, ctx.Err()); err != nil {
-		return false, err
+		return nil, err
 	}
 	if len(entries) == 0 {
 		s.removeEmptyDirectories(path.Clean(parent)) // A crash during Put or Delete leaves one.
 	}
-	var names []string
 	for _, entry := range entries {
 		name := parent + entry.Name()
 		if entry.IsDir() {
@@ -199,22 +256,7 @@ func (s *Store) walkDirectory(ctx context.Context, root fs.FS, parent, prefix st
 			names = append(names, name)
 		}
 	}
-	for _, name := range names {
-		if strings.HasSuffix(name, "/") {
-			if proceed, err := s.walkDirectory(ctx, root, name, prefix, visit); !proceed {
-				return false, err
-			}
-			continue
-		}
-		info, err := fs.Stat(root, name)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err != nil || !visit(objectstore.ObjectInfo{Name: name, Size: info.Size()}) {
-			return false, err
-		}
-	}
-	return true, nil
+	return names, nil
 }
 
 // Delete implements objectstore.Store. It also removes directories that become

@@ -24,6 +24,15 @@ func New() *Store { return &Store{objects: map[string][]byte{}} }
 
 // Put implements objectstore.Store.
 func (s *Store) Put(ctx context.Context, name string, data []byte) error {
+	return s.putObject(ctx, name, data, true)
+}
+
+// PutIfAbsent implements objectstore.Store.
+func (s *Store) PutIfAbsent(ctx context.Context, name string, data []byte) error {
+	return s.putObject(ctx, name, data, false)
+}
+
+func (s *Store) putObject(ctx context.Context, name string, data []byte, mayReplace bool) error {
 	if err := objectstore.ValidateName(name); err != nil {
 		return err
 	}
@@ -33,6 +42,9 @@ func (s *Store) Put(ctx context.Context, name string, data []byte) error {
 	data = bytes.Clone(data)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if _, exists := s.objects[name]; exists && !mayReplace {
+		return fmt.Errorf("put object %q: %w", name, objectstore.ErrExists)
+	}
 	s.objects[name] = data
 	return nil
 }

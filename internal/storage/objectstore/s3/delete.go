@@ -42,17 +42,40 @@ func (s *Store) Delete(ctx context.Context, names []string) error {
 }
 
 func (s *Store) deleteBatch(ctx context.Context, names []string) error {
-	batch := deletion{store: s}
+	batch := deletion{store: s, isConfirmed: map[string]bool{}}
 	for _, name := range names {
 		if err := objectstore.ValidateName(name); err != nil {
 			return err
 		}
 		batch.remaining = append(batch.remaining, minio.ObjectInfo{Key: s.prefix + name})
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.computeTimeLimit(0))
+	requestContext, cancel := context.WithTimeout(ctx, s.computeTimeLimit(0))
 	defer cancel()
-	err := s.runWithRetries(ctx, func(bool) error { return batch.deleteRemaining(ctx) })
-	return cmp.Or(err, batch.permanentError)
+	err := s.runWithRetries(requestContext, func(bool) error { return batch.deleteRemaining(requestContext) })
+	if err := cmp.Or(err, batch.permanentError); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !batch.isConfirmed[s.prefix+name] {
+			if err := s.checkAbsent(ctx, name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkAbsent decides for a key without a result. A server can omit the keys that it has
+// deleted, and the library omits the failures InvalidArgument and NoSuchVersion.
+func (s *Store) checkAbsent(ctx context.Context, name string) error {
+	switch _, err := s.ReadAt(ctx, name, 0, 1); {
+	case errors.Is(err, objectstore.ErrNotFound):
+		return nil
+	case err == nil || errors.Is(err, objectstore.ErrOutOfRange):
+		return keyError{s.prefix + name, errors.New("the server has not confirmed the deletion, and the object still exists")}
+	default:
+		return err
+	}
 }
 
 // deletion is the state of the attempts to delete one batch.
@@ -60,6 +83,8 @@ type deletion struct {
 	store          *Store
 	remaining      []minio.ObjectInfo
 	permanentError error
+	// isConfirmed has the keys whose deletion the server has confirmed.
+	isConfirmed map[string]bool
 }
 
 // deleteRemaining sends one request. It keeps the keys with a transient error in d.remaining, and returns the first of those errors.
@@ -72,6 +97,7 @@ func (d *deletion) deleteRemaining(ctx context.Context) (transientError error) {
 	for result := range results {
 		switch response := minio.ToErrorResponse(result.Err); {
 		case result.Err == nil || response.Code == minio.NoSuchKey:
+			d.isConfirmed[result.ObjectName] = true
 		case response.Code == "" || response.StatusCode != 0: // The whole request has failed.
 			return result.Err
 		case isTransient(result.Err):

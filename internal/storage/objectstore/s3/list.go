@@ -3,6 +3,8 @@ package s3
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"iter"
 	"strings"
@@ -13,12 +15,18 @@ import (
 	"github.com/phasordb/phasordb/internal/storage/objectstore"
 )
 
-// listing is the state of one List.
+// errRepeatedKeys is transient, because another attempt continues by the last key instead of a token.
+var errRepeatedKeys = errors.New("the listing does not advance: the server repeats its keys")
+
+// listing is the state of one List. It yields each key once, whatever the order and the overlap of the pages.
 type listing struct {
 	store *Store
 	yield func(objectstore.ObjectInfo, error) bool
-	// options.StartAfter is the last key so far.
-	options minio.ListObjectsOptions
+	// options.StartAfter is the last key so far, unless isUnordered.
+	options     minio.ListObjectsOptions
+	isUnordered bool
+	// isYielded has the first half of the SHA-256 digest of each key so far.
+	isYielded map[[sha256.Size / 2]byte]bool
 	// timer limits each page with its retries, and excludes the time spent in yield.
 	timer      *time.Timer
 	isFinished bool
@@ -29,7 +37,7 @@ func (s *Store) List(ctx context.Context, prefix string) iter.Seq2[objectstore.O
 	return func(yield func(objectstore.ObjectInfo, error) bool) {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		l := listing{store: s, yield: yield}
+		l := listing{store: s, yield: yield, isYielded: map[[sha256.Size / 2]byte]bool{}}
 		l.options = minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true, FetchOwner: new(false)}
 		l.timer = time.AfterFunc(s.computeTimeLimit(0), func() { cancel(context.DeadlineExceeded) })
 		defer l.timer.Stop()
@@ -44,24 +52,44 @@ func (s *Store) List(ctx context.Context, prefix string) iter.Seq2[objectstore.O
 
 // resume returns no transient error once it has advanced, so that each page gets all attempts.
 func (l *listing) resume(ctx context.Context) error {
-	hasAdvanced := false
+	hasAdvanced, repeatedCount := false, 0
 	for object := range l.store.client.ListObjectsIter(ctx, l.store.bucket, l.options) {
-		if hasAdvanced && isTransient(object.Err) {
+		digest := sha256.Sum256([]byte(object.Key))
+		key := [sha256.Size / 2]byte(digest[:])
+		switch {
+		case object.Err != nil:
+		case !strings.HasPrefix(object.Key, l.options.Prefix):
+			return fmt.Errorf("the server ignores the prefix: it lists the key %q", object.Key)
+		case !l.isYielded[key]:
+			l.isYielded[key], hasAdvanced, repeatedCount = true, true, 0
+			if l.isFinished = !l.yieldObject(object); l.isFinished {
+				return nil
+			}
+			continue
+		case repeatedCount < len(l.isYielded): // A longer run of known keys has a cycle.
+			repeatedCount++
+			continue
+		}
+		err := cmp.Or(object.Err, errRepeatedKeys)
+		if hasAdvanced && isTransient(err) {
 			return nil
 		}
-		if object.Err != nil {
-			return cmp.Or(context.Cause(ctx), object.Err)
-		}
-		l.timer.Stop()
-		info := objectstore.ObjectInfo{Name: strings.TrimPrefix(object.Key, l.store.prefix), Size: object.Size}
-		// Consoles represent a directory as an empty object whose key ends with "/".
-		if !strings.HasSuffix(object.Key, "/") && !l.yield(info, nil) {
-			l.isFinished = true
-			return nil
-		}
-		l.options.StartAfter, hasAdvanced = object.Key, true
-		l.timer.Reset(l.store.computeTimeLimit(0))
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	l.isFinished = true
 	return context.Cause(ctx) // The library ends a listing without an error when ctx is done.
+}
+
+// yieldObject reports whether the caller accepts further objects.
+func (l *listing) yieldObject(object minio.ObjectInfo) bool {
+	l.timer.Stop()
+	defer l.timer.Reset(l.store.computeTimeLimit(0))
+	// Without an order, the keys after the last one are not the remaining ones, so another attempt lists all keys.
+	l.isUnordered = l.isUnordered || object.Key < l.options.StartAfter
+	if l.options.StartAfter = object.Key; l.isUnordered {
+		l.options.StartAfter = ""
+	}
+	// Consoles represent a directory as an empty object whose key ends with "/".
+	return strings.HasSuffix(object.Key, "/") ||
+		l.yield(objectstore.ObjectInfo{Name: strings.TrimPrefix(object.Key, l.store.prefix), Size: object.Size}, nil)
 }

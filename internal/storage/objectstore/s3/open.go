@@ -138,12 +138,16 @@ func loadCredentials(source string, timeout time.Duration) (*credentials.Credent
 	}
 }
 
-// checkKeys refuses empty keys, with which the library would send unsigned requests.
 func checkKeys(keys *credentials.Credentials) error {
 	value, err := keys.GetWithContext(nil)
-	if err == nil && (value.AccessKeyID == "" || value.SecretAccessKey == "") {
+	return cmp.Or(err, requireKeys(value))
+}
+
+// requireKeys refuses empty keys, with which the library would send unsigned requests.
+func requireKeys(value credentials.Value) error {
+	if value.AccessKeyID == "" || value.SecretAccessKey == "" {
 		return errors.New("the profile has no keys, and role_arn is not supported: " +
 			"expected aws_access_key_id and aws_secret_access_key, or credential_process")
 	}
-	return err
+	return nil
 }

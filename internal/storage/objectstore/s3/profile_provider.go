@@ -1,8 +1,11 @@
 package s3
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -11,34 +14,33 @@ import (
 // errCredentials marks a failed refresh of the credentials.
 var errCredentials = errors.New("refresh the credentials")
 
-// maxPendingRetrievals bounds the calls of credential_process that have not returned.
-const maxPendingRetrievals = 64
+// minRefreshInterval separates the refreshes while the keys are valid. It is also the interval at which static keys are read again.
+const minRefreshInterval = time.Second
 
-// profileProvider is a credentials.Provider for a profile of the AWS credentials file. The library runs its
-// credential_process without a timeout, and under a mutex that every request needs, so each retrieval
-// has its own goroutine. That mutex serializes the calls of these methods.
+// profileProvider is a credentials.Provider for a profile of the AWS credentials file.
+// The library calls its methods under a mutex that every request needs.
 type profileProvider struct {
 	profile string
 	timeout time.Duration
 
-	latest       retrieval // The latest successful one.
-	results      chan retrieval
-	pendingCount int
-	startTime    time.Time // Of the newest retrieval.
-}
-
-type retrieval struct {
-	source *credentials.Credentials
-	value  credentials.Value
-	err    error
+	// keys is the result of the latest successful refresh.
+	keys credentials.Value
+	// isLongTerm is set for keys of a credential_process without an Expiration, which are never refreshed.
+	isLongTerm  bool
+	refreshTime time.Time
+	isFailing   bool
 }
 
 func newProfileCredentials(profile string, timeout time.Duration) *credentials.Credentials {
-	return credentials.New(&profileProvider{profile: profile, timeout: timeout, results: make(chan retrieval, maxPendingRetrievals)})
+	return credentials.New(&profileProvider{profile: profile, timeout: timeout})
+}
+
+func (p *profileProvider) hasValidKeys() bool {
+	return p.keys.AccessKeyID != "" && (p.keys.Expiration.IsZero() || time.Now().Before(p.keys.Expiration))
 }
 
 func (p *profileProvider) IsExpired() bool {
-	return p.latest.source == nil || p.latest.source.IsExpired()
+	return !p.hasValidKeys() || (!p.isLongTerm && !time.Now().Before(p.refreshTime))
 }
 
 func (p *profileProvider) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
@@ -47,34 +49,39 @@ func (p *profileProvider) RetrieveWithCredContext(*credentials.CredContext) (cre
 
 // Retrieve returns the previous keys if a refresh fails while they are still valid.
 func (p *profileProvider) Retrieve() (credentials.Value, error) {
-	if err := p.refreshKeys(); err != nil && !time.Now().Before(p.latest.value.Expiration) {
+	startTime := time.Now()
+	err := p.refreshKeys()
+	if err != nil && !p.hasValidKeys() {
 		return credentials.Value{}, fmt.Errorf("%w: %w", errCredentials, err)
 	}
-	return p.latest.value, nil
+	delay := time.Until(p.keys.Expiration) / 5 * 4
+	if err != nil {
+		delay = 4 * time.Since(startTime) // All requests wait for a refresh that hangs.
+		if !p.isFailing {
+			slog.Warn("cannot refresh the keys of the object store, so the previous ones stay in use", "profile", p.profile, "error", err)
+		}
+	}
+	p.refreshTime, p.isFailing = time.Now().Add(max(delay, minRefreshInterval)), err != nil
+	return p.keys, nil
 }
 
-func (p *profileProvider) refreshKeys() error {
-	// A process that hangs cannot be ended, so each one lengthens the interval between retrievals.
-	if p.pendingCount < maxPendingRetrievals && time.Since(p.startTime) >= time.Duration(p.pendingCount)*p.timeout {
-		p.pendingCount, p.startTime = p.pendingCount+1, time.Now()
-		go func() {
-			source := credentials.NewFileAWSCredentials("", p.profile)
-			value, err := source.GetWithContext(nil)
-			p.results <- retrieval{source, value, err}
-		}()
-	}
+func (p *profileProvider) refreshKeys() (err error) {
 	timeout := p.timeout
-	if p.latest.source == nil {
+	if p.keys.AccessKeyID == "" {
 		timeout *= maxTimeoutCount // Open does not retry.
 	}
-	select {
-	case result := <-p.results:
-		p.pendingCount--
-		if result.err == nil {
-			p.latest = result
-		}
-		return result.err
-	case <-time.After(max(timeout-time.Since(p.startTime), time.Millisecond)):
-		return fmt.Errorf("credential_process has not returned within timeout=%v", timeout)
+	ctx, cancel := context.WithTimeoutCause(context.Background(), timeout, fmt.Errorf("no result within timeout=%v", timeout))
+	defer cancel()
+	var keys credentials.Value
+	command := findCredentialProcess(p.profile)
+	if command != "" {
+		keys, err = runCredentialProcess(ctx, command)
+	} else {
+		keys, err = credentials.NewFileAWSCredentials("", p.profile).GetWithContext(&credentials.CredContext{Context: ctx})
 	}
+	if err := cmp.Or(err, requireKeys(keys)); err != nil {
+		return err
+	}
+	p.keys, p.isLongTerm = keys, command != "" && keys.Expiration.IsZero()
+	return nil
 }

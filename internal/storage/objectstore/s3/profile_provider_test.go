@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,57 @@ func TestPutSucceedsAfterOneCallOfCredentialProcessHangsOrFails(t *testing.T) {
 			}
 		})
 	}
+}
+
+func writeProfile(t *testing.T, path, settings string) {
+	require.NoError(t, os.WriteFile(path, []byte("[role]\n"+settings), 0o600))
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", path)
+}
+
+func TestCredentialProcess(t *testing.T) {
+	for name, test := range map[string]struct{ commandFormat, expiration, expectedKey string }{
+		"quoted path without arguments": {`"%s"`, "", "key"},
+		"quoted arguments":              {`"%s" "a b" c`, "", "keya b"},
+		"temporary keys":                {`"%s"`, `,"Expiration":"2999-01-01T00:00:00Z"`, "key"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			scriptPath := filepath.Join(directory, "get keys")
+			script := "#!/bin/sh\necho >> \"$0.calls\"\n" + `echo '{"Version":1,"AccessKeyId":"key'"$1"'","SecretAccessKey":"secret"` + test.expiration + "}'\n"
+			require.NoError(t, os.WriteFile(scriptPath, []byte(script), 0o700))
+			writeProfile(t, filepath.Join(directory, "credentials"), "credential_process = "+fmt.Sprintf(test.commandFormat, scriptPath))
+			synctest.Test(t, func(t *testing.T) {
+				keys := newProfileCredentials("role", time.Minute)
+				for range 3 {
+					actual, err := keys.GetWithContext(nil)
+					require.NoError(t, err)
+					require.Equal(t, test.expectedKey, actual.AccessKeyID)
+					time.Sleep(time.Hour)
+				}
+			})
+			calls, err := os.ReadFile(scriptPath + ".calls")
+			require.NoError(t, err)
+			require.Len(t, calls, 1)
+		})
+	}
+}
+
+func TestRefreshOfStaticKeys(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "credentials")
+	writeProfile(t, path, "")
+	synctest.Test(t, func(t *testing.T) {
+		keys := newProfileCredentials("role", time.Minute)
+		for _, step := range []struct{ settings, expectedKey string }{
+			{"aws_access_key_id = first\naws_secret_access_key = secret", "first"},
+			{"role_arn = arn:aws:iam::1:role/other", "first"},
+			{"aws_access_key_id = partial", "first"},
+			{"aws_access_key_id = second\naws_secret_access_key = secret", "second"},
+		} {
+			require.NoError(t, os.WriteFile(path, []byte("[role]\n"+step.settings), 0o600))
+			time.Sleep(minRefreshInterval)
+			actual, err := keys.GetWithContext(nil)
+			require.NoError(t, err)
+			require.Equal(t, step.expectedKey, actual.AccessKeyID, "after %q", step.settings)
+		}
+	})
 }

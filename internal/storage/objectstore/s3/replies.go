@@ -35,9 +35,10 @@ func validateReply(request *http.Request, response *http.Response) error {
 	case request.Header.Get("Range") != "":
 		return validateRange(request.Header.Get("Range"), response)
 	case parameters.Has("list-type"):
-		return validateDocument(response, "ListBucketResult")
+		return validatePage(response, parameters.Get("continuation-token"))
 	case parameters.Has("delete"):
-		return validateDocument(response, "DeleteResult")
+		_, err := readDocument(response, "DeleteResult")
+		return err
 	case request.Method == http.MethodPut && request.Header.Get("Content-Md5") != "":
 		body, err := bufferBody(response)
 		if entityTag := response.Header.Get("ETag"); err == nil && (entityTag == "" || findRootElement(body) == "Error") {
@@ -60,12 +61,38 @@ func validateRange(requestedRange string, response *http.Response) error {
 	return nil
 }
 
-func validateDocument(response *http.Response, expectedElement string) error {
+// validatePage refuses a page of a listing that would end it early, or that does not lead to another page.
+func validatePage(response *http.Response, requestedToken string) error {
+	body, err := readDocument(response, "ListBucketResult")
+	if err != nil {
+		return err
+	}
+	var page struct {
+		IsTruncated           *bool
+		NextContinuationToken string
+		CommonPrefixes        []struct{ Prefix string }
+	}
+	if err := xml.Unmarshal(body, &page); err != nil {
+		return err
+	}
+	switch isTruncated := page.IsTruncated != nil && *page.IsTruncated; {
+	case isTruncated && (page.NextContinuationToken == "" || page.NextContinuationToken == requestedToken):
+		return fmt.Errorf("the listing does not advance: NextContinuationToken=%q for continuation-token=%q", page.NextContinuationToken, requestedToken)
+	case page.IsTruncated == nil && page.NextContinuationToken != "":
+		return fmt.Errorf("the listing has NextContinuationToken=%q, but no IsTruncated", page.NextContinuationToken)
+	case len(page.CommonPrefixes) > 0:
+		return fmt.Errorf("the listing omits the keys below %q, although it has no delimiter", page.CommonPrefixes[0].Prefix)
+	default:
+		return nil
+	}
+}
+
+func readDocument(response *http.Response, expectedElement string) ([]byte, error) {
 	body, err := bufferBody(response)
 	if err == nil && findRootElement(body) != expectedElement {
-		return fmt.Errorf("body=%.200q, expected the document %s", body, expectedElement)
+		return nil, fmt.Errorf("body=%.200q, expected the document %s", body, expectedElement)
 	}
-	return err
+	return body, err
 }
 
 // bufferBody returns the body of response, which can then be read again.

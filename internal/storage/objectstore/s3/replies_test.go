@@ -36,7 +36,7 @@ func TestEveryOperationRetriesAReplyWithStatus200ThatIsNotItsResult(t *testing.T
 				case request.URL.Query().Has("list-type"):
 					fmt.Fprint(response, "<ListBucketResult><Contents><Key>a/b</Key></Contents></ListBucketResult>")
 				case request.Method == http.MethodPost:
-					fmt.Fprint(response, "<DeleteResult></DeleteResult>")
+					fmt.Fprint(response, "<DeleteResult><Deleted><Key>a/c</Key></Deleted></DeleteResult>")
 				case request.Method == http.MethodGet:
 					http.ServeContent(response, request, "", time.Now(), strings.NewReader(content))
 				}

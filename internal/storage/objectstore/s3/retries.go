@@ -33,7 +33,10 @@ var (
 
 var (
 	throttlingCodes = []string{"SlowDown", "SlowDownRead", "SlowDownWrite", "Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled"}
-	transientCodes  = []string{"InternalError", "ServiceUnavailable", "RequestTimeout", "RequestError", "ExpiredToken", "ExpiredTokenException"}
+	transientCodes  = []string{
+		"InternalError", "ServiceUnavailable", "RequestTimeout", "RequestError", "ExpiredToken", "ExpiredTokenException",
+		"ConditionalRequestConflict", // A conditional put has overlapped another request for its key.
+	}
 )
 
 // errInterrupted marks a response whose body ended early.
@@ -86,5 +89,5 @@ func isTransient(err error) bool {
 	}
 	_, isNetworkError := errors.AsType[*url.Error](err)
 	_, isMalformed := errors.AsType[*xml.SyntaxError](err)
-	return isNetworkError || isMalformed || errors.Is(err, errInterrupted) || errors.Is(err, errCredentials)
+	return isNetworkError || isMalformed || errors.Is(err, errInterrupted) || errors.Is(err, errCredentials) || errors.Is(err, errRepeatedKeys)
 }

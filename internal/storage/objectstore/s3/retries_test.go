@@ -91,6 +91,10 @@ func TestRetriesOfManyReadsAddABoundedLoadToAThrottlingServer(t *testing.T) {
 func TestDeleteRetriesOnlyTransientKeysAndContinuesAfterAPermanentOne(t *testing.T) {
 	keyCounts := make(chan int, maxAttempts)
 	store := openMockStore(t, "10s", func(response http.ResponseWriter, request *http.Request, number int32) {
+		if request.Method == http.MethodGet {
+			writeError(response, http.StatusNotFound, "NoSuchKey")
+			return
+		}
 		body, _ := io.ReadAll(request.Body)
 		keyCounts <- strings.Count(string(body), "<Key>")
 		failures := ""

@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -27,6 +28,8 @@ const (
 	minBytesPerSecond = 1 << 20
 	// A read is hedged after timeout/hedgeTimeoutDivisor at the latest.
 	hedgeTimeoutDivisor = 10
+	// maxDeniedPuts exceeds 1, because MinIO denies a put that overlaps the deletion of the last object with the same parent.
+	maxDeniedPuts = 4
 )
 
 // Store implements objectstore.Store.
@@ -51,6 +54,25 @@ func (s *Store) computeTimeLimit(byteCount int) time.Duration {
 // Put implements objectstore.Store. It sends one PutObject request, which Amazon
 // S3 limits to 5 GB. A multipart upload would leave invisible parts after a crash.
 func (s *Store) Put(ctx context.Context, name string, data []byte) error {
+	return s.putObject(ctx, name, data, minio.PutObjectOptions{})
+}
+
+// PutIfAbsent implements objectstore.Store, with the header "If-None-Match: *".
+func (s *Store) PutIfAbsent(ctx context.Context, name string, data []byte) error {
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	err := s.putObject(ctx, name, data, options)
+	switch response, _ := errors.AsType[minio.ErrorResponse](err); response.StatusCode {
+	case http.StatusPreconditionFailed:
+		return fmt.Errorf("%w: %w", objectstore.ErrExists, err)
+	case http.StatusNotImplemented:
+		return fmt.Errorf("%w: it refuses the header \"If-None-Match: *\": %w", objectstore.ErrNoConditionalPut, err)
+	default:
+		return err
+	}
+}
+
+func (s *Store) putObject(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
 	if err := objectstore.ValidateName(name); err != nil {
 		return err
 	}
@@ -59,9 +81,15 @@ func (s *Store) Put(ctx context.Context, name string, data []byte) error {
 	// The server verifies the digest. That also covers an abandoned attempt, which
 	// net/http can continue to send while the caller reuses data.
 	digest := md5.Sum(data)
-	err := s.runWithRetries(ctx, func(bool) error {
-		_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)),
-			base64.StdEncoding.EncodeToString(digest[:]), "", minio.PutObjectOptions{DisableContentSha256: true, Progress: progress})
+	options.DisableContentSha256, options.Progress = true, progress
+	err := s.runWithRetries(ctx, func(bool) (err error) {
+		for range maxDeniedPuts {
+			_, err = s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)),
+				base64.StdEncoding.EncodeToString(digest[:]), "", options)
+			if minio.ToErrorResponse(err).Code != minio.AccessDenied {
+				break
+			}
+		}
 		return err
 	})
 	if err != nil {

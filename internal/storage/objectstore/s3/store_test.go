@@ -201,3 +201,60 @@ func TestRegionFollowsAnAmazonEndpoint(t *testing.T) {
 		}
 	}
 }
+
+func writeError(response http.ResponseWriter, status int, code string) {
+	response.WriteHeader(status)
+	fmt.Fprintf(response, "<Error><Code>%s</Code></Error>", code)
+}
+
+func TestDeleteChecksAKeyWithoutAResult(t *testing.T) {
+	for _, result := range []string{"", "<Error><Key>a</Key><Code>InvalidArgument</Code></Error>", "<Deleted><Key>other</Key></Deleted>"} {
+		for _, remains := range []bool{false, true} {
+			t.Run(fmt.Sprint(result, remains), func(t *testing.T) {
+				store := openMockStore(t, "10s", func(response http.ResponseWriter, request *http.Request, _ int32) {
+					switch {
+					case request.Method == http.MethodPost:
+						fmt.Fprintf(response, "<DeleteResult>%s</DeleteResult>", result)
+					case remains:
+						http.ServeContent(response, request, "", time.Now(), strings.NewReader("data"))
+					default:
+						writeError(response, http.StatusNotFound, "NoSuchKey")
+					}
+				})
+				if err := store.Delete(t.Context(), []string{"a"}); (err != nil) != remains {
+					t.Fatalf("Delete returned %v, expected an error only if the object remains", err)
+				}
+			})
+		}
+	}
+}
+
+func TestCheckConditionalPut(t *testing.T) {
+	for name, test := range map[string]struct {
+		statuses []int
+		expected error
+	}{
+		"enforced":             {[]int{http.StatusOK, http.StatusPreconditionFailed}, nil},
+		"enforced after a 409": {[]int{http.StatusOK, http.StatusConflict, http.StatusPreconditionFailed}, nil},
+		"ignored":              {[]int{http.StatusOK}, objectstore.ErrNoConditionalPut},
+		"refused":              {[]int{http.StatusNotImplemented}, objectstore.ErrNoConditionalPut},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := openMockStore(t, "10s", func(response http.ResponseWriter, request *http.Request, number int32) {
+				switch status := test.statuses[min(int(number), len(test.statuses))-1]; {
+				case request.Method == http.MethodPost:
+					fmt.Fprint(response, "<DeleteResult><Deleted><Key>probe</Key></Deleted></DeleteResult>")
+				case request.Header.Get("If-None-Match") != "*":
+					t.Errorf("If-None-Match=%q, expected \"*\"", request.Header.Get("If-None-Match"))
+				case status == http.StatusConflict:
+					writeError(response, status, "ConditionalRequestConflict")
+				default:
+					response.WriteHeader(status)
+				}
+			})
+			if actual := objectstore.CheckConditionalPut(t.Context(), store, "probe"); !errors.Is(actual, test.expected) {
+				t.Fatalf("CheckConditionalPut returned %v, expected %v", actual, test.expected)
+			}
+		})
+	}
+}

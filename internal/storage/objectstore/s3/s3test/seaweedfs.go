@@ -1,4 +1,4 @@
-// Package s3test runs a real S3 server, SeaweedFS, for tests.
+// Package s3test runs real S3 servers, SeaweedFS and MinIO, for tests.
 package s3test
 
 import (

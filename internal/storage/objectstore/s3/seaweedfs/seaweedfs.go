@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	bucket         = "phasordb"
+	// Bucket is the name of the only bucket.
+	Bucket         = "phasordb"
 	accessKey      = "test-access-key"
 	secretKey      = "test-secret-key"
 	startupTimeout = time.Minute
@@ -34,7 +35,7 @@ var Environment = map[string]string{
 
 // FormatURL returns the object store URL of the Server at address, or behind a proxy there.
 func FormatURL(address string) string {
-	return fmt.Sprintf("s3://%s/store?endpoint=http://%s&region=us-east-1", bucket, address)
+	return fmt.Sprintf("s3://%s/store?endpoint=http://%s&region=us-east-1", Bucket, address)
 }
 
 // Server is a SeaweedFS process with one bucket.
@@ -106,9 +107,9 @@ func (s *Server) Close() {
 
 // SumObjectSizes returns the total size of the objects of the store.
 func (s *Server) SumObjectSizes(ctx context.Context) (totalBytes int64, err error) {
-	for object := range s.client.ListObjectsIter(ctx, bucket, minio.ListObjectsOptions{Prefix: "store/", Recursive: true}) {
+	for object := range s.client.ListObjectsIter(ctx, Bucket, minio.ListObjectsOptions{Prefix: "store/", Recursive: true}) {
 		if object.Err != nil {
-			return 0, fmt.Errorf("list bucket %s: %w", bucket, object.Err)
+			return 0, fmt.Errorf("list bucket %s: %w", Bucket, object.Err)
 		}
 		totalBytes += object.Size
 	}
@@ -151,12 +152,12 @@ func (s *Server) waitUntilWritable(ctx context.Context) error {
 	}
 	s.client = client
 	for {
-		err := client.MakeBucket(ctx, bucket, minio.MakeBucketOptions{})
+		err := client.MakeBucket(ctx, Bucket, minio.MakeBucketOptions{})
 		if strings.HasPrefix(minio.ToErrorResponse(err).Code, "BucketAlready") {
 			err = nil
 		}
 		for count := 0; count < 2 && err == nil; count++ {
-			_, err = client.PutObject(ctx, bucket, "store-is-ready", strings.NewReader("1"), 1, minio.PutObjectOptions{})
+			_, err = client.PutObject(ctx, Bucket, "store-is-ready", strings.NewReader("1"), 1, minio.PutObjectOptions{})
 		}
 		if err == nil || ctx.Err() != nil {
 			return err
